@@ -1,0 +1,104 @@
+// Package codec has the primitives of the binary disk and wire formats: varints and length-prefixed byte strings.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that is truncated or has an invalid length.
+var ErrMalformed = errors.New("malformed binary encoding")
+
+// AppendUint appends an unsigned varint.
+func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
+
+// AppendInt appends a zigzag varint.
+func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
+
+// AppendBool appends one byte.
+func AppendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+// AppendBytes appends a length-prefixed byte string.
+func AppendBytes(buffer, value []byte) []byte {
+	return append(AppendUint(buffer, uint64(len(value))), value...)
+}
+
+// Reader decodes a buffer without copying. After the first error every read returns zero, so callers check Err once.
+type Reader struct {
+	data     []byte
+	isFailed bool
+}
+
+// NewReader returns a Reader of data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// Err returns ErrMalformed if any read failed.
+func (r *Reader) Err() error {
+	if r.isFailed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.data, r.isFailed = nil, true }
+
+// HasMore reports whether unread input remains.
+func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+
+// PeekRest returns the unread input without consuming it.
+func (r *Reader) PeekRest() []byte { return r.data }
+
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() byte {
+	if len(r.data) == 0 {
+		r.Fail()
+		return 0
+	}
+	value := r.data[0]
+	r.data = r.data[1:]
+	return value
+}
+
+// ReadBool reads a value written by AppendBool.
+func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
+
+// ReadUint reads a value written by AppendUint.
+func (r *Reader) ReadUint() uint64 {
+	value, size := binary.Uvarint(r.data)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.data = r.data[size:]
+	return value
+}
+
+// ReadInt reads a value written by AppendInt.
+func (r *Reader) ReadInt() int64 {
+	value := r.ReadUint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// ReadCount reads the number of following elements. Each takes at least one byte, which bounds allocations.
+func (r *Reader) ReadCount() int {
+	count := r.ReadUint()
+	if count > uint64(len(r.data)) {
+		r.Fail()
+		return 0
+	}
+	return int(count)
+}
+
+// ReadBytes reads a value written by AppendBytes. The result aliases the input.
+func (r *Reader) ReadBytes() []byte {
+	size := r.ReadCount()
+	value := r.data[:size:size]
+	r.data = r.data[size:]
+	return value
+}

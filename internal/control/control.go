@@ -1,0 +1,48 @@
+// Package control defines the JSON documents of the operator endpoints.
+package control
+
+// Status is the body of GET /v1/status: one node's own view.
+type Status struct {
+	Node    string        `json:"node"`
+	Role    string        `json:"role"`
+	Zone    string        `json:"zone"`
+	Version string        `json:"version"`
+	Groups  []GroupStatus `json:"groups"`
+	// StorageError is the error that currently blocks this node's writes, such as a full disk.
+	StorageError string `json:"storage_error,omitempty"`
+}
+
+// GroupStatus is one replica's view of its group.
+type GroupStatus struct {
+	Group string `json:"group"`
+	Kind  string `json:"kind"`
+	// State is leader, follower, candidate or recovering.
+	State string `json:"state"`
+	// Leader is the name of the leader's node, or empty if none is known.
+	Leader       string `json:"leader"`
+	Term         uint64 `json:"term"`
+	CommitIndex  uint64 `json:"commit_index"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// InDoubt counts unresolved transactions: reservations in a participant, undecided attempts in an order leader.
+	InDoubt int `json:"in_doubt"`
+	// OldestInDoubtMilliseconds is a lower bound on the age of the oldest of them.
+	OldestInDoubtMilliseconds int64 `json:"oldest_in_doubt_ms"`
+	// SnapshotCount is the number of snapshots that the replica has installed since the process started.
+	SnapshotCount int `json:"snapshot_count"`
+	// WaitingFor says what a recovering replica needs.
+	WaitingFor string `json:"waiting_for,omitempty"`
+}
+
+// Faults is the body of GET and PUT /v1/faults. PUT replaces all faults of the node.
+type Faults struct {
+	// DropTo and DropFrom name the nodes to which, and from which, this node discards peer traffic.
+	DropTo   []string `json:"drop_to"`
+	DropFrom []string `json:"drop_from"`
+	// HoldDecisions stops this node's coordinators before they propose a decision, and HoldDelivery before they send
+	// applied decisions to participants. Either suspends attempt deadlines and admission limits.
+	HoldDecisions bool `json:"hold_decisions"`
+	HoldDelivery  bool `json:"hold_delivery"`
+	// StallDisk blocks log writes, and FullDisk makes them fail with ENOSPC.
+	StallDisk bool `json:"stall_disk"`
+	FullDisk  bool `json:"full_disk"`
+}

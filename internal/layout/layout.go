@@ -1,0 +1,112 @@
+// Package layout maps customers and SKUs to replica groups, and groups to nodes.
+package layout
+
+import (
+	"hash/crc32"
+	"sort"
+)
+
+const (
+	// SlotCount is the number of hash slots. It is part of the disk format and of every order ID.
+	SlotCount = 16384
+	// ReplicaCount is the number of replicas in each group.
+	ReplicaCount = 5
+)
+
+// NodeID is a node's index in the cluster file.
+type NodeID uint16
+
+// GroupID is a group's index in the cluster file.
+type GroupID uint16
+
+// Slot is a hash partition of customer IDs or SKUs.
+type Slot uint16
+
+// Kind says which rows a group stores.
+type Kind uint8
+
+// Order and Inventory groups form the order database; Payment groups form the payment database.
+const (
+	Order Kind = iota
+	Inventory
+	Payment
+	kindCount
+)
+
+func (k Kind) String() string { return [...]string{"order", "inventory", "payment"}[k] }
+
+// Group is one Raft group. It owns the slots [FirstSlot, EndSlot) of its kind.
+type Group struct {
+	ID   GroupID
+	Name string
+	Kind Kind
+	// Members is in order of preference for leadership.
+	Members            [ReplicaCount]NodeID
+	FirstSlot, EndSlot Slot
+}
+
+// Layout is the immutable placement of a cluster.
+type Layout struct {
+	// Groups is indexed by GroupID.
+	Groups []Group
+	// HashSeed keys the on-disk indexes, so that a client cannot choose colliding names.
+	HashSeed uint64
+	byKind   [kindCount][]*Group
+}
+
+// New indexes groups. The groups of each kind must cover all slots in ascending order, and Groups[i].ID must be i.
+func New(groups []Group, hashSeed uint64) *Layout {
+	l := &Layout{Groups: groups, HashSeed: hashSeed}
+	for i := range groups {
+		l.byKind[groups[i].Kind] = append(l.byKind[groups[i].Kind], &groups[i])
+	}
+	return l
+}
+
+// HashSlot returns the slot of a customer ID or SKU. CRC-32 (IEEE) is in every client language's standard library.
+func HashSlot(name []byte) Slot { return Slot(crc32.ChecksumIEEE(name) % SlotCount) }
+
+// ListGroups returns the groups of one kind in slot order. The caller must not modify the result.
+func (l *Layout) ListGroups(kind Kind) []*Group { return l.byKind[kind] }
+
+// FindGroup returns the group of a kind that owns slot.
+func (l *Layout) FindGroup(kind Kind, slot Slot) GroupID {
+	groups := l.byKind[kind]
+	return groups[sort.Search(len(groups)-1, func(i int) bool { return slot < groups[i].EndSlot })].ID
+}
+
+// ListParticipants returns every group that transactions coordinated by an order group can use.
+func (l *Layout) ListParticipants(orderGroup GroupID) []GroupID {
+	coordinator := &l.Groups[orderGroup]
+	var participants []GroupID
+	for _, group := range l.byKind[Payment] {
+		if group.FirstSlot < coordinator.EndSlot && coordinator.FirstSlot < group.EndSlot {
+			participants = append(participants, group.ID)
+		}
+	}
+	for _, group := range l.byKind[Inventory] {
+		participants = append(participants, group.ID)
+	}
+	return participants
+}
+
+// ListHostedGroups returns the groups that have a replica on node.
+func (l *Layout) ListHostedGroups(node NodeID) []*Group {
+	var hosted []*Group
+	for i := range l.Groups {
+		if l.Groups[i].FindMember(node) >= 0 {
+			hosted = append(hosted, &l.Groups[i])
+		}
+	}
+	return hosted
+}
+
+// FindMember returns the index of node in Members, or -1.
+func (g *Group) FindMember(node NodeID) int {
+	for i, member := range g.Members {
+		if member == node {
+			return i
+		}
+	}
+	return -1
+}

@@ -1,0 +1,36 @@
+// Package message defines the addresses and envelopes by which a cluster's state machines communicate.
+//
+// Delivery is best effort: a message can be lost, delayed or reordered, and its sender must retry.
+package message
+
+import "heathmoor.example/checkoutdb/internal/layout"
+
+// Port selects a state machine within a node.
+type Port uint16
+
+// The ports from firstGroupPort upward belong to the groups.
+const (
+	ReplicationPort Port = iota
+	GatewayPort
+	firstGroupPort
+)
+
+// GetGroupPort returns the port of a group's replica.
+func GetGroupPort(group layout.GroupID) Port { return firstGroupPort + Port(group) }
+
+// Address identifies one state machine in the cluster.
+type Address struct {
+	Node layout.NodeID
+	Port Port
+}
+
+// Message is a payload with its route. Nobody modifies Payload after Send, so a receiver may retain it.
+type Message struct {
+	From, To Address
+	Payload  []byte
+}
+
+// Sender queues a message without blocking.
+type Sender interface {
+	Send(Message)
+}

@@ -1,0 +1,52 @@
+package schema
+
+// Code is the result of a request, or the outcome stored in a Record.
+type Code uint8
+
+// The values are stored on disk: add new ones at the end.
+const (
+	OK Code = iota
+
+	// Declines appear only in Record.Code.
+	InsufficientFunds
+	UnknownAccount
+	OutOfStock
+	UnknownSKU
+	PriceChanged
+	NotOnSale
+	PurchaseLimitExceeded
+	Cancelled
+	AlreadyRefunded
+	LimitExceeded
+
+	// The remaining codes are never stored.
+	NotFound
+	KeyReused
+	InvalidRequest // includes a cursor that the group did not issue
+	Overloaded
+	Unavailable // the outcome is unknown
+	NotLeader   // consumed by the gateway
+	codeEnd
+)
+
+var codeNames = [codeEnd]string{
+	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
+	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded",
+	"not_found", "idempotency_key_reused", "invalid_request", "overloaded", "unavailable", "not_leader",
+}
+
+// String returns the code's name in the HTTP API.
+func (c Code) String() string {
+	if c >= codeEnd {
+		return "unknown"
+	}
+	return codeNames[c]
+}
+
+// Response answers a Request. Body is empty unless Code is OK.
+type Response struct {
+	Code Code
+	// IsReplayed is set if another request created the Record in Body.
+	IsReplayed bool
+	Body       []byte
+}

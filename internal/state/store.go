@@ -1,0 +1,68 @@
+// Package state defines the store in which a replica keeps its applied rows.
+//
+// The store has no log of its own. It persists atomic checkpoints, and the Raft log supplies the writes after the last one.
+package state
+
+// Table is a separate key space. The values are stored on disk.
+type Table uint8
+
+// Each table has one access pattern, for which an implementation can specialize.
+const (
+	// Sequential tables: each key is written once, in nearly ascending order. Read by Get and Scan.
+	Outcomes Table = iota + 1 // attempt key -> schema.Record
+	Events                    // 8-byte log index -> the entry's events
+	Charges                   // 2-byte order group, attempt key -> schema.Charge; each prefix ascends separately
+
+	// Index tables: a key is a uniform hash of HashSize bytes and an attempt key, and the value is empty. Read by ScanHash.
+	KeyIndex      // nearly all lookups find nothing
+	CustomerIndex // one hash can have millions of keys
+	RefundIndex   // nearly all lookups find nothing
+
+	// Rows maps a customer ID or SKU to a small value of constant size, which nearly every transaction reads and
+	// overwrites. Read by Get and Scan.
+	Rows
+)
+
+// HashSize is the length of the hash that starts each key of an index table.
+const HashSize = 8
+
+// Checkpoint identifies the log position of a store's contents.
+type Checkpoint struct {
+	Index, Term uint64
+	// Metadata is the state machine's in-memory state at Index. It can be tens of MiB.
+	Metadata []byte
+}
+
+// Snapshot is a checkpoint that was received from another replica. Only the Store that staged it can install it.
+type Snapshot interface {
+	// GetIndex returns the Checkpoint.Index of the snapshot.
+	GetIndex() uint64
+	// Discard releases a snapshot that will not be installed.
+	Discard()
+}
+
+// Store is one replica's rows. One goroutine calls it. Reads see all earlier calls of Put.
+//
+// Methods return no error, because a replica cannot skip a committed entry: an implementation retries, or ends the process.
+// Arguments are copied. Slices that the store returns, or passes to visit, are valid only until the next call of the
+// store, or until visit returns; visit must not call the store.
+type Store interface {
+	Get(table Table, key []byte) (value []byte, isFound bool)
+	Put(table Table, key, value []byte)
+	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
+	Scan(table Table, start []byte, visit func(key, value []byte) bool)
+	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.
+	ScanHash(table Table, start []byte, visit func(key []byte) bool)
+
+	// NeedsCheckpoint reports whether the unsaved writes have reached the store's buffer size.
+	NeedsCheckpoint() bool
+	// IsSaving reports whether a checkpoint is being written.
+	IsSaving() bool
+	// SaveCheckpoint starts to persist checkpoint, atomically with all earlier calls of Put, in the background.
+	// It first waits for the previous checkpoint, which bounds memory.
+	SaveCheckpoint(checkpoint Checkpoint)
+	// GetCheckpoint returns the last durable checkpoint, or the zero value for an empty store.
+	GetCheckpoint() Checkpoint
+	// InstallSnapshot durably and atomically replaces all contents, including unsaved writes.
+	InstallSnapshot(snapshot Snapshot)
+}
