@@ -12,6 +12,8 @@ type Port uint16
 const (
 	ReplicationPort Port = iota
 	GatewayPort
+	LogPort
+	SnapshotPort
 	firstGroupPort
 )
 
@@ -27,7 +29,10 @@ type Address struct {
 // Message is a payload with its route. Nobody modifies Payload after Send, so a receiver may retain it.
 type Message struct {
 	From, To Address
-	Payload  []byte
+	// Payload starts with a Type.
+	Payload []byte
+	// Event replaces Payload between the state machines of one node. Events are delivered reliably and in order.
+	Event any
 }
 
 // Sender queues a message without blocking.

@@ -94,23 +94,32 @@ func DecodeCharge(data []byte) (Charge, error) {
 // NoPurchaseLimit is the Row.PurchaseLimit of a SKU without a limit.
 const NoPurchaseLimit = -1
 
-// Row is an account or a SKU. An account uses only Name and Quantity.
+// Row is an account or a SKU. An account uses only Name, Quantity and Supplied.
 type Row struct {
 	Name []byte
 	// Quantity is the balance or the stock.
 	Quantity             int64
 	Price, PurchaseLimit int64
 	OnSale               bool
+	// Supplied is the initial quantity plus all deposits, withdrawals and adjustments, and WrittenOff counts the units
+	// of refunds without restock, both modulo 2^53. Groups set them for audits. The whole-database lists (which take
+	// the parameter group=NAME, to read one group) show them as "supplied" and, for SKUs, "written_off".
+	Supplied, WrittenOff int64
 }
 
 // Append appends the encoding of r.
 func (r *Row) Append(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendBytes(buffer, r.Name), r.Quantity)
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, r.Price), r.PurchaseLimit), r.OnSale)
+	buffer = codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, r.Price), r.PurchaseLimit), r.OnSale)
+	return codec.AppendInt(codec.AppendInt(buffer, r.Supplied), r.WrittenOff)
 }
 
 func readRow(reader *codec.Reader) Row {
-	return Row{Name: reader.ReadBytes(), Quantity: reader.ReadInt(), Price: reader.ReadInt(), PurchaseLimit: reader.ReadInt(), OnSale: reader.ReadBool()}
+	return Row{
+		Name: reader.ReadBytes(), Quantity: reader.ReadInt(),
+		Price: reader.ReadInt(), PurchaseLimit: reader.ReadInt(), OnSale: reader.ReadBool(),
+		Supplied: reader.ReadInt(), WrittenOff: reader.ReadInt(),
+	}
 }
 
 // DecodeRow decodes the output of Row.Append.
