@@ -1,0 +1,50 @@
+// Command checkoutdb runs and operates a checkoutdb cluster.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// version is set by the release script.
+var version string
+
+// commandLine lists the commands. A command's Run method may take a context.Context, which ends on SIGINT or SIGTERM.
+type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Init initCommand `cmd:"" group:"Run a cluster" help:"Check a topology file and write a new cluster's configuration, certificates and tokens."`
+}
+
+func getVersion() string {
+	if version != "" {
+		return version
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	command := kong.Parse(&commandLine{},
+		kong.Name("checkoutdb"),
+		kong.Description("A replicated store that commits each checkout to an order database and a payment database exactly once.\n\n"+
+			"Try it with: checkoutdb dev --demo"),
+		kong.Vars{"version": "checkoutdb " + getVersion()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}
