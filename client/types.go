@@ -1,0 +1,186 @@
+package client
+
+import "time"
+
+// Line is one line of a cart. UnitPrice is the price that the shopper saw, in minor units like all money.
+type Line struct {
+	SKU       string `json:"sku"`
+	Quantity  int64  `json:"quantity"`
+	UnitPrice int64  `json:"unit_price"`
+}
+
+// CheckoutRequest is a purchase. IdempotencyKey is scoped to CustomerID; derive it from the cart, so that
+// a second press of Buy reuses it.
+type CheckoutRequest struct {
+	CustomerID     string            `json:"customer_id"`
+	IdempotencyKey string            `json:"idempotency_key"`
+	Lines          []Line            `json:"lines"`
+	Tax            int64             `json:"tax"`
+	Shipping       int64             `json:"shipping"`
+	Discount       int64             `json:"discount"`
+	Metadata       map[string]string `json:"metadata,omitempty"`
+}
+
+// Status is the state of an order, a charge or an idempotency key.
+type Status string
+
+// Orders and charges are committed or refunded; keys are committed or declined.
+const (
+	StatusCommitted Status = "committed"
+	StatusRefunded  Status = "refunded"
+	StatusDeclined  Status = "declined"
+)
+
+// Order is a committed checkout.
+type Order struct {
+	OrderID string `json:"order_id"`
+	CheckoutRequest
+	Total     int64     `json:"total"`
+	Status    Status    `json:"status"`
+	CreatedAt time.Time `json:"created_at"`
+	// IsReplayed is set if an earlier request or attempt with the same key created the order.
+	IsReplayed bool `json:"-"`
+}
+
+// Charge is the payment database's row for an order: a debit of the customer's stored balance.
+type Charge struct {
+	OrderID    string    `json:"order_id"`
+	CustomerID string    `json:"customer_id"`
+	Amount     int64     `json:"amount"`
+	Status     Status    `json:"status"`
+	CreatedAt  time.Time `json:"created_at"`
+}
+
+// Outcome is the stored result of a checkout key: OrderID if it committed, Code if it was declined.
+type Outcome struct {
+	Status  Status `json:"status"`
+	OrderID string `json:"order_id,omitempty"`
+	Code    Code   `json:"code,omitempty"`
+}
+
+// KeyRecord is the stored response to a key of any operation.
+type KeyRecord struct {
+	Operation  string         `json:"operation"`
+	StatusCode int            `json:"status_code"`
+	Body       map[string]any `json:"body"`
+}
+
+// Receipt is a committed deposit, withdrawal, stock adjustment or refund. Fields of other operations are zero.
+type Receipt struct {
+	CustomerID string    `json:"customer_id,omitempty"`
+	SKU        string    `json:"sku,omitempty"`
+	OrderID    string    `json:"order_id,omitempty"`
+	Amount     int64     `json:"amount,omitzero"`
+	Delta      int64     `json:"delta,omitzero"`
+	Restock    bool      `json:"restock,omitzero"`
+	CreatedAt  time.Time `json:"created_at"`
+	IsReplayed bool      `json:"-"`
+}
+
+// Account is what a customer may spend.
+type Account struct {
+	CustomerID string `json:"customer_id"`
+	Balance    int64  `json:"balance"`
+	// Supplied is the initial balance plus deposits minus withdrawals, modulo 2^53. Only lists set it.
+	Supplied int64 `json:"supplied,omitzero"`
+}
+
+// NewAccount is the input of CreateAccounts.
+type NewAccount struct {
+	CustomerID string `json:"customer_id"`
+	Balance    int64  `json:"balance"`
+}
+
+// SKU is a product. A nil PurchaseLimit means no limit.
+type SKU struct {
+	SKU           string `json:"sku"`
+	Price         int64  `json:"price"`
+	Stock         int64  `json:"stock"`
+	PurchaseLimit *int64 `json:"purchase_limit"`
+	OnSale        bool   `json:"on_sale"`
+	// Supplied is the initial stock plus adjustments, and WrittenOff is the units refunded without restock,
+	// both modulo 2^53. Only lists set them.
+	Supplied   int64 `json:"supplied,omitzero"`
+	WrittenOff int64 `json:"written_off,omitzero"`
+}
+
+// NewSKU is the input of CreateSKUs.
+type NewSKU struct {
+	SKU           string `json:"sku"`
+	Price         int64  `json:"price"`
+	Stock         int64  `json:"stock"`
+	PurchaseLimit *int64 `json:"purchase_limit,omitzero"`
+}
+
+// SKUPatch changes the attributes that are not nil.
+type SKUPatch struct {
+	Price, PurchaseLimit *int64
+	OnSale               *bool
+	// ClearPurchaseLimit removes the limit, and overrides PurchaseLimit.
+	ClearPurchaseLimit bool
+}
+
+// CreateCounts is the result of a bulk creation. Rows created by an attempt whose response was lost count as Existing.
+type CreateCounts struct {
+	Created  int `json:"created"`
+	Existing int `json:"existing"`
+}
+
+// Availability gives the bounds that in-doubt transactions leave on a SKU's stock.
+type Availability struct {
+	SKU      string `json:"sku"`
+	Price    int64  `json:"price"`
+	OnSale   bool   `json:"on_sale"`
+	MinStock int64  `json:"min_stock"`
+	MaxStock int64  `json:"max_stock"`
+}
+
+// The values of Event.Type.
+const (
+	EventOrderCommitted = "order.committed"
+	EventOrderRefunded  = "order.refunded"
+)
+
+// Event is an entry of the feed. EventID is stable, so a consumer can deduplicate by it.
+type Event struct {
+	EventID string `json:"event_id"`
+	Type    string `json:"type"`
+	OrderID string `json:"order_id"`
+	Order   Order  `json:"order"`
+}
+
+// Routing is the slot map. A customer's slot is crc32.ChecksumIEEE(customer_id) % SlotCount.
+type Routing struct {
+	SlotCount int          `json:"slot_count"`
+	Hash      string       `json:"hash"`
+	Groups    []GroupRoute `json:"groups"`
+}
+
+// GroupRoute describes the group that owns the slots [FirstSlot, EndSlot) of its kind. The leader is a hint.
+type GroupRoute struct {
+	Group            string   `json:"group"`
+	Kind             string   `json:"kind"`
+	FirstSlot        int      `json:"first_slot"`
+	EndSlot          int      `json:"end_slot"`
+	Leader           string   `json:"leader"`
+	LeaderAPIAddress string   `json:"leader_api_address"`
+	APIAddresses     []string `json:"api_addresses"`
+}
+
+// NodeStatus is one node's own view.
+type NodeStatus struct {
+	Node   string        `json:"node"`
+	Role   string        `json:"role"`
+	Zone   string        `json:"zone"`
+	Groups []GroupStatus `json:"groups"`
+}
+
+// GroupStatus is the state of one replica.
+type GroupStatus struct {
+	Group        string `json:"group"`
+	Kind         string `json:"kind"`
+	State        string `json:"state"`
+	Term         uint64 `json:"term"`
+	AppliedIndex uint64 `json:"applied_index"`
+	InDoubt      int    `json:"in_doubt"`
+}
