@@ -1,0 +1,174 @@
+package transport
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/layout"
+)
+
+const (
+	protocolVersion uint16 = 1
+	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
+	handshakeTimeout = 15 * time.Second
+)
+
+const (
+	messagePurpose uint8 = iota
+	streamPurpose
+)
+
+// hello follows the TLS handshake and the protocol version, first from the dialer and then from the acceptor.
+type hello struct {
+	ClusterHash [sha256.Size]byte
+	Purpose     uint8
+	// Origin differs from Sender, or Destination from the acceptor, only for a relayed stream.
+	Sender, Origin, Destination layout.NodeID
+	Incarnation, Generation     uint64
+}
+
+// session is a socket that has completed both handshakes.
+type session struct {
+	socket *socket
+	tls    *tls.Conn
+	remote hello
+}
+
+func (t *Transport) newHello(purpose uint8, origin, destination layout.NodeID, generation uint64) hello {
+	return hello{
+		ClusterHash: sha256.Sum256([]byte(t.options.ClusterID)),
+		Purpose:     purpose,
+		Sender:      t.options.Self,
+		Origin:      origin,
+		Destination: destination,
+		Incarnation: t.incarnation,
+		Generation:  generation,
+	}
+}
+
+// newTLSConfig accepts a certificate for expectedName or, if that is empty, for any name.
+func (t *Transport) newTLSConfig(expectedName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{t.options.Certificate},
+		ClientAuth:   tls.RequireAnyClientCert,
+		// VerifyConnection replaces the default verification, which depends on SANs and the wall clock.
+		InsecureSkipVerify: true, //nolint:gosec // See VerifyConnection.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyCertificates(state.PeerCertificates, t.options.Authority, expectedName)
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func verifyCertificates(chain []*x509.Certificate, authority *x509.CertPool, expectedName string) error {
+	if len(chain) == 0 {
+		return errors.New("peer presented no certificate")
+	}
+	intermediates := x509.NewCertPool()
+	for _, certificate := range chain[1:] {
+		intermediates.AddCert(certificate)
+	}
+	_, err := chain[0].Verify(x509.VerifyOptions{
+		Roots:         authority,
+		Intermediates: intermediates,
+		CurrentTime:   chain[0].NotBefore,
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+	})
+	if name := chain[0].Subject.CommonName; err == nil && expectedName != "" && name != expectedName {
+		return fmt.Errorf("peer certificate has CommonName %q, expected %q", name, expectedName)
+	}
+	return err
+}
+
+// performClientHandshake closes s on failure.
+func (t *Transport) performClientHandshake(ctx context.Context, s *socket, p *peer, local hello) (*session, error) {
+	stop := context.AfterFunc(ctx, func() { _ = s.Close() })
+	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
+	established := &session{socket: s, tls: tls.Client(s, t.newTLSConfig(p.name))}
+	err := established.writeHello(local)
+	if err == nil {
+		err = t.readHello(established)
+	}
+	if err == nil && established.remote.Sender != p.id {
+		err = fmt.Errorf("peer has node ID %d, expected %d", established.remote.Sender, p.id)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = s.Close()
+		return nil, err
+	}
+	_ = s.SetDeadline(time.Time{})
+	return established, nil
+}
+
+func (t *Transport) performServerHandshake(s *socket) (*session, error) {
+	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
+	established := &session{socket: s, tls: tls.Server(s, t.newTLSConfig(""))}
+	err := established.tls.Handshake()
+	if !t.removeUnauthenticated(s) {
+		return nil, net.ErrClosed
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = t.readHello(established)
+	// The reply is sent after a mismatch too, so that the dialer can report which field differs.
+	remote := established.remote
+	err = errors.Join(err, established.writeHello(t.newHello(remote.Purpose, t.options.Self, remote.Sender, 0)))
+	_ = s.SetDeadline(time.Time{})
+	return established, err
+}
+
+func (s *session) writeHello(local hello) error {
+	data, err := binary.Append(binary.LittleEndian.AppendUint16(nil, protocolVersion), binary.LittleEndian, local)
+	if err == nil {
+		_, err = s.tls.Write(data)
+	}
+	return err
+}
+
+// readHello reads and validates s.remote.
+func (t *Transport) readHello(s *session) error {
+	var version uint16
+	if err := binary.Read(s.tls, binary.LittleEndian, &version); err != nil {
+		return err
+	}
+	if version != protocolVersion {
+		return fmt.Errorf("peer has protocol version %d, expected %d", version, protocolVersion)
+	}
+	if err := binary.Read(s.tls, binary.LittleEndian, &s.remote); err != nil {
+		return err
+	}
+	return t.validateHello(s.remote, s.tls.ConnectionState().PeerCertificates[0].Subject.CommonName)
+}
+
+func (t *Transport) validateHello(remote hello, commonName string) error {
+	self := t.options.Self
+	highestID := max(remote.Sender, remote.Origin, remote.Destination)
+	fromRelay, toRelay := remote.Origin != remote.Sender, remote.Destination != self
+	switch {
+	case remote.ClusterHash != sha256.Sum256([]byte(t.options.ClusterID)):
+		return fmt.Errorf("peer's cluster ID is not %q", t.options.ClusterID)
+	case int(highestID) >= len(t.peers):
+		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, len(t.peers))
+	case commonName != t.peers[remote.Sender].name:
+		return fmt.Errorf("peer certificate has CommonName %q, expected %q", commonName, t.peers[remote.Sender].name)
+	case remote.Purpose > streamPurpose:
+		return fmt.Errorf("connection purpose %d is unknown", remote.Purpose)
+	case remote.Sender == self, remote.Origin == self, fromRelay && toRelay, (fromRelay || toRelay) && remote.Purpose != streamPurpose:
+		return fmt.Errorf("route from node %d through node %d to node %d is invalid at node %d",
+			remote.Origin, remote.Sender, remote.Destination, self)
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tickInterval is also the minimum interval between pings, and the longest that a pong is deferred.
+	tickInterval = 20 * time.Millisecond
+	// suspectTimeout, plus the usual response time, is how long a ping goes unanswered before relays are probed.
+	suspectTimeout = 55 * time.Millisecond
+	// maxResponseSample excludes outages from the response time estimate.
+	maxResponseSample = 400 * time.Millisecond
+	// suspectPingInterval is the interval between pings on a suspect link.
+	suspectPingInterval = 50 * time.Millisecond
+	// stallTimeout is the silence after which a connection is replaced if TCP is retransmitting.
+	stallTimeout = 200 * time.Millisecond
+	// silenceTimeout is the silence after which it is replaced regardless, since a proxy may acknowledge the data.
+	silenceTimeout = 2 * time.Second
+	// trafficTimeout is how long after the last traffic a failed link is still pinged, probed and dialed.
+	trafficTimeout = 2 * time.Second
+	idleTimeout    = 3 * time.Minute
+)
+
+// monitor lists the peers that need periodic checks. Its goroutine does not tick while there are none.
+type monitor struct {
+	mutex     sync.Mutex
+	activated []*peer
+	wake      chan struct{}
+	// dialingPeerCount is the number of peers that needed a connection at the last tick.
+	dialingPeerCount atomic.Int64
+}
+
+// linkState tracks the direct link's health. Only a pong proves health, because a link can fail in one direction.
+// Pings and pongs share writes with messages where they can.
+type linkState struct {
+	monitored                                   bool
+	pingPending, urgentPingPending, pongPending bool
+	// unansweredSince is the time of the oldest unanswered ping, or zero.
+	unansweredSince            time.Duration
+	lastPingTime, lastPongTime time.Duration
+	// responseTime is the moving average of the time from ping to pong.
+	responseTime time.Duration
+	// lastTrafficTime covers all outgoing frames; lastMessageTime only this node's messages for the peer.
+	lastTrafficTime, lastMessageTime time.Duration
+}
+
+func (p *peer) recordTrafficLocked(now time.Duration) {
+	p.lastTrafficTime = now
+	if p.unansweredSince == 0 && now-p.lastPingTime >= tickInterval {
+		p.unansweredSince, p.lastPingTime, p.pingPending = now, now, true
+	}
+	p.startMonitoringLocked()
+}
+
+func (p *peer) startMonitoringLocked() {
+	if p.monitored {
+		return
+	}
+	p.monitored = true
+	m := &p.transport.monitor
+	m.mutex.Lock()
+	m.activated = append(m.activated, p)
+	m.mutex.Unlock()
+	select {
+	case m.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (p *peer) handlePing() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pongPending = true
+	p.startMonitoringLocked()
+}
+
+func (p *peer) handlePong(now time.Duration) {
+	p.mutex.Lock()
+	relayed := p.relay.Load() != nil
+	if sample := now - p.unansweredSince; sample < maxResponseSample {
+		p.responseTime += (sample - p.responseTime) / 8
+	}
+	p.unansweredSince, p.lastPongTime = 0, now
+	p.clearRelayLocked()
+	p.mutex.Unlock()
+	if relayed {
+		p.transport.options.Logger.Debug("direct link recovered", "peer", p.name)
+	}
+}
+
+func (t *Transport) runMonitor() {
+	m := &t.monitor
+	idleTicker := time.NewTicker(idleTimeout / 3)
+	defer idleTicker.Stop()
+	timer := time.NewTimer(tickInterval)
+	defer timer.Stop()
+	var (
+		peers []*peer
+		batch sendBatch
+		wake  chan struct{} // nil while the timer is set
+	)
+	lastTickTime, skipped := t.readClock(), false
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-idleTicker.C:
+			t.closeIdleConnections(t.readClock())
+			continue
+		case <-wake:
+		case <-timer.C:
+			now := t.readClock()
+			// After a pause of this process, the pongs are probably waiting in its sockets.
+			if skipped = !skipped && now-lastTickTime > 3*tickInterval; skipped {
+				break
+			}
+			m.mutex.Lock()
+			peers = append(peers, m.activated...)
+			m.activated = m.activated[:0]
+			m.mutex.Unlock()
+			if peers = t.checkPeers(peers, now, &batch); len(peers) == 0 {
+				wake = m.wake
+				continue
+			}
+		}
+		wake, lastTickTime = nil, t.readClock()
+		timer.Reset(tickInterval)
+	}
+}
+
+// checkPeers returns the peers that need further checks.
+func (t *Transport) checkPeers(peers []*peer, now time.Duration, batch *sendBatch) []*peer {
+	remaining, dialingPeerCount := peers[:0], int64(0)
+	for _, p := range peers {
+		p.mutex.Lock()
+		if p.checkLinkLocked(now, batch) {
+			dialingPeerCount++
+		}
+		if p.monitored {
+			remaining = append(remaining, p)
+		}
+		p.mutex.Unlock()
+		p.flush(now)
+	}
+	t.monitor.dialingPeerCount.Store(dialingPeerCount)
+	t.sendBatch(batch)
+	return remaining
+}
+
+// checkLinkLocked pings, probes and dials as needed, and reports whether the peer needs a new connection.
+func (p *peer) checkLinkLocked(now time.Duration, batch *sendBatch) bool {
+	if len(p.queue) == 0 && now-p.lastTrafficTime > trafficTimeout {
+		p.monitored, p.queue = false, nil
+		return false
+	}
+	if p.unansweredSince != 0 && (p.relay.Load() != nil || now-p.unansweredSince > suspectTimeout+p.responseTime) {
+		if now-p.lastPingTime >= suspectPingInterval {
+			p.lastPingTime, p.urgentPingPending = now, true
+		}
+		p.probeRelaysLocked(now, batch)
+	}
+	if !p.needsConnectionLocked(now) {
+		return false
+	}
+	if p.handshakeCount == 0 {
+		p.expireFramesLocked(now)
+	}
+	p.dialIfDueLocked(now)
+	return true
+}
+
+func (p *peer) needsConnectionLocked(now time.Duration) bool {
+	c := p.connection
+	if c == nil {
+		return len(p.queue) > 0 || p.unansweredSince != 0
+	}
+	if p.unansweredSince == 0 || p.hasInjectedFault() {
+		return false
+	}
+	silence := now - max(p.unansweredSince, time.Duration(c.lastReadTime.Load()))
+	return silence > silenceTimeout || silence > stallTimeout && isRetransmitting(c.socket.raw)
+}
+
+func (t *Transport) closeIdleConnections(now time.Duration) {
+	for _, p := range t.peers {
+		p.mutex.Lock()
+		if c := p.connection; c != nil && now-max(p.lastTrafficTime, time.Duration(c.lastReadTime.Load())) > idleTimeout {
+			p.retireLocked(c)
+			p.unansweredSince = 0
+			p.clearRelayLocked()
+		}
+		p.mutex.Unlock()
+	}
+}

@@ -1,0 +1,78 @@
+package transport
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The descriptors are non-blocking, so these calls skip the scheduler's system call bookkeeping, which wakes the
+// runtime's monitor thread after every idle period (journal/transport.md).
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_WRITE, descriptor, data)
+}
+
+func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {
+	for {
+		count, _, errno := unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+		if errno == 0 {
+			return int(count), nil
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// isRetransmitting distinguishes a lossy path from a slow process, whose kernel still acknowledges data.
+func isRetransmitting(raw syscall.RawConn) (retransmitting bool) {
+	_ = raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		// Probes counts retries of data that could not be sent at all, as when the local interface is down.
+		retransmitting = err != nil || info.Retransmits > 0 || info.Probes > 0
+	})
+	return retransmitting
+}
+
+// preciseTimer is a timerfd in the runtime's poller. Go's own timers have millisecond resolution in an idle process.
+type preciseTimer struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+func newPreciseTimer() (*preciseTimer, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(descriptor), "timerfd")
+	raw, err := file.SyscallConn()
+	return &preciseTimer{file: file, raw: raw}, err
+}
+
+// reset schedules one expiration after duration, which must be positive.
+func (t *preciseTimer) reset(duration time.Duration) {
+	_ = t.raw.Control(func(descriptor uintptr) { // fails only after close
+		value := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&value)), 0, 0, 0)
+	})
+}
+
+// run calls onExpiration at least once after each expiration, until close.
+func (t *preciseTimer) run(onExpiration func()) {
+	// The poller is edge-triggered and reset clears the expiration count, so the descriptor is never read.
+	_ = t.raw.Read(func(uintptr) bool {
+		onExpiration()
+		return false
+	})
+}
+
+func (t *preciseTimer) close() { _ = t.file.Close() }
