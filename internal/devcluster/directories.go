@@ -1,0 +1,100 @@
+package devcluster
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// ownerLink is a symbolic link from a cluster's run directory to its configuration directory.
+const ownerLink = ".owner"
+
+// openDirectory creates and locks the cluster's directory.
+func (c *Cluster) openDirectory() (err error) {
+	if c.options.Directory == "" {
+		c.Directory, err = os.MkdirTemp("", "checkoutdb-dev-")
+	} else {
+		c.Directory, err = filepath.Abs(c.options.Directory)
+	}
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(c.Directory, "logs"), 0o755); err != nil {
+		return err
+	}
+	if c.lockFile, err = os.OpenFile(filepath.Join(c.Directory, "lock"), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
+		return err
+	}
+	err = syscall.Flock(int(c.lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("directory %s is in use by another dev cluster", c.Directory)
+	}
+	return err
+}
+
+// findRunDirectory returns the canonical path of configDirectory and the cluster's run directory, which derives from it.
+func findRunDirectory(configDirectory string) (owner, runDirectory string, err error) {
+	if owner, err = filepath.Abs(configDirectory); err != nil {
+		return "", "", err
+	}
+	if owner, err = filepath.EvalSymlinks(owner); err != nil {
+		return "", "", err
+	}
+	hash := sha256.Sum256([]byte(owner))
+	return owner, filepath.Join(runRoot, fmt.Sprintf("checkoutdb-%d", os.Getuid()), fmt.Sprintf("%x", hash[:8])), nil
+}
+
+// prepareRunDirectory creates the parent of the nodes' run directories, and keeps its content if isRestarted. It must
+// outlive the process, so the run directories of deleted clusters are removed here instead.
+func prepareRunDirectory(configDirectory string, isRestarted bool) (string, error) {
+	owner, directory, err := findRunDirectory(configDirectory)
+	if err != nil {
+		return "", err
+	}
+	parent := filepath.Dir(directory)
+	if err := createPrivateDirectory(parent); err != nil {
+		return "", err
+	}
+	removeOrphanedRunDirectories(parent)
+	if !isRestarted {
+		if err := os.RemoveAll(directory); err != nil {
+			return "", err
+		}
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	if err := os.Symlink(owner, filepath.Join(directory, ownerLink)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	return directory, nil
+}
+
+// createPrivateDirectory refuses a path that another user created first in a world-writable parent.
+func createPrivateDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || !info.IsDir() || info.Mode().Perm() != 0o700 || int(stat.Uid) != os.Getuid() {
+		return fmt.Errorf("%s must be a directory with mode 0700 that user %d owns", path, os.Getuid())
+	}
+	return nil
+}
+
+// removeOrphanedRunDirectories ignores errors, because other processes may be doing the same.
+func removeOrphanedRunDirectories(parent string) {
+	links, _ := filepath.Glob(filepath.Join(parent, "*", ownerLink))
+	for _, link := range links {
+		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
+			_ = os.RemoveAll(filepath.Dir(link))
+		}
+	}
+}

@@ -1,0 +1,27 @@
+//go:build !linux
+
+package devcluster
+
+import (
+	"os/exec"
+	"time"
+)
+
+// Without a memory-backed file system, nodes get no run directory and every restart counts as a reboot.
+const (
+	runRoot               = "/tmp"
+	isRunRootMemoryBacked = false
+)
+
+// runProcess starts command, sends the result to started, and waits for the exit. The process stays in the
+// supervisor's process group, because there is no parent-death signal.
+func runProcess(command *exec.Cmd, started chan<- error) {
+	err := command.Start()
+	started <- err
+	if err == nil {
+		_ = command.Wait() // The caller reads command.ProcessState.
+	}
+}
+
+// waitUntilStopped allows time for the delivery of SIGSTOP.
+func waitUntilStopped(int) { time.Sleep(100 * time.Millisecond) }

@@ -1,0 +1,158 @@
+// Package operator calls the administrative endpoints of individual nodes and merges their status documents.
+package operator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	maxConcurrency = 128
+	maxErrorBytes  = 4096
+	pollInterval   = 50 * time.Millisecond
+)
+
+// Client sends requests with the admin token to the nodes of one cluster.
+type Client struct {
+	Config     *cluster.Config
+	adminToken string
+	httpClient *http.Client
+}
+
+// ResponseError is a response with a status code other than 2xx.
+type ResponseError struct {
+	StatusCode int
+	Detail     string `json:"detail"`
+}
+
+func (e *ResponseError) Error() string {
+	return fmt.Sprintf("status %d %s: %q", e.StatusCode, http.StatusText(e.StatusCode), e.Detail)
+}
+
+// NewClient reads a configuration directory.
+func NewClient(configDirectory string) (*Client, error) {
+	config, err := cluster.Load(configDirectory)
+	if err != nil {
+		return nil, err
+	}
+	tokens, err := config.LoadTokens()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := config.LoadAPIClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	// Without keep-alive, no request fails on an idle connection to a node that has restarted since.
+	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	return &Client{Config: config, adminToken: tokens.Admin[0], httpClient: &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+}
+
+// Call sends body as JSON to one node and decodes the response into result. Either may be nil.
+func (c *Client) Call(ctx context.Context, node cluster.Node, method, path string, body, result any) error {
+	if err := c.sendRequest(ctx, node, method, path, body, result); err != nil {
+		return fmt.Errorf("%s %s at node %s: %w", method, path, node.Name, err)
+	}
+	return nil
+}
+
+func (c *Client) sendRequest(ctx context.Context, node cluster.Node, method, path string, body, result any) error {
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&content).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.Config.GetAPIURL(node)+path, &content)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.adminToken)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // The *url.Error only repeats the method and path.
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		responseErr := &ResponseError{StatusCode: response.StatusCode}
+		// A proxy's error body may not be JSON; the status code is enough then.
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(responseErr)
+		return responseErr
+	}
+	if result == nil {
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(result)
+}
+
+// CheckReady returns nil if the node can serve checkouts.
+func (c *Client) CheckReady(ctx context.Context, node cluster.Node) error {
+	return c.Call(ctx, node, http.MethodGet, "/readyz", nil, nil)
+}
+
+// TrustDisk declares that a recovering replica's disk holds every write that the replica acknowledged.
+func (c *Client) TrustDisk(ctx context.Context, nodeName, groupName string) error {
+	node, err := c.Config.FindNode(nodeName)
+	if err != nil {
+		return err
+	}
+	group, err := c.Config.FindGroup(groupName)
+	if err != nil {
+		return err
+	}
+	if group.FindMember(node.ID) < 0 {
+		return fmt.Errorf("node %s is not a member of group %s", nodeName, groupName)
+	}
+	return c.Call(ctx, node, http.MethodPost, "/v1/groups/"+url.PathEscape(groupName)+"/trust-disk", nil, nil)
+}
+
+// RunInParallel calls run for each item with bounded concurrency, and joins the errors in item order.
+func RunInParallel[T any](items []T, run func(T) error) error {
+	errs := make([]error, len(items))
+	semaphore := make(chan struct{}, maxConcurrency)
+	var calls sync.WaitGroup
+	for i, item := range items {
+		semaphore <- struct{}{}
+		calls.Go(func() {
+			errs[i] = run(item)
+			<-semaphore
+		})
+	}
+	calls.Wait()
+	return errors.Join(errs...)
+}
+
+// WaitUntil polls check until it returns nil. If ctx ends first, the error includes the last complete check's error.
+func WaitUntil(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		start := time.Now()
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		// Slow checks run less often, so polling 1,000 nodes leaves them CPU time.
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		case <-time.After(pollInterval + min(time.Since(start), time.Second)):
+		}
+	}
+}
