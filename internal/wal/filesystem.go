@@ -1,0 +1,122 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// FileSystem is one flat directory.
+type FileSystem interface {
+	// ListFiles returns the file names in ascending order.
+	ListFiles() ([]string, error)
+	// ReadFile returns at most maxSize bytes from the start of a file. The caller owns the result.
+	ReadFile(name string, maxSize int) ([]byte, error)
+	// OpenFile opens a file for writing, and creates it if it is missing. With isWriteThrough, the caller syncs after
+	// every write and aligns each write's address, offset and length to GetBlockSize.
+	OpenFile(name string, isWriteThrough bool) (File, error)
+	RemoveFile(name string) error
+	// SyncDirectory makes earlier creations and removals durable.
+	SyncDirectory() error
+	// GetBlockSize returns the largest unit that an interrupted write can damage. It is a power of two.
+	GetBlockSize() int
+}
+
+// File is an open file of a FileSystem.
+type File interface {
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+const osBlockSize = 4096
+
+type osFileSystem struct{ directory string }
+
+// NewOSFileSystem returns the operating system's files in directory, which is created on first use.
+func NewOSFileSystem(directory string) FileSystem { return osFileSystem{directory} }
+
+func (f osFileSystem) ListFiles() ([]string, error) {
+	entries, err := os.ReadDir(f.directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (f osFileSystem) ReadFile(name string, maxSize int) ([]byte, error) {
+	file, err := os.Open(filepath.Join(f.directory, name))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(info.Size(), int64(maxSize)))
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+func (f osFileSystem) OpenFile(name string, isWriteThrough bool) (File, error) {
+	if err := os.MkdirAll(f.directory, 0o700); err != nil {
+		return nil, err
+	}
+	path, flags := filepath.Join(f.directory, name), os.O_WRONLY|os.O_CREATE
+	if isWriteThrough && writeThroughFlags != 0 {
+		file, err := os.OpenFile(path, flags|writeThroughFlags, 0o600)
+		if err == nil {
+			return &writeThroughFile{File: file}, nil
+		}
+		if !errors.Is(err, syscall.EINVAL) { // EINVAL: no O_DIRECT support, as on tmpfs before Linux 6.6.
+			return nil, err
+		}
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f osFileSystem) RemoveFile(name string) error {
+	return os.Remove(filepath.Join(f.directory, name))
+}
+
+func (f osFileSystem) SyncDirectory() error {
+	directory, err := os.Open(f.directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (osFileSystem) GetBlockSize() int { return osBlockSize }
+
+// writeThroughFile is opened with O_DSYNC, so a successful write needs no second system call.
+type writeThroughFile struct {
+	*os.File
+	isSynced bool
+}
+
+func (f *writeThroughFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, err := f.File.WriteAt(data, offset)
+	f.isSynced = err == nil
+	return size, err
+}
+
+func (f *writeThroughFile) Sync() error {
+	if f.isSynced {
+		return nil
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,5 @@
+package wal
+
+import "syscall"
+
+const writeThroughFlags = syscall.O_DIRECT | syscall.O_DSYNC
