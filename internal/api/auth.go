@@ -1,0 +1,50 @@
+package api
+
+import (
+	"bytes"
+	"crypto/subtle"
+)
+
+// role is a level of access. Each includes the lower ones.
+type role uint8
+
+const (
+	anonymous role = iota
+	storefront
+	admin
+)
+
+func convertTokens(tokens []string) [][]byte {
+	var converted [][]byte
+	for _, token := range tokens {
+		if token != "" {
+			converted = append(converted, []byte(token))
+		}
+	}
+	return converted
+}
+
+// authenticate returns the role of an Authorization header.
+func (s *settings) authenticate(header []byte) role {
+	const scheme = "Bearer "
+	if len(header) < len(scheme) || !bytes.EqualFold(header[:len(scheme)], []byte(scheme)) {
+		return anonymous
+	}
+	token := bytes.TrimLeft(header[len(scheme):], " ")
+	switch {
+	case containsToken(s.storefrontTokens, token):
+		return storefront
+	case containsToken(s.adminTokens, token):
+		return admin
+	}
+	return anonymous
+}
+
+// containsToken takes a time that depends on the tokens' lengths, and not on their content.
+func containsToken(tokens [][]byte, candidate []byte) bool {
+	matchCount := 0
+	for _, token := range tokens {
+		matchCount += subtle.ConstantTimeCompare(token, candidate)
+	}
+	return matchCount > 0
+}

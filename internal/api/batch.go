@@ -1,0 +1,75 @@
+package api
+
+import (
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/gateway"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+func (e *exchange) handleBatch() {
+	e.request.Operation = schema.Checkout
+	if err := e.decoder.DecodeBatch(e.body, &e.request, e.addBatchItem); err != nil {
+		e.failInvalid(err.Error())
+		return
+	}
+	if len(e.calls) > 0 {
+		e.server.backend.Execute(e.calls)
+	}
+	e.output = append(e.output, `{"results":[`...)
+	calls := e.calls
+	for i, itemErr := range e.itemErrors {
+		if i > 0 {
+			e.output = append(e.output, ',')
+		}
+		if itemErr != nil {
+			e.appendProblemResult(render.Outcome(schema.InvalidRequest), itemErr.Error())
+			continue
+		}
+		if err := e.appendResult(&calls[0]); err != nil {
+			e.failInternal(err)
+			return
+		}
+		calls = calls[1:]
+	}
+	e.output = append(e.output, "]}"...)
+}
+
+func (e *exchange) addBatchItem(itemErr error) {
+	e.itemErrors = append(e.itemErrors, itemErr)
+	if itemErr == nil {
+		e.server.metrics.HotSKUs.Observe(e.request.Cart.Lines)
+		e.addCall(e.server.layout.FindGroup(layout.Order, layout.HashSlot(e.request.Owner)))
+	}
+}
+
+func (e *exchange) appendResult(call *gateway.Call) error {
+	if code := call.Response.Code; code != schema.OK {
+		detail := ""
+		if code == schema.KeyReused {
+			_, _, key := schema.PeekKey(call.Request)
+			detail = describeKeyReuse(key)
+		}
+		e.appendProblemResult(render.ConvertCode(code), detail)
+		return nil
+	}
+	record, err := schema.DecodeRecord(call.Response.Body)
+	if err != nil {
+		return err
+	}
+	e.startResult(render.ConvertCode(record.Code), render.GetRecordStatusCode(&record), call.Response.IsReplayed)
+	e.output, err = e.renderer.AppendRecord(e.output, &record)
+	e.output = append(e.output, '}')
+	return err
+}
+
+func (e *exchange) appendProblemResult(outcome render.Outcome, detail string) {
+	e.startResult(outcome, outcome.GetStatusCode(), false)
+	e.output = append(render.AppendProblem(e.output, outcome, detail), '}')
+}
+
+func (e *exchange) startResult(outcome render.Outcome, statusCode int, isReplayed bool) {
+	e.checkouts.Add(outcome, isReplayed)
+	e.output = render.AppendInteger(e.output, `{"status_code":`, int64(statusCode))
+	e.output = append(render.AppendBool(e.output, `,"replayed":`, isReplayed), `,"body":`...)
+}

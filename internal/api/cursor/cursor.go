@@ -1,0 +1,79 @@
+// Package cursor encodes the opaque cursors of the HTTP API's lists.
+//
+// A cursor is unpadded base64url of: a version byte, a group index, length-prefixed positions, and a CRC-32C that also
+// covers the list's name. The checksum detects mistakes; it is no signature, and the groups validate each position.
+package cursor
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+)
+
+const version = 1
+
+// ErrInvalid reports a cursor that is damaged, or that another list or cluster issued.
+var ErrInvalid = errors.New("was not issued by this list")
+
+var (
+	encoding      = base64.RawURLEncoding.Strict()
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// List describes the cursors of one list.
+type List struct {
+	// Name is distinct for each cluster, endpoint and customer.
+	Name          []byte
+	GroupCount    int
+	PositionCount int
+}
+
+// Cursor is the state of an iteration over a list's groups.
+type Cursor struct {
+	// GroupIndex is the next group to read, in [0, List.GroupCount).
+	GroupIndex int
+	// Positions has the schema.Page.Cursor of that group or, in the event feed, of every group.
+	Positions [][]byte
+}
+
+func (l *List) computeChecksum(payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(l.Name, checksumTable), checksumTable, payload)
+}
+
+// Append appends the text of c.
+func (l *List) Append(buffer []byte, c Cursor) []byte {
+	payload := codec.AppendUint([]byte{version}, uint64(c.GroupIndex))
+	for _, position := range c.Positions {
+		payload = codec.AppendBytes(payload, position)
+	}
+	return encoding.AppendEncode(buffer, binary.BigEndian.AppendUint32(payload, l.computeChecksum(payload)))
+}
+
+// Parse decodes the output of Append. Empty text is the start of the list.
+func (l *List) Parse(text []byte) (Cursor, error) {
+	c := Cursor{Positions: make([][]byte, l.PositionCount)}
+	if len(text) == 0 {
+		return c, nil
+	}
+	data, err := encoding.AppendDecode(nil, text)
+	if err != nil || len(data) < crc32.Size {
+		return Cursor{}, ErrInvalid
+	}
+	payload, checksum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
+	reader := codec.NewReader(payload)
+	if binary.BigEndian.Uint32(checksum) != l.computeChecksum(payload) || reader.ReadUint8() != version {
+		return Cursor{}, ErrInvalid
+	}
+	groupIndex := reader.ReadUint()
+	for i := range c.Positions {
+		c.Positions[i] = reader.ReadBytes()
+	}
+	if reader.Err() != nil || reader.HasMore() || groupIndex >= uint64(l.GroupCount) {
+		return Cursor{}, ErrInvalid
+	}
+	c.GroupIndex = int(groupIndex)
+	return c, nil
+}

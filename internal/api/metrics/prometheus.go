@@ -1,0 +1,136 @@
+package metrics
+
+import (
+	"bytes"
+	"fmt"
+	"runtime/metrics"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func formatLabel(name, value string) string { return name + `="` + labelEscaper.Replace(value) + `"` }
+
+// family writes the samples of one metric.
+type family struct {
+	output *bytes.Buffer
+	name   string
+}
+
+func startFamily(output *bytes.Buffer, name, metricType, help string) family {
+	fmt.Fprintf(output, "# HELP %s %s\n# TYPE %s %s\n", name, help, name, metricType)
+	return family{output, name}
+}
+
+func (f family) writeSample(value any, labels ...string) {
+	if len(labels) == 0 {
+		fmt.Fprintf(f.output, "%s %v\n", f.name, value)
+		return
+	}
+	fmt.Fprintf(f.output, "%s{%s} %v\n", f.name, strings.Join(labels, ","), value)
+}
+
+func (f family) writeHistogram(histogram *Histogram, labels ...string) {
+	var count uint64
+	for i, bucketCount := range histogram.LoadBuckets() {
+		bound := "+Inf"
+		if i < len(LatencyBounds) {
+			bound = fmt.Sprint(LatencyBounds[i].Seconds())
+		}
+		count += bucketCount
+		family{f.output, f.name + "_bucket"}.writeSample(count, append(labels, formatLabel("le", bound))...)
+	}
+	family{f.output, f.name + "_sum"}.writeSample(float64(histogram.sumMicroseconds.Load())/1e6, labels...)
+	family{f.output, f.name + "_count"}.writeSample(count, labels...)
+}
+
+// WriteScalar writes a metric that has one sample and no labels.
+func WriteScalar(output *bytes.Buffer, name, metricType, help string, value any) {
+	startFamily(output, name, metricType, help).writeSample(value)
+}
+
+// WriteRequests writes the request metrics. It omits unused endpoints and outcomes, except those that alerts use:
+// rate() misses the first increase of a series that did not start at zero.
+func (r *Registry) WriteRequests(output *bytes.Buffer) {
+	f := startFamily(output, "checkoutdb_checkouts_total", "counter", "Single and batched checkouts by outcome, without replays.")
+	for outcome := range render.Outcome(schema.NotLeader) {
+		if outcome != render.Outcome(schema.NotFound) && outcome != render.Outcome(schema.AlreadyRefunded) {
+			f.writeSample(r.Checkouts.Outcomes[outcome].Load(), formatLabel("outcome", outcome.String()))
+		}
+	}
+	WriteScalar(output, "checkoutdb_checkout_replays_total", "counter", "Checkouts answered with a stored outcome.", r.Checkouts.Replays.Load())
+	startFamily(output, "checkoutdb_checkout_duration_seconds", "histogram", "Latency of checkouts; each batch item has its batch's.").writeHistogram(&r.Checkouts.Latency)
+
+	f = startFamily(output, "checkoutdb_http_requests_total", "counter", "HTTP requests by operation and outcome.")
+	for _, operation := range r.Operations {
+		for outcome := range render.OutcomeCount {
+			isAlerted := outcome == render.Outcome(schema.Overloaded) && strings.HasPrefix(operation.Name, "checkout")
+			if count := operation.Outcomes[outcome].Load(); count > 0 || isAlerted {
+				f.writeSample(count, formatLabel("operation", operation.Name), formatLabel("outcome", outcome.String()))
+			}
+		}
+	}
+	f = startFamily(output, "checkoutdb_http_replays_total", "counter", "HTTP responses with Idempotent-Replayed: true.")
+	for _, operation := range r.Operations {
+		if count := operation.Replays.Load(); count > 0 {
+			f.writeSample(count, formatLabel("operation", operation.Name))
+		}
+	}
+	f = startFamily(output, "checkoutdb_http_request_duration_seconds", "histogram", "Time from a request's headers to its response.")
+	for _, operation := range r.Operations {
+		if operation.Latency.LoadBuckets() != (BucketCounts{}) {
+			f.writeHistogram(&operation.Latency, formatLabel("operation", operation.Name))
+		}
+	}
+}
+
+var groupMetrics = []struct {
+	name, metricType, help string
+	getValue               func(*control.GroupStatus) any
+}{
+	{"term", "gauge", "Raft term.", func(g *control.GroupStatus) any { return g.Term }},
+	{"commit_index", "gauge", "Raft commit index.", func(g *control.GroupStatus) any { return g.CommitIndex }},
+	{"applied_index", "gauge", "Last applied log index.", func(g *control.GroupStatus) any { return g.AppliedIndex }},
+	{"in_doubt", "gauge", "Unresolved transactions.", func(g *control.GroupStatus) any { return g.InDoubt }},
+	{"oldest_in_doubt_seconds", "gauge", "Age of the oldest unresolved transaction.", func(g *control.GroupStatus) any { return float64(g.OldestInDoubtMilliseconds) / 1000 }},
+	{"snapshots_installed_total", "counter", "Snapshots received from a leader.", func(g *control.GroupStatus) any { return g.SnapshotCount }},
+}
+
+// WriteStatus writes the state of the node and its replicas.
+func WriteStatus(output *bytes.Buffer, status *control.Status) {
+	startFamily(output, "checkoutdb_node_info", "gauge", "The node's identity; always 1.").writeSample(1,
+		formatLabel("node", status.Node), formatLabel("role", status.Role), formatLabel("zone", status.Zone), formatLabel("version", status.Version))
+	WriteScalar(output, "checkoutdb_node_storage_error", "gauge", "1 while a storage error blocks writes.", convertBool(status.StorageError != ""))
+	f := startFamily(output, "checkoutdb_group_state", "gauge", "1 for the replica's current state, 0 for the others.")
+	for _, group := range status.Groups {
+		for _, state := range []string{"leader", "follower", "candidate", "recovering"} {
+			f.writeSample(convertBool(group.State == state), formatLabel("group", group.Group), formatLabel("kind", group.Kind), formatLabel("state", state))
+		}
+	}
+	for _, metric := range groupMetrics {
+		f = startFamily(output, "checkoutdb_group_"+metric.name, metric.metricType, metric.help)
+		for _, group := range status.Groups {
+			f.writeSample(metric.getValue(&group), formatLabel("group", group.Group), formatLabel("kind", group.Kind))
+		}
+	}
+}
+
+// WriteRuntime writes the Go runtime's memory use and goroutine count without stopping the world.
+func WriteRuntime(output *bytes.Buffer) {
+	samples := []metrics.Sample{{Name: "/sched/goroutines:goroutines"}, {Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	WriteScalar(output, "go_goroutines", "gauge", "Live goroutines.", samples[0].Value.Uint64())
+	WriteScalar(output, "go_memory_classes_total_bytes", "gauge", "Memory mapped by the Go runtime.", samples[1].Value.Uint64())
+	WriteScalar(output, "go_gc_heap_live_bytes", "gauge", "Live heap at the last garbage collection.", samples[2].Value.Uint64())
+}
+
+func convertBool(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"bytes"
+
+	"github.com/go-json-experiment/json"
+	"github.com/valyala/fasthttp/pprofhandler"
+
+	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+const okBody = `{"status":"ok"}`
+
+type routingDocument struct {
+	SlotCount int            `json:"slot_count"`
+	Hash      string         `json:"hash"`
+	Groups    []routingGroup `json:"groups"`
+}
+
+type routingGroup struct {
+	Group            string                      `json:"group"`
+	Kind             string                      `json:"kind"`
+	FirstSlot        layout.Slot                 `json:"first_slot"`
+	EndSlot          layout.Slot                 `json:"end_slot"`
+	Leader           string                      `json:"leader"`
+	LeaderAPIAddress string                      `json:"leader_api_address"`
+	APIAddresses     [layout.ReplicaCount]string `json:"api_addresses"`
+}
+
+func (e *exchange) handleRouting() {
+	nodes := e.server.settings.Load().config.Nodes
+	document := routingDocument{SlotCount: layout.SlotCount, Hash: "crc32-ieee"}
+	for _, group := range e.server.layout.Groups {
+		leader := &nodes[group.Members[max(group.FindMember(e.server.backend.GetLeader(group.ID)), 0)]]
+		entry := routingGroup{
+			Group: group.Name, Kind: group.Kind.String(), FirstSlot: group.FirstSlot, EndSlot: group.EndSlot,
+			Leader: leader.Name, LeaderAPIAddress: leader.APIAddress,
+		}
+		for i, member := range group.Members {
+			entry.APIAddresses[i] = nodes[member].APIAddress
+		}
+		document.Groups = append(document.Groups, entry)
+	}
+	e.setJSON(document)
+}
+
+func (e *exchange) handleStatus() { e.setJSON(e.server.backend.GetStatus()) }
+
+func (e *exchange) handleHealth() { e.output = append(e.output, okBody...) }
+
+func (e *exchange) handleReady() {
+	e.reportResult(e.server.backend.CheckReady(), render.Outcome(schema.Unavailable))
+}
+
+func (e *exchange) handleTrustDisk() {
+	const groupSegment = 2
+	e.reportResult(e.server.backend.TrustDisk(string(e.segments[groupSegment])), render.Conflict)
+}
+
+func (e *exchange) reportResult(err error, failure render.Outcome) {
+	if err != nil {
+		e.fail(failure, err.Error())
+		return
+	}
+	e.output = append(e.output, okBody...)
+}
+
+func (e *exchange) handleGetFaults() { e.setJSON(e.server.backend.GetFaults()) }
+
+func (e *exchange) handleSetFaults() {
+	var faults control.Faults
+	err := json.Unmarshal(e.body, &faults, json.RejectUnknownMembers(true))
+	if err == nil {
+		err = e.server.backend.SetFaults(faults)
+	}
+	if err != nil {
+		e.failInvalid(err.Error())
+		return
+	}
+	e.handleGetFaults()
+}
+
+func (e *exchange) handleMetrics() {
+	s, output := e.server, bytes.NewBuffer(e.output)
+	status := s.backend.GetStatus()
+	s.metrics.WriteRequests(output)
+	metrics.WriteStatus(output, &status)
+	metrics.WriteScalar(output, "checkoutdb_http_connections", "gauge", "Open client connections.", s.listener.openCount.Load())
+	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)
+	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors.", s.listener.refusedCount.Load())
+	metrics.WriteScalar(output, "checkoutdb_http_buffered_bytes", "gauge", "Request bodies and list pages in memory.", s.bufferedBytes.Load())
+	metrics.WriteRuntime(output)
+	s.backend.WriteMetrics(output)
+	e.output, e.contentType = output.Bytes(), "text/plain; version=0.0.4; charset=utf-8"
+}
+
+func (e *exchange) handleProfile() {
+	pprofhandler.PprofHandler(e.ctx)
+	e.statusCode = 0
+}

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api/cursor"
+	"heathmoor.example/checkoutdb/internal/api/decode"
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+const (
+	defaultPageSize = 100
+	// A page that has rows ends early after maxPageBytes or maxPageDuration.
+	maxPageBytes    = 8 << 20
+	maxPageDuration = time.Second
+)
+
+func newRowHandler(operation schema.Operation, kind layout.Kind, appendRow render.AppendFunc) func(*exchange) {
+	return func(e *exchange) { e.executeForRow(operation, kind, appendRow) }
+}
+
+func (e *exchange) executeForRow(operation schema.Operation, kind layout.Kind, appendRow render.AppendFunc) {
+	if response := e.execute(operation, kind); response != nil {
+		e.setOutput(appendRow(&e.renderer, e.output, response.Body))
+	}
+}
+
+// pageWriter renders one page of a list into the exchange's output.
+type pageWriter struct {
+	*exchange
+	appendItem       render.AppendFunc
+	list             cursor.List
+	cursor           cursor.Cursor
+	limit, itemCount int
+}
+
+// startPage parses the query. It returns false after it has set a problem.
+func (e *exchange) startPage(groupCount, positionCount int, appendItem render.AppendFunc) (pageWriter, bool) {
+	name := fmt.Appendf(nil, "%v/%s/%s", e.server.settings.Load().config.ClusterID, e.route.operation, e.request.Owner)
+	w := pageWriter{
+		exchange: e, appendItem: appendItem, limit: defaultPageSize,
+		list: cursor.List{Name: name, GroupCount: groupCount, PositionCount: positionCount},
+	}
+	var err error
+	query := e.ctx.QueryArgs()
+	if query.Has("limit") {
+		if w.limit, err = strconv.Atoi(string(query.Peek("limit"))); err != nil || w.limit < 1 || w.limit > schema.MaxPageSize {
+			e.failInvalid(fmt.Sprintf("limit must be an integer from 1 to %d, got %s", schema.MaxPageSize, decode.Quote(query.Peek("limit"))))
+			return w, false
+		}
+	}
+	if w.cursor, err = w.list.Parse(query.Peek("cursor")); err != nil {
+		w.failPage(schema.InvalidRequest)
+		return w, false
+	}
+	e.output = append(e.output, `{"data":[`...)
+	return w, true
+}
+
+func (w *pageWriter) failPage(code schema.Code) {
+	if code == schema.InvalidRequest {
+		w.failInvalid(fmt.Sprintf("cursor %s %v", decode.Quote(w.ctx.QueryArgs().Peek("cursor")), cursor.ErrInvalid))
+		return
+	}
+	w.failCode(code)
+}
+
+// addPage renders a group's page. It returns false after it has set a problem.
+func (w *pageWriter) addPage(body []byte) (schema.Page, bool) {
+	page, err := schema.DecodePage(body)
+	for i := 0; i < len(page.Items) && err == nil; i++ {
+		if w.itemCount++; w.itemCount > 1 {
+			w.output = append(w.output, ',')
+		}
+		w.output, err = w.appendItem(&w.renderer, w.output, page.Items[i])
+	}
+	switch {
+	case err != nil:
+		w.failInternal(fmt.Errorf("render page: %w", err))
+	case !w.reserveBytes(len(w.output)):
+		w.failCode(schema.Overloaded)
+	default:
+		return page, true
+	}
+	return page, false
+}
+
+func (w *pageWriter) hasSpace() bool { return w.itemCount < w.limit && len(w.output) < maxPageBytes }
+
+func (w *pageWriter) isFull() bool {
+	return !w.hasSpace() || w.itemCount > 0 && time.Since(w.ctx.Time()) > maxPageDuration
+}
+
+func (w *pageWriter) finishPage(hasMore bool) {
+	if !hasMore {
+		w.output = append(w.output, `],"next_cursor":null}`...)
+		return
+	}
+	w.output = append(w.list.Append(append(w.output, `],"next_cursor":"`...), w.cursor), `"}`...)
+}
+
+// newListHandler serves the list of the path's customer or, if it has none, walks all groups of a kind in order.
+func newListHandler(operation schema.Operation, kind layout.Kind, appendItem render.AppendFunc) func(*exchange) {
+	return func(e *exchange) {
+		groups := e.server.layout.ListGroups(kind)
+		if len(e.request.Owner) > 0 {
+			groups = []*layout.Group{&e.server.layout.Groups[e.server.layout.FindGroup(kind, e.slot)]}
+		}
+		e.request.Operation = operation
+		if w, isOK := e.startPage(len(groups), 1, appendItem); isOK {
+			w.walkGroups(groups)
+		}
+	}
+}
+
+func (w *pageWriter) walkGroups(groups []*layout.Group) {
+	for w.cursor.GroupIndex < len(groups) && !w.isFull() {
+		w.request.Cursor, w.request.Limit = w.cursor.Positions[0], w.limit-w.itemCount
+		response := w.callGroup(groups[w.cursor.GroupIndex].ID)
+		if response.Code != schema.OK {
+			w.failPage(response.Code)
+			return
+		}
+		page, isOK := w.addPage(response.Body)
+		switch {
+		case !isOK:
+			return
+		case page.HasMore:
+			w.cursor.Positions[0] = page.Cursor
+		default:
+			w.cursor.GroupIndex, w.cursor.Positions[0] = w.cursor.GroupIndex+1, nil
+		}
+	}
+	w.finishPage(w.cursor.GroupIndex < len(groups))
+}

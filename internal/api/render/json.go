@@ -1,0 +1,50 @@
+// Package render appends the JSON bodies of the HTTP API to a buffer, without allocating.
+package render
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+// In each function of this file, prefix is the literal JSON text before the value, such as `,"total":`.
+
+func appendString[Text string | []byte](buffer []byte, prefix string, text Text) []byte {
+	// The only error is invalid UTF-8 in an error message's excerpt, which AppendQuote replaces with U+FFFD.
+	buffer, _ = jsontext.AppendQuote(append(buffer, prefix...), text)
+	return buffer
+}
+
+// AppendInteger appends prefix and value.
+func AppendInteger(buffer []byte, prefix string, value int64) []byte {
+	return strconv.AppendInt(append(buffer, prefix...), value, 10)
+}
+
+// AppendBool appends prefix and value.
+func AppendBool(buffer []byte, prefix string, value bool) []byte {
+	return strconv.AppendBool(append(buffer, prefix...), value)
+}
+
+func appendOrderID(buffer []byte, prefix string, id schema.OrderID) []byte {
+	buffer, _ = id.AppendText(append(append(buffer, prefix...), '"')) // AppendText never fails.
+	return append(buffer, '"')
+}
+
+// appendTimestamp appends RFC 3339 UTC with three fractional digits. The time package formats that layout three
+// times more slowly than time.RFC3339, for which it has a fast path.
+func appendTimestamp(buffer []byte, prefix string, unixMilliseconds int64) []byte {
+	timestamp := time.UnixMilli(unixMilliseconds).UTC()
+	buffer = timestamp.AppendFormat(append(append(buffer, prefix...), '"'), time.RFC3339)
+	fraction := timestamp.Nanosecond() / int(time.Millisecond)
+	return append(buffer[:len(buffer)-len("Z")], '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z', '"')
+}
+
+func appendStatus(buffer []byte, isRefunded bool) []byte {
+	if isRefunded {
+		return append(buffer, `,"status":"refunded"`...)
+	}
+	return append(buffer, `,"status":"committed"`...)
+}

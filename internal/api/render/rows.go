@@ -1,0 +1,185 @@
+package render
+
+import (
+	"fmt"
+	"net/http"
+
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+// Renderer converts the bodies of the groups' responses. It reuses its scratch space, so it is not concurrent.
+type Renderer struct{ request schema.Request }
+
+// AppendFunc appends the JSON form of one encoded item.
+type AppendFunc func(r *Renderer, buffer, item []byte) ([]byte, error)
+
+// GetRecordStatusCode returns the HTTP status of a stored outcome.
+func GetRecordStatusCode(record *schema.Record) int {
+	if record.Code == schema.OK {
+		return http.StatusCreated
+	}
+	return ConvertCode(record.Code).GetStatusCode()
+}
+
+// AppendRecord appends the response to the write that stored record. The bytes depend on record alone, so that
+// every replay equals the first response.
+func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, error) {
+	if record.Code != schema.OK {
+		return appendDecline(buffer, record), nil
+	}
+	if schema.PeekOperation(record.Request) == schema.Checkout {
+		return r.appendOrder(buffer, record, false)
+	}
+	request := &r.request
+	if err := request.Decode(record.Request); err != nil {
+		return buffer, err
+	}
+	switch request.Operation {
+	case schema.Deposit, schema.Withdrawal:
+		buffer = AppendInteger(appendString(buffer, `{"customer_id":`, request.Owner), `,"amount":`, request.Amount)
+	case schema.Adjustment:
+		buffer = AppendInteger(appendString(buffer, `{"sku":`, request.Owner), `,"delta":`, request.Amount)
+	case schema.Refund:
+		buffer = appendString(appendOrderID(buffer, `{"order_id":`, request.Order), `,"customer_id":`, request.Owner)
+		buffer = AppendBool(buffer, `,"restock":`, request.Restock)
+	default:
+		return buffer, fmt.Errorf("committed record has operation %d", request.Operation)
+	}
+	buffer = appendString(buffer, `,"idempotency_key":`, request.Key)
+	return append(appendTimestamp(buffer, `,"created_at":`, record.CreatedAt), '}'), nil
+}
+
+func appendDecline(buffer []byte, record *schema.Record) []byte {
+	buffer = appendProblemMembers(buffer, ConvertCode(record.Code), "")
+	sku := record.SKU
+	if operation, owner, _ := schema.PeekKey(record.Request); operation == schema.Adjustment {
+		sku = owner
+	}
+	if len(sku) > 0 {
+		buffer = appendString(buffer, `,"sku":`, sku)
+	}
+	return append(buffer, '}')
+}
+
+// AppendCheckoutOutcome appends the summary of a checkout's or a cancellation's record.
+func AppendCheckoutOutcome(buffer []byte, record *schema.Record) []byte {
+	if record.Code == schema.OK {
+		return append(appendOrderID(buffer, `{"status":"committed","order_id":`, record.GetOrderID()), '}')
+	}
+	buffer = appendString(buffer, `{"status":"declined","code":`, record.Code.String())
+	if len(record.SKU) > 0 {
+		buffer = appendString(buffer, `,"sku":`, record.SKU)
+	}
+	return append(buffer, '}')
+}
+
+var operationNames = map[schema.Operation]string{
+	schema.Checkout: "checkout", schema.Deposit: "deposit", schema.Withdrawal: "withdrawal",
+	schema.Adjustment: "adjustment", schema.Refund: "refund", schema.Cancel: "cancel",
+}
+
+// AppendKeyRecord appends an encoded Record as its operation and its stored response.
+func (r *Renderer) AppendKeyRecord(buffer, item []byte) ([]byte, error) {
+	record, err := schema.DecodeRecord(item)
+	if err != nil {
+		return buffer, err
+	}
+	buffer = appendString(buffer, `{"operation":`, operationNames[schema.PeekOperation(record.Request)])
+	buffer = AppendInteger(buffer, `,"status_code":`, int64(GetRecordStatusCode(&record)))
+	buffer, err = r.AppendRecord(append(buffer, `,"body":`...), &record)
+	return append(buffer, '}'), err
+}
+
+// AppendOrder appends an encoded OrderView.
+func (r *Renderer) AppendOrder(buffer, item []byte) ([]byte, error) {
+	view, err := schema.DecodeOrderView(item)
+	if err != nil {
+		return buffer, err
+	}
+	return r.appendOrder(buffer, &view.Record, view.IsRefunded)
+}
+
+func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, isRefunded bool) ([]byte, error) {
+	if err := r.request.Decode(record.Request); err != nil {
+		return buffer, err
+	}
+	cart := &r.request.Cart
+	buffer = appendOrderID(buffer, `{"order_id":`, record.GetOrderID())
+	buffer = appendString(buffer, `,"customer_id":`, r.request.Owner)
+	buffer = appendString(buffer, `,"idempotency_key":`, r.request.Key)
+	buffer = append(buffer, `,"lines":[`...)
+	for i, line := range cart.Lines {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = AppendInteger(appendString(buffer, `{"sku":`, line.SKU), `,"quantity":`, line.Quantity)
+		buffer = append(AppendInteger(buffer, `,"unit_price":`, line.UnitPrice), '}')
+	}
+	buffer = AppendInteger(buffer, `],"tax":`, cart.Tax)
+	buffer = AppendInteger(buffer, `,"shipping":`, cart.Shipping)
+	buffer = AppendInteger(buffer, `,"discount":`, cart.Discount)
+	buffer = append(buffer, `,"metadata":{`...)
+	for i, entry := range cart.Metadata {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendString(appendString(buffer, "", entry.Name), ":", entry.Value)
+	}
+	buffer = AppendInteger(buffer, `},"total":`, cart.GetTotal())
+	buffer = appendTimestamp(buffer, `,"created_at":`, record.CreatedAt)
+	return append(appendStatus(buffer, isRefunded), '}'), nil
+}
+
+// AppendEvent appends an encoded Event. Its order has the status that the event gave it.
+func (r *Renderer) AppendEvent(buffer, item []byte) ([]byte, error) {
+	event, err := schema.DecodeOrderView(item)
+	if err != nil {
+		return buffer, err
+	}
+	id := event.Record.GetOrderID()
+	buffer, _ = id.AppendText(append(buffer, `{"event_id":"`...)) // AppendText never fails.
+	if event.IsRefunded {
+		buffer = append(buffer, `-refunded","type":"order.refunded"`...)
+	} else {
+		buffer = append(buffer, `-committed","type":"order.committed"`...)
+	}
+	buffer = append(appendOrderID(buffer, `,"order_id":`, id), `,"order":`...)
+	buffer, err = r.appendOrder(buffer, &event.Record, event.IsRefunded)
+	return append(buffer, '}'), err
+}
+
+// AppendCharge appends an encoded Charge.
+func (*Renderer) AppendCharge(buffer, item []byte) ([]byte, error) {
+	charge, err := schema.DecodeCharge(item)
+	buffer = appendString(appendOrderID(buffer, `{"order_id":`, charge.GetOrderID()), `,"customer_id":`, charge.Customer)
+	buffer = appendTimestamp(AppendInteger(buffer, `,"amount":`, charge.Amount), `,"created_at":`, charge.CreatedAt)
+	return append(appendStatus(buffer, charge.IsRefunded), '}'), err
+}
+
+// AppendAccount appends an encoded Row of a payment group.
+func (*Renderer) AppendAccount(buffer, item []byte) ([]byte, error) {
+	row, err := schema.DecodeRow(item)
+	return append(AppendInteger(appendString(buffer, `{"customer_id":`, row.Name), `,"balance":`, row.Quantity), '}'), err
+}
+
+// AppendSKU appends an encoded Row of an inventory group.
+func (*Renderer) AppendSKU(buffer, item []byte) ([]byte, error) {
+	row, err := schema.DecodeRow(item)
+	buffer = AppendInteger(appendCatalogMembers(buffer, &row), `,"stock":`, row.Quantity)
+	if row.PurchaseLimit == schema.NoPurchaseLimit {
+		return append(buffer, `,"purchase_limit":null}`...), err
+	}
+	return append(AppendInteger(buffer, `,"purchase_limit":`, row.PurchaseLimit), '}'), err
+}
+
+// AppendAvailability appends an encoded Availability.
+func (*Renderer) AppendAvailability(buffer, item []byte) ([]byte, error) {
+	availability, err := schema.DecodeAvailability(item)
+	buffer = AppendInteger(appendCatalogMembers(buffer, &availability.Row), `,"min_stock":`, availability.MinStock)
+	return append(AppendInteger(buffer, `,"max_stock":`, availability.MaxStock), '}'), err
+}
+
+func appendCatalogMembers(buffer []byte, row *schema.Row) []byte {
+	buffer = AppendInteger(appendString(buffer, `{"sku":`, row.Name), `,"price":`, row.Price)
+	return AppendBool(buffer, `,"on_sale":`, row.OnSale)
+}

@@ -1,0 +1,183 @@
+// Package api serves the HTTP API: it authenticates, validates, selects the group of each request, and renders JSON.
+// The groups trust every schema.Request that it sends.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+
+	"github.com/valyala/fasthttp"
+
+	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/gateway"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+// Backend is the rest of the node. All methods are called concurrently.
+type Backend interface {
+	// Execute blocks until every call has its Response. It routes, batches and resends.
+	Execute(calls []gateway.Call)
+	// IsOverloaded reports whether a new write would be shed. It precedes the parsing of every write.
+	IsOverloaded() bool
+	GetStatus() control.Status
+	// GetLeader returns a hint.
+	GetLeader(layout.GroupID) layout.NodeID
+	// CheckReady returns an error while the node cannot reach the quorums that a checkout needs.
+	CheckReady() error
+	GetFaults() control.Faults
+	SetFaults(control.Faults) error
+	// TrustDisk ends a replica's wait for disk verification.
+	TrustDisk(groupName string) error
+	// WriteMetrics writes Prometheus text, which follows this package's own.
+	WriteMetrics(io.Writer)
+}
+
+// Options configures a Server.
+type Options struct {
+	Config  *cluster.Config
+	Node    layout.NodeID
+	Backend Backend
+	Logger  *slog.Logger
+	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
+	EnableFaultInjection bool
+}
+
+// Server is one node's HTTP API.
+type Server struct {
+	backend  Backend
+	logger   *slog.Logger
+	node     layout.NodeID
+	layout   *layout.Layout
+	settings atomic.Pointer[settings]
+
+	routes   []route
+	unrouted route
+	metrics  metrics.Registry
+	// bufferedBytes is the sum of all requests' reservations against maxBufferedBytes.
+	bufferedBytes atomic.Int64
+
+	listener   *listener
+	httpServer *fasthttp.Server
+	stopped    chan struct{}
+}
+
+// settings is what Reload replaces.
+type settings struct {
+	config                        *cluster.Config
+	adminTokens, storefrontTokens [][]byte
+	// serverTLS is nil for plain HTTP.
+	serverTLS *tls.Config
+}
+
+// Listen binds the node's API address and serves in the background.
+func Listen(options Options) (*Server, error) {
+	s, err := newServer(options)
+	if err != nil {
+		return nil, err
+	}
+	address := options.Config.Nodes[options.Node].APIAddress
+	socket, err := listenTCP(address)
+	if err != nil {
+		return nil, fmt.Errorf("listen on api_address %s: %w", address, err)
+	}
+	s.serve(socket, computeConnectionLimit(getDescriptorLimit(), len(options.Config.Nodes)))
+	return s, nil
+}
+
+func newServer(options Options) (*Server, error) {
+	s := &Server{backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout, stopped: make(chan struct{})}
+	if s.logger == nil {
+		s.logger = slog.Default()
+	}
+	s.registerRoutes(options.EnableFaultInjection)
+	return s, s.Reload(options.Config)
+}
+
+func (s *Server) serve(socket net.Listener, connectionLimit int) {
+	s.listener = &listener{Listener: socket, limit: connectionLimit, getTLS: func() *tls.Config { return s.settings.Load().serverTLS }}
+	s.httpServer = &fasthttp.Server{
+		Handler:      s.handleRequest,
+		ErrorHandler: s.handleProtocolError,
+		ConnState:    setReadDeadline,
+		Logger:       debugLogger{s.logger},
+		WriteTimeout: transferTimeout,
+		// The header limit. An event cursor grows with the number of order groups.
+		ReadBufferSize: 8<<10 + 16*len(s.layout.ListGroups(layout.Order)),
+		// The handler reads the body, after authentication and against the endpoint's limit.
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		CloseOnShutdown:              true,
+		// Parse errors must not quote the headers, which have the token.
+		SecureErrorLogMessage: true,
+	}
+	go func() {
+		defer close(s.stopped)
+		if err := s.httpServer.Serve(s.listener); err != nil {
+			s.logger.Error("HTTP server stopped", "error", err)
+		}
+	}()
+	s.listener.waitForAccept()
+}
+
+// Reload applies new tokens, a new API certificate and new node addresses. Open connections stay open.
+// After an error, the previous settings remain.
+func (s *Server) Reload(config *cluster.Config) error {
+	if int(s.node) >= len(config.Nodes) {
+		return fmt.Errorf("node index %d is not among the configuration's %d nodes", s.node, len(config.Nodes))
+	}
+	tokens, err := config.LoadTokens()
+	if err != nil {
+		return fmt.Errorf("load API tokens: %w", err)
+	}
+	serverTLS, err := config.LoadAPIServerTLS(config.Nodes[s.node])
+	if err != nil {
+		return fmt.Errorf("load API certificate: %w", err)
+	}
+	s.settings.Store(&settings{
+		config: config, serverTLS: serverTLS,
+		adminTokens: convertTokens(tokens.Admin), storefrontTokens: convertTokens(tokens.Storefront),
+	})
+	return nil
+}
+
+// Shutdown stops accepting connections and waits for the requests in flight, or for the end of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	err := s.httpServer.ShutdownWithContext(ctx)
+	<-s.stopped
+	return err
+}
+
+// handleProtocolError answers a request that is not valid HTTP. The connection closes afterwards.
+func (s *Server) handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
+	outcome, detail := render.Outcome(schema.InvalidRequest), "the request line or headers are not valid HTTP/1.1"
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
+		outcome, detail = render.RequestTooLarge, fmt.Sprintf("the request line and headers exceed %d bytes", s.httpServer.ReadBufferSize)
+	}
+	if isTimeout(err) {
+		outcome, detail = render.RequestTimeout, ""
+	} else {
+		unwrapConnection(ctx.Conn()).hasUnreadInput.Store(true)
+	}
+	s.unrouted.metrics.Outcomes[outcome].Add(1)
+	ctx.SetStatusCode(outcome.GetStatusCode())
+	ctx.SetContentType(problemContentType)
+	ctx.SetBody(render.AppendProblem(nil, outcome, detail))
+}
+
+// debugLogger keeps fasthttp's reports of clients' errors out of the default log, which clients could flood.
+type debugLogger struct{ logger *slog.Logger }
+
+func (l debugLogger) Printf(format string, arguments ...any) {
+	l.logger.Debug("HTTP connection failed", "error", fmt.Sprintf(format, arguments...))
+}
