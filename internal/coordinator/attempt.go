@@ -1,0 +1,169 @@
+package coordinator
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/stream"
+)
+
+type phase uint8
+
+const (
+	voting    phase = iota
+	concluded       // the decision is known; a commit may wait for earlier attempts of its customer
+	proposed
+	applied
+)
+
+// abortAttempt is the code of a decision that stores no outcome.
+const abortAttempt = schema.Unavailable
+
+// leg is one participant's part of an attempt.
+type leg struct {
+	stream  *outgoingStream
+	changes []plannedChange
+	// isFirst marks the legs that must vote Yes before the others are sent.
+	isFirst, isSent bool
+	verdict         stream.Verdict
+}
+
+// attempt is one run of two-phase commit.
+type attempt struct {
+	transaction *transaction
+	sequence    uint64
+	startedAt   time.Time
+	phase       phase
+	// code and sku are the decision, from the phase concluded on.
+	code schema.Code
+	sku  []byte
+	legs []leg
+	// purchaseLimits joins the details of inventory's Yes votes.
+	purchaseLimits []byte
+	createdCount   uint64
+
+	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
+	predecessorCount int
+	successors       []*attempt
+	isCleared        bool
+	// previousCommit links the proposed, unapplied commits with one customer hash, newest first.
+	previousCommit *attempt
+
+	firstLegs [2]leg
+}
+
+func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
+	a := &t.firstAttempt
+	if a.transaction != nil {
+		a = new(attempt)
+	}
+	a.transaction, a.sequence, a.startedAt = t, l.firstSequence+uint64(len(l.attempts)), now
+	t.attempt, l.attempts = a, append(l.attempts, a)
+	l.attemptCount++
+	return a
+}
+
+// startAttempt sends the first prepares, unless a participant is unreachable: reservations at the others would only block stock.
+func (l *leader) startAttempt(now time.Time, t *transaction) {
+	if l.expireTransaction(now, t) {
+		return
+	}
+	for i := range t.changes {
+		if s := t.changes[i].stream; !s.isReachable(now) {
+			s.parked = append(s.parked, t)
+			return
+		}
+	}
+	a := l.newAttempt(now, t)
+	a.legs = a.firstLegs[:0]
+	for start, end := 0, 1; start < len(t.changes); end++ {
+		if end == len(t.changes) || t.changes[end].stream != t.changes[start].stream {
+			a.legs = append(a.legs, leg{stream: t.changes[start].stream, changes: t.changes[start:end]})
+			start = end
+		}
+	}
+	l.sendPrepares(now, a, l.selectFirstLegs(now, a))
+}
+
+func (l *leader) sendPrepares(now time.Time, a *attempt, onlyFirst bool) {
+	t := a.transaction
+	for i := range a.legs {
+		leg := &a.legs[i]
+		if leg.isSent || (onlyFirst && !leg.isFirst) {
+			continue
+		}
+		leg.isSent = true
+		l.prepare = stream.Prepare{Sequence: a.sequence, Changes: l.prepare.Changes[:0]}
+		for _, change := range leg.changes {
+			l.prepare.Changes = append(l.prepare.Changes, change.Change)
+		}
+		if leg.stream.isPayment {
+			l.prepare.CreatedAt, l.prepare.Order = a.startedAt.UnixMilli(), t.refundedOrder.Attempt
+			for _, change := range leg.changes {
+				l.enqueueBehindCustomer(a, l.table.HashName(change.Name))
+			}
+		}
+		l.buffer = l.prepare.Append(l.buffer[:0])
+		leg.stream.addPrepare(now, l.buffer)
+	}
+}
+
+// enqueueBehindCustomer fixes an attempt's position among its customer's, in the order that the payment group sees.
+func (l *leader) enqueueBehindCustomer(a *attempt, customerHash uint64) {
+	if previous := l.lastByCustomer[customerHash]; previous != nil && previous != a {
+		previous.successors = append(previous.successors, a)
+		a.predecessorCount++
+	}
+	l.lastByCustomer[customerHash] = a
+}
+
+func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *stream.Vote) {
+	index := vote.Sequence - l.firstSequence
+	if index >= uint64(len(l.attempts)) || l.attempts[index] == nil || l.attempts[index].phase != voting {
+		return
+	}
+	a := l.attempts[index]
+	isAwaitingVote, hasUnsentLeg := false, false
+	for i := range a.legs {
+		leg := &a.legs[i]
+		if leg.stream == from {
+			leg.verdict = vote.Verdict
+			l.hints.observeVote(now, l.table, leg, vote)
+		}
+		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.isSent && leg.verdict == 0), hasUnsentLeg || !leg.isSent
+	}
+	switch vote.Verdict {
+	case stream.No:
+		if !from.isPayment {
+			a.sku = vote.Detail
+		}
+		l.concludeAttempt(a, vote.Code)
+		return
+	case stream.Yes:
+		if reader := codec.NewReader(vote.Detail); a.transaction.operation == schema.CreateAccounts {
+			a.createdCount += reader.ReadUint()
+		} else {
+			a.purchaseLimits = append(a.purchaseLimits, vote.Detail...)
+		}
+	default:
+		a.transaction.contendedAt = from
+		l.concludeAttempt(a, abortAttempt)
+		return
+	}
+	if !isAwaitingVote && hasUnsentLeg {
+		l.sendPrepares(now, a, false)
+	} else if !isAwaitingVote {
+		l.concludeAttempt(a, schema.OK)
+	}
+}
+
+// declineTransaction decides a transaction that has no proposed outcome, without asking any participant.
+func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.Code) {
+	a := t.attempt
+	if a == nil {
+		a = l.newAttempt(now, t)
+	}
+	a.sku = nil
+	l.concludeAttempt(a, code)
+}

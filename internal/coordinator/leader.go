@@ -1,0 +1,161 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/replication"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/stream"
+)
+
+const (
+	// attemptTimeout bounds how long an unreachable participant keeps reservations at the others.
+	attemptTimeout = time.Second
+	// transactionTimeout is the time after its last request at which a transaction stops making attempts.
+	transactionTimeout = 5 * time.Second
+	sweepInterval      = 10 * time.Millisecond
+)
+
+// leader is the state of one term as coordinator. None of it survives the term: the log and the participants have what matters.
+type leader struct {
+	*Coordinator
+	proposer *replication.Proposer
+	term     uint64
+
+	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
+	transactions map[uint64]*transaction
+	creations    []*transaction
+	load         int
+	// retries wait for their backoff, in no order.
+	retries []*transaction
+	retryAt time.Time
+
+	// attempts[i] has the sequence firstSequence+i, or is nil if its decision is applied. attempts[0] is not nil.
+	attempts      []*attempt
+	firstSequence uint64
+	attemptCount  int
+	// expirySequence is the first attempt whose timeout has not been checked.
+	expirySequence uint64
+	// proposed has the attempts whose decisions are not yet applied, in log order.
+	proposed []*attempt
+	// lastByCustomer and lastCommitByCustomer are keyed by the customer's hash; a collision only delays a commit.
+	lastByCustomer       map[uint64]*attempt
+	lastCommitByCustomer map[uint64]*attempt
+	// ready is the work list of advanceAttempts.
+	ready []*attempt
+	// heldAttempts and heldDeliveries are stopped by a Hold.
+	heldAttempts, heldDeliveries []*attempt
+
+	streams        []*outgoingStream
+	streamsByGroup map[layout.GroupID]*outgoingStream
+	hints          stockHints
+	sweepAt        time.Time
+
+	// Scratch space.
+	request schema.Request
+	prepare stream.Prepare
+	buffer  []byte
+}
+
+func newLeader(now time.Time, c *Coordinator, proposer *replication.Proposer) *leader {
+	l := &leader{
+		Coordinator: c, proposer: proposer, term: proposer.GetTerm(), firstSequence: 1,
+		transactions: map[uint64]*transaction{}, lastByCustomer: map[uint64]*attempt{}, lastCommitByCustomer: map[uint64]*attempt{},
+		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
+	}
+	for _, participant := range c.layout.ListParticipants(c.group.ID) {
+		s := newOutgoingStream(now, l, participant)
+		l.streams, l.streamsByGroup[participant] = append(l.streams, s), s
+	}
+	return l
+}
+
+func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
+	return l.streamsByGroup[l.layout.FindGroup(kind, layout.HashSlot(name))]
+}
+
+func (l *leader) flush(now time.Time) (wakeAt time.Time) {
+	if len(l.retries) > 0 && !now.Before(l.retryAt) {
+		l.startRetries(now)
+	}
+	if !now.Before(l.sweepAt) {
+		l.sweepAt = now.Add(sweepInterval)
+		l.abortExpiredAttempts(now)
+		for _, s := range l.streams {
+			s.sweep(now)
+		}
+	}
+	isBusy := l.attemptCount > 0
+	for _, s := range l.streams {
+		s.startParked(now)
+	}
+	for _, s := range l.streams {
+		wakeAt = message.GetEarlier(wakeAt, s.flush(now))
+		isBusy = isBusy || len(s.unanswered) > 0 || len(s.parked) > 0
+	}
+	if len(l.retries) > 0 {
+		wakeAt = message.GetEarlier(wakeAt, l.retryAt)
+	}
+	if isBusy {
+		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)
+	}
+	return wakeAt
+}
+
+func (l *leader) abortExpiredAttempts(now time.Time) {
+	for l.expirySequence = max(l.expirySequence, l.firstSequence); !l.hold.isActive(); l.expirySequence++ {
+		index := l.expirySequence - l.firstSequence
+		if index == uint64(len(l.attempts)) {
+			return
+		}
+		if a := l.attempts[index]; a != nil && a.phase == voting {
+			if now.Sub(a.startedAt) < attemptTimeout {
+				return
+			}
+			l.concludeAttempt(a, abortAttempt)
+		}
+	}
+}
+
+// releaseHeld continues what the current Hold no longer stops.
+func (l *leader) releaseHeld(now time.Time) {
+	for _, a := range l.attempts {
+		if a != nil && a.phase == voting {
+			a.startedAt = now
+		}
+	}
+	if !l.hold.Delivery {
+		for _, a := range l.heldDeliveries {
+			l.deliverDecision(now, a)
+		}
+		l.heldDeliveries = nil
+	}
+	held := l.heldAttempts
+	l.heldAttempts = nil
+	for _, a := range held {
+		l.advanceAttempts(a)
+	}
+}
+
+// refuseWaiters sends every waiting request back to its gateway, which asks the next leader for the outcome.
+func (l *leader) refuseWaiters() {
+	transactions := l.creations
+	hashes := make([]uint64, 0, len(l.transactions))
+	for hash := range l.transactions {
+		hashes = append(hashes, hash)
+	}
+	slices.Sort(hashes) // The order of messages must not depend on map iteration.
+	for _, hash := range hashes {
+		for t := l.transactions[hash]; t != nil; t = t.nextWithHash {
+			transactions = append(transactions, t)
+		}
+	}
+	for _, t := range transactions {
+		for _, w := range t.waiters {
+			l.responder.RespondCode(w.caller, schema.NotLeader)
+		}
+	}
+}

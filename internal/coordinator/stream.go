@@ -1,0 +1,182 @@
+package coordinator
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/routing"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/stream"
+)
+
+const (
+	maxBatchBytes = 128 << 10
+	// minBatchInterval spaces the batches of a busy stream.
+	minBatchInterval = time.Millisecond
+	// inventoryMessageInterval keeps an inventory leader, which hears from every order group, at a bounded message rate.
+	inventoryMessageInterval = 200 * time.Microsecond
+	maxBatchInterval         = 12 * time.Millisecond
+	// decisionDelay is how long decisions wait for a prepare to travel with.
+	decisionDelay = time.Millisecond
+	// unreachableTimeout is the silence after which no new attempt uses the participant.
+	unreachableTimeout = 100 * time.Millisecond
+	resendInterval     = 100 * time.Millisecond
+	maxResendShift     = 2
+	minResendInterval  = 20 * time.Millisecond
+	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
+	maxStartCount = 2048
+)
+
+// outgoingStream is this term's stream to one participant.
+type outgoingStream struct {
+	leader    *leader
+	group     layout.GroupID
+	isPayment bool
+	interval  time.Duration
+	// isOpen is set once the decisions for earlier terms are in the stream, ahead of every prepare of this term.
+	isOpen bool
+
+	// items will form the next batch, at flushAt.
+	items           []byte
+	flushAt, sentAt time.Time
+	// unanswered[i] is the payload of batch firstNumber+i, or nil if it is answered. unanswered[0] is not nil.
+	unanswered  [][]byte
+	firstNumber uint64
+	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
+	progressAt, resentAt time.Time
+	resendCount          int
+	// parked has the transactions that wait for the participant to be reachable.
+	parked []*transaction
+}
+
+func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
+	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, interval: minBatchInterval, firstNumber: stream.OpeningNumber}
+	if !s.isPayment {
+		s.interval = min(max(s.interval, time.Duration(len(l.layout.ListGroups(layout.Order)))*inventoryMessageInterval), maxBatchInterval)
+	}
+	s.sendBatch(now)
+	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
+	l.tracker.Query(now, group)
+	return s
+}
+
+func (s *outgoingStream) isReachable(now time.Time) bool {
+	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < unreachableTimeout)
+}
+
+func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
+	s.items = codec.AppendBytes(append(s.items, byte(stream.PrepareItem)), prepare)
+	s.scheduleBatch(now, now)
+}
+
+func (s *outgoingStream) addDecision(now time.Time, id schema.AttemptID, isCommit bool) {
+	s.items = stream.AppendDecision(s.items, id, isCommit)
+	s.scheduleBatch(now, now.Add(decisionDelay))
+}
+
+func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
+	if s.flushAt = message.GetEarlier(s.flushAt, flushAt); len(s.items) >= maxBatchBytes {
+		s.sendBatch(now)
+	}
+}
+
+func (s *outgoingStream) flush(now time.Time) time.Time {
+	if len(s.items) == 0 {
+		return time.Time{}
+	}
+	dueAt := s.flushAt
+	if earliest := s.sentAt.Add(s.interval); len(s.unanswered) > 0 && earliest.After(dueAt) {
+		dueAt = earliest
+	}
+	if now.Before(dueAt) {
+		return dueAt
+	}
+	s.sendBatch(now)
+	return time.Time{}
+}
+
+func (s *outgoingStream) sendBatch(now time.Time) {
+	l := s.leader
+	header := stream.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
+	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
+	if len(s.unanswered) == 0 {
+		s.progressAt = now
+	}
+	s.unanswered, s.items, s.flushAt, s.sentAt = append(s.unanswered, payload), s.items[:0], time.Time{}, now
+	l.outbox.Send(l.tracker.GetLeader(s.group), payload)
+}
+
+// resendBatches sends the unanswered batches again, from firstNumber upward.
+func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
+	s.resentAt = now
+	for i, payload := range s.unanswered {
+		if payload != nil && s.firstNumber+uint64(i) >= firstNumber {
+			s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), payload)
+		}
+	}
+}
+
+func (s *outgoingStream) sweep(now time.Time) {
+	for len(s.parked) > 0 && s.leader.expireTransaction(now, s.parked[0]) {
+		s.parked[0], s.parked = nil, s.parked[1:]
+	}
+	silence := now.Sub(s.progressAt)
+	if len(s.unanswered) == 0 || silence < routing.SuspicionTimeout {
+		return
+	}
+	s.leader.tracker.Query(now, s.group)
+	if silence >= resendInterval && now.Sub(s.resentAt) >= resendInterval<<min(s.resendCount/2, maxResendShift)/2 {
+		s.resendCount++
+		s.resendBatches(now, 0)
+	}
+}
+
+func (s *outgoingStream) startParked(now time.Time) {
+	for count := 0; count < maxStartCount && len(s.parked) > 0 && s.isReachable(now); count++ {
+		t := s.parked[0]
+		s.parked[0], s.parked = nil, s.parked[1:]
+		s.leader.startAttempt(now, t)
+	}
+}
+
+func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
+	header, status := stream.ReadHeader(reader), stream.Status(reader.ReadUint8())
+	s := l.streamsByGroup[header.Group]
+	if s == nil || header.Term != l.term || reader.Err() != nil {
+		return
+	}
+	switch index := header.Number - s.firstNumber; {
+	case status == stream.NotLeader:
+		l.tracker.Query(now, s.group)
+	case status == stream.Gap:
+		if now.Sub(s.resentAt) >= minResendInterval {
+			s.resendBatches(now, header.Number)
+		}
+	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
+		s.unanswered[index] = nil
+		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
+			s.unanswered, s.firstNumber, s.progressAt, s.resendCount = s.unanswered[1:], s.firstNumber+1, now, 0
+		}
+		if header.Number == stream.OpeningNumber {
+			s.resolveEarlierTerms(now, reader)
+		}
+		for reader.HasMore() {
+			if vote := stream.ReadVote(reader); reader.Err() == nil {
+				l.receiveVote(now, s, &vote)
+			}
+		}
+	}
+}
+
+// resolveEarlierTerms answers a participant's list of unresolved attempts. It looks up the attempt, not its key:
+// the key may have committed in a later attempt, and would then be charged twice.
+func (s *outgoingStream) resolveEarlierTerms(now time.Time, attempts *codec.Reader) {
+	for attempts.HasMore() {
+		if id := schema.ReadAttemptID(attempts); attempts.Err() == nil {
+			s.addDecision(now, id, s.leader.table.IsCommitted(id))
+		}
+	}
+	s.isOpen = true
+}

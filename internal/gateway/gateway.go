@@ -1,0 +1,195 @@
+// Package gateway sends a node's requests to the leaders of their groups, and sends them again until they are answered.
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/routing"
+	"heathmoor.example/checkoutdb/internal/rpc"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+const (
+	// DefaultTimeout is the time after which an unanswered call completes as Unavailable.
+	DefaultTimeout = 5 * time.Second
+	sweepInterval  = 20 * time.Millisecond
+	// firstResendDelay covers lost messages; a change of leader causes an immediate resend. The delay doubles each time.
+	firstResendDelay = 250 * time.Millisecond
+	// creationResendDelay is longer because a repeated creation counts its own rows as existing.
+	creationResendDelay = 2 * time.Second
+	refusalResendDelay  = 40 * time.Millisecond
+)
+
+// Submission is the event that starts calls.
+type Submission struct {
+	Calls   []Call
+	Timeout time.Duration
+	// OnDone runs in the gateway when every call has its Response.
+	OnDone         func()
+	remainingCount int
+	deadline       time.Time
+}
+
+type pendingCall struct {
+	call       *Call // nil once it has completed
+	submission *Submission
+	resendAt   time.Time
+	sendCount  int
+	// isRefused means that the last copy reached a replica that did not act on it.
+	isRefused bool
+}
+
+type groupTraffic struct {
+	pendingCount int
+	progressAt   time.Time
+}
+
+// Gateway is the actor at message.GatewayPort.
+type Gateway struct {
+	tracker   *routing.Tracker
+	requester *rpc.Requester
+	// pending[i] has the request ID firstID+i.
+	pending []pendingCall
+	firstID uint64
+	groups  []groupTraffic
+	sweepAt time.Time
+}
+
+// New returns a Gateway.
+func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
+	return &Gateway{
+		tracker: routing.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
+		// A response to an earlier process of this node must not match a request of this one.
+		firstID: random.Uint64() >> 2,
+	}
+}
+
+// GetLeader returns a group's presumed leader. Any goroutine may call it.
+func (g *Gateway) GetLeader(group layout.GroupID) layout.NodeID {
+	return g.tracker.GetLeader(group).Node
+}
+
+// Receive implements message.Actor.
+func (g *Gateway) Receive(now time.Time, m message.Message) {
+	if submission, isSubmission := m.Event.(*Submission); isSubmission {
+		g.startCalls(now, submission)
+		return
+	}
+	switch messageType, reader := m.Open(); messageType {
+	case message.Responses:
+		for id, response := range rpc.ReadResponses(&reader) {
+			g.receiveResponse(now, id, response)
+		}
+	case message.LeaderHint:
+		if group, isChanged := g.tracker.ReceiveHint(&reader); isChanged {
+			g.resendCalls(now, group)
+		}
+	}
+}
+
+func (g *Gateway) startCalls(now time.Time, submission *Submission) {
+	submission.remainingCount, submission.deadline = len(submission.Calls), now.Add(submission.Timeout)
+	if len(g.pending) == 0 {
+		g.sweepAt = now.Add(sweepInterval)
+	}
+	for i := range submission.Calls {
+		traffic := &g.groups[submission.Calls[i].Group]
+		if traffic.pendingCount++; traffic.pendingCount == 1 {
+			traffic.progressAt = now
+		}
+		g.pending = append(g.pending, pendingCall{call: &submission.Calls[i], submission: submission})
+		g.sendCall(now, len(g.pending)-1)
+	}
+	if len(submission.Calls) == 0 {
+		submission.OnDone()
+	}
+}
+
+func (g *Gateway) sendCall(now time.Time, index int) {
+	p := &g.pending[index]
+	delay := firstResendDelay << min(p.sendCount, 2)
+	switch schema.PeekOperation(p.call.Request) {
+	case schema.PatchSKU:
+		// A second copy could overwrite a later PATCH.
+		if p.sendCount > 0 {
+			return
+		}
+	case schema.CreateAccounts, schema.CreateSKUs:
+		delay = creationResendDelay
+	}
+	p.sendCount++
+	p.resendAt, p.isRefused = now.Add(delay), false
+	g.requester.Request(g.tracker.GetLeader(p.call.Group), g.firstID+uint64(index), p.call.Request)
+}
+
+func (g *Gateway) resendCalls(now time.Time, group layout.GroupID) {
+	for i := range g.pending {
+		if call := g.pending[i].call; call != nil && call.Group == group {
+			g.sendCall(now, i)
+		}
+	}
+}
+
+func (g *Gateway) receiveResponse(now time.Time, id uint64, response schema.Response) {
+	index := id - g.firstID
+	if index >= uint64(len(g.pending)) || g.pending[index].call == nil {
+		return
+	}
+	p := &g.pending[index]
+	if response.Code != schema.NotLeader {
+		g.groups[p.call.Group].progressAt = now
+		g.completeCall(p, response)
+		return
+	}
+	g.tracker.Query(now, p.call.Group)
+	if !p.isRefused {
+		p.isRefused, p.sendCount, p.resendAt = true, 0, now.Add(refusalResendDelay)
+	}
+}
+
+func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
+	submission := p.submission
+	p.call.Response = response
+	g.groups[p.call.Group].pendingCount--
+	*p = pendingCall{}
+	if submission.remainingCount--; submission.remainingCount == 0 {
+		submission.OnDone()
+	}
+}
+
+// Flush implements message.Actor.
+func (g *Gateway) Flush(now time.Time) time.Time {
+	if len(g.pending) > 0 && !now.Before(g.sweepAt) {
+		g.sweepAt = now.Add(sweepInterval)
+		g.sweepCalls(now)
+	}
+	for len(g.pending) > 0 && g.pending[0].call == nil {
+		g.pending = g.pending[1:]
+		g.firstID++
+	}
+	g.requester.Flush()
+	if len(g.pending) == 0 {
+		return time.Time{}
+	}
+	return g.sweepAt
+}
+
+func (g *Gateway) sweepCalls(now time.Time) {
+	for i := range g.pending {
+		switch p := &g.pending[i]; {
+		case p.call == nil:
+		case now.After(p.submission.deadline):
+			g.completeCall(p, schema.Response{Code: schema.Unavailable})
+		case now.After(p.resendAt):
+			g.sendCall(now, i)
+		}
+	}
+	for i := range g.groups {
+		if traffic := &g.groups[i]; traffic.pendingCount > 0 && now.Sub(traffic.progressAt) > routing.SuspicionTimeout {
+			g.tracker.Query(now, layout.GroupID(i))
+		}
+	}
+}

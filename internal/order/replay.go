@@ -1,0 +1,36 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+// Replay answers an encoded keyed request from the encoded record that its key already has.
+func Replay(request, encoded []byte) schema.Response {
+	original := mustDecodeRecord(encoded).Request
+	operation := schema.PeekOperation(request)
+	isCancelledCheckout := operation == schema.Checkout && schema.PeekOperation(original) == schema.Cancel
+	if operation == schema.Cancel || isCancelledCheckout || isSameRequest(request, original) {
+		return schema.Response{IsReplayed: true, Body: encoded}
+	}
+	return schema.Response{Code: schema.KeyReused}
+}
+
+// isSameRequest ignores the order of a cart's lines, the only freedom that the encoding leaves.
+func isSameRequest(a, b []byte) bool {
+	return bytes.Equal(a, b) || (len(a) == len(b) && bytes.Equal(sortLines(a), sortLines(b)))
+}
+
+func sortLines(encoded []byte) []byte {
+	var request schema.Request
+	if request.Decode(encoded) != nil {
+		return encoded
+	}
+	slices.SortFunc(request.Cart.Lines, func(a, b schema.Line) int {
+		return cmp.Or(bytes.Compare(a.SKU, b.SKU), cmp.Compare(a.Quantity, b.Quantity), cmp.Compare(a.UnitPrice, b.UnitPrice))
+	})
+	return request.Append(nil)
+}

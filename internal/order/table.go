@@ -1,0 +1,129 @@
+// Package order stores an order group's outcomes, orders and events, and answers reads from them.
+package order
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/index"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
+)
+
+// Table is the applied state of one order group. Returned records are valid until the next call.
+type Table struct {
+	*index.Index
+	store state.Store
+	// events has the events of the entry that is being applied.
+	events    []byte
+	purchases purchaseCache
+	key       []byte
+	request   schema.Request
+}
+
+// NewTable returns the Table in store.
+func NewTable(store state.Store, hashSeed uint64) *Table {
+	return &Table{Index: index.New(store, hashSeed), store: store}
+}
+
+// mustDecodeRecord decodes bytes that this cluster wrote and that a checksum has covered since.
+func mustDecodeRecord(encoded []byte) schema.Record {
+	record, err := schema.DecodeRecord(encoded)
+	if err != nil {
+		panic(fmt.Sprintf("stored record %x: %v", encoded, err))
+	}
+	return record
+}
+
+func (t *Table) mustDecodeRequest(encoded []byte) *schema.Request {
+	if err := t.request.Decode(encoded); err != nil {
+		panic(fmt.Sprintf("stored request %x: %v", encoded, err))
+	}
+	return &t.request
+}
+
+// AddRecord stores a decision with everything that derives from it.
+func (t *Table) AddRecord(encoded []byte) {
+	record := mustDecodeRecord(encoded)
+	t.key = record.Attempt.AppendKey(t.key[:0])
+	t.store.Put(state.Outcomes, t.key, encoded)
+	operation, owner, key := schema.PeekKey(record.Request)
+	if !operation.IsKeyed() {
+		return
+	}
+	ownerHash := t.HashName(owner)
+	t.Add(state.KeyIndex, t.HashKey(ownerHash, key), record.Attempt)
+	switch {
+	case record.Code != schema.OK:
+	case operation == schema.Checkout:
+		t.Add(state.CustomerIndex, ownerHash, record.Attempt)
+		t.events = record.Attempt.Append(codec.AppendBool(t.events, false))
+		t.updatePurchases(owner, record.Attempt, +1)
+	case operation == schema.Refund:
+		orderID := t.mustDecodeRequest(record.Request).Order
+		t.MarkRefunded(orderID)
+		t.events = orderID.Attempt.Append(codec.AppendBool(t.events, true))
+		t.updatePurchases(owner, orderID.Attempt, -1)
+	}
+}
+
+// FinishEntry stores the events of the records that were added since the last call.
+func (t *Table) FinishEntry(logIndex uint64) {
+	if len(t.events) > 0 {
+		t.key = binary.BigEndian.AppendUint64(t.key[:0], logIndex)
+		t.store.Put(state.Events, t.key, t.events)
+		t.events = t.events[:0]
+	}
+}
+
+// GetRecord returns the encoded decision of an attempt, or nil.
+func (t *Table) GetRecord(id schema.AttemptID) []byte {
+	t.key = id.AppendKey(t.key[:0])
+	if encoded, isFound := t.store.Get(state.Outcomes, t.key); isFound {
+		return encoded
+	}
+	return nil
+}
+
+// IsCommitted reports whether a stored commit names exactly this attempt.
+func (t *Table) IsCommitted(id schema.AttemptID) bool {
+	encoded := t.GetRecord(id)
+	return encoded != nil && mustDecodeRecord(encoded).Code == schema.OK
+}
+
+// HaveSameKey reports whether two encoded requests use the same key of the same customer or SKU.
+func HaveSameKey(a, b []byte) bool {
+	operationA, ownerA, keyA := schema.PeekKey(a)
+	operationB, ownerB, keyB := schema.PeekKey(b)
+	return (operationA == schema.Adjustment) == (operationB == schema.Adjustment) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
+}
+
+// FindOutcome returns the encoded record for the key of an encoded request, or nil.
+func (t *Table) FindOutcome(keyHash uint64, request []byte) []byte {
+	for _, id := range t.List(state.KeyIndex, keyHash, schema.AttemptID{}, math.MaxInt) {
+		if encoded := t.GetRecord(id); HaveSameKey(mustDecodeRecord(encoded).Request, request) {
+			return encoded
+		}
+	}
+	return nil
+}
+
+func isOrder(encoded []byte) bool {
+	record := mustDecodeRecord(encoded)
+	return record.Code == schema.OK && schema.PeekOperation(record.Request) == schema.Checkout
+}
+
+// FindOrder returns the encoded record of an order, or nil.
+func (t *Table) FindOrder(id schema.OrderID) []byte {
+	encoded := t.GetRecord(id.Attempt)
+	if encoded == nil || !isOrder(encoded) {
+		return nil
+	}
+	if record := mustDecodeRecord(encoded); record.GetOrderID() != id {
+		return nil
+	}
+	return encoded
+}

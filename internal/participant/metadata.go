@@ -1,0 +1,46 @@
+package participant
+
+import (
+	"maps"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+// EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
+func (p *Participant) EncodeMetadata() []byte {
+	var buffer []byte
+	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
+		s := p.escrow.sources[group]
+		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(len(s.reservations))} {
+			buffer = codec.AppendUint(buffer, field)
+		}
+		for _, id := range s.listAttempts() {
+			r := s.reservations[id]
+			buffer = codec.AppendBytes(codec.AppendBytes(id.Append(buffer), r.encoded), r.detail)
+		}
+	}
+	return buffer
+}
+
+// Restore implements replication.StateMachine. Waiting reads are dropped; their gateways send them again.
+func (p *Participant) Restore(metadata []byte) error {
+	p.escrow = escrow{sources: map[layout.GroupID]*source{}, rows: map[string]*reservedRow{}}
+	reader := codec.NewReader(slices.Clone(metadata))
+	for reader.HasMore() {
+		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
+		s.term, s.position = reader.ReadUint(), reader.ReadUint()
+		for range reader.ReadCount() {
+			id := schema.ReadAttemptID(&reader)
+			r, err := p.openReservation(reader.ReadBytes())
+			if err != nil {
+				return err
+			}
+			r.detail = reader.ReadBytes()
+			p.reserve(s, id, r)
+		}
+	}
+	return reader.Err()
+}

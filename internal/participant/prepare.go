@@ -1,0 +1,178 @@
+package participant
+
+import (
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/stream"
+)
+
+// openRow returns a row with its reservations. If it has none, the caller must reserve it or call closeRow.
+func (p *Participant) openRow(name []byte) *reservedRow {
+	if row := p.escrow.rows[string(name)]; row != nil {
+		return row
+	}
+	row := takeFree(&p.escrow.freeRows)
+	row.Row, row.exists = p.loadRow(name)
+	return row
+}
+
+// closeRow forgets a row that has no reservations.
+func (p *Participant) closeRow(row *reservedRow) {
+	if row.reservationCount > 0 {
+		return
+	}
+	if row.key != "" {
+		delete(p.escrow.rows, row.key)
+	}
+	*row = reservedRow{}
+	addFree(&p.escrow.freeRows, row)
+}
+
+// evaluateChange returns the verdict on one change, with the decline of a No.
+func (p *Participant) evaluateChange(change *stream.Change, row *reservedRow) (stream.Verdict, schema.Code) {
+	absentCode, shortageCode := schema.UnknownSKU, schema.OutOfStock
+	if p.isPayment {
+		absentCode, shortageCode = schema.UnknownAccount, schema.InsufficientFunds
+	}
+	isOpening := p.isPayment && change.Kind == stream.Supply
+	switch {
+	case row.exists:
+	case row.reservationCount > 0 && (!isOpening || row.isBeingCreated):
+		return stream.Contended, schema.OK
+	case !isOpening && change.Kind != stream.Create:
+		return stream.No, absentCode
+	}
+	if change.Kind == stream.Purchase && !p.isPayment {
+		if !row.OnSale {
+			return stream.No, schema.NotOnSale
+		}
+		if row.Price != change.Price {
+			return stream.No, schema.PriceChanged
+		}
+	}
+	lowest, highest := row.Quantity-row.debit, row.Quantity+row.credit
+	switch change.Kind {
+	case stream.Purchase, stream.Withdraw:
+		return compareBounds(change.Amount, lowest, highest, shortageCode)
+	case stream.Return, stream.Supply:
+		return compareBounds(change.Amount, schema.MaxAmount-highest, schema.MaxAmount-lowest, schema.LimitExceeded)
+	}
+	return stream.Yes, schema.OK
+}
+
+func compareBounds(amount, certain, possible int64, decline schema.Code) (stream.Verdict, schema.Code) {
+	switch {
+	case amount <= certain:
+		return stream.Yes, schema.OK
+	case amount > possible:
+		return stream.No, decline
+	}
+	return stream.Contended, schema.OK
+}
+
+// openReservation decodes a prepare into p.escrow.prepare and opens its rows, without reserving them.
+func (p *Participant) openReservation(encoded []byte) (*reservation, error) {
+	prepare := &p.escrow.prepare
+	if err := prepare.Decode(encoded); err != nil {
+		return nil, err
+	}
+	r := takeFree(&p.escrow.freeReservations)
+	r.encoded, r.createdAt, r.order = encoded, prepare.CreatedAt, prepare.Order
+	for i := range prepare.Changes {
+		change := &prepare.Changes[i]
+		r.holds = append(r.holds, hold{p.openRow(change.Name), change.Kind, change.Amount})
+	}
+	return r, nil
+}
+
+func (p *Participant) closeReservation(r *reservation) {
+	for _, h := range r.holds {
+		p.closeRow(h.row)
+	}
+	clear(r.holds)
+	*r = reservation{holds: r.holds[:0]}
+	addFree(&p.escrow.freeReservations, r)
+}
+
+// reserve adds the holds of r to their rows. The creation of an existing row holds nothing.
+func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
+	e := &p.escrow
+	kept := r.holds[:0]
+	for _, h := range r.holds {
+		if h.kind == stream.Create && h.row.exists {
+			p.closeRow(h.row)
+			continue
+		}
+		if h.row.reservationCount == 0 {
+			h.row.key = string(h.row.Name)
+			e.rows[h.row.key] = h.row
+		}
+		h.row.adjustBounds(&h, +1)
+		kept = append(kept, h)
+	}
+	e.serial++
+	e.all.reservationCount++
+	r.holds, r.serial, s.reservations[id] = kept, e.serial, r
+}
+
+// applyPrepare reserves all changes of a prepare or none.
+func (p *Participant) applyPrepare(s *source, encoded []byte) (stream.Vote, error) {
+	r, err := p.openReservation(encoded)
+	if err != nil {
+		return stream.Vote{}, err
+	}
+	prepare := &p.escrow.prepare
+	vote := stream.Vote{Sequence: prepare.Sequence, Verdict: stream.Yes}
+	for i := 0; i < len(prepare.Changes) && vote.Verdict != stream.No; i++ {
+		change, row := &prepare.Changes[i], r.holds[i].row
+		if verdict, code := p.evaluateChange(change, row); verdict != stream.Yes {
+			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
+		} else if !p.isPayment && change.Kind == stream.Purchase && row.PurchaseLimit != schema.NoPurchaseLimit {
+			r.detail = stream.AppendPurchaseLimit(r.detail, change.Name, row.PurchaseLimit-change.Amount)
+		}
+	}
+	if vote.Verdict != stream.Yes {
+		p.closeReservation(r)
+		return vote, nil
+	}
+	p.reserve(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, r)
+	if len(prepare.Changes) > 0 && prepare.Changes[0].Kind == stream.Create {
+		r.detail = codec.AppendUint(nil, uint64(len(r.holds)))
+	}
+	vote.Detail = r.detail
+	return vote, nil
+}
+
+// applyDecision does nothing for an attempt without a reservation: its prepare was refused, or it is already resolved.
+func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id schema.AttemptID, isCommit bool) {
+	r := s.reservations[id]
+	if r == nil {
+		return
+	}
+	delete(s.reservations, id)
+	var complete []*waiter
+	for i := range r.holds {
+		h := &r.holds[i]
+		h.row.adjustBounds(h, -1)
+		if !isCommit {
+			complete = h.row.notify(r.serial, nil, complete)
+			continue
+		}
+		commitHold(&h.row.Row, h)
+		h.row.exists = true
+		p.storeRow(&h.row.Row)
+		if p.isPayment {
+			p.recordCharge(coordinator, id, r, h)
+		}
+		complete = h.row.notify(r.serial, h, complete)
+	}
+	p.escrow.all.reservationCount--
+	complete = p.escrow.all.notify(r.serial, nil, complete)
+	p.closeReservation(r)
+	for _, w := range complete {
+		for _, callback := range w.callbacks {
+			callback(&w.row, w.exists)
+		}
+	}
+}

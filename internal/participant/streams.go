@@ -1,0 +1,128 @@
+package participant
+
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/stream"
+)
+
+// streamView is what a leader has proposed from one coordinator, so that it does not log duplicates and gaps.
+type streamView struct {
+	term, position uint64
+	coordinator    message.Address
+}
+
+func (p *Participant) sendReply(to message.Address, term, number uint64, status stream.Status, body []byte) {
+	payload := stream.Header{Group: p.group.ID, Term: term, Number: number}.NewPayload(message.StreamReply, 1+len(body))
+	p.outbox.Send(to, append(append(payload, byte(status)), body...))
+}
+
+func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
+	header := stream.ReadHeader(reader)
+	if reader.Err() != nil || m.From.Port != message.GetGroupPort(header.Group) {
+		return
+	}
+	if p.leader == nil {
+		p.sendReply(m.From, header.Term, header.Number, stream.NotLeader, nil)
+		return
+	}
+	var applied source
+	if s := p.escrow.sources[header.Group]; s != nil {
+		applied = *s
+	}
+	view := p.leader.streams[header.Group]
+	if view == nil {
+		view = &streamView{term: applied.term, position: applied.position}
+		p.leader.streams[header.Group] = view
+	}
+	if header.Term < view.term {
+		return
+	}
+	if header.Term > view.term {
+		view.term, view.position = header.Term, 0
+	}
+	switch view.coordinator = m.From; {
+	case header.Term == applied.term && header.Number <= applied.position:
+		p.answerDuplicate(m.From, header, &applied, reader)
+	case header.Number == view.position+1:
+		view.position++
+		p.leader.proposer.Propose(m.Payload)
+	case header.Number > view.position:
+		p.sendReply(m.From, header.Term, view.position+1, stream.Gap, nil)
+	}
+}
+
+// answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.
+func (p *Participant) answerDuplicate(to message.Address, header stream.Header, s *source, items *codec.Reader) {
+	votes := s.appendOlderAttempts(header, nil)
+	for items.HasMore() {
+		if stream.ItemType(items.ReadUint8()) != stream.PrepareItem {
+			schema.ReadAttemptID(items)
+			continue
+		}
+		if p.escrow.prepare.Decode(items.ReadBytes()) != nil {
+			return
+		}
+		vote := stream.Vote{Sequence: p.escrow.prepare.Sequence, Verdict: stream.Contended}
+		if r := s.reservations[schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}]; r != nil {
+			vote.Verdict, vote.Detail = stream.Yes, r.detail
+		}
+		votes = vote.Append(votes)
+	}
+	p.sendReply(to, header.Term, header.Number, stream.Applied, votes)
+}
+
+func (s *source) listAttempts() []schema.AttemptID {
+	ids := make([]schema.AttemptID, 0, len(s.reservations))
+	for id := range s.reservations {
+		ids = append(ids, id)
+	}
+	slices.SortFunc(ids, schema.AttemptID.Compare)
+	return ids
+}
+
+// appendOlderAttempts appends the reply to an opening batch: the unresolved attempts of earlier terms, in order.
+func (s *source) appendOlderAttempts(header stream.Header, reply []byte) []byte {
+	if header.Number == stream.OpeningNumber {
+		for _, id := range s.listAttempts() {
+			if id.Term < header.Term {
+				reply = id.Append(reply)
+			}
+		}
+	}
+	return reply
+}
+
+func (p *Participant) applyBatch(items *codec.Reader) error {
+	header := stream.ReadHeader(items)
+	s := p.escrow.getSource(header.Group)
+	if header.Term > s.term && header.Number == stream.OpeningNumber {
+		s.term, s.position = header.Term, 0
+	}
+	if header.Term != s.term || header.Number != s.position+1 {
+		return items.Err()
+	}
+	s.position++
+	p.votes = p.votes[:0]
+	for items.HasMore() {
+		itemType := stream.ItemType(items.ReadUint8())
+		if itemType != stream.PrepareItem {
+			p.applyDecision(header.Group, s, schema.ReadAttemptID(items), itemType == stream.CommitItem)
+			continue
+		}
+		vote, err := p.applyPrepare(s, items.ReadBytes())
+		if err != nil {
+			return err
+		}
+		if p.leader != nil {
+			p.votes = vote.Append(p.votes)
+		}
+	}
+	if p.leader != nil && p.leader.streams[header.Group].term == header.Term {
+		p.sendReply(p.leader.streams[header.Group].coordinator, header.Term, header.Number, stream.Applied, s.appendOlderAttempts(header, p.votes))
+	}
+	return items.Err()
+}

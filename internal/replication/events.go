@@ -1,0 +1,77 @@
+package replication
+
+import (
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/wal"
+)
+
+// Events that a driver sends to the Host.
+type (
+	// Drain hands every leadership to another node before a shutdown.
+	Drain struct{}
+	// TrustDisk lets a recovering replica continue with the reports that it has.
+	TrustDisk struct{ Group layout.GroupID }
+	// SnapshotSent ends the transfer that a SendSnapshot began.
+	SnapshotSent struct {
+		SendSnapshot
+		IsDelivered bool
+	}
+)
+
+// SendSnapshot asks the driver, at message.SnapshotPort, to copy the group's last durable checkpoint to another node.
+// The driver sends SnapshotReceived there and SnapshotSent here.
+type SendSnapshot struct {
+	Group      layout.GroupID
+	To         layout.NodeID
+	LeaderTerm uint64
+}
+
+// Events that a driver sends to a Replica.
+type (
+	// SnapshotReceived delivers a staged snapshot.
+	SnapshotReceived struct {
+		From       layout.NodeID
+		LeaderTerm uint64
+		Snapshot   state.Snapshot
+	}
+	// CheckpointSaved reports that the store has a new durable checkpoint.
+	CheckpointSaved struct{}
+)
+
+// position is a log position. Positions are ordered as Raft orders logs in an election.
+type position struct{ term, index uint64 }
+
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || (p.term == other.term && p.index < other.index)
+}
+
+// Events between the actors of this package.
+type (
+	proposal struct {
+		group layout.GroupID
+		term  uint64
+		data  []byte
+	}
+	checkpointDurable struct {
+		group    layout.GroupID
+		position position
+	}
+	snapshotInstalled struct {
+		checkpointDurable
+		from       layout.NodeID
+		leaderTerm uint64
+	}
+	// leadershipChanged has the term in which this node leads, or 0.
+	leadershipChanged struct{ term uint64 }
+	entriesCommitted  struct{ entries []wal.Entry }
+	logWrite          struct {
+		sequence uint64
+		records  []wal.Record
+	}
+	logRelease struct {
+		group layout.GroupID
+		index uint64
+	}
+	logSynced struct{ sequence uint64 }
+)

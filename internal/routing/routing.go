@@ -1,0 +1,123 @@
+// Package routing finds the leaders of groups. Everything here is a hint: a wrong leader refuses or cannot commit.
+//
+// A node learns of a leader only for the groups that it uses, and only when one stops answering. It then asks the
+// members, which also tell it about changes for a while, so that no node polls or broadcasts to the whole cluster.
+package routing
+
+import (
+	"sync/atomic"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+)
+
+const (
+	// SuspicionTimeout is the silence after which a sender should call Tracker.Query.
+	SuspicionTimeout = 60 * time.Millisecond
+	queryInterval    = 100 * time.Millisecond
+	watchDuration    = time.Second
+)
+
+type leaderView struct {
+	node      atomic.Uint32
+	term      uint64
+	queriedAt time.Time
+}
+
+// Tracker is one actor's view of the leaders.
+type Tracker struct {
+	layout  *layout.Layout
+	outbox  message.Outbox
+	leaders []leaderView
+}
+
+// NewTracker returns a Tracker that first assumes each group's preferred leader.
+func NewTracker(l *layout.Layout, outbox message.Outbox) *Tracker {
+	t := &Tracker{layout: l, outbox: outbox, leaders: make([]leaderView, len(l.Groups))}
+	for i := range l.Groups {
+		t.leaders[i].node.Store(uint32(l.Groups[i].Members[0]))
+	}
+	return t
+}
+
+// GetLeader returns the address of a group's presumed leader. Any goroutine may call it.
+func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
+	return message.Address{Node: layout.NodeID(t.leaders[group].node.Load()), Port: message.GetGroupPort(group)}
+}
+
+// Query asks the members of a group for its leader, unless it did so recently.
+func (t *Tracker) Query(now time.Time, group layout.GroupID) {
+	view := &t.leaders[group]
+	if now.Sub(view.queriedAt) < queryInterval {
+		return
+	}
+	view.queriedAt = now
+	payload := codec.AppendUint([]byte{byte(message.LeaderQuery)}, uint64(group))
+	for _, member := range t.layout.Groups[group].Members {
+		t.outbox.Send(message.Address{Node: member, Port: message.ReplicationPort}, payload)
+	}
+}
+
+// ReceiveHint processes a LeaderHint. If isChanged is true, unanswered messages to the group must be sent again.
+func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isChanged bool) {
+	index, term, member := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	if reader.Err() != nil || index >= uint64(len(t.leaders)) || member >= layout.ReplicaCount || term <= t.leaders[index].term {
+		return 0, false
+	}
+	view, node := &t.leaders[index], uint32(t.layout.Groups[index].Members[member])
+	isChanged = view.node.Swap(node) != node || view.term != 0
+	view.term = term
+	return layout.GroupID(index), isChanged
+}
+
+// Announcer answers the queries for one group on one of its members.
+type Announcer struct {
+	outbox message.Outbox
+	group  layout.GroupID
+	hint   []byte // nil while no leader is known
+	// watchers is in order of expiry, and can list an address several times.
+	watchers []watcher
+}
+
+type watcher struct {
+	address message.Address
+	expiry  time.Time
+}
+
+// NewAnnouncer returns an Announcer that knows no leader.
+func NewAnnouncer(group layout.GroupID, outbox message.Outbox) *Announcer {
+	return &Announcer{outbox: outbox, group: group}
+}
+
+// AnswerQuery replies to a LeaderQuery and subscribes its sender to changes.
+func (a *Announcer) AnswerQuery(now time.Time, from message.Address) {
+	a.removeExpired(now)
+	a.watchers = append(a.watchers, watcher{from, now.Add(watchDuration)})
+	if a.hint != nil {
+		a.outbox.Send(from, a.hint)
+	}
+}
+
+// SetLeader records the leader, as an index of the group's members or -1, and notifies the subscribers.
+func (a *Announcer) SetLeader(now time.Time, term uint64, member int) {
+	if a.hint = nil; member < 0 {
+		return
+	}
+	a.hint = codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{byte(message.LeaderHint)}, uint64(a.group)), term), uint64(member))
+	a.removeExpired(now)
+	isNotified := map[message.Address]bool{}
+	for _, w := range a.watchers {
+		if !isNotified[w.address] {
+			isNotified[w.address] = true
+			a.outbox.Send(w.address, a.hint)
+		}
+	}
+}
+
+func (a *Announcer) removeExpired(now time.Time) {
+	for len(a.watchers) > 0 && now.After(a.watchers[0].expiry) {
+		a.watchers = a.watchers[1:]
+	}
+}
