@@ -1,0 +1,91 @@
+// Command capture follows the event feed and captures or refunds a card payment for each event.
+//
+// A checkoutdb charge debits a stored balance and calls no card network. A storefront that takes cards deposits
+// the authorized amount before checkout, and a consumer like this one settles with the processor afterwards.
+//
+//	export CHECKOUTDB_TOKEN=$(cat CONFIG/admin.token)
+//	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+func main() {
+	endpoints := flag.String("endpoints", "", "comma-separated base URLs of some nodes")
+	cursorPath := flag.String("cursor-file", "capture.cursor", "file that stores the position in the feed")
+	exitWhenIdle := flag.Bool("exit-when-idle", false, "exit at the current end of the feed")
+	flag.Parse()
+	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("CHECKOUTDB_TOKEN")}
+	if err := consumeFeed(config, *cursorPath, *exitWhenIdle); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) error {
+	store, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	saved, err := os.ReadFile(cursorPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for cursor := string(saved); ; {
+		page, err := store.GetEvents(context.Background(), client.ListOptions{Cursor: cursor})
+		if err != nil {
+			return err
+		}
+		for _, event := range page.Data {
+			if err := settlePayment(event); err != nil {
+				return err
+			}
+		}
+		// Saving after the page is settled means that a crash repeats events and never skips one.
+		cursor = page.NextCursor
+		if err := saveCursor(cursorPath, cursor); err != nil {
+			return err
+		}
+		if len(page.Data) == 0 {
+			if exitWhenIdle {
+				return nil
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+}
+
+// settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
+// so that a repeated event moves no money.
+func settlePayment(event client.Event) error {
+	action := "capture"
+	if event.Type == client.EventOrderRefunded {
+		action = "refund"
+	}
+	_, err := fmt.Printf("%s %d for order %s of customer %q (key %s)\n", action, event.Order.Total, event.OrderID, event.Order.CustomerID, event.EventID)
+	return err
+}
+
+// saveCursor replaces the file atomically.
+func saveCursor(path, cursor string) error {
+	file, err := os.Create(path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(cursor)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,190 @@
+package audit
+
+import (
+	"context"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+// counterMask reduces a sum modulo 2^53, as the server does with supplied and written_off.
+const counterMask = 1<<53 - 1
+
+// sums has one wrapping sum per bucket.
+type sums []atomic.Int64
+
+// ledger holds the units or money of all orders, and of the refunded ones. Both only grow over time.
+type ledger struct{ sold, refunded sums }
+
+func newLedger() ledger {
+	return ledger{sold: make(sums, bucketCount), refunded: make(sums, bucketCount)}
+}
+
+func (l ledger) add(bucket int, quantity int64, status client.Status) {
+	l.sold[bucket].Add(quantity)
+	if status == client.StatusRefunded {
+		l.refunded[bucket].Add(quantity)
+	}
+}
+
+func (l ledger) equals(other ledger) bool {
+	for bucket := range bucketCount {
+		if l.sold[bucket].Load() != other.sold[bucket].Load() || l.refunded[bucket].Load() != other.refunded[bucket].Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// sales is one scan of all orders and charges.
+type sales struct {
+	// units is by SKU, from orders; amounts is by customer, from charges.
+	units, amounts ledger
+	// pairs is by order ID: the orders' fingerprints minus the charges'.
+	pairs          sums
+	latestCreation atomic.Int64
+}
+
+func (s *sales) listUnpairedBuckets() (buckets []int) {
+	for bucket := range s.pairs {
+		if s.pairs[bucket].Load() != 0 {
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets
+}
+
+// scanSales leaves rows created after cutoff, in Unix milliseconds, out of the pairs: under load they
+// are in only one of the two lists.
+func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*sales, error) {
+	s := &sales{units: newLedger(), amounts: newLedger(), pairs: make(sums, bucketCount)}
+	addPair := func(p payment, createdAt, sign int64) {
+		if createdAt <= cutoff {
+			s.pairs[a.getBucket(p.orderID)].Add(sign * int64(maphash.Comparable(a.seed, p)))
+		}
+		for latest := s.latestCreation.Load(); createdAt > latest && !s.latestCreation.CompareAndSwap(latest, createdAt); {
+			latest = s.latestCreation.Load()
+		}
+	}
+	var refundedCount atomic.Int64
+	orderCount, chargeCount, err := a.scanOrdersAndCharges(ctx, func(order *client.Order) {
+		addPair(getOrderPayment(order), order.CreatedAt.UnixMilli(), 1)
+		for _, line := range order.Lines {
+			s.units.add(a.getBucket(line.SKU), line.Quantity, order.Status)
+		}
+		if order.Status == client.StatusRefunded {
+			refundedCount.Add(1)
+		}
+		if isFirst {
+			a.checkOrder(order)
+		}
+	}, func(charge *client.Charge) {
+		addPair(getChargePayment(charge), charge.CreatedAt.UnixMilli(), -1)
+		s.amounts.add(a.getBucket(charge.CustomerID), charge.Amount, charge.Status)
+	})
+	if isFirst {
+		a.report.OrderCount, a.report.ChargeCount, a.report.RefundedCount = orderCount, chargeCount, refundedCount.Load()
+	}
+	return s, err
+}
+
+func (a *auditor) checkOrder(order *client.Order) {
+	total, smallest := order.Tax+order.Shipping-order.Discount, min(order.Total, order.Tax, order.Shipping, order.Discount)
+	for _, line := range order.Lines {
+		total, smallest = total+line.Quantity*line.UnitPrice, min(smallest, line.Quantity, line.UnitPrice)
+	}
+	switch {
+	case smallest < 0:
+		a.addMismatch(InvalidRow, "order %s has the negative value %d", order.OrderID, smallest)
+	case total != order.Total:
+		a.addMismatch(InvalidRow, "order %s has total %d, but its parts sum to %d", order.OrderID, order.Total, total)
+	case order.Status != client.StatusCommitted && order.Status != client.StatusRefunded:
+		a.addMismatch(InvalidRow, "order %s has status %q", order.OrderID, order.Status)
+	}
+	if a.options.OnOrder != nil {
+		a.options.OnOrder(order)
+	}
+}
+
+// scanRows returns what has left the SKUs and the accounts, which unrefunded orders must account for.
+func (a *auditor) scanRows(ctx context.Context) (stock, money sums, err error) {
+	stock, money = make(sums, bucketCount), make(sums, bucketCount)
+	a.report.SKUCount, err = scanList(ctx, a.groups["inventory"], a.client.ListSKUs, func(sku *client.SKU) {
+		stock[a.getBucket(sku.SKU)].Add(sku.Supplied - sku.WrittenOff - sku.Stock)
+		if sku.Stock < 0 || sku.Price < 0 {
+			a.addMismatch(InvalidRow, "SKU %q has stock %d and price %d", sku.SKU, sku.Stock, sku.Price)
+		}
+		if a.options.OnSKU != nil {
+			a.options.OnSKU(sku)
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	a.report.AccountCount, err = scanList(ctx, a.groups["payment"], a.client.ListAccounts, func(account *client.Account) {
+		money[a.getBucket(account.CustomerID)].Add(account.Supplied - account.Balance)
+		if account.Balance < 0 {
+			a.addMismatch(InvalidRow, "account %q has balance %d", account.CustomerID, account.Balance)
+		}
+		if a.options.OnAccount != nil {
+			a.options.OnAccount(account)
+		}
+	})
+	return stock, money, err
+}
+
+type imbalance struct {
+	consumed, minimum, maximum int64
+	names                      []string
+}
+
+// findImbalances returns, by bucket, where consumed is outside what scans before and after it allow.
+func findImbalances(consumed sums, before, after ledger) map[int]*imbalance {
+	imbalances := map[int]*imbalance{}
+	for bucket := 0; bucket < bucketCount && len(imbalances) < maxMismatches/4; bucket++ {
+		minimum := before.sold[bucket].Load() - after.refunded[bucket].Load()
+		maximum := after.sold[bucket].Load() - before.refunded[bucket].Load()
+		if value := consumed[bucket].Load(); (value-minimum)&counterMask > maximum-minimum {
+			imbalances[bucket] = &imbalance{consumed: value, minimum: minimum, maximum: maximum}
+		}
+	}
+	return imbalances
+}
+
+func (a *auditor) reportStockImbalances(ctx context.Context, imbalances map[int]*imbalance) error {
+	const format = "SKU %q: supplied - written_off - stock is %d, but unrefunded orders hold %d to %d units"
+	return a.reportImbalances(imbalances, StockImbalance, format, func(addName func(string)) (int64, error) {
+		return scanList(ctx, a.groups["inventory"], a.client.ListSKUs, func(sku *client.SKU) { addName(sku.SKU) })
+	})
+}
+
+func (a *auditor) reportMoneyImbalances(ctx context.Context, imbalances map[int]*imbalance) error {
+	const format = "account %q: supplied - balance is %d, but unrefunded charges sum to %d to %d"
+	return a.reportImbalances(imbalances, MoneyImbalance, format, func(addName func(string)) (int64, error) {
+		return scanList(ctx, a.groups["payment"], a.client.ListAccounts, func(account *client.Account) { addName(account.CustomerID) })
+	})
+}
+
+// reportImbalances names all the rows of each bucket. An empty list means that the row itself is missing.
+func (a *auditor) reportImbalances(imbalances map[int]*imbalance, kind, format string, scanNames func(func(string)) (int64, error)) error {
+	if len(imbalances) == 0 {
+		return nil
+	}
+	var mutex sync.Mutex
+	_, err := scanNames(func(name string) {
+		if found := imbalances[a.getBucket(name)]; found != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			found.names = append(found.names, name)
+		}
+	})
+	for _, bucket := range slices.Sorted(maps.Keys(imbalances)) {
+		found := imbalances[bucket]
+		a.addMismatch(kind, format, found.names, found.consumed, found.minimum, found.maximum)
+	}
+	return err
+}

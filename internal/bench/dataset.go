@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+const (
+	// No run can exhaust these, so a decline for such a row is a wrong answer.
+	initialStock   = 1_000_000_000_000
+	initialBalance = 1_000_000_000_000_000
+
+	// The separator cannot occur in a prefix, so one prefix never matches another's rows.
+	skuInfix, accountInfix = ".s", ".c"
+	loadConcurrency        = 8
+)
+
+// getAccountCount includes the unfunded accounts, which follow the funded ones.
+func (d *Dataset) getAccountCount() int { return d.Accounts + d.Accounts/100 + 1 }
+
+func (d *Dataset) getSKUName(index int) string { return d.Prefix + skuInfix + strconv.Itoa(index) }
+
+func (d *Dataset) appendAccountName(buffer []byte, index int) []byte {
+	return strconv.AppendInt(append(append(buffer, d.Prefix...), accountInfix...), int64(index), 10)
+}
+
+// parseIndex returns the index of a row of this dataset, or -1.
+func (d *Dataset) parseIndex(name, infix string) int {
+	rest, hasPrefix := strings.CutPrefix(name, d.Prefix)
+	digits, hasInfix := strings.CutPrefix(rest, infix)
+	if index, err := strconv.Atoi(digits); hasPrefix && hasInfix && err == nil {
+		return index
+	}
+	return -1
+}
+
+func getPrice(skuIndex int) int64 { return 100 + int64(skuIndex)*7919%9900 }
+
+func (d *Dataset) getInitialStock(skuIndex int) int64 {
+	if skuIndex < d.SelloutSKUs {
+		return d.SelloutStock
+	}
+	return initialStock
+}
+
+func (d *Dataset) getInitialBalance(accountIndex int) int64 {
+	if accountIndex >= d.Accounts {
+		return 0
+	}
+	return initialBalance
+}
+
+// load creates the shard's part of the rows.
+func (d *Dataset) load(ctx context.Context, c *client.Client, shard Shard, loadedCount *atomic.Int64) error {
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(loadConcurrency)
+	loadRows := func(noun string, rowCount int, create func(first, count int) (client.CreateCounts, error)) {
+		end := rowCount * (shard.Index + 1) / shard.getCount()
+		for first := rowCount * shard.Index / shard.getCount(); first < end && ctx.Err() == nil; first += client.MaxBulkRows {
+			writers.Go(func() error {
+				counts, err := create(first, min(client.MaxBulkRows, end-first))
+				if err != nil {
+					return fmt.Errorf("create %s: %w", noun, err)
+				}
+				loadedCount.Add(int64(counts.Created + counts.Existing))
+				return nil
+			})
+		}
+	}
+	loadRows("SKUs", d.SKUs, func(first, count int) (client.CreateCounts, error) {
+		skus := make([]client.NewSKU, count)
+		for i := range skus {
+			skus[i] = client.NewSKU{SKU: d.getSKUName(first + i), Price: getPrice(first + i), Stock: d.getInitialStock(first + i)}
+		}
+		return c.CreateSKUs(ctx, skus)
+	})
+	loadRows("accounts", d.getAccountCount(), func(first, count int) (client.CreateCounts, error) {
+		accounts := make([]client.NewAccount, count)
+		for i := range accounts {
+			accounts[i] = client.NewAccount{CustomerID: string(d.appendAccountName(nil, first+i)), Balance: d.getInitialBalance(first + i)}
+		}
+		return c.CreateAccounts(ctx, accounts)
+	})
+	return writers.Wait()
+}

@@ -1,0 +1,155 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+const (
+	ratePerScheduler = 100_000
+	// minSleep trades send delay against wake-ups.
+	minSleep = 200 * time.Microsecond
+	// maxOverrun is how long after the end a scheduler that has fallen behind keeps sending.
+	maxOverrun          = 2 * time.Second
+	sharedRecorderCount = 32
+)
+
+// recorder is one lock stripe of the statistics.
+type recorder struct {
+	mutex sync.Mutex
+	Tally
+	unknownIndexes []int64
+}
+
+type generator struct {
+	*workload
+	// Reads and refunds have their own client, so that they cannot take the checkouts' connections.
+	checkoutClient, taskClient *client.Client
+	startedAt                  time.Time
+	checkoutPool               sync.Pool
+	tasks                      chan task
+	sharedRecorders            []*recorder
+	// nodeRecorders maps a base URL to its *recorder, which is a shared one unless Options.NodeTimeline is set.
+	nodeRecorders sync.Map
+	nodeCount     atomic.Int64
+
+	checkoutsInFlight atomic.Int64
+	answers, orders   reservoir
+	latestOrder       atomic.Pointer[sample]
+	tasksInFlight     atomic.Int64
+}
+
+func newGenerator(target client.Config, options *Options) (*generator, error) {
+	g := &generator{workload: newWorkload(options), tasks: make(chan task)}
+	for range sharedRecorderCount {
+		g.sharedRecorders = append(g.sharedRecorders, &recorder{Tally: newTally()})
+	}
+	target.RetryTimeout, target.BatchSize, target.MaxConnections = options.Timeout, 0, options.Connections/4
+	if options.Batch > 1 {
+		target.MaxConnections = options.Connections / 2
+	}
+	var err error
+	if g.taskClient, err = client.New(target); err != nil {
+		return nil, err
+	}
+	target.BatchSize, target.BatchDelay, target.MaxConnections = options.Batch, options.BatchDelay, options.Connections-target.MaxConnections
+	if g.checkoutClient, err = client.New(target); err != nil {
+		g.taskClient.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *generator) closeClients() {
+	g.checkoutClient.Close()
+	g.taskClient.Close()
+}
+
+func (g *generator) getElapsed() time.Duration { return time.Since(g.startedAt) }
+
+func (g *generator) getRecorder(endpoint string) *recorder {
+	value, exists := g.nodeRecorders.Load(endpoint)
+	if !exists {
+		r := g.sharedRecorders[g.nodeCount.Add(1)%sharedRecorderCount]
+		if g.options.NodeTimeline {
+			r = &recorder{Tally: newTally()}
+		}
+		value, _ = g.nodeRecorders.LoadOrStore(endpoint, r)
+	}
+	return value.(*recorder) //nolint:errcheck // The map holds one type.
+}
+
+// visitRecorders calls visit with each recorder locked. endpoint is empty for a shared one.
+func (g *generator) visitRecorders(visit func(endpoint string, r *recorder)) {
+	visitLocked := func(endpoint string, r *recorder) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		visit(endpoint, r)
+	}
+	for _, r := range g.sharedRecorders {
+		visitLocked("", r)
+	}
+	if g.options.NodeTimeline {
+		for endpoint, r := range g.nodeRecorders.Range {
+			visitLocked(endpoint.(string), r.(*recorder)) //nolint:errcheck // The map holds one type.
+		}
+	}
+}
+
+func (g *generator) recordNotSent(scheduledAt time.Duration, count int64) {
+	r := g.sharedRecorders[rand.IntN(sharedRecorderCount)]
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.NotSent += count
+	r.Timeline.getPoint(int(scheduledAt / g.options.Interval)).Errors += count
+}
+
+// sendLoad sends the whole schedule and waits for the answers.
+func (g *generator) sendLoad(ctx context.Context) {
+	defer context.AfterFunc(ctx, g.closeClients)()
+	requestRate := float64(time.Second) / g.period * (1 + g.options.Replays + g.options.Reads)
+	schedulerCount := min(int64(math.Ceil(requestRate/ratePerScheduler)), int64(runtime.GOMAXPROCS(0)))
+	var schedulers sync.WaitGroup
+	for first := range schedulerCount {
+		schedulers.Go(func() { g.runScheduler(ctx, first, schedulerCount) })
+	}
+	schedulers.Wait()
+	// A checkout starts its refund before it ends, so the counters are read in this order.
+	for g.checkoutsInFlight.Load() > 0 || g.tasksInFlight.Load() > 0 {
+		time.Sleep(5 * time.Millisecond)
+	}
+	close(g.tasks)
+}
+
+// runScheduler sends every stride-th checkout from index, each with its share of reads and replays.
+func (g *generator) runScheduler(ctx context.Context, index, stride int64) {
+	o, end := g.options, g.options.Warmup+g.options.Duration
+	var dueReads, dueReplays float64
+	for ; ctx.Err() == nil; index += stride {
+		scheduledAt, now := g.getScheduledTime(index), g.getElapsed()
+		if scheduledAt >= end {
+			return
+		}
+		for ; now < scheduledAt && ctx.Err() == nil; now = g.getElapsed() {
+			time.Sleep(min(max(scheduledAt-now, minSleep), 100*time.Millisecond))
+		}
+		if now > end+maxOverrun || g.checkoutsInFlight.Load() >= int64(o.MaxInFlight) {
+			g.recordNotSent(scheduledAt, 1)
+			continue
+		}
+		g.sendCheckout(index, scheduledAt, now)
+		for dueReplays += o.Replays; dueReplays >= 1; dueReplays-- {
+			g.sendReplay(scheduledAt, now)
+		}
+		for dueReads += o.Reads; dueReads >= 1; dueReads-- {
+			g.startTask(task{scheduledAt: scheduledAt})
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+// maxResolvedKeys limits the unknown outcomes that each recorder keeps for resolution after the run.
+const maxResolvedKeys = 10_000
+
+// Run loads the data, sends the load and audits. target needs Endpoints, the admin Token and, for https, TLS.
+// An error means that the run did not finish; Result.Check judges one that did. If only the audit
+// could not finish, Run returns both the result and the error.
+func Run(ctx context.Context, target client.Config, options Options) (*Result, error) {
+	if err := options.check(); err != nil {
+		return nil, err
+	}
+	if options.Prefix == "" {
+		options.Prefix = "bench-" + newRandomID()
+	}
+	if options.Progress == nil {
+		options.Progress = io.Discard
+	}
+	g, err := newGenerator(target, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer g.closeClients()
+	if err := g.prepareData(ctx); err != nil {
+		return nil, err
+	}
+	if err := g.waitForStart(ctx); err != nil {
+		return nil, err
+	}
+	if options.OnStart != nil {
+		go options.OnStart(g.startedAt)
+	}
+	initialCPU, stopProgress := getCPUSeconds(), repeatEverySecond(g.newProgressPrinter())
+	g.sendLoad(ctx)
+	stopProgress()
+	result := &Result{Options: options, StartedAt: g.startedAt, Tally: newTally(), NodeTimelines: map[string]Timeline{}}
+	result.CPUSeconds, result.Expected.RunIDs = getCPUSeconds()-initialCPU, []string{g.runID}
+	g.collectResult(ctx, result)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if options.SkipAudit || options.Shard.Count > 1 {
+		return result, nil
+	}
+	g.closeClients()
+	fmt.Fprintln(options.Progress, "auditing")
+	if err := result.RunAudit(ctx, target); err != nil {
+		return result, fmt.Errorf("audit: %w", err)
+	}
+	return result, nil
+}
+
+func (g *generator) prepareData(ctx context.Context) error {
+	o := g.options
+	if o.SkipLoad {
+		_, err := g.taskClient.GetSKU(ctx, g.skuNames[o.SKUs-1])
+		if err == nil {
+			_, err = g.taskClient.GetAccount(ctx, string(o.appendAccountName(nil, o.getAccountCount()-1)))
+		}
+		if err != nil {
+			return fmt.Errorf("--skip-load needs %d SKUs and %d accounts under prefix %s: %w", o.SKUs, o.Accounts, o.Prefix, err)
+		}
+		return nil
+	}
+	var loadedCount atomic.Int64
+	rowCount := (o.SKUs + o.getAccountCount()) / o.Shard.getCount()
+	fmt.Fprintf(o.Progress, "loading %d SKUs and accounts under prefix %s\n", rowCount, o.Prefix)
+	defer repeatEverySecond(func() { fmt.Fprintf(o.Progress, "loaded %d of %d\n", loadedCount.Load(), rowCount) })()
+	return o.load(ctx, g.taskClient, o.Shard, &loadedCount)
+}
+
+func (g *generator) waitForStart(ctx context.Context) error {
+	var delay time.Duration
+	if startAt := g.options.StartAt; !startAt.IsZero() {
+		if delay = time.Until(startAt); delay < 0 {
+			return fmt.Errorf("--start-at %s passed %v before the data was ready", startAt.Format(time.RFC3339), -delay.Round(time.Millisecond))
+		}
+	}
+	g.startedAt = time.Now().Add(delay)
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (g *generator) collectResult(ctx context.Context, result *Result) {
+	var unknownIndexes []int64
+	g.visitRecorders(func(endpoint string, r *recorder) {
+		result.merge(&r.Tally, g.options.Interval)
+		unknownIndexes = append(unknownIndexes, r.unknownIndexes...)
+		if endpoint != "" {
+			var timeline Timeline
+			timeline.merge(r.Timeline, g.options.Interval)
+			result.NodeTimelines[endpoint] = timeline
+		}
+	})
+	result.summarize()
+	g.resolveUnknownOutcomes(ctx, unknownIndexes, &result.Expected)
+}
+
+// resolveUnknownOutcomes cancels unanswered keys, so that the audit can compare the orders exactly.
+func (g *generator) resolveUnknownOutcomes(ctx context.Context, indexes []int64, expected *Expectation) {
+	ctx, cancel := context.WithTimeout(ctx, max(g.options.Timeout, 10*time.Second))
+	defer cancel()
+	var resolvers errgroup.Group
+	var mutex sync.Mutex
+	resolvers.SetLimit(512)
+	for _, index := range indexes {
+		resolvers.Go(func() error {
+			var request client.CheckoutRequest
+			g.generateCheckout(index, new(cart), &request)
+			outcome, err := g.taskClient.CancelCheckout(ctx, request.CustomerID, request.IdempotencyKey)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if expected.UnknownOrders--; outcome.Status == client.StatusCommitted {
+				expected.addOrder([]byte(outcome.OrderID))
+			}
+			return nil
+		})
+	}
+	if err := resolvers.Wait(); err != nil {
+		fmt.Fprintf(g.options.Progress, "%d outcomes remain unknown: %v\n", expected.UnknownOrders, err)
+	}
+}
+
+func (g *generator) newProgressPrinter() func() {
+	var previousCommitted int64
+	var previousTime time.Duration
+	return func() {
+		now := g.getElapsed()
+		var committed, errorCount int64
+		var latency Histogram
+		g.visitRecorders(func(_ string, r *recorder) {
+			committed, errorCount = committed+r.Committed, errorCount+r.NotSent+r.Unanswered+r.WrongAnswers
+			for i := int(previousTime / g.options.Interval); i < len(r.Timeline); i++ {
+				latency.Merge(&r.Timeline[i].Latency.Histogram)
+			}
+		})
+		fmt.Fprintf(g.options.Progress, "%4.0f s %8.0f committed/s  p99 %7.1f ms  %7d in flight  %d errors\n",
+			now.Seconds(), float64(committed-previousCommitted)/(now-previousTime).Seconds(),
+			latency.GetPercentile(99), g.checkoutsInFlight.Load(), errorCount)
+		previousCommitted, previousTime = committed, now
+	}
+}
+
+// repeatEverySecond calls action until stop is called, which waits for a call in progress.
+func repeatEverySecond(action func()) (stop func()) {
+	ticker, stopped := time.NewTicker(time.Second), make(chan struct{})
+	go func() {
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				action()
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
+func getCPUSeconds() float64 {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
