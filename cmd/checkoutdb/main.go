@@ -19,6 +19,15 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Init initCommand `cmd:"" group:"Run a cluster" help:"Check a topology file and write a new cluster's configuration, certificates and tokens."`
+	Dev  devCommand  `cmd:"" group:"Run a cluster" help:"Run a whole cluster on this machine, one process per node."`
+
+	Status      statusCommand      `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
+	ExportNode  exportNodeCommand  `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
+	ReplaceNode replaceNodeCommand `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
+	RotateToken rotateTokenCommand `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
+	TrustDisk   trustDiskCommand   `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
+
+	Fault faultCommand `cmd:"" group:"Test" help:"Inject a fault into a dev cluster."`
 }
 
 func getVersion() string {

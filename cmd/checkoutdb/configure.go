@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+)
+
+const distributionStep = "Copy each node's export-node output to its machine, and send the node SIGHUP."
+
+type exportNodeCommand struct {
+	configFlag
+	Name string `required:"" help:"The node's name in cluster.toml."`
+	Out  string `required:"" placeholder:"DIR" help:"Directory to create or update. It becomes the node's --config."`
+}
+
+func (c *exportNodeCommand) Run() error {
+	config, err := cluster.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	return config.ExportNode(c.Name, c.Out)
+}
+
+type replaceNodeCommand struct {
+	configFlag
+	Name        string `required:"" help:"The node's name in cluster.toml. Its role, zone and groups stay the same."`
+	PeerAddress string `required:"" placeholder:"HOST:PORT" help:"The new machine's address for other nodes."`
+	APIAddress  string `required:"" placeholder:"HOST:PORT" help:"The new machine's address for clients."`
+}
+
+func (*replaceNodeCommand) Help() string {
+	return "Stop the old machine first, and never start its node again. The command edits the configuration directory, which must contain ca.key."
+}
+
+func (c *replaceNodeCommand) Run() error {
+	config, err := cluster.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	if _, err := config.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {
+		return err
+	}
+	fmt.Printf("Node %[1]s has new addresses and a new certificate. Next:\n  1. %[2]s\n  2. Start %[1]s on the new machine with an empty data directory.\n", c.Name, distributionStep)
+	return nil
+}
+
+type rotateTokenCommand struct {
+	configFlag
+	Role   cluster.TokenRole `arg:"" enum:"admin,storefront" help:"The token to replace: admin or storefront."`
+	Finish bool              `help:"Revoke the old token, after all clients have switched."`
+}
+
+func (c *rotateTokenCommand) Run() error {
+	config, err := cluster.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	if c.Finish {
+		if err := config.FinishTokenRotation(c.Role); err != nil {
+			return err
+		}
+		fmt.Printf("Removed the old %s token. Each node accepts it until this step:\n  %s\n", c.Role, distributionStep)
+		return nil
+	}
+	if err := config.StartTokenRotation(c.Role); err != nil {
+		return err
+	}
+	fmt.Printf("%[1]s.token holds a new token, and the old one stays valid. Next:\n  1. %[2]s\n  2. Give clients the new token.\n  3. Run `checkoutdb rotate-token %[1]s --finish`.\n", c.Role, distributionStep)
+	return nil
+}

@@ -1,0 +1,54 @@
+//go:build ignore
+
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/node"
+)
+
+type nodeCommand struct {
+	configFlag
+	Name                 string        `required:"" help:"This node's name in cluster.toml."`
+	Data                 string        `required:"" placeholder:"DIR" help:"Data directory. It is created if it is missing."`
+	RunDir               string        `env:"RUNTIME_DIRECTORY" placeholder:"DIR" help:"Memory-backed directory that a reboot clears. Without it, every restart counts as a reboot."`
+	LogLevel             slog.Level    `default:"info" help:"Minimum level of log records: debug, info, warn or error."`
+	LogFormat            string        `default:"text" enum:"text,json" help:"Format of log records: text or json."`
+	ZoneRTT              time.Duration `name:"zone-rtt" default:"0ms" help:"For tests: delay messages to other zones by half this time."`
+	EnableFaultInjection bool          `help:"For tests: accept faults from holders of the admin token."`
+}
+
+func (*nodeCommand) Help() string {
+	return "The same command serves the first start, a restart, and a restart with an empty or old data directory. " +
+		"SIGHUP reloads tokens, certificates and addresses. SIGTERM transfers leadership and stops the node."
+}
+
+func (c *nodeCommand) Validate() error { return validateZoneRoundTrip(c.ZoneRTT) }
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	// A reload request must not end the process before node.Run has installed its handler.
+	signal.Ignore(syscall.SIGHUP)
+	handlerOptions := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, handlerOptions)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, handlerOptions)
+	}
+	logger := slog.New(handler)
+	slog.SetDefault(logger)
+	return node.Run(ctx, node.Options{
+		ConfigDirectory:      c.Config,
+		Name:                 c.Name,
+		DataDirectory:        c.Data,
+		RunDirectory:         c.RunDir,
+		ZoneRoundTrip:        c.ZoneRTT,
+		EnableFaultInjection: c.EnableFaultInjection,
+		Version:              getVersion(),
+		Logger:               logger,
+	})
+}

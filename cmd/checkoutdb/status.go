@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/operator"
+)
+
+type statusCommand struct {
+	configFlag
+	JSON bool          `help:"Print every node, group and replica as JSON."`
+	All  bool          `help:"List every node and group of a large cluster instead of a summary."`
+	Wait time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up and every replica votes, and fail after this time. Use it between the steps of a rolling restart."`
+}
+
+func (*statusCommand) Help() string { return "The exit status is non-zero if a group has no leader." }
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	client, err := operator.NewClient(c.Config)
+	if err != nil {
+		return err
+	}
+	var report *operator.Report
+	if c.Wait > 0 {
+		waitCtx, cancel := context.WithTimeoutCause(ctx, c.Wait, fmt.Errorf("not healthy after %s", c.Wait))
+		defer cancel()
+		err = operator.WaitUntil(waitCtx, func() error {
+			report = client.CollectStatus(ctx)
+			return report.CheckHealthy()
+		})
+	} else {
+		report = client.CollectStatus(ctx)
+		err = report.CheckLeaders()
+	}
+	if !c.JSON {
+		fmt.Print(report.FormatTable(c.All))
+	} else if printErr := printJSON(report); printErr != nil {
+		return printErr
+	}
+	return err
+}
