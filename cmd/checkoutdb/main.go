@@ -28,6 +28,13 @@ type commandLine struct {
 	TrustDisk   trustDiskCommand   `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
 
 	Fault faultCommand `cmd:"" group:"Test" help:"Inject a fault into a dev cluster."`
+
+	Import  importCommand  `cmd:"" group:"Work with data" help:"Load SKUs or accounts from a CSV file."`
+	Explain explainCommand `cmd:"" group:"Work with data" help:"Show the outcome of a customer's idempotency key and its rows in both databases."`
+	Audit   auditCommand   `cmd:"" group:"Work with data" help:"Reconcile orders, charges, stock and balances."`
+
+	Bench      benchCommand      `cmd:"" group:"Measure" help:"Send load, check every answer, and report throughput and latency."`
+	BenchMerge benchMergeCommand `cmd:"" group:"Measure" help:"Combine the results of bench --shard from several machines, and audit."`
 }
 
 func getVersion() string {

@@ -9,9 +9,9 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"iter"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,8 +69,9 @@ func (r *Report) AddMismatch(kind, format string, arguments ...any) {
 	}
 }
 
-// WriteText writes the report for a terminal.
-func (r *Report) WriteText(output io.Writer) {
+// FormatText renders the report for a terminal.
+func (r *Report) FormatText() string {
+	output := new(strings.Builder)
 	verdict := "clean"
 	if !r.IsClean() {
 		verdict = "FAILED"
@@ -86,6 +87,7 @@ func (r *Report) WriteText(output io.Writer) {
 	if len(r.Mismatches) == maxMismatches {
 		fmt.Fprintf(output, "  Only the first %d mismatches are listed.\n", maxMismatches)
 	}
+	return output.String()
 }
 
 // Options adds a caller's own checks. Each function sees every listed row once, and is called concurrently.

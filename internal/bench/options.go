@@ -18,7 +18,7 @@ type Dataset struct {
 	Prefix       string `group:"Data" json:"prefix" help:"Prefix of the SKUs and accounts. Default: a new random one."`
 	SKUs         int    `group:"Data" json:"skus" name:"skus" default:"120000" help:"Number of SKUs."`
 	Accounts     int    `group:"Data" json:"accounts" default:"1000000" help:"Number of funded accounts. 1% more are created without funds."`
-	SelloutSKUs  int    `group:"Data" json:"sellout_skus" name:"sellout-skus" help:"This many of the most popular SKUs have limited stock."`
+	SelloutSKUs  int    `group:"Data" json:"sellout_skus" placeholder:"N" name:"sellout-skus" help:"This many of the most popular SKUs have limited stock."`
 	SelloutStock int64  `group:"Data" json:"sellout_stock" default:"1000" help:"Initial stock of each of those SKUs."`
 }
 
@@ -27,7 +27,7 @@ type Options struct {
 	Rate        float64       `group:"Load" json:"rate" default:"15000" help:"New checkouts per second, over all shards."`
 	Duration    time.Duration `group:"Load" json:"duration_ns" default:"10s" help:"Length of the measurement."`
 	Warmup      time.Duration `group:"Load" json:"warmup_ns" help:"Load before the measurement, checked but not timed."`
-	Batch       int           `group:"Load" json:"batch" help:"Batch up to this many checkouts per leader. Default: one per request, to a random node."`
+	Batch       int           `group:"Load" json:"batch" placeholder:"N" help:"Batch up to this many checkouts per leader. Default: one per request, to a random node."`
 	BatchDelay  time.Duration `group:"Load" json:"batch_delay_ns" default:"1ms" help:"Longest wait for a batch to fill."`
 	Timeout     time.Duration `group:"Load" json:"timeout_ns" default:"30s" help:"Time after which a request is no longer retried."`
 	Connections int           `group:"Load" json:"connections" default:"12000" help:"Most connections to all nodes together."`
@@ -40,12 +40,12 @@ type Options struct {
 	HotSKUShare     float64       `group:"Traffic" json:"hot_sku_share" name:"hot-sku-share" default:"0.2" help:"Share of carts that contain the hot SKU."`
 	HotSetPeriod    time.Duration `group:"Traffic" json:"hot_set_period_ns" help:"Move the popular SKUs to other rows this often. Default: never."`
 	HotAccounts     int           `group:"Traffic" json:"hot_accounts" default:"4" help:"Number of hot accounts."`
-	HotAccountShare float64       `group:"Traffic" json:"hot_account_share" help:"Share of checkouts by the hot accounts."`
-	Unfunded        float64       `group:"Traffic" json:"unfunded" help:"Share of checkouts by accounts without funds."`
-	CartLines       int           `group:"Traffic" json:"cart_lines" help:"Lines per cart, 1 to 100. Default: 1, 2 or 3 (70%, 20%, 10%)."`
+	HotAccountShare float64       `group:"Traffic" json:"hot_account_share" placeholder:"SHARE" help:"Share of checkouts by the hot accounts."`
+	Unfunded        float64       `group:"Traffic" json:"unfunded" placeholder:"SHARE" help:"Share of checkouts by accounts without funds."`
+	CartLines       int           `group:"Traffic" json:"cart_lines" placeholder:"N" help:"Lines per cart, 1 to 100. Default: 1, 2 or 3 (70%, 20%, 10%)."`
 	Duplicates      float64       `group:"Traffic" json:"duplicates" default:"0.01" help:"Share of checkouts also sent to a second node at once."`
-	Replays         float64       `group:"Traffic" json:"replays" help:"Retries of earlier, answered checkouts, per new checkout."`
-	Refunds         float64       `group:"Traffic" json:"refunds" help:"Share of orders that are refunded, half of them with restock."`
+	Replays         float64       `group:"Traffic" json:"replays" placeholder:"N" help:"Retries of earlier, answered checkouts, per new checkout."`
+	Refunds         float64       `group:"Traffic" json:"refunds" placeholder:"SHARE" help:"Share of orders that are refunded, half of them with restock."`
 	Reads           float64       `group:"Traffic" json:"reads" default:"0.1" help:"Reads per checkout."`
 	ReadKinds       []string      `group:"Traffic" json:"read_kinds" default:"sku,account,order,charge,outcome" help:"Any of sku, hot-sku, availability, account, order, charge, outcome, orders, charges."`
 

@@ -3,9 +3,9 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/audit"
@@ -184,8 +184,9 @@ func Merge(parts []*Result) (*Result, error) {
 	return merged, nil
 }
 
-// WriteText writes the summary for a terminal.
-func (r *Result) WriteText(output io.Writer) {
+// FormatText renders the summary for a terminal.
+func (r *Result) FormatText() string {
+	output := new(strings.Builder)
 	o := &r.Options
 	writeLatency := func(label string, l *Latency) {
 		if l.Histogram.GetCount() > 0 {
@@ -213,6 +214,7 @@ func (r *Result) WriteText(output io.Writer) {
 	verdict := map[bool]string{true: "yes", false: "no"}[r.IsHeld]
 	fmt.Fprintf(output, "%-12s %s (needs p99 <= %v and no errors)\n", "rate held", verdict, o.MaxP99)
 	if r.Audit != nil {
-		r.Audit.WriteText(output)
+		output.WriteString(r.Audit.FormatText())
 	}
+	return output.String()
 }

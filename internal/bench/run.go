@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -26,9 +25,6 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	}
 	if options.Prefix == "" {
 		options.Prefix = "bench-" + newRandomID()
-	}
-	if options.Progress == nil {
-		options.Progress = io.Discard
 	}
 	g, err := newGenerator(target, &options)
 	if err != nil {
@@ -57,7 +53,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 		return result, nil
 	}
 	g.closeClients()
-	fmt.Fprintln(options.Progress, "auditing")
+	g.printProgress("auditing\n")
 	if err := result.RunAudit(ctx, target); err != nil {
 		return result, fmt.Errorf("audit: %w", err)
 	}
@@ -78,8 +74,8 @@ func (g *generator) prepareData(ctx context.Context) error {
 	}
 	var loadedCount atomic.Int64
 	rowCount := (o.SKUs + o.getAccountCount()) / o.Shard.getCount()
-	fmt.Fprintf(o.Progress, "loading %d SKUs and accounts under prefix %s\n", rowCount, o.Prefix)
-	defer repeatEverySecond(func() { fmt.Fprintf(o.Progress, "loaded %d of %d\n", loadedCount.Load(), rowCount) })()
+	g.printProgress("loading %d SKUs and accounts under prefix %s\n", rowCount, o.Prefix)
+	defer repeatEverySecond(func() { g.printProgress("loaded %d of %d\n", loadedCount.Load(), rowCount) })()
 	return o.load(ctx, g.taskClient, o.Shard, &loadedCount)
 }
 
@@ -137,7 +133,13 @@ func (g *generator) resolveUnknownOutcomes(ctx context.Context, indexes []int64,
 		})
 	}
 	if err := resolvers.Wait(); err != nil {
-		fmt.Fprintf(g.options.Progress, "%d outcomes remain unknown: %v\n", expected.UnknownOrders, err)
+		g.printProgress("%d outcomes remain unknown: %v\n", expected.UnknownOrders, err)
+	}
+}
+
+func (g *generator) printProgress(format string, arguments ...any) {
+	if g.options.Progress != nil {
+		_, _ = fmt.Fprintf(g.options.Progress, format, arguments...)
 	}
 }
 
@@ -154,7 +156,7 @@ func (g *generator) newProgressPrinter() func() {
 				latency.Merge(&r.Timeline[i].Latency.Histogram)
 			}
 		})
-		fmt.Fprintf(g.options.Progress, "%4.0f s %8.0f committed/s  p99 %7.1f ms  %7d in flight  %d errors\n",
+		g.printProgress("%4.0f s %8.0f committed/s  p99 %7.1f ms  %7d in flight  %d errors\n",
 			now.Seconds(), float64(committed-previousCommitted)/(now-previousTime).Seconds(),
 			latency.GetPercentile(99), g.checkoutsInFlight.Load(), errorCount)
 		previousCommitted, previousTime = committed, now

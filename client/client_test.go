@@ -1,0 +1,242 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+const orderBody = `{"order_id":"order-1","total":5,"status":"committed","metadata":{"note":"a \"}\\"}}`
+
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newClient(t *testing.T, config client.Config) *client.Client {
+	c, err := client.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func newCheckout(key string) client.CheckoutRequest {
+	return client.CheckoutRequest{CustomerID: "alice", IdempotencyKey: key, Lines: []client.Line{{SKU: "tent", Quantity: 1, UnitPrice: 5}}}
+}
+
+func formatProblem(code string) string { return fmt.Sprintf(`{"code":%q,"sku":"tent"}`, code) }
+
+// answerCheckouts serves both checkout endpoints. A status code of 0 drops the connection.
+func answerCheckouts(answer func(key string) (statusCode int, body string)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			http.NotFound(w, r)
+			return
+		}
+		var batch struct{ Checkouts []client.CheckoutRequest }
+		if err := json.NewDecoder(r.Body).Decode(&batch); err != nil {
+			panic(err)
+		}
+		getAnswer := func(key string) (int, string) {
+			statusCode, body := answer(key)
+			if statusCode == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			return statusCode, body
+		}
+		if batch.Checkouts == nil {
+			statusCode, body := getAnswer(r.Header.Get("Idempotency-Key"))
+			w.WriteHeader(statusCode)
+			_, _ = fmt.Fprint(w, body)
+			return
+		}
+		var results []string
+		for _, item := range batch.Checkouts {
+			statusCode, body := getAnswer(item.IdempotencyKey)
+			results = append(results, fmt.Sprintf(`{"status_code": %d, "replayed": false, "body": %s}`, statusCode, body))
+		}
+		_, _ = fmt.Fprintf(w, `{"extra": [1], "results": [%s]}`, strings.Join(results, ", "))
+	}
+}
+
+func TestCheckoutClassifiesAttemptSequences(t *testing.T) {
+	bodies := map[int]string{
+		201: orderBody, 401: formatProblem("unauthorized"), 409: formatProblem("out_of_stock"), 422: formatProblem("idempotency_key_reused"),
+		429: formatProblem("overloaded"), 503: formatProblem("unavailable"),
+	}
+	for _, test := range []struct {
+		name        string
+		statusCodes []int
+		expected    error
+	}{
+		{"success after a lost response, 429 and 503", []int{0, 429, 503, 201}, nil},
+		{"decline after 503", []int{503, 409}, client.OutOfStock},
+		{"reused key after 503", []int{503, 422}, client.IdempotencyKeyReused},
+		{"401 at once", []int{401}, client.Code("unauthorized")},
+		{"401 after a lost response", []int{0, 401}, client.ErrOutcomeUnknown},
+		{"429 forever after a lost response", []int{0, 429}, client.ErrOutcomeUnknown},
+	} {
+		for _, batchSize := range []int{0, 10} {
+			t.Run(fmt.Sprintf("%s/batch size %d", test.name, batchSize), func(t *testing.T) {
+				t.Parallel()
+				var attemptCount atomic.Int64
+				url := startServer(t, answerCheckouts(func(key string) (int, string) {
+					if key != "key-1" {
+						t.Errorf("an attempt has the key %q", key)
+					}
+					statusCode := test.statusCodes[min(int(attemptCount.Add(1)), len(test.statusCodes))-1]
+					return statusCode, bodies[statusCode]
+				}))
+				config := client.Config{Endpoints: []string{url}, BatchSize: batchSize, AttemptTimeout: time.Minute}
+				if test.statusCodes[len(test.statusCodes)-1] == 429 {
+					config.RetryTimeout = 300 * time.Millisecond
+				}
+				order, err := newClient(t, config).Checkout(t.Context(), newCheckout("key-1"))
+				if !errors.Is(err, test.expected) || err == nil && order.OrderID != "order-1" {
+					t.Fatalf("got %+v, %v; expected error %v", order, err, test.expected)
+				}
+				_, isRefusal := errors.AsType[*client.APIError](err)
+				if isUnknown := errors.Is(err, client.ErrOutcomeUnknown); isUnknown && isRefusal || isUnknown != errors.Is(test.expected, client.ErrOutcomeUnknown) {
+					t.Fatalf("error %v has the wrong class", err)
+				}
+			})
+		}
+	}
+}
+
+func TestCancellationIsAnUnknownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	url := startServer(t, func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		cancel()
+		<-r.Context().Done()
+	})
+	_, err := newClient(t, client.Config{Endpoints: []string{url}, AttemptTimeout: time.Hour}).Checkout(ctx, newCheckout("key"))
+	if !errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, context.Canceled) {
+		t.Fatalf("got %v, expected an unknown outcome caused by cancellation", err)
+	}
+}
+
+func TestFailedNodeIsAvoided(t *testing.T) {
+	var failedCount atomic.Int64
+	failing := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			failedCount.Add(1)
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	healthy := startServer(t, answerCheckouts(func(string) (int, string) { return 201, orderBody }))
+	c := newClient(t, client.Config{Endpoints: []string{failing, healthy}, AttemptTimeout: time.Minute, MaxConnections: 1})
+	for range 100 {
+		if _, err := c.Checkout(t.Context(), newCheckout("key")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if failedCount.Load() != 1 {
+		t.Fatalf("the failing node got %d checkouts, expected 1", failedCount.Load())
+	}
+}
+
+func TestPatchIsNotResent(t *testing.T) {
+	var patchCount atomic.Int64
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPatch {
+			patchCount.Add(1)
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1))})
+	if !errors.Is(err, client.ErrOutcomeUnknown) || patchCount.Load() != 1 {
+		t.Fatalf("got %v after %d requests, expected an unknown outcome after 1", err, patchCount.Load())
+	}
+}
+
+func TestCheckoutBatchRetriesOnlyUnansweredItems(t *testing.T) {
+	var seen sync.Map
+	url := startServer(t, answerCheckouts(func(key string) (int, string) {
+		_, isRetry := seen.Swap(key, true)
+		if isShed := strings.HasSuffix(key, "7"); isShed && !isRetry {
+			return 429, formatProblem("overloaded")
+		} else if !isShed && isRetry {
+			t.Errorf("key %s was resent after its answer", key)
+		}
+		return 201, fmt.Sprintf(`{"order_id":%q}`, key)
+	}))
+	checkouts := []client.CheckoutRequest{newCheckout("line\r\nbreak")}
+	for i := range 2500 {
+		checkouts = append(checkouts, newCheckout(fmt.Sprint(i)))
+	}
+	results := newClient(t, client.Config{Endpoints: []string{url}, AttemptTimeout: time.Minute}).CheckoutBatch(t.Context(), checkouts)
+	if !errors.Is(results[0].Err, client.InvalidRequest) {
+		t.Errorf("a key with a line break got %v", results[0].Err)
+	}
+	for i, result := range results[1:] {
+		if result.Err != nil || result.Order.OrderID != fmt.Sprint(i) {
+			t.Fatalf("result %d is %+v", i, result)
+		}
+	}
+}
+
+// The attempt timeout is an hour, so only the routing refresh can free the checkout.
+func TestBatchLeavesPausedLeaderOf200Groups(t *testing.T) {
+	var isPaused atomic.Bool
+	var addresses [2]string
+	resumed := make(chan struct{})
+	defer close(resumed)
+	serve := func(index int) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case index == 0 && isPaused.Load():
+				<-resumed
+			case r.URL.Path == "/v1/routing":
+				routing, leader := client.Routing{SlotCount: 16384, Hash: "crc32-ieee"}, addresses[0]
+				if isPaused.Load() {
+					leader = addresses[1]
+				}
+				for i := range 200 {
+					routing.Groups = append(routing.Groups, client.GroupRoute{
+						Group: fmt.Sprint(i), Kind: "order", FirstSlot: i * 16384 / 200, EndSlot: (i + 1) * 16384 / 200,
+						LeaderAPIAddress: leader, APIAddresses: addresses[:],
+					})
+				}
+				_ = json.NewEncoder(w).Encode(routing)
+			default:
+				answerCheckouts(func(string) (int, string) { return 201, fmt.Sprintf(`{"order_id":"node-%d"}`, index) })(w, r)
+			}
+		}
+	}
+	for i := range addresses {
+		addresses[i] = strings.TrimPrefix(startServer(t, serve(i)), "http://")
+	}
+	c := newClient(t, client.Config{Endpoints: []string{"http://" + addresses[1]}, BatchSize: 10, AttemptTimeout: time.Hour})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	getServingNode := func() string {
+		order, err := c.Checkout(ctx, newCheckout("key"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return order.OrderID
+	}
+	for getServingNode() != "node-0" {
+		time.Sleep(time.Millisecond)
+	}
+	isPaused.Store(true)
+	if node := getServingNode(); node != "node-1" {
+		t.Fatalf("%s answered, expected the new leader", node)
+	}
+}

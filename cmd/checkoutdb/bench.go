@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"heathmoor.example/checkoutdb/internal/bench"
+)
+
+type benchCommand struct {
+	Flags   apiClientFlags `embed:""`
+	Options bench.Options  `embed:""`
+}
+
+func (*benchCommand) Help() string {
+	return "Creates its own SKUs and accounts, sends checkouts on a fixed schedule, checks every answer and audits. " +
+		"The rows stay in the cluster. Latency counts from the scheduled send time. " +
+		"The exit status is non-zero after an error or a mismatch, but not for high latency alone.\n\n" +
+		"With --duration 0 it only loads the rows, for later runs with --skip-load."
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	target, err := c.Flags.loadClientConfig()
+	if err != nil {
+		return err
+	}
+	// The live heap is small, so collections, which scan thousands of stacks, would run many times a second.
+	// These pages are never touched.
+	ballast := make([]byte, 256<<20)
+	defer runtime.KeepAlive(ballast)
+	c.Options.Progress = os.Stderr
+	result, err := bench.Run(ctx, target, c.Options)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, c.Flags.printResult(result), result.Check())
+}
+
+type benchMergeCommand struct {
+	Flags     apiClientFlags `embed:""`
+	SkipAudit bool           `help:"Do not audit the cluster."`
+	Files     []string       `arg:"" type:"existingfile" help:"The output of bench --json --shard I/N, for every I."`
+}
+
+func (c *benchMergeCommand) Run(ctx context.Context) error {
+	parts := make([]*bench.Result, len(c.Files))
+	for i, path := range c.Files {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		parts[i] = new(bench.Result)
+		if err := json.Unmarshal(data, parts[i]); err != nil {
+			return fmt.Errorf("%s is not the output of bench --json: %w", path, err)
+		} else if len(parts[i].Expected.RunIDs) == 0 {
+			return fmt.Errorf("%s is not the output of bench --json: expected.run_ids is missing", path)
+		}
+	}
+	result, err := bench.Merge(parts)
+	if err != nil {
+		return err
+	}
+	var auditErr error
+	if !c.SkipAudit {
+		target, err := c.Flags.loadClientConfig()
+		if err != nil {
+			return err
+		}
+		auditErr = result.RunAudit(ctx, target)
+	}
+	return errors.Join(auditErr, c.Flags.printResult(result), result.Check())
+}
