@@ -41,7 +41,7 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkExportDirectory(outputDirectory); err != nil {
+	if err := c.checkExportDirectory(outputDirectory, node); err != nil {
 		return err
 	}
 	// The export would be unusable if any of these failed.
@@ -79,7 +79,7 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 	return c.writeClusterFile(outputDirectory)
 }
 
-func (c *Config) checkExportDirectory(directory string) error {
+func (c *Config) checkExportDirectory(directory string, node Node) error {
 	existing, err := Load(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return checkNoCluster(directory)
@@ -92,6 +92,12 @@ func (c *Config) checkExportDirectory(directory string) error {
 	}
 	if _, err := os.Stat(filepath.Join(directory, authorityKeyFile)); err == nil {
 		return fmt.Errorf("%s contains %s, so it is not a node's export", directory, authorityKeyFile)
+	}
+	entries, _ := os.ReadDir(filepath.Dir(getNodeDirectory(directory, node))) // The directory may be missing.
+	for _, entry := range entries {
+		if entry.Name() != node.Name {
+			return fmt.Errorf("%s contains the key of node %s; use one directory per node", directory, entry.Name())
+		}
 	}
 	return nil
 }

@@ -104,8 +104,16 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group) {
 	for rank := range layout.ReplicaCount {
 		for i := range groups {
 			members := groups[i].Members[:]
+			// The successor should survive the loss of the leader's zone.
+			getPenalty := func(id layout.NodeID) int {
+				if rank == 1 && nodes[id].Zone == nodes[members[0]].Zone {
+					return 1
+				}
+				return 0
+			}
 			slices.SortFunc(members[rank:], func(a, b layout.NodeID) int {
 				return cmp.Or(
+					cmp.Compare(getPenalty(a), getPenalty(b)),
 					cmp.Compare(countsByNode[a], countsByNode[b]),
 					cmp.Compare(countsByZone[getZone(a)], countsByZone[getZone(b)]),
 					cmp.Compare(a, b))
