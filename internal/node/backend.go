@@ -1,0 +1,184 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/coordinator"
+	"heathmoor.example/checkoutdb/internal/gateway"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/replication"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+// This file implements api.Backend.
+
+const (
+	// maxPendingCallCount holds a node's share of the requests that arrive during a failover at full load.
+	maxPendingCallCount = 20_000
+	readinessTimeout    = 350 * time.Millisecond
+	readinessLifetime   = 100 * time.Millisecond
+	// maxProbedGroupCount keeps readiness probes from connecting every node to every leader in a large cluster.
+	maxProbedGroupCount = 4
+)
+
+// execution is a reusable Submission that a goroutine can wait for.
+type execution struct {
+	gateway.Submission
+	done chan struct{}
+}
+
+var executionPool = sync.Pool{New: func() any {
+	e := &execution{done: make(chan struct{}, 1)}
+	e.OnDone = func() { e.done <- struct{}{} }
+	return e
+}}
+
+func (n *node) Execute(calls []gateway.Call) {
+	if n.IsOverloaded() {
+		for i := range calls {
+			calls[i].Response = schema.Response{Code: schema.Overloaded}
+		}
+		return
+	}
+	n.pendingCallCount.Add(int64(len(calls)))
+	n.executeWithin(calls, gateway.DefaultTimeout)
+	n.pendingCallCount.Add(-int64(len(calls)))
+}
+
+func (n *node) executeWithin(calls []gateway.Call, timeout time.Duration) {
+	e := executionPool.Get().(*execution)
+	e.Calls, e.Timeout = calls, timeout
+	n.gatewayDriver.enqueue(message.Message{Event: &e.Submission})
+	<-e.done
+	e.Calls = nil
+	executionPool.Put(e)
+}
+
+func (n *node) IsOverloaded() bool {
+	return n.pendingCallCount.Load() >= maxPendingCallCount && !n.isHolding.Load()
+}
+
+func (n *node) GetLeader(group layout.GroupID) layout.NodeID {
+	for _, replica := range n.engine.Replicas {
+		if replica.Group.ID == group {
+			if leader, err := n.config.FindNode(replica.GetStatus(time.Now()).Leader); err == nil {
+				return leader.ID
+			}
+		}
+	}
+	return n.engine.Gateway.GetLeader(group)
+}
+
+func (n *node) GetStatus() control.Status {
+	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Groups: []control.GroupStatus{}}
+	for _, replica := range n.engine.Replicas {
+		status.Groups = append(status.Groups, replica.GetStatus(time.Now()))
+	}
+	for _, err := range []*error{n.storeError.Load(), n.log.lastError.Load()} {
+		if err != nil && *err != nil {
+			status.StorageError = (*err).Error()
+		}
+	}
+	return status
+}
+
+// readiness caches the last probe, because /readyz is open to anyone.
+type readiness struct {
+	mutex     sync.Mutex
+	checkedAt time.Time
+	err       error
+}
+
+// CheckReady asks the leaders of each kind of group. A leader steps down when it loses its quorum.
+func (n *node) CheckReady() error {
+	n.readiness.mutex.Lock()
+	defer n.readiness.mutex.Unlock()
+	if time.Since(n.readiness.checkedAt) < readinessLifetime {
+		return n.readiness.err
+	}
+	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
+	var calls []gateway.Call
+	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
+		groups := n.layout.ListGroups(kind)
+		for i := range min(len(groups), maxProbedGroupCount) {
+			calls = append(calls, gateway.Call{Group: groups[(int(n.self.ID)+i)%len(groups)].ID, Request: ping})
+		}
+	}
+	n.executeWithin(calls, readinessTimeout)
+	n.readiness.checkedAt, n.readiness.err = time.Now(), nil
+	if i := slices.IndexFunc(calls, func(call gateway.Call) bool { return call.Response.Code != schema.OK }); i >= 0 {
+		n.readiness.err = fmt.Errorf("group %s has no reachable leader", n.layout.Groups[calls[i].Group].Name)
+	}
+	return n.readiness.err
+}
+
+func (n *node) TrustDisk(groupName string) error {
+	for _, replica := range n.engine.Replicas {
+		if replica.Group.Name != groupName {
+			continue
+		}
+		if state := replica.GetStatus(time.Now()).State; state != "recovering" {
+			return fmt.Errorf("the replica of group %s on node %s is %s, not recovering", groupName, n.Name, state)
+		}
+		n.router.post(message.ReplicationPort, replication.TrustDisk{Group: replica.Group.ID})
+		return nil
+	}
+	return fmt.Errorf("node %s has no replica of group %q", n.Name, groupName)
+}
+
+func (n *node) GetFaults() control.Faults {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	return n.faults
+}
+
+func (n *node) SetFaults(faults control.Faults) error {
+	var dropped [2][]layout.NodeID
+	for i, names := range [][]string{faults.DropTo, faults.DropFrom} {
+		for _, name := range names {
+			peer, err := n.config.FindNode(name)
+			if err != nil {
+				return err
+			}
+			dropped[i] = append(dropped[i], peer.ID)
+		}
+	}
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.faults = faults
+	n.router.transport.SetFaults(dropped[0], dropped[1])
+	n.log.isStalled.Store(faults.StallDisk)
+	n.log.isFull.Store(faults.FullDisk)
+	n.isHolding.Store(faults.HoldDecisions || faults.HoldDelivery)
+	for _, replica := range n.engine.Replicas {
+		n.router.post(message.GetGroupPort(replica.Group.ID), coordinator.Hold{Decisions: faults.HoldDecisions, Delivery: faults.HoldDelivery})
+	}
+	return nil
+}
+
+func (n *node) WriteMetrics(w io.Writer) {
+	peers := n.router.transport.GetStatistics()
+	for _, metric := range []struct {
+		name, metricType, help string
+		value                  any
+	}{
+		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.pendingCallCount.Load()},
+		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
+		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
+		{"peer_connections", "gauge", "Open connections to other nodes.", peers.Connections},
+		{"peer_messages_sent_total", "counter", "Messages sent to other nodes.", peers.MessagesSent},
+		{"peer_messages_dropped_total", "counter", "Messages that expired or exceeded a queue limit.", peers.MessagesDropped},
+		{"peer_messages_relayed_total", "counter", "Messages sent through a third node.", peers.MessagesRelayed},
+		{"peer_writes_total", "counter", "Socket writes to other nodes.", peers.WriteCalls},
+		{"peer_bytes_sent_total", "counter", "Bytes sent to other nodes.", peers.BytesSent},
+	} {
+		// A failed write means that the scraper has disconnected.
+		_, _ = fmt.Fprintf(w, "# HELP checkoutdb_%[1]s %[2]s\n# TYPE checkoutdb_%[1]s %[3]s\ncheckoutdb_%[1]s %[4]v\n", metric.name, metric.help, metric.metricType, metric.value)
+	}
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/engine"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/replication"
+	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/storage"
+	"heathmoor.example/checkoutdb/internal/wal"
+)
+
+// openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
+func (n *node) openDisk(options *engine.Options) (err error) {
+	groups := n.layout.ListHostedGroups(n.self.ID)
+	if len(groups) == 0 {
+		return nil
+	}
+	n.directory, err = storage.OpenDirectory(storage.Options{
+		Directory: n.DataDirectory, Identity: storage.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
+		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, OnCorruption: n.restartProcess,
+	})
+	if err != nil {
+		return err
+	}
+	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
+	if n.RunDirectory != "" {
+		if err := os.MkdirAll(n.RunDirectory, 0o700); err != nil {
+			return fmt.Errorf("create the run directory: %w", err)
+		}
+		logOptions.RunFiles = wal.NewOSFileSystem(n.RunDirectory)
+	}
+	options.Stores = map[layout.GroupID]state.Store{}
+	for _, group := range groups {
+		d := n.router.getDriver(message.GetGroupPort(group.ID))
+		store, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.CheckpointSaved{}}) })
+		if err != nil {
+			return fmt.Errorf("open the store of group %s: %w", group.Name, err)
+		}
+		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = store, store, append(logOptions.Groups, group.ID)
+	}
+	if n.log.Log, options.StoredLogs, err = wal.Open(logOptions); err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
+	n.log.node, options.Log = n, &n.log
+	return nil
+}
+
+func (n *node) closeDisk() (err error) {
+	if n.log.Log != nil {
+		err = n.log.Close()
+	}
+	if n.directory != nil {
+		err = errors.Join(err, n.directory.Close())
+	}
+	return err
+}
+
+// restartProcess replaces this process. The store is marked as corrupt, so the new one sets it aside and recovers from its peers.
+func (n *node) restartProcess(cause error) {
+	n.Logger.Error("restarting because of a corrupt store", "error", cause)
+	executable, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	n.Logger.Error("cannot restart", "error", err)
+	os.Exit(1)
+}
+
+// monitoredLog reports the log's errors to operators, and injects disk faults.
+type monitoredLog struct {
+	*wal.Log
+	node              *node
+	lastError         atomic.Pointer[error]
+	isStalled, isFull atomic.Bool
+	appendCount       atomic.Int64
+	appendNanoseconds atomic.Int64
+}
+
+func (l *monitoredLog) Append(records []wal.Record) error {
+	for l.isStalled.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	start := time.Now()
+	var err error = syscall.ENOSPC
+	if !l.isFull.Load() {
+		err = l.Log.Append(records)
+	}
+	l.appendCount.Add(1)
+	l.appendNanoseconds.Add(int64(time.Since(start)))
+	if hadError := l.lastError.Load() != nil; err != nil && !hadError {
+		wrapped := fmt.Errorf("write the log in %s: %w", l.node.DataDirectory, err)
+		l.lastError.Store(&wrapped)
+		l.node.Logger.Error("this node acknowledges nothing until the log is writable", "error", wrapped)
+	} else if err == nil && hadError {
+		l.lastError.Store(nil)
+		l.node.Logger.Info("the log is writable again")
+	}
+	return err
+}

@@ -1,0 +1,219 @@
+// Package node runs one checkoutdb process: it connects an engine's state machines to goroutines, sockets and files.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api"
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/engine"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/replication"
+	"heathmoor.example/checkoutdb/internal/storage"
+	"heathmoor.example/checkoutdb/internal/transport"
+)
+
+const (
+	// retainedLogBytes is shared by a node's groups.
+	retainedLogBytes   = 192 << 20
+	checkpointLogBytes = 64 << 20
+	checkpointInterval = 20 * time.Second
+	drainTimeout       = 600 * time.Millisecond
+	shutdownTimeout    = time.Second
+)
+
+// Options configures a node.
+type Options struct {
+	ConfigDirectory, Name, DataDirectory string
+	// RunDirectory is memory-backed. Without it, every restart counts as a reboot.
+	RunDirectory         string
+	ZoneRoundTrip        time.Duration
+	EnableFaultInjection bool
+	Version              string
+	Logger               *slog.Logger
+}
+
+type node struct {
+	Options
+	config *cluster.Config
+	layout *layout.Layout
+	self   cluster.Node
+
+	engine        *engine.Engine
+	router        *router
+	gatewayDriver *driver
+	goroutines    sync.WaitGroup
+
+	directory  *storage.Directory
+	stores     map[layout.GroupID]*storage.Store
+	log        monitoredLog
+	storeError atomic.Pointer[error]
+
+	pendingCallCount atomic.Int64
+	readiness        readiness
+	isHolding        atomic.Bool
+	faultMutex       sync.Mutex
+	faults           control.Faults
+}
+
+// Run serves until ctx ends, and then hands over its leaderships and stops. SIGHUP reloads the configuration.
+func Run(ctx context.Context, options Options) (err error) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	n := &node{Options: options, stores: map[layout.GroupID]*storage.Store{}}
+	if n.config, err = cluster.Load(options.ConfigDirectory); err != nil {
+		return err
+	}
+	if n.self, err = n.config.FindNode(options.Name); err != nil {
+		return err
+	}
+	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
+	configureGarbageCollector()
+
+	defer func() { err = errors.Join(err, n.closeDisk()) }()
+	actorContext, stopActors := context.WithCancel(context.Background())
+	defer stopActors()
+	if err := n.createEngine(actorContext); err != nil {
+		return err
+	}
+	if err := n.listenForPeers(); err != nil {
+		return err
+	}
+	for _, d := range n.router.drivers {
+		n.goroutines.Go(func() { d.run(actorContext) })
+	}
+	defer func() {
+		stopActors()
+		n.log.isStalled.Store(false)
+		n.goroutines.Wait()
+		err = errors.Join(err, n.router.transport.Close())
+	}()
+	server, err := api.Listen(api.Options{Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, EnableFaultInjection: n.EnableFaultInjection})
+	if err != nil {
+		return err
+	}
+	n.Logger.Info("node started", "version", n.Version, "api_address", n.self.APIAddress, "peer_address", n.self.PeerAddress)
+	for {
+		select {
+		case <-hangups:
+			if err := n.reloadConfig(server); err != nil {
+				n.Logger.Error("the configuration was not reloaded", "error", err)
+			}
+		case <-ctx.Done():
+			n.drain(server)
+			return nil
+		}
+	}
+}
+
+func (n *node) createEngine(ctx context.Context) (err error) {
+	options := engine.Options{
+		Layout: n.layout, Node: n.self.ID, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		GetSender:          func(port message.Port) message.Sender { return n.router.getDriver(port) },
+		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
+	}
+	if err := n.openDisk(&options); err != nil {
+		return err
+	}
+	options.RetainedLogBytes = retainedLogBytes / max(len(n.stores), 1)
+	if n.engine, err = engine.New(options); err != nil {
+		return err
+	}
+	for _, binding := range append(n.engine.Bindings, engine.Binding{Port: message.SnapshotPort, Actor: snapshotSender{ctx, n}}) {
+		n.router.getDriver(binding.Port).actor = binding.Actor
+	}
+	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
+	return nil
+}
+
+func (n *node) listenForPeers() error {
+	certificate, authority, err := n.config.LoadPeerCredentials(n.self)
+	if err != nil {
+		return err
+	}
+	peers := make([]transport.Peer, len(n.config.Nodes))
+	for i, peer := range n.config.Nodes {
+		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress}
+	}
+	for _, group := range n.layout.Groups {
+		for _, member := range group.Members {
+			for _, other := range group.Members {
+				if other != member && !slices.Contains(peers[member].Neighbors, other) {
+					peers[member].Neighbors = append(peers[member].Neighbors, other)
+				}
+			}
+		}
+	}
+	n.router.transport, err = transport.Listen(transport.Options{
+		ClusterID: n.config.ClusterID, Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
+		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver,
+		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
+		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
+			if err := errors.Join(n.receiveSnapshot(from, stream), stream.Close()); err != nil {
+				n.Logger.Warn("snapshot not received", "from", peers[from].Name, "error", err)
+			}
+		},
+	})
+	return err
+}
+
+func (n *node) formatNodes(nodes []layout.NodeID) string {
+	names := make([]string, len(nodes))
+	for i, id := range nodes {
+		names[i] = n.config.Nodes[id].Name
+	}
+	return strings.Join(names, ", ")
+}
+
+// reloadConfig adopts new tokens, API certificates and addresses. Placement cannot change.
+func (n *node) reloadConfig(server *api.Server) error {
+	config, err := cluster.Load(n.ConfigDirectory)
+	if err != nil {
+		return err
+	}
+	hasSameName := func(a, b cluster.Node) bool { return a.Name == b.Name }
+	if config.ClusterID != n.config.ClusterID || !slices.EqualFunc(config.Nodes, n.config.Nodes, hasSameName) || !slices.Equal(config.Layout.Groups, n.layout.Groups) {
+		return fmt.Errorf("the cluster ID, node names or groups in %s differ from those of the running node", n.ConfigDirectory)
+	}
+	if err := server.Reload(config); err != nil {
+		return err
+	}
+	addresses := make([]string, len(config.Nodes))
+	for i, peer := range config.Nodes {
+		addresses[i] = peer.PeerAddress
+	}
+	n.router.transport.UpdateAddresses(addresses)
+	n.Logger.Info("configuration reloaded")
+	return nil
+}
+
+// drain hands over the node's leaderships and finishes its requests, within bounded times.
+func (n *node) drain(server *api.Server) {
+	n.Logger.Info("stopping")
+	n.router.post(message.ReplicationPort, replication.Drain{})
+	isLeader := func(group control.GroupStatus) bool { return group.State == "leader" }
+	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline) && slices.ContainsFunc(n.GetStatus().Groups, isLeader); {
+		time.Sleep(5 * time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(ctx); err != nil {
+		n.Logger.Warn("requests were still in flight at shutdown", "error", err)
+	}
+}
