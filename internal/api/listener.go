@@ -46,11 +46,12 @@ func getDescriptorLimit() int {
 	return int(min(limit.Cur, 1<<20))
 }
 
-// computeConnectionLimit returns the descriptors that remain after the reserve of storage and peers.
+// computeConnectionLimit returns the descriptors that remain after the reserve for storage and, for each node, two
+// peer connections and the status page's.
 func computeConnectionLimit(descriptorLimit, nodeCount int) int {
 	// The upper bound limits the memory of connection buffers to about 2 GiB.
 	const storageReserve, minimum, maximum = 3000, 16, 65536
-	return min(max(descriptorLimit-min(storageReserve, descriptorLimit/2)-2*nodeCount, minimum), maximum)
+	return min(max(descriptorLimit-min(storageReserve, descriptorLimit/2)-3*nodeCount, minimum), maximum)
 }
 
 // listener limits the number of open connections. At the limit, a new connection replaces the oldest one that has

@@ -68,11 +68,15 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/events", "list_events", admin, unshed, (*exchange).handleEvents},
 
 		{"GET /v1/status", "get_status", admin, unshed, (*exchange).handleStatus},
+		{"GET /v1/stats", "get_stats", admin, unshed, (*exchange).handleStats},
+		{"GET /v1/overview", "get_overview", admin, unshed, (*exchange).handleOverview},
 		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, (*exchange).handleTrustDisk},
 		{"GET /metrics", "get_metrics", admin, unshed, (*exchange).handleMetrics},
 		{"GET /debug/pprof/{profile}", "get_profile", admin, unshed, (*exchange).handleProfile},
 		{"GET /healthz", "check_health", anonymous, unshed, (*exchange).handleHealth},
 		{"GET /readyz", "check_ready", anonymous, unshed, (*exchange).handleReady},
+		{"GET /status", "redirect_to_page", anonymous, unshed, (*exchange).handlePageRedirect},
+		{"GET /status/{asset}", "get_asset", anonymous, unshed, (*exchange).handleAsset},
 	}
 	if enableFaultInjection {
 		endpoints = append(endpoints,

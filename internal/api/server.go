@@ -11,11 +11,13 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/api/statuspage"
 	"heathmoor.example/checkoutdb/internal/cluster"
 	"heathmoor.example/checkoutdb/internal/control"
 	"heathmoor.example/checkoutdb/internal/gateway"
@@ -54,11 +56,12 @@ type Options struct {
 
 // Server is one node's HTTP API.
 type Server struct {
-	backend  Backend
-	logger   *slog.Logger
-	node     layout.NodeID
-	layout   *layout.Layout
-	settings atomic.Pointer[settings]
+	backend   Backend
+	logger    *slog.Logger
+	node      layout.NodeID
+	layout    *layout.Layout
+	settings  atomic.Pointer[settings]
+	startedAt time.Time
 
 	routes   []route
 	unrouted route
@@ -77,6 +80,7 @@ type settings struct {
 	adminTokens, storefrontTokens [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
+	collector *statuspage.Collector
 }
 
 // Listen binds the node's API address and serves in the background.
@@ -95,7 +99,10 @@ func Listen(options Options) (*Server, error) {
 }
 
 func newServer(options Options) (*Server, error) {
-	s := &Server{backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout, stopped: make(chan struct{})}
+	s := &Server{
+		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
+		startedAt: time.Now(), stopped: make(chan struct{}),
+	}
 	if s.logger == nil {
 		s.logger = slog.Default()
 	}
@@ -147,6 +154,9 @@ func (s *Server) Reload(config *cluster.Config) error {
 	s.settings.Store(&settings{
 		config: config, serverTLS: serverTLS,
 		adminTokens: convertTokens(tokens.Admin), storefrontTokens: convertTokens(tokens.Storefront),
+		collector: statuspage.NewCollector(statuspage.Options{
+			Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock,
+		}),
 	})
 	return nil
 }

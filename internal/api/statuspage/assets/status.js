@@ -1,0 +1,209 @@
+// Polls GET /v1/overview and renders it. Server data reaches the document only as text nodes.
+
+/**
+ * @typedef {{max_ms: number | null, rate: number}} LatencyBucket
+ * @typedef {{sku: string, lines_per_second: number, stock: {min: number, max: number} | null}} HotSKU
+ * @typedef {{group: string, kind: string, leader: string, reporting_replicas: number, in_doubt: number, oldest_in_doubt_ms: number}} Group
+ * @typedef {{name: string, role: string, zone: string, state: string, problem: string}} ClusterNode
+ * @typedef {{node: string, outcome_rates: Record<string, number>, replay_rate: number, latency: LatencyBucket[],
+ *   hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[]}} Overview
+ */
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+const CLIENT_TIMEOUT_MS = 500;
+const HISTORY_LENGTH = 120;
+const TOKEN_STORAGE_KEY = "checkoutdb-admin-token";
+const FAILURES = ["overloaded", "unavailable", "invalid_request", "idempotency_key_reused"];
+const NODE_STATE_ORDER = ["unreachable", "degraded", "pending", "up"];
+
+/** @type {Record<string, number>[]} Rates by outcome class, oldest first. */
+const rateHistory = [];
+let pollTimer = 0;
+
+/** @param {string} id */
+const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+/** @param {number[]} values */
+const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+/** @param {number} value */
+const formatCount = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+/** @param {number} part @param {number} total */
+const formatShare = (part, total) => (total > 0 ? `${((100 * part) / total).toFixed(1)}%` : "–");
+/** @param {string} outcome */
+const classifyOutcome = (outcome) => (outcome === "ok" ? "committed" : FAILURES.includes(outcome) ? "failed" : "declined");
+/** @param {LatencyBucket} bucket */
+const exceedsTimeout = (bucket) => (bucket.max_ms ?? Infinity) > CLIENT_TIMEOUT_MS;
+
+/** @param {string} tag @param {string} className @param {...(Node | string)} children */
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} className @param {...(Node | string)} cells */
+const createRow = (className, ...cells) => createElement("tr", className, ...cells.map((cell) => createElement("td", "", cell)));
+
+/** @param {string} id @param {string} text @param {string} [className] */
+function setText(id, text, className) {
+  getElement(id).textContent = text;
+  if (className !== undefined) getElement(id).className = className;
+}
+
+/** @param {Overview} overview */
+function renderOutcomes({ outcome_rates: rates, replay_rate: replayRate }) {
+  const totalRate = sumValues(Object.values(rates)) + replayRate;
+  setText("committed", formatCount(rates.ok ?? 0));
+  setText("received", `of ${formatCount(totalRate)} received`);
+  setText("duplicates", formatShare(replayRate, totalRate));
+  setText("replays", `${formatCount(replayRate)} replays/s`);
+
+  /** @type {Record<string, number>} */
+  const sample = { committed: 0, declined: 0, failed: 0 };
+  const outcomes = Object.entries({ ok: 0, ...rates }).sort(([a], [b]) => Number(b === "ok") - Number(a === "ok") || a.localeCompare(b));
+  for (const [outcome, rate] of outcomes) sample[classifyOutcome(outcome)] += rate;
+  getElement("outcomes").replaceChildren(...outcomes.map(([outcome, rate]) =>
+    createRow(classifyOutcome(outcome), outcome === "ok" ? "committed" : outcome, formatCount(rate), formatShare(rate, totalRate))));
+
+  if (rateHistory.push(sample) > HISTORY_LENGTH) rateHistory.shift();
+  const peakRate = Math.max(1, ...rateHistory.flatMap((rates) => Object.values(rates)));
+  for (const series of Object.keys(sample)) {
+    const points = rateHistory.map((rates, i) => `${HISTORY_LENGTH - rateHistory.length + i},${100 - (100 * rates[series]) / peakRate}`);
+    getElement(`history-${series}`).setAttribute("points", rateHistory.some((rates) => rates[series] > 0) ? points.join(" ") : "");
+  }
+  setText("history-scale", `Last 2 minutes, 0 to ${formatCount(peakRate)}/s`);
+}
+
+/** @param {LatencyBucket[]} buckets */
+function renderLatency(buckets) {
+  const totalRate = sumValues(buckets.map((bucket) => bucket.rate));
+  const labels = buckets.map((bucket, i) => (bucket.max_ms === null ? `> ${buckets[i - 1].max_ms} ms` : `≤ ${bucket.max_ms} ms`));
+  let cumulativeRate = 0;
+  const p99Index = buckets.findIndex((bucket) => (cumulativeRate += bucket.rate) >= 0.99 * totalRate);
+  setText("p99", totalRate > 0 ? labels[p99Index] : "–", exceedsTimeout(buckets[p99Index]) ? "failed" : "");
+  const lateRate = sumValues(buckets.filter(exceedsTimeout).map((bucket) => bucket.rate));
+  setText("timeouts", `${formatShare(lateRate, totalRate)} over ${CLIENT_TIMEOUT_MS} ms`);
+  getElement("latency").replaceChildren(...buckets.map((bucket, i) => {
+    const bar = createElement("div", "bar");
+    bar.style.width = `${(100 * bucket.rate) / (totalRate || 1)}%`;
+    return createRow(exceedsTimeout(bucket) ? "failed" : "", labels[i], bar, bucket.rate > 0 ? formatShare(bucket.rate, totalRate) : "");
+  }));
+}
+
+/** @param {HotSKU["stock"]} stock */
+function formatStock(stock) {
+  if (!stock) return "unknown";
+  if (stock.max === 0) return "sold out";
+  // The difference between the bounds is what in-doubt transactions hold.
+  return stock.min === stock.max ? formatCount(stock.min) : `${formatCount(stock.min)} (+${formatCount(stock.max - stock.min)} in doubt)`;
+}
+
+/** @param {HotSKU[]} hotSKUs */
+function renderHotSKUs(hotSKUs) {
+  getElement("hot-skus").replaceChildren(...hotSKUs.map(({ sku, lines_per_second: rate, stock }) =>
+    createRow(stock?.max === 0 ? "declined" : "", sku, formatCount(rate), formatStock(stock))));
+}
+
+/** @param {Group[]} groups */
+function renderInDoubt(groups) {
+  // One checkout is in doubt in groups of several kinds, so a sum over all kinds would count it repeatedly.
+  const counts = [...Map.groupBy(groups, (group) => group.kind).values()].map((members) => sumValues(members.map((group) => group.in_doubt)));
+  const oldestMilliseconds = Math.max(0, ...groups.map((group) => group.oldest_in_doubt_ms));
+  setText("in-doubt", formatCount(Math.max(0, ...counts)), oldestMilliseconds > CLIENT_TIMEOUT_MS ? "failed" : "");
+  setText("in-doubt-age", `oldest at least ${formatCount(oldestMilliseconds)} ms`);
+}
+
+/** @param {Overview} overview */
+function renderWarnings({ node, nodes, groups }) {
+  /** @type {[string, string[]][]} */
+  const warnings = [
+    ["Groups without a leader", groups.filter((group) => !group.leader && group.reporting_replicas > 0).map((group) => group.group)],
+    ["Groups with no reporting replica", groups.filter((group) => group.reporting_replicas === 0).map((group) => group.group)],
+    [`Nodes unreachable from ${node}, and missing from the rates`, nodes.filter((other) => other.state === "unreachable").map((other) => other.name)],
+  ];
+  getElement("warnings").replaceChildren(...warnings.filter(([, names]) => names.length > 0).map(([title, names]) =>
+    createElement("li", "", `${title} (${names.length}): ${names.slice(0, 10).join(", ")}${names.length > 10 ? ", …" : ""}`)));
+}
+
+/** @param {Overview} overview */
+function renderZones({ nodes, groups }) {
+  const groupsByLeader = Map.groupBy(groups, (group) => group.leader);
+  const zones = [...Map.groupBy(nodes, (node) => node.zone)].sort(([a], [b]) => a.localeCompare(b));
+  zones.forEach(([zone, members], i) => {
+    // The cards persist across updates, so that their scroll positions do.
+    const card = getElement("zones").children[i] ??
+      getElement("zones").appendChild(createElement("div", "card", createElement("h2", ""), createElement("div", "nodes")));
+    card.children[0].textContent = `Zone ${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} nodes up`;
+    members.sort((a, b) => NODE_STATE_ORDER.indexOf(a.state) - NODE_STATE_ORDER.indexOf(b.state));
+    card.children[1].replaceChildren(...members.map((node) => {
+      const ledGroups = groupsByLeader.get(node.name)?.map((group) => group.group).join(", ");
+      const details = [node.state !== "up" && node.state, node.problem, ledGroups && `leads ${ledGroups}`].filter(Boolean);
+      return createElement("div", `node ${node.state}`, node.name, createElement("span", "", details.join(" · ")));
+    }));
+  });
+}
+
+/** @param {Overview} overview */
+function renderOverview(overview) {
+  setText("source", `as seen from ${overview.node} at ${new Date().toLocaleTimeString()}`);
+  renderWarnings(overview);
+  renderOutcomes(overview);
+  renderLatency(overview.latency);
+  renderHotSKUs(overview.hot_skus);
+  renderInDoubt(overview.groups);
+  renderZones(overview);
+}
+
+/** @param {string} message Empty to clear the error. */
+function showError(message) {
+  setText("error", message);
+  getElement("error").hidden = !message;
+  getElement("dashboard").classList.toggle("stale", Boolean(message));
+}
+
+/** @param {string | null} token */
+function setToken(token) {
+  if (token) sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  else sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+  getElement("sign-in").hidden = Boolean(token);
+  getElement("sign-out").hidden = !token;
+  getElement("dashboard").hidden = true;
+  clearTimeout(pollTimer);
+  if (token) void pollOverview(token);
+}
+
+/** @param {string} token */
+async function pollOverview(token) {
+  const isCurrent = () => sessionStorage.getItem(TOKEN_STORAGE_KEY) === token;
+  try {
+    // A hidden tab sends nothing, so that the cluster stops collecting.
+    if (!document.hidden) {
+      const response = await fetch("../v1/overview", { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+      const body = await response.json();
+      if (!isCurrent()) return;
+      if (response.status === 401 || response.status === 403) {
+        setToken(null);
+        showError("That is not the admin token.");
+        return;
+      }
+      if (!response.ok) throw new Error(body.detail);
+      renderOverview(body);
+      showError("");
+      getElement("dashboard").hidden = false;
+    }
+  } catch (error) {
+    showError(`This node does not answer, so the figures are out of date. Any other node serves this page too. (${error})`);
+  }
+  clearTimeout(pollTimer);
+  if (isCurrent()) pollTimer = setTimeout(pollOverview, POLL_INTERVAL_MS, token);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const input = /** @type {HTMLInputElement} */ (getElement("token"));
+  setToken(input.value.trim());
+  input.value = "";
+});
+getElement("sign-out").addEventListener("click", () => setToken(null));
+setToken(sessionStorage.getItem(TOKEN_STORAGE_KEY));

@@ -1,0 +1,214 @@
+package statuspage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/layout"
+)
+
+const (
+	// The poll interval grows with the cluster, which bounds the serving node's work at 200 requests per second.
+	minPollInterval     = time.Second
+	pollIntervalPerNode = 5 * time.Millisecond
+	pollTimeout         = time.Second
+	// maxRefreshWait is how long GetOverview waits for the polls that it started.
+	maxRefreshWait = 300 * time.Millisecond
+	maxPollCount   = 64
+	maxReportSize  = 1 << 20
+	// A report expires after this many poll intervals.
+	maxReportAgeIntervals = 10
+)
+
+// Options configures a Collector.
+type Options struct {
+	Config      *cluster.Config
+	Node        layout.NodeID
+	AdminTokens []string
+	// GetReport returns the local node's report.
+	GetReport func() *Report
+	// ReadStock returns the bounds of those SKUs that it can read. It may block.
+	ReadStock func(skus []string) map[string]Stock
+}
+
+// Collector caches all nodes' reports. Only GetOverview starts polls, so it is idle while nobody watches, and its
+// work does not depend on the number of viewers.
+type Collector struct {
+	options      Options
+	pollInterval time.Duration
+	getClient    func() (*http.Client, error)
+	// Nodes whose last poll failed have their own semaphore, so that their timeouts do not delay the others.
+	reachableSemaphore, unreachableSemaphore chan struct{}
+
+	mutex          sync.Mutex
+	nodes          []nodeState
+	stock          map[string]Stock
+	stockRefresh   refresh
+	stockUpdatedAt time.Time
+}
+
+// refresh limits a background task to one run at a time and one start per interval.
+type refresh struct {
+	isRunning bool
+	startedAt time.Time
+}
+
+func (r *refresh) tryStart(now time.Time, interval time.Duration) bool {
+	if r.isRunning || now.Sub(r.startedAt) < interval {
+		return false
+	}
+	r.isRunning, r.startedAt = true, now
+	return true
+}
+
+type nodeState struct {
+	refresh
+	// previous and latest are consecutive reports, or nil. Both are nil if err is set.
+	previous, latest *Report
+	updatedAt        time.Time
+	err              error
+}
+
+// NewCollector returns an idle Collector.
+func NewCollector(options Options) *Collector {
+	nodeCount := len(options.Config.Nodes)
+	return &Collector{
+		options: options, nodes: make([]nodeState, nodeCount),
+		pollInterval:       max(minPollInterval, time.Duration(nodeCount)*pollIntervalPerNode),
+		reachableSemaphore: make(chan struct{}, maxPollCount), unreachableSemaphore: make(chan struct{}, maxPollCount),
+		getClient: sync.OnceValues(func() (*http.Client, error) {
+			tlsConfig, err := options.Config.LoadAPIClientTLS()
+			transport := &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: 1, IdleConnTimeout: 20 * time.Second, TLSHandshakeTimeout: pollTimeout}
+			return &http.Client{Transport: transport}, err
+		}),
+	}
+}
+
+// GetOverview refreshes what is due, waits briefly, and summarizes the cache.
+func (c *Collector) GetOverview() *Overview {
+	select {
+	case <-c.startPolls(time.Now()):
+	case <-time.After(maxRefreshWait):
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	overview := summarize(c.options.Config, c.options.Node, c.nodes)
+	c.attachStock(overview.HotSKUs, time.Now())
+	return overview
+}
+
+// startPolls returns a channel that closes when the reachable nodes have answered.
+func (c *Collector) startPolls(now time.Time) <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var polls sync.WaitGroup
+	for i := range c.nodes {
+		node := &c.nodes[i]
+		if now.Sub(node.updatedAt) > maxReportAgeIntervals*c.pollInterval {
+			node.previous, node.latest = nil, nil
+		}
+		switch {
+		case !node.tryStart(now, c.pollInterval):
+		case node.err != nil:
+			go c.pollNode(i, c.unreachableSemaphore)
+		default:
+			polls.Go(func() { c.pollNode(i, c.reachableSemaphore) })
+		}
+	}
+	done := make(chan struct{})
+	go func() { polls.Wait(); close(done) }()
+	return done
+}
+
+func (c *Collector) pollNode(index int, semaphore chan struct{}) {
+	var report *Report
+	var err error
+	if index == int(c.options.Node) {
+		report = c.options.GetReport()
+	} else {
+		semaphore <- struct{}{}
+		report, err = c.fetchReport(c.options.Config.Nodes[index])
+		<-semaphore
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	node := &c.nodes[index]
+	node.previous, node.latest, node.err, node.updatedAt, node.isRunning = node.latest, report, err, time.Now(), false
+	if err != nil {
+		node.previous = nil
+	}
+}
+
+var errUnauthorized = errors.New("the node refused the admin token")
+
+// fetchReport tries each token, because the node may not have loaded the new one of a rotation yet.
+func (c *Collector) fetchReport(node cluster.Node) (*Report, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
+	defer cancel()
+	for _, token := range c.options.AdminTokens {
+		if report, err := c.requestReport(ctx, node, token); !errors.Is(err, errUnauthorized) {
+			return report, err
+		}
+	}
+	return nil, errUnauthorized
+}
+
+func (c *Collector) requestReport(ctx context.Context, node cluster.Node, token string) (*Report, error) {
+	client, err := c.getClient()
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.options.Config.GetAPIURL(node)+"/v1/stats", nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := client.Do(request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("no response within %v", pollTimeout)
+	} else if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
+		return nil, urlErr.Err
+	}
+	defer func() { _ = response.Body.Close() }()
+	switch response.StatusCode {
+	case http.StatusOK:
+		var report Report
+		if err := json.UnmarshalRead(io.LimitReader(response.Body, maxReportSize), &report); err != nil {
+			return nil, err
+		}
+		return &report, nil
+	case http.StatusUnauthorized:
+		return nil, errUnauthorized
+	}
+	return nil, fmt.Errorf("GET /v1/stats returned status %d", response.StatusCode)
+}
+
+// attachStock uses cached bounds, since a read blocks while an inventory group has no quorum.
+func (c *Collector) attachStock(hotSKUs []HotSKU, now time.Time) {
+	isFresh := now.Sub(c.stockUpdatedAt) <= maxReportAgeIntervals*c.pollInterval
+	skus := make([]string, len(hotSKUs))
+	for i := range hotSKUs {
+		skus[i] = hotSKUs[i].SKU
+		if stock, isKnown := c.stock[skus[i]]; isKnown && isFresh {
+			hotSKUs[i].Stock = &stock
+		}
+	}
+	if len(skus) == 0 || !c.stockRefresh.tryStart(now, minPollInterval) {
+		return
+	}
+	go func() {
+		stock := c.options.ReadStock(skus)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.stock, c.stockUpdatedAt, c.stockRefresh.isRunning = stock, time.Now(), false
+	}()
+}

@@ -1,0 +1,174 @@
+package statuspage
+
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/layout"
+)
+
+const hotSKUCount = 10
+
+// Overview is the body of GET /v1/overview. Its rates are per second, summed over the nodes that answered.
+type Overview struct {
+	// Node is the node that collected the reports.
+	Node         string             `json:"node"`
+	OutcomeRates map[string]float64 `json:"outcome_rates"`
+	ReplayRate   float64            `json:"replay_rate"`
+	Latency      []LatencyBucket    `json:"latency"`
+	HotSKUs      []HotSKU           `json:"hot_skus"`
+	Groups       []GroupOverview    `json:"groups"`
+	Nodes        []NodeOverview     `json:"nodes"`
+}
+
+// LatencyBucket is the rate of checkouts between the previous bucket's bound and this one's.
+type LatencyBucket struct {
+	// MaxMilliseconds is nil in the last bucket.
+	MaxMilliseconds *float64 `json:"max_ms"`
+	Rate            float64  `json:"rate"`
+}
+
+// HotSKU is a frequently requested SKU. Stock is nil if it is unknown.
+type HotSKU struct {
+	metrics.HotSKU
+	Stock *Stock `json:"stock"`
+}
+
+// Stock has the bounds that in-doubt transactions leave.
+type Stock struct {
+	Min int64 `json:"min"`
+	Max int64 `json:"max"`
+}
+
+// GroupOverview is a group as its most authoritative reporting replica sees it.
+type GroupOverview struct {
+	Group string `json:"group"`
+	Kind  string `json:"kind"`
+	// Leader is empty if that replica knows none, or if no replica reported.
+	Leader                    string `json:"leader"`
+	ReportingReplicas         int    `json:"reporting_replicas"`
+	InDoubt                   int    `json:"in_doubt"`
+	OldestInDoubtMilliseconds int64  `json:"oldest_in_doubt_ms"`
+}
+
+// NodeOverview is a node as the collecting node sees it.
+type NodeOverview struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	Zone string `json:"zone"`
+	// State is up, degraded, unreachable, or pending before the first answer. Problem explains the middle two.
+	State   string `json:"state"`
+	Problem string `json:"problem"`
+}
+
+func summarize(config *cluster.Config, self layout.NodeID, nodes []nodeState) *Overview {
+	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}}
+	for _, bound := range metrics.LatencyBounds {
+		overview.Latency = append(overview.Latency, LatencyBucket{MaxMilliseconds: new(float64(bound.Microseconds()) / 1000)})
+	}
+	overview.Latency = append(overview.Latency, LatencyBucket{})
+	skuRates := map[string]float64{}
+	for i, node := range nodes {
+		overview.Nodes = append(overview.Nodes, summarizeNode(config.Nodes[i], &node))
+		if node.latest == nil {
+			continue
+		}
+		for _, hot := range node.latest.HotSKUs {
+			skuRates[hot.SKU] += hot.LinesPerSecond
+		}
+		if node.previous != nil {
+			overview.addRates(node.previous, node.latest)
+		}
+	}
+	for _, hot := range metrics.RankSKUs(skuRates)[:min(len(skuRates), hotSKUCount)] {
+		overview.HotSKUs = append(overview.HotSKUs, HotSKU{HotSKU: hot})
+	}
+	for i := range config.Layout.Groups {
+		overview.Groups = append(overview.Groups, summarizeGroup(&config.Layout.Groups[i], nodes))
+	}
+	return overview
+}
+
+// addRates uses the node's own uptime as the clock, so that neither network delay nor a restart distorts a rate.
+func (o *Overview) addRates(previous, latest *Report) {
+	seconds := float64(latest.UptimeMilliseconds-previous.UptimeMilliseconds) / 1000
+	if seconds <= 0 {
+		return
+	}
+	computeRate := func(before, after uint64) float64 { return float64(after-min(before, after)) / seconds }
+	for outcome, count := range latest.Outcomes {
+		o.OutcomeRates[outcome] += computeRate(previous.Outcomes[outcome], count)
+	}
+	o.ReplayRate += computeRate(previous.Replays, latest.Replays)
+	for i, count := range latest.LatencyBuckets {
+		o.Latency[i].Rate += computeRate(previous.LatencyBuckets[i], count)
+	}
+}
+
+func summarizeNode(node cluster.Node, state *nodeState) NodeOverview {
+	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: "up"}
+	switch {
+	case state.err != nil:
+		overview.State, overview.Problem = "unreachable", state.err.Error()
+	case state.latest == nil:
+		overview.State = "pending"
+	case state.latest.Status.StorageError != "":
+		overview.State, overview.Problem = "degraded", state.latest.Status.StorageError
+	default:
+		if overview.Problem = describeReplicaProblem(state.latest.Status.Groups); overview.Problem != "" {
+			overview.State = "degraded"
+		}
+	}
+	return overview
+}
+
+func describeReplicaProblem(replicas []control.GroupStatus) string {
+	for _, replica := range replicas {
+		switch {
+		case replica.WaitingFor != "":
+			return replica.Group + " is waiting for " + replica.WaitingFor
+		case replica.State == "recovering":
+			return replica.Group + " is recovering"
+		case replica.State != "leader" && replica.Leader == "":
+			return "knows no leader of " + replica.Group
+		}
+	}
+	return ""
+}
+
+func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
+	overview := GroupOverview{Group: group.Name, Kind: group.Kind.String()}
+	var best *control.GroupStatus
+	for _, member := range group.Members {
+		report := nodes[member].latest
+		if report == nil {
+			continue
+		}
+		index := slices.IndexFunc(report.Status.Groups, func(replica control.GroupStatus) bool { return replica.Group == group.Name })
+		if index < 0 {
+			continue
+		}
+		overview.ReportingReplicas++
+		if replica := &report.Status.Groups[index]; best == nil || replica.Term > best.Term ||
+			replica.Term == best.Term && rankAuthority(replica) > rankAuthority(best) {
+			best = replica
+		}
+	}
+	if best != nil {
+		overview.Leader, overview.InDoubt, overview.OldestInDoubtMilliseconds = best.Leader, best.InDoubt, best.OldestInDoubtMilliseconds
+	}
+	return overview
+}
+
+// rankAuthority orders the replicas of one term: the leader, those that know it, and the rest.
+func rankAuthority(replica *control.GroupStatus) int {
+	switch {
+	case replica.State == "leader":
+		return 2
+	case replica.Leader != "":
+		return 1
+	}
+	return 0
+}

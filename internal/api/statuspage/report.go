@@ -1,0 +1,37 @@
+package statuspage
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/control"
+)
+
+// reportedSKUCount exceeds hotSKUCount, because the nodes' rankings differ.
+const reportedSKUCount = 2 * hotSKUCount
+
+// Report is the body of GET /v1/stats: one node's status and its checkout counters since it started.
+type Report struct {
+	Status             control.Status       `json:"status"`
+	UptimeMilliseconds int64                `json:"uptime_ms"`
+	Outcomes           map[string]uint64    `json:"outcomes"`
+	Replays            uint64               `json:"replays"`
+	LatencyBuckets     metrics.BucketCounts `json:"latency_buckets"`
+	HotSKUs            []metrics.HotSKU     `json:"hot_skus"`
+}
+
+// NewReport reads a node's registry.
+func NewReport(status control.Status, registry *metrics.Registry, uptime time.Duration) *Report {
+	report := &Report{
+		Status: status, UptimeMilliseconds: uptime.Milliseconds(), Outcomes: map[string]uint64{},
+		Replays: registry.Checkouts.Replays.Load(), LatencyBuckets: registry.Checkouts.Latency.LoadBuckets(),
+		HotSKUs: registry.HotSKUs.ListTop(reportedSKUCount, time.Now()),
+	}
+	for outcome := range render.OutcomeCount {
+		if count := registry.Checkouts.Outcomes[outcome].Load(); count > 0 {
+			report.Outcomes[outcome.String()] = count
+		}
+	}
+	return report
+}
