@@ -9,7 +9,7 @@ import (
 
 // configFlag is embedded in every command that reads a configuration directory.
 type configFlag struct {
-	Config string `required:"" env:"CHECKOUTDB_CONFIG" placeholder:"DIR" help:"Configuration directory: the output of init or export-node, or config/ in the directory of dev."`
+	Config string `required:"" placeholder:"DIR" help:"Configuration directory: the output of init or export-node, or config/ in the directory of dev."`
 }
 
 func validateZoneRoundTrip(roundTrip time.Duration) error {

@@ -9,7 +9,7 @@ import (
 )
 
 const trustDiskRisk = "If the disk is older than the replica's last acknowledgement, or is empty, the group can lose " +
-	"acknowledged checkouts, and orders can stop matching charges. That cannot be undone."
+	"acknowledged checkouts for good, and orders can stop matching charges"
 
 type trustDiskCommand struct {
 	configFlag
@@ -21,7 +21,7 @@ type trustDiskCommand struct {
 func (*trustDiskCommand) Help() string {
 	return "A replica that cannot prove that its disk is current does not vote. It rejoins by itself when the other members " +
 		"have a quorum, or when all four reply. This command makes it vote without that proof. Prefer to start the missing " +
-		"machine, or a replacement with an empty disk.\n\n" + trustDiskRisk
+		"machine, or a replacement with an empty disk.\n\n" + trustDiskRisk + "."
 }
 
 func (c *trustDiskCommand) Run(ctx context.Context) error {
