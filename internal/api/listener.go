@@ -93,16 +93,21 @@ func (l *listener) Accept() (net.Conn, error) {
 			_ = socket.Close()
 			continue
 		}
-		c := &connection{Conn: socket, listener: l}
-		l.openCount.Add(1)
-		l.mutex.Lock()
-		c.element = l.unauthenticated.PushBack(c)
-		l.mutex.Unlock()
+		c := l.addConnection(socket)
 		if config := l.getTLS(); config != nil {
 			return tls.Server(c, config), nil
 		}
 		return c, nil
 	}
+}
+
+func (l *listener) addConnection(socket net.Conn) *connection {
+	c := &connection{Conn: socket, listener: l}
+	l.openCount.Add(1)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c.element = l.unauthenticated.PushBack(c)
+	return c
 }
 
 func (l *listener) evictUnauthenticated() bool {

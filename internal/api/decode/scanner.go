@@ -216,7 +216,8 @@ func (d *Decoder) readString() []byte {
 
 // readInteger reads a number without a fraction or an exponent in [minimum, schema.MaxAmount].
 func (d *Decoder) readInteger(minimum int64) int64 {
-	start, isNegative := d.offset, d.consume('-')
+	start := d.offset
+	isNegative := d.consume('-')
 	data, end, value := d.data, d.offset, int64(0)
 	for ; end < len(data) && data[end]-'0' <= 9 && value <= schema.MaxAmount; end++ {
 		value = value*10 + int64(data[end]-'0')

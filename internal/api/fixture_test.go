@@ -1,0 +1,190 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/gateway"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/schema"
+)
+
+type respondFunc func(group layout.GroupID, request *schema.Request) schema.Response
+
+type fakeBackend struct {
+	mutex        sync.Mutex
+	respond      respondFunc
+	callCount    atomic.Int64
+	isOverloaded atomic.Bool
+}
+
+func (b *fakeBackend) Execute(calls []gateway.Call) {
+	b.callCount.Add(int64(len(calls)))
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for i := range calls {
+		var request schema.Request
+		if err := request.Decode([]byte(string(calls[i].Request))); err != nil {
+			panic(err)
+		}
+		calls[i].Response = b.respond(calls[i].Group, &request)
+	}
+}
+
+func (b *fakeBackend) setResponder(respond respondFunc) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.respond = respond
+}
+
+func (b *fakeBackend) IsOverloaded() bool                   { return b.isOverloaded.Load() }
+func (*fakeBackend) GetLeader(layout.GroupID) layout.NodeID { return 0 }
+func (*fakeBackend) CheckReady() error                      { return errors.New("order-0 has no quorum") }
+func (*fakeBackend) GetFaults() control.Faults              { return control.Faults{} }
+func (*fakeBackend) SetFaults(control.Faults) error         { return nil }
+func (*fakeBackend) TrustDisk(group string) error           { return errors.New(group + " is not waiting") }
+func (*fakeBackend) WriteMetrics(output io.Writer) {
+	_, _ = io.WriteString(output, "backend_metric 1\n")
+}
+
+func (*fakeBackend) GetStatus() control.Status {
+	return control.Status{Node: "order-0", Groups: []control.GroupStatus{{Group: "order-0", Kind: "order", State: "leader", Term: 4}}}
+}
+
+// testCreatedAt is 2023-11-14T22:13:20.007Z.
+const testCreatedAt = 1_700_000_000_007
+
+func newRecord(code schema.Code, request *schema.Request) *schema.Record {
+	return &schema.Record{Attempt: schema.AttemptID{Term: 1, Sequence: 2}, Code: code, CreatedAt: testCreatedAt, Request: request.Append(nil)}
+}
+
+func respondWithCommit(_ layout.GroupID, request *schema.Request) schema.Response {
+	return schema.Response{Body: newRecord(schema.OK, request).Append(nil)}
+}
+
+// newConfig returns a cluster of 3 order, 2 inventory and 2 payment groups. No test dials its addresses.
+func newConfig(t testing.TB) *cluster.Config {
+	topology := cluster.Topology{GroupCounts: cluster.GroupCounts{OrderGroups: 3, InventoryGroups: 2, PaymentGroups: 2}}
+	for i := range 10 {
+		role := []string{cluster.RoleOrder, cluster.RolePayment}[i/5]
+		topology.Nodes = append(topology.Nodes, cluster.Node{
+			Name: fmt.Sprint(role, "-", i%5), Role: role, Zone: fmt.Sprint("zone-", i%3),
+			PeerAddress: fmt.Sprint("127.0.0.1:", 7100+i), APIAddress: fmt.Sprint("127.0.0.1:", 7200+i),
+		})
+	}
+	config, err := cluster.Create(t.TempDir(), topology)
+	requireNoError(t, err)
+	return config
+}
+
+type fixture struct {
+	t       *testing.T
+	server  *Server
+	backend *fakeBackend
+	config  *cluster.Config
+	tokens  cluster.Tokens
+	address string
+	client  *http.Client
+}
+
+const testConnectionLimit = 8
+
+func newFixture(t *testing.T, respond respondFunc) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, backend: &fakeBackend{respond: respond}, config: newConfig(t), client: &http.Client{Transport: &http.Transport{}}}
+	var err error
+	f.tokens, err = f.config.LoadTokens()
+	requireNoError(t, err)
+	f.server, err = newServer(Options{Config: f.config, Backend: f.backend, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	socket, err := listenTCP("127.0.0.1:0")
+	requireNoError(t, err)
+	f.address = socket.Addr().String()
+	f.server.serve(socket, testConnectionLimit)
+	t.Cleanup(func() {
+		f.client.CloseIdleConnections()
+		requireNoError(t, f.server.Shutdown(context.Background()))
+		expectEqual(t, "buffered bytes after shutdown", 0, f.server.bufferedBytes.Load())
+	})
+	return f
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectEqual[T comparable](t testing.TB, subject string, expected, actual T) {
+	t.Helper()
+	if expected != actual {
+		t.Errorf("%s:\nexpected %v\n     got %v", subject, expected, actual)
+	}
+}
+
+type reply struct {
+	*http.Response
+	t    *testing.T
+	body string
+}
+
+// sendStream sends "METHOD PATH" with the admin token and the key "k". headers has pairs that override those.
+func (f *fixture) sendStream(target string, body io.Reader, headers ...string) reply {
+	f.t.Helper()
+	method, path, _ := strings.Cut(target, " ")
+	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.address+path, body)
+	requireNoError(f.t, err)
+	headers = append([]string{"Authorization", "Bearer " + f.tokens.Admin[0], "Idempotency-Key", "k"}, headers...)
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := f.client.Do(request)
+	requireNoError(f.t, err)
+	content, err := io.ReadAll(response.Body)
+	requireNoError(f.t, errors.Join(err, response.Body.Close()))
+	return reply{response, f.t, string(content)}
+}
+
+func (f *fixture) send(target, body string, headers ...string) reply {
+	f.t.Helper()
+	return f.sendStream(target, strings.NewReader(body), headers...)
+}
+
+func (f *fixture) dial() net.Conn {
+	conn, err := net.Dial("tcp", f.address)
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+// expectResponse checks the status, the content type of a problem, and parts of the body.
+func (r reply) expectResponse(statusCode int, parts ...string) reply {
+	r.t.Helper()
+	isExpected := r.StatusCode == statusCode && (statusCode >= 400) == (r.Header.Get("Content-Type") == problemContentType)
+	for _, part := range parts {
+		isExpected = isExpected && strings.Contains(r.body, part)
+	}
+	if !isExpected {
+		r.t.Fatalf("%s %s: expected %d with %q, got %d, %v and %.1000s", r.Request.Method, r.Request.URL, statusCode, parts, r.StatusCode, r.Header, r.body)
+	}
+	return r
+}
+
+func (r reply) decodeBody(document any) {
+	r.t.Helper()
+	requireNoError(r.t, json.Unmarshal([]byte(r.body), document))
+}

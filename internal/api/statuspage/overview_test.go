@@ -1,0 +1,54 @@
+package statuspage
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/layout"
+)
+
+func newReport(uptimeMilliseconds int64, committedCount uint64, replica control.GroupStatus) *Report {
+	replica.Group = "g"
+	return &Report{
+		UptimeMilliseconds: uptimeMilliseconds, Outcomes: map[string]uint64{"ok": committedCount},
+		Status: control.Status{Groups: []control.GroupStatus{replica}}, HotSKUs: []metrics.HotSKU{{SKU: "hot", LinesPerSecond: 5}},
+	}
+}
+
+func TestOverviewDuringPartitionAndRestart(t *testing.T) {
+	config := &cluster.Config{Layout: layout.New([]layout.Group{{Name: "g", Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0)}
+	for i := range 5 {
+		config.Nodes = append(config.Nodes, cluster.Node{Name: fmt.Sprint("n", i)})
+	}
+	deposedLeader := control.GroupStatus{State: "leader", Leader: "n0", Term: 1, InDoubt: 99}
+	follower := control.GroupStatus{State: "follower", Leader: "n3", Term: 2, InDoubt: 7}
+	restarted := control.GroupStatus{State: "recovering", Term: 2, WaitingFor: "n4"}
+	overview := summarize(config, 0, []nodeState{
+		{previous: newReport(1000, 100, deposedLeader), latest: newReport(3000, 120, deposedLeader)},
+		{previous: newReport(9000, 900, follower), latest: newReport(500, 5, restarted)},
+		{latest: newReport(1000, 1_000_000, follower)},
+		{err: errors.New("timeout")},
+		{},
+	})
+	if actual := overview.OutcomeRates["ok"]; actual != 10 {
+		t.Errorf("expected only n0's rate of 10, got %v", actual)
+	}
+	if expected := (GroupOverview{Group: "g", Kind: "order", Leader: "n3", ReportingReplicas: 3, InDoubt: 7}); overview.Groups[0] != expected {
+		t.Errorf("expected %+v, got %+v", expected, overview.Groups[0])
+	}
+	if len(overview.HotSKUs) != 1 || overview.HotSKUs[0].LinesPerSecond != 15 {
+		t.Errorf("expected one SKU at 15 lines/s, got %+v", overview.HotSKUs)
+	}
+	var states []string
+	for _, node := range overview.Nodes {
+		states = append(states, node.State+":"+node.Problem)
+	}
+	if expected := []string{"up:", "degraded:g is waiting for n4", "up:", "unreachable:timeout", "pending:"}; !reflect.DeepEqual(states, expected) {
+		t.Errorf("expected %q, got %q", expected, states)
+	}
+}
