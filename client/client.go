@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 // The server's limits on the size of a request.
@@ -45,7 +47,7 @@ type Config struct {
 	BatchSize int
 	// BatchDelay is how long a batch that is not full waits for more checkouts. Default 1 ms.
 	BatchDelay time.Duration
-	// MaxConnections limits connections to all nodes together; further requests wait. Default 4,096.
+	// MaxConnections limits requests in progress, and approximately connections, to all nodes together. Default 4,096.
 	MaxConnections int
 }
 
@@ -60,9 +62,10 @@ type Client struct {
 	nodes       map[string]*node
 	// permits has one element for each request in progress.
 	permits         chan struct{}
+	routes          atomic.Pointer[routeTable]
+	_               cpu.CacheLinePad
 	connectionCount atomic.Int64
 	workers         workerPool
-	routes          atomic.Pointer[routeTable]
 }
 
 // New returns a Client. It connects on demand.

@@ -1,21 +1,18 @@
 package client
 
 import (
-	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -26,57 +23,51 @@ const (
 // errNotSent marks an attempt that failed before any byte of the request was written.
 var errNotSent = errors.New("request not sent")
 
-// node is the connection pool and health of one server. The pool is not fasthttp's, because that one has
-// neither cancellation nor a limit shared between hosts.
+// node is the connections, health and pending batch of one server.
 type node struct {
 	client               *Client
 	url, scheme, address string
 	// headers is the constant part of a request, from the end of the path.
 	headers     string
 	isAvoided   atomic.Bool
+	_           cpu.CacheLinePad // Every checkout reads the fields above and writes those below.
 	activeCount atomic.Int64
-	idleMutex   sync.Mutex
-	idle        []*connection
+	pool        connectionPool
 	queue       batchQueue
-}
-
-type connection struct {
-	net.Conn
-	reader *bufio.Reader
-	buffer []byte
+	_           cpu.CacheLinePad
 }
 
 // exchange performs one attempt. It can fail on a connection that the server closed while it was idle.
 func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, response *fasthttp.Response) error {
 	n.activeCount.Add(1)
 	defer n.activeCount.Add(-1)
-	deadline := time.Now().Add(timeout)
-	var conn *connection
-	if !r.isSentOnce {
-		conn = n.popIdleConnection()
+	deadline, getConnection := time.Now().Add(timeout), n.acquireConnection
+	if r.isSentOnce {
+		getConnection = n.dial // A stale idle connection would make the outcome unknown.
 	}
-	isReused := conn != nil
-	if !isReused {
-		var err error
-		if conn, err = n.dial(ctx, deadline); err != nil {
-			if ctx.Err() == nil {
-				n.avoid()
-			}
-			return fmt.Errorf("%s: %w: %w", n.url, errNotSent, err)
+	conn, err := getConnection(ctx, deadline)
+	if err != nil {
+		if ctx.Err() == nil {
+			n.avoid()
 		}
+		return fmt.Errorf("%s: %w: %w", n.url, errNotSent, err)
 	}
 	isIntact, err := conn.roundTrip(ctx, n.headers, r, deadline, response)
-	if err == nil && isIntact && !response.ConnectionClose() {
-		n.pushIdleConnection(conn)
-		return nil
+	switch {
+	case r.isSentOnce:
+		conn.closeSocket()
+	case err == nil && isIntact && !response.ConnectionClose():
+		conn.isReused = true
+		n.releaseConnection(conn)
+	default:
+		n.closeConnection(conn)
 	}
-	n.closeConnection(conn)
 	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
-	case isReused && time.Now().Before(deadline):
+	case conn.isReused && time.Now().Before(deadline):
 		n.closeIdleConnections()
 	default:
 		n.avoid()
@@ -111,65 +102,6 @@ func (c *connection) roundTrip(ctx context.Context, headers string, r *request, 
 		return false, writeErr
 	}
 	return writeErr == nil, response.ReadLimitBody(c.reader, maxResponseBytes)
-}
-
-func (n *node) dial(ctx context.Context, deadline time.Time) (*connection, error) {
-	c := n.client
-	if c.connectionCount.Add(1) > int64(c.config.MaxConnections) {
-		for _, other := range c.listNodes() {
-			if evicted := other.popIdleConnection(); evicted != nil {
-				other.closeConnection(evicted)
-				break
-			}
-		}
-	}
-	dialer := &net.Dialer{Deadline: deadline}
-	dialContext := dialer.DialContext
-	if n.scheme == "https" {
-		dialContext = (&tls.Dialer{NetDialer: dialer, Config: c.config.TLS}).DialContext
-	}
-	conn, err := dialContext(ctx, "tcp", n.address)
-	if err != nil {
-		c.connectionCount.Add(-1)
-		return nil, err
-	}
-	return &connection{Conn: conn, reader: bufio.NewReader(conn)}, nil
-}
-
-func (n *node) popIdleConnection() *connection {
-	n.idleMutex.Lock()
-	defer n.idleMutex.Unlock()
-	last := len(n.idle) - 1
-	if last < 0 {
-		return nil
-	}
-	conn := n.idle[last]
-	n.idle[last], n.idle = nil, n.idle[:last]
-	return conn
-}
-
-func (n *node) pushIdleConnection(conn *connection) {
-	n.idleMutex.Lock()
-	n.idle = append(n.idle, conn)
-	n.idleMutex.Unlock()
-	if n.client.lifetime.Err() != nil {
-		n.closeIdleConnections()
-	}
-}
-
-func (n *node) closeConnection(conn *connection) {
-	socket := conn.Conn
-	if tlsConn, ok := socket.(*tls.Conn); ok {
-		socket = tlsConn.NetConn() // The closing alert can block for seconds on a paused peer.
-	}
-	_ = socket.Close()
-	n.client.connectionCount.Add(-1)
-}
-
-func (n *node) closeIdleConnections() {
-	for conn := n.popIdleConnection(); conn != nil; conn = n.popIdleConnection() {
-		n.closeConnection(conn)
-	}
 }
 
 // avoid takes the node out of rotation until it reports ready, so that no checkout serves as the probe.

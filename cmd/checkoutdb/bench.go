@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 
 	"heathmoor.example/checkoutdb/internal/bench"
 )
@@ -28,10 +27,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The live heap is small, so collections, which scan thousands of stacks, would run many times a second.
-	// These pages are never touched.
-	ballast := make([]byte, 256<<20)
-	defer runtime.KeepAlive(ballast)
+	c.Options.TuneRuntime = true
 	c.Options.Progress = os.Stderr
 	result, err := bench.Run(ctx, target, c.Options)
 	if result == nil {

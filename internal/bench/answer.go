@@ -38,8 +38,8 @@ func (w *workload) checkAnswer(c *cart, request *client.CheckoutRequest, reply *
 		a.decline, isValid = client.InsufficientFunds, !isFunded && string(code) == string(client.InsufficientFunds)
 	case http.StatusConflict:
 		code, sku := scanProblem(reply.Body)
-		for _, skuIndex := range c.skuIndexes {
-			if skuIndex < w.options.SelloutSKUs && w.skuNames[skuIndex] == string(sku) {
+		for line, skuIndex := range c.skuIndexes {
+			if skuIndex < w.options.SelloutSKUs && request.Lines[line].SKU == string(sku) {
 				a.soldOutSKU = skuIndex
 				a.soldOutQuantity++
 			}

@@ -20,6 +20,9 @@ type checkout struct {
 	// replayedHash is, for a replay, the hash of the original answer.
 	replayedHash uint64
 	isReplay     bool
+	// Typical carts are stored inline, which saves cache misses when another core handles the reply.
+	inlineLines      [3]client.Line
+	inlineSKUIndexes [3]int
 }
 
 type duplicatePair struct {
@@ -53,11 +56,11 @@ func (g *generator) newCheckout(index int64, scheduledAt, now time.Duration) *ch
 	c, isReused := g.checkoutPool.Get().(*checkout)
 	if !isReused {
 		c = &checkout{generator: g}
-		c.OnReply = c.handleReply
+		c.OnReply, c.Request.Lines, c.skuIndexes = c.handleReply, c.inlineLines[:0], c.inlineSKUIndexes[:0]
 	}
 	c.scheduledAt, c.sendDelay, c.pair, c.isReplay, c.ExcludedEndpoint = scheduledAt, now-scheduledAt, nil, false, ""
 	g.generateCheckout(index, &c.cart, &c.Request)
-	g.checkoutsInFlight.Add(1)
+	g.startedCount.Add(1)
 	return c
 }
 
@@ -114,7 +117,7 @@ func (c *checkout) handleReply(reply client.Reply) {
 		g.followUp(c, &reply, &checked, now)
 	}
 	g.checkoutPool.Put(c)
-	g.checkoutsInFlight.Add(-1)
+	g.finishedCount.Add(1)
 }
 
 func (c *checkout) recordRequest(t *Tally, reply *client.Reply, now time.Duration, wrongAnswer error) {

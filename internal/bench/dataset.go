@@ -25,7 +25,11 @@ const (
 // getAccountCount includes the unfunded accounts, which follow the funded ones.
 func (d *Dataset) getAccountCount() int { return d.Accounts + d.Accounts/100 + 1 }
 
-func (d *Dataset) getSKUName(index int) string { return d.Prefix + skuInfix + strconv.Itoa(index) }
+func (d *Dataset) getSKUName(index int) string { return string(d.appendSKUName(nil, index)) }
+
+func (d *Dataset) appendSKUName(buffer []byte, index int) []byte {
+	return strconv.AppendInt(append(append(buffer, d.Prefix...), skuInfix...), int64(index), 10)
+}
 
 func (d *Dataset) appendAccountName(buffer []byte, index int) []byte {
 	return strconv.AppendInt(append(append(buffer, d.Prefix...), accountInfix...), int64(index), 10)

@@ -14,6 +14,7 @@ import (
 
 const (
 	sampleCapacity = 1 << 16
+	sampleStride   = 15
 	// maxTasksInFlight bounds the goroutines of reads and refunds.
 	maxTasksInFlight = 50_000
 )
@@ -52,7 +53,7 @@ func (r *reservoir) drawSample() *sample {
 // followUp samples a checked answer, and starts its refund if it is to have one.
 func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now time.Duration) {
 	isRefunded := a.decline == "" && g.options.Refunds > 0 && rand.Float64() < g.options.Refunds
-	isSampled := c.index < sampleCapacity || c.index%8 == 0
+	isSampled := c.index < sampleCapacity || c.index%sampleStride == 0
 	if !isRefunded && !isSampled {
 		return
 	}
@@ -82,7 +83,7 @@ type task struct {
 func (g *generator) startTask(t task) {
 	if g.tasksInFlight.Add(1) > maxTasksInFlight {
 		g.tasksInFlight.Add(-1)
-		g.recordNotSent(t.scheduledAt, 1)
+		g.recordNotSent(t.scheduledAt)
 		return
 	}
 	select {
@@ -170,15 +171,16 @@ func (g *generator) readSKU(ctx context.Context, kind string, at time.Duration) 
 		rank = 1 + g.ranks.draw(rand.Uint64())
 	}
 	index := g.getSKUIndex(rank, at)
+	skuName := g.options.getSKUName(index)
 	isExpected := func(name string, price, minStock, maxStock int64) bool {
-		return name == g.skuNames[index] && price == getPrice(index) &&
+		return name == skuName && price == getPrice(index) &&
 			0 <= minStock && minStock <= maxStock && minStock <= g.options.getInitialStock(index)
 	}
 	if kind == "availability" {
-		bounds, err := g.taskClient.GetAvailability(ctx, g.skuNames[index])
+		bounds, err := g.taskClient.GetAvailability(ctx, skuName)
 		return checkRow(bounds, err, func() bool { return isExpected(bounds.SKU, bounds.Price, bounds.MinStock, bounds.MaxStock) })
 	}
-	sku, err := g.taskClient.GetSKU(ctx, g.skuNames[index])
+	sku, err := g.taskClient.GetSKU(ctx, skuName)
 	return checkRow(sku, err, func() bool { return isExpected(sku.SKU, sku.Price, sku.Stock, sku.Stock) })
 }
 

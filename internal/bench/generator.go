@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"heathmoor.example/checkoutdb/client"
 )
 
@@ -19,6 +21,8 @@ const (
 	// maxOverrun is how long after the end a scheduler that has fallen behind keeps sending.
 	maxOverrun          = 2 * time.Second
 	sharedRecorderCount = 32
+	// maxAllowance is the number of checkouts that a scheduler sends between reads of the shared counters.
+	maxAllowance = 64
 )
 
 // recorder is one lock stripe of the statistics.
@@ -40,10 +44,15 @@ type generator struct {
 	nodeRecorders sync.Map
 	nodeCount     atomic.Int64
 
-	checkoutsInFlight atomic.Int64
-	answers, orders   reservoir
-	latestOrder       atomic.Pointer[sample]
-	tasksInFlight     atomic.Int64
+	// The padding keeps the counters that schedulers and reply handlers write on separate cache lines.
+	_               cpu.CacheLinePad
+	startedCount    atomic.Int64
+	_               cpu.CacheLinePad
+	finishedCount   atomic.Int64
+	_               cpu.CacheLinePad
+	answers, orders reservoir
+	latestOrder     atomic.Pointer[sample]
+	tasksInFlight   atomic.Int64
 }
 
 func newGenerator(target client.Config, options *Options) (*generator, error) {
@@ -70,6 +79,11 @@ func newGenerator(target client.Config, options *Options) (*generator, error) {
 func (g *generator) closeClients() {
 	g.checkoutClient.Close()
 	g.taskClient.Close()
+}
+
+func (g *generator) countInFlight() int64 {
+	finishedCount := g.finishedCount.Load()
+	return g.startedCount.Load() - finishedCount
 }
 
 func (g *generator) getElapsed() time.Duration { return time.Since(g.startedAt) }
@@ -103,12 +117,12 @@ func (g *generator) visitRecorders(visit func(endpoint string, r *recorder)) {
 	}
 }
 
-func (g *generator) recordNotSent(scheduledAt time.Duration, count int64) {
+func (g *generator) recordNotSent(scheduledAt time.Duration) {
 	r := g.sharedRecorders[rand.IntN(sharedRecorderCount)]
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.NotSent += count
-	r.Timeline.getPoint(int(scheduledAt / g.options.Interval)).Errors += count
+	r.NotSent++
+	r.Timeline.getPoint(int(scheduledAt/g.options.Interval)).Errors++
 }
 
 // sendLoad sends the whole schedule and waits for the answers.
@@ -122,7 +136,7 @@ func (g *generator) sendLoad(ctx context.Context) {
 	}
 	schedulers.Wait()
 	// A checkout starts its refund before it ends, so the counters are read in this order.
-	for g.checkoutsInFlight.Load() > 0 || g.tasksInFlight.Load() > 0 {
+	for g.countInFlight() > 0 || g.tasksInFlight.Load() > 0 {
 		time.Sleep(5 * time.Millisecond)
 	}
 	close(g.tasks)
@@ -132,6 +146,7 @@ func (g *generator) sendLoad(ctx context.Context) {
 func (g *generator) runScheduler(ctx context.Context, index, stride int64) {
 	o, end := g.options, g.options.Warmup+g.options.Duration
 	var dueReads, dueReplays float64
+	var allowance int64
 	for ; ctx.Err() == nil; index += stride {
 		scheduledAt, now := g.getScheduledTime(index), g.getElapsed()
 		if scheduledAt >= end {
@@ -140,10 +155,14 @@ func (g *generator) runScheduler(ctx context.Context, index, stride int64) {
 		for ; now < scheduledAt && ctx.Err() == nil; now = g.getElapsed() {
 			time.Sleep(min(max(scheduledAt-now, minSleep), 100*time.Millisecond))
 		}
-		if now > end+maxOverrun || g.checkoutsInFlight.Load() >= int64(o.MaxInFlight) {
-			g.recordNotSent(scheduledAt, 1)
+		if allowance == 0 {
+			allowance = min(maxAllowance, max(0, int64(o.MaxInFlight)-g.countInFlight()))
+		}
+		if now > end+maxOverrun || allowance == 0 {
+			g.recordNotSent(scheduledAt)
 			continue
 		}
+		allowance--
 		g.sendCheckout(index, scheduledAt, now)
 		for dueReplays += o.Replays; dueReplays >= 1; dueReplays-- {
 			g.sendReplay(scheduledAt, now)

@@ -57,6 +57,8 @@ type Options struct {
 	NodeTimeline bool          `group:"Report" json:"node_timeline" help:"Also record a timeline for each node, of the checkouts first sent to it."`
 	SkipAudit    bool          `group:"Report" json:"skip_audit" help:"Do not audit after the run."`
 
+	// TuneRuntime adjusts the whole process's scheduler and garbage collector to the rate while the load runs.
+	TuneRuntime bool `kong:"-" json:"-"`
 	// Progress, if set, receives a line per second.
 	Progress io.Writer `kong:"-" json:"-"`
 	// OnStart, if set, is called on its own goroutine at time zero of the timeline, after the data is loaded.

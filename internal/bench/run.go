@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,9 +30,12 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 		return nil, err
 	}
 	defer g.closeClients()
+	growDescriptorTable(options.Connections)
 	if err := g.prepareData(ctx); err != nil {
 		return nil, err
 	}
+	restoreRuntime := tuneRuntime(&options)
+	defer restoreRuntime()
 	if err := g.waitForStart(ctx); err != nil {
 		return nil, err
 	}
@@ -43,6 +45,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	initialCPU, stopProgress := getCPUSeconds(), repeatEverySecond(g.newProgressPrinter())
 	g.sendLoad(ctx)
 	stopProgress()
+	restoreRuntime()
 	result := &Result{Options: options, StartedAt: g.startedAt, Tally: newTally(), NodeTimelines: map[string]Timeline{}}
 	result.CPUSeconds, result.Expected.RunIDs = getCPUSeconds()-initialCPU, []string{g.runID}
 	g.collectResult(ctx, result)
@@ -63,7 +66,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 func (g *generator) prepareData(ctx context.Context) error {
 	o := g.options
 	if o.SkipLoad {
-		_, err := g.taskClient.GetSKU(ctx, g.skuNames[o.SKUs-1])
+		_, err := g.taskClient.GetSKU(ctx, o.getSKUName(o.SKUs-1))
 		if err == nil {
 			_, err = g.taskClient.GetAccount(ctx, string(o.appendAccountName(nil, o.getAccountCount()-1)))
 		}
@@ -158,7 +161,7 @@ func (g *generator) newProgressPrinter() func() {
 		})
 		g.printProgress("%4.0f s %8.0f committed/s  p99 %7.1f ms  %7d in flight  %d errors\n",
 			now.Seconds(), float64(committed-previousCommitted)/(now-previousTime).Seconds(),
-			latency.GetPercentile(99), g.checkoutsInFlight.Load(), errorCount)
+			latency.GetPercentile(99), g.countInFlight(), errorCount)
 		previousCommitted, previousTime = committed, now
 	}
 }
@@ -178,12 +181,4 @@ func repeatEverySecond(action func()) (stop func()) {
 		}
 	}()
 	return func() { stopped <- struct{}{} }
-}
-
-func getCPUSeconds() float64 {
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
-		return 0
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }

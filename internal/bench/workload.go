@@ -14,20 +14,16 @@ import (
 type workload struct {
 	options *Options
 	// runID starts every idempotency key of this generator.
-	runID    string
-	seed     uint64
-	skuNames []string
-	ranks    aliasTable
+	runID string
+	seed  uint64
+	ranks aliasTable
 	// period is the time between checkouts, in nanoseconds.
 	period float64
 }
 
 func newWorkload(options *Options) *workload {
-	w := &workload{options: options, runID: newRandomID(), seed: rand.Uint64(), skuNames: make([]string, options.SKUs)}
+	w := &workload{options: options, runID: newRandomID(), seed: rand.Uint64()}
 	w.period = float64(time.Second) * float64(options.Shard.getCount()) / options.Rate
-	for i := range w.skuNames {
-		w.skuNames[i] = options.getSKUName(i)
-	}
 	w.ranks = newZipfTable(options.SKUs-1, options.Skew)
 	return w
 }
@@ -66,11 +62,13 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 	default:
 		c.accountIndex = random.drawIndex(o.Accounts)
 	}
-	var storage [128]byte
+	// All names share one allocation. A table of SKU names would cost two cache misses per line.
+	var storage [256]byte
+	var endStorage [4]int
 	text := o.appendAccountName(storage[:0], c.accountIndex)
 	nameLength := len(text)
-	names := string(strconv.AppendInt(append(append(text, w.runID...), '-'), index, 10))
-	request.CustomerID, request.IdempotencyKey = names[:nameLength], names[nameLength:]
+	text = strconv.AppendInt(append(append(text, w.runID...), '-'), index, 10)
+	ends := append(endStorage[:0], len(text))
 
 	lineCount := o.CartLines
 	if lineCount == 0 {
@@ -85,7 +83,13 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 		}
 		skuIndex := w.getSKUIndex(rank, scheduledAt)
 		c.skuIndexes, c.total = append(c.skuIndexes, skuIndex), c.total+getPrice(skuIndex)
-		request.Lines = append(request.Lines, client.Line{SKU: w.skuNames[skuIndex], Quantity: 1, UnitPrice: getPrice(skuIndex)})
+		text = o.appendSKUName(text, skuIndex)
+		ends = append(ends, len(text))
+	}
+	names := string(text)
+	request.CustomerID, request.IdempotencyKey = names[:nameLength], names[nameLength:ends[0]]
+	for line, skuIndex := range c.skuIndexes {
+		request.Lines = append(request.Lines, client.Line{SKU: names[ends[line]:ends[line+1]], Quantity: 1, UnitPrice: getPrice(skuIndex)})
 	}
 }
 
