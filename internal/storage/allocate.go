@@ -1,0 +1,37 @@
+package storage
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// minMappedSize is the size from which a slice is mapped outside the Go heap. There it does not raise the collector's
+// heap target, untouched capacity costs no memory, and freeSlice returns it to the kernel at once.
+const minMappedSize = 256 << 10
+
+// allocateSlice returns length zero elements, for freeSlice to release. T must not contain pointers.
+func allocateSlice[T any](length int) []T {
+	size := length * int(unsafe.Sizeof(*new(T)))
+	if size < minMappedSize {
+		return make([]T, length)
+	}
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("storage: map %d bytes of memory: %v", size, err))
+	}
+	adviseHugePages(data)
+	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), length)
+}
+
+// freeSlice releases nil, or a result of allocateSlice with its original capacity.
+func freeSlice[T any](slice []T) {
+	size := cap(slice) * int(unsafe.Sizeof(*new(T)))
+	if size < minMappedSize {
+		return
+	}
+	if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), size)); err != nil {
+		panic(fmt.Sprintf("storage: unmap %d bytes of memory: %v", size, err))
+	}
+}

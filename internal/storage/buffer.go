@@ -1,0 +1,161 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/state"
+)
+
+// minCachedChainLength is the number of keys from which a hash keeps its sorted list between scans.
+const minCachedChainLength = 32
+
+// tableBuffer holds one table's unsaved writes. A write only appends. Each index catches up when a read needs it, so
+// a replica that never reads builds none.
+type tableBuffer struct {
+	data        arena
+	recordCount int
+
+	// sorted orders the records in data[:sortedSize] by key.
+	sorted     []uint32
+	sortedSize uint32
+
+	// hashed covers the hashedCount records in data[:hashedSize]. For Rows it maps a key to its last record's offset.
+	// For an index table it maps a hash to the index in links of its last record.
+	hashed      hashTable
+	hashedSize  uint32
+	hashedCount int
+	links       []chainLink
+	chains      map[uint64]*sortedChain
+	scratch     []uint32
+}
+
+// chainLink is a record, and the index of the previous link with the same hash.
+type chainLink struct{ offset, previous uint32 }
+
+// noLink is the value of an empty hashSlot.
+const noLink = ^uint32(0)
+
+// sortedChain orders one hash's records up to lastLink.
+type sortedChain struct {
+	sorted   []uint32
+	lastLink uint32
+}
+
+// writeBuffer holds the writes between two checkpoints.
+type writeBuffer [tableCount]tableBuffer
+
+func (b *writeBuffer) getSize() (size int) {
+	for i := range b {
+		size += len(b[i].data)
+	}
+	return size
+}
+
+// reset empties the buffer. Keeping the arenas saves their page faults.
+func (b *writeBuffer) reset(keepsArenas bool) {
+	for i := range b {
+		data := b[i].data[:0]
+		if !keepsArenas || len(b[i].data) == 0 {
+			freeSlice(data)
+			data = nil
+		}
+		freeSlice(b[i].hashed.slots)
+		b[i] = tableBuffer{data: data}
+	}
+}
+
+// listOffsets returns the offsets of the records from start on.
+func listOffsets(data arena, start uint32, offsets []uint32) []uint32 {
+	for ; int(start) < len(data); start = data.getNextOffset(start) {
+		offsets = append(offsets, start)
+	}
+	return offsets
+}
+
+// seekSorted returns, in key order, the offsets of the keys that are at least start.
+func (b *tableBuffer) seekSorted(start []byte) []uint32 {
+	if int(b.sortedSize) < len(b.data) {
+		b.sorted = mergeOffsets(b.data, b.sorted, listOffsets(b.data, b.sortedSize, nil))
+		b.sortedSize = uint32(len(b.data))
+	}
+	return b.sorted[searchOffsets(b.data, b.sorted, start):]
+}
+
+func (b *tableBuffer) getSorted(key []byte) (value []byte, isFound bool) {
+	if offsets := b.seekSorted(key); len(offsets) > 0 && bytes.Equal(b.data.getKey(offsets[0]), key) {
+		return b.data.getValue(offsets[0]), true
+	}
+	return nil, false
+}
+
+func (b *tableBuffer) getHashed(hash uint64, key []byte) (value []byte, isFound bool) {
+	b.hashed.reserveSlots(b.recordCount - b.hashedCount)
+	for ; b.hashedCount < b.recordCount; b.hashedCount++ {
+		recordKey := b.data.getKey(b.hashedSize)
+		recordHash := hashKey(recordKey)
+		b.hashed.setSlot(b.hashed.findKey(recordHash, b.data, recordKey), recordHash, b.hashedSize)
+		b.hashedSize = b.data.getNextOffset(b.hashedSize)
+	}
+	if slot := *b.hashed.findKey(hash, b.data, key); slot != 0 {
+		return b.data.getValue(slot.getValue()), true
+	}
+	return nil, false
+}
+
+func getIndexHash(key []byte) uint64 { return binary.BigEndian.Uint64(key[:state.HashSize]) }
+
+// findChain returns the slot of an index hash, and the mixed hash under which the slot is stored.
+func (b *tableBuffer) findChain(hash uint64) (slot *hashSlot, mixedHash uint64) {
+	mixedHash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15
+	isMatch := func(link uint32) bool { return getIndexHash(b.data.getKey(b.links[link].offset)) == hash }
+	return b.hashed.findSlot(mixedHash, isMatch), mixedHash
+}
+
+func (b *tableBuffer) linkNewRecords() {
+	b.hashed.reserveSlots(b.recordCount - b.hashedCount)
+	b.links = slices.Grow(b.links, b.recordCount-b.hashedCount)
+	for ; b.hashedCount < b.recordCount; b.hashedCount++ {
+		slot, mixedHash := b.findChain(getIndexHash(b.data.getKey(b.hashedSize)))
+		b.links = append(b.links, chainLink{b.hashedSize, slot.getValue()})
+		b.hashed.setSlot(slot, mixedHash, uint32(b.hashedCount))
+		b.hashedSize = b.data.getNextOffset(b.hashedSize)
+	}
+}
+
+// seekHash is seekSorted limited to the hash of start.
+func (b *tableBuffer) seekHash(start []byte) []uint32 {
+	if b.hashedCount < b.recordCount {
+		b.linkNewRecords()
+	}
+	hash := getIndexHash(start)
+	slot, _ := b.findChain(hash)
+	if *slot == 0 {
+		return nil
+	}
+	chain := b.chains[hash]
+	if chain == nil {
+		b.scratch = b.listChain(slot.getValue(), noLink, b.scratch[:0])
+		sorted := sortOffsets(b.data, b.scratch)
+		if len(b.scratch) >= minCachedChainLength {
+			if b.chains == nil {
+				b.chains = map[uint64]*sortedChain{}
+			}
+			b.chains[hash] = &sortedChain{slices.Clone(sorted), slot.getValue()}
+		}
+		return sorted[searchOffsets(b.data, sorted, start):]
+	}
+	chain.sorted = mergeOffsets(b.data, chain.sorted, b.listChain(slot.getValue(), chain.lastLink, nil))
+	chain.lastLink = slot.getValue()
+	return chain.sorted[searchOffsets(b.data, chain.sorted, start):]
+}
+
+// listChain fills the empty slice offsets with a chain's records after endLink, in write order.
+func (b *tableBuffer) listChain(link, endLink uint32, offsets []uint32) []uint32 {
+	for ; link != endLink; link = b.links[link].previous {
+		offsets = append(offsets, b.links[link].offset)
+	}
+	slices.Reverse(offsets)
+	return offsets
+}

@@ -1,0 +1,213 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heathmoor.example/checkoutdb/internal/state"
+)
+
+// The checkpoint table holds the index and term under number 0, then the metadata in chunks.
+const (
+	checkpointHeaderSize = 16
+	metadataChunkSize    = 64 << 10
+)
+
+// pendingSave is a checkpoint that a background goroutine writes from the frozen buffer.
+type pendingSave struct {
+	checkpoint state.Checkpoint
+	isDurable  atomic.Bool
+	done       chan struct{}
+}
+
+// NeedsCheckpoint implements state.Store.
+func (s *Store) NeedsCheckpoint() bool { return s.activeSize >= s.directory.budget.bufferSize }
+
+// IsSaving implements state.Store.
+func (s *Store) IsSaving() bool {
+	s.finishSaveIfDone()
+	return s.save != nil
+}
+
+// GetCheckpoint implements state.Store.
+func (s *Store) GetCheckpoint() state.Checkpoint {
+	s.finishSaveIfDone()
+	return s.checkpoint
+}
+
+// SaveCheckpoint implements state.Store.
+func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
+	checkpoint.Metadata = bytes.Clone(checkpoint.Metadata)
+	if s.save != nil {
+		<-s.save.done
+		s.finishSaveIfDone()
+	}
+	save := &pendingSave{checkpoint: checkpoint, done: make(chan struct{})}
+	if s.activeSize < s.directory.budget.bufferSize/2 {
+		s.frozen.reset(false) // The load has dropped, so return the spare arenas.
+	}
+	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
+	db, frozen := s.database, s.frozen
+	db.tasks.Add(1)
+	go func() {
+		save.isDurable.Store(db.saveBuffer(frozen, checkpoint) == nil)
+		close(save.done)
+		db.tasks.Done()
+		if save.isDurable.Load() && s.onCheckpoint != nil {
+			s.onCheckpoint()
+		}
+	}()
+}
+
+func (s *Store) finishSaveIfDone() {
+	if s.save == nil || !s.save.isDurable.Load() {
+		return
+	}
+	s.closeCursors() // They predate the ingestion.
+	s.frozen.reset(s.frozen.getSize() >= s.directory.budget.bufferSize/2)
+	s.checkpoint, s.save = s.save.checkpoint, nil
+}
+
+// saveBuffer durably and atomically adds buffer and checkpoint. It fails only if the database closes.
+func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) error {
+	var sorted [tableCount][]uint32
+	for table := range buffer {
+		offsets := allocateSlice[uint32](buffer[table].recordCount)
+		defer freeSlice(offsets)
+		sorted[table] = sortOffsets(buffer[table].data, listOffsets(buffer[table].data, 0, offsets[:0]))
+	}
+	d.ingestMutex.Lock()
+	defer d.ingestMutex.Unlock()
+	for _, table := range filteredTables {
+		d.addToFilter(table, buffer[table].data, sorted[table])
+	}
+	var runs []streamRun
+	err := d.retryOperation("save a checkpoint", func() error {
+		ingestion := ingestion{database: d}
+		defer ingestion.removeFiles()
+		for table := range buffer {
+			if err := ingestion.addTable(state.Table(table), buffer[table].data, sorted[table]); err != nil {
+				return err
+			}
+		}
+		if err := ingestion.addCheckpoint(checkpoint); err != nil {
+			return err
+		}
+		runs = ingestion.runs
+		// The excise drops the previous checkpoint's file, which would otherwise be compacted.
+		return ingestion.commit(getTableBounds(checkpointTable))
+	})
+	if err != nil {
+		return err
+	}
+	for _, table := range filteredTables {
+		d.rebuildFilterIfNeeded(table)
+	}
+	for _, run := range runs {
+		if err := d.consolidateSmallRuns(run); err != nil {
+			d.logBackgroundError(err)
+		}
+	}
+	return nil
+}
+
+// ingestion collects sstables that enter the database together. The caller holds ingestMutex.
+type ingestion struct {
+	database *database
+	paths    []string
+	runs     []streamRun
+}
+
+func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstable.Writer) error) error {
+	d := i.database
+	path := fmt.Sprintf("%s/ingest-%s-%d%s", filepath.Dir(d.path), filepath.Base(d.path), len(i.paths), tableSuffix)
+	i.paths = append(i.paths, path)
+	file, err := d.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(newTableFile(file, d), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.getWriterOptions(table))
+	return errors.Join(writeRows(writer), writer.Close())
+}
+
+func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) error {
+	if len(sorted) == 0 {
+		return nil
+	}
+	return i.addFile(table, func(writer *sstable.Writer) error {
+		key := []byte{byte(table)}
+		for _, offset := range sorted {
+			key = append(key[:1], data.getKey(offset)...)
+			if err := writer.Set(key, data.getValue(offset)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (i *ingestion) addTable(table state.Table, data arena, sorted []uint32) error {
+	if isSequentialTable(table) {
+		return i.addStreams(table, data, sorted)
+	}
+	return i.addRows(table, data, sorted)
+}
+
+func (i *ingestion) addCheckpoint(checkpoint state.Checkpoint) error {
+	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, checkpoint.Index), checkpoint.Term)
+	values := slices.AppendSeq([][]byte{header}, slices.Chunk(checkpoint.Metadata, metadataChunkSize))
+	return i.addFile(checkpointTable, func(writer *sstable.Writer) error {
+		for number, value := range values {
+			if err := writer.Set(binary.BigEndian.AppendUint32([]byte{byte(checkpointTable)}, uint32(number)), value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// commit atomically drops the keys in replaced and adds the files.
+func (i *ingestion) commit(replaced pebble.KeyRange) error {
+	_, err := i.database.pebble.IngestAndExcise(context.Background(), i.paths, nil, nil, replaced)
+	if err == nil {
+		i.paths = nil // Pebble has removed them.
+	}
+	return err
+}
+
+func (i *ingestion) removeFiles() {
+	for _, path := range i.paths {
+		_ = i.database.directory.fileSystem.Remove(path) // The next open removes a leftover.
+	}
+}
+
+func (d *database) readCheckpoint() (checkpoint state.Checkpoint, err error) {
+	var encoded []byte
+	_, err = d.scanRange(getTableBounds(checkpointTable), func(_, value []byte) bool {
+		encoded = append(encoded, value...)
+		return true
+	})
+	if err != nil || len(encoded) == 0 {
+		return checkpoint, err
+	}
+	if len(encoded) < checkpointHeaderSize {
+		return checkpoint, fmt.Errorf("the checkpoint has %d bytes, expected at least %d", len(encoded), checkpointHeaderSize)
+	}
+	checkpoint.Index, checkpoint.Term = binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
+	if len(encoded) > checkpointHeaderSize {
+		checkpoint.Metadata = encoded[checkpointHeaderSize:]
+	}
+	return checkpoint, nil
+}

@@ -1,0 +1,127 @@
+package storage
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	tableSuffix     = ".sst"
+	writeBufferSize = 256 << 10
+)
+
+// databaseFileSystem adapts Pebble to a full disk. Pebble repeats a failed compaction without delay, and treats a
+// failed manifest write as fatal.
+type databaseFileSystem struct {
+	vfs.FS
+	database *database
+}
+
+func (f *databaseFileSystem) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	d := f.database
+	create := func() error {
+		file, err = f.FS.Create(name, category)
+		return err
+	}
+	switch {
+	case filepath.Dir(name) != d.path: // A copy for a snapshot, whose caller handles errors.
+		err = create()
+	case strings.HasSuffix(name, tableSuffix):
+		if d.isBackedOff.Swap(false) {
+			d.sleep(maxRetryDelay)
+		}
+		if create() == nil {
+			file = newTableFile(file, d)
+		}
+	default:
+		if d.retryIfServing("create "+filepath.Base(name), create) == nil {
+			file = &manifestFile{file, d}
+		}
+	}
+	return file, err
+}
+
+func (d *database) retryIfServing(description string, operation func() error) error {
+	if !d.isServing.Load() {
+		return operation()
+	}
+	return d.retryOperation(description, operation)
+}
+
+// manifestFile blocks until a write succeeds.
+type manifestFile struct {
+	vfs.File
+	database *database
+}
+
+func (f *manifestFile) Write(data []byte) (writtenSize int, err error) {
+	err = f.database.retryIfServing("write the manifest", func() error {
+		size, err := f.File.Write(data[writtenSize:])
+		writtenSize += size
+		return err
+	})
+	return writtenSize, err
+}
+
+// tableFile replaces Pebble's one system call per block with one per writeBufferSize.
+type tableFile struct {
+	vfs.File
+	buffer   *bufio.Writer
+	database *database
+}
+
+func newTableFile(file vfs.File, d *database) vfs.File {
+	return &tableFile{file, bufio.NewWriterSize(struct{ io.Writer }{file}, writeBufferSize), d}
+}
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	if f.database.isAborted.Load() {
+		return 0, errClosed
+	}
+	return f.buffer.Write(data)
+}
+
+func (f *tableFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *tableFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// createDirectory durably creates path inside an existing directory.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, filepath.Dir(path))
+}
+
+// writeFile creates path with the contents of reader and syncs it, but not its directory.
+func writeFile(fileSystem vfs.FS, path string, reader io.Reader) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	if _, err = io.Copy(file, reader); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}

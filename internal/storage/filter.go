@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"math/bits"
+	"runtime"
+	"sync/atomic"
+
+	"heathmoor.example/checkoutdb/internal/state"
+)
+
+const (
+	// A filter is rebuilt, at 3 times the size, when it has 12 bits per key and about 1% false positives.
+	minFilterBitsPerKey = 12
+	newFilterBitsPerKey = 36
+	minFilterWordCount  = 1 << 10
+	// minIndexRowSize underestimates an index row's size on disk, to size a filter before the keys are counted.
+	minIndexRowSize = 12
+)
+
+// filteredTables are the tables in which nearly all lookups find nothing.
+var filteredTables = [...]state.Table{state.KeyIndex, state.RefundIndex}
+
+// bloomFilter sets 5 bits of one word per hash, so a lookup is one cache miss. The word's index ascends with the hash,
+// so adding sorted hashes is a sequential pass.
+type bloomFilter struct{ words []atomic.Uint64 }
+
+func newBloomFilter(wordCount int) *bloomFilter {
+	filter := &bloomFilter{allocateSlice[atomic.Uint64](wordCount)}
+	runtime.AddCleanup(filter, freeSlice[atomic.Uint64], filter.words) // The reader holds no lock.
+	return filter
+}
+
+func (f *bloomFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+}
+
+func (f *bloomFilter) addHash(hash uint64) {
+	if f != nil {
+		word, mask := f.locateHash(hash)
+		word.Or(mask)
+		runtime.KeepAlive(f)
+	}
+}
+
+// mayContain is true for a nil filter.
+func (f *bloomFilter) mayContain(hash uint64) bool {
+	if f == nil {
+		return true
+	}
+	word, mask := f.locateHash(hash)
+	mayContain := word.Load()&mask == mask
+	runtime.KeepAlive(f)
+	return mayContain
+}
+
+// tableFilter covers all hashes that one table has in Pebble, whose own filters cost a lookup in every level.
+type tableFilter struct {
+	// current is nil until the first build ends.
+	current atomic.Pointer[bloomFilter]
+	// next is the filter being built. database.ingestMutex guards it and keyCount.
+	next     *bloomFilter
+	keyCount int
+}
+
+// addToFilter must precede the ingestion of the keys, under the same hold of ingestMutex.
+func (d *database) addToFilter(table state.Table, data arena, sorted []uint32) {
+	filter := &d.filters[table]
+	current := filter.current.Load()
+	for _, offset := range sorted {
+		hash := getIndexHash(data.getKey(offset))
+		current.addHash(hash)
+		filter.next.addHash(hash)
+	}
+	filter.keyCount += len(sorted)
+}
+
+// rebuildFilterIfNeeded starts to build a missing or overfull filter. The caller holds ingestMutex.
+func (d *database) rebuildFilterIfNeeded(table state.Table) {
+	filter := &d.filters[table]
+	maxWordCount := d.directory.budget.filterSize / 8
+	if current := filter.current.Load(); filter.next != nil ||
+		current != nil && (len(current.words) >= maxWordCount || len(current.words)*64 >= filter.keyCount*minFilterBitsPerKey) {
+		return
+	}
+	next := newBloomFilter(min(max(filter.keyCount*newFilterBitsPerKey/64, minFilterWordCount), maxWordCount))
+	filter.next = next
+	initialCount := filter.keyCount
+	d.tasks.Go(func() {
+		scannedCount := 0
+		_, err := d.scanRange(getTableBounds(table), func(key, _ []byte) bool {
+			next.addHash(getIndexHash(key[1:]))
+			scannedCount++
+			return true
+		})
+		d.ingestMutex.Lock()
+		defer d.ingestMutex.Unlock()
+		filter.next = nil
+		if err != nil {
+			d.logBackgroundError(err) // The next checkpoint starts another build.
+			return
+		}
+		filter.keyCount += scannedCount - initialCount
+		filter.current.Store(next)
+	})
+}
+
+// initializeFilters gives an empty table an empty filter, and starts a build for any other.
+func (d *database) initializeFilters() error {
+	d.ingestMutex.Lock()
+	defer d.ingestMutex.Unlock()
+	for _, table := range filteredTables {
+		bounds := getTableBounds(table)
+		isEmpty, err := d.isRangeEmpty(bounds)
+		if err != nil {
+			return err
+		}
+		if isEmpty {
+			d.filters[table].current.Store(newBloomFilter(minFilterWordCount))
+			continue
+		}
+		size, err := d.pebble.EstimateDiskUsage(bounds.Start, bounds.End)
+		if err != nil {
+			return err
+		}
+		d.filters[table].keyCount = int(size / minIndexRowSize)
+		d.rebuildFilterIfNeeded(table)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"heathmoor.example/checkoutdb/internal/state"
+)
+
+const (
+	tableCount = int(state.Rows) + 1
+	// checkpointTable holds the state.Checkpoint. Every Pebble key starts with its table's number.
+	checkpointTable state.Table = 0
+
+	pebbleFormat = pebble.FormatFlushableIngestExcises
+	// bytesPerSync starts writeback early, so that a log's sync never queues behind a whole sstable.
+	bytesPerSync   = 512 << 10
+	blockCacheSize = 96 << 20
+	maxOpenTables  = 1000
+)
+
+// budget is one store's share of the node's memory, in bytes.
+type budget struct{ bufferSize, rowCacheSize, filterSize int }
+
+func newBudget(groupCount int) budget {
+	groupCount = max(groupCount, 1)
+	return budget{
+		bufferSize:   min(112<<20/groupCount, 48<<20),
+		rowCacheSize: 256 << 20 / groupCount,
+		filterSize:   192 << 20 / groupCount,
+	}
+}
+
+func isIndexTable(table state.Table) bool {
+	return table >= state.KeyIndex && table <= state.RefundIndex
+}
+
+func isSequentialTable(table state.Table) bool {
+	return table >= state.Outcomes && table <= state.Charges
+}
+
+func getTableBounds(table state.Table) pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{byte(table)}, End: []byte{byte(table) + 1}}
+}
+
+// comparer orders keys bytewise. An index key's prefix, which the bloom filters hold, is its table and hash.
+var comparer = func() *pebble.Comparer {
+	c := *pebble.DefaultComparer
+	c.Name = "checkoutdb.v1"
+	c.ComparePointSuffixes, c.CompareRangeSuffixes = bytes.Compare, bytes.Compare
+	c.Split = func(key []byte) int {
+		if len(key) > 1+state.HashSize && isIndexTable(state.Table(key[0])) {
+			return 1 + state.HashSize
+		}
+		return len(key)
+	}
+	return &c
+}()
+
+// newPebbleOptions configures a database that changes only by ingestion. journal/state-store.md explains the values.
+func (d *database) newPebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                  &databaseFileSystem{d.directory.fileSystem, d},
+		Cache:               d.directory.blockCache,
+		FileCache:           d.directory.fileCache,
+		Comparer:            comparer,
+		FormatMajorVersion:  pebbleFormat,
+		Logger:              pebbleLogger{d},
+		DisableWAL:          true,
+		DisableTableStats:   true, // They only estimate deletions, and there are none.
+		MemTableSize:        64 << 10,
+		BytesPerSync:        bytesPerSync,
+		MaxManifestFileSize: 1 << 20,
+		// Pebble compacts L0 at half this number of sublevels, and each checkpoint adds one.
+		L0CompactionThreshold: 24,
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         256 << 20,
+		EventListener: &pebble.EventListener{
+			BackgroundError: d.logBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.reportCorruption(info.Details) },
+		},
+	}
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
+	// The default scheduler wakes 10 times a second to notice a changed concurrency limit. This one's is constant.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = 8 << 20
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      4 << 10,
+			IndexBlockSize: 32 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+		}
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (d *database) getWriterOptions(table state.Table) sstable.WriterOptions {
+	options := d.options.MakeWriterOptions(0, d.pebble.TableFormat())
+	options.DisableValueBlocks = true
+	if isSequentialTable(table) {
+		// Reads are for keys that exist, and these tables are most of the bytes on disk.
+		options.FilterPolicy, options.BlockSize, options.Compression = nil, 8<<10, sstable.SnappyCompression
+	}
+	return options
+}

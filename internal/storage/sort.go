@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+const maxInsertionSortCount = 24
+
+// sortItem caches 8 bytes of a record's key, so that a radix pass does not touch the arena.
+type sortItem struct {
+	word    uint64
+	offset  uint32
+	keySize uint32
+}
+
+// sortOffsets sorts offsets, which must be in write order, by key. It keeps only the last record of each key.
+func sortOffsets(data arena, offsets []uint32) []uint32 {
+	if isStrictlyAscending(data, offsets) {
+		return offsets
+	}
+	memory := allocateSlice[sortItem](2 * len(offsets))
+	defer freeSlice(memory)
+	items := memory[:len(offsets)]
+	for i, offset := range offsets {
+		items[i].offset = offset
+	}
+	loadWords(data, items, 0)
+	sortItems(data, items, memory[len(offsets):], 0)
+	offsets = offsets[:0]
+	for _, item := range items {
+		if item.keySize != supersededKeySize {
+			offsets = append(offsets, item.offset)
+		}
+	}
+	return offsets
+}
+
+// supersededKeySize marks an item whose key has a later record.
+const supersededKeySize = 1 << 31
+
+func isStrictlyAscending(data arena, offsets []uint32) bool {
+	for i := 1; i < len(offsets); i++ {
+		if bytes.Compare(data.getKey(offsets[i-1]), data.getKey(offsets[i])) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// loadWords caches the key bytes from depth on, padded with zeros.
+func loadWords(data arena, items []sortItem, depth int) {
+	for i := range items {
+		key := data.getKey(items[i].offset)
+		items[i].keySize = uint32(len(key))
+		if len(key) >= depth+8 {
+			items[i].word = binary.BigEndian.Uint64(key[depth:])
+		} else {
+			var padded [8]byte
+			copy(padded[:], key[min(depth, len(key)):])
+			items[i].word = binary.BigEndian.Uint64(padded[:])
+		}
+	}
+}
+
+// sortItems is a stable most-significant-digit radix sort of items whose keys agree before depth.
+func sortItems(data arena, items, scratch []sortItem, depth int) {
+	if len(items) <= maxInsertionSortCount {
+		sortFewItems(data, items, scratch, depth)
+		return
+	}
+	var differingBits uint64
+	for i := range items {
+		differingBits |= items[i].word ^ items[0].word
+	}
+	if differingBits == 0 {
+		sortEqualWords(data, items, scratch, depth)
+		return
+	}
+	shift := max(bits.Len64(differingBits)-8, 0)
+	var ends [256]uint32
+	for i := range items {
+		ends[byte(items[i].word>>shift)]++
+	}
+	start := uint32(0)
+	for digit, count := range &ends {
+		ends[digit], start = start, start+count
+	}
+	for _, item := range items {
+		end := &ends[byte(item.word>>shift)]
+		scratch[*end] = item
+		*end++
+	}
+	copy(items, scratch)
+	start = 0
+	for _, end := range &ends {
+		if end > start+1 {
+			sortItems(data, items[start:end], scratch, depth)
+		}
+		start = end
+	}
+}
+
+func sortFewItems(data arena, items, scratch []sortItem, depth int) {
+	for i := 1; i < len(items); i++ {
+		item, j := items[i], i
+		for ; j > 0 && items[j-1].word > item.word; j-- {
+			items[j] = items[j-1]
+		}
+		items[j] = item
+	}
+	for start, end := 0, 1; start < len(items); start, end = end, end+1 {
+		for end < len(items) && items[end].word == items[start].word {
+			end++
+		}
+		if end > start+1 {
+			sortEqualWords(data, items[start:end], scratch, depth)
+		}
+	}
+}
+
+func sortEqualWords(data arena, items, scratch []sortItem, depth int) {
+	depth += 8
+	if slices.ContainsFunc(items, func(item sortItem) bool { return int(item.keySize) > depth }) {
+		loadWords(data, items, depth)
+		sortItems(data, items, scratch, depth)
+		return
+	}
+	// The keys differ at most in their number of trailing zero bytes.
+	slices.SortStableFunc(items, func(a, b sortItem) int { return cmp.Compare(a.keySize, b.keySize) })
+	for i := range len(items) - 1 {
+		if items[i].keySize == items[i+1].keySize {
+			items[i].keySize = supersededKeySize
+		}
+	}
+}
+
+// searchOffsets returns the index of the first of the sorted offsets whose key is at least key.
+func searchOffsets(data arena, offsets []uint32, key []byte) int {
+	if len(offsets) == 0 || bytes.Compare(data.getKey(offsets[0]), key) >= 0 {
+		return 0
+	}
+	return sort.Search(len(offsets), func(i int) bool { return bytes.Compare(data.getKey(offsets[i]), key) >= 0 })
+}
+
+// mergeOffsets merges newer, which is in write order, into sorted. It moves only the tail above newer's smallest key.
+func mergeOffsets(data arena, sorted, newer []uint32) []uint32 {
+	newer = sortOffsets(data, newer)
+	if len(sorted) == 0 {
+		return newer
+	}
+	// sorted[:unmergedCount] is unmerged and sorted[mergedStart:] is merged.
+	unmergedCount := len(sorted)
+	sorted = append(sorted, newer...)
+	mergedStart := len(sorted)
+	for _, offset := range slices.Backward(newer) {
+		key := data.getKey(offset)
+		distance := 1
+		for distance <= unmergedCount && bytes.Compare(data.getKey(sorted[unmergedCount-distance]), key) >= 0 {
+			distance *= 4
+		}
+		low := max(unmergedCount-distance+1, 0)
+		index := low + searchOffsets(data, sorted[low:unmergedCount], key)
+		greater := sorted[index:unmergedCount]
+		if len(greater) > 0 && bytes.Equal(data.getKey(greater[0]), key) {
+			greater = greater[1:]
+		}
+		mergedStart -= len(greater) + 1
+		copy(sorted[mergedStart+1:], greater)
+		sorted[mergedStart], unmergedCount = offset, index
+	}
+	return slices.Delete(sorted, unmergedCount, mergedStart)
+}
