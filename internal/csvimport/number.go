@@ -34,11 +34,12 @@ func (f NumberFormat) validate() error {
 
 var (
 	// groupedPattern accepts Western and Indian digit grouping, once the separators are underscores.
-	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}(_\d{2,3})*_\d{3}$`)
+	groupedPattern  = regexp.MustCompile(`^[1-9]\d{0,2}(_\d{2,3})*_\d{3}$`)
+	exponentPattern = regexp.MustCompile(`^[\d.,]+[eE][-+]?\d+$`)
 	// groupMarks are the separators that can never be decimal.
 	groupMarks    = strings.NewReplacer(" ", "_", "\u00a0", "_", "\u202f", "_", "'", "_", "’", "_")
 	errNotANumber = errors.New("is not a number")
-	errMajorUnits = errors.New("is not a whole number of minor units; if money is in major units, such as 12.90, pass --decimals 2")
+	errMajorUnits = errors.New("is not a whole number of minor units; pass --decimals 2 if 12.90 means 1290 minor units, or --decimals 0 if 1290.00 does")
 )
 
 // numberParser parses the numbers of one file.
@@ -91,7 +92,9 @@ func (p *numberParser) splitNumber(text string) (whole, fraction string, err err
 		return text, "", nil
 	case text == "":
 		return "", "", errors.New("is empty")
-	case strings.IndexAny(text, "-−(") == 0:
+	case exponentPattern.MatchString(text):
+		return "", "", errors.New("is in scientific notation, which spreadsheets round; format the column as a number")
+	case strings.IndexAny(text, "-−(") == 0 && strings.ContainsAny(text, "0123456789"):
 		return "", "", errors.New("is negative")
 	}
 	whole = groupMarks.Replace(strings.TrimPrefix(text, "+"))
