@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -159,21 +160,37 @@ func (d *Decoder) nextMember(o *object) bool {
 		}
 		return false
 	}
-	name := d.readMemberName()
-	for i, allowed := range o.shape.names {
-		if string(name) != allowed {
-			continue
-		}
-		if o.seen&(1<<i) != 0 {
-			d.fail("has the field %q twice", allowed)
-			return false
-		}
-		o.name, o.seen = allowed, o.seen|1<<i
-		d.pushPath(allowed, -1)
-		return true
+	index := d.readMemberIndex(o.shape.names)
+	if index < 0 {
+		return false
 	}
-	d.fail("has the unknown field %s; the fields are %s", Quote(name), strings.Join(o.shape.names, ", "))
-	return false
+	if o.name = o.shape.names[index]; o.seen&(1<<index) != 0 {
+		d.fail("has the field %q twice", o.name)
+		return false
+	}
+	o.seen |= 1 << index
+	d.pushPath(o.name, -1)
+	return true
+}
+
+// readMemberIndex reads a member's name and colon, and returns the name's index in names, or -1 after an error.
+func (d *Decoder) readMemberIndex(names []string) int {
+	// The usual spelling, without escapes or whitespace, needs no scan.
+	if d.peek() == '"' {
+		rest := d.data[d.offset+1:]
+		for i, name := range names {
+			if size := len(name); size+1 < len(rest) && rest[size] == '"' && rest[size+1] == ':' && string(rest[:size]) == name {
+				d.offset += size + len(`"":`)
+				return i
+			}
+		}
+	}
+	name := d.readMemberName()
+	index := slices.IndexFunc(names, func(allowed string) bool { return allowed == string(name) })
+	if index < 0 {
+		d.fail("has the unknown field %s; the fields are %s", Quote(name), strings.Join(names, ", "))
+	}
+	return index
 }
 
 // isPlain marks the bytes that stand for themselves in a JSON string and need no UTF-8 validation.

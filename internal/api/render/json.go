@@ -33,8 +33,8 @@ func appendOrderID(buffer []byte, prefix string, id schema.OrderID) []byte {
 	return append(buffer, '"')
 }
 
-// appendTimestamp appends RFC 3339 UTC with three fractional digits. The time package formats that layout three
-// times more slowly than time.RFC3339, for which it has a fast path.
+// appendTimestamp appends RFC 3339 UTC with three fractional digits. It starts from time.RFC3339, because the time
+// package has a fast path for that layout and none for fixed fractions.
 func appendTimestamp(buffer []byte, prefix string, unixMilliseconds int64) []byte {
 	timestamp := time.UnixMilli(unixMilliseconds).UTC()
 	buffer = timestamp.AppendFormat(append(append(buffer, prefix...), '"'), time.RFC3339)
