@@ -112,9 +112,6 @@ func (p *peer) beginHandshake(address string) (generation uint64, ok bool) {
 	if address != p.address || now < p.nextHandshakeTime || !p.needsConnectionLocked(now) {
 		return 0, false
 	}
-	if p.handshakeCount == 0 {
-		p.expireFramesLocked(now)
-	}
 	p.nextHandshakeTime = now + handshakeOverlapDelay<<p.handshakeCount
 	p.handshakeCount++
 	p.generation++

@@ -32,6 +32,8 @@ type hello struct {
 	// Origin differs from Sender, or Destination from the acceptor, only for a relayed stream.
 	Sender, Origin, Destination layout.NodeID
 	Incarnation, Generation     uint64
+	// Rejected is set in the reply to an invalid hello.
+	Rejected bool
 }
 
 // session is a socket that has completed both handshakes.
@@ -125,7 +127,9 @@ func (t *Transport) performServerHandshake(s *socket) (*session, error) {
 	err = t.readHello(established)
 	// The reply is sent after a mismatch too, so that the dialer can report which field differs.
 	remote := established.remote
-	err = errors.Join(err, established.writeHello(t.newHello(remote.Purpose, t.options.Self, remote.Sender, 0)))
+	reply := t.newHello(remote.Purpose, t.options.Self, remote.Sender, 0)
+	reply.Rejected = err != nil
+	err = errors.Join(err, established.writeHello(reply))
 	_ = s.SetDeadline(time.Time{})
 	return established, err
 }
@@ -164,6 +168,8 @@ func (t *Transport) validateHello(remote hello, commonName string) error {
 		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, len(t.peers))
 	case commonName != t.peers[remote.Sender].name:
 		return fmt.Errorf("peer certificate has CommonName %q, expected %q", commonName, t.peers[remote.Sender].name)
+	case remote.Rejected:
+		return fmt.Errorf("peer does not accept this node's certificate for node %d, %q", self, t.peers[self].name)
 	case remote.Purpose > streamPurpose:
 		return fmt.Errorf("connection purpose %d is unknown", remote.Purpose)
 	case remote.Sender == self, remote.Origin == self, fromRelay && toRelay, (fromRelay || toRelay) && remote.Purpose != streamPurpose:

@@ -22,15 +22,25 @@ const (
 	// trafficTimeout is how long after the last traffic a failed link is still pinged, probed and dialed.
 	trafficTimeout = 2 * time.Second
 	idleTimeout    = 3 * time.Minute
+	// overloadTickInterval is the time between two ticks that shows this process to be short of CPU.
+	overloadTickInterval = 200 * time.Millisecond
 )
 
 // monitor lists the peers that need periodic checks. Its goroutine does not tick while there are none.
 type monitor struct {
 	mutex     sync.Mutex
 	activated []*peer
-	wake      chan struct{}
+	// activationTime is when the first of them was added.
+	activationTime time.Duration
+	wake           chan struct{}
 	// dialingPeerCount is the number of peers that needed a connection at the last tick.
 	dialingPeerCount atomic.Int64
+	lastOverloadTime atomic.Int64
+}
+
+// isOverloaded reports whether this process was recently so slow that its timeouts say little about its peers.
+func (m *monitor) isOverloaded(now time.Duration) bool {
+	return now-time.Duration(m.lastOverloadTime.Load()) < silenceTimeout
 }
 
 // linkState tracks the direct link's health. Only a pong proves health, because a link can fail in one direction.
@@ -62,6 +72,9 @@ func (p *peer) startMonitoringLocked() {
 	p.monitored = true
 	m := &p.transport.monitor
 	m.mutex.Lock()
+	if len(m.activated) == 0 {
+		m.activationTime = p.transport.readClock()
+	}
 	m.activated = append(m.activated, p)
 	m.mutex.Unlock()
 	select {
@@ -113,20 +126,30 @@ func (t *Transport) runMonitor() {
 		case <-wake:
 		case <-timer.C:
 			now := t.readClock()
-			// After a pause of this process, the pongs are probably waiting in its sockets.
-			if skipped = !skipped && now-lastTickTime > 3*tickInterval; skipped {
-				break
-			}
 			m.mutex.Lock()
+			if len(peers) == 0 {
+				lastTickTime = now
+				if len(m.activated) > 0 {
+					lastTickTime = m.activationTime
+				}
+			}
 			peers = append(peers, m.activated...)
 			m.activated = m.activated[:0]
 			m.mutex.Unlock()
+			elapsed := now - lastTickTime
+			if lastTickTime = now; elapsed > overloadTickInterval {
+				m.lastOverloadTime.Store(int64(now))
+			}
+			// After a pause of this process, the pongs are probably waiting in its sockets.
+			if skipped = !skipped && elapsed > 3*tickInterval; skipped {
+				break
+			}
 			if peers = t.checkPeers(peers, now, &batch); len(peers) == 0 {
 				wake = m.wake
 				continue
 			}
 		}
-		wake, lastTickTime = nil, t.readClock()
+		wake = nil
 		timer.Reset(tickInterval)
 	}
 }
@@ -165,10 +188,13 @@ func (p *peer) checkLinkLocked(now time.Duration, batch *sendBatch) bool {
 	if !p.needsConnectionLocked(now) {
 		return false
 	}
-	if p.handshakeCount == 0 {
+	overloaded := p.transport.monitor.isOverloaded(now)
+	if p.handshakeCount == 0 && !overloaded {
 		p.expireFramesLocked(now)
 	}
-	p.dialIfDueLocked(now)
+	if p.handshakeCount == 0 || !overloaded {
+		p.dialIfDueLocked(now)
+	}
 	return true
 }
 
@@ -181,7 +207,8 @@ func (p *peer) needsConnectionLocked(now time.Duration) bool {
 		return false
 	}
 	silence := now - max(p.unansweredSince, time.Duration(c.lastReadTime.Load()))
-	return silence > silenceTimeout || silence > stallTimeout && isRetransmitting(c.socket.raw)
+	return silence > silenceTimeout && !p.transport.monitor.isOverloaded(now) ||
+		silence > stallTimeout && isRetransmitting(c.socket.raw)
 }
 
 func (t *Transport) closeIdleConnections(now time.Duration) {

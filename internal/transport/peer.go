@@ -13,7 +13,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxQueuedFrames bounds the memory that tiny messages take.
 	maxQueuedFrames = 1 << 19
-	// queueTimeout is how long a frame waits for a connection, unless a handshake is in progress.
+	// queueTimeout is how long a frame waits for a connection, unless a handshake is in progress or this
+	// process is overloaded.
 	queueTimeout = time.Second
 	// drainTimeout is how long a retired connection may take to deliver what was written to it.
 	drainTimeout = 30 * time.Second
@@ -171,7 +172,7 @@ func (p *peer) addConnection(c *connection) {
 	p.mutex.Lock()
 	p.generation = max(p.generation, c.generation)
 	p.down = false
-	p.handshakeFailureCount = 0
+	p.attemptCount, p.handshakeFailureCount = 0, 0
 	if previous := p.connection; previous != nil && previous.outranks(c) {
 		p.retireLocked(c)
 	} else {
