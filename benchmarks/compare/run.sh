@@ -192,8 +192,8 @@ chmod 755 "$work_directory"
 
 build_binaries
 start_postgres
-measure_postgres two-phase two-phase 4x1,8x1,16x1
-measure_postgres last-agent last-agent 8x1,16x1,32x1
+measure_postgres two-phase two-phase 4x1,8x1,16x1,32x1
+measure_postgres last-agent last-agent 8x1,16x1,32x1,64x1
 measure_postgres two-phase-batched two-phase 4x256,4x1024,8x1024,4x4096
 measure_postgres last-agent-batched last-agent 4x256,4x1024,8x1024,4x4096
 stop_postgres
