@@ -20,6 +20,7 @@ type commandLine struct {
 
 	Init initCommand `cmd:"" group:"Run a cluster" help:"Check a topology file and write a new cluster's configuration, certificates and tokens."`
 	Dev  devCommand  `cmd:"" group:"Run a cluster" help:"Run a whole cluster on this machine, one process per node."`
+	Node nodeCommand `cmd:"" group:"Run a cluster" help:"Run one node."`
 
 	Status      statusCommand      `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
 	ExportNode  exportNodeCommand  `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`

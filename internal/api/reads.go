@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -40,7 +41,7 @@ type pageWriter struct {
 
 // startPage parses the query. It returns false after it has set a problem.
 func (e *exchange) startPage(groupCount, positionCount int, appendItem render.AppendFunc) (pageWriter, bool) {
-	name := fmt.Appendf(nil, "%v/%s/%s", e.server.settings.Load().config.ClusterID, e.route.operation, e.request.Owner)
+	name := fmt.Appendf(nil, "%v/%s/%s/%s", e.server.settings.Load().config.ClusterID, e.route.operation, e.request.Owner, e.ctx.QueryArgs().Peek("group"))
 	w := pageWriter{
 		exchange: e, appendItem: appendItem, limit: defaultPageSize,
 		list: cursor.List{Name: name, GroupCount: groupCount, PositionCount: positionCount},
@@ -103,12 +104,20 @@ func (w *pageWriter) finishPage(hasMore bool) {
 	w.output = append(w.list.Append(append(w.output, `],"next_cursor":"`...), w.cursor), `"}`...)
 }
 
-// newListHandler serves the list of the path's customer or, if it has none, walks all groups of a kind in order.
+// newListHandler serves the list of the path's customer or, if it has none, walks all groups of a kind in order,
+// or only the one that the parameter group names.
 func newListHandler(operation schema.Operation, kind layout.Kind, appendItem render.AppendFunc) func(*exchange) {
 	return func(e *exchange) {
 		groups := e.server.layout.ListGroups(kind)
 		if len(e.request.Owner) > 0 {
 			groups = []*layout.Group{&e.server.layout.Groups[e.server.layout.FindGroup(kind, e.slot)]}
+		} else if name := e.ctx.QueryArgs().Peek("group"); len(name) > 0 {
+			index := slices.IndexFunc(groups, func(group *layout.Group) bool { return group.Name == string(name) })
+			if index < 0 {
+				e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote(name)))
+				return
+			}
+			groups = groups[index : index+1]
 		}
 		e.request.Operation = operation
 		if w, isOK := e.startPage(len(groups), 1, appendItem); isOK {

@@ -63,8 +63,8 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/customers/{customer_id}/keys/{key}", "get_key", admin, unshed, newRowHandler(schema.GetOutcome, layout.Order, (*renderer).AppendKeyRecord)},
 		{"GET /v1/orders", "list_orders", admin, unshed, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
 		{"GET /v1/charges", "list_charges", admin, unshed, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
-		{"GET /v1/skus", "list_skus", admin, unshed, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendSKU)},
-		{"GET /v1/accounts", "list_accounts", admin, unshed, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendAccount)},
+		{"GET /v1/skus", "list_skus", admin, unshed, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},
+		{"GET /v1/accounts", "list_accounts", admin, unshed, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendListedAccount)},
 		{"GET /v1/events", "list_events", admin, unshed, (*exchange).handleEvents},
 
 		{"GET /v1/status", "get_status", admin, unshed, (*exchange).handleStatus},

@@ -172,6 +172,21 @@ func (*Renderer) AppendSKU(buffer, item []byte) ([]byte, error) {
 	return append(AppendInteger(buffer, `,"purchase_limit":`, row.PurchaseLimit), '}'), err
 }
 
+// AppendListedAccount is AppendAccount with the counter that audits need.
+func (r *Renderer) AppendListedAccount(buffer, item []byte) ([]byte, error) {
+	row, _ := schema.DecodeRow(item) // AppendAccount returns the same error.
+	buffer, err := r.AppendAccount(buffer, item)
+	return append(AppendInteger(buffer[:len(buffer)-1], `,"supplied":`, row.Supplied), '}'), err
+}
+
+// AppendListedSKU is AppendSKU with the counters that audits need.
+func (r *Renderer) AppendListedSKU(buffer, item []byte) ([]byte, error) {
+	row, _ := schema.DecodeRow(item) // AppendSKU returns the same error.
+	buffer, err := r.AppendSKU(buffer, item)
+	buffer = AppendInteger(buffer[:len(buffer)-1], `,"supplied":`, row.Supplied)
+	return append(AppendInteger(buffer, `,"written_off":`, row.WrittenOff), '}'), err
+}
+
 // AppendAvailability appends an encoded Availability.
 func (*Renderer) AppendAvailability(buffer, item []byte) ([]byte, error) {
 	availability, err := schema.DecodeAvailability(item)
