@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/routing"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/stream"
@@ -13,11 +14,6 @@ import (
 
 const (
 	maxBatchBytes = 128 << 10
-	// minBatchInterval spaces the batches of a busy stream.
-	minBatchInterval = time.Millisecond
-	// inventoryMessageInterval keeps an inventory leader, which hears from every order group, at a bounded message rate.
-	inventoryMessageInterval = 200 * time.Microsecond
-	maxBatchInterval         = 12 * time.Millisecond
 	// decisionDelay is how long decisions wait for a prepare to travel with.
 	decisionDelay = time.Millisecond
 	// unreachableTimeout is the silence after which no new attempt uses the participant.
@@ -34,7 +30,7 @@ type outgoingStream struct {
 	leader    *leader
 	group     layout.GroupID
 	isPayment bool
-	interval  time.Duration
+	pacer     *pacing.Pacer
 	// isOpen is set once the decisions for earlier terms are in the stream, ahead of every prepare of this term.
 	isOpen bool
 
@@ -52,9 +48,9 @@ type outgoingStream struct {
 }
 
 func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
-	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, interval: minBatchInterval, firstNumber: stream.OpeningNumber}
-	if !s.isPayment {
-		s.interval = min(max(s.interval, time.Duration(len(l.layout.ListGroups(layout.Order)))*inventoryMessageInterval), maxBatchInterval)
+	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: stream.OpeningNumber}
+	if s.pacer = pacing.NewStreamPacer(1); !s.isPayment {
+		s.pacer = pacing.NewStreamPacer(len(l.layout.ListGroups(layout.Order)))
 	}
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
@@ -87,7 +83,7 @@ func (s *outgoingStream) flush(now time.Time) time.Time {
 		return time.Time{}
 	}
 	dueAt := s.flushAt
-	if earliest := s.sentAt.Add(s.interval); len(s.unanswered) > 0 && earliest.After(dueAt) {
+	if earliest := s.sentAt.Add(s.pacer.GetInterval()); len(s.unanswered) > 0 && earliest.After(dueAt) {
 		dueAt = earliest
 	}
 	if now.Before(dueAt) {
@@ -101,6 +97,7 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 	l := s.leader
 	header := stream.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
 	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
+	s.pacer.Count(now, len(payload))
 	if len(s.unanswered) == 0 {
 		s.progressAt = now
 	}

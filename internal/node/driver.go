@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 )
 
 // maxMailboxBytes bounds the payloads that wait for a stalled actor. Their senders retry.
@@ -18,6 +19,8 @@ type driver struct {
 	// outgoing collects what the actor sends during one iteration.
 	outgoing []message.Message
 	wake     chan struct{}
+	// pacer, if set, makes a busy actor sleep between iterations, which saves wake-ups and lengthens its batches.
+	pacer *pacing.Pacer
 
 	mutex        sync.Mutex
 	mailbox      []message.Message
@@ -68,10 +71,14 @@ func (d *driver) run(ctx context.Context) {
 		d.router.dispatch(d.outgoing)
 		clear(d.outgoing)
 		d.outgoing = d.outgoing[:0]
-		// An early Flush is harmless, so the timer only ever moves forward in time.
+		// An early Flush is harmless, so the timer is reset only to fire sooner.
 		if !wakeAt.IsZero() && (timerAt.IsZero() || wakeAt.Before(timerAt)) {
 			timerAt = wakeAt
 			timer.Reset(time.Until(wakeAt))
+		}
+		if d.pacer != nil {
+			d.pacer.Count(time.Now(), len(batch))
+			time.Sleep(d.pacer.GetInterval())
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/engine"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/replication"
 	"heathmoor.example/checkoutdb/internal/storage"
 	"heathmoor.example/checkoutdb/internal/transport"
@@ -139,6 +140,7 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		n.router.getDriver(binding.Port).actor = binding.Actor
 	}
 	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
+	n.gatewayDriver.pacer = pacing.NewGatewayPacer()
 	return nil
 }
 

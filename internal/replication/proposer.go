@@ -6,13 +6,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 )
 
-const (
-	// entryInterval spaces a busy group's entries. Each costs eight messages and five syncs, whatever its size.
-	entryInterval = time.Millisecond
-	maxEntryBytes = 256 << 10
-)
+const maxEntryBytes = 256 << 10
 
 // ReadCallback runs when a read may proceed, or with isConfirmed false when the leadership has ended.
 type ReadCallback func(now time.Time, isConfirmed bool)
@@ -27,10 +24,11 @@ type Proposer struct {
 	// unapplied has the reads of each proposed entry, oldest first.
 	unapplied  [][]ReadCallback
 	proposedAt time.Time
+	pacer      *pacing.Pacer
 }
 
 func newProposer(group layout.GroupID, term uint64, outbox message.Outbox) *Proposer {
-	return &Proposer{group: group, term: term, outbox: outbox}
+	return &Proposer{group: group, term: term, outbox: outbox, pacer: pacing.NewEntryPacer()}
 }
 
 // GetTerm returns the term under which all commands are proposed.
@@ -61,10 +59,11 @@ func (p *Proposer) flush(now time.Time) time.Time {
 	if len(p.data) == 0 {
 		return time.Time{}
 	}
-	if dueAt := p.proposedAt.Add(entryInterval); len(p.unapplied) > 0 && now.Before(dueAt) {
+	if dueAt := p.proposedAt.Add(p.pacer.GetInterval()); len(p.unapplied) > 0 && now.Before(dueAt) {
 		return dueAt
 	}
 	p.proposedAt = now
+	p.pacer.Count(now, len(p.data))
 	p.proposeEntry()
 	return time.Time{}
 }

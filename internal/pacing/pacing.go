@@ -1,0 +1,49 @@
+// Package pacing chooses the intervals between batches. A message or a sync costs far more CPU than a checkout in it,
+// so batches are frequent while the load is low, for latency, and become longer as it grows, for throughput.
+// The values come from journal/pacing.md.
+package pacing
+
+import "time"
+
+// window is the period over which a rate is measured.
+const window = 50 * time.Millisecond
+
+// Pacer maps a measured rate to an interval, linearly between two points.
+type Pacer struct {
+	lowRate, highRate         float64
+	lowInterval, highInterval time.Duration
+
+	windowStart time.Time
+	count       int
+	interval    time.Duration
+}
+
+func newPacer(lowRate, highRate float64, lowInterval, highInterval time.Duration) *Pacer {
+	return &Pacer{lowRate: lowRate, highRate: highRate, lowInterval: lowInterval, highInterval: highInterval, interval: lowInterval}
+}
+
+// NewGatewayPacer returns the Pacer of a gateway's iterations. It counts received messages.
+func NewGatewayPacer() *Pacer { return newPacer(5_000, 15_000, 0, time.Millisecond) }
+
+// NewEntryPacer returns the Pacer of a group's log entries, each of which costs eight messages and five syncs. It counts bytes.
+func NewEntryPacer() *Pacer { return newPacer(1e6, 4e6, time.Millisecond, 2500*time.Microsecond) }
+
+// NewStreamPacer returns the Pacer of the batches to a participant that hears from senderCount coordinators. It counts bytes.
+func NewStreamPacer(senderCount int) *Pacer {
+	// This keeps an inventory leader, which hears from every order group, at a bounded message rate.
+	fanInInterval := min(time.Duration(senderCount)*200*time.Microsecond, 12*time.Millisecond)
+	return newPacer(0.5e6, 2e6, max(time.Millisecond, fanInInterval), max(2*time.Millisecond, fanInInterval))
+}
+
+// Count adds to the measured load.
+func (p *Pacer) Count(now time.Time, count int) {
+	p.count += count
+	if elapsed := now.Sub(p.windowStart); elapsed >= window {
+		share := (float64(p.count)/elapsed.Seconds() - p.lowRate) / (p.highRate - p.lowRate)
+		p.interval = p.lowInterval + time.Duration(min(max(share, 0), 1)*float64(p.highInterval-p.lowInterval))
+		p.windowStart, p.count = now, 0
+	}
+}
+
+// GetInterval returns the time to leave between two batches.
+func (p *Pacer) GetInterval() time.Duration { return p.interval }
