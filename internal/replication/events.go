@@ -39,6 +39,9 @@ type (
 	CheckpointSaved struct{}
 )
 
+// EntriesCommitted passes entries from the Host to a Replica. The simulator compares them across replicas.
+type EntriesCommitted struct{ Entries []wal.Entry }
+
 // position is a log position. Positions are ordered as Raft orders logs in an election.
 type position struct{ term, index uint64 }
 
@@ -64,7 +67,6 @@ type (
 	}
 	// leadershipChanged has the term in which this node leads, or 0.
 	leadershipChanged struct{ term uint64 }
-	entriesCommitted  struct{ entries []wal.Entry }
 	logWrite          struct {
 		sequence uint64
 		records  []wal.Record

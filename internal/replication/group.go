@@ -257,7 +257,7 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 // deliverEntries tells raft at once that the entries are applied. Only configuration changes would depend on that.
 func (g *raftGroup) deliverEntries(m *pb.Message) {
 	g.deliveredIndex = m.Entries[len(m.Entries)-1].GetIndex()
-	g.postToReplica(entriesCommitted{convertEntries(m.Entries)})
+	g.postToReplica(EntriesCommitted{convertEntries(m.Entries)})
 	for _, response := range m.Responses {
 		g.step(response)
 	}

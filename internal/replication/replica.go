@@ -86,8 +86,8 @@ func (r *Replica) restoreCheckpoint() error {
 // Receive implements message.Actor.
 func (r *Replica) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
-	case entriesCommitted:
-		for _, entry := range event.entries {
+	case EntriesCommitted:
+		for _, entry := range event.Entries {
 			r.applyEntry(now, entry)
 		}
 	case leadershipChanged:
@@ -162,8 +162,11 @@ func (r *Replica) stopLeading(now time.Time) {
 	r.deliverDeferred(now)
 }
 
+// EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
+func (r *Replica) EncodeMetadata() []byte { return r.machine.EncodeMetadata() }
+
 func (r *Replica) saveCheckpoint() {
-	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.index, Term: r.applied.term, Metadata: r.machine.EncodeMetadata()})
+	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.index, Term: r.applied.term, Metadata: r.EncodeMetadata()})
 	r.unsavedBytes = 0
 }
 
