@@ -102,6 +102,7 @@ func (c *checkout) handleReply(reply client.Reply) {
 	r := g.getRecorder(reply.FirstEndpoint)
 	r.mutex.Lock()
 	c.recordRequest(&r.Tally, &reply, now, wrongAnswer)
+	r.recentLatency.Record(now - c.scheduledAt)
 	isAccepted := isFirstAnswer && wrongAnswer == nil
 	if isAccepted {
 		g.recordOutcome(&r.Tally, &checked, now)

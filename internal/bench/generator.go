@@ -30,6 +30,8 @@ type recorder struct {
 	mutex sync.Mutex
 	Tally
 	unknownIndexes []int64
+	// recentLatency covers the replies since the last progress line.
+	recentLatency Histogram
 }
 
 type generator struct {

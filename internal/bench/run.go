@@ -155,9 +155,8 @@ func (g *generator) newProgressPrinter() func() {
 		var latency Histogram
 		g.visitRecorders(func(_ string, r *recorder) {
 			committed, errorCount = committed+r.Committed, errorCount+r.NotSent+r.Unanswered+r.WrongAnswers
-			for i := int(previousTime / g.options.Interval); i < len(r.Timeline); i++ {
-				latency.Merge(&r.Timeline[i].Latency.Histogram)
-			}
+			latency.Merge(&r.recentLatency)
+			r.recentLatency = Histogram{}
 		})
 		g.printProgress("%4.0f s %8.0f committed/s  p99 %7.1f ms  %7d in flight  %d errors\n",
 			now.Seconds(), float64(committed-previousCommitted)/(now-previousTime).Seconds(),
