@@ -33,8 +33,10 @@ type leg struct {
 type attempt struct {
 	transaction *transaction
 	sequence    uint64
-	startedAt   time.Time
-	phase       phase
+	// createdAt is the time of both the order and the charge. startedAt starts the timeout, and a Hold moves it.
+	createdAt int64
+	startedAt time.Time
+	phase     phase
 	// code and sku are the decision, from the phase concluded on.
 	code schema.Code
 	sku  []byte
@@ -58,7 +60,7 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 	if a.transaction != nil {
 		a = new(attempt)
 	}
-	a.transaction, a.sequence, a.startedAt = t, l.firstSequence+uint64(len(l.attempts)), now
+	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.firstSequence+uint64(len(l.attempts)), now.UnixMilli(), now
 	t.attempt, l.attempts = a, append(l.attempts, a)
 	l.attemptCount++
 	return a
@@ -99,7 +101,7 @@ func (l *leader) sendPrepares(now time.Time, a *attempt, onlyFirst bool) {
 			l.prepare.Changes = append(l.prepare.Changes, change.Change)
 		}
 		if leg.stream.isPayment {
-			l.prepare.CreatedAt, l.prepare.Order = a.startedAt.UnixMilli(), t.refundedOrder.Attempt
+			l.prepare.CreatedAt, l.prepare.Order = a.createdAt, t.refundedOrder.Attempt
 			for _, change := range leg.changes {
 				l.enqueueBehindCustomer(a, l.table.HashName(change.Name))
 			}

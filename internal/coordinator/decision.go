@@ -58,7 +58,7 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.code == abortAttempt {
 		l.buffer = codec.AppendUint(append(l.buffer[:0], abortCommand), a.sequence)
 	} else {
-		record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.startedAt.UnixMilli(), SKU: a.sku, Request: t.request}
+		record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.createdAt, SKU: a.sku, Request: t.request}
 		l.buffer, t.isDecided = record.Append(append(l.buffer[:0], recordCommand)), true
 	}
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
