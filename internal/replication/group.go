@@ -145,6 +145,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 	case pb.MsgAppResp:
 		if m.GetReject() {
 			g.peers[m.GetFrom()-1].canProbe = true
+			g.discardForgottenMatch(m)
 		}
 	case pb.MsgTimeoutNow:
 		if g.host.isDraining {

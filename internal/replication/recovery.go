@@ -76,7 +76,7 @@ func (g *raftGroup) tickRecovery() {
 	case r.lastPosition != g.log.getLast():
 		r.lastPosition, r.progressTick = g.log.getLast(), g.host.tickCount
 	case g.host.tickCount-r.progressTick > recoveryRestartTicks:
-		// The holder of the floor has lost it, or a delayed acknowledgement has misled the leader about this log.
+		// The holder of the floor has lost it, or the leader that committed the fence is unreachable.
 		g.startRecovery()
 	}
 }
@@ -140,16 +140,30 @@ func (g *raftGroup) sendFence(member int) {
 	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, f.nonce, f.position.term, f.position.index))
 }
 
-// resetProgress makes the leader forget what a member has acknowledged, which raft offers only by removing and adding it.
-// The change is local. In between, a commit needs three of the other four, which is also a quorum of five.
-func (g *raftGroup) resetProgress(id uint64) {
-	var match uint64
+func (g *raftGroup) getMatchIndex(id uint64) (match uint64) {
 	g.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progressID == id {
 			match = progress.Match
 		}
 	})
-	if match > 0 {
+	return match
+}
+
+// discardForgottenMatch undoes an acknowledgement from before the fence that arrived after it. Raft never probes below
+// the match index, so it would answer each rejection with the same append, without pause.
+func (g *raftGroup) discardForgottenMatch(rejection *pb.Message) {
+	id := rejection.GetFrom()
+	if f := &g.peers[id-1].fence; f.isCommitted && g.isLeaderInTerm(f.position.term) {
+		if match := g.getMatchIndex(id); rejection.GetIndex() <= match && match < f.position.index {
+			g.resetProgress(id)
+		}
+	}
+}
+
+// resetProgress makes the leader forget what a member has acknowledged, which raft offers only by removing and adding it.
+// The change is local. In between, a commit needs three of the other four, which is also a quorum of five.
+func (g *raftGroup) resetProgress(id uint64) {
+	if g.getMatchIndex(id) > 0 {
 		g.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
 		g.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &id})
 	}
