@@ -48,6 +48,20 @@ func (a arena) getNextOffset(offset uint32) uint32 {
 	return offset + recordHeaderSize + uint32(binary.LittleEndian.Uint16(a[offset:])) + binary.LittleEndian.Uint32(a[offset+2:])
 }
 
+// prefetchCount is the number of records whose cache misses prefetch overlaps.
+const prefetchCount = 64
+
+// prefetch loads records into the CPU cache. Its loads are independent, unlike those of a loop that processes each one.
+// The result only keeps the compiler from removing them.
+//
+//go:noinline
+func (a arena) prefetch(offsets []uint32) (sum byte) {
+	for _, offset := range offsets {
+		sum += a[offset] + a[min(int(offset)+31, len(a)-1)]
+	}
+	return sum
+}
+
 var keySeed = maphash.MakeSeed()
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }

@@ -139,7 +139,6 @@ func BenchmarkOrderReplica(b *testing.B) {
 			b.Fatalf("hash %d has %d keys, expected %d", hash, count, expected)
 		}
 	}
-	measureOperation(b, store, "first-miss-ns", 1, func(int) { expectCount(state.KeyIndex, 1, 0) })
 	measureOperation(b, store, "miss-ns", 1_000_000, func(number int) { expectCount(state.KeyIndex, uint64(number), 0) })
 	measureOperation(b, store, "hit-ns", 20_000, func(int) { expectCount(state.KeyIndex, 1<<40+rand.Uint64N(uint64(b.N)), 1) })
 	measureOperation(b, store, "customer-page-ns", 20_000, func(int) { w.countKeys(state.CustomerIndex, selectCustomer(benchmarkAccountCount)) })
@@ -188,5 +187,23 @@ func BenchmarkPaymentReplica(b *testing.B) {
 			})
 			reportSizes(b, store)
 		})
+	}
+}
+
+// BenchmarkFirstLookup is the delay of a follower that becomes leader with a full buffer.
+func BenchmarkFirstLookup(b *testing.B) {
+	store := openBenchmarkStore(b, b.TempDir())
+	w := newCheckoutWorkload(store)
+	for b.Loop() {
+		b.StopTimer()
+		store.active.reset(true)
+		store.activeSize = 0
+		for number := 0; !store.NeedsCheckpoint(); number++ {
+			w.applyOrder(number)
+		}
+		b.StartTimer()
+		if w.countKeys(state.KeyIndex, 1<<40) != 1 {
+			b.Fatal("the first checkout's key is missing")
+		}
 	}
 }

@@ -106,22 +106,45 @@ func (b *tableBuffer) getHashed(hash uint64, key []byte) (value []byte, isFound 
 
 func getIndexHash(key []byte) uint64 { return binary.BigEndian.Uint64(key[:state.HashSize]) }
 
-// findChain returns the slot of an index hash, and the mixed hash under which the slot is stored.
-func (b *tableBuffer) findChain(hash uint64) (slot *hashSlot, mixedHash uint64) {
-	mixedHash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15
-	isMatch := func(link uint32) bool { return getIndexHash(b.data.getKey(b.links[link].offset)) == hash }
-	return b.hashed.findSlot(mixedHash, isMatch), mixedHash
+// mixIndexHash spreads even poorly distributed hashes over the bits that hashTable uses.
+func mixIndexHash(hash uint64) uint64 { return (hash ^ hash>>32) * 0x9e3779b97f4a7c15 }
+
+func (b *tableBuffer) findChain(hash uint64) *hashSlot {
+	return b.hashed.findSlot(mixIndexHash(hash), func(link uint32) bool {
+		return getIndexHash(b.data.getKey(b.links[link].offset)) == hash
+	})
 }
 
+// linkNewRecords delays a new leader's first lookup, so it works in batches whose cache misses overlap.
 func (b *tableBuffer) linkNewRecords() {
 	b.hashed.reserveSlots(b.recordCount - b.hashedCount)
 	b.links = slices.Grow(b.links, b.recordCount-b.hashedCount)
-	for ; b.hashedCount < b.recordCount; b.hashedCount++ {
-		slot, mixedHash := b.findChain(getIndexHash(b.data.getKey(b.hashedSize)))
-		b.links = append(b.links, chainLink{b.hashedSize, slot.getValue()})
-		b.hashed.setSlot(slot, mixedHash, uint32(b.hashedCount))
-		b.hashedSize = b.data.getNextOffset(b.hashedSize)
+	var batch [prefetchCount]uint64
+	for b.hashedCount < b.recordCount {
+		hashes := batch[:min(prefetchCount, b.recordCount-b.hashedCount)]
+		for i := range hashes {
+			hashes[i] = getIndexHash(b.data.getKey(b.hashedSize))
+			b.links = append(b.links, chainLink{offset: b.hashedSize})
+			b.hashedSize = b.data.getNextOffset(b.hashedSize)
+		}
+		prefetchChains(b.hashed.slots, hashes)
+		for _, hash := range hashes {
+			slot := b.findChain(hash)
+			b.links[b.hashedCount].previous = slot.getValue()
+			b.hashed.setSlot(slot, mixIndexHash(hash), uint32(b.hashedCount))
+			b.hashedCount++
+		}
 	}
+}
+
+// prefetchChains is arena.prefetch for the slots of index hashes.
+//
+//go:noinline
+func prefetchChains(slots []hashSlot, hashes []uint64) (sum hashSlot) {
+	for _, hash := range hashes {
+		sum += slots[mixIndexHash(hash)>>32&uint64(len(slots)-1)]
+	}
+	return sum
 }
 
 // seekHash is seekSorted limited to the hash of start.
@@ -130,7 +153,7 @@ func (b *tableBuffer) seekHash(start []byte) []uint32 {
 		b.linkNewRecords()
 	}
 	hash := getIndexHash(start)
-	slot, _ := b.findChain(hash)
+	slot := b.findChain(hash)
 	if *slot == 0 {
 		return nil
 	}

@@ -148,10 +148,13 @@ func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) erro
 	}
 	return i.addFile(table, func(writer *sstable.Writer) error {
 		key := []byte{byte(table)}
-		for _, offset := range sorted {
-			key = append(key[:1], data.getKey(offset)...)
-			if err := writer.Set(key, data.getValue(offset)); err != nil {
-				return err
+		for offsets := range slices.Chunk(sorted, prefetchCount) {
+			data.prefetch(offsets)
+			for _, offset := range offsets {
+				key = append(key[:1], data.getKey(offset)...)
+				if err := writer.Set(key, data.getValue(offset)); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

@@ -36,9 +36,9 @@ type database struct {
 	isAborted   atomic.Bool
 	tasks       sync.WaitGroup
 	isBackedOff atomic.Bool
-	// isServing is false during open and close, when a failure is stored in failure and does not restart the node.
-	isServing atomic.Bool
-	failure   atomic.Pointer[error]
+	// isServing is false during open and close, when corruption is stored in corruption and does not restart the node.
+	isServing  atomic.Bool
+	corruption atomic.Pointer[error]
 
 	ingestMutex sync.Mutex
 	filters     [tableCount]tableFilter
@@ -59,8 +59,8 @@ func (d *Directory) openDatabase(path string, isReadOnly bool) (*database, state
 		return nil, state.Checkpoint{}, err
 	}
 	checkpoint, err := db.readCheckpoint()
-	if failure := db.failure.Load(); failure != nil {
-		err = *failure
+	if corruption := db.corruption.Load(); corruption != nil {
+		err = *corruption
 	}
 	if err != nil {
 		return nil, state.Checkpoint{}, errors.Join(err, db.close())
@@ -144,18 +144,12 @@ func (d *database) logBackgroundError(err error) {
 
 // reportCorruption marks the store for replacement and restarts the node.
 func (d *database) reportCorruption(err error) {
-	if d.isServing.Load() {
-		d.directory.markCorrupt(d.path)
-	}
-	d.reportFatalError(fmt.Errorf("corrupt store %s: %w", d.path, err))
-}
-
-// reportFatalError restarts the node and keeps the store.
-func (d *database) reportFatalError(err error) {
+	err = fmt.Errorf("corrupt store %s: %w", d.path, err)
 	if !d.isServing.Load() {
-		d.failure.CompareAndSwap(nil, &err)
+		d.corruption.CompareAndSwap(nil, &err)
 		return
 	}
+	d.directory.markCorrupt(d.path)
 	d.directory.restartNode(err)
 }
 
@@ -189,6 +183,10 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.database.directory.options.Logger.Warn("pebble error", "path", l.database.path, "error", fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf restarts the node and keeps the store. It returns only during close, which fails a blocked manifest write.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.database.reportFatalError(fmt.Errorf("pebble failed in %s: %s", l.database.path, fmt.Sprintf(format, arguments...)))
+	if d := l.database; d.closing.Err() == nil {
+		d.directory.restartNode(fmt.Errorf("pebble failed in %s: %s", d.path, fmt.Sprintf(format, arguments...)))
+	}
+	l.Errorf(format, arguments...)
 }

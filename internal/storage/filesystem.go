@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -39,16 +40,17 @@ func (f *databaseFileSystem) Create(name string, category vfs.DiskWriteCategory)
 			file = newTableFile(file, d)
 		}
 	default:
-		if d.retryIfServing("create "+filepath.Base(name), create) == nil {
+		if d.retryManifestOperation("create "+filepath.Base(name), create) == nil {
 			file = &manifestFile{file, d}
 		}
 	}
 	return file, err
 }
 
-func (d *database) retryIfServing(description string, operation func() error) error {
-	if !d.isServing.Load() {
-		return operation()
+// retryManifestOperation is retryOperation, except that opening a database waits only for disk space.
+func (d *database) retryManifestOperation(description string, operation func() error) error {
+	if err := operation(); err == nil || !d.isServing.Load() && !errors.Is(err, syscall.ENOSPC) {
+		return err
 	}
 	return d.retryOperation(description, operation)
 }
@@ -60,7 +62,7 @@ type manifestFile struct {
 }
 
 func (f *manifestFile) Write(data []byte) (writtenSize int, err error) {
-	err = f.database.retryIfServing("write the manifest", func() error {
+	err = f.database.retryManifestOperation("write the manifest", func() error {
 		size, err := f.File.Write(data[writtenSize:])
 		writtenSize += size
 		return err

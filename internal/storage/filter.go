@@ -3,15 +3,17 @@ package storage
 import (
 	"math/bits"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
 const (
-	// A filter is rebuilt, at 3 times the size, when it has 12 bits per key and about 1% false positives.
+	// A filter is rebuilt when it has 12 bits per key and about 1% false positives. A rebuild scans the table, so the
+	// filter grows 16-fold and reaches its budget while the table is still small.
 	minFilterBitsPerKey = 12
-	newFilterBitsPerKey = 36
+	newFilterBitsPerKey = 16 * minFilterBitsPerKey
 	minFilterWordCount  = 1 << 10
 	// minIndexRowSize underestimates an index row's size on disk, to size a filter before the keys are counted.
 	minIndexRowSize = 12
@@ -35,12 +37,20 @@ func (f *bloomFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64)
 	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
-func (f *bloomFilter) addHash(hash uint64) {
-	if f != nil {
+// addHashes does nothing to a nil filter.
+func (f *bloomFilter) addHashes(hashes []uint64) {
+	if f == nil {
+		return
+	}
+	for _, hash := range hashes {
+		word, _ := f.locateHash(hash)
+		word.Load() // The cache misses of loads overlap; those of atomic updates do not.
+	}
+	for _, hash := range hashes {
 		word, mask := f.locateHash(hash)
 		word.Or(mask)
-		runtime.KeepAlive(f)
 	}
+	runtime.KeepAlive(f)
 }
 
 // mayContain is true for a nil filter.
@@ -67,10 +77,13 @@ type tableFilter struct {
 func (d *database) addToFilter(table state.Table, data arena, sorted []uint32) {
 	filter := &d.filters[table]
 	current := filter.current.Load()
-	for _, offset := range sorted {
-		hash := getIndexHash(data.getKey(offset))
-		current.addHash(hash)
-		filter.next.addHash(hash)
+	for offsets := range slices.Chunk(sorted, prefetchCount) {
+		var hashes [prefetchCount]uint64
+		for i, offset := range offsets {
+			hashes[i] = getIndexHash(data.getKey(offset))
+		}
+		current.addHashes(hashes[:len(offsets)])
+		filter.next.addHashes(hashes[:len(offsets)])
 	}
 	filter.keyCount += len(sorted)
 }
@@ -83,13 +96,17 @@ func (d *database) rebuildFilterIfNeeded(table state.Table) {
 		current != nil && (len(current.words) >= maxWordCount || len(current.words)*64 >= filter.keyCount*minFilterBitsPerKey) {
 		return
 	}
-	next := newBloomFilter(min(max(filter.keyCount*newFilterBitsPerKey/64, minFilterWordCount), maxWordCount))
+	wordCount := max(filter.keyCount*newFilterBitsPerKey/64, minFilterWordCount)
+	if wordCount > maxWordCount/4 {
+		wordCount = maxWordCount
+	}
+	next := newBloomFilter(wordCount)
 	filter.next = next
 	initialCount := filter.keyCount
 	d.tasks.Go(func() {
 		scannedCount := 0
 		_, err := d.scanRange(getTableBounds(table), func(key, _ []byte) bool {
-			next.addHash(getIndexHash(key[1:]))
+			next.addHashes([]uint64{getIndexHash(key[1:])})
 			scannedCount++
 			return true
 		})

@@ -247,6 +247,7 @@ func (s *Store) InstallSnapshot(snapshot state.Snapshot) {
 			panic(err) // The store was closed during the call.
 		}
 	}
+	previous.startClose()
 	previous.isAborted.Store(true)
 	s.retirements.Go(func() {
 		if err := closePrevious(); err != nil {
