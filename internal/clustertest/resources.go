@@ -45,9 +45,7 @@ func ReservePorts(t testing.TB, count int) int {
 			continue
 		}
 		basePort := firstPort + block*portBlockSize
-		probes, isFree := listenOnPorts(basePort, count)
-		closeListeners(probes)
-		if isFree {
+		if arePortsFree(basePort, count) {
 			t.Cleanup(func() { closeListeners(locks) })
 			return basePort
 		}
@@ -55,6 +53,15 @@ func ReservePorts(t testing.TB, count int) int {
 	}
 	t.Fatalf("found no %d consecutive free ports", count)
 	return 0
+}
+
+func arePortsFree(basePort, count int) bool {
+	for port := basePort; port < basePort+count; port++ {
+		if devcluster.CheckAddressFree(devcluster.FormatLoopbackAddress(port)) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func listenOnPorts(basePort, count int) ([]net.Listener, bool) {

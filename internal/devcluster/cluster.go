@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/cluster"
@@ -162,14 +163,25 @@ func (c *Cluster) prepareConfig() error {
 func checkPortsFree(nodes []cluster.Node) error {
 	for _, node := range nodes {
 		for _, address := range []string{node.PeerAddress, node.APIAddress} {
-			listener, err := net.Listen("tcp", address)
-			if err != nil {
+			if err := CheckAddressFree(address); err != nil {
 				return fmt.Errorf("node %s needs address %s; stop the program that uses it, or create the cluster with another base port: %w", node.Name, address, err)
 			}
-			_ = listener.Close()
 		}
 	}
 	return nil
+}
+
+// CheckAddressFree returns an error if a TCP listener cannot bind address.
+func CheckAddressFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	// A concurrently forked child holds a copy of the descriptor until its exec. Shutdown stops that copy from listening too.
+	if connection, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = connection.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RD) })
+	}
+	return listener.Close()
 }
 
 // GetConfigDirectory returns the value for the --config flag of commands.
