@@ -22,6 +22,8 @@ const (
 	// diskStallTicks and applyStallTicks are the stalls after which a leader hands over to a follower.
 	diskStallTicks  = 6
 	applyStallTicks = 40
+	// replicaProbeTicks spaces a leader's probes. A blocked Replica proposes nothing, so its backlog can stay empty.
+	replicaProbeTicks = 8
 	// rebalanceTicks is the time for which the preferred leader must be a healthy follower before it takes over.
 	rebalanceTicks           = 40
 	maxRebalanceBackoffShift = 6
@@ -120,7 +122,8 @@ func (g *raftGroup) handlePeerDown(node layout.NodeID) {
 
 func (g *raftGroup) tickElection() {
 	e := &g.election
-	if appliedIndex := g.replica.GetAppliedIndex(); appliedIndex != e.lastAppliedIndex || appliedIndex >= g.deliveredIndex {
+	appliedIndex := g.replica.GetAppliedIndex()
+	if appliedIndex != e.lastAppliedIndex || (appliedIndex >= g.deliveredIndex && !g.replica.isProbePending.Load()) {
 		e.lastAppliedIndex, e.applyProgressTick = appliedIndex, g.host.tickCount
 	}
 	switch status := g.node.BasicStatus(); {
@@ -145,12 +148,19 @@ func (g *raftGroup) tickLeader(status raft.BasicStatus) {
 	if e.healthyTicks++; e.healthyTicks > stableLeaderTicks {
 		e.rebalanceCount = 0
 	}
+	if g.host.tickCount%replicaProbeTicks == 0 && !g.replica.isProbePending.Swap(true) {
+		g.postToReplica(replicaProbe{})
+	}
 	// If followers have committed what this node cannot write, its own disk is at fault, not the load.
 	isDiskStalled := g.host.countStalledTicks() >= diskStallTicks && status.GetCommit() > g.deliveredIndex
-	if status.LeadTransferee == raft.None && (g.host.isDraining || isDiskStalled || g.host.tickCount-e.applyProgressTick >= applyStallTicks) {
+	if status.LeadTransferee == raft.None && (g.host.isDraining || isDiskStalled || g.isApplyStalled()) {
 		g.transferLeadership()
 	}
 	g.node.Tick()
+}
+
+func (g *raftGroup) isApplyStalled() bool {
+	return g.host.tickCount-g.election.applyProgressTick >= applyStallTicks
 }
 
 // transferLeadership hands over to the follower with the longest log, if this node leads.
@@ -175,7 +185,7 @@ func (g *raftGroup) transferLeadership() {
 // The backoff limits the harm of a node that looks healthy as a follower and fails as a leader.
 func (g *raftGroup) requestLeadership() {
 	e := &g.election
-	isHealthy := g.recovery == nil && !g.host.isDraining && g.host.countStalledTicks() < diskStallTicks &&
+	isHealthy := g.recovery == nil && !g.host.isDraining && g.host.countStalledTicks() < diskStallTicks && !g.isApplyStalled() &&
 		g.election.leaderCommit <= g.replica.GetAppliedIndex()+maxRebalanceLagEntries
 	if e.healthyTicks++; !isHealthy {
 		e.healthyTicks = 0

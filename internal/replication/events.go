@@ -76,4 +76,6 @@ type (
 		index uint64
 	}
 	logSynced struct{ sequence uint64 }
+	// replicaProbe shows whether a Replica without entries to apply is idle or blocked.
+	replicaProbe struct{}
 )

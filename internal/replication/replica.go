@@ -61,10 +61,11 @@ type Replica struct {
 	checkpointAt  time.Time
 	snapshotCount int
 
-	appliedIndex atomic.Uint64
-	statusMutex  sync.Mutex
-	status       control.GroupStatus
-	inDoubtSince time.Time
+	appliedIndex   atomic.Uint64
+	isProbePending atomic.Bool
+	statusMutex    sync.Mutex
+	status         control.GroupStatus
+	inDoubtSince   time.Time
 }
 
 // NewReplica restores machine from the store's checkpoint.
@@ -95,6 +96,8 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 			r.stopLeading(now)
 			r.electedTerm = event.term
 		}
+	case replicaProbe:
+		r.isProbePending.Store(false)
 	case CheckpointSaved:
 		r.Outbox.Post(message.ReplicationPort, r.getDurableCheckpoint())
 	case SnapshotReceived:
