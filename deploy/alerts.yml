@@ -1,0 +1,70 @@
+# Example Prometheus rules for one cluster, scraped as the job "checkoutdb". docs/monitoring.md explains each alert.
+groups:
+  - name: checkoutdb
+    rules:
+      - alert: CheckoutdbGroupHasNoLeader
+        expr: max by (group) (checkoutdb_group_state{state="leader"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no leader"}
+
+      - alert: CheckoutdbCheckoutsUnavailable
+        expr: sum(rate(checkoutdb_checkouts_total{outcome="unavailable"}[1m])) / sum(rate(checkoutdb_checkout_duration_seconds_count[1m])) > 0.001
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of checkouts end with 503"}
+
+      - alert: CheckoutdbCheckoutsSlow
+        expr: 1 - sum(rate(checkoutdb_checkout_duration_seconds_bucket{le="0.5"}[1m])) / sum(rate(checkoutdb_checkout_duration_seconds_count[1m])) > 0.01
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of checkouts take over 500 ms"}
+
+      - alert: CheckoutdbTransactionsInDoubt
+        expr: max by (group) (checkoutdb_group_oldest_in_doubt_seconds and on (instance, group) checkoutdb_group_state{state="leader"} == 1) > 10
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has a transaction in doubt for {{ $value | humanizeDuration }}"}
+
+      - alert: CheckoutdbStorageError
+        expr: checkoutdb_node_storage_error == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its disk"}
+
+      - alert: CheckoutdbGroupHasNoSpareReplica
+        expr: sum by (group) (checkoutdb_group_state{state=~"leader|follower"}) <= 3
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} has {{ $value }} of 5 healthy replicas"}
+
+      - alert: CheckoutdbSheddingLoad
+        expr: >-
+          sum by (instance) (rate(checkoutdb_checkouts_total{outcome="overloaded"}[1m])) > 0
+          or sum by (instance) (rate(checkoutdb_http_requests_total{operation="checkout_batch",outcome="overloaded"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} answers checkouts with 429"}
+
+      - alert: CheckoutdbNodeDown
+        expr: up{job="checkoutdb"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer scrapes"}
+
+      - alert: CheckoutdbReplicaRecovering
+        expr: checkoutdb_group_state{state="recovering"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The replica of {{ $labels.group }} on {{ $labels.instance }} is still recovering"}
+
+      - alert: CheckoutdbFrequentElections
+        expr: max by (group) (delta(checkoutdb_group_term[10m]) and on (instance, group) checkoutdb_group_state{state="leader"} == 1) > 5
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} had more than 5 elections in 10 minutes"}
+
+      - alert: CheckoutdbConnectionsNearLimit
+        expr: checkoutdb_http_connections / checkoutdb_http_connection_limit > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its client connections"}

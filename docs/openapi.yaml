@@ -1,0 +1,773 @@
+openapi: 3.1.0
+info:
+  title: checkoutdb
+  version: "1"
+  description: >-
+    Every node serves the whole API. Money is an integer in minor units. Requests with unknown or duplicate fields are
+    refused; responses may gain fields. After 429, 5xx or a timeout, retry with the same idempotency key.
+    api.md describes the conventions.
+tags:
+  - {name: storefront, description: Needs the storefront token or the admin token.}
+  - {name: admin, description: Needs the admin token.}
+  - {name: open, description: Needs no token.}
+security: [{bearerToken: []}]
+
+paths:
+  /v1/customers/{customer_id}/checkouts:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    post:
+      operationId: checkout
+      tags: [storefront]
+      summary: Commit an order and its charge, or neither
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Checkout"}}}}
+      responses:
+        "201":
+          description: Committed
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}
+        "402": {$ref: "#/components/responses/PaymentDeclined"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/checkouts/batch:
+    post:
+      operationId: checkoutBatch
+      tags: [storefront]
+      summary: Run up to 1,000 independent checkouts
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/checkouts/{key}:
+    parameters: [{$ref: "#/components/parameters/customer_id"}, {$ref: "#/components/parameters/key"}]
+    get:
+      operationId: getCheckout
+      tags: [storefront]
+      summary: Read a checkout's stored outcome
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CheckoutOutcome"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/checkouts/{key}/cancel:
+    parameters: [{$ref: "#/components/parameters/customer_id"}, {$ref: "#/components/parameters/key"}]
+    post:
+      operationId: cancelCheckout
+      tags: [storefront]
+      summary: Store the decline "cancelled" unless the key has an outcome
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CheckoutOutcome"}}}}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/{order_id}:
+    parameters: [{$ref: "#/components/parameters/order_id"}]
+    get:
+      operationId: getOrder
+      tags: [storefront]
+      summary: Read an order from the order database
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/charges/{order_id}:
+    parameters: [{$ref: "#/components/parameters/order_id"}]
+    get:
+      operationId: getCharge
+      tags: [storefront]
+      summary: Read a charge from the payment database
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Charge"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/orders:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    get:
+      operationId: listCustomerOrders
+      tags: [storefront]
+      summary: List a customer's orders, oldest first
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OrderPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/charges:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    get:
+      operationId: listCustomerCharges
+      tags: [storefront]
+      summary: List a customer's charges, oldest first
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ChargePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/account:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    get:
+      operationId: getAccount
+      tags: [storefront]
+      summary: Read a balance
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/skus/{sku}:
+    parameters: [{$ref: "#/components/parameters/sku"}]
+    get:
+      operationId: getSKU
+      tags: [storefront]
+      summary: Read a SKU
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: patchSKU
+      tags: [admin]
+      summary: Change a SKU's price, purchase limit or sale status
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SKUPatch"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/skus/{sku}/availability:
+    parameters: [{$ref: "#/components/parameters/sku"}]
+    get:
+      operationId: getAvailability
+      tags: [storefront]
+      summary: Read stock bounds without waiting for in-doubt transactions
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Availability"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/routing:
+    get:
+      operationId: getRouting
+      tags: [storefront]
+      summary: Read the slot map and leader hints
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Routing"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/deposits:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    post:
+      operationId: deposit
+      tags: [admin]
+      summary: Credit an account, and open it if needed
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TransferRequest"}}}}
+      responses:
+        "201":
+          description: Committed
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/withdrawals:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    post:
+      operationId: withdraw
+      tags: [admin]
+      summary: Debit an account
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TransferRequest"}}}}
+      responses:
+        "201":
+          description: Committed
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}
+        "402": {$ref: "#/components/responses/PaymentDeclined"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/skus/{sku}/adjustments:
+    parameters: [{$ref: "#/components/parameters/sku"}]
+    post:
+      operationId: adjustStock
+      tags: [admin]
+      summary: Add or remove stock
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AdjustmentRequest"}}}}
+      responses:
+        "201":
+          description: Committed
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Adjustment"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/{order_id}/refunds:
+    parameters: [{$ref: "#/components/parameters/order_id"}]
+    post:
+      operationId: refundOrder
+      tags: [admin]
+      summary: Refund a whole order
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RefundRequest"}}}}
+      responses:
+        "201":
+          description: Committed
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Refund"}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/keys/{key}:
+    parameters: [{$ref: "#/components/parameters/customer_id"}, {$ref: "#/components/parameters/key"}]
+    get:
+      operationId: getKey
+      tags: [admin]
+      summary: Read the stored response of any keyed write
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/KeyRecord"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/skus:
+    post:
+      operationId: createSKUs
+      tags: [admin]
+      summary: Create up to 10,000 SKUs; existing ones stay unchanged
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewSKUs"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSKUs
+      tags: [admin]
+      summary: List all SKUs
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SKUPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts:
+    post:
+      operationId: createAccounts
+      tags: [admin]
+      summary: Create up to 10,000 accounts; existing ones stay unchanged
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewAccounts"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listAccounts
+      tags: [admin]
+      summary: List all accounts
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AccountPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders:
+    get:
+      operationId: listOrders
+      tags: [admin]
+      summary: List all orders
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OrderPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/charges:
+    get:
+      operationId: listCharges
+      tags: [admin]
+      summary: List all charges
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ChargePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      tags: [admin]
+      summary: Read commits and refunds, in order per customer
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [admin]
+      summary: Read this node's own view; needs no quorum
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/stats:
+    get:
+      operationId: getStats
+      tags: [admin]
+      summary: Read this node's checkout counters, for the status page
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PageData"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overview:
+    get:
+      operationId: getOverview
+      tags: [admin]
+      summary: Read the cluster's rates and health, for the status page
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PageData"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/trust-disk:
+    parameters: [{$ref: "#/components/parameters/group"}]
+    post:
+      operationId: trustDisk
+      tags: [admin]
+      summary: End this node's replica's wait for disk verification; see runbook.md
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/faults:
+    get:
+      operationId: getFaults
+      tags: [admin]
+      summary: Read the injected faults; 404 unless fault injection is enabled
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Faults"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setFaults
+      tags: [admin]
+      summary: Replace the injected faults; 404 unless fault injection is enabled
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Faults"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Faults"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [admin]
+      summary: Read Prometheus metrics
+      responses:
+        "200": {description: OK, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [open]
+      summary: Check that the process is up
+      security: []
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReady
+      tags: [open]
+      summary: Check that the node reaches the quorums that a checkout needs
+      security: []
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
+        "503": {$ref: "#/components/responses/Retryable"}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+
+  parameters:
+    customer_id: {name: customer_id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    sku: {name: sku, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+    order_id: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}
+    group: {name: group, in: path, required: true, schema: {type: string}}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: Bare or as a quoted string. It belongs to the request's customer or SKU, and never expires.
+      schema: {$ref: "#/components/schemas/Key"}
+    group_filter: {name: group, in: query, description: List only the rows of this group, schema: {type: string}}
+    cursor: {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+
+  headers:
+    Replayed: {description: Present if an earlier request stored this outcome, schema: {const: "true"}}
+    RetryAfter: {description: Seconds; present with 429 and 503, schema: {type: integer}}
+
+  responses:
+    PaymentDeclined:
+      description: The stored decline insufficient_funds or unknown_account
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Conflict:
+      description: A stored decline, such as out_of_stock; for trust-disk, conflict
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotFound:
+      description: not_found
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    KeyReused:
+      description: idempotency_key_reused; the key has a stored outcome for a different request
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Retryable:
+      description: unavailable
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Error:
+      description: >-
+        400, 401, 403, 408 and 413 store nothing. 429 stores nothing and says nothing about earlier requests.
+        After 500 and 503 the outcome is unknown.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Name: {type: string, minLength: 1, maxLength: 128, description: '1 to 128 bytes of UTF-8 without control characters, not "." or ".."'}
+    Key: {type: string, pattern: "^[ -~]{1,255}$"}
+    OrderID: {type: string, pattern: "^[A-Za-z0-9._~-]+$", description: Opaque}
+    Amount: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    PositiveAmount: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, not: {const: 0}}
+    PurchaseLimit:
+      type: [integer, "null"]
+      minimum: 0
+      maximum: 9007199254740991
+      description: The most units in one customer's unrefunded orders; null for no limit
+    Timestamp: {type: string, format: date-time, description: UTC with milliseconds}
+    OrderStatus: {type: string, enum: [committed, refunded]}
+    GroupKind: {type: string, enum: [order, inventory, payment]}
+    Metadata: {type: [object, "null"], additionalProperties: {type: string}, description: At most 2 KiB of names and values}
+    NextCursor: {type: [string, "null"], description: "null at the end of the list. A short page is not the end."}
+    Lines:
+      type: array
+      minItems: 1
+      maxItems: 100
+      items:
+        type: object
+        additionalProperties: false
+        required: [sku, quantity, unit_price]
+        properties:
+          sku: {$ref: "#/components/schemas/Name"}
+          quantity: {$ref: "#/components/schemas/PositiveAmount"}
+          unit_price: {$ref: "#/components/schemas/Amount"}
+    Checkout:
+      type: object
+      description: The total, lines + tax + shipping - discount, must not be negative.
+      additionalProperties: false
+      required: [lines]
+      properties:
+        lines: {$ref: "#/components/schemas/Lines"}
+        tax: {$ref: "#/components/schemas/Amount"}
+        shipping: {$ref: "#/components/schemas/Amount"}
+        discount: {$ref: "#/components/schemas/Amount"}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [checkouts]
+      properties:
+        checkouts:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [customer_id, idempotency_key, lines]
+            properties:
+              customer_id: {$ref: "#/components/schemas/Name"}
+              idempotency_key: {$ref: "#/components/schemas/Key"}
+              lines: {$ref: "#/components/schemas/Lines"}
+              tax: {$ref: "#/components/schemas/Amount"}
+              shipping: {$ref: "#/components/schemas/Amount"}
+              discount: {$ref: "#/components/schemas/Amount"}
+              metadata: {$ref: "#/components/schemas/Metadata"}
+    BatchResults:
+      type: object
+      required: [results]
+      properties:
+        results:
+          type: array
+          description: In request order
+          items:
+            type: object
+            required: [status_code, replayed, body]
+            properties:
+              status_code: {type: integer}
+              replayed: {type: boolean}
+              body: {oneOf: [{$ref: "#/components/schemas/Order"}, {$ref: "#/components/schemas/Problem"}]}
+    Order:
+      type: object
+      required: [order_id, customer_id, idempotency_key, lines, tax, shipping, discount, metadata, total, created_at, status]
+      properties:
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        customer_id: {$ref: "#/components/schemas/Name"}
+        idempotency_key: {$ref: "#/components/schemas/Key"}
+        lines: {$ref: "#/components/schemas/Lines"}
+        tax: {$ref: "#/components/schemas/Amount"}
+        shipping: {$ref: "#/components/schemas/Amount"}
+        discount: {$ref: "#/components/schemas/Amount"}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+        total: {$ref: "#/components/schemas/Amount"}
+        created_at: {$ref: "#/components/schemas/Timestamp"}
+        status: {$ref: "#/components/schemas/OrderStatus"}
+    Charge:
+      type: object
+      required: [order_id, customer_id, amount, created_at, status]
+      properties:
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        customer_id: {$ref: "#/components/schemas/Name"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        created_at: {$ref: "#/components/schemas/Timestamp"}
+        status: {$ref: "#/components/schemas/OrderStatus"}
+    CheckoutOutcome:
+      type: object
+      description: A commit has order_id. A decline has code, and sku if a SKU caused it.
+      required: [status]
+      properties:
+        status: {type: string, enum: [committed, declined]}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        code: {$ref: "#/components/schemas/Code"}
+        sku: {$ref: "#/components/schemas/Name"}
+    Account:
+      type: object
+      required: [customer_id, balance]
+      properties:
+        customer_id: {$ref: "#/components/schemas/Name"}
+        balance: {$ref: "#/components/schemas/Amount"}
+    SKU:
+      type: object
+      required: [sku, price, stock, purchase_limit, on_sale]
+      properties:
+        sku: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Amount"}
+        stock: {$ref: "#/components/schemas/Amount"}
+        purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
+        on_sale: {type: boolean}
+    SKUPatch:
+      type: object
+      additionalProperties: false
+      properties:
+        price: {$ref: "#/components/schemas/Amount"}
+        purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
+        on_sale: {type: boolean}
+    Availability:
+      type: object
+      required: [sku, price, on_sale, min_stock, max_stock]
+      properties:
+        sku: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Amount"}
+        on_sale: {type: boolean}
+        min_stock: {$ref: "#/components/schemas/Amount"}
+        max_stock: {$ref: "#/components/schemas/Amount"}
+    TransferRequest:
+      type: object
+      additionalProperties: false
+      required: [amount]
+      properties:
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+    Transfer:
+      type: object
+      required: [customer_id, amount, idempotency_key, created_at]
+      properties:
+        customer_id: {$ref: "#/components/schemas/Name"}
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+        idempotency_key: {$ref: "#/components/schemas/Key"}
+        created_at: {$ref: "#/components/schemas/Timestamp"}
+    AdjustmentRequest:
+      type: object
+      additionalProperties: false
+      required: [delta]
+      properties:
+        delta: {$ref: "#/components/schemas/Delta"}
+    Adjustment:
+      type: object
+      required: [sku, delta, idempotency_key, created_at]
+      properties:
+        sku: {$ref: "#/components/schemas/Name"}
+        delta: {$ref: "#/components/schemas/Delta"}
+        idempotency_key: {$ref: "#/components/schemas/Key"}
+        created_at: {$ref: "#/components/schemas/Timestamp"}
+    RefundRequest:
+      type: object
+      additionalProperties: false
+      required: [restock]
+      properties:
+        restock: {type: boolean}
+    Refund:
+      type: object
+      required: [order_id, customer_id, restock, idempotency_key, created_at]
+      properties:
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        customer_id: {$ref: "#/components/schemas/Name"}
+        restock: {type: boolean}
+        idempotency_key: {$ref: "#/components/schemas/Key"}
+        created_at: {$ref: "#/components/schemas/Timestamp"}
+    KeyRecord:
+      type: object
+      required: [operation, status_code, body]
+      properties:
+        operation: {type: string, enum: [checkout, deposit, withdrawal, adjustment, refund, cancel]}
+        status_code: {type: integer}
+        body:
+          oneOf:
+            - {$ref: "#/components/schemas/Order"}
+            - {$ref: "#/components/schemas/Transfer"}
+            - {$ref: "#/components/schemas/Adjustment"}
+            - {$ref: "#/components/schemas/Refund"}
+            - {$ref: "#/components/schemas/Problem"}
+    NewSKUs:
+      type: object
+      additionalProperties: false
+      required: [skus]
+      properties:
+        skus:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            additionalProperties: false
+            required: [sku, price, stock]
+            properties:
+              sku: {$ref: "#/components/schemas/Name"}
+              price: {$ref: "#/components/schemas/Amount"}
+              stock: {$ref: "#/components/schemas/Amount"}
+              purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
+    NewAccounts:
+      type: object
+      additionalProperties: false
+      required: [accounts]
+      properties:
+        accounts: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Account"}}
+    BulkResult:
+      type: object
+      required: [created, existing]
+      properties:
+        created: {type: integer}
+        existing: {type: integer}
+    Supplied: {type: integer, description: "The initial quantity plus all deposits, withdrawals and adjustments, modulo 2^53"}
+    ListedAccount:
+      type: object
+      required: [customer_id, balance, supplied]
+      properties:
+        customer_id: {$ref: "#/components/schemas/Name"}
+        balance: {$ref: "#/components/schemas/Amount"}
+        supplied: {$ref: "#/components/schemas/Supplied"}
+    ListedSKU:
+      type: object
+      required: [sku, price, stock, purchase_limit, on_sale, supplied, written_off]
+      properties:
+        sku: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Amount"}
+        stock: {$ref: "#/components/schemas/Amount"}
+        purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
+        on_sale: {type: boolean}
+        supplied: {$ref: "#/components/schemas/Supplied"}
+        written_off: {type: integer, description: "Units refunded without restock, modulo 2^53"}
+    OrderPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    ChargePage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/Charge"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    SKUPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/ListedSKU"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    AccountPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/ListedAccount"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    EventPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data:
+          type: array
+          description: Empty only at the current end of the feed
+          items:
+            type: object
+            required: [event_id, type, order_id, order]
+            properties:
+              event_id: {type: string}
+              type: {type: string, enum: [order.committed, order.refunded]}
+              order_id: {$ref: "#/components/schemas/OrderID"}
+              order: {$ref: "#/components/schemas/Order"}
+        next_cursor: {type: string}
+    Routing:
+      type: object
+      required: [slot_count, hash, groups]
+      properties:
+        slot_count: {type: integer}
+        hash: {type: string, enum: [crc32-ieee]}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [group, kind, first_slot, end_slot, leader, leader_api_address, api_addresses]
+            properties:
+              group: {type: string}
+              kind: {$ref: "#/components/schemas/GroupKind"}
+              first_slot: {type: integer}
+              end_slot: {type: integer, description: Exclusive}
+              leader: {type: string}
+              leader_api_address: {type: string}
+              api_addresses: {type: array, items: {type: string}}
+    Status:
+      type: object
+      required: [node, role, zone, version, groups]
+      properties:
+        node: {type: string}
+        role: {type: string, enum: [order, payment, gateway]}
+        zone: {type: string}
+        version: {type: string}
+        storage_error: {type: string}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [group, kind, state, leader, term, commit_index, applied_index, in_doubt, oldest_in_doubt_ms, snapshot_count]
+            properties:
+              group: {type: string}
+              kind: {$ref: "#/components/schemas/GroupKind"}
+              state: {type: string, enum: [leader, follower, candidate, recovering]}
+              leader: {type: string, description: Empty if none is known}
+              term: {type: integer}
+              commit_index: {type: integer}
+              applied_index: {type: integer}
+              in_doubt: {type: integer}
+              oldest_in_doubt_ms: {type: integer}
+              snapshot_count: {type: integer}
+              waiting_for: {type: string}
+    PageData: {type: object, description: The fields follow the status page and can change in any release.}
+    Faults:
+      type: object
+      additionalProperties: false
+      properties:
+        drop_to: {type: array, items: {type: string}}
+        drop_from: {type: array, items: {type: string}}
+        hold_decisions: {type: boolean}
+        hold_delivery: {type: boolean}
+        stall_disk: {type: boolean}
+        full_disk: {type: boolean}
+    OK:
+      type: object
+      required: [status]
+      properties:
+        status: {const: ok}
+    Code:
+      type: string
+      enum: [
+        insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
+        cancelled, already_refunded, limit_exceeded, not_found, idempotency_key_reused, invalid_request, overloaded,
+        unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, internal_error]
+    Problem:
+      type: object
+      description: RFC 9457
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code: {$ref: "#/components/schemas/Code"}
+        detail: {type: string}
+        sku: {$ref: "#/components/schemas/Name"}
