@@ -166,6 +166,7 @@ func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.C
 	if a == nil {
 		a = l.newAttempt(now, t)
 	}
-	a.sku = nil
+	// A Hold can delay the proposal, and a parked or retrying transaction must not start another attempt meanwhile.
+	a.sku, t.isDecided = nil, true
 	l.concludeAttempt(a, code)
 }

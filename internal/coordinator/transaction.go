@@ -43,7 +43,7 @@ type transaction struct {
 	changes       []plannedChange
 	refundedOrder schema.OrderID
 	attempt       *attempt
-	// isDecided is set once an outcome is proposed.
+	// isDecided is set once the outcome is fixed, at the latest when it is proposed.
 	isDecided  bool
 	retryCount int
 	retryAt    time.Time
