@@ -20,6 +20,8 @@ type history struct {
 	calls    []*call
 	listings []*listing
 	lastTime int64
+	// gateways are the nodes that clients use.
+	gateways []*node
 	// isSuspended stops all calls, and areClientsStopped all new requests of the workload.
 	isSuspended, areClientsStopped bool
 }
@@ -141,7 +143,9 @@ func (s *simulation) finishCall(c *call, response schema.Response) {
 	}
 }
 
-func (s *simulation) sendToRandomNode(r *request) { s.sendCall(r, drawElement(s.random, s.nodes...)) }
+func (s *simulation) sendToRandomNode(r *request) {
+	s.sendCall(r, drawElement(s.random, s.history.gateways...))
+}
 
 // sendUntilAnswered sends r again, at another node, after each clientTimeout.
 func (s *simulation) sendUntilAnswered(r *request) {

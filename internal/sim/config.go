@@ -40,7 +40,7 @@ func drawConfig(random *rand.Rand) config {
 		actorDelay:         drawElement(random, 20*time.Microsecond, 200*time.Microsecond, 2*time.Millisecond),
 		isReordering:       random.IntN(3) == 0,
 		gatewayTimeout:     drawElement(random, clientTimeout, gateway.DefaultTimeout),
-		roundCount:         3 + random.IntN(10),
+		roundCount:         3 + random.IntN(drawElement(random, 8, 8, 25)),
 	}
 	for range drawElement(random, 2, 3, 5, 20) {
 		c.faults = append(c.faults, random.IntN(len(faultTypes)))
@@ -74,5 +74,5 @@ func (s *simulation) createTopology() {
 	for id := range (s.orderSetCount+1)*layout.ReplicaCount + s.gatewayNodeCount {
 		s.nodes = append(s.nodes, newNode(s, layout.NodeID(id)))
 	}
-	s.network = newNetwork(len(s.nodes))
+	s.network, s.history.gateways = newNetwork(len(s.nodes)), s.nodes
 }

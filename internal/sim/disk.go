@@ -27,7 +27,8 @@ type disk struct {
 	runFiles *wal.MemoryFileSystem
 	backups  []diskImage
 	isFull   bool
-	// isDamaged has the groups whose replicas were damaged and are not yet durably verified again.
+	// isDamaged has the groups whose replicas were damaged and are not yet durably verified again. A disk starts that
+	// way, because no peer can tell one that has never joined from one that was emptied.
 	isDamaged map[layout.GroupID]bool
 }
 
@@ -43,8 +44,8 @@ const (
 
 func newDisk(hosted []*layout.Group) disk {
 	d := disk{diskImage: diskImage{logFiles: wal.NewMemoryFileSystem()}, runFiles: wal.NewMemoryFileSystem(), isDamaged: map[layout.GroupID]bool{}}
-	for range hosted {
-		d.stores = append(d.stores, state.NewMemoryStore())
+	for _, group := range hosted {
+		d.stores, d.isDamaged[group.ID] = append(d.stores, state.NewMemoryStore()), true
 	}
 	return d
 }
@@ -155,7 +156,7 @@ func (p *process) interruptWrites(isReboot bool) {
 func (n *node) fillDisk(duration time.Duration) {
 	n.tracef("fill the disk of n%d for %v", n.id, duration)
 	n.disk.setFull(true)
-	n.schedule(duration, func() { n.disk.setFull(false) })
+	n.scheduleRepair(duration, func() { n.disk.setFull(false) })
 }
 
 // observedLog reports what has become durable.

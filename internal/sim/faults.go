@@ -61,8 +61,19 @@ func (s *simulation) listOtherNodes(excluded []*node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(excluded, n) })
 }
 
+// scheduleRepair ends a fault after a delay, unless all faults have been healed by then.
+func (s *simulation) scheduleRepair(delay time.Duration, repair func()) {
+	healCount := s.healCount
+	s.schedule(delay, func() {
+		if s.healCount == healCount {
+			repair()
+		}
+	})
+}
+
 func (s *simulation) healFaults() {
 	s.tracef("heal")
+	s.healCount++
 	s.network.degradedUntil, s.network.intercept = 0, nil
 	s.updateLinks("restore", s.nodes, s.nodes, 0, func(l *link) { l.cutUntil, l.delayedUntil = 0, 0 })
 	for _, n := range s.nodes {
@@ -93,7 +104,7 @@ func (f *fault) drawVictims() []*node {
 func (f *fault) stopNodes(nodes []*node, isReboot bool) {
 	for _, n := range nodes {
 		n.stopProcess(isReboot)
-		f.schedule(f.drawDuration(f.duration), n.startProcess)
+		f.scheduleRepair(f.drawDuration(f.duration), n.startProcess)
 	}
 }
 
@@ -206,7 +217,7 @@ func (f *fault) holdDecisions() {
 	hold := coordinator.Hold{Decisions: f.drawChance(40), Delivery: f.drawChance(70)}
 	f.tracef("hold %+v on %v for %v", hold, n, f.duration)
 	n.setHold(hold)
-	f.schedule(f.duration, func() { n.setHold(coordinator.Hold{}) })
+	f.scheduleRepair(f.duration, func() { n.setHold(coordinator.Hold{}) })
 	if f.drawChance(50) {
 		f.workload.startRound()
 		f.runFor(f.drawDuration(3 * f.getCommitTime()))

@@ -68,7 +68,7 @@ func (n *node) startProcess() {
 		RetainedLogBytes: n.retainedLogBytes, CheckpointLogBytes: n.checkpointLogBytes, CheckpointInterval: n.checkpointInterval,
 	}
 	if err := p.openDisk(&options); errors.Is(err, syscall.ENOSPC) {
-		n.schedule(100*time.Millisecond, n.startProcess)
+		n.scheduleRepair(100*time.Millisecond, n.startProcess)
 		return
 	} else if err != nil {
 		failf("node %d cannot open its disk: %v", n.id, err)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -19,6 +20,7 @@ var (
 	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeedRange")
 	seedCount       = flag.Uint64("seed-count", 0, "the number of seeds of TestSeedRange, which is skipped without it")
 	maxFailureCount = flag.Int("max-failures", 5, "the number of failed seeds after which a range ends")
+	failurePattern  = flag.String("failure-pattern", "", "count only the failures that match this regular expression toward -max-failures")
 	isTracing       = flag.Bool("trace-steps", false, "make TestSeedRange print every step; use it with -seed-count 1")
 )
 
@@ -38,6 +40,7 @@ func runSeeds(t *testing.T, first, count uint64) Counters {
 		workers      sync.WaitGroup
 		mutex        sync.Mutex
 		total        = Counters{}
+		isCounted    = regexp.MustCompile(*failurePattern)
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -50,9 +53,12 @@ func runSeeds(t *testing.T, first, count uint64) Counters {
 				}
 				if result.Err != nil {
 					t.Errorf("seed %d failed %v\nreplay: go test ./internal/sim -run TestSeedRange -first-seed %[1]d -seed-count 1 -trace-steps", first+offset, result.Err)
-					if total["failed seeds"]++; total["failed seeds"] >= *maxFailureCount {
-						startedCount.Store(count)
+					if isCounted.MatchString(result.Err.Error()) {
+						total["failed seeds"]++
 					}
+				}
+				if total["failed seeds"] >= *maxFailureCount {
+					startedCount.Store(count)
 				}
 				mutex.Unlock()
 			}
@@ -85,7 +91,7 @@ func TestFixedSeedsKeepGuarantees(t *testing.T) {
 	counters := runSeeds(t, 1, fixedSeedCount)
 	for _, name := range []string{
 		"installed snapshots", "recoveries by a fence", "recoveries by reports", "contended votes", "recovered commits", "recovered aborts",
-		"damaged disks", "power losses during a write", "orders across inventory groups", "orders in groups that span payment groups",
+		"runs with a lasting minority failure", "damaged disks", "power losses during a write", "orders across inventory groups", "orders in groups that span payment groups",
 		"outcome ok", "outcome insufficient_funds", "outcome unknown_account", "outcome out_of_stock", "outcome unknown_sku",
 		"outcome price_changed", "outcome not_on_sale", "outcome purchase_limit_exceeded", "outcome cancelled", "outcome already_refunded",
 		"outcome limit_exceeded",

@@ -18,7 +18,7 @@ const (
 	// progressTimeout is the simulated time in which a cluster without faults must finish each phase.
 	progressTimeout = 20 * time.Second
 	// maxEventCount ends a run whose actors keep each other busy without end.
-	maxEventCount = 5_000_000
+	maxEventCount = 2_000_000
 	forever       = 1000 * time.Hour
 )
 
@@ -43,7 +43,9 @@ type simulation struct {
 	groups  []groupHistory
 	history history
 
-	counters  Counters
+	counters Counters
+	// healCount cancels the scheduled ends of earlier faults.
+	healCount int
 	traceHash uint64
 	trace     io.Writer // may be nil
 }
@@ -63,6 +65,9 @@ func Run(seed uint64, trace io.Writer) Result {
 		for range s.roundCount {
 			w.startRound()
 			s.injectRound(w)
+		}
+		if s.drawChance(25) {
+			s.checkMajorityProgress(w)
 		}
 		s.healAndSettle()
 		w.startProbes()
@@ -100,6 +105,7 @@ func (s *simulation) runProtected(script func()) (result Result) {
 // healAndSettle ends all faults, and waits without client requests until the cluster has recovered.
 func (s *simulation) healAndSettle() {
 	s.healFaults()
+	s.history.gateways = s.nodes
 	s.history.isSuspended, s.history.areClientsStopped = true, true
 	s.runUntil("recovery without client traffic", s.isSettled)
 	s.history.isSuspended = false

@@ -13,6 +13,8 @@ const (
 	// A read of its stock therefore names the checkouts that it has seen.
 	markerSKU      = "marker"
 	markerBitCount = 53
+	// maxKeyCount leaves room in an outcomeSet for the probes.
+	maxKeyCount = 250
 	// These limits keep the number of concurrent operations on an object within reach of the linearizability search.
 	maxPatchCount, maxAbandonedCount = 5, 2
 )
@@ -61,7 +63,7 @@ func newWorkload(s *simulation) *workload {
 	}
 	for i := range 1 + s.random.IntN(4) {
 		w.skus = append(w.skus, schema.Row{
-			Name: fmt.Appendf(nil, "sku-%d-%d", i, s.random.IntN(1000)), Quantity: w.drawAmount(drawElement[int64](s.random, 3, 8, 40)),
+			Name: fmt.Appendf(nil, "sku-%d-%d", i, s.random.IntN(1000)), Quantity: w.drawAmount(drawElement[int64](s.random, 3, 10, 30, 200)),
 			Price: s.random.Int64N(3), PurchaseLimit: drawElement[int64](s.random, schema.NoPurchaseLimit, schema.NoPurchaseLimit, 2, 5), OnSale: true,
 		})
 	}
@@ -87,12 +89,12 @@ func (w *workload) drawSKU() *schema.Row { return &w.skus[w.random.IntN(1+w.rand
 func (w *workload) createRows() {
 	w.sendUntilAnswered(w.newSKUCreation(schema.Row{Name: []byte(markerSKU), Quantity: schema.MaxAmount, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
 	for _, sku := range w.skus {
-		if w.drawChance(90) {
+		if w.drawChance(95) {
 			w.sendUntilAnswered(w.newSKUCreation(sku))
 		}
 	}
 	for _, customer := range w.customers {
-		if w.drawChance(75) {
+		if w.drawChance(85) {
 			w.sendUntilAnswered(w.newAccountCreation(customer))
 		}
 	}
@@ -111,7 +113,7 @@ func (w *workload) newAccountCreation(first []byte) *request {
 			return w.layout.FindGroup(kind, slot) == w.layout.FindGroup(kind, firstSlot)
 		}
 		if slot == firstSlot || (isInSameGroup(layout.Order) && isInSameGroup(layout.Payment) && w.drawChance(25)) {
-			body.Rows = append(body.Rows, schema.Row{Name: customer, Quantity: w.drawAmount(drawElement[int64](w.random, 6, 20, 200))})
+			body.Rows = append(body.Rows, schema.Row{Name: customer, Quantity: w.drawAmount(drawElement[int64](w.random, 6, 20, 60, 400))})
 		}
 	}
 	return w.newRequest(layout.Order, firstSlot, body)
@@ -134,7 +136,7 @@ func (w *workload) runClient(idleCount *int, start func(onDone func())) {
 			return
 		}
 		start(func() {
-			if *idleCount++; w.drawChance(35) {
+			if *idleCount++; w.drawChance(50) {
 				w.runClient(idleCount, start)
 			}
 		})
@@ -161,7 +163,7 @@ func (w *workload) startWrite(onDone func()) {
 	case percentile < 11 && w.patchCount < maxPatchCount:
 		w.patchCount++
 		w.sendOnce(w.newPatch(), onDone)
-	case percentile < 17 && len(w.keyed) > 0:
+	case len(w.keyed) >= maxKeyCount || (percentile < 17 && len(w.keyed) > 0):
 		w.sendWrite(w.newVariant(drawElement(w.random, w.keyed...)), onDone)
 	default:
 		r := w.newKeyedRequest()
