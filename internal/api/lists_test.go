@@ -64,6 +64,12 @@ func TestListFillsPagesAcrossGroups(t *testing.T) {
 	expectEqual(t, "last page", "[2-1 2-2] null", fmt.Sprint(keys, " ", cursor))
 }
 
+func TestListOfOneGroup(t *testing.T) {
+	f := newListFixture(t, -1, 1, -1)
+	f.send("GET /v1/orders?group=order-1", "").expectResponse(200, `"idempotency_key":"1-0"`, `"next_cursor":null`)
+	f.send("GET /v1/orders?group=payment-0", "").expectResponse(400, "payment-0")
+}
+
 func TestCustomerCursorIsBoundToCustomer(t *testing.T) {
 	f := newListFixture(t, 2, 2, 2)
 	_, cursor := f.readPage("/v1/customers/a/orders", 1, "")

@@ -58,7 +58,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"POST /v1/orders/{order_id}/refunds", "refund", admin, write, newKeyedHandler(schema.Refund, (*decode.Decoder).DecodeRefund)},
 		{"POST /v1/skus", "create_skus", admin, bulkWrite, (*exchange).handleCreateSKUs},
 		{"POST /v1/accounts", "create_accounts", admin, bulkWrite, (*exchange).handleCreateAccounts},
-		// An operator must be able to take a SKU off sale during the overload that it causes.
+		// Not shed here, so that an operator can take a SKU off sale during the overload that it causes.
 		{"PATCH /v1/skus/{sku}", "patch_sku", admin, unshed, (*exchange).handlePatchSKU},
 		{"GET /v1/customers/{customer_id}/keys/{key}", "get_key", admin, unshed, newRowHandler(schema.GetOutcome, layout.Order, (*renderer).AppendKeyRecord)},
 		{"GET /v1/orders", "list_orders", admin, unshed, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
