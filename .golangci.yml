@@ -11,7 +11,6 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
-    - intrange
     - unconvert
     - usestdlibvars
     - wastedassign
