@@ -3,6 +3,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/layout"
@@ -28,9 +29,11 @@ type Submission struct {
 	Calls   []Call
 	Timeout time.Duration
 	// OnDone runs in the gateway when every call has its Response.
-	OnDone         func()
+	OnDone func()
+	// IsUrgent exempts the calls from load shedding.
+	IsUrgent       bool
 	remainingCount int
-	deadline       time.Time
+	startedAt      time.Time
 }
 
 type pendingCall struct {
@@ -45,6 +48,7 @@ type pendingCall struct {
 type groupTraffic struct {
 	pendingCount int
 	progressAt   time.Time
+	admission
 }
 
 // Gateway is the actor at message.GatewayPort.
@@ -56,6 +60,10 @@ type Gateway struct {
 	firstID uint64
 	groups  []groupTraffic
 	sweepAt time.Time
+	// isSaturated is recomputed while hasShed is set.
+	isSaturated atomic.Bool
+	hasShed     bool
+	orderGroups []*layout.Group
 }
 
 // New returns a Gateway.
@@ -63,7 +71,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 	return &Gateway{
 		tracker: routing.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
 		// A response to an earlier process of this node must not match a request of this one.
-		firstID: random.Uint64() >> 2,
+		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order),
 	}
 }
 
@@ -91,19 +99,25 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 }
 
 func (g *Gateway) startCalls(now time.Time, submission *Submission) {
-	submission.remainingCount, submission.deadline = len(submission.Calls), now.Add(submission.Timeout)
+	submission.remainingCount, submission.startedAt = len(submission.Calls), now
 	if len(g.pending) == 0 {
 		g.sweepAt = now.Add(sweepInterval)
 	}
 	for i := range submission.Calls {
-		traffic := &g.groups[submission.Calls[i].Group]
+		call := &submission.Calls[i]
+		traffic := &g.groups[call.Group]
+		if traffic.advanceWindow(now, traffic.pendingCount); traffic.isFull(traffic.pendingCount) && !submission.IsUrgent {
+			call.Response, traffic.hasShed, g.hasShed = schema.Response{Code: schema.Overloaded}, true, true
+			submission.remainingCount--
+			continue
+		}
 		if traffic.pendingCount++; traffic.pendingCount == 1 {
 			traffic.progressAt = now
 		}
-		g.pending = append(g.pending, pendingCall{call: &submission.Calls[i], submission: submission})
+		g.pending = append(g.pending, pendingCall{call: call, submission: submission})
 		g.sendCall(now, len(g.pending)-1)
 	}
-	if len(submission.Calls) == 0 {
+	if submission.remainingCount == 0 {
 		submission.OnDone()
 	}
 }
@@ -140,7 +154,10 @@ func (g *Gateway) receiveResponse(now time.Time, id uint64, response schema.Resp
 	}
 	p := &g.pending[index]
 	if response.Code != schema.NotLeader {
-		g.groups[p.call.Group].progressAt = now
+		traffic := &g.groups[p.call.Group]
+		traffic.progressAt = now
+		isNewWrite := response.Code == schema.OK && !response.IsReplayed && schema.PeekOperation(p.call.Request).IsKeyed()
+		traffic.observeCompletion(now.Sub(p.submission.startedAt), isNewWrite)
 		g.completeCall(p, response)
 		return
 	}
@@ -171,24 +188,45 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 		g.firstID++
 	}
 	g.requester.Flush()
+	if g.hasShed {
+		g.updateSaturation()
+	}
 	if len(g.pending) == 0 {
 		return time.Time{}
 	}
 	return g.sweepAt
 }
 
+// IsSaturated reports whether every order group that this node uses would shed a new call. Any goroutine may call it.
+func (g *Gateway) IsSaturated() bool { return g.isSaturated.Load() }
+
+func (g *Gateway) updateSaturation() {
+	isSaturated := false
+	for _, group := range g.orderGroups {
+		if traffic := &g.groups[group.ID]; traffic.pendingCount > 0 {
+			if isSaturated = traffic.isFull(traffic.pendingCount); !isSaturated {
+				break
+			}
+			traffic.hasShed = true // The HTTP layer now sheds on the group's behalf.
+		}
+	}
+	g.hasShed = isSaturated
+	g.isSaturated.Store(isSaturated)
+}
+
 func (g *Gateway) sweepCalls(now time.Time) {
 	for i := range g.pending {
 		switch p := &g.pending[i]; {
 		case p.call == nil:
-		case now.After(p.submission.deadline):
+		case now.Sub(p.submission.startedAt) > p.submission.Timeout:
 			g.completeCall(p, schema.Response{Code: schema.Unavailable})
 		case now.After(p.resendAt):
 			g.sendCall(now, i)
 		}
 	}
 	for i := range g.groups {
-		if traffic := &g.groups[i]; traffic.pendingCount > 0 && now.Sub(traffic.progressAt) > routing.SuspicionTimeout {
+		traffic := &g.groups[i]
+		if traffic.advanceWindow(now, traffic.pendingCount); traffic.pendingCount > 0 && now.Sub(traffic.progressAt) > routing.SuspicionTimeout {
 			g.tracker.Query(now, layout.GroupID(i))
 		}
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -40,20 +39,22 @@ var executionPool = sync.Pool{New: func() any {
 }}
 
 func (n *node) Execute(calls []gateway.Call) {
-	if n.IsOverloaded() {
+	// An operator must be able to take a SKU off sale during an overload.
+	isUrgent := n.isHolding.Load() || (len(calls) == 1 && schema.PeekOperation(calls[0].Request) == schema.PatchSKU)
+	if n.pendingCallCount.Load() >= maxPendingCallCount && !isUrgent {
 		for i := range calls {
 			calls[i].Response = schema.Response{Code: schema.Overloaded}
 		}
 		return
 	}
 	n.pendingCallCount.Add(int64(len(calls)))
-	n.executeWithin(calls, gateway.DefaultTimeout)
+	n.submitCalls(calls, gateway.DefaultTimeout, isUrgent)
 	n.pendingCallCount.Add(-int64(len(calls)))
 }
 
-func (n *node) executeWithin(calls []gateway.Call, timeout time.Duration) {
+func (n *node) submitCalls(calls []gateway.Call, timeout time.Duration, isUrgent bool) {
 	e := executionPool.Get().(*execution)
-	e.Calls, e.Timeout = calls, timeout
+	e.Calls, e.Timeout, e.IsUrgent = calls, timeout, isUrgent
 	n.gatewayDriver.enqueue(message.Message{Event: &e.Submission})
 	<-e.done
 	e.Calls = nil
@@ -61,7 +62,7 @@ func (n *node) executeWithin(calls []gateway.Call, timeout time.Duration) {
 }
 
 func (n *node) IsOverloaded() bool {
-	return n.pendingCallCount.Load() >= maxPendingCallCount && !n.isHolding.Load()
+	return (n.pendingCallCount.Load() >= maxPendingCallCount || n.engine.Gateway.IsSaturated()) && !n.isHolding.Load()
 }
 
 func (n *node) GetLeader(group layout.GroupID) layout.NodeID {
@@ -110,7 +111,7 @@ func (n *node) CheckReady() error {
 			calls = append(calls, gateway.Call{Group: groups[(int(n.self.ID)+i)%len(groups)].ID, Request: ping})
 		}
 	}
-	n.executeWithin(calls, readinessTimeout)
+	n.submitCalls(calls, readinessTimeout, true)
 	n.readiness.checkedAt, n.readiness.err = time.Now(), nil
 	if i := slices.IndexFunc(calls, func(call gateway.Call) bool { return call.Response.Code != schema.OK }); i >= 0 {
 		n.readiness.err = fmt.Errorf("group %s has no reachable leader", n.layout.Groups[calls[i].Group].Name)
@@ -160,25 +161,4 @@ func (n *node) SetFaults(faults control.Faults) error {
 		n.router.post(message.GetGroupPort(replica.Group.ID), coordinator.Hold{Decisions: faults.HoldDecisions, Delivery: faults.HoldDelivery})
 	}
 	return nil
-}
-
-func (n *node) WriteMetrics(w io.Writer) {
-	peers := n.router.transport.GetStatistics()
-	for _, metric := range []struct {
-		name, metricType, help string
-		value                  any
-	}{
-		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.pendingCallCount.Load()},
-		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
-		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
-		{"peer_connections", "gauge", "Open connections to other nodes.", peers.Connections},
-		{"peer_messages_sent_total", "counter", "Messages sent to other nodes.", peers.MessagesSent},
-		{"peer_messages_dropped_total", "counter", "Messages that expired or exceeded a queue limit.", peers.MessagesDropped},
-		{"peer_messages_relayed_total", "counter", "Messages sent through a third node.", peers.MessagesRelayed},
-		{"peer_writes_total", "counter", "Socket writes to other nodes.", peers.WriteCalls},
-		{"peer_bytes_sent_total", "counter", "Bytes sent to other nodes.", peers.BytesSent},
-	} {
-		// A failed write means that the scraper has disconnected.
-		_, _ = fmt.Fprintf(w, "# HELP checkoutdb_%[1]s %[2]s\n# TYPE checkoutdb_%[1]s %[3]s\ncheckoutdb_%[1]s %[4]v\n", metric.name, metric.help, metric.metricType, metric.value)
-	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/message"
@@ -12,19 +13,36 @@ import (
 // maxMailboxBytes bounds the payloads that wait for a stalled actor. Their senders retry.
 const maxMailboxBytes = 128 << 20
 
-// driver runs one actor in its own goroutine, with an unblocking mailbox.
+// driver runs one actor. Whoever sets isScheduled owns the actor, until it clears the flag or signals wake.
+//
+// Waking a thread costs more than most iterations, so an idle actor that never blocks runs one iteration in the
+// goroutine that gave it a message. Every other iteration runs in the driver's own goroutine.
 type driver struct {
-	router *router
-	actor  message.Actor
-	// outgoing collects what the actor sends during one iteration.
-	outgoing []message.Message
-	wake     chan struct{}
+	router   *router
+	actor    message.Actor
+	isInline bool
 	// pacer, if set, makes a busy actor sleep between iterations, which saves wake-ups and lengthens its batches.
-	pacer *pacing.Pacer
+	pacer           *pacing.Pacer
+	wake            chan struct{}
+	busyNanoseconds atomic.Int64
+
+	// The owner uses these fields.
+	batch, outgoing, local []message.Message
+	timer                  *time.Timer
+	timerAt                time.Time
 
 	mutex        sync.Mutex
 	mailbox      []message.Message
 	mailboxBytes int
+	isScheduled  bool
+	isTimerDue   bool
+}
+
+// newDriver returns a driver that queues its messages until run starts.
+func newDriver(r *router) *driver {
+	d := &driver{router: r, wake: make(chan struct{}, 1), isScheduled: true}
+	d.wake <- struct{}{}
+	return d
 }
 
 // Send implements message.Sender.
@@ -32,53 +50,89 @@ func (d *driver) Send(m message.Message) { d.outgoing = append(d.outgoing, m) }
 
 func (d *driver) enqueue(messages ...message.Message) {
 	d.mutex.Lock()
-	wasEmpty := len(d.mailbox) == 0
 	for _, m := range messages {
 		if m.Event != nil || d.mailboxBytes < maxMailboxBytes {
 			d.mailbox, d.mailboxBytes = append(d.mailbox, m), d.mailboxBytes+len(m.Payload)
 		}
 	}
+	d.scheduleAndUnlock()
+}
+
+func (d *driver) handleTimer() {
+	d.mutex.Lock()
+	d.isTimerDue = true
+	d.scheduleAndUnlock()
+}
+
+func (d *driver) scheduleAndUnlock() {
+	wasScheduled := d.isScheduled
+	d.isScheduled = true
 	d.mutex.Unlock()
-	if wasEmpty {
-		select {
-		case d.wake <- struct{}{}:
-		default:
+	if wasScheduled {
+		return
+	}
+	if d.isInline && d.getPause() == 0 {
+		if d.iterate(); d.tryRelease() {
+			return
 		}
 	}
+	d.wake <- struct{}{}
+}
+
+func (d *driver) getPause() time.Duration {
+	if d.pacer == nil {
+		return 0
+	}
+	return d.pacer.GetInterval()
+}
+
+// tryRelease gives up the ownership if there is nothing to do.
+func (d *driver) tryRelease() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isScheduled = len(d.mailbox) > 0 || d.isTimerDue
+	return !d.isScheduled
+}
+
+func (d *driver) iterate() {
+	d.mutex.Lock()
+	d.batch, d.mailbox, d.mailboxBytes = d.mailbox, d.batch[:0], 0
+	if d.isTimerDue {
+		d.isTimerDue, d.timerAt = false, time.Time{}
+	}
+	d.mutex.Unlock()
+	start := time.Now()
+	now := start
+	for i := range d.batch {
+		d.actor.Receive(now, d.batch[i])
+		now = start.Add(time.Since(start)) // This reads one clock, where time.Now reads two.
+	}
+	wakeAt := d.actor.Flush(now)
+	if d.pacer != nil {
+		d.pacer.Count(now, len(d.batch))
+	}
+	clear(d.batch)
+	// An early Flush is harmless, so the timer is reset only to fire sooner.
+	if !wakeAt.IsZero() && (d.timerAt.IsZero() || wakeAt.Before(d.timerAt)) {
+		d.timerAt = wakeAt
+		d.timer.Reset(time.Until(wakeAt))
+	}
+	d.local, d.outgoing = d.router.dispatch(d.outgoing, d.local), d.outgoing[:0]
+	d.busyNanoseconds.Add(int64(time.Since(start)))
 }
 
 func (d *driver) run(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var batch []message.Message
-	var timerAt time.Time
+	d.timer = time.AfterFunc(0, d.handleTimer)
+	defer d.timer.Stop()
 	for done := ctx.Done(); ; {
 		select {
 		case <-d.wake:
-		case <-timer.C:
-			timerAt = time.Time{}
 		case <-done:
 			return
 		}
-		d.mutex.Lock()
-		batch, d.mailbox, d.mailboxBytes = d.mailbox, batch[:0], 0
-		d.mutex.Unlock()
-		for i := range batch {
-			d.actor.Receive(time.Now(), batch[i])
-		}
-		clear(batch)
-		wakeAt := d.actor.Flush(time.Now())
-		d.router.dispatch(d.outgoing)
-		clear(d.outgoing)
-		d.outgoing = d.outgoing[:0]
-		// An early Flush is harmless, so the timer is reset only to fire sooner.
-		if !wakeAt.IsZero() && (timerAt.IsZero() || wakeAt.Before(timerAt)) {
-			timerAt = wakeAt
-			timer.Reset(time.Until(wakeAt))
-		}
-		if d.pacer != nil {
-			d.pacer.Count(time.Now(), len(batch))
-			time.Sleep(d.pacer.GetInterval())
+		for isReleased := false; !isReleased && ctx.Err() == nil; isReleased = d.tryRelease() {
+			d.iterate()
+			time.Sleep(d.getPause())
 		}
 	}
 }

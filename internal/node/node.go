@@ -137,7 +137,8 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		return err
 	}
 	for _, binding := range append(n.engine.Bindings, engine.Binding{Port: message.SnapshotPort, Actor: snapshotSender{ctx, n}}) {
-		n.router.getDriver(binding.Port).actor = binding.Actor
+		d := n.router.getDriver(binding.Port)
+		d.actor, d.isInline = binding.Actor, binding.Port == message.GatewayPort || binding.Port == message.ReplicationPort
 	}
 	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
 	n.gatewayDriver.pacer = pacing.NewGatewayPacer()
@@ -165,7 +166,8 @@ func (n *node) listenForPeers() error {
 	n.router.transport, err = transport.Listen(transport.Options{
 		ClusterID: n.config.ClusterID, Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
 		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver,
-		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
+		// The Host would run inside this callback, and call the transport.
+		OnPeerDown: func(peer layout.NodeID) { go n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
 		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
 			if err := errors.Join(n.receiveSnapshot(from, stream), stream.Close()); err != nil {
 				n.Logger.Warn("snapshot not received", "from", peers[from].Name, "error", err)

@@ -16,24 +16,27 @@ type router struct {
 // getDriver returns the driver of a port, creating it if necessary.
 func (r *router) getDriver(port message.Port) *driver {
 	if r.drivers[port] == nil {
-		r.drivers[port] = &driver{router: r, wake: make(chan struct{}, 1)}
+		r.drivers[port] = newDriver(r)
 	}
 	return r.drivers[port]
 }
 
-// dispatch sends messages to their nodes, and reorders the slice.
-func (r *router) dispatch(messages []message.Message) {
+// dispatch sends messages to their nodes. It overwrites the slice, and uses local as scratch space, which it returns.
+func (r *router) dispatch(messages, local []message.Message) []message.Message {
 	remote := messages[:0]
 	for _, m := range messages {
-		if m.To.Node != r.self {
+		if m.To.Node == r.self {
+			local = append(local, m)
+		} else {
 			remote = append(remote, m)
-		} else if d := r.drivers[m.To.Port]; d != nil {
-			d.enqueue(m)
 		}
 	}
-	if len(remote) > 0 {
-		r.transport.Send(remote)
-	}
+	// Local messages go last, because their actors may run before deliver returns.
+	r.transport.Send(remote)
+	r.deliver(local)
+	clear(messages)
+	clear(local)
+	return local[:0]
 }
 
 // deliver passes received messages to their drivers, with one lock for each run of the same port.

@@ -22,6 +22,8 @@ const (
 	maxInflightCount = 512
 	// maxUnappliedBytes is the backlog at which a follower stops accepting entries.
 	maxUnappliedBytes = 128 << 20
+	// followerApplyCount is the number of committed entries that a follower applies without waiting for a tick.
+	followerApplyCount = 16
 )
 
 // raftGroup is the Host's state for one group.
@@ -39,8 +41,9 @@ type raftGroup struct {
 	// role, leaderID and leaderTerm are as of the last Ready.
 	role                 raft.StateType
 	leaderID, leaderTerm uint64
-	// deliveredIndex is the last index given to the Replica.
+	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
 	deliveredIndex uint64
+	committed      []wal.Entry
 	proposals      []proposal
 	peers          [layout.ReplicaCount]peer
 	election       election
@@ -221,19 +224,28 @@ func (g *raftGroup) updateRole(now time.Time) {
 	g.publishStatus()
 }
 
-func (g *raftGroup) postToReplica(event any) { g.host.Outbox.Post(message.GetGroupPort(g.ID), event) }
+func (g *raftGroup) postToReplica(event any) {
+	g.postCommitted()
+	g.host.Outbox.Post(message.GetGroupPort(g.ID), event)
+}
 
-func convertEntries(entries []*pb.Entry) []wal.Entry {
-	converted := make([]wal.Entry, len(entries))
-	for i, entry := range entries {
-		converted[i] = wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
+func (g *raftGroup) postCommitted() {
+	if len(g.committed) > 0 {
+		g.host.Outbox.Post(message.GetGroupPort(g.ID), EntriesCommitted{g.committed})
+		g.committed = nil
+	}
+}
+
+func appendEntries(converted []wal.Entry, entries []*pb.Entry) []wal.Entry {
+	for _, entry := range entries {
+		converted = append(converted, wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
 	}
 	return converted
 }
 
 func (g *raftGroup) appendToLog(m *pb.Message) {
 	hardState := &g.log.hardState
-	record := wal.Record{Entries: convertEntries(m.Entries)}
+	record := wal.Record{Entries: appendEntries(nil, m.Entries)}
 	mustWrite := len(m.Entries) > 0
 	if m.Term != nil {
 		mustWrite = mustWrite || m.GetTerm() != hardState.Term || m.GetVote() != hardState.Vote
@@ -258,7 +270,10 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 // deliverEntries tells raft at once that the entries are applied. Only configuration changes would depend on that.
 func (g *raftGroup) deliverEntries(m *pb.Message) {
 	g.deliveredIndex = m.Entries[len(m.Entries)-1].GetIndex()
-	g.postToReplica(EntriesCommitted{convertEntries(m.Entries)})
+	// Nobody waits for a follower's state, so it saves wake-ups by applying many entries at once.
+	if g.committed = appendEntries(g.committed, m.Entries); g.role == raft.StateLeader || len(g.committed) >= followerApplyCount {
+		g.postCommitted()
+	}
 	for _, response := range m.Responses {
 		g.step(response)
 	}
@@ -292,6 +307,7 @@ func (g *raftGroup) tick() {
 	for i := range g.peers {
 		g.peers[i].canProbe = true
 	}
+	g.postCommitted()
 	g.tickRecovery()
 	if g.node != nil {
 		g.tickElection()

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/message"
+)
+
+// WriteMetrics implements api.Backend.
+func (n *node) WriteMetrics(w io.Writer) {
+	peers := n.router.transport.GetStatistics()
+	for _, metric := range []struct {
+		name, metricType, help string
+		value                  any
+	}{
+		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.pendingCallCount.Load()},
+		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
+		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
+		{"peer_connections", "gauge", "Open connections to other nodes.", peers.Connections},
+		{"peer_messages_sent_total", "counter", "Messages sent to other nodes.", peers.MessagesSent},
+		{"peer_messages_dropped_total", "counter", "Messages that expired or exceeded a queue limit.", peers.MessagesDropped},
+		{"peer_messages_relayed_total", "counter", "Messages sent through a third node.", peers.MessagesRelayed},
+		{"peer_writes_total", "counter", "Socket writes to other nodes.", peers.WriteCalls},
+		{"peer_bytes_sent_total", "counter", "Bytes sent to other nodes.", peers.BytesSent},
+	} {
+		// A failed write means that the scraper has disconnected.
+		_, _ = fmt.Fprintf(w, "# HELP checkoutdb_%[1]s %[2]s\n# TYPE checkoutdb_%[1]s %[3]s\ncheckoutdb_%[1]s %[4]v\n", metric.name, metric.help, metric.metricType, metric.value)
+	}
+	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_busy_seconds_total Time that a replica has spent working. A rate near 1 means that the group is the bottleneck.\n",
+		"# TYPE checkoutdb_group_busy_seconds_total counter\n")
+	for _, replica := range n.engine.Replicas {
+		busy := time.Duration(n.router.drivers[message.GetGroupPort(replica.Group.ID)].busyNanoseconds.Load())
+		_, _ = fmt.Fprintf(w, "checkoutdb_group_busy_seconds_total{group=%q} %v\n", replica.Group.Name, busy.Seconds())
+	}
+}
