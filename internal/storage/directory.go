@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -63,6 +64,8 @@ type Directory struct {
 	budget     budget
 	blockCache *pebble.Cache
 	fileCache  *pebble.FileCache
+	// compactionSlots is a semaphore. Equally loaded stores compact at the same time, and would occupy every core.
+	compactionSlots chan struct{}
 
 	storesMutex sync.Mutex
 	// stores is nil after Close.
@@ -111,6 +114,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	d := &Directory{
 		options: options, fileSystem: fileSystem, lock: lock, budget: newBudget(options.GroupCount),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
+		compactionSlots: make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3),
 	}
 	err := d.checkIdentity()
 	for _, name := range []string{logDirectoryName, stateDirectoryName} {

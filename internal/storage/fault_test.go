@@ -117,7 +117,9 @@ func TestCheckpointRetriesOnFullDisk(t *testing.T) {
 
 			isFull.Store(true)
 			saveRows(g, 2, store, model.Clone())
-			<-reports
+			if err := <-reports; !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("error %v, expected ENOSPC", err)
+			}
 			_ = store.directory.Close() // It must return; Pebble may repeat the write error.
 			requireEqualStores(t, openTestStore(t, disk, Options{}), model)
 		})

@@ -92,6 +92,9 @@ func (d *database) addToFilter(table state.Table, data arena, sorted []uint32) {
 func (d *database) rebuildFilterIfNeeded(table state.Table) {
 	filter := &d.filters[table]
 	maxWordCount := d.directory.budget.filterSize / 8
+	if table == state.RefundIndex {
+		maxWordCount /= 8 // Refunds are a small fraction of checkouts.
+	}
 	if current := filter.current.Load(); filter.next != nil ||
 		current != nil && (len(current.words) >= maxWordCount || len(current.words)*64 >= filter.keyCount*minFilterBitsPerKey) {
 		return

@@ -30,7 +30,7 @@ func newBudget(groupCount int) budget {
 	return budget{
 		bufferSize:   min(112<<20/groupCount, 48<<20),
 		rowCacheSize: 256 << 20 / groupCount,
-		filterSize:   192 << 20 / groupCount,
+		filterSize:   160 << 20 / groupCount,
 	}
 }
 
@@ -87,7 +87,7 @@ func (d *database) newPebbleOptions() *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
 	// The default scheduler wakes 10 times a second to notice a changed concurrency limit. This one's is constant.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), d}
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = 8 << 20
 		options.Levels[level] = pebble.LevelOptions{
@@ -109,4 +109,23 @@ func (d *database) getWriterOptions(table state.Table) sstable.WriterOptions {
 		options.FilterPolicy, options.BlockSize, options.Compression = nil, 8<<10, sstable.SnappyCompression
 	}
 	return options
+}
+
+// compactionScheduler starts no compaction during pebble.Open, which would wait seconds for it. The next checkpoint does.
+type compactionScheduler struct {
+	pebble.CompactionScheduler
+	database *database
+}
+
+func (s compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.database.isServing.Load() {
+		return false, nil
+	}
+	return s.CompactionScheduler.TrySchedule()
+}
+
+func (s compactionScheduler) UpdateGetAllowedWithoutPermission() {
+	if s.database.isServing.Load() {
+		s.CompactionScheduler.UpdateGetAllowedWithoutPermission()
+	}
 }
