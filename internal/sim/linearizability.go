@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
 )
+
+// searchTimeout turns an exponential search into a failure with its seed. A typical search takes under a millisecond.
+const searchTimeout = 2 * time.Minute
 
 // outcomeSet has a bit for each index of a customer's outcomes.
 type outcomeSet [4]uint64
@@ -93,8 +97,11 @@ func (c *checker) checkHistory() {
 		c.checkListingIsComplete(l)
 	}
 	for _, o := range c.objects {
-		if !porcupine.CheckOperations(objectModel, o.operations) {
+		switch porcupine.CheckOperationsTimeout(objectModel, o.operations, searchTimeout) {
+		case porcupine.Illegal:
 			failf("not linearizable: the history of %s, in logical time:\n%s", o.name, o.describeOperations())
+		case porcupine.Unknown:
+			failf("undecided: the history of %s has too many concurrent operations:\n%s", o.name, o.describeOperations())
 		}
 	}
 }

@@ -59,7 +59,7 @@ var mutations = []mutation{
 		}`,
 		wrongResult,
 	},
-	{"a read that skips reservations", "participant/reads.go", `p.escrow.rows\[string\(name\)\]; reserved != nil`, `p.escrow.rows[string(name)]; false`, wrongResult},
+	{"a read that skips reservations", "participant/reads.go", `p.findRow\(name\); reserved != nil`, `p.findRow(name); false`, wrongResult},
 	{
 		"acknowledgement before fsync", "replication/group.go",
 		`g.host.runAfterSync\(g, m.Responses\)`, `for _, response := range m.Responses { g.routeRaftMessage(response) }`, `commit without a durable quorum|lost commit`,

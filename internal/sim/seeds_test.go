@@ -21,7 +21,7 @@ var (
 	seedCount       = flag.Uint64("seed-count", 0, "the number of seeds of TestSeedRange, which is skipped without it")
 	maxFailureCount = flag.Int("max-failures", 5, "the number of failed seeds after which a range ends")
 	failurePattern  = flag.String("failure-pattern", "", "count only the failures that match this regular expression toward -max-failures")
-	isTracing       = flag.Bool("trace-steps", false, "make TestSeedRange print every step; use it with -seed-count 1")
+	isTracing       = flag.Bool("trace-steps", false, "print every step of one seed or scenario")
 )
 
 const fixedSeedCount = 600
