@@ -70,6 +70,9 @@ func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
 
 // ReadUint reads a value written by AppendUint.
 func (r *Reader) ReadUint() uint64 {
+	if len(r.data) > 0 && r.data[0] < 0x80 {
+		return uint64(r.ReadUint8())
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 {
 		r.Fail()

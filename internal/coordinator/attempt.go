@@ -113,11 +113,10 @@ func (l *leader) sendPrepares(now time.Time, a *attempt, onlyFirst bool) {
 
 // enqueueBehindCustomer fixes an attempt's position among its customer's, in the order that the payment group sees.
 func (l *leader) enqueueBehindCustomer(a *attempt, customerHash uint64) {
-	if previous := l.lastByCustomer[customerHash]; previous != nil && previous != a {
+	if previous := l.lastByCustomer.Swap(customerHash, a); previous != nil && previous != a {
 		previous.successors = append(previous.successors, a)
 		a.predecessorCount++
 	}
-	l.lastByCustomer[customerHash] = a
 }
 
 func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *stream.Vote) {

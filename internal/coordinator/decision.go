@@ -39,9 +39,7 @@ func (l *leader) clearAttempt(a *attempt) {
 	a.successors = nil
 	for i := 0; i < len(a.legs) && a.legs[i].stream.isPayment; i++ {
 		for _, change := range a.legs[i].changes {
-			if hash := l.table.HashName(change.Name); l.lastByCustomer[hash] == a {
-				delete(l.lastByCustomer, hash)
-			}
+			l.lastByCustomer.Remove(l.table.HashName(change.Name), a)
 		}
 	}
 }
@@ -62,7 +60,7 @@ func (l *leader) proposeDecision(a *attempt) {
 		l.buffer, t.isDecided = record.Append(append(l.buffer[:0], recordCommand)), true
 	}
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
-		a.previousCommit, l.lastCommitByCustomer[t.ownerHash] = l.lastCommitByCustomer[t.ownerHash], a
+		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
 	}
 	l.proposer.Propose(l.buffer)
 	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)
@@ -78,7 +76,7 @@ func (l *leader) checkEarlierOrders(a *attempt) (code schema.Code, sku []byte) {
 	t := a.transaction
 	if t.operation == schema.Refund {
 		isRefunded := l.table.IsRefunded(t.refundedOrder)
-		for earlier := l.lastCommitByCustomer[t.ownerHash]; earlier != nil && earlier.phase == proposed; earlier = earlier.previousCommit {
+		for earlier := l.lastCommitByCustomer.Find(t.ownerHash, nil); earlier != nil && earlier.phase == proposed; earlier = earlier.previousCommit {
 			isRefunded = isRefunded || (earlier.transaction.operation == schema.Refund && earlier.transaction.refundedOrder == t.refundedOrder)
 		}
 		if isRefunded {
@@ -93,7 +91,7 @@ func (l *leader) checkEarlierOrders(a *attempt) (code schema.Code, sku []byte) {
 	for reader := codec.NewReader(a.purchaseLimits); reader.HasMore(); {
 		sku, maxEarlierCount := stream.ReadPurchaseLimit(&reader)
 		count := purchases[string(sku)]
-		for earlier := l.lastCommitByCustomer[t.ownerHash]; earlier != nil && earlier.phase == proposed; earlier = earlier.previousCommit {
+		for earlier := l.lastCommitByCustomer.Find(t.ownerHash, nil); earlier != nil && earlier.phase == proposed; earlier = earlier.previousCommit {
 			count = count.Add(earlier.transaction.countUnits(customer, sku))
 		}
 		if count.Exceeds(maxEarlierCount) {
@@ -126,9 +124,7 @@ func (l *leader) finishAttempt(now time.Time, command []byte) {
 	for len(l.attempts) > 0 && l.attempts[0] == nil {
 		l.attempts, l.firstSequence = l.attempts[1:], l.firstSequence+1
 	}
-	if l.lastCommitByCustomer[t.ownerHash] == a {
-		delete(l.lastCommitByCustomer, t.ownerHash)
-	}
+	l.lastCommitByCustomer.Remove(t.ownerHash, a)
 	if l.hold.Delivery {
 		l.heldDeliveries = append(l.heldDeliveries, a)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/hashmap"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/replication"
@@ -26,7 +27,7 @@ type leader struct {
 	term     uint64
 
 	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
-	transactions map[uint64]*transaction
+	transactions hashmap.Map[transaction]
 	creations    []*transaction
 	load         int
 	// retries wait for their backoff, in no order.
@@ -42,8 +43,8 @@ type leader struct {
 	// proposed has the attempts whose decisions are not yet applied, in log order.
 	proposed []*attempt
 	// lastByCustomer and lastCommitByCustomer are keyed by the customer's hash; a collision only delays a commit.
-	lastByCustomer       map[uint64]*attempt
-	lastCommitByCustomer map[uint64]*attempt
+	lastByCustomer       hashmap.Map[attempt]
+	lastCommitByCustomer hashmap.Map[attempt]
 	// ready is the work list of advanceAttempts.
 	ready []*attempt
 	// heldAttempts and heldDeliveries are stopped by a Hold.
@@ -63,7 +64,6 @@ type leader struct {
 func newLeader(now time.Time, c *Coordinator, proposer *replication.Proposer) *leader {
 	l := &leader{
 		Coordinator: c, proposer: proposer, term: proposer.GetTerm(), firstSequence: 1,
-		transactions: map[uint64]*transaction{}, lastByCustomer: map[uint64]*attempt{}, lastCommitByCustomer: map[uint64]*attempt{},
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {
@@ -142,18 +142,7 @@ func (l *leader) releaseHeld(now time.Time) {
 
 // refuseWaiters sends every waiting request back to its gateway, which asks the next leader for the outcome.
 func (l *leader) refuseWaiters() {
-	transactions := l.creations
-	hashes := make([]uint64, 0, len(l.transactions))
-	for hash := range l.transactions {
-		hashes = append(hashes, hash)
-	}
-	slices.Sort(hashes) // The order of messages must not depend on map iteration.
-	for _, hash := range hashes {
-		for t := l.transactions[hash]; t != nil; t = t.nextWithHash {
-			transactions = append(transactions, t)
-		}
-	}
-	for _, t := range transactions {
+	for _, t := range slices.AppendSeq(l.creations, l.transactions.All()) {
 		for _, w := range t.waiters {
 			l.responder.RespondCode(w.caller, schema.NotLeader)
 		}

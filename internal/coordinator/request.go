@@ -77,12 +77,9 @@ func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.R
 	}
 	ownerHash := l.table.HashName(request.Owner)
 	keyHash := l.table.HashKey(ownerHash, request.Key)
-	sameHash := l.transactions[keyHash]
-	for t := sameHash; t != nil; t = t.nextWithHash {
-		if order.HaveSameKey(t.request, w.request) {
-			l.joinTransaction(now, t, w)
-			return
-		}
+	if t := l.transactions.Find(keyHash, func(t *transaction) bool { return order.HaveSameKey(t.request, w.request) }); t != nil {
+		l.joinTransaction(now, t, w)
+		return
 	}
 	// A stored outcome never changes, so even a deposed leader may replay it.
 	if stored := l.table.FindOutcome(keyHash, w.request); stored != nil {
@@ -90,7 +87,8 @@ func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.R
 		return
 	}
 	t := l.newTransaction(now, w, request.Operation)
-	t.ownerHash, t.keyHash, t.nextWithHash, l.transactions[keyHash] = ownerHash, keyHash, sameHash, t
+	t.ownerHash, t.keyHash = ownerHash, keyHash
+	l.transactions.Add(keyHash, t)
 	l.planChanges(t, request, checkout)
 	switch {
 	case request.Operation == schema.Cancel:

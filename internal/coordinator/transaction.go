@@ -36,7 +36,6 @@ type transaction struct {
 	operation          schema.Operation
 	request            []byte
 	ownerHash, keyHash uint64
-	nextWithHash       *transaction
 	waiters            []waiter
 	deadline           time.Time
 	// changes has each participant's changes together, payment first.
@@ -177,15 +176,5 @@ func (l *leader) removeTransaction(t *transaction) {
 		l.creations = slices.DeleteFunc(l.creations, func(other *transaction) bool { return other == t })
 		return
 	}
-	switch previous := l.transactions[t.keyHash]; {
-	case previous != t:
-		for previous.nextWithHash != t {
-			previous = previous.nextWithHash
-		}
-		previous.nextWithHash = t.nextWithHash
-	case t.nextWithHash != nil:
-		l.transactions[t.keyHash] = t.nextWithHash
-	default:
-		delete(l.transactions, t.keyHash)
-	}
+	l.transactions.Remove(t.keyHash, t)
 }

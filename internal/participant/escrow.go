@@ -3,6 +3,7 @@ package participant
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/hashmap"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/stream"
@@ -15,7 +16,7 @@ const maxFreeCount = 8192
 type escrow struct {
 	sources map[layout.GroupID]*source
 	// rows has exactly the rows with reservations.
-	rows map[string]*reservedRow
+	rows hashmap.Map[reservedRow]
 	// all covers the reservations on every row.
 	all waitList
 	// serial numbers the reservations in the order of their prepares.
@@ -25,6 +26,7 @@ type escrow struct {
 	waitingReadCount int
 
 	prepare          stream.Prepare
+	names            [][]byte
 	freeRows         []*reservedRow
 	freeReservations []*reservation
 }
@@ -32,16 +34,28 @@ type escrow struct {
 // source is the stream from one order group.
 type source struct {
 	term, position uint64
-	reservations   map[schema.AttemptID]*reservation
+	reservations   hashmap.Map[reservation]
+}
+
+// hashAttempt keeps four consecutive attempts in one cache line.
+func hashAttempt(id schema.AttemptID) uint64 {
+	return (id.Term<<40^id.Sequence>>2)*0x9e3779b97f4a7c15>>30&^3 | id.Sequence&3
+}
+
+func (s *source) findReservation(id schema.AttemptID) *reservation {
+	return s.reservations.Find(hashAttempt(id), func(r *reservation) bool { return r.id == id })
 }
 
 type reservation struct {
+	id     schema.AttemptID
 	serial uint64
 	// encoded is the stream.Prepare, and detail that of its Yes vote.
 	encoded, detail []byte
 	createdAt       int64
 	order           schema.AttemptID
 	holds           []hold
+	// firstHolds backs holds for a typical cart, in the same cache lines.
+	firstHolds [2]hold
 }
 
 // hold is a reservation's part on one row.
@@ -56,7 +70,8 @@ type hold struct {
 type reservedRow struct {
 	schema.Row
 	waitList
-	key           string
+	// hash is that of Name, which aliases the prepare that first reserved the row.
+	hash          uint64
 	exists        bool
 	debit, credit int64
 	// isBeingCreated is set by a Create. An absent row's other reservations are deposits that would open it.
@@ -139,7 +154,7 @@ func (l *waitList) notify(serial uint64, committed *hold, complete []*waiter) []
 func (e *escrow) getSource(group layout.GroupID) *source {
 	s := e.sources[group]
 	if s == nil {
-		s = &source{reservations: map[schema.AttemptID]*reservation{}}
+		s = &source{}
 		e.sources[group] = s
 	}
 	return s

@@ -14,11 +14,11 @@ func (p *Participant) EncodeMetadata() []byte {
 	var buffer []byte
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
-		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(len(s.reservations))} {
+		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(s.reservations.Len())} {
 			buffer = codec.AppendUint(buffer, field)
 		}
 		for _, id := range s.listAttempts() {
-			r := s.reservations[id]
+			r := s.findReservation(id)
 			buffer = codec.AppendBytes(codec.AppendBytes(id.Append(buffer), r.encoded), r.detail)
 		}
 	}
@@ -27,7 +27,7 @@ func (p *Participant) EncodeMetadata() []byte {
 
 // Restore implements replication.StateMachine. Waiting reads are dropped; their gateways send them again.
 func (p *Participant) Restore(metadata []byte) error {
-	p.escrow = escrow{sources: map[layout.GroupID]*source{}, rows: map[string]*reservedRow{}}
+	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	reader := codec.NewReader(slices.Clone(metadata))
 	for reader.HasMore() {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))

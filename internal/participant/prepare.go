@@ -1,19 +1,33 @@
 package participant
 
 import (
+	"bytes"
+	"slices"
+
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
 
+// findRow returns a row that has reservations, or nil.
+func (p *Participant) findRow(name []byte) *reservedRow {
+	return p.findRowByHash(p.index.HashName(name), name)
+}
+
+func (p *Participant) findRowByHash(hash uint64, name []byte) *reservedRow {
+	return p.escrow.rows.Find(hash, func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
+}
+
 // openRow returns a row with its reservations. If it has none, the caller must reserve it or call closeRow.
 func (p *Participant) openRow(name []byte) *reservedRow {
-	if row := p.escrow.rows[string(name)]; row != nil {
+	hash := p.index.HashName(name)
+	if row := p.findRowByHash(hash, name); row != nil {
 		return row
 	}
 	row := takeFree(&p.escrow.freeRows)
 	row.Row, row.exists = p.loadRow(name)
+	row.hash = hash
 	return row
 }
 
@@ -22,9 +36,7 @@ func (p *Participant) closeRow(row *reservedRow) {
 	if row.reservationCount > 0 {
 		return
 	}
-	if row.key != "" {
-		delete(p.escrow.rows, row.key)
-	}
+	p.escrow.rows.Remove(row.hash, row)
 	*row = reservedRow{}
 	addFree(&p.escrow.freeRows, row)
 }
@@ -78,7 +90,7 @@ func (p *Participant) openReservation(encoded []byte) (*reservation, error) {
 		return nil, err
 	}
 	r := takeFree(&p.escrow.freeReservations)
-	r.encoded, r.createdAt, r.order = encoded, prepare.CreatedAt, prepare.Order
+	r.encoded, r.createdAt, r.order, r.holds = encoded, prepare.CreatedAt, prepare.Order, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		r.holds = append(r.holds, hold{p.openRow(change.Name), change.Kind, change.Amount})
@@ -90,8 +102,7 @@ func (p *Participant) closeReservation(r *reservation) {
 	for _, h := range r.holds {
 		p.closeRow(h.row)
 	}
-	clear(r.holds)
-	*r = reservation{holds: r.holds[:0]}
+	*r = reservation{}
 	addFree(&p.escrow.freeReservations, r)
 }
 
@@ -105,15 +116,15 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 			continue
 		}
 		if h.row.reservationCount == 0 {
-			h.row.key = string(h.row.Name)
-			e.rows[h.row.key] = h.row
+			e.rows.Add(h.row.hash, h.row)
 		}
 		h.row.adjustBounds(&h, +1)
 		kept = append(kept, h)
 	}
 	e.serial++
 	e.all.reservationCount++
-	r.holds, r.serial, s.reservations[id] = kept, e.serial, r
+	r.id, r.holds, r.serial = id, kept, e.serial
+	s.reservations.Add(hashAttempt(id), r)
 }
 
 // applyPrepare reserves all changes of a prepare or none.
@@ -146,11 +157,11 @@ func (p *Participant) applyPrepare(s *source, encoded []byte) (stream.Vote, erro
 
 // applyDecision does nothing for an attempt without a reservation: its prepare was refused, or it is already resolved.
 func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id schema.AttemptID, isCommit bool) {
-	r := s.reservations[id]
+	r := s.findReservation(id)
 	if r == nil {
 		return
 	}
-	delete(s.reservations, id)
+	s.reservations.Remove(hashAttempt(id), r)
 	var complete []*waiter
 	for i := range r.holds {
 		h := &r.holds[i]

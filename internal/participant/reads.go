@@ -93,7 +93,7 @@ func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 // readRow passes callback the row's current value with those of its current reservations that commit.
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
 func (p *Participant) readRow(name []byte, callback func(row *schema.Row, exists bool)) {
-	if reserved := p.escrow.rows[string(name)]; reserved != nil {
+	if reserved := p.findRow(name); reserved != nil {
 		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, callback)
 	} else if len(name) == 0 {
 		callback(&schema.Row{}, false)
@@ -135,7 +135,7 @@ func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
 		p.respond(caller, page.Finish(next, next != nil), true)
 	}
 	for i, pair := range pairs {
-		if rows[i] = decodeRow(pair.Key, pair.Value); p.escrow.rows[string(pair.Key)] != nil {
+		if rows[i] = decodeRow(pair.Key, pair.Value); p.findRow(pair.Key) != nil {
 			remainingCount++
 			p.readRow(pair.Key, func(row *schema.Row, _ bool) {
 				rows[i] = *row

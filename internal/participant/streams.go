@@ -58,16 +58,9 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 // answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.
 func (p *Participant) answerDuplicate(to message.Address, header stream.Header, s *source, items *codec.Reader) {
 	votes := s.appendOlderAttempts(header, nil)
-	for items.HasMore() {
-		if stream.ItemType(items.ReadUint8()) != stream.PrepareItem {
-			schema.ReadAttemptID(items)
-			continue
-		}
-		if p.escrow.prepare.Decode(items.ReadBytes()) != nil {
-			return
-		}
-		vote := stream.Vote{Sequence: p.escrow.prepare.Sequence, Verdict: stream.Contended}
-		if r := s.reservations[schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}]; r != nil {
+	for prepare := &p.escrow.prepare; prepare.DecodeNext(items); {
+		vote := stream.Vote{Sequence: prepare.Sequence, Verdict: stream.Contended}
+		if r := s.findReservation(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
 			vote.Verdict, vote.Detail = stream.Yes, r.detail
 		}
 		votes = vote.Append(votes)
@@ -76,9 +69,9 @@ func (p *Participant) answerDuplicate(to message.Address, header stream.Header, 
 }
 
 func (s *source) listAttempts() []schema.AttemptID {
-	ids := make([]schema.AttemptID, 0, len(s.reservations))
-	for id := range s.reservations {
-		ids = append(ids, id)
+	ids := make([]schema.AttemptID, 0, s.reservations.Len())
+	for r := range s.reservations.All() {
+		ids = append(ids, r.id)
 	}
 	slices.SortFunc(ids, schema.AttemptID.Compare)
 	return ids
@@ -96,6 +89,19 @@ func (s *source) appendOlderAttempts(header stream.Header, reply []byte) []byte 
 	return reply
 }
 
+// prefetchRows overlaps the cache misses of a batch's rows, which otherwise take most of the time to apply it.
+func (p *Participant) prefetchRows(items codec.Reader) {
+	e := &p.escrow
+	for e.prepare.DecodeNext(&items) {
+		for i := range e.prepare.Changes {
+			e.names = append(e.names, e.prepare.Changes[i].Name)
+		}
+	}
+	p.store.PrefetchRows(e.names)
+	clear(e.names)
+	e.names = e.names[:0]
+}
+
 func (p *Participant) applyBatch(items *codec.Reader) error {
 	header := stream.ReadHeader(items)
 	s := p.escrow.getSource(header.Group)
@@ -107,6 +113,7 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	}
 	s.position++
 	p.votes = p.votes[:0]
+	p.prefetchRows(*items)
 	for items.HasMore() {
 		itemType := stream.ItemType(items.ReadUint8())
 		if itemType != stream.PrepareItem {

@@ -142,3 +142,6 @@ func (s *MemoryStore) HashContents() uint64 {
 	}
 	return hash.Sum64()
 }
+
+// PrefetchRows implements Store.
+func (*MemoryStore) PrefetchRows([][]byte) {}

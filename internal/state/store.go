@@ -49,6 +49,8 @@ type Snapshot interface {
 type Store interface {
 	Get(table Table, key []byte) (value []byte, isFound bool)
 	Put(table Table, key, value []byte)
+	// PrefetchRows is a hint that these keys of Rows are about to be read.
+	PrefetchRows(keys [][]byte)
 	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
 	Scan(table Table, start []byte, visit func(key, value []byte) bool)
 	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.

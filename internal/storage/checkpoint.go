@@ -58,6 +58,7 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 		s.frozen.reset(false) // The load has dropped, so return the spare arenas.
 	}
 	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
+	s.bufferGeneration++
 	db, frozen := s.database, s.frozen
 	db.tasks.Add(1)
 	go func() {

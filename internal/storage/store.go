@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,9 +34,11 @@ type Store struct {
 	// frozen is empty unless save is set.
 	active, frozen *writeBuffer
 	activeSize     int
-	save           *pendingSave
-	rows           *rowCache
-	cursors        [tableCount]cursor
+	// bufferGeneration numbers the active buffers, from 1.
+	bufferGeneration uint32
+	save             *pendingSave
+	rows             *rowCache
+	cursors          [tableCount]cursor
 	// key is the current call's table number and key.
 	key []byte
 }
@@ -104,6 +107,7 @@ func (s *Store) openGeneration() error {
 	s.databaseMutex.Unlock()
 	s.checkpoint, s.rows, s.save = checkpoint, rows, nil
 	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
+	s.bufferGeneration = 1
 	for table := range s.cursors {
 		s.cursors[table] = cursor{database: db, table: state.Table(table)}
 	}
@@ -153,13 +157,47 @@ func (s *Store) Put(table state.Table, key, value []byte) {
 	if table == checkpointTable || isIndexTable(table) && len(key) < state.HashSize {
 		panic(fmt.Sprintf("storage: invalid key %x for table %d", key, table))
 	}
+	if table == state.Rows {
+		s.putRow(key, value)
+	} else {
+		s.appendToBuffer(table, key, value)
+	}
+}
+
+func (s *Store) appendToBuffer(table state.Table, key, value []byte) (offset uint32) {
 	buffer := &s.active[table]
-	offset := buffer.data.appendRecord(key, value)
+	offset = buffer.data.appendRecord(key, value)
 	buffer.recordCount++
 	s.activeSize += len(buffer.data) - int(offset)
-	if table == state.Rows {
-		key = buffer.data.getKey(offset)
-		s.rows.put(hashKey(key), key, buffer.data.getValue(offset))
+	return offset
+}
+
+// putRow overwrites a row that is already in the active buffer, so a checkpoint sorts each hot row once.
+func (s *Store) putRow(key, value []byte) {
+	hash := hashKey(key)
+	cached := s.rows.find(hash, key)
+	if len(cached) != locationSize+len(value) {
+		offset := s.appendToBuffer(state.Rows, key, value)
+		data := s.active[state.Rows].data // key and value can refer to the cache, which put may evict.
+		s.rows.put(hash, data.getKey(offset), data.getValue(offset)).setLocation(s.bufferGeneration, offset)
+		return
+	}
+	copy(cached.getValue(), value)
+	if generation, offset := cached.getLocation(); generation == s.bufferGeneration {
+		copy(s.active[state.Rows].data.getValue(offset), value)
+	} else {
+		cached.setLocation(s.bufferGeneration, s.appendToBuffer(state.Rows, key, cached.getValue()))
+	}
+}
+
+// PrefetchRows implements state.Store.
+func (s *Store) PrefetchRows(keys [][]byte) {
+	var hashes [prefetchCount]uint64
+	for chunk := range slices.Chunk(keys, prefetchCount) {
+		for i, key := range chunk {
+			hashes[i] = hashKey(key)
+		}
+		s.rows.prefetch(hashes[:len(chunk)])
 	}
 }
 
@@ -179,8 +217,11 @@ func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) 
 
 func (s *Store) getRow(key []byte) (value []byte, isFound bool) {
 	hash := hashKey(key)
-	if value, isFound = s.rows.get(hash, key); isFound || s.rows.hasAllRows() {
-		return value, isFound
+	if cached := s.rows.find(hash, key); cached != nil {
+		return cached.getValue(), true
+	}
+	if s.rows.hasAllRows() {
+		return nil, false
 	}
 	pebbleKey := s.startRead(state.Rows, key)
 	key = pebbleKey[1:]

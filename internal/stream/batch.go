@@ -97,3 +97,14 @@ func (p *Prepare) Decode(data []byte) error {
 	}
 	return reader.Err()
 }
+
+// DecodeNext skips to the next prepare among a batch's items and decodes it. It returns false if there is none.
+func (p *Prepare) DecodeNext(items *codec.Reader) bool {
+	for items.HasMore() {
+		if ItemType(items.ReadUint8()) == PrepareItem {
+			return p.Decode(items.ReadBytes()) == nil
+		}
+		schema.ReadAttemptID(items)
+	}
+	return false
+}
