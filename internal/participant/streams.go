@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/codec"
@@ -68,12 +69,22 @@ func (p *Participant) answerDuplicate(to message.Address, header stream.Header, 
 	p.sendReply(to, header.Term, header.Number, stream.Applied, votes)
 }
 
+// listAttempts returns the unresolved attempts in the order of their prepares. That, not the order of their IDs, is the
+// order in which a customer's attempts commit, and a waiting read may run between any two decisions.
 func (s *source) listAttempts() []schema.AttemptID {
-	ids := make([]schema.AttemptID, 0, s.reservations.Len())
-	for r := range s.reservations.All() {
-		ids = append(ids, r.id)
+	type preparedAttempt struct {
+		serial uint64
+		id     schema.AttemptID
 	}
-	slices.SortFunc(ids, schema.AttemptID.Compare)
+	attempts := make([]preparedAttempt, 0, s.reservations.Len())
+	for r := range s.reservations.All() {
+		attempts = append(attempts, preparedAttempt{r.serial, r.id})
+	}
+	slices.SortFunc(attempts, func(a, b preparedAttempt) int { return cmp.Compare(a.serial, b.serial) })
+	ids := make([]schema.AttemptID, len(attempts))
+	for i := range attempts {
+		ids[i] = attempts[i].id
+	}
 	return ids
 }
 
