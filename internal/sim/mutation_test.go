@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -15,6 +16,12 @@ type mutation struct {
 	name, file, pattern, replacement string
 	// violation matches the failures that count as detection.
 	violation string
+}
+
+// directedTests has the scenarios for the mutations that random seeds detect too rarely for a quick test.
+var directedTests = map[string]string{
+	"recovery by key":               "TestRecoveryLooksUpTheAttemptAndNotItsKey",
+	"commits out of customer order": "TestCustomerCommitsInPrepareOrder",
 }
 
 const wrongResult = `not linearizable|missing effect|charge without an order|not conserved|lost outcome|changed outcome|repeated effect`
@@ -96,7 +103,7 @@ func TestSimulatorDetectsPlantedBugs(t *testing.T) {
 			t.Parallel()
 			// One processor runs the seeds in order, so the first failure is always the same.
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1", "-cpu=1",
-				"-run=^TestSeedRange$", ".", "-seed-count=4000", "-max-failures=1", "-failure-pattern="+m.violation)
+				"-run=^"+cmp.Or(directedTests[m.name], "TestSeedRange")+"$", ".", "-seed-count=4000", "-max-failures=1", "-failure-pattern="+m.violation)
 			output, err := command.CombinedOutput()
 			detection := regexp.MustCompile(`seed \d+ failed .*(` + m.violation + `)`).Find(output)
 			if err == nil || detection == nil {
