@@ -1,0 +1,101 @@
+package schema
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+// checkRoundTrip requires that whatever decode accepts survives its own encoding unchanged.
+func checkRoundTrip[T any](t *testing.T, data []byte, decode func([]byte) (T, error), encode func(*T, []byte) []byte) {
+	t.Helper()
+	value, err := decode(data)
+	if err != nil {
+		return
+	}
+	again, err := decode(encode(&value, nil))
+	if err != nil || fmt.Sprint(again) != fmt.Sprint(value) {
+		t.Fatalf("%x decodes to %+v, whose encoding decodes to %+v with the error %v", data, value, again, err)
+	}
+}
+
+func addWithTruncations(f *testing.F, encoded []byte) {
+	for size := range len(encoded) + 1 {
+		f.Add(encoded[:size])
+	}
+}
+
+var exampleRow = Row{Name: []byte("sku"), Quantity: MaxAmount, Price: 3, PurchaseLimit: NoPurchaseLimit, OnSale: true, Supplied: 5, WrittenOff: 1}
+
+func newExampleRequest(operation Operation) *Request {
+	return &Request{
+		Operation: operation, Owner: []byte("c"), Key: []byte("k"), Amount: -MaxAmount, Order: OrderID{7, AttemptID{2, 300}}, Restock: true,
+		Cart: Cart{Lines: []Line{{[]byte("a"), 1, 200}, {[]byte("b"), 3, 0}}, Tax: 1, Metadata: []MetadataEntry{{[]byte("n"), []byte("v")}}},
+		Rows: []Row{exampleRow}, Patch: Patch{HasPrice: true, Price: 9}, Cursor: []byte{1, 2}, Limit: MaxPageSize,
+	}
+}
+
+func FuzzDecodeRequest(f *testing.F) {
+	for operation := range operationEnd + 1 {
+		f.Add(newExampleRequest(operation).Append(nil))
+	}
+	addWithTruncations(f, newExampleRequest(Checkout).Append(nil))
+	f.Add([]byte{byte(CreateSKUs), 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkRoundTrip(t, data, func(data []byte) (r Request, err error) {
+			err = r.Decode(data)
+			return r, err
+		}, (*Request).Append)
+		var request Request
+		err := request.Decode(data)
+		if count := len(request.Rows) + len(request.Cart.Lines) + len(request.Cart.Metadata); count > len(data) {
+			t.Fatalf("%d bytes allocated %d elements", len(data), count)
+		}
+		operation, owner, key := PeekKey(data)
+		if err == nil && (operation != request.Operation || !bytes.Equal(owner, request.Owner) || !bytes.Equal(key, request.Key)) {
+			t.Fatalf("PeekKey(%x) = %v, %q, %q, but the request is %+v", data, operation, owner, key, request)
+		}
+	})
+}
+
+func FuzzDecodeResponseBody(f *testing.F) {
+	record := (&Record{Attempt: AttemptID{2, 300}, Code: OutOfStock, CreatedAt: 1 << 40, SKU: []byte("a"), Request: []byte{1, 0, 0}}).Append(nil)
+	addWithTruncations(f, record)
+	addWithTruncations(f, (&Availability{exampleRow, 1, 2}).Append(nil))
+	f.Add(AppendOrderView(nil, true, record))
+	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, true}).Append(nil))
+	encodePage := func(page *Page, _ []byte) []byte {
+		var builder PageBuilder
+		for _, item := range page.Items {
+			builder.Add(item)
+		}
+		return builder.Finish(page.Cursor, page.HasMore)
+	}
+	f.Add(encodePage(&Page{[][]byte{record, nil}, []byte{1}, true}, nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkRoundTrip(t, data, DecodeRecord, (*Record).Append)
+		checkRoundTrip(t, data, DecodeCharge, (*Charge).Append)
+		checkRoundTrip(t, data, DecodeRow, (*Row).Append)
+		checkRoundTrip(t, data, DecodeAvailability, (*Availability).Append)
+		checkRoundTrip(t, data, DecodePage, encodePage)
+		checkRoundTrip(t, data, DecodeOrderView, func(view *OrderView, buffer []byte) []byte {
+			return AppendOrderView(buffer, view.IsRefunded, view.Record.Append(nil))
+		})
+	})
+}
+
+func FuzzParseOrderID(f *testing.F) {
+	for _, text := range []string{OrderID{7, AttemptID{2, 300}}.String(), "3fffffffffffffffffffffff", "400000000000000000000000", "3FFFFFFFFFFFFFFFFFFFFFFF", "x", ""} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		id, isValid := ParseOrderID([]byte(text))
+		if !isValid {
+			return
+		}
+		var request Request
+		if err := request.Decode((&Request{Operation: GetOrder, Order: id}).Append(nil)); err != nil || request.Order.String() != text {
+			t.Fatalf("%q reaches a group as %v with the error %v", text, request.Order, err)
+		}
+	})
+}
