@@ -29,6 +29,7 @@ type commandLine struct {
 	TrustDisk   trustDiskCommand   `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
 
 	Fault faultCommand `cmd:"" group:"Test" help:"Inject a fault into a dev cluster."`
+	Check checkCommand `cmd:"" group:"Test" help:"Record a mixed workload, also during faults, and check it against the guarantees."`
 
 	Import  importCommand  `cmd:"" group:"Work with data" help:"Load SKUs or accounts from a CSV file."`
 	Explain explainCommand `cmd:"" group:"Work with data" help:"Show the outcome of a customer's idempotency key and its rows in both databases."`

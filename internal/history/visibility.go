@@ -1,0 +1,116 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+// listItems returns the orders or charges in a response.
+func (c *Call) listItems() []Item {
+	operation := c.Request.Operation
+	if (c.StatusCode == http.StatusOK && (operation == GetOrder || operation == GetCharge)) || (c.IsCommitted() && operation == Checkout) {
+		return []Item{c.Response.Item}
+	}
+	return c.Response.Items
+}
+
+// isCompleteList reports whether the call returned all of a customer's orders or charges in one page.
+func (c *Call) isCompleteList() bool {
+	return (c.Request.Operation == ListOrders || c.Request.Operation == ListCharges) && c.Response.NextCursor == ""
+}
+
+// checkRows checks that each order and charge in a response belongs to a committed key, and records that it was seen.
+func (c *checker) checkRows() {
+	for _, call := range c.history.Calls {
+		for _, item := range call.listItems() {
+			o, request := c.orders[item.OrderID], &call.Request
+			switch {
+			case o == nil:
+				c.addViolation(RepeatedEffect, "%v: no key has %+v as its outcome", call, item)
+				continue
+			case item.CustomerID != o.Request.Owner || item.Total+item.Amount != o.Request.getTotal() || !item.CreatedAt.Equal(o.Response.CreatedAt),
+				request.Owner != "" && request.Owner != item.CustomerID, request.OrderID != "" && request.OrderID != item.OrderID:
+				c.addViolation(WrongRow, "%v: %+v differs from %v", call, item, o.Call)
+			case item.Status == client.StatusRefunded && o.refund != nil:
+				o.refund.observeAt(call.End)
+			case item.Status != client.StatusCommitted:
+				c.addViolation(WrongRow, "%v: %v has status %q, and no refund", call, o, item.Status)
+			}
+			o.observeAt(call.End)
+		}
+	}
+}
+
+// checkVisibility checks that each read of orders or charges has the effects that any client saw before it started.
+func (c *checker) checkVisibility() {
+	for _, call := range c.history.Calls {
+		var expected []*outcome
+		switch operation := call.Request.Operation; {
+		case call.isCompleteList():
+			expected = c.getObject(call.Request.Owner).outcomes
+		case (operation == GetOrder || operation == GetCharge) && c.orders[call.Request.OrderID] != nil:
+			expected = []*outcome{c.orders[call.Request.OrderID]}
+		default:
+			continue
+		}
+		isListed := map[*outcome]bool{}
+		var lastStart time.Duration
+		for _, item := range call.listItems() {
+			o := c.orders[item.OrderID]
+			if isListed[o] || o.latest < lastStart {
+				c.addViolation(WrongRow, "%v: %v is repeated, or follows a newer order", call, o)
+			}
+			if isListed[o], lastStart = true, max(lastStart, o.earliest); item.Status == client.StatusRefunded {
+				isListed[o.refund] = true
+			}
+		}
+		for _, order := range expected {
+			for _, o := range []*outcome{order, order.refund} {
+				if o != nil && order.isOrder() && o.latest < call.Start && !isListed[o] {
+					c.addViolation(MissingEffect, "%v without %v, which was seen at %v", call, o, o.latest)
+				}
+			}
+		}
+	}
+}
+
+// checkEventFeed checks that the feed has each order and refund once, in order per customer, and that an empty page
+// follows every event that was visible at its start.
+func (c *checker) checkEventFeed() {
+	deliveryTimes, lastStarts := map[*outcome]time.Duration{}, map[string]time.Duration{}
+	var emptyPageStarts []time.Duration
+	for _, call := range c.history.Calls {
+		if call.Request.Operation != ListEvents {
+			continue
+		}
+		if call.IsEmptyPage {
+			emptyPageStarts = append(emptyPageStarts, call.Start)
+		}
+		for _, item := range call.Response.Items {
+			o := c.orders[item.OrderID]
+			if item.Status == client.StatusRefunded {
+				o = o.refund
+			}
+			_, isRepeated := deliveryTimes[o]
+			if _, hasOrder := deliveryTimes[o.order]; isRepeated || o.latest < lastStarts[item.CustomerID] || (o.order != nil && !hasOrder) {
+				c.addViolation(WrongEventFeed, "the event of %v is repeated or out of order", o)
+			}
+			deliveryTimes[o], lastStarts[item.CustomerID] = call.Start, max(lastStarts[item.CustomerID], o.earliest)
+		}
+	}
+	for _, o := range c.outcomes {
+		if !o.isOrder() && (o.order == nil || !o.IsCommitted()) {
+			continue
+		}
+		deliveryTime, isDelivered := deliveryTimes[o]
+		index, _ := slices.BinarySearch(emptyPageStarts, o.latest+1)
+		if !isDelivered {
+			c.addViolation(WrongEventFeed, "the feed has no event for %v", o)
+		} else if index < len(emptyPageStarts) && emptyPageStarts[index] < deliveryTime {
+			c.addViolation(WrongEventFeed, "the page requested at %v was empty, but %v was seen at %v", emptyPageStarts[index], o, o.latest)
+		}
+	}
+}
