@@ -1,0 +1,113 @@
+#!/usr/bin/env bash
+# Runs one step of a test on one host. Give every host the same step; a host without a part in it does nothing.
+#
+# Usage: host.sh CLUSTER_DIRECTORY HOST STEP [ARGUMENT...]
+#   start                       Start this host's nodes that are not running.
+#   stop | kill [PERCENT]       Send SIGTERM or SIGKILL to its nodes, or to each with this probability, and wait.
+#   erase                       Kill its nodes and delete their data.
+#   load BENCH_FLAG...          Create its shards of the SKUs and accounts.
+#   run NAME TIME BENCH_FLAG... Send its shards of the load from Unix time TIME, into NAME.SHARD.json for bench-merge.
+#   sample NAME TIME SECONDS    Write the host's and its nodes' counters at TIME and SECONDS later to NAME.HOST.usage.
+# Environment: CHECKOUTDB (the binary), DATA_DIRECTORY, RUN_DIRECTORY (memory-backed) and OUTPUT_DIRECTORY.
+set -euo pipefail
+directory=${1:?CLUSTER_DIRECTORY is missing}
+host=${2:?HOST is missing}
+step=${3:?STEP is missing}
+shift 3
+binary=${CHECKOUTDB:-checkoutdb}
+config=$directory/config
+data_directory=${DATA_DIRECTORY:-/var/tmp/checkoutdb-test/data}
+run_directory=${RUN_DIRECTORY:-/dev/shm/checkoutdb-test}
+output_directory=${OUTPUT_DIRECTORY:-/var/tmp/checkoutdb-test/output}
+mkdir -p "$data_directory" "$run_directory" "$output_directory"
+mapfile -t names < <(awk -v host="$host" '$1 == host && $2 != "load" {print $3}' "$directory/nodes")
+mapfile -t shards < <(awk -v host="$host" '$1 == host && $2 == "load" {print $3}' "$directory/nodes")
+shard_count=$(awk '$2 == "load" {count++} END {print count}' "$directory/nodes")
+
+# Prints the process ID of a node, or fails if it is not running. A process ID can be reused, so the arguments must match.
+find_process() {
+  local pid
+  pid=$(cat "$run_directory/$1.pid" 2>/dev/null) && grep -qszxF -- "$data_directory/$1" "/proc/$pid/cmdline" && echo "$pid"
+}
+
+start_nodes() {
+  for name in "${names[@]}"; do
+    find_process "$name" >/dev/null && continue
+    # Idle scheduler threads spin, on cores that the host's other nodes need.
+    GOMAXPROCS=${GOMAXPROCS:-$((${#names[@]} > 2 ? (2 * $(nproc) + ${#names[@]} - 1) / ${#names[@]} : $(nproc)))} \
+      nohup "$binary" node --config "$config" --name "$name" --data "$data_directory/$name" --run-dir "$run_directory/$name" \
+      </dev/null >>"$output_directory/$name.log" 2>&1 &
+    echo $! >"$run_directory/$name.pid"
+  done
+}
+
+signal_nodes() {
+  local signal=$1 percent=${2:-100} signalled=()
+  for name in "${names[@]}"; do
+    if ((RANDOM % 100 < percent)) && pid=$(find_process "$name"); then
+      kill "-$signal" "$pid"
+      echo "sent SIG$signal to $name"
+      signalled+=("$name")
+    fi
+  done
+  for name in "${signalled[@]}"; do
+    while find_process "$name" >/dev/null; do sleep 0.05; done
+  done
+}
+
+run_shards() {
+  local name=$1 pids=() status=0
+  shift
+  for shard in "${shards[@]}"; do
+    "$binary" bench --config "$config" --prefix scale --shard "$shard/$shard_count" --json --skip-audit "$@" \
+      >"$output_directory/$name.$shard.json" 2>"$output_directory/$name.$shard.log" &
+    pids+=($!)
+  done
+  for i in "${!pids[@]}"; do
+    wait "${pids[i]}" || { status=1 && tail -n 1 "$output_directory/$name.${shards[i]}.log" >&2; }
+  done
+  return $status
+}
+
+# Prints lines of "SAMPLE_INDEX HOST_OR_NODE COUNTER VALUE".
+print_counters() {
+  local ticks
+  ticks=$(getconf CLK_TCK)
+  echo "$1 $host time $(date +%s.%N)"
+  echo "$1 $host cores $(nproc)"
+  awk -v prefix="$1 $host" -v ticks="$ticks" '/^cpu / {print prefix, "host_cpu_seconds", ($2 + $3 + $4 + $7 + $8) / ticks}' /proc/stat
+  for name in "${names[@]}"; do
+    pid=$(find_process "$name") || continue
+    awk -v prefix="$1 $name" -v ticks="$ticks" -v page_size="$(getconf PAGESIZE)" \
+      '{print prefix, "cpu_seconds", ($14 + $15) / ticks; print prefix, "resident_mib", $24 * page_size / 2^20}' "/proc/$pid/stat"
+    address=$(awk -v name="$name" '$3 == name {print $4}' "$directory/nodes")
+    scheme=https
+    if grep -q '^api_tls = false' "$config/cluster.toml" || [[ $address == 127.* ]]; then scheme=http; fi
+    curl -s --max-time 2 --cacert "$config/ca.pem" -H @<(echo "Authorization: Bearer $(<"$config/admin.token")") "$scheme://$address/metrics" |
+      awk -v prefix="$1 $name" 'sub(/^checkoutdb_/, "") && /^(peer_|log_sync|group_busy)/ {print prefix, $0}' || true
+  done
+}
+
+sleep_until() { sleep "$(awk -v time="$1" -v now="$(date +%s.%N)" 'BEGIN {print (time > now ? time - now : 0)}')"; }
+
+case $step in
+start) start_nodes ;;
+stop) signal_nodes TERM "$@" ;;
+kill) signal_nodes KILL "$@" ;;
+erase)
+  signal_nodes KILL >/dev/null
+  for name in "${names[@]}"; do rm -rf "${data_directory:?}/$name" "${run_directory:?}/$name"; done
+  ;;
+load) run_shards load --duration 0 "$@" ;;
+run) run_shards "${1:?NAME is missing}" --skip-load --start-at "$(date -u -d "@${2:?TIME is missing}" +%FT%TZ)" "${@:3}" ;;
+sample)
+  {
+    sleep_until "${2:?TIME is missing}" && print_counters 0
+    sleep_until $(($2 + ${3:?SECONDS is missing})) && print_counters 1
+  } >"$output_directory/${1:?NAME is missing}.$host.usage"
+  ;;
+*)
+  echo "step \"$step\" is not start, stop, kill, erase, load, run or sample" >&2
+  exit 2
+  ;;
+esac
