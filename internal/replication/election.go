@@ -52,6 +52,10 @@ func (g *raftGroup) resetElection() {
 	g.election = election{campaignTick: g.host.tickCount + 2*g.self, applyProgressTick: g.host.tickCount}
 }
 
+// getCampaignID returns the value that a vote request carries and its votes must repeat, in the otherwise unused field
+// Commit. A replica with an old disk can campaign twice in one term, and a vote for the first campaign can be a forgotten one.
+func (g *raftGroup) getCampaignID(term uint64) uint64 { return g.host.incarnation + term }
+
 // observeElectionMessage runs after raft has processed m.
 func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 	switch m.GetType() {

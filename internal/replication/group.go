@@ -57,6 +57,8 @@ type peer struct {
 	isSendingSnapshot bool
 	snapshotRetryTick int
 	fence             fence
+	// campaignID is that of the member's last vote request.
+	campaignID uint64
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }
@@ -149,6 +151,12 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 		if m.GetReject() {
 			g.peers[m.GetFrom()-1].canProbe = true
 			g.discardForgottenMatch(m)
+		}
+	case pb.MsgVote:
+		g.peers[m.GetFrom()-1].campaignID = m.GetCommit()
+	case pb.MsgVoteResp:
+		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
+			return
 		}
 	case pb.MsgTimeoutNow:
 		if g.host.isDraining {
@@ -285,6 +293,10 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 	case member == g.self:
 		g.step(m)
 		return
+	case m.GetType() == pb.MsgVote:
+		m.Commit = new(g.getCampaignID(m.GetTerm()))
+	case m.GetType() == pb.MsgVoteResp:
+		m.Commit = new(p.campaignID)
 	case m.GetType() == pb.MsgSnap:
 		g.startSnapshot(member, m.GetTerm())
 		return

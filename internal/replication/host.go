@@ -29,10 +29,12 @@ type HostOptions struct {
 // Host is the actor at message.ReplicationPort.
 type Host struct {
 	HostOptions
-	groups     []*raftGroup
-	tickCount  int
-	tickAt     time.Time
-	isDraining bool
+	// incarnation identifies this process. A disk can only be damaged between two processes.
+	incarnation uint64
+	groups      []*raftGroup
+	tickCount   int
+	tickAt      time.Time
+	isDraining  bool
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []wal.Record
@@ -52,7 +54,9 @@ type syncWaiter struct {
 }
 
 // NewHost returns a Host without groups.
-func NewHost(options HostOptions) *Host { return &Host{HostOptions: options} }
+func NewHost(options HostOptions) *Host {
+	return &Host{HostOptions: options, incarnation: options.Random.Uint64()}
+}
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
 func (h *Host) AddGroup(replica *Replica, stored wal.GroupLog) {
