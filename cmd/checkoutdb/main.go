@@ -28,8 +28,9 @@ type commandLine struct {
 	RotateToken rotateTokenCommand `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
 	TrustDisk   trustDiskCommand   `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
 
-	Fault faultCommand `cmd:"" group:"Test" help:"Inject a fault into a dev cluster."`
-	Check checkCommand `cmd:"" group:"Test" help:"Record a mixed workload, also during faults, and check it against the guarantees."`
+	Fault    faultCommand    `cmd:"" group:"Test" help:"Inject a fault into a dev cluster."`
+	Scenario scenarioCommand `cmd:"" group:"Test" help:"Run failure scenarios under load on local clusters, and compare the figures with the requirements."`
+	Check    checkCommand    `cmd:"" group:"Test" help:"Record a mixed workload, also during faults, and check it against the guarantees."`
 
 	Import  importCommand  `cmd:"" group:"Work with data" help:"Load SKUs or accounts from a CSV file."`
 	Explain explainCommand `cmd:"" group:"Work with data" help:"Show the outcome of a customer's idempotency key and its rows in both databases."`

@@ -117,6 +117,10 @@ func (c *checkout) handleReply(reply client.Reply) {
 	if isAccepted {
 		g.followUp(c, &reply, &checked, now)
 	}
+	if onReply := g.options.OnReply; onReply != nil {
+		observed := reply // Taking the address of reply would move it to the heap for every checkout.
+		onReply(&c.Request, &observed, g.startedAt.Add(c.scheduledAt), now-c.scheduledAt)
+	}
 	g.checkoutPool.Put(c)
 	g.finishedCount.Add(1)
 }

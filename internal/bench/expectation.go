@@ -45,7 +45,8 @@ func (e *Expectation) addSoldOut(skuIndex int, quantity int64) {
 	}
 }
 
-func (e *Expectation) merge(other *Expectation) {
+// Merge adds the expectation of another run on the same dataset.
+func (e *Expectation) Merge(other *Expectation) {
 	e.RunIDs = append(e.RunIDs, other.RunIDs...)
 	e.Orders += other.Orders
 	e.OrderChecksum += other.OrderChecksum

@@ -151,7 +151,7 @@ func (g *generator) runScheduler(ctx context.Context, index, stride int64) {
 	var allowance int64
 	for ; ctx.Err() == nil; index += stride {
 		scheduledAt, now := g.getScheduledTime(index), g.getElapsed()
-		if scheduledAt >= end {
+		if scheduledAt >= end || o.Stop != nil && o.Stop.Load() {
 			return
 		}
 		for ; now < scheduledAt && ctx.Err() == nil; now = g.getElapsed() {

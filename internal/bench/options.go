@@ -8,9 +8,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"heathmoor.example/checkoutdb/client"
 )
 
 // Dataset describes the SKUs and accounts under a prefix. Runs that share a prefix must agree on it.
@@ -63,6 +66,12 @@ type Options struct {
 	Progress io.Writer `kong:"-" json:"-"`
 	// OnStart, if set, is called on its own goroutine at time zero of the timeline, after the data is loaded.
 	OnStart func(startedAt time.Time) `kong:"-" json:"-"`
+	// OnReply, if set, is called concurrently for every checkout request. It must not block or keep the pointers.
+	OnReply func(request *client.CheckoutRequest, reply *client.Reply, scheduledAt time.Time, latency time.Duration) `kong:"-" json:"-"`
+	// Stop, if set to true during the run, ends the schedule. The requests in flight still finish.
+	Stop *atomic.Bool `kong:"-" json:"-"`
+	// SkipResolution leaves unanswered keys unknown instead of cancelling them, so the audit checks only bounds.
+	SkipResolution bool `kong:"-" json:"-"`
 }
 
 // NewOptions returns the standard workload.

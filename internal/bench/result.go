@@ -102,7 +102,7 @@ func (t *Tally) merge(other *Tally, interval time.Duration) {
 	t.RefundLatency.merge(&other.RefundLatency)
 	t.SendDelay.merge(&other.SendDelay)
 	t.Timeline.merge(other.Timeline, interval)
-	t.Expected.merge(&other.Expected)
+	t.Expected.Merge(&other.Expected)
 }
 
 func newTally() Tally {

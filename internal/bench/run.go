@@ -109,7 +109,9 @@ func (g *generator) collectResult(ctx context.Context, result *Result) {
 		}
 	})
 	result.summarize()
-	g.resolveUnknownOutcomes(ctx, unknownIndexes, &result.Expected)
+	if !g.options.SkipResolution {
+		g.resolveUnknownOutcomes(ctx, unknownIndexes, &result.Expected)
+	}
 }
 
 // resolveUnknownOutcomes cancels unanswered keys, so that the audit can compare the orders exactly.

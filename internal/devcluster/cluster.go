@@ -38,6 +38,8 @@ type Options struct {
 	OrderNodeCount, PaymentNodeCount, GatewayNodeCount int
 	cluster.GroupCounts
 	ZoneRoundTrip time.Duration
+	// CoreCount, if positive, restricts all nodes together to that many cores by CPU affinity. It needs Linux.
+	CoreCount int
 	// OnUnexpectedExit, if set, is called when a node exits by itself.
 	OnUnexpectedExit func(error)
 }
@@ -50,6 +52,7 @@ type Cluster struct {
 	IsRestarted bool
 
 	options      Options
+	coreCount    int // fixed at Start, because a load generator in this process may lower GOMAXPROCS
 	runDirectory string
 	lockFile     *os.File
 	server       *http.Server
@@ -63,8 +66,7 @@ type Cluster struct {
 
 // getNodeGOMAXPROCS returns GOMAXPROCS for each of nodeCount processes. With the runtime's default, every process
 // would start idle spinning and garbage collection threads for all of the machine's cores.
-func getNodeGOMAXPROCS(nodeCount int) int {
-	coreCount := runtime.GOMAXPROCS(0)
+func getNodeGOMAXPROCS(coreCount, nodeCount int) int {
 	return min(coreCount, max(2, 2*coreCount/nodeCount))
 }
 
@@ -101,7 +103,7 @@ func FormatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa
 
 // Start creates or reopens a cluster and starts its nodes, without waiting for them. The caller must call Close.
 func Start(options Options) (*Cluster, error) {
-	c := &Cluster{options: options, nodes: map[string]*supervisedNode{}}
+	c := &Cluster{options: options, coreCount: cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0)), nodes: map[string]*supervisedNode{}}
 	c.failure, c.recordFailure = context.WithCancelCause(context.Background())
 	if err := c.startAll(); err != nil {
 		return nil, errors.Join(err, c.Close())

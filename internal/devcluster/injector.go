@@ -180,6 +180,11 @@ func (j *Injector) FillDisk(ctx context.Context, names ...string) error {
 	return j.updateFaults(ctx, names, func(_ string, faults *control.Faults) { faults.FullDisk = true })
 }
 
+// HealDisks ends StallDisk and FillDisk, and leaves the other faults in effect.
+func (j *Injector) HealDisks(ctx context.Context, names ...string) error {
+	return j.updateFaults(ctx, names, func(_ string, faults *control.Faults) { faults.StallDisk, faults.FullDisk = false, false })
+}
+
 // Heal ends all partitions, holds and disk faults. It neither resumes nor restarts a process.
 func (j *Injector) Heal(ctx context.Context) error {
 	return j.updateFaults(ctx, j.ListNodes(), func(_ string, faults *control.Faults) {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,7 +67,7 @@ func (n *supervisedNode) buildCommand() *exec.Cmd {
 	command := exec.Command(c.options.Binary, "node", "--config", c.GetConfigDirectory(), "--name", n.name,
 		"--data", c.GetDataDirectory(n.name), "--zone-rtt", c.options.ZoneRoundTrip.String(), "--enable-fault-injection")
 	// The last value of a variable wins, so the user's GOMAXPROCS overrides the default.
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getNodeGOMAXPROCS(len(c.nodes)))}, os.Environ()...)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getNodeGOMAXPROCS(c.coreCount, len(c.nodes)))}, os.Environ()...)
 	command.Env = append(command.Env, "RUNTIME_DIRECTORY=")
 	if isRunRootMemoryBacked {
 		command.Args = append(command.Args, "--run-dir", n.getRunDirectory())
@@ -88,7 +89,7 @@ func (n *supervisedNode) start() error {
 	started := make(chan error)
 	go func() {
 		defer close(current.exited)
-		runProcess(current.command, started)
+		runProcess(current.command, n.cluster.options.CoreCount, started)
 		if state := current.command.ProcessState; state != nil && !current.isExitExpected.Load() {
 			n.reportUnexpectedExit(state)
 		}
@@ -177,4 +178,25 @@ func (c *Cluster) ReadLogEnd(name string, byteCount int64) string {
 		return err.Error()
 	}
 	return string(content)
+}
+
+// GetPeakResidentBytes returns the highest peak resident set size of the running nodes. It needs Linux.
+func (c *Cluster) GetPeakResidentBytes() (peakBytes int64, err error) {
+	for _, name := range c.ListNodes() {
+		err = errors.Join(err, c.applyToNodes([]string{name}, func(node *supervisedNode) error {
+			if !node.isRunning() {
+				return nil
+			}
+			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.process.command.Process.Pid))
+			if err != nil {
+				return err
+			}
+			var kibibytes int64
+			_, value, _ := strings.Cut(string(status), "VmHWM:")
+			_, err = fmt.Sscan(value, &kibibytes)
+			peakBytes = max(peakBytes, kibibytes<<10)
+			return err
+		}))
+	}
+	return peakBytes, err
 }

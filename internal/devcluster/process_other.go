@@ -3,6 +3,7 @@
 package devcluster
 
 import (
+	"errors"
 	"os/exec"
 	"time"
 )
@@ -15,7 +16,11 @@ const (
 
 // runProcess starts command, sends the result to started, and waits for the exit. The process stays in the
 // supervisor's process group, because there is no parent-death signal.
-func runProcess(command *exec.Cmd, started chan<- error) {
+func runProcess(command *exec.Cmd, coreCount int, started chan<- error) {
+	if coreCount > 0 {
+		started <- errors.New("restricting nodes to CoreCount cores needs Linux")
+		return
+	}
 	err := command.Start()
 	started <- err
 	if err == nil {
