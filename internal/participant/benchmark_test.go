@@ -1,0 +1,68 @@
+package participant
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/storage"
+	"heathmoor.example/checkoutdb/internal/stream"
+)
+
+// BenchmarkApply measures one prepare and its commit on a follower, with the production store.
+func BenchmarkApply(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	zipf := rand.NewZipf(random, 1.001, 1, 119_999)
+	b.Run("payment", func(b *testing.B) {
+		runApply(b, layout.Payment, 500_000, func() uint64 { return random.Uint64N(500_000) })
+	})
+	b.Run("inventory", func(b *testing.B) { runApply(b, layout.Inventory, 120_000, zipf.Uint64) })
+}
+
+func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() uint64) {
+	const batchSize, decisionLag = 200, 1000
+	directory, err := storage.OpenDirectory(storage.Options{Directory: b.TempDir(), GroupCount: 3, Logger: slog.New(slog.DiscardHandler), OnError: func(error) {}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = directory.Close() })
+	store, err := directory.OpenStore("group", nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	l := layout.New([]layout.Group{{Kind: kind, EndSlot: layout.SlotCount}}, 1)
+	p := New(l, &l.Groups[0], store, message.Outbox{})
+	formatName := func(i uint64) []byte { return fmt.Appendf(nil, "benchmark-row-%d", i) }
+	for i := range rowCount {
+		p.storeRow(&schema.Row{Name: formatName(i), Quantity: 1 << 50, Price: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true})
+	}
+	var batches [][]byte
+	for first := uint64(0); first < uint64(b.N); first += batchSize {
+		batch := stream.Header{Term: 1, Number: uint64(len(batches)) + 1}.NewPayload(message.StreamBatch, 0)
+		for sequence := first; sequence < first+batchSize; sequence++ {
+			prepare := stream.Prepare{Sequence: sequence, Changes: []stream.Change{{Kind: stream.Purchase, Name: formatName(drawRow()), Amount: 1, Price: 1}}}
+			batch = codec.AppendBytes(append(batch, byte(stream.PrepareItem)), prepare.Append(nil))
+			batch = stream.AppendDecision(batch, schema.AttemptID{Term: 1, Sequence: sequence - decisionLag}, true)
+		}
+		batches = append(batches, batch)
+	}
+	if err := p.Restore(nil); err != nil {
+		b.Fatal(err)
+	}
+	b.ResetTimer()
+	for i, batch := range batches {
+		if p.Apply(time.Time{}, batch); store.NeedsCheckpoint() {
+			store.SaveCheckpoint(state.Checkpoint{Index: uint64(i + 1), Term: 1, Metadata: p.EncodeMetadata()})
+		}
+	}
+	if count, _ := p.CountInDoubt(); count != min(decisionLag, len(batches)*batchSize) {
+		b.Fatalf("%d reservations remain", count)
+	}
+}
