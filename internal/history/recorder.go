@@ -96,8 +96,7 @@ func (r *Recorder) Send(ctx context.Context, endpoint string, request Request, t
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	call := &Call{Request: request, Endpoint: endpoint, Start: time.Since(r.origin)}
-	if response, body, err := r.exchange(ctx, endpoint, &request); err == nil {
-		call.StatusCode, call.IsReplayed = response.StatusCode, response.Header.Get("Idempotent-Replayed") == "true"
+	if body, err := r.exchange(ctx, call); err == nil {
 		r.decodeBody(call, body)
 	}
 	r.mutex.Lock()
@@ -127,7 +126,9 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (r *Recorder) exchange(ctx context.Context, endpoint string, request *Request) (*http.Response, []byte, error) {
+// exchange sets the call's status only if it returns the whole body.
+func (r *Recorder) exchange(ctx context.Context, call *Call) ([]byte, error) {
+	request := &call.Request
 	path, fields := request.encode()
 	method, body := http.MethodGet, []byte(nil)
 	if request.Operation.isWrite() {
@@ -136,9 +137,9 @@ func (r *Recorder) exchange(ctx context.Context, endpoint string, request *Reque
 	if fields != nil {
 		body, _ = json.Marshal(fields) // The fields are strings, integers and booleans.
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, method, endpoint+"/v1/"+path, bytes.NewReader(body))
+	httpRequest, err := http.NewRequestWithContext(ctx, method, call.Endpoint+"/v1/"+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+r.config.Token)
 	if request.Operation.hasStoredResponse() {
@@ -146,11 +147,13 @@ func (r *Recorder) exchange(ctx context.Context, endpoint string, request *Reque
 	}
 	response, err := r.transport.RoundTrip(httpRequest)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return response, body, err
+	if body, err = io.ReadAll(response.Body); err == nil {
+		call.StatusCode, call.IsReplayed = response.StatusCode, response.Header.Get("Idempotent-Replayed") == "true"
+	}
+	return body, err
 }
 
 func (r *Request) encode() (path string, fields map[string]any) {

@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"archive/tar"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/devcluster"
+	"heathmoor.example/checkoutdb/internal/history"
+)
+
+// A fixture is an archive of a killed cluster's data/, its cluster file and its clients' writes. It has no credentials.
+const (
+	fixtureDirectory = "testdata/releases"
+	fixtureSuffix    = ".tar.zst"
+	historyFileName  = "history.json"
+	maxFixtureBytes  = 1 << 20
+)
+
+var fixtureName = flag.String("fixture", "", "name of the fixture that TestWriteReleaseFixture writes into "+fixtureDirectory)
+
+func TestReleaseFixturesReplayTheirKeys(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "*"+fixtureSuffix))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found no fixture in %s: %v", fixtureDirectory, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			directory := t.TempDir()
+			if err := errors.Join(extractArchive(path, directory), createFixtureConfig(t, directory)); err != nil {
+				t.Fatal(err)
+			}
+			c := &checkedCluster{Cluster: clustertest.Start(t, clustertest.Options{Directory: directory}), t: t}
+			encoded, err := os.ReadFile(filepath.Join(directory, historyFileName))
+			c.RequireNoError(err)
+			var recorded history.History
+			c.RequireNoError(json.Unmarshal(encoded, &recorded))
+			c.setRecorder(history.ResumeRecorder(getAdminConfig(c.Cluster), recorded))
+			report := c.checkHistory()
+			if report.Outcomes["checkout"] == 0 || report.Outcomes["refund"] == 0 || report.RefusedCount == 0 || report.UnknownCount == 0 {
+				t.Error("the fixture lacks a kind of transaction")
+			}
+			// A discarded store could be rebuilt from the log, which would hide an incompatible format.
+			if paths, _ := filepath.Glob(filepath.Join(directory, "data", "*", "corrupt")); len(paths) > 0 {
+				t.Errorf("stores were rejected as corrupt: %v", paths)
+			}
+		})
+	}
+}
+
+// createFixtureConfig combines the fixture's cluster file with new credentials and free ports.
+func createFixtureConfig(t *testing.T, directory string) error {
+	stored, err := cluster.Load(directory)
+	if err != nil {
+		return err
+	}
+	topology, err := devcluster.BuildTopology(devcluster.Options{BasePort: clustertest.ReservePorts(t, len(stored.Nodes)*devcluster.PortsPerNode)})
+	if err != nil {
+		return err
+	}
+	stored.Directory = filepath.Join(directory, "config")
+	_, err = cluster.Create(stored.Directory, topology)
+	for _, node := range topology.Nodes {
+		if err == nil {
+			stored, err = stored.ReplaceNode(node.Name, node.PeerAddress, node.APIAddress)
+		}
+	}
+	return err
+}
+
+func TestWriteReleaseFixture(t *testing.T) {
+	if *fixtureName == "" {
+		t.Skip("-fixture NAME writes a fixture")
+	}
+	c := startCheckedCluster(t, clustertest.Options{})
+	c.startWorkload()
+	c.waitForProgress()
+	c.workload.Stop()
+	c.prepareProbeCheckouts(true)
+	c.waitForCheckpoints()
+	// The next checkpoints are at least ten seconds away, so what follows is only in the log.
+	c.RequireNoError(c.ReleaseDecisions(t.Context()))
+	var refunds, declines []history.Request
+	for _, call := range c.sendUntilAnswered(c.newProbeCheckouts()) {
+		refunds = append(refunds, history.Request{Operation: history.Refund, Owner: call.Request.Owner, Key: "refund", OrderID: call.Response.OrderID, Restock: true})
+		declines = append(declines, history.Request{Operation: history.Withdrawal, Owner: call.Request.Owner, Key: "overdraft", Amount: 1e9})
+	}
+	c.requireCommitted(refunds)
+	c.sendUntilAnswered(declines)
+	c.prepareProbeCheckouts(true)
+	c.prepareProbeCheckouts(false)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+
+	recorded := c.GetHistory()
+	recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return call.Request.Key == "" })
+	encoded, err := json.Marshal(recorded)
+	c.RequireNoError(err)
+	staging := t.TempDir()
+	c.RequireNoError(os.WriteFile(filepath.Join(staging, historyFileName), encoded, 0o644))
+	c.RequireNoError(os.Link(filepath.Join(c.GetConfigDirectory(), cluster.FileName), filepath.Join(staging, cluster.FileName)))
+	c.RequireNoError(os.Rename(filepath.Join(c.Directory, "data"), filepath.Join(staging, "data")))
+	archive, err := createArchive(staging)
+	c.RequireNoError(err)
+	if len(archive) > maxFixtureBytes {
+		t.Fatalf("the fixture has %d bytes, expected at most %d", len(archive), maxFixtureBytes)
+	}
+	c.RequireNoError(os.MkdirAll(fixtureDirectory, 0o755))
+	c.RequireNoError(os.WriteFile(filepath.Join(fixtureDirectory, *fixtureName+fixtureSuffix), archive, 0o644))
+}
+
+func createArchive(directory string) ([]byte, error) {
+	var output bytes.Buffer
+	// The window spans several nodes, whose data is nearly equal.
+	compressor, err := zstd.NewWriter(&output, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(32<<20))
+	if err != nil {
+		return nil, err
+	}
+	archive := tar.NewWriter(compressor)
+	err = errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), compressor.Close())
+	return output.Bytes(), err
+}
+
+func extractArchive(path, directory string) error {
+	compressed, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decompressor, err := zstd.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for archive := tar.NewReader(decompressor); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		content, err := io.ReadAll(archive)
+		if err == nil && header.Typeflag == tar.TypeDir {
+			err = root.MkdirAll(strings.TrimSuffix(header.Name, "/"), 0o700)
+		} else if err == nil {
+			err = root.WriteFile(header.Name, content, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
