@@ -21,7 +21,8 @@ import (
 //
 //   - A leader commits a fence entry without this replica. That settles all earlier acknowledgements, and no campaign
 //     that holds a forgotten vote can still win, because its candidate lacks the fence. The floor is the fence.
-//   - No member leads, and all four report their term and last position. The floor is the highest position.
+//   - No member leads, and all four report their term and last position, twice in a row from the same processes, so that
+//     the reports cover one moment's disks. The floor is the highest position.
 //     This tolerates two damaged disks. Five empty disks found the group in the same way.
 const (
 	recoveryRequestTicks = 2
@@ -31,11 +32,13 @@ const (
 )
 
 type recovery struct {
-	nonce     uint64
-	reports   [layout.ReplicaCount]*recoveryReport
-	isTrusted bool
-	hasFloor  bool
-	floor     position
+	nonce   uint64
+	reports [layout.ReplicaCount]*recoveryReport
+	// incarnations are those of the reporting processes, in this round of reports and in the last complete one.
+	incarnations, previousIncarnations [layout.ReplicaCount]uint64
+	isTrusted                          bool
+	hasFloor                           bool
+	floor                              position
 	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             position
@@ -67,17 +70,21 @@ func (g *raftGroup) tickRecovery() {
 	case r == nil:
 	case !r.hasFloor:
 		if g.host.tickCount%recoveryRequestTicks == 0 {
-			for member := range g.Members {
-				if member != g.self {
-					g.sendToMember(member, newPayload(message.RecoveryRequest, g.ID, 8, r.nonce))
-				}
-			}
+			g.requestReports()
 		}
 	case r.lastPosition != g.log.getLast():
 		r.lastPosition, r.progressTick = g.log.getLast(), g.host.tickCount
 	case g.host.tickCount-r.progressTick > recoveryRestartTicks:
 		// The holder of the floor has lost it, or the leader that committed the fence is unreachable.
 		g.startRecovery()
+	}
+}
+
+func (g *raftGroup) requestReports() {
+	for member := range g.Members {
+		if member != g.self {
+			g.sendToMember(member, newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce))
+		}
 	}
 }
 
@@ -111,7 +118,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	}
 	g.processReady(now) // The report must include what raft has accepted but not yet handed over.
 	last, isLeader := g.log.getLast(), g.role == raft.StateLeader
-	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8, nonce, g.log.hardState.Term, last.term, last.index, encodeBool(isLeader)))
+	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8, nonce, g.log.hardState.Term, last.term, last.index, encodeBool(isLeader), g.host.incarnation))
 	switch f := &g.peers[member].fence; {
 	case !isLeader:
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
@@ -183,8 +190,8 @@ func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
 	nonce := reader.ReadUint()
 	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, isLeader: reader.ReadBool()}
-	if g.isAwaitingFloor(nonce, reader) {
-		g.recovery.reports[member] = report
+	if incarnation := reader.ReadUint(); g.isAwaitingFloor(nonce, reader) {
+		g.recovery.reports[member], g.recovery.incarnations[member] = report, incarnation
 		g.adoptReports()
 	}
 }
@@ -232,8 +239,15 @@ func (g *raftGroup) evaluateReports() (term uint64, floor position, waitingFor s
 }
 
 func (g *raftGroup) adoptReports() {
-	if term, floor, waitingFor := g.evaluateReports(); waitingFor == "" {
+	r := g.recovery
+	switch term, floor, waitingFor := g.evaluateReports(); {
+	case waitingFor != "":
+	case r.isTrusted || r.incarnations == r.previousIncarnations:
 		g.adoptFloor(max(term, 1), floor)
+	default:
+		// Each holder of an entry may have reported while it was the damaged one, at different times.
+		*r = recovery{nonce: g.host.Random.Uint64(), previousIncarnations: r.incarnations}
+		g.requestReports()
 	}
 }
 
