@@ -37,7 +37,7 @@ func FuzzReadRequests(f *testing.F) {
 		requester := NewRequester(outbox)
 		for caller, request := range ReadRequests(0, reader) {
 			requester.Request(message.Address{}, caller.ID, request)
-			items = append(items, fmt.Sprint(caller, request))
+			items = append(items, fmt.Sprintf("%v %x", caller, request))
 		}
 		requester.Flush()
 		return items

@@ -166,7 +166,9 @@ func TestRefusalAfterLostAnswerIsNotADecline(t *testing.T) {
 		}
 		checkout := s.send(s.newCheckout("key", 1))
 		s.runFor(50 * time.Millisecond)
-		s.restartNodes(false, s.getLeader(orderGroup))
+		leader := s.getLeader(orderGroup)
+		s.restartNodes(false, leader)
+		leader.blockActors(forever, message.ReplicationPort) // It must not win the next election.
 		s.runUntil("a refusal", func() bool { return isRefused })
 		s.network.intercept = nil
 		s.awaitOutcome(checkout, schema.OK)

@@ -130,8 +130,12 @@ func (p *process) openDisk(options *engine.Options) error {
 		return err
 	}
 	for _, group := range p.hosted {
-		p.isVerified[group.ID] = storedLogs[group.ID].HardState.IsVerified
-		p.observeDurableEntries(group.ID, storedLogs[group.ID].Entries)
+		stored := storedLogs[group.ID]
+		p.logs[group.ID] = logView{
+			isVerified: stored.HardState.IsVerified, lastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
+			commitIndexAtStart: uint64(len(p.groups[group.ID].committed)),
+		}
+		p.observeDurableEntries(group.ID, stored.Entries)
 	}
 	options.Log, options.StoredLogs = observedLog{log, p}, storedLogs
 	return nil
@@ -169,23 +173,43 @@ func (l observedLog) Append(records []wal.Record) error {
 	if err := l.Log.Append(records); err != nil {
 		return err
 	}
-	p := l.process
 	for _, record := range records {
-		p.observeDurableEntries(record.Group, record.Entries)
-		isVerified := record.HardState.IsVerified
-		if isVerified {
-			delete(p.disk.isDamaged, record.Group)
-		}
-		switch {
-		case !isVerified || p.isVerified[record.Group]:
-		case p.hasReceivedFence[record.Group]:
-			p.counters["recoveries by a fence"]++
-		case p.startCount > 1 && len(p.groups[record.Group].committed) > 0: // Otherwise the group is being founded.
-			p.counters["recoveries by reports"]++
-		}
-		p.isVerified[record.Group] = isVerified
+		l.process.observeRecord(record)
 	}
 	return nil
+}
+
+// logView is the durable state of one group's log in one process.
+type logView struct {
+	isVerified, hasReceivedFence bool
+	lastIndex                    uint64
+	// commitIndexAtStart is the group's when the process started. Verification must restore the log up to there.
+	commitIndexAtStart uint64
+}
+
+func (p *process) observeRecord(record wal.Record) {
+	view := &p.logs[record.Group]
+	if record.IsReset {
+		view.lastIndex = record.ResetIndex
+	}
+	if len(record.Entries) > 0 {
+		view.lastIndex = record.Entries[len(record.Entries)-1].Index
+	}
+	p.observeDurableEntries(record.Group, record.Entries)
+	wasVerified := view.isVerified
+	if view.isVerified = record.HardState.IsVerified; view.isVerified {
+		delete(p.disk.isDamaged, record.Group)
+	}
+	switch {
+	case wasVerified || !view.isVerified:
+	case view.lastIndex < view.commitIndexAtStart:
+		failf("early verification: the log of group %d on node %d ends at index %d, and index %d was committed before it started",
+			record.Group, p.id, view.lastIndex, view.commitIndexAtStart)
+	case view.hasReceivedFence:
+		p.counters["recoveries by a fence"]++
+	case view.commitIndexAtStart > 0: // Otherwise the group is being founded.
+		p.counters["recoveries by reports"]++
+	}
 }
 
 type randomReader struct{ random *rand.Rand }

@@ -24,7 +24,8 @@ var faultTypes = []func(*fault){
 	(*fault).killNodes, (*fault).killNodes, (*fault).rebootNodes, (*fault).rebootNodes, (*fault).damageNodes, (*fault).damageNodes,
 	(*fault).partitionNodes, (*fault).partitionNodes, (*fault).disturbLinks, (*fault).degradeNetwork, (*fault).pauseNodes,
 	(*fault).delayActor, (*fault).stallDisks, (*fault).drainNode, (*fault).holdDecisions, (*fault).advanceClock,
-	(*fault).eraseCommitHolder, (*fault).eraseSenderAfterReply, (*fault).reportFalsePeerDown,
+	(*fault).eraseCommitHolder, (*fault).eraseSenderAfterReply, (*fault).reportFalsePeerDown, (*fault).delayVotes, (*fault).eraseCandidate,
+	(*fault).readFromDeposedLeader,
 }
 
 // injectRound injects faults while the requests of a round are in flight, and then lets a random time pass.
@@ -174,6 +175,12 @@ func (f *fault) disturbLinks() {
 	}
 }
 
+// delayVotes briefly holds back one inventory group's replies, so that attempts finish in another order than they started.
+func (f *fault) delayVotes() {
+	f.delayLinks([]*node{f.getLeader(drawElement(f.random, f.layout.ListGroups(layout.Inventory)...).ID)}, f.nodes, f.drawDuration(10*f.getCommitTime()))
+	f.workload.startRound()
+}
+
 func (f *fault) degradeNetwork() {
 	n := &f.network
 	n.lossPercent, n.duplicatePercent, n.longDelayPercent = drawElement(f.random, 0, 5, 30), drawElement(f.random, 0, 30), drawElement(f.random, 0, 10, 40)
@@ -192,6 +199,18 @@ func (f *fault) delayActor() {
 	for _, n := range f.drawVictims() {
 		n.blockActors(f.duration, port)
 	}
+}
+
+// readFromDeposedLeader isolates a leader whose Raft host is paused, and reads there after writes at its successor.
+func (f *fault) readFromDeposedLeader() {
+	const failoverTime = 300 * time.Millisecond
+	leader, duration := f.members[:1], failoverTime+f.drawDuration(failoverTime)+10*f.getCommitTime()
+	leader[0].blockActors(duration, message.ReplicationPort)
+	f.splitNetwork(leader, f.nodes, duration)
+	f.runFor(failoverTime)
+	f.workload.startRound()
+	f.runFor(duration - failoverTime - time.Millisecond)
+	f.workload.readRecentWrites(leader[0])
 }
 
 func (f *fault) stallDisks() {
@@ -232,10 +251,7 @@ func (f *fault) advanceClock() {
 }
 
 func (f *fault) reportFalsePeerDown() {
-	for _, n := range f.drawVictims() {
-		n.postEvent(message.ReplicationPort, message.PeerDown{Node: f.members[0].id})
-	}
-	for _, n := range f.members[2:] {
+	for _, n := range f.members[1+f.random.IntN(3):] {
 		n.postEvent(message.ReplicationPort, message.PeerDown{Node: f.members[0].id})
 	}
 }
@@ -279,6 +295,22 @@ func (f *fault) eraseSenderAfterReply() {
 	f.delayLinks(victims, f.members, 0)
 	f.duration /= 10
 	for _, n := range victims {
+		f.damageNode(n)
+	}
+}
+
+// eraseCandidate interrupts an election: it holds back one step of its messages, and damages two members meanwhile.
+func (f *fault) eraseCandidate() {
+	for _, n := range f.members {
+		n.disk.takeBackup()
+	}
+	f.reportFalsePeerDown()
+	f.runFor(f.drawDuration(f.getCommitTime()))
+	f.delayLinks(f.members, f.members, drawElement(f.random, f.duration, f.drawDuration(maxDelayAfterRestart)))
+	f.runFor(f.drawDuration(f.linkDelay + 2*f.syncDelay))
+	f.delayLinks(f.members, f.members, 0)
+	f.duration /= 50
+	for _, n := range f.members[layout.ReplicaCount-maxDamagedCount:] {
 		f.damageNode(n)
 	}
 }

@@ -160,9 +160,10 @@ func (c *checker) newCustomerTransition(customer *object, o *outcome) transition
 // the SKU can have had during the request. The limit and the orders belong to different objects.
 func (c *checker) newLimitCheck(customer *object, o *outcome) transition {
 	var skus [][]byte
-	if o.Code == schema.OK {
+	switch o.Code {
+	case schema.OK:
 		skus = o.listSKUs()
-	} else if o.Code == schema.PurchaseLimitExceeded {
+	case schema.PurchaseLimitExceeded:
 		skus = [][]byte{o.SKU}
 	}
 	lowest, highest := make([]int64, len(skus)), make([]int64, len(skus))

@@ -20,8 +20,10 @@ type mutation struct {
 
 // directedTests has the scenarios for the mutations that random seeds detect too rarely for a quick test.
 var directedTests = map[string]string{
-	"recovery by key":               "TestRecoveryLooksUpTheAttemptAndNotItsKey",
-	"commits out of customer order": "TestCustomerCommitsInPrepareOrder",
+	"recovery by key":                   "TestRecoveryLooksUpTheAttemptAndNotItsKey",
+	"a floor from one round of reports": "TestReportsFromDifferentTimesGiveNoFloor",
+	"a vote for another campaign":       "TestVoteForForgottenCampaignIsNotCounted",
+	"commits out of customer order":     "TestCustomerCommitsInPrepareOrder",
 }
 
 const wrongResult = `not linearizable|missing effect|charge without an order|not conserved|lost outcome|changed outcome|repeated effect`
@@ -75,7 +77,7 @@ var mutations = []mutation{
 		"a vote from a wiped disk", "replication/recovery.go",
 		`case !r.hasFloor:`, `case !r.hasFloor && g.log.getLast().index == 0 && g.host.tickCount > 8:
 			g.adoptFloor(1, position{})
-		case !r.hasFloor:`, `lost commit|two leaders`,
+		case !r.hasFloor:`, `early verification|lost commit|two leaders`,
 	},
 	{
 		"a vote below the floor", "replication/recovery.go",
@@ -83,11 +85,17 @@ var mutations = []mutation{
 	},
 	{
 		"a floor from two reports", "replication/recovery.go",
-		`case silentMembers != nil:`, `case len(silentMembers) > 2:`, `lost commit|two leaders`,
+		`case silentMembers != nil:`, `case len(silentMembers) > 2:`, `early verification`,
+	},
+	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations`, `true`, `early verification`},
+	{"a vote for another campaign", "replication/group.go", `m.GetCommit\(\) != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
+	{
+		"an unconfirmed read at a coordinator", "coordinator/request.go",
+		`l.confirmRead\(caller, func\(time.Time\) \{ (l.responder.Respond\(caller, l.table.Read\(encoded\)\)) \}\)`, `${1}`, wrongResult,
 	},
 	{
-		"an unconfirmed read", "coordinator/request.go",
-		`l.confirmRead\(caller, func\(time.Time\) \{ (l.responder.Respond\(caller, l.table.Read\(encoded\)\)) \}\)`, `${1}`, wrongResult,
+		"an unconfirmed read at a participant", "participant/reads.go",
+		`p.leader.proposer.ConfirmRead\(`, `func(callback func(time.Time, bool)) { callback(time.Time{}, true) }(`, wrongResult,
 	},
 	{"a decline on contention", "participant/prepare.go", `case amount > possible:`, `case amount > certain:`, `not linearizable`},
 	{"commits out of customer order", "coordinator/decision.go", `\(a.code != schema.OK \|\| a.predecessorCount == 0\)`, `true`, `not linearizable`},

@@ -51,7 +51,7 @@ func (p *packet) execute() {
 	}
 	if message.Type(p.message.Payload[0]) == message.RecoveryFence {
 		_, reader := p.message.Open()
-		n.process.hasReceivedFence[reader.ReadUint()] = true
+		n.process.logs[reader.ReadUint()].hasReceivedFence = true
 	}
 	n.process.deliver(p.message)
 }

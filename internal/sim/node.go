@@ -25,7 +25,6 @@ type node struct {
 	hosted      []*layout.Group
 	disk        disk
 	clockOffset time.Duration
-	startCount  int
 	process     *process // nil while the node is down
 }
 
@@ -37,8 +36,7 @@ type process struct {
 	drivers  []*driver
 	replicas []*replication.Replica
 	stores   []*observedStore
-	// isVerified and hasReceivedFence identify the recovery path of each replica.
-	isVerified, hasReceivedFence []bool
+	logs     []logView
 }
 
 func newNode(s *simulation, id layout.NodeID) *node {
@@ -59,7 +57,7 @@ func (n *node) startProcess() {
 	p := &process{
 		node: n, startedAt: n.now, drivers: make([]*driver, message.GetGroupPort(layout.GroupID(groupCount))),
 		replicas: make([]*replication.Replica, groupCount), stores: make([]*observedStore, groupCount),
-		isVerified: make([]bool, groupCount), hasReceivedFence: make([]bool, groupCount),
+		logs: make([]logView, groupCount),
 	}
 	options := engine.Options{
 		Layout: n.layout, Node: n.id, Stores: map[layout.GroupID]state.Store{}, Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
@@ -78,7 +76,6 @@ func (n *node) startProcess() {
 		failf("node %d cannot start: %v", n.id, err)
 	}
 	n.process = p
-	n.startCount++
 	for _, replica := range e.Replicas {
 		p.replicas[replica.Group.ID], p.getDriver(message.GetGroupPort(replica.Group.ID)).replica = replica, replica
 		p.checkReplicaState(replica)
@@ -154,7 +151,7 @@ func (n *node) getStatus(group layout.GroupID) control.GroupStatus {
 	return n.process.replicas[group].GetStatus(n.readClock())
 }
 
-func (p *process) isRunning() bool { return p.node.process == p }
+func (p *process) isRunning() bool { return p.process == p }
 
 func (p *process) getDriver(port message.Port) *driver {
 	if p.drivers[port] == nil {

@@ -55,7 +55,7 @@ func encodeCanonical(r schema.Request) string {
 	}
 	slices.Sort(lines)
 	r.Cart.Lines = nil
-	return fmt.Sprint(r.Append(nil), lines)
+	return fmt.Sprintf("%x %v", r.Append(nil), lines)
 }
 
 func (o *outcome) String() string {

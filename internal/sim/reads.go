@@ -30,6 +30,32 @@ func (w *workload) startRead(onDone func()) {
 	}
 }
 
+func (w *workload) startCustomerRead(onDone func()) {
+	operation := drawElement(w.random, schema.GetRow, schema.ListCharges, schema.ListOrders, schema.ListOrders)
+	switch body := (schema.Request{Operation: operation, Owner: w.customers[0], Limit: schema.MaxPageSize}); operation {
+	case schema.GetRow:
+		w.sendOnce(w.newOwnedRequest(layout.Payment, body), onDone)
+	case schema.ListCharges:
+		w.recordListing(w.newOwnedRequest(layout.Payment, body), onDone)
+	default:
+		w.recordListing(w.newOwnedRequest(layout.Order, body), onDone)
+	}
+}
+
+// readRecentWrites reads the latest keys and the busiest rows at one node.
+func (w *workload) readRecentWrites(n *node) {
+	gateways := w.history.gateways
+	w.history.gateways = []*node{n}
+	for _, r := range w.keyed[max(0, len(w.keyed)-3):] {
+		if r.Operation != schema.Adjustment {
+			w.sendOnce(w.newOwnedRequest(layout.Order, schema.Request{Operation: schema.GetOutcome, Owner: r.Owner, Key: r.Key}), func() {})
+		}
+	}
+	w.sendOnce(w.newOwnedRequest(layout.Payment, schema.Request{Operation: schema.GetRow, Owner: w.customers[0]}), func() {})
+	w.sendOnce(w.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.GetRow, Owner: w.skus[0].Name}), func() {})
+	w.history.gateways = gateways
+}
+
 // newOrderRead reads a recent order or charge, or guesses the ID of one that may be in flight.
 func (w *workload) newOrderRead() *request {
 	id := w.orders[max(0, len(w.orders)-1-w.random.IntN(2))].id

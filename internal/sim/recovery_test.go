@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/replication"
@@ -91,6 +93,110 @@ func TestAcknowledgementFromBeforeTheFenceDoesNotStallRecovery(t *testing.T) {
 		s.runUntil("the verification", func() bool { return !victim.isRecovering() })
 		requireEqual("the number of fences", fenceCount, 1)
 	})
+}
+
+// transferLeadership gives candidate the message with which the order group's leader hands over.
+func (s *scenario) transferLeadership(candidate *node) {
+	payload := codec.AppendUint([]byte{byte(message.Raft), byte(orderGroup), byte(pb.MsgTimeoutNow)}, s.groups[orderGroup].term)
+	candidate.process.deliver(message.Message{
+		From: message.Address{Node: s.getLeader(orderGroup).id}, To: message.Address{Node: candidate.id}, Payload: append(payload, make([]byte, 6)...),
+	})
+}
+
+// captureAndRollBack withholds all that a node sends until it sends a messageType to receiver, and then rolls back its
+// disk. It returns that message once the node is verified again.
+func (s *scenario) captureAndRollBack(n, receiver *node, messageType pb.MessageType) message.Message {
+	isAwaited := func(m message.Message) bool {
+		return m.To.Node == receiver.id && isRaftMessage(m, orderGroup, messageType)
+	}
+	s.holdMessages(func(m message.Message) bool { return m.From.Node == n.id })
+	s.runUntil(messageType.String(), func() bool { return slices.ContainsFunc(s.held, isAwaited) })
+	captured := s.held[slices.IndexFunc(s.held, isAwaited)]
+	s.held, s.network.intercept = nil, nil
+	s.rollBack(n)
+	s.splitNetwork([]*node{n}, s.nodes, 0)
+	s.runUntil("the verification", func() bool { return !n.disk.isDamaged[orderGroup] })
+	return captured
+}
+
+// A candidate forgets its campaign, and a voter then grants that campaign's delayed request and forgets its vote.
+// The delayed vote arrives when the candidate, now without a committed checkout, campaigns in the same term again.
+func TestVoteForForgottenCampaignIsNotCounted(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.listMembers(orderGroup)
+		candidate, voter, lagging := members[1], members[2], members[3]
+		candidate.disk.takeBackup()
+		voter.disk.takeBackup()
+		s.splitNetwork([]*node{voter}, s.nodes, forever)
+		s.transferLeadership(candidate)
+		voteRequest := s.captureAndRollBack(candidate, voter, pb.MsgVote)
+		voter.process.deliver(voteRequest)
+		vote := s.captureAndRollBack(voter, candidate, pb.MsgVoteResp)
+		s.healAndSettle()
+
+		minority, term := []*node{candidate, lagging}, s.groups[orderGroup].term
+		s.splitNetwork(minority, s.listOtherNodes(minority), forever)
+		s.awaitOutcome(s.send(s.newCheckout("key", 1)), schema.OK)
+		s.transferLeadership(candidate)
+		s.runFor(10 * time.Millisecond)
+		requireEqual("the state of the candidate", candidate.getStatus(orderGroup).State, "candidate")
+		candidate.process.deliver(vote)
+		s.runFor(10 * time.Millisecond)
+		requireEqual("the term of the last leader", s.groups[orderGroup].term, term)
+		s.requireSold(1)
+	})
+}
+
+// A checkout's three holders are all rolled back, never more than two at a time. The first one hears from the second
+// while that is damaged, and from the third after the second has recovered and the third is damaged.
+func TestReportsFromDifferentTimesGiveNoFloor(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.listMembers(orderGroup)
+		holders, others := members[:quorumSize], members[quorumSize:]
+		third, first, second := holders[0], holders[1], holders[2]
+		for _, n := range holders {
+			n.disk.takeBackup()
+		}
+		s.splitNetwork(holders, others, forever)
+		s.awaitOutcome(s.send(s.newCheckout("key", 1)), schema.OK)
+		s.restartNodes(false, third)
+		connectOnly := func(nodes ...*node) {
+			s.splitNetwork(members, members, forever)
+			s.splitNetwork(nodes, nodes, 0)
+		}
+		connectOnly(first, second, others[0], others[1])
+		s.rollBack(first)
+		s.rollBack(second)
+		s.runFor(200 * time.Millisecond)
+
+		connectOnly(second, third, others[0], others[1])
+		s.splitNetwork([]*node{second}, []*node{first}, 0)
+		electionAt := s.now + 200*time.Millisecond // The second holder first gets its floor from reports.
+		s.holdMessages(func(m message.Message) bool {
+			messageType, _ := m.Open()
+			return (messageType == message.RecoveryReport && m.To.Node == first.id) ||
+				(isRaftMessage(m, orderGroup, pb.MsgPreVote) && s.now < electionAt) ||
+				(isRaftMessage(m, orderGroup, pb.MsgApp) && m.To.Node != second.id)
+		})
+		s.runUntil("the second holder's verification", func() bool { return !second.disk.isDamaged[orderGroup] })
+		s.held, s.network.intercept = nil, nil
+		connectOnly(first, third)
+		s.rollBack(third)
+		s.runFor(200 * time.Millisecond)
+
+		term := s.groups[orderGroup].term
+		connectOnly(first, others[0], others[1])
+		s.runFor(2 * time.Second)
+		requireEqual("the term of the last leader", s.groups[orderGroup].term, term)
+		s.requireSold(1)
+	})
+}
+
+func (s *scenario) rollBack(n *node) {
+	requireEqual("whether the fault model allows the damage", n.canDamage(), true)
+	n.stopProcess(false)
+	n.damageDisk(rolledBack, rolledBack)
+	n.startProcess()
 }
 
 func TestBlockedIdleLeaderHandsOver(t *testing.T) {

@@ -24,7 +24,7 @@ var (
 	isTracing       = flag.Bool("trace-steps", false, "print every step of one seed or scenario")
 )
 
-const fixedSeedCount = 600
+const fixedSeedCount = 1000
 
 func TestMain(m *testing.M) {
 	// A run's live heap is a few MiB, so the default setting would spend most of the time collecting.

@@ -29,6 +29,8 @@ type workload struct {
 	idleWriterCount, idleReaderCount int
 	// extremePercent is the share of amounts near schema.MaxAmount.
 	extremePercent int
+	// isReadHeavy adds readers, and aims them at the first customer, to expose the order of that customer's commits.
+	isReadHeavy bool
 
 	keyed  []*request
 	orders []knownOrder
@@ -53,6 +55,9 @@ func newWorkload(s *simulation) *workload {
 	w := &workload{
 		simulation: s, idleWriterCount: 2 + s.random.IntN(5), idleReaderCount: 1 + s.random.IntN(3),
 		extremePercent: drawElement(s.random, 0, 0, 0, 30), feeds: make([]feed, s.groupCounts[layout.Order]),
+	}
+	if w.isReadHeavy = s.drawChance(20); w.isReadHeavy {
+		w.idleReaderCount += 3
 	}
 	for count := drawElement(s.random, 1, 2, 3, 5); len(w.customers) < count; {
 		// Distinct slots let an order ID identify its customer.
@@ -122,22 +127,26 @@ func (w *workload) newAccountCreation(first []byte) *request {
 // startRound makes each idle client send a few requests, one after the other.
 func (w *workload) startRound() {
 	for range w.idleWriterCount {
-		w.runClient(&w.idleWriterCount, w.startWrite)
+		w.runClient(&w.idleWriterCount, w.startWrite, 50)
 	}
 	for range w.idleReaderCount {
-		w.runClient(&w.idleReaderCount, w.startRead)
+		if w.isReadHeavy {
+			w.runClient(&w.idleReaderCount, w.startCustomerRead, 75)
+		} else {
+			w.runClient(&w.idleReaderCount, w.startRead, 50)
+		}
 	}
 }
 
-func (w *workload) runClient(idleCount *int, start func(onDone func())) {
+func (w *workload) runClient(idleCount *int, start func(onDone func()), continuePercent int) {
 	*idleCount--
 	w.schedule(w.drawDuration(2*w.getCommitTime()), func() {
 		if w.history.areClientsStopped {
 			return
 		}
 		start(func() {
-			if *idleCount++; w.drawChance(50) {
-				w.runClient(idleCount, start)
+			if *idleCount++; w.drawChance(continuePercent) {
+				w.runClient(idleCount, start, continuePercent)
 			}
 		})
 	})
