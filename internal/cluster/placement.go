@@ -62,7 +62,11 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 			})
 		}
 	}
-	sortMembersByPreference(nodes, groups)
+	var leaderZone string
+	if len(orderSets) == 1 && len(paymentSets) == 1 {
+		leaderZone = findLargestZone(nodes)
+	}
+	sortMembersByPreference(nodes, groups, leaderZone)
 	return groups, nil
 }
 
@@ -94,9 +98,25 @@ func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 	return sets, nil
 }
 
+// findLargestZone returns the first zone with the most nodes that store data.
+func findLargestZone(nodes []Node) (largest string) {
+	countsByZone := map[string]int{}
+	for _, node := range nodes {
+		if node.Role != RoleGateway {
+			if countsByZone[node.Zone]++; countsByZone[node.Zone] > countsByZone[largest] {
+				largest = node.Zone
+			}
+		}
+	}
+	return largest
+}
+
 // sortMembersByPreference selects every group's first choice of leader, then every group's second choice, and so on.
 // Each choice is the least selected node, so leaders stay spread after a failover too.
-func sortMembersByPreference(nodes []Node, groups []layout.Group) {
+//
+// First choices are limited to leaderZone if it has a member. That removes one of a checkout's four round trips between
+// zones, which is worth more than balance in the smallest cluster (journal/leader-placement.md).
+func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone string) {
 	type databaseZone struct{ role, zone string }
 	countsByNode := make([]int, len(nodes))
 	countsByZone := map[databaseZone]int{}
@@ -106,7 +126,7 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group) {
 			members := groups[i].Members[:]
 			// The successor should survive the loss of the leader's zone.
 			getPenalty := func(id layout.NodeID) int {
-				if rank == 1 && nodes[id].Zone == nodes[members[0]].Zone {
+				if zone := nodes[id].Zone; (rank == 0 && zone != leaderZone) || (rank == 1 && zone == nodes[members[0]].Zone) {
 					return 1
 				}
 				return 0

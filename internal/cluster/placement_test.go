@@ -25,8 +25,26 @@ func buildTestTopology(orderNodeCount, paymentNodeCount, nodesPerHost int) Topol
 	return topology
 }
 
+func TestSmallestClusterLeadsFromOneZone(t *testing.T) {
+	nodes := buildTestTopology(5, 5, 1).Nodes
+	groups, err := placeGroups(nodes, GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaderZone, groupCountsByLeader := nodes[groups[0].Members[0]].Zone, map[layout.NodeID]int{}
+	for _, group := range groups {
+		if leader, successor := nodes[group.Members[0]], nodes[group.Members[1]]; leader.Zone != leaderZone || successor.Zone == leaderZone {
+			t.Errorf("group %s has its leader in zone %s and its successor in %s; expected only the leader in %s", group.Name, leader.Zone, successor.Zone, leaderZone)
+		}
+		groupCountsByLeader[group.Members[0]]++
+	}
+	if counts := slices.Sorted(maps.Values(groupCountsByLeader)); !slices.Equal(counts, []int{1, 1, 2, 2}) {
+		t.Errorf("the leading nodes have %v groups, expected [1 1 2 2]", counts)
+	}
+}
+
 func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
-	for _, size := range [][3]int{{5, 5, 1}, {10, 5, 1}, {10, 10, 2}, {25, 25, 5}, {35, 15, 3}, {500, 500, 8}} {
+	for _, size := range [][3]int{{10, 5, 1}, {10, 10, 2}, {25, 25, 5}, {35, 15, 3}, {500, 500, 8}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			nodes := buildTestTopology(size[0], size[1], size[2]).Nodes
 			groups, err := placeGroups(nodes, GroupCounts{OrderGroups: 2 * size[0] / 5, InventoryGroups: 1, PaymentGroups: 2 * size[1] / 5})
