@@ -164,7 +164,8 @@ func (n *supervisedNode) changeDisk(disk Disk) error {
 	directory := n.cluster.GetDataDirectory(n.name)
 	switch disk {
 	case EmptyDisk:
-		return os.RemoveAll(directory)
+		// The next fault can arrive before the new process has created the directory.
+		return errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o700))
 	case OldDisk:
 		return replaceDirectory(directory, n.getSavedDirectory())
 	case CorruptDisk:
