@@ -76,10 +76,25 @@ func (n *node) flushQueue() {
 	}
 }
 
-// deliverBatch makes one attempt, and routes the items that need another one again.
+// deliverBatch makes one attempt, and routes the items that need another one again. A batch mixes new checkouts with
+// retries, so each attempt count has its own backoff.
 func (n *node) deliverBatch(items []*Submission) {
-	for _, s := range n.client.sendBatch(context.Background(), n, items) {
-		n.client.route(s.hash, n).enqueue(s)
+	c := n.client
+	retries, isShed := c.sendBatch(context.Background(), n, items)
+	if len(retries) == 0 {
+		return
+	}
+	retriesByAttemptCount := map[int][]*Submission{}
+	for _, s := range retries {
+		retriesByAttemptCount[s.attemptCount] = append(retriesByAttemptCount[s.attemptCount], s)
+	}
+	for attemptCount, group := range retriesByAttemptCount {
+		go func() {
+			_ = c.sleep(context.Background(), getBackoff(attemptCount, isShed)) // The next attempt reports a cancellation.
+			for _, s := range group {
+				c.route(s.hash, n).enqueue(s)
+			}
+		}()
 	}
 }
 
@@ -120,11 +135,11 @@ func (q *batchQueue) cancelBatches() {
 	}
 }
 
-// sendBatch makes one attempt and finishes the items that need no other. It returns the rest after their backoff.
-func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submission) (retries []*Submission) {
+// sendBatch makes one attempt and finishes the items that need no other. It returns the rest.
+func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submission) (retries []*Submission, isShed bool) {
 	buffers := batchBufferPool.Get().(*batchBuffers) //nolint:errcheck // The pool holds one type.
 	batchErr := c.exchangeBatch(ctx, target, items, buffers)
-	now, isShed, fewestAttempts := time.Now(), false, items[0].attemptCount+1
+	now := time.Now()
 	for i, s := range items {
 		s.attemptCount++
 		cause := batchErr
@@ -151,16 +166,13 @@ func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submissio
 		} else if s.ctx != nil && s.ctx.Err() != nil {
 			cause = s.ctx.Err()
 		} else if !now.After(s.deadline) {
-			retries, fewestAttempts = append(retries, s), min(fewestAttempts, s.attemptCount)
+			retries = append(retries, s)
 			continue
 		}
 		s.finish(Reply{Err: &UnknownOutcomeError{Cause: cause}})
 	}
 	batchBufferPool.Put(buffers)
-	if len(retries) > 0 {
-		_ = c.sleep(ctx, getBackoff(fewestAttempts, isShed)) // The next attempt reports a cancellation.
-	}
-	return retries
+	return retries, isShed
 }
 
 // exchangeBatch sets buffers.replies to one reply per item, or returns an error.

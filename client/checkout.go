@@ -150,7 +150,10 @@ func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest)
 	sendItems := func(target *node, items []*Submission) {
 		senders.Go(func() {
 			for len(items) > 0 {
-				items = c.sendBatch(ctx, target, items)
+				var isShed bool
+				if items, isShed = c.sendBatch(ctx, target, items); len(items) > 0 {
+					_ = c.sleep(ctx, getBackoff(items[0].attemptCount, isShed)) // The next attempt reports a cancellation.
+				}
 				target = c.selectEndpoint(target)
 			}
 		})

@@ -222,7 +222,7 @@ func TestBatchLeavesPausedLeaderOf200Groups(t *testing.T) {
 	for i := range addresses {
 		addresses[i] = strings.TrimPrefix(startServer(t, serve(i)), "http://")
 	}
-	c := newClient(t, client.Config{Endpoints: []string{"http://" + addresses[1]}, BatchSize: 10, AttemptTimeout: time.Hour})
+	c := newClient(t, client.Config{Endpoints: []string{"http://" + addresses[1]}, BatchSize: 1000, BatchDelay: 20 * time.Millisecond, AttemptTimeout: time.Hour})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	getServingNode := func() string {
@@ -236,7 +236,15 @@ func TestBatchLeavesPausedLeaderOf200Groups(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	isPaused.Store(true)
-	if node := getServingNode(); node != "node-1" {
-		t.Fatalf("%s answered, expected the new leader", node)
+	// Checkouts keep arriving, so some are queued for the paused node when the client learns of the new leader.
+	var checkouts sync.WaitGroup
+	for range 300 {
+		checkouts.Go(func() {
+			if order, err := c.Checkout(ctx, newCheckout("key")); err != nil || order.OrderID != "node-1" {
+				t.Errorf("got order %v and error %v, expected an answer of the new leader", order, err)
+			}
+		})
+		time.Sleep(time.Millisecond)
 	}
+	checkouts.Wait()
 }

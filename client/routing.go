@@ -129,16 +129,32 @@ func (c *Client) refreshLeaders(table *routeTable, source *node) {
 	if routing == nil {
 		return
 	}
+	var deposed []*node
 	for _, route := range routing.Groups {
 		group := table.byName[route.Group]
 		if group == nil || !slices.Contains(group.members, source) || !slices.Contains(route.APIAddresses, route.LeaderAPIAddress) {
 			continue
 		}
 		leader := c.getNode(source.scheme, route.LeaderAPIAddress)
-		if previous := group.leader.Swap(leader); previous != leader && previous.queue.hasStalledBatch(time.Now()) {
-			// The previous leader is paused or cut off: resend now, not when the attempts time out.
-			previous.avoid()
-			previous.queue.cancelBatches()
+		if previous := group.leader.Swap(leader); previous != leader && !slices.Contains(deposed, previous) {
+			deposed = append(deposed, previous)
+			go c.watchDeposedLeader(previous)
+		}
+	}
+}
+
+// watchDeposedLeader resends the batches of a paused or cut-off leader before their attempts time out. One check
+// is not enough: the last batches routed to it may still be queued, or be younger than stallThreshold.
+func (c *Client) watchDeposedLeader(n *node) {
+	isStalled := false
+	for deadline := time.Now().Add(c.config.AttemptTimeout); time.Now().Before(deadline); {
+		if n.queue.hasStalledBatch(time.Now()) || isStalled && n.isAvoided.Load() {
+			isStalled = true
+			n.avoid()
+			n.queue.cancelBatches()
+		}
+		if c.sleep(c.lifetime, maintenanceInterval) != nil {
+			return
 		}
 	}
 }

@@ -38,7 +38,8 @@ type Options struct {
 	OrderNodeCount, PaymentNodeCount, GatewayNodeCount int
 	cluster.GroupCounts
 	ZoneRoundTrip time.Duration
-	// CoreCount, if positive, restricts all nodes together to that many cores by CPU affinity. It needs Linux.
+	// CoreCount, if positive, restricts all nodes together to that many cores by CPU affinity, and until Close this
+	// process to the remaining cores, if there are any. It needs Linux.
 	CoreCount int
 	// OnUnexpectedExit, if set, is called when a node exits by itself.
 	OnUnexpectedExit func(error)
@@ -52,7 +53,8 @@ type Cluster struct {
 	IsRestarted bool
 
 	options      Options
-	coreCount    int // fixed at Start, because a load generator in this process may lower GOMAXPROCS
+	coreCount    int              // fixed at Start, because a load generator in this process may lower GOMAXPROCS
+	cores        *coreReservation // nil without Options.CoreCount
 	runDirectory string
 	lockFile     *os.File
 	server       *http.Server
@@ -115,6 +117,11 @@ func (c *Cluster) startAll() (err error) {
 	if c.options.Binary == "" {
 		if c.options.Binary, err = os.Executable(); err != nil {
 			return err
+		}
+	}
+	if c.options.CoreCount > 0 {
+		if c.cores, err = reserveCores(c.options.CoreCount); err != nil {
+			return fmt.Errorf("reserve %d cores for the nodes: %w", c.options.CoreCount, err)
 		}
 	}
 	if err := c.openDirectory(); err != nil {
@@ -248,6 +255,7 @@ func (c *Cluster) Close() (err error) {
 			stops.Go(node.close)
 		}
 		stops.Wait()
+		err = errors.Join(err, c.cores.release())
 		if c.options.Directory == "" {
 			err = errors.Join(err, os.RemoveAll(c.runDirectory), os.RemoveAll(c.Directory))
 		}

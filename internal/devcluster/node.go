@@ -89,7 +89,7 @@ func (n *supervisedNode) start() error {
 	started := make(chan error)
 	go func() {
 		defer close(current.exited)
-		runProcess(current.command, n.cluster.options.CoreCount, started)
+		runProcess(current.command, n.cluster.cores, started)
 		if state := current.command.ProcessState; state != nil && !current.isExitExpected.Load() {
 			n.reportUnexpectedExit(state)
 		}

@@ -16,11 +16,7 @@ const (
 
 // runProcess starts command, sends the result to started, and waits for the exit. The process stays in the
 // supervisor's process group, because there is no parent-death signal.
-func runProcess(command *exec.Cmd, coreCount int, started chan<- error) {
-	if coreCount > 0 {
-		started <- errors.New("restricting nodes to CoreCount cores needs Linux")
-		return
-	}
+func runProcess(command *exec.Cmd, _ *coreReservation, started chan<- error) {
 	err := command.Start()
 	started <- err
 	if err == nil {
@@ -30,3 +26,9 @@ func runProcess(command *exec.Cmd, coreCount int, started chan<- error) {
 
 // waitUntilStopped allows time for the delivery of SIGSTOP.
 func waitUntilStopped(int) { time.Sleep(100 * time.Millisecond) }
+
+type coreReservation struct{}
+
+func reserveCores(int) (*coreReservation, error) { return nil, errors.New("CPU affinity needs Linux") }
+
+func (*coreReservation) release() error { return nil }
