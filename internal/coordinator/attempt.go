@@ -24,9 +24,10 @@ const abortAttempt = schema.Unavailable
 type leg struct {
 	stream  *outgoingStream
 	changes []plannedChange
-	// isFirst marks the legs that must vote Yes before the others are sent.
-	isFirst, isSent bool
-	verdict         stream.Verdict
+	// A leg is sent once all legs of lower stages have voted Yes. isHinted means that it is expected to vote No.
+	stage            int
+	isSent, isHinted bool
+	verdict          stream.Verdict
 }
 
 // attempt is one run of two-phase commit.
@@ -55,12 +56,14 @@ type attempt struct {
 	firstLegs [2]leg
 }
 
+func (l *leader) getNextSequence() uint64 { return l.firstSequence + uint64(len(l.attempts)) }
+
 func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 	a := &t.firstAttempt
 	if a.transaction != nil {
 		a = new(attempt)
 	}
-	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.firstSequence+uint64(len(l.attempts)), now.UnixMilli(), now
+	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.getNextSequence(), now.UnixMilli(), now
 	t.attempt, l.attempts = a, append(l.attempts, a)
 	l.attemptCount++
 	return a
@@ -69,6 +72,10 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 // startAttempt sends the first prepares, unless a participant is unreachable: reservations at the others would only block stock.
 func (l *leader) startAttempt(now time.Time, t *transaction) {
 	if l.expireTransaction(now, t) {
+		return
+	}
+	if l.mustDelayCredit(t) {
+		l.delayedCredits = append(l.delayedCredits, t)
 		return
 	}
 	for i := range t.changes {
@@ -85,14 +92,15 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 			start = end
 		}
 	}
-	l.sendPrepares(now, a, l.selectFirstLegs(now, a))
+	l.assignStages(now, a)
+	l.sendPrepares(now, a, 0)
 }
 
-func (l *leader) sendPrepares(now time.Time, a *attempt, onlyFirst bool) {
+func (l *leader) sendPrepares(now time.Time, a *attempt, stage int) {
 	t := a.transaction
 	for i := range a.legs {
 		leg := &a.legs[i]
-		if leg.isSent || (onlyFirst && !leg.isFirst) {
+		if leg.stage != stage {
 			continue
 		}
 		leg.isSent = true
@@ -125,14 +133,17 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *stream.V
 		return
 	}
 	a := l.attempts[index]
-	isAwaitingVote, hasUnsentLeg := false, false
+	isAwaitingVote, hasUnsentLeg, isContended, stage := false, false, false, 0
 	for i := range a.legs {
 		leg := &a.legs[i]
 		if leg.stream == from {
-			leg.verdict = vote.Verdict
-			l.hints.observeVote(now, l.table, leg, vote)
+			leg.verdict, stage = vote.Verdict, leg.stage
+			if l.updateHints(now, leg, vote); vote.IsShortage {
+				l.observeShortage(now, a, leg, vote)
+			}
 		}
 		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.isSent && leg.verdict == 0), hasUnsentLeg || !leg.isSent
+		isContended = isContended || leg.verdict == stream.Contended
 	}
 	switch vote.Verdict {
 	case stream.No:
@@ -147,25 +158,25 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *stream.V
 		} else {
 			a.purchaseLimits = append(a.purchaseLimits, vote.Detail...)
 		}
-	default:
-		a.transaction.contendedAt = from
-		l.concludeAttempt(a, abortAttempt)
-		return
 	}
-	if !isAwaitingVote && hasUnsentLeg {
-		l.sendPrepares(now, a, false)
-	} else if !isAwaitingVote {
+	switch {
+	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
+	case isContended:
+		l.concludeAttempt(a, abortAttempt)
+	case hasUnsentLeg:
+		l.sendPrepares(now, a, stage+1)
+	default:
 		l.concludeAttempt(a, schema.OK)
 	}
 }
 
 // declineTransaction decides a transaction that has no proposed outcome, without asking any participant.
-func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.Code) {
+func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.Code, sku []byte) {
 	a := t.attempt
 	if a == nil {
 		a = l.newAttempt(now, t)
 	}
 	// A Hold can delay the proposal, and a parked or retrying transaction must not start another attempt meanwhile.
-	a.sku, t.isDecided = nil, true
+	a.sku, t.isDecided = sku, true
 	l.concludeAttempt(a, code)
 }

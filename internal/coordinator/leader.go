@@ -31,8 +31,10 @@ type leader struct {
 	creations    []*transaction
 	load         int
 	// retries wait for their backoff, in no order.
-	retries []*transaction
-	retryAt time.Time
+	retries        []*transaction
+	retryAt        time.Time
+	contendedRows  hashmap.Map[contendedRow]
+	delayedCredits []*transaction
 
 	// attempts[i] has the sequence firstSequence+i, or is nil if its decision is applied. attempts[0] is not nil.
 	attempts      []*attempt
@@ -84,11 +86,13 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	if !now.Before(l.sweepAt) {
 		l.sweepAt = now.Add(sweepInterval)
 		l.abortExpiredAttempts(now)
+		l.removeUncontendedRows()
 		for _, s := range l.streams {
 			s.sweep(now)
 		}
 	}
-	isBusy := l.attemptCount > 0
+	l.startDelayedCredits(now)
+	isBusy := l.attemptCount > 0 || len(l.delayedCredits) > 0
 	for _, s := range l.streams {
 		s.startParked(now)
 	}

@@ -92,9 +92,9 @@ func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.R
 	l.planChanges(t, request, checkout)
 	switch {
 	case request.Operation == schema.Cancel:
-		l.declineTransaction(now, t, schema.Cancelled)
+		l.declineTransaction(now, t, schema.Cancelled, nil)
 	case request.Operation == schema.Refund && l.table.IsRefunded(request.Order):
-		l.declineTransaction(now, t, schema.AlreadyRefunded)
+		l.declineTransaction(now, t, schema.AlreadyRefunded, nil)
 	default:
 		l.startAttempt(now, t)
 	}
@@ -109,7 +109,7 @@ func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 	l.load++
 	if schema.PeekOperation(w.request) == schema.Cancel && t.operation == schema.Checkout && !t.isDecided {
 		t.operation, t.request = schema.Cancel, w.request
-		l.declineTransaction(now, t, schema.Cancelled)
+		l.declineTransaction(now, t, schema.Cancelled, nil)
 	}
 }
 

@@ -15,7 +15,9 @@ import (
 
 const (
 	firstRetryBackoff    = 2 * time.Millisecond
-	maxRetryBackoffShift = 4
+	maxRetryBackoffShift = 2
+	// backoffPerRetry bounds the rate of retries, however many transactions wait.
+	backoffPerRetry = 50 * time.Microsecond
 	// conflictingPrices stands for one SKU at two prices in a cart. No SKU has this price.
 	conflictingPrices = -1
 )
@@ -33,21 +35,24 @@ type plannedChange struct {
 
 // transaction is a request that has no outcome yet, with its duplicates. It has at most one undecided attempt.
 type transaction struct {
-	operation          schema.Operation
-	request            []byte
-	ownerHash, keyHash uint64
-	waiters            []waiter
-	deadline           time.Time
+	operation           schema.Operation
+	request             []byte
+	ownerHash, keyHash  uint64
+	waiters             []waiter
+	arrivedAt, deadline time.Time
+	// arrivalSequence is that of the first attempt, of any transaction, to start after this one arrived.
+	arrivalSequence uint64
 	// changes has each participant's changes together, payment first.
 	changes       []plannedChange
 	refundedOrder schema.OrderID
 	attempt       *attempt
 	// isDecided is set once the outcome is fixed, at the latest when it is proposed.
-	isDecided  bool
-	retryCount int
-	retryAt    time.Time
-	// contendedAt is the participant that last voted Contended.
-	contendedAt *outgoingStream
+	isDecided    bool
+	retryCount   int
+	retryAt      time.Time
+	contendedRow *contendedRow
+	// isReleased marks a credit that has waited for maxCreditDelay.
+	isReleased bool
 
 	// These arrays back the slices above, so that a typical checkout is one allocation.
 	firstWaiter  [1]waiter
@@ -56,7 +61,7 @@ type transaction struct {
 }
 
 func (l *leader) newTransaction(now time.Time, w waiter, operation schema.Operation) *transaction {
-	t := &transaction{operation: operation, request: w.request, deadline: now.Add(transactionTimeout)}
+	t := &transaction{operation: operation, request: w.request, arrivedAt: now, deadline: now.Add(transactionTimeout), arrivalSequence: l.getNextSequence()}
 	t.waiters, t.changes = append(t.firstWaiter[:0], w), t.firstChanges[:0]
 	l.load++
 	return t
@@ -126,7 +131,7 @@ func mergeLines(lines []plannedChange) []plannedChange {
 
 // scheduleRetry follows an applied abort. The random backoff separates carts that keep contending with each other.
 func (l *leader) scheduleRetry(now time.Time, t *transaction) {
-	backoff := firstRetryBackoff << min(t.retryCount, maxRetryBackoffShift)
+	backoff := max(firstRetryBackoff<<min(t.retryCount, maxRetryBackoffShift), time.Duration(len(l.retries))*backoffPerRetry)
 	t.retryCount++
 	if t.retryAt = now.Add(time.Duration(l.random.Int64N(int64(backoff)))); len(l.retries) == 0 || t.retryAt.Before(l.retryAt) {
 		l.retryAt = t.retryAt

@@ -139,6 +139,8 @@ func (p *Participant) applyPrepare(s *source, encoded []byte) (stream.Vote, erro
 		change, row := &prepare.Changes[i], r.holds[i].row
 		if verdict, code := p.evaluateChange(change, row); verdict != stream.Yes {
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
+			isDebit := change.Kind == stream.Purchase || change.Kind == stream.Withdraw
+			vote.IsShortage, vote.MaxQuantity = isDebit && row.exists && change.Amount > row.Quantity-row.debit, row.Quantity+row.credit
 		} else if !p.isPayment && change.Kind == stream.Purchase && row.PurchaseLimit != schema.NoPurchaseLimit {
 			r.detail = stream.AppendPurchaseLimit(r.detail, change.Name, row.PurchaseLimit-change.Amount)
 		}

@@ -57,11 +57,12 @@ func TestCustomerCommitsInPrepareOrder(t *testing.T) {
 // the second attempt while a new coordinator delivers all three decisions.
 func TestRecoveryDeliversCustomerCommitsInOrder(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		scarce := schema.Row{Name: []byte("scarce"), Quantity: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
+		scarce := schema.Row{Name: []byte("scarce"), PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
 		s.execute(s.newSKUCreation(scarce))
 		declined, first := s.newCheckout("declined", 2), s.newCheckout("first", 1)
-		declined.Cart.Lines[0], first.Cart.Lines[0] = schema.Line{SKU: scarce.Name, Quantity: 2}, schema.Line{SKU: scarce.Name, Quantity: 1}
+		declined.Cart.Lines[0], first.Cart.Lines[0] = schema.Line{SKU: scarce.Name, Quantity: 1}, schema.Line{SKU: scarce.Name, Quantity: 1}
 		s.awaitOutcome(s.send(declined), schema.OutOfStock)
+		s.awaitOutcome(s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Adjustment, Owner: scarce.Name, Key: []byte("restock"), Amount: 1})), schema.OK)
 		s.healAndSettle()
 
 		s.getLeader(orderGroup).setHold(coordinator.Hold{Delivery: true})

@@ -37,16 +37,23 @@ type Vote struct {
 	// Detail is the name of the row that caused a No or a Contended. For a Yes it is the number of accounts created,
 	// as a varint, or a series of AppendPurchaseLimit.
 	Detail []byte
+	// IsShortage marks a No or Contended on a debit. The row then has at most MaxQuantity, however its reservations end.
+	IsShortage  bool
+	MaxQuantity int64
 }
 
 // Append appends the encoding of v.
 func (v *Vote) Append(buffer []byte) []byte {
-	return codec.AppendBytes(append(codec.AppendUint(buffer, v.Sequence), byte(v.Verdict), byte(v.Code)), v.Detail)
+	buffer = codec.AppendBytes(append(codec.AppendUint(buffer, v.Sequence), byte(v.Verdict), byte(v.Code)), v.Detail)
+	return codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
 }
 
 // ReadVote reads a value written by Vote.Append.
 func ReadVote(reader *codec.Reader) Vote {
-	return Vote{Sequence: reader.ReadUint(), Verdict: Verdict(reader.ReadUint8()), Code: schema.Code(reader.ReadUint8()), Detail: reader.ReadBytes()}
+	return Vote{
+		Sequence: reader.ReadUint(), Verdict: Verdict(reader.ReadUint8()), Code: schema.Code(reader.ReadUint8()), Detail: reader.ReadBytes(),
+		IsShortage: reader.ReadBool(), MaxQuantity: reader.ReadInt(),
+	}
 }
 
 // AppendPurchaseLimit appends the number of units of a SKU that the customer may already have bought.
