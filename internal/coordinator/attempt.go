@@ -45,7 +45,6 @@ type attempt struct {
 	// purchaseLimits joins the details of inventory's Yes votes.
 	purchaseLimits []byte
 	createdCount   uint64
-	isStaged       bool
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int
@@ -94,7 +93,6 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 		}
 	}
 	l.assignStages(now, a)
-	l.stageAttempt(a)
 	l.sendPrepares(now, a, 0)
 }
 

@@ -63,9 +63,7 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 	if command[0] == recordCommand {
 		c.table.AddRecord(command[1:])
 	}
-	if c.leader != nil && command[0] == stagingCommand {
-		c.leader.finishStaging()
-	} else if c.leader != nil {
+	if c.leader != nil {
 		c.leader.finishAttempt(now, command)
 	}
 }

@@ -64,7 +64,6 @@ func (l *leader) proposeDecision(a *attempt) {
 	}
 	l.proposer.Propose(l.buffer)
 	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)
-	l.answerEarly(a)
 }
 
 func (l *leader) getAttemptID(a *attempt) schema.AttemptID {

@@ -44,7 +44,6 @@ type leader struct {
 	expirySequence uint64
 	// proposed has the attempts whose decisions are not yet applied, in log order.
 	proposed []*attempt
-	staging  []*attempt
 	// lastByCustomer and lastCommitByCustomer are keyed by the customer's hash; a collision only delays a commit.
 	lastByCustomer       hashmap.Map[attempt]
 	lastCommitByCustomer hashmap.Map[attempt]

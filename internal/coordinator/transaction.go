@@ -52,8 +52,7 @@ type transaction struct {
 	retryAt      time.Time
 	contendedRow *contendedRow
 	// isReleased marks a credit that has waited for maxCreditDelay.
-	isReleased      bool
-	isFirstAnswered bool
+	isReleased bool
 
 	// These arrays back the slices above, so that a typical checkout is one allocation.
 	firstWaiter  [1]waiter
@@ -154,9 +153,6 @@ func (l *leader) startRetries(now time.Time) {
 // answerWaiters ends a transaction whose record is applied.
 func (l *leader) answerWaiters(t *transaction, record []byte) {
 	for i, w := range t.waiters {
-		if i == 0 && t.isFirstAnswered {
-			continue
-		}
 		if i == 0 && schema.PeekOperation(w.request) == t.operation {
 			l.responder.Respond(w.caller, schema.Response{Body: record})
 		} else {
