@@ -37,6 +37,8 @@ type election struct {
 	// campaignTick is when a replica without a leader next campaigns.
 	campaignTick int
 	failedCount  int // rounds of votes since a leader was last known
+	// hasYielded is set once a pre-vote has postponed the next campaign. A member that cannot receive sends them forever.
+	hasYielded   bool
 	healthyTicks int
 	// rebalanceCount counts the requests for leadership since this replica last kept it for long.
 	rebalanceCount     int
@@ -68,7 +70,8 @@ func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 		case status.Lead != raft.None || m.GetTerm() < status.GetTerm():
 		case !(position{m.GetLogTerm(), m.GetIndex()}).isBefore(g.log.getLast()):
 			// Among equal logs the lower rank goes first, so two pre-candidates do not both postpone forever.
-			if m.GetType() == pb.MsgVote || status.RaftState == raft.StateFollower || m.GetFrom() < status.ID {
+			if m.GetType() == pb.MsgVote || (!g.election.hasYielded && (status.RaftState == raft.StateFollower || m.GetFrom() < status.ID)) {
+				g.election.hasYielded = true
 				g.postponeCampaign()
 			}
 		case status.RaftState == raft.StateFollower && status.GetTerm() != g.election.lastCampaignedTerm:
@@ -80,7 +83,7 @@ func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 
 func (g *raftGroup) observeLeader(m *pb.Message) {
 	if m.GetTerm() >= g.leaderTerm {
-		g.election.silentTicks, g.election.failedCount = 0, 0
+		g.election.silentTicks, g.election.failedCount, g.election.hasYielded = 0, 0, false
 		g.election.leaderCommit = max(g.election.leaderCommit, m.GetCommit())
 	}
 }
@@ -98,7 +101,7 @@ func (g *raftGroup) campaign() {
 	if status.RaftState == raft.StateCandidate {
 		g.election.failedCount++
 	}
-	g.election.lastCampaignedTerm = status.GetTerm()
+	g.election.lastCampaignedTerm, g.election.hasYielded = status.GetTerm(), false
 	g.postponeCampaign()
 	_ = g.node.Campaign() // It fails only for a node that is not a voter.
 }

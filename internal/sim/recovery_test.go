@@ -199,6 +199,30 @@ func (s *scenario) rollBack(n *node) {
 	n.startProcess()
 }
 
+// A member that sends but does not receive asks for pre-votes forever, and can do so faster than the others' backoff.
+func TestRepeatedPreVotesDoNotPreventElection(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		leader, members := s.getLeader(orderGroup), s.layout.Groups[orderGroup].Members
+		sender := s.nodes[members[0]] // Among equal logs, the others give way to the lowest rank.
+		if sender == leader {
+			sender = s.nodes[members[1]]
+		}
+		s.cutLinks(s.nodes, []*node{sender}, forever)
+		s.holdMessages(func(m message.Message) bool {
+			return m.From.Node == sender.id && isRaftMessage(m, orderGroup, pb.MsgPreVote)
+		})
+		s.runUntil("the requests", func() bool { return len(s.held) > 0 })
+		requests := s.held
+		leader.blockActors(forever)
+		s.runUntil("a new leader", func() bool {
+			for _, m := range requests {
+				s.transmit(m)
+			}
+			return s.getLeader(orderGroup) != leader
+		})
+	})
+}
+
 func TestBlockedIdleLeaderHandsOver(t *testing.T) {
 	for _, group := range []layout.GroupID{orderGroup, inventoryGroup, paymentGroup} {
 		runScenario(t, func(s *scenario) {
