@@ -184,6 +184,7 @@ func (r *runner) observeFault(f fault, names []string, duration time.Duration) (
 }
 
 func (r *runner) measureFault(f fault, names []string) error {
+	initialTerms := r.sumTerms()
 	o, err := r.observeFault(f, names, faultDuration)
 	if err != nil {
 		return err
@@ -204,5 +205,6 @@ func (r *runner) measureFault(f fault, names []string) error {
 		r.requireFigure("answered during the fault", 100*answered.count/max(1, o.checkouts.summarize(isDuringFault).count), "%", ">=", minAnsweredPercent)
 	}
 	r.addFigure("longest wait, faulty nodes included", o.checkouts.summarize(isDuringFault).longest, "ms")
+	r.addFigure("elections, rejoining included", float64(r.sumTerms()-initialTerms), "")
 	return nil
 }

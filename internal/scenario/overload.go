@@ -17,9 +17,10 @@ const (
 	// overloadRetryTimeout allows about five attempts of a shed checkout.
 	overloadRetryTimeout = 2 * time.Second
 	// normalLoadShare of the capacity continues after the overload, and shows when latency is normal again.
-	normalLoadShare = 0.25
-	recoveryWindow  = 500 * time.Millisecond
-	maxRecovery     = 5 * time.Second
+	normalLoadShare  = 0.25
+	baselineDuration = 2 * time.Second
+	recoveryWindow   = 500 * time.Millisecond
+	maxRecovery      = 5 * time.Second
 
 	minCommittedPercent  = 80
 	maxResidentMebibytes = 2048
@@ -76,6 +77,9 @@ func runOverload(r *runner) (err error) {
 		return err
 	}
 	normal, initialTerms := r.startLoad(r.newBatchedOptions(max(1, normalLoadShare*capacity))), r.sumTerms()
+	baselineStart := r.getElapsed()
+	r.sleep(baselineDuration)
+	baselineP99 := normal.summarize(matchInterval(baselineStart, r.getElapsed())).p99
 	excess := r.newExcessOptions(max(1, (overloadFactor-normalLoadShare)*capacity), overloadDuration)
 	// Reads cannot be batched, so they stay at the rate that belongs to the capacity.
 	excess.Reads /= overloadFactor
@@ -104,21 +108,24 @@ func runOverload(r *runner) (err error) {
 	normalCount := normal.summarize(func(s sample) bool { return s.scheduledAt+s.latency >= startedAt && s.scheduledAt+s.latency < endedAt }).count
 	committedRate := result.CommittedRate + normalCount/(1+excess.Duplicates)/overloadDuration.Seconds()
 	r.requireFigure("committed rate of capacity", 100*committedRate/max(1, capacity), "%", ">=", minCommittedPercent)
-	r.requireFigure("normal p99 after", findRecoveryTime(normal, endedAt, observedUntil).Seconds(), "s", "<=", maxRecovery.Seconds())
+	// Ten nodes on a few cores can exceed maxP99 at any load, so twice the p99 before the overload also counts as normal.
+	recovery := findRecoveryTime(normal, endedAt, observedUntil, max(maxP99, 2*baselineP99))
+	r.requireFigure("normal p99 after", recovery.Seconds(), "s", "<=", maxRecovery.Seconds())
 	r.requireFigure("elections", float64(r.sumTerms()-initialTerms), "", "<=", 0)
 	r.requireFigure("peak memory of a node", float64(residentBytes>>20), "MiB", "<=", maxResidentMebibytes)
 	r.requireFigure("median latency of a 429", refusals.p50, "ms", "<=", maxP99)
 	r.requireFigure("checkouts over the generator's limit", float64(result.NotSent), "", "<=", 0)
 	r.addFigure("capacity", capacity, "/s")
+	r.addFigure("p99 before the overload", baselineP99, "ms")
 	r.addFigure("retries", float64(result.Retries), "")
 	r.addFigure("p99 of the generator's own delay", result.SendDelay.P99, "ms")
 	return r.waitUntilReady()
 }
 
-// findRecoveryTime returns the time after start from which the p99 of every window until end is at most maxP99.
-func findRecoveryTime(l *load, start, end time.Duration) (recovery time.Duration) {
+// findRecoveryTime returns the time after start from which the p99 of every window until end is at most normalP99.
+func findRecoveryTime(l *load, start, end time.Duration, normalP99 float64) (recovery time.Duration) {
 	for windowStart := start; windowStart < end; windowStart += recoveryWindow {
-		if l.summarize(func(s sample) bool { return s.scheduledAt >= windowStart && s.scheduledAt < windowStart+recoveryWindow }).p99 > maxP99 {
+		if l.summarize(func(s sample) bool { return s.scheduledAt >= windowStart && s.scheduledAt < windowStart+recoveryWindow }).p99 > normalP99 {
 			recovery = windowStart + recoveryWindow - start
 		}
 	}
