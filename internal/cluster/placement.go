@@ -12,12 +12,26 @@ const (
 	// maxReplicasPerZone leaves a majority of each group after the loss of any zone.
 	maxReplicasPerZone = layout.ReplicaCount / 2
 	maxGroupsPerKind   = 4096
+	// maxDefaultInventoryGroups bounds the streams of each order group.
+	maxDefaultInventoryGroups = 16
+	// minSetsToDedicate is the number of order replica sets from which inventory groups have sets of their own.
+	minSetsToDedicate = 10
+	// inventoryLeaderWeight is an inventory leader's load on its host, relative to another leader's.
+	inventoryLeaderWeight = 3
 )
 
 type replicaSet [layout.ReplicaCount]layout.NodeID
 
 // getDefaultGroupCounts returns the group counts for the given numbers of replica sets.
-func getDefaultGroupCounts(orderSetCount, paymentSetCount int) GroupCounts {
+func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount int) GroupCounts {
+	if orderSetCount > 1 || paymentSetCount > 1 {
+		// Every group and every stream has a fixed cost in messages, which dominates a large cluster's CPU time.
+		counts := GroupCounts{orderSetCount, cmp.Or(inventoryGroupCount, min((orderSetCount+5)/6, maxDefaultInventoryGroups)), paymentSetCount}
+		if orderSetCount >= minSetsToDedicate && 2*counts.InventoryGroups <= orderSetCount {
+			counts.OrderGroups -= counts.InventoryGroups
+		}
+		return counts
+	}
 	return GroupCounts{
 		OrderGroups:     2 * orderSetCount,
 		InventoryGroups: min(max(1, orderSetCount/4), 16),
@@ -35,15 +49,24 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	defaults := getDefaultGroupCounts(len(orderSets), len(paymentSets))
+	defaults := getDefaultGroupCounts(len(orderSets), len(paymentSets), counts.InventoryGroups)
+	orderCount, inventoryCount := cmp.Or(counts.OrderGroups, defaults.OrderGroups), cmp.Or(counts.InventoryGroups, defaults.InventoryGroups)
+	// With as many groups as sets in the order database, each set hosts one.
+	coordinatorSets := slices.Clone(orderSets)
+	if orderCount > 0 && orderCount+inventoryCount == len(orderSets) {
+		for i := inventoryCount - 1; i >= 0; i-- {
+			index := i * len(orderSets) / inventoryCount
+			coordinatorSets = slices.Delete(coordinatorSets, index, index+1)
+		}
+	}
 	var groups []layout.Group
 	for _, plan := range []struct {
 		kind            layout.Kind
 		sets            []replicaSet
 		count, minCount int
 	}{
-		{layout.Order, orderSets, cmp.Or(counts.OrderGroups, defaults.OrderGroups), len(orderSets)},
-		{layout.Inventory, orderSets, cmp.Or(counts.InventoryGroups, defaults.InventoryGroups), 1},
+		{layout.Order, coordinatorSets, orderCount, len(coordinatorSets)},
+		{layout.Inventory, orderSets, inventoryCount, 1},
 		{layout.Payment, paymentSets, cmp.Or(counts.PaymentGroups, defaults.PaymentGroups), len(paymentSets)},
 	} {
 		if plan.count < plan.minCount || plan.count > maxGroupsPerKind {
@@ -74,8 +97,11 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 // contiguous range of k nodes (a host) then has at most one node in each set, and a range of 2k (a zone) at most two.
 func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 	var members []Node
-	nodeCountsByZone := map[string]int{}
+	nodeCountsByZone, hostRanks := map[string]int{}, map[string]int{}
 	for _, node := range nodes {
+		if host := getHost(node.PeerAddress); hostRanks[host] == 0 {
+			hostRanks[host] = len(hostRanks) + 1
+		}
 		if node.Role == role {
 			members = append(members, node)
 			nodeCountsByZone[node.Zone]++
@@ -86,7 +112,7 @@ func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 	}
 	sets := make([]replicaSet, len(members)/layout.ReplicaCount)
 	slices.SortStableFunc(members, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(getHost(a.PeerAddress), getHost(b.PeerAddress)))
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(hostRanks[getHost(a.PeerAddress)], hostRanks[getHost(b.PeerAddress)]))
 	})
 	for i, node := range members {
 		if count, limit := nodeCountsByZone[node.Zone], maxReplicasPerZone*len(sets); count > limit {
@@ -121,9 +147,30 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 	countsByNode := make([]int, len(nodes))
 	countsByZone := map[databaseZone]int{}
 	getZone := func(id layout.NodeID) databaseZone { return databaseZone{nodes[id].Role, nodes[id].Zone} }
+	// Hosts are compared by load per node. Inventory groups of a scaled-out cluster choose first, as the heaviest.
+	loadsByHost, nodeCountsByHost := map[string]int{}, map[string]int{}
+	for _, node := range nodes {
+		nodeCountsByHost[getHost(node.PeerAddress)]++
+	}
+	getHostLoad := func(id layout.NodeID) float64 {
+		host := getHost(nodes[id].PeerAddress)
+		return float64(loadsByHost[host]) / float64(nodeCountsByHost[host])
+	}
+	isScaledOut := layout.New(groups, 0).IsScaledOut()
+	getWeight := func(group *layout.Group) int {
+		if isScaledOut && group.Kind == layout.Inventory {
+			return inventoryLeaderWeight
+		}
+		return 1
+	}
+	var byWeight []*layout.Group
+	for i := range groups {
+		byWeight = append(byWeight, &groups[i])
+	}
+	slices.SortStableFunc(byWeight, func(a, b *layout.Group) int { return cmp.Compare(getWeight(b), getWeight(a)) })
 	for rank := range layout.ReplicaCount {
-		for i := range groups {
-			members := groups[i].Members[:]
+		for _, group := range byWeight {
+			members := group.Members[:]
 			// The successor should survive the loss of the leader's zone.
 			getPenalty := func(id layout.NodeID) int {
 				if zone := nodes[id].Zone; (rank == 0 && zone != leaderZone) || (rank == 1 && zone == nodes[members[0]].Zone) {
@@ -135,10 +182,12 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 				return cmp.Or(
 					cmp.Compare(getPenalty(a), getPenalty(b)),
 					cmp.Compare(countsByNode[a], countsByNode[b]),
+					cmp.Compare(getHostLoad(a), getHostLoad(b)),
 					cmp.Compare(countsByZone[getZone(a)], countsByZone[getZone(b)]),
 					cmp.Compare(a, b))
 			})
 			countsByNode[members[rank]]++
+			loadsByHost[getHost(nodes[members[rank]].PeerAddress)] += getWeight(group)
 			countsByZone[getZone(members[rank])]++
 		}
 	}

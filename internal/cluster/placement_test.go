@@ -74,8 +74,8 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 					t.Errorf("group %s uses more than 2 payment groups: %v", group.Name, placement.ListParticipants(group.ID))
 				}
 			}
-			if counts := slices.Collect(maps.Values(leaderCountsByZone)); slices.Max(counts)-slices.Min(counts) > 1 {
-				t.Errorf("order database leaders by zone: %v; expected a difference of at most 1", leaderCountsByZone)
+			if counts := slices.Collect(maps.Values(leaderCountsByZone)); slices.Max(counts)-slices.Min(counts) > size[2] {
+				t.Errorf("order database leaders by zone: %v; expected a difference of at most %d, the nodes of a host", leaderCountsByZone, size[2])
 			}
 			for _, node := range nodes {
 				if len(placement.ListHostedGroups(node.ID)) == 0 {
@@ -99,5 +99,26 @@ func TestInventoryGroupsUseDifferentReplicaSets(t *testing.T) {
 	}
 	if len(members) != 25 {
 		t.Errorf("5 inventory groups use %d nodes; expected 25", len(members))
+	}
+}
+
+func TestLargeClusterDedicatesSetsToInventoryAndSpreadsLeadersOverHosts(t *testing.T) {
+	nodes := buildTestTopology(520, 480, 5).Nodes
+	groups, err := placeGroups(nodes, GroupCounts{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	placement := layout.New(groups, 0)
+	for _, node := range nodes {
+		if count := len(placement.ListHostedGroups(node.ID)); count != 1 {
+			t.Errorf("node %s hosts %d groups; expected 1", node.Name, count)
+		}
+	}
+	leaderCountsByHost := map[string]int{}
+	for _, group := range groups {
+		leaderCountsByHost[getHost(nodes[group.Members[0]].PeerAddress)]++
+	}
+	if count := slices.Max(slices.Collect(maps.Values(leaderCountsByHost))); count > 2 {
+		t.Errorf("a host of 5 nodes leads %d groups; expected at most 2", count)
 	}
 }

@@ -23,8 +23,9 @@ const (
 // leader is the state of one term as coordinator. None of it survives the term: the log and the participants have what matters.
 type leader struct {
 	*Coordinator
-	proposer *replication.Proposer
-	term     uint64
+	proposer  *replication.Proposer
+	term      uint64
+	electedAt time.Time
 
 	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
 	transactions hashmap.Map[transaction]
@@ -65,7 +66,7 @@ type leader struct {
 
 func newLeader(now time.Time, c *Coordinator, proposer *replication.Proposer) *leader {
 	l := &leader{
-		Coordinator: c, proposer: proposer, term: proposer.GetTerm(), firstSequence: 1,
+		Coordinator: c, proposer: proposer, term: proposer.GetTerm(), electedAt: now, firstSequence: 1,
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {

@@ -18,9 +18,11 @@ const (
 	decisionDelay = time.Millisecond
 	// unreachableTimeout is the silence after which no new attempt uses the participant.
 	unreachableTimeout = 100 * time.Millisecond
-	resendInterval     = 100 * time.Millisecond
-	maxResendShift     = 2
-	minResendInterval  = 20 * time.Millisecond
+	// maxBacklog keeps answers well within the clients' 500 ms timeout.
+	maxBacklog        = 200 * time.Millisecond
+	resendInterval    = 100 * time.Millisecond
+	maxResendShift    = 2
+	minResendInterval = 20 * time.Millisecond
 	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
 	maxStartCount = 2048
 )
@@ -62,6 +64,12 @@ func (s *outgoingStream) isReachable(now time.Time) bool {
 	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < unreachableTimeout)
 }
 
+// isBacklogged reports whether the participant of a scaled-out cluster answers, but from a long queue. Gateways do not
+// see that overload, because the checkouts that use other participants stay fast.
+func (s *outgoingStream) isBacklogged(now time.Time) bool {
+	return time.Duration(len(s.unanswered))*pacing.GetStreamFloor(s.leader.layout) > maxBacklog && s.isReachable(now)
+}
+
 func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
 	s.items = codec.AppendBytes(append(s.items, byte(stream.PrepareItem)), prepare)
 	s.scheduleBatch(now, now)
@@ -85,6 +93,10 @@ func (s *outgoingStream) flush(now time.Time) time.Time {
 	dueAt := s.flushAt
 	if earliest := s.sentAt.Add(s.pacer.GetInterval()); len(s.unanswered) > 0 && earliest.After(dueAt) {
 		dueAt = earliest
+	}
+	// Streams share the slots of one grid, so that a leader wakes once for all of them.
+	if floor := pacing.GetStreamFloor(s.leader.layout); floor > 0 {
+		dueAt = s.leader.electedAt.Add(s.sentAt.Sub(s.leader.electedAt).Truncate(floor) + floor)
 	}
 	if now.Before(dueAt) {
 		return dueAt

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/gateway"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/participant"
 	"heathmoor.example/checkoutdb/internal/replication"
 	"heathmoor.example/checkoutdb/internal/state"
@@ -62,6 +63,7 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
+		SkipsHeartbeats: o.Layout.IsScaledOut(),
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {
@@ -75,7 +77,7 @@ func New(o Options) (*Engine, error) {
 		}
 		replica, err := replication.NewReplica(replication.ReplicaOptions{
 			Group: group, Store: store, Outbox: outbox, Random: newRandom(),
-			CheckpointLogBytes: o.CheckpointLogBytes, CheckpointInterval: o.CheckpointInterval,
+			CheckpointLogBytes: o.CheckpointLogBytes, CheckpointInterval: o.CheckpointInterval, EntryFloors: pacing.GetEntryFloors(o.Layout),
 		}, machine)
 		if err != nil {
 			return nil, err

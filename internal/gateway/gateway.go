@@ -56,10 +56,11 @@ type Gateway struct {
 	tracker   *routing.Tracker
 	requester *rpc.Requester
 	// pending[i] has the request ID firstID+i.
-	pending []pendingCall
-	firstID uint64
-	groups  []groupTraffic
-	sweepAt time.Time
+	pending    []pendingCall
+	firstID    uint64
+	groups     []groupTraffic
+	sweepAt    time.Time
+	sweepCount int
 	// isSaturated is recomputed while hasShed is set.
 	isSaturated atomic.Bool
 	hasShed     bool
@@ -224,7 +225,10 @@ func (g *Gateway) sweepCalls(now time.Time) {
 			g.sendCall(now, i)
 		}
 	}
-	for i := range g.groups {
+	// The tracker limits its queries, so the first group rotates.
+	g.sweepCount++
+	for offset := range g.groups {
+		i := (g.sweepCount + offset) % len(g.groups)
 		traffic := &g.groups[i]
 		if traffic.advanceWindow(now, traffic.pendingCount); traffic.pendingCount > 0 && now.Sub(traffic.progressAt) > routing.SuspicionTimeout {
 			g.tracker.Query(now, layout.GroupID(i))

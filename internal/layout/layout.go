@@ -52,16 +52,26 @@ type Layout struct {
 	// HashSeed keys the on-disk indexes, so that a client cannot choose colliding names.
 	HashSeed uint64
 	byKind   [kindCount][]*Group
+	// storageNodeCount is the number of nodes that host a group.
+	storageNodeCount int
 }
 
 // New indexes groups. The groups of each kind must cover all slots in ascending order, and Groups[i].ID must be i.
 func New(groups []Group, hashSeed uint64) *Layout {
 	l := &Layout{Groups: groups, HashSeed: hashSeed}
+	members := map[NodeID]bool{}
 	for i := range groups {
 		l.byKind[groups[i].Kind] = append(l.byKind[groups[i].Kind], &groups[i])
+		for _, member := range groups[i].Members {
+			members[member] = true
+		}
 	}
+	l.storageNodeCount = len(members)
 	return l
 }
+
+// IsScaledOut reports whether either database has more than one replica set.
+func (l *Layout) IsScaledOut() bool { return l.storageNodeCount > 2*ReplicaCount }
 
 // HashSlot returns the slot of a customer ID or SKU. CRC-32 (IEEE) is in every client language's standard library.
 func HashSlot(name []byte) Slot { return Slot(crc32.ChecksumIEEE(name) % SlotCount) }

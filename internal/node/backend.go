@@ -105,9 +105,13 @@ func (n *node) CheckReady() error {
 	}
 	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
 	var calls []gateway.Call
+	probedGroupCount := maxProbedGroupCount
+	if n.layout.IsScaledOut() {
+		probedGroupCount = 1
+	}
 	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
 		groups := n.layout.ListGroups(kind)
-		for i := range min(len(groups), maxProbedGroupCount) {
+		for i := range min(len(groups), probedGroupCount) {
 			calls = append(calls, gateway.Call{Group: groups[(int(n.self.ID)+i)%len(groups)].ID, Request: ping})
 		}
 	}

@@ -13,6 +13,8 @@ import (
 // maxMailboxBytes bounds the payloads that wait for a stalled actor. Their senders retry.
 const maxMailboxBytes = 128 << 20
 
+const maxQueuedDispatchCount = 64
+
 // driver runs one actor. Whoever sets isScheduled owns the actor, until it clears the flag or signals wake.
 //
 // Waking a thread costs more than most iterations, so an idle actor that never blocks runs one iteration in the
@@ -22,8 +24,10 @@ type driver struct {
 	actor    message.Actor
 	isInline bool
 	// pacer, if set, makes a busy actor sleep between iterations, which saves wake-ups and lengthens its batches.
-	pacer           *pacing.Pacer
-	wake            chan struct{}
+	pacer *pacing.Pacer
+	wake  chan struct{}
+	// dispatches, if set, passes the outgoing messages to a goroutine of their own.
+	dispatches      chan []message.Message
 	busyNanoseconds atomic.Int64
 
 	// The owner uses these fields.
@@ -117,13 +121,28 @@ func (d *driver) iterate() {
 		d.timerAt = wakeAt
 		d.timer.Reset(time.Until(wakeAt))
 	}
-	d.local, d.outgoing = d.router.dispatch(d.outgoing, d.local), d.outgoing[:0]
+	if d.dispatches == nil {
+		d.local, d.outgoing = d.router.dispatch(d.outgoing, d.local), d.outgoing[:0]
+	} else if len(d.outgoing) > 0 {
+		d.dispatches <- d.outgoing
+		d.outgoing = make([]message.Message, 0, len(d.outgoing))
+	}
 	d.busyNanoseconds.Add(int64(time.Since(start)))
 }
 
 func (d *driver) run(ctx context.Context) {
 	d.timer = time.AfterFunc(0, d.handleTimer)
 	defer d.timer.Stop()
+	if d.dispatches != nil {
+		var dispatcher sync.WaitGroup
+		dispatcher.Go(func() {
+			for messages := range d.dispatches {
+				d.local = d.router.dispatch(messages, d.local)
+			}
+		})
+		defer dispatcher.Wait()
+		defer close(d.dispatches)
+	}
 	for done := ctx.Done(); ; {
 		select {
 		case <-d.wake:

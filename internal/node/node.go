@@ -142,6 +142,11 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 	}
 	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
 	n.gatewayDriver.pacer = pacing.NewGatewayPacer()
+	if groups := n.layout.ListHostedGroups(n.self.ID); len(groups) == 1 && groups[0].Kind == layout.Inventory {
+		// The goroutine of a popular SKU's group limits a large cluster, so it leaves the socket writes to another.
+		n.router.getDriver(message.GetGroupPort(groups[0].ID)).dispatches = make(chan []message.Message, maxQueuedDispatchCount)
+		n.gatewayDriver.pacer = pacing.NewForwardingPacer()
+	}
 	return nil
 }
 

@@ -25,8 +25,11 @@ type escrow struct {
 	heldSince        time.Time
 	waitingReadCount int
 
-	prepare          stream.Prepare
-	names            [][]byte
+	prepare stream.Prepare
+	names   [][]byte
+	decided []*reservation
+	// prefetchSum keeps the compiler from removing the loads of prefetchReservations.
+	prefetchSum      uint64
 	freeRows         []*reservedRow
 	freeReservations []*reservation
 }

@@ -113,6 +113,32 @@ func (p *Participant) prefetchRows(items codec.Reader) {
 	e.names = e.names[:0]
 }
 
+// prefetchReservations overlaps the cache misses of a batch's decisions, one level of pointers at a time, and lists
+// their rows for prefetchRows. With long intervals, the reservations have left the CPU cache since their prepares.
+func (p *Participant) prefetchReservations(s *source, items codec.Reader) {
+	e := &p.escrow
+	for items.HasMore() {
+		if stream.ItemType(items.ReadUint8()) == stream.PrepareItem {
+			items.ReadBytes()
+		} else if r := s.reservations.Find(hashAttempt(schema.ReadAttemptID(&items)), nil); r != nil {
+			e.decided = append(e.decided, r)
+		}
+	}
+	for _, r := range e.decided {
+		e.prefetchSum += r.serial + uint64(len(r.holds)) + uint64(r.firstHolds[1].amount)
+	}
+	var previous *reservedRow
+	for _, r := range e.decided {
+		if len(r.holds) > 0 && r.holds[0].row != previous {
+			previous = r.holds[0].row
+			e.prefetchSum += uint64(previous.debit)
+			e.names = append(e.names, previous.Name)
+		}
+	}
+	clear(e.decided)
+	e.decided = e.decided[:0]
+}
+
 func (p *Participant) applyBatch(items *codec.Reader) error {
 	header := stream.ReadHeader(items)
 	s := p.escrow.getSource(header.Group)
@@ -124,6 +150,9 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	}
 	s.position++
 	p.votes = p.votes[:0]
+	if p.prefetchesDecisions {
+		p.prefetchReservations(s, *items)
+	}
 	p.prefetchRows(*items)
 	for items.HasMore() {
 		itemType := stream.ItemType(items.ReadUint8())

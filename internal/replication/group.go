@@ -54,6 +54,7 @@ type raftGroup struct {
 type peer struct {
 	// canProbe allows one append without entries; see routeRaftMessage.
 	canProbe          bool
+	hasAcknowledged   bool
 	isSendingSnapshot bool
 	snapshotRetryTick int
 	fence             fence
@@ -148,6 +149,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 			return
 		}
 	case pb.MsgAppResp:
+		g.peers[m.GetFrom()-1].hasAcknowledged = !m.GetReject()
 		if m.GetReject() {
 			g.peers[m.GetFrom()-1].canProbe = true
 			g.discardForgottenMatch(m)
@@ -297,6 +299,9 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		m.Commit = new(g.getCampaignID(m.GetTerm()))
 	case m.GetType() == pb.MsgVoteResp:
 		m.Commit = new(p.campaignID)
+	case m.GetType() == pb.MsgHeartbeat && g.host.SkipsHeartbeats && p.hasAcknowledged:
+		p.hasAcknowledged = false
+		return
 	case m.GetType() == pb.MsgSnap:
 		g.startSnapshot(member, m.GetTerm())
 		return

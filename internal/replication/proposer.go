@@ -25,10 +25,12 @@ type Proposer struct {
 	unapplied  [][]ReadCallback
 	proposedAt time.Time
 	pacer      *pacing.Pacer
+	// floors apply even when no entry is outstanding.
+	floors pacing.EntryFloors
 }
 
-func newProposer(group layout.GroupID, term uint64, outbox message.Outbox) *Proposer {
-	return &Proposer{group: group, term: term, outbox: outbox, pacer: pacing.NewEntryPacer()}
+func newProposer(group layout.GroupID, term uint64, outbox message.Outbox, floors pacing.EntryFloors) *Proposer {
+	return &Proposer{group: group, term: term, outbox: outbox, pacer: pacing.NewEntryPacer(), floors: floors}
 }
 
 // GetTerm returns the term under which all commands are proposed.
@@ -58,6 +60,13 @@ func (p *Proposer) proposeEntry() {
 func (p *Proposer) flush(now time.Time) time.Time {
 	if len(p.data) == 0 {
 		return time.Time{}
+	}
+	floor := p.floors.Commands
+	if len(p.data) == 1 { // ConfirmRead's empty command
+		floor = p.floors.Reads
+	}
+	if dueAt := p.proposedAt.Add(floor); now.Before(dueAt) {
+		return dueAt
 	}
 	if dueAt := p.proposedAt.Add(p.pacer.GetInterval()); len(p.unapplied) > 0 && now.Before(dueAt) {
 		return dueAt

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/control"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/state"
 	"heathmoor.example/checkoutdb/internal/wal"
 )
@@ -45,6 +46,7 @@ type ReplicaOptions struct {
 	// A checkpoint is saved after CheckpointLogBytes of entries or CheckpointInterval, which bounds the log.
 	CheckpointLogBytes int
 	CheckpointInterval time.Duration
+	EntryFloors        pacing.EntryFloors
 }
 
 // Replica is the actor at a group's port.
@@ -141,7 +143,7 @@ func (r *Replica) applyEntry(now time.Time, entry wal.Entry) {
 	switch {
 	case entry.Term != r.electedTerm:
 	case r.proposer == nil:
-		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
+		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox, r.EntryFloors)
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
 	case len(entry.Data) > 0: // The Host's own entries are empty.

@@ -18,6 +18,11 @@ const (
 	SuspicionTimeout = 60 * time.Millisecond
 	queryInterval    = 100 * time.Millisecond
 	watchDuration    = time.Second
+	// In a scaled-out cluster, congestion makes every group suspect at once, and unlimited queries would sustain it.
+	// A Tracker then sends one query per querySpacing, after a burst of queryBurst.
+	scaledOutQueryInterval = 250 * time.Millisecond
+	querySpacing           = 30 * time.Millisecond
+	queryBurst             = 16
 )
 
 type leaderView struct {
@@ -31,6 +36,8 @@ type Tracker struct {
 	layout  *layout.Layout
 	outbox  message.Outbox
 	leaders []leaderView
+	// budgetSpentUntil is when the queries so far would have ended at one per querySpacing.
+	budgetSpentUntil time.Time
 }
 
 // NewTracker returns a Tracker that first assumes each group's preferred leader.
@@ -53,11 +60,23 @@ func (t *Tracker) Query(now time.Time, group layout.GroupID) {
 	if now.Sub(view.queriedAt) < queryInterval {
 		return
 	}
+	if t.layout.IsScaledOut() && (now.Sub(view.queriedAt) < scaledOutQueryInterval || !t.spendBudget(now)) {
+		return
+	}
 	view.queriedAt = now
 	payload := codec.AppendUint([]byte{byte(message.LeaderQuery)}, uint64(group))
 	for _, member := range t.layout.Groups[group].Members {
 		t.outbox.Send(message.Address{Node: member, Port: message.ReplicationPort}, payload)
 	}
+}
+
+func (t *Tracker) spendBudget(now time.Time) bool {
+	debt := max(t.budgetSpentUntil.Sub(now), 0)
+	if debt >= queryBurst*querySpacing {
+		return false
+	}
+	t.budgetSpentUntil = now.Add(debt + querySpacing)
+	return true
 }
 
 // ReceiveHint processes a LeaderHint. If isChanged is true, unanswered messages to the group must be sent again.
