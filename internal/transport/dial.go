@@ -39,7 +39,7 @@ func (p *peer) dialIfDueLocked(now time.Duration) {
 	if now < p.nextDialTime || now < p.nextHandshakeTime {
 		return
 	}
-	p.nextDialTime = now + max(dialInterval, time.Duration(t.monitor.dialingPeerCount.Load())*dialIntervalPerPeer)
+	p.nextDialTime = now + max(dialInterval, p.getRepairInterval(), time.Duration(t.monitor.dialingPeerCount.Load())*dialIntervalPerPeer)
 	timeout := shortDialTimeout
 	if p.attemptCount%longDialPeriod == 0 {
 		timeout = longDialTimeout

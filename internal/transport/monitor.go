@@ -24,6 +24,11 @@ const (
 	idleTimeout    = 3 * time.Minute
 	// overloadTickInterval is the time between two ticks that shows this process to be short of CPU.
 	overloadTickInterval = 200 * time.Millisecond
+	// Congestion makes all links suspect at once. In a cluster of more than maxUnlimitedPeerCount nodes their pings,
+	// probes and dials would then sustain it, so links outside the replica set share one round per repairSpacing.
+	maxUnlimitedPeerCount = 16
+	repairSpacing         = 40 * time.Millisecond
+	maxRepairInterval     = 5 * time.Second
 )
 
 // monitor lists the peers that need periodic checks. Its goroutine does not tick while there are none.
@@ -36,6 +41,20 @@ type monitor struct {
 	// dialingPeerCount is the number of peers that needed a connection at the last tick.
 	dialingPeerCount atomic.Int64
 	lastOverloadTime atomic.Int64
+	// limitedSuspectCount is the number of suspect links with isRepairLimited at the last tick.
+	limitedSuspectCount atomic.Int64
+}
+
+// getRepairInterval returns the least time between two rounds of pings, probes and dials on a suspect link.
+func (p *peer) getRepairInterval() time.Duration {
+	if !p.isRepairLimited {
+		return 0
+	}
+	return min(time.Duration(p.transport.monitor.limitedSuspectCount.Load())*repairSpacing, maxRepairInterval)
+}
+
+func (p *peer) isSuspectLocked(now time.Duration) bool {
+	return p.unansweredSince != 0 && (p.relay.Load() != nil || now-p.unansweredSince > suspectTimeout+p.responseTime)
 }
 
 // isOverloaded reports whether this process was recently so slow that its timeouts say little about its peers.
@@ -51,6 +70,7 @@ type linkState struct {
 	// unansweredSince is the time of the oldest unanswered ping, or zero.
 	unansweredSince            time.Duration
 	lastPingTime, lastPongTime time.Duration
+	lastRepairTime             time.Duration
 	// responseTime is the moving average of the time from ping to pong.
 	responseTime time.Duration
 	// lastTrafficTime covers all outgoing frames; lastMessageTime only this node's messages for the peer.
@@ -156,6 +176,15 @@ func (t *Transport) runMonitor() {
 
 // checkPeers returns the peers that need further checks.
 func (t *Transport) checkPeers(peers []*peer, now time.Duration, batch *sendBatch) []*peer {
+	var suspectCount int64
+	for _, p := range peers {
+		p.mutex.Lock()
+		if p.isRepairLimited && p.isSuspectLocked(now) {
+			suspectCount++
+		}
+		p.mutex.Unlock()
+	}
+	t.monitor.limitedSuspectCount.Store(suspectCount)
 	remaining, dialingPeerCount := peers[:0], int64(0)
 	for _, p := range peers {
 		p.mutex.Lock()
@@ -179,8 +208,11 @@ func (p *peer) checkLinkLocked(now time.Duration, batch *sendBatch) bool {
 		p.monitored, p.queue = false, nil
 		return false
 	}
-	if p.unansweredSince != 0 && (p.relay.Load() != nil || now-p.unansweredSince > suspectTimeout+p.responseTime) {
-		if now-p.lastPingTime >= suspectPingInterval {
+	if p.isSuspectLocked(now) {
+		if now-max(p.unansweredSince, p.lastRepairTime) < p.getRepairInterval() {
+			return false
+		}
+		if p.lastRepairTime = now; now-p.lastPingTime >= suspectPingInterval {
 			p.lastPingTime, p.urgentPingPending = now, true
 		}
 		p.probeRelaysLocked(now, batch)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,7 @@ type peer struct {
 	id               layout.NodeID
 	name, zone       string
 	delayed          bool
+	isRepairLimited  bool
 	dropTo, dropFrom atomic.Bool
 	// relay is nil while messages take the direct link. It is written under mutex.
 	relay atomic.Pointer[peer]
@@ -57,12 +59,13 @@ type peer struct {
 func newPeer(t *Transport, id layout.NodeID) *peer {
 	description := t.options.Peers[id]
 	return &peer{
-		transport: t,
-		id:        id,
-		name:      description.Name,
-		zone:      description.Zone,
-		address:   description.Address,
-		delayed:   t.options.ZoneDelay > 0 && description.Zone != t.options.Peers[t.options.Self].Zone,
+		transport:       t,
+		id:              id,
+		name:            description.Name,
+		zone:            description.Zone,
+		address:         description.Address,
+		isRepairLimited: len(t.options.Peers) > maxUnlimitedPeerCount && !slices.Contains(t.options.Peers[t.options.Self].Neighbors, id),
+		delayed:         t.options.ZoneDelay > 0 && description.Zone != t.options.Peers[t.options.Self].Zone,
 	}
 }
 

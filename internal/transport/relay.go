@@ -63,7 +63,7 @@ func (p *peer) probeRelaysLocked(now time.Duration, batch *sendBatch) {
 	}
 	p.nextProbeTime = now + min(minProbeInterval*time.Duration(1+p.probeRound/2), maxProbeInterval)
 	probe := p.newControlFrame(probeFrame)
-	if relay != nil && now-p.lastRelayTime < relayTimeout {
+	if relay != nil && now-p.lastRelayTime < relayTimeout+p.getRepairInterval() {
 		batch.addFrame(relay, probe)
 		return
 	}
