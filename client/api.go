@@ -24,9 +24,13 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 
 func newGetRequest(path []byte) *request { return &request{method: http.MethodGet, path: path} }
 
+func (c *Client) newPointRead(kind groupKind, hash uint32, path []byte) *request {
+	return &request{method: http.MethodGet, path: path, group: c.findReadGroup(kind, hash)}
+}
+
 // GetOutcome returns the outcome of a checkout key. NotFound means none is stored yet; the checkout may still commit.
 func (c *Client) GetOutcome(ctx context.Context, customerID, key string) (*Outcome, error) {
-	r := newGetRequest(buildPath("customers", customerID, "checkouts", key))
+	r := c.newPointRead(orderKind, hashName(customerID), buildPath("customers", customerID, "checkouts", key))
 	return fetch[Outcome](ctx, c, r, validateName("customer_id", customerID), validateKey(key))
 }
 
@@ -44,27 +48,32 @@ func (c *Client) GetKeyRecord(ctx context.Context, customerID, key string) (*Key
 
 // GetOrder reads an order from the order database.
 func (c *Client) GetOrder(ctx context.Context, orderID string) (*Order, error) {
-	return fetch[Order](ctx, c, newGetRequest(buildPath("orders", orderID)), validateName("order_id", orderID))
+	r := c.newPointRead(orderKind, hashOrderID(orderID), buildPath("orders", orderID))
+	return fetch[Order](ctx, c, r, validateName("order_id", orderID))
 }
 
 // GetCharge reads an order's charge from the payment database.
 func (c *Client) GetCharge(ctx context.Context, orderID string) (*Charge, error) {
-	return fetch[Charge](ctx, c, newGetRequest(buildPath("charges", orderID)), validateName("order_id", orderID))
+	r := c.newPointRead(paymentKind, hashOrderID(orderID), buildPath("charges", orderID))
+	return fetch[Charge](ctx, c, r, validateName("order_id", orderID))
 }
 
 // GetAccount reads a customer's balance.
 func (c *Client) GetAccount(ctx context.Context, customerID string) (*Account, error) {
-	return fetch[Account](ctx, c, newGetRequest(buildPath("customers", customerID, "account")), validateName("customer_id", customerID))
+	r := c.newPointRead(paymentKind, hashName(customerID), buildPath("customers", customerID, "account"))
+	return fetch[Account](ctx, c, r, validateName("customer_id", customerID))
 }
 
 // GetSKU reads a SKU, waiting for in-doubt transactions on it.
 func (c *Client) GetSKU(ctx context.Context, sku string) (*SKU, error) {
-	return fetch[SKU](ctx, c, newGetRequest(buildPath("skus", sku)), validateName("sku", sku))
+	r := c.newPointRead(inventoryKind, hashName(sku), buildPath("skus", sku))
+	return fetch[SKU](ctx, c, r, validateName("sku", sku))
 }
 
 // GetAvailability reads the bounds on a SKU's stock without waiting for in-doubt transactions.
 func (c *Client) GetAvailability(ctx context.Context, sku string) (*Availability, error) {
-	return fetch[Availability](ctx, c, newGetRequest(buildPath("skus", sku, "availability")), validateName("sku", sku))
+	r := c.newPointRead(inventoryKind, hashName(sku), buildPath("skus", sku, "availability"))
+	return fetch[Availability](ctx, c, r, validateName("sku", sku))
 }
 
 // GetRouting returns one node's view of the slot map and leaders.

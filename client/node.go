@@ -30,6 +30,7 @@ type node struct {
 	// headers is the constant part of a request, from the end of the path.
 	headers     string
 	isAvoided   atomic.Bool
+	hasAnswered atomic.Bool
 	_           cpu.CacheLinePad // Every checkout reads the fields above and writes those below.
 	activeCount atomic.Int64
 	pool        connectionPool
@@ -64,6 +65,9 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 	}
 	switch {
 	case err == nil:
+		if !n.hasAnswered.Load() {
+			n.hasAnswered.Store(true)
+		}
 		return nil
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)

@@ -20,6 +20,8 @@ type request struct {
 	isBulk     bool
 	// isSentOnce marks a write that is not idempotent.
 	isSentOnce bool
+	// group, if set, gets the attempts of a read.
+	group *replicaGroup
 }
 
 // retryState is the history of one call.
@@ -116,7 +118,7 @@ func (c *Client) send(ctx context.Context, target *node, r *request, state *retr
 		if cancellation := c.sleep(ctx, getBackoff(state.attemptCount, isShed)); cancellation != nil {
 			return r.wrapFailure(fmt.Errorf("%w; last attempt: %w", cancellation, err))
 		}
-		target = c.selectEndpoint(target)
+		target = c.selectTarget(r, target)
 	}
 }
 
@@ -134,7 +136,7 @@ func (c *Client) call(ctx context.Context, target *node, r *request, result any)
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
 	state := c.newRetryState()
-	if err := c.send(ctx, cmp.Or(target, c.selectEndpoint(nil)), r, &state, response); err != nil {
+	if err := c.send(ctx, cmp.Or(target, c.selectTarget(r, nil)), r, &state, response); err != nil {
 		return false, err
 	}
 	isReplayed = hasReplayedHeader(response)

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"hash/crc32"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -19,18 +22,36 @@ const (
 	ticksPerRefresh     = 20
 	// A group that stays suspect for longer than fastRefreshTicks is overloaded or down, and is polled slowly.
 	fastRefreshTicks = 20
+	// maxSingleSetNodeCount is the size of a cluster with one replica set per database.
+	maxSingleSetNodeCount    = 10
+	minFollowerReadNodeCount = 100
 )
 
-// routeTable maps slots to order groups. Only the leaders change.
+type groupKind int
+
+const (
+	orderKind groupKind = iota
+	inventoryKind
+	paymentKind
+	kindCount
+)
+
+var kindNames = []string{orderKind: "order", inventoryKind: "inventory", paymentKind: "payment"}
+
+// routeTable maps slots to groups. Only the leaders change.
 type routeTable struct {
-	slots  []*orderGroup
-	groups []*orderGroup
-	byName map[string]*orderGroup
+	// slots has only order groups unless isScaledOut is set.
+	slots       [kindCount][]*replicaGroup
+	isScaledOut bool
+	groups      []*replicaGroup
+	byName      map[string]*replicaGroup
 }
 
-type orderGroup struct {
+type replicaGroup struct {
 	members []*node
 	leader  atomic.Pointer[node]
+	// isReadThroughFollowers marks a large cluster's inventory groups, whose followers combine the reads of popular SKUs.
+	isReadThroughFollowers bool
 	// suspectTicks belongs to maintainRoutes.
 	suspectTicks int
 }
@@ -38,16 +59,62 @@ type orderGroup struct {
 // route returns the node for a checkout whose customer has the given hash. failed is the previous attempt's node.
 func (c *Client) route(hash uint32, failed *node) *node {
 	if table := c.routes.Load(); table != nil {
-		group := table.slots[hash%uint32(len(table.slots))]
-		if leader := group.leader.Load(); leader != failed && !leader.isAvoided.Load() {
+		return c.selectMember(table.findGroup(orderKind, hash), failed)
+	}
+	return c.selectEndpoint(failed)
+}
+
+// findReadGroup returns the group whose members get a point read, or nil if any endpoint does. A small cluster's nodes
+// forward reads in batches, but in a large one each would cost a round trip, and every node would connect to every leader.
+func (c *Client) findReadGroup(kind groupKind, hash uint32) *replicaGroup {
+	if table := c.routes.Load(); table != nil && table.isScaledOut {
+		return table.findGroup(kind, hash)
+	}
+	return nil
+}
+
+func (t *routeTable) findGroup(kind groupKind, hash uint32) *replicaGroup {
+	return t.slots[kind][hash%uint32(len(t.slots[kind]))]
+}
+
+// selectTarget returns the node for an attempt of r. failed is the previous attempt's node.
+func (c *Client) selectTarget(r *request, failed *node) *node {
+	switch {
+	case r.group == nil:
+		return c.selectEndpoint(failed)
+	case r.group.isReadThroughFollowers:
+		if follower := c.selectNode(r.group.members, r.group.leader.Load()); follower != nil && follower != failed {
+			return follower
+		}
+	}
+	return c.selectMember(r.group, failed)
+}
+
+func hashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
+
+// hashOrderID returns the customer's slot, which is the first four digits. Any node refuses a malformed ID.
+func hashOrderID(orderID string) uint32 {
+	slot, _ := strconv.ParseUint(orderID[:min(len(orderID), 4)], 16, 32)
+	return uint32(slot)
+}
+
+func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
+	if leader := group.leader.Load(); leader != failed && !leader.isAvoided.Load() {
+		return leader
+	}
+	// Any member forwards to the leader. Always taking the first keeps the batches large.
+	for _, member := range group.members {
+		if member != failed && !member.isAvoided.Load() {
+			return member
+		}
+	}
+	// Members that have answered before are slow rather than unreachable. Sending their load through all other nodes
+	// of a large cluster would spread the overload.
+	if c.routes.Load().isScaledOut && slices.ContainsFunc(group.members, func(n *node) bool { return n.hasAnswered.Load() }) {
+		if leader := group.leader.Load(); leader != failed {
 			return leader
 		}
-		// Any member forwards to the leader. Always taking the first keeps the batches large.
-		for _, member := range group.members {
-			if member != failed && !member.isAvoided.Load() {
-				return member
-			}
-		}
+		return group.members[rand.IntN(len(group.members))]
 	}
 	return c.selectEndpoint(failed)
 }
@@ -56,7 +123,7 @@ func (c *Client) route(hash uint32, failed *node) *node {
 func (c *Client) maintainRoutes() {
 	for c.routes.Load() == nil {
 		source := c.selectEndpoint(nil)
-		if routing := c.fetchRouting(source); routing != nil {
+		if routing := c.fetchRouting(source, "/v1/routing"); routing != nil {
 			c.routes.Store(c.buildRouteTable(routing, source.scheme))
 		}
 		if c.sleep(c.lifetime, 4*maintenanceInterval) != nil {
@@ -75,6 +142,10 @@ func (c *Client) maintainRoutes() {
 			}
 			isDue := group.suspectTicks > 0 && (group.suspectTicks <= fastRefreshTicks || group.suspectTicks%ticksPerRefresh == 0) ||
 				tick%ticksPerRefresh == 0 && group == table.groups[tick/ticksPerRefresh%len(table.groups)]
+			// Leadership returns to the first member soon after it recovers, and a full round of polls is long in a large cluster.
+			if preferred := group.members[0]; table.isScaledOut && leader != preferred && !preferred.isAvoided.Load() {
+				isDue = isDue || rand.IntN(2*ticksPerRefresh) == 0
+			}
 			isCovered := func(source *node) bool { return source != leader && slices.Contains(group.members, source) }
 			if !isDue || len(sources) == maxRefreshesPerTick || slices.ContainsFunc(sources, isCovered) {
 				continue
@@ -87,10 +158,10 @@ func (c *Client) maintainRoutes() {
 	}
 }
 
-func (c *Client) fetchRouting(source *node) *Routing {
+func (c *Client) fetchRouting(source *node, path string) *Routing {
 	var response fasthttp.Response
 	var routing Routing
-	if source.exchange(c.lifetime, newGetRequest([]byte("/v1/routing")), c.config.AttemptTimeout, &response) != nil ||
+	if source.exchange(c.lifetime, newGetRequest([]byte(path)), c.config.AttemptTimeout, &response) != nil ||
 		response.StatusCode() != http.StatusOK || json.Unmarshal(response.Body(), &routing) != nil {
 		return nil
 	}
@@ -102,22 +173,36 @@ func (c *Client) buildRouteTable(routing *Routing, scheme string) *routeTable {
 	if routing.Hash != "crc32-ieee" || routing.SlotCount < 1 || routing.SlotCount > 1<<20 {
 		return nil
 	}
-	table := &routeTable{slots: make([]*orderGroup, routing.SlotCount), byName: map[string]*orderGroup{}}
+	addresses := map[string]bool{}
 	for _, route := range routing.Groups {
-		if route.Kind != "order" || len(route.APIAddresses) == 0 {
+		for _, address := range route.APIAddresses {
+			addresses[address] = true
+		}
+	}
+	table := &routeTable{byName: map[string]*replicaGroup{}, isScaledOut: len(addresses) > maxSingleSetNodeCount}
+	routedKinds := kindNames[:orderKind+1]
+	if table.isScaledOut {
+		routedKinds = kindNames
+	}
+	for kind := range routedKinds {
+		table.slots[kind] = make([]*replicaGroup, routing.SlotCount)
+	}
+	for _, route := range routing.Groups {
+		kind := slices.Index(routedKinds, route.Kind)
+		if kind < 0 || len(route.APIAddresses) == 0 {
 			continue
 		}
-		group := new(orderGroup)
+		group := &replicaGroup{isReadThroughFollowers: groupKind(kind) == inventoryKind && len(addresses) >= minFollowerReadNodeCount}
 		for _, address := range route.APIAddresses {
 			group.members = append(group.members, c.getNode(scheme, address))
 		}
 		group.leader.Store(group.members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))])
 		for slot := max(0, route.FirstSlot); slot < min(route.EndSlot, routing.SlotCount); slot++ {
-			table.slots[slot] = group
+			table.slots[kind][slot] = group
 		}
 		table.groups, table.byName[route.Group] = append(table.groups, group), group
 	}
-	if slices.Contains(table.slots, nil) {
+	if slices.Contains(slices.Concat(table.slots[:]...), nil) {
 		return nil
 	}
 	return table
@@ -125,7 +210,7 @@ func (c *Client) buildRouteTable(routing *Routing, scheme string) *routeTable {
 
 // refreshLeaders adopts the hints of source for the groups of which it is a member.
 func (c *Client) refreshLeaders(table *routeTable, source *node) {
-	routing := c.fetchRouting(source)
+	routing := c.fetchRouting(source, "/v1/routing?hosted=true")
 	if routing == nil {
 		return
 	}

@@ -143,6 +143,7 @@ paths:
       operationId: getRouting
       tags: [storefront]
       summary: Read the slot map and leader hints
+      parameters: [{name: hosted, in: query, description: "If true, list only the groups that have a replica on this node.", schema: {type: boolean}}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Routing"}}}}
         default: {$ref: "#/components/responses/Error"}

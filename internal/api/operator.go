@@ -34,7 +34,11 @@ type routingGroup struct {
 func (e *exchange) handleRouting() {
 	nodes := e.server.settings.Load().config.Nodes
 	document := routingDocument{SlotCount: layout.SlotCount, Hash: "crc32-ieee"}
+	isHostedOnly := string(e.ctx.QueryArgs().Peek("hosted")) == "true"
 	for _, group := range e.server.layout.Groups {
+		if isHostedOnly && group.FindMember(e.server.node) < 0 {
+			continue
+		}
 		leader := &nodes[group.Members[max(group.FindMember(e.server.backend.GetLeader(group.ID)), 0)]]
 		entry := routingGroup{
 			Group: group.Name, Kind: group.Kind.String(), FirstSlot: group.FirstSlot, EndSlot: group.EndSlot,
