@@ -10,6 +10,7 @@ import (
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/audit"
+	"heathmoor.example/checkoutdb/internal/bench"
 	"heathmoor.example/checkoutdb/internal/cluster"
 )
 
@@ -65,6 +66,7 @@ func (f *apiClientFlags) printResult(result interface{ FormatText() string }) er
 
 type auditCommand struct {
 	Flags apiClientFlags `embed:""`
+	Shard bench.Shard    `placeholder:"I/N" help:"Scan part I of N, counted from 0, of an idle cluster, and print JSON for audit-merge."`
 }
 
 func (*auditCommand) Help() string {
@@ -78,6 +80,13 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
+	if c.Shard.Count > 0 {
+		report, err := audit.RunShard(ctx, store, c.Shard.Index, c.Shard.Count)
+		if err != nil {
+			return fmt.Errorf("the audit did not finish: %w", err)
+		}
+		return printJSON(report)
+	}
 	report, err := audit.Run(ctx, store, audit.Options{})
 	if err != nil {
 		return fmt.Errorf("the audit did not finish: %w", err)
@@ -86,4 +95,50 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return errors.New("the audit found mismatches")
+}
+
+type auditMergeCommand struct {
+	Acknowledged []string `type:"existingfile" placeholder:"FILE" help:"The output of bench --json for every run and shard since init. The orders must be exactly those acknowledged."`
+	Files        []string `arg:"" type:"existingfile" help:"The output of audit --shard I/N, for every I."`
+}
+
+func (c *auditMergeCommand) Run() error {
+	shards, err := readJSONFiles[audit.ShardReport](c.Files)
+	if err != nil {
+		return err
+	}
+	runs, err := readJSONFiles[bench.Result](c.Acknowledged)
+	if err != nil {
+		return err
+	}
+	report, err := audit.MergeShards(shards)
+	if err != nil {
+		return err
+	}
+	if len(runs) > 0 {
+		expected := bench.Expectation{SoldOut: map[int]int64{}}
+		for _, run := range runs {
+			expected.Merge(&run.Expected)
+		}
+		expected.CompareAllOrders(report)
+	}
+	if _, err := fmt.Print(report.FormatText()); err != nil || report.IsClean() {
+		return err
+	}
+	return errors.New("the audit found mismatches")
+}
+
+func readJSONFiles[T any](paths []string) ([]*T, error) {
+	values := make([]*T, len(paths))
+	for i, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		values[i] = new(T)
+		if err := json.Unmarshal(data, values[i]); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", path, err)
+		}
+	}
+	return values, nil
 }

@@ -32,9 +32,10 @@ type commandLine struct {
 	Scenario scenarioCommand `cmd:"" group:"Test" help:"Run failure scenarios under load on local clusters, and compare the figures with the requirements."`
 	Check    checkCommand    `cmd:"" group:"Test" help:"Record a mixed workload, also during faults, and check it against the guarantees."`
 
-	Import  importCommand  `cmd:"" group:"Work with data" help:"Load SKUs or accounts from a CSV file."`
-	Explain explainCommand `cmd:"" group:"Work with data" help:"Show the outcome of a customer's idempotency key and its rows in both databases."`
-	Audit   auditCommand   `cmd:"" group:"Work with data" help:"Reconcile orders, charges, stock and balances."`
+	Import     importCommand     `cmd:"" group:"Work with data" help:"Load SKUs or accounts from a CSV file."`
+	Explain    explainCommand    `cmd:"" group:"Work with data" help:"Show the outcome of a customer's idempotency key and its rows in both databases."`
+	Audit      auditCommand      `cmd:"" group:"Work with data" help:"Reconcile orders, charges, stock and balances."`
+	AuditMerge auditMergeCommand `cmd:"" group:"Work with data" help:"Combine the results of audit --shard from several machines."`
 
 	Bench      benchCommand      `cmd:"" group:"Measure" help:"Send load, check every answer, and report throughput and latency."`
 	BenchMerge benchMergeCommand `cmd:"" group:"Measure" help:"Combine the results of bench --shard from several machines, and audit."`

@@ -107,9 +107,7 @@ type auditor struct {
 	report Report
 }
 
-// Run audits the cluster. c needs the admin token. An error means that the audit could not finish.
-func Run(ctx context.Context, c *client.Client, options Options) (*Report, error) {
-	startedAt := time.Now()
+func newAuditor(ctx context.Context, c *client.Client, options Options) (*auditor, error) {
 	routing, err := c.GetRouting(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("get the list of groups: %w", err)
@@ -117,6 +115,16 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Report, error
 	a := &auditor{client: c, options: options, groups: map[string][]string{}, seed: maphash.MakeSeed(), report: Report{IsExact: true}}
 	for _, group := range routing.Groups {
 		a.groups[group.Kind] = append(a.groups[group.Kind], group.Group)
+	}
+	return a, nil
+}
+
+// Run audits the cluster. c needs the admin token. An error means that the audit could not finish.
+func Run(ctx context.Context, c *client.Client, options Options) (*Report, error) {
+	startedAt := time.Now()
+	a, err := newAuditor(ctx, c, options)
+	if err != nil {
+		return nil, err
 	}
 	if err := a.reconcile(ctx); err != nil {
 		return nil, err

@@ -113,8 +113,15 @@ func (a *auditor) checkOrder(order *client.Order) {
 // scanRows returns what has left the SKUs and the accounts, which unrefunded orders must account for.
 func (a *auditor) scanRows(ctx context.Context) (stock, money sums, err error) {
 	stock, money = make(sums, bucketCount), make(sums, bucketCount)
+	return stock, money, a.visitRows(ctx,
+		func(sku string, units int64) { stock[a.getBucket(sku)].Add(units) },
+		func(customerID string, amount int64) { money[a.getBucket(customerID)].Add(amount) })
+}
+
+// visitRows checks every SKU and account, and reports what has left it.
+func (a *auditor) visitRows(ctx context.Context, addStock, addMoney func(name string, consumed int64)) (err error) {
 	a.report.SKUCount, err = scanList(ctx, a.groups["inventory"], a.client.ListSKUs, func(sku *client.SKU) {
-		stock[a.getBucket(sku.SKU)].Add(sku.Supplied - sku.WrittenOff - sku.Stock)
+		addStock(sku.SKU, sku.Supplied-sku.WrittenOff-sku.Stock)
 		if sku.Stock < 0 || sku.Price < 0 {
 			a.addMismatch(InvalidRow, "SKU %q has stock %d and price %d", sku.SKU, sku.Stock, sku.Price)
 		}
@@ -123,10 +130,10 @@ func (a *auditor) scanRows(ctx context.Context) (stock, money sums, err error) {
 		}
 	})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	a.report.AccountCount, err = scanList(ctx, a.groups["payment"], a.client.ListAccounts, func(account *client.Account) {
-		money[a.getBucket(account.CustomerID)].Add(account.Supplied - account.Balance)
+		addMoney(account.CustomerID, account.Supplied-account.Balance)
 		if account.Balance < 0 {
 			a.addMismatch(InvalidRow, "account %q has balance %d", account.CustomerID, account.Balance)
 		}
@@ -134,7 +141,7 @@ func (a *auditor) scanRows(ctx context.Context) (stock, money sums, err error) {
 			a.options.OnAccount(account)
 		}
 	})
-	return stock, money, err
+	return err
 }
 
 type imbalance struct {

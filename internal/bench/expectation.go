@@ -134,3 +134,13 @@ func (r *Result) RunAudit(ctx context.Context, target client.Config) error {
 	r.Audit = report
 	return nil
 }
+
+// CompareAllOrders adds a mismatch to a merged audit unless the cluster's orders are those that e expects.
+func (e *Expectation) CompareAllOrders(report *audit.ShardReport) {
+	switch {
+	case report.OrderCount < e.Orders || report.OrderCount > e.Orders+e.UnknownOrders:
+		report.AddMismatch(acknowledgedDiffers, "found %d orders, expected %d and up to %d with unknown outcome", report.OrderCount, e.Orders, e.UnknownOrders)
+	case report.OrderCount == e.Orders && report.OrderChecksum != e.OrderChecksum:
+		report.AddMismatch(acknowledgedDiffers, "the IDs of the %d stored orders are not those that were acknowledged", e.Orders)
+	}
+}

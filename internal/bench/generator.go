@@ -62,7 +62,7 @@ func newGenerator(target client.Config, options *Options) (*generator, error) {
 	for range sharedRecorderCount {
 		g.sharedRecorders = append(g.sharedRecorders, &recorder{Tally: newTally()})
 	}
-	target.RetryTimeout, target.BatchSize, target.MaxConnections = options.Timeout, 0, options.Connections/4
+	target.RetryTimeout, target.BatchSize, target.MaxConnections = options.Timeout, options.Batch, options.Connections/4
 	if options.Batch > 1 {
 		target.MaxConnections = options.Connections / 2
 	}

@@ -30,6 +30,7 @@ type Options struct {
 	Rate        float64       `group:"Load" json:"rate" default:"15000" help:"New checkouts per second, over all shards."`
 	Duration    time.Duration `group:"Load" json:"duration_ns" default:"10s" help:"Length of the measurement."`
 	Warmup      time.Duration `group:"Load" json:"warmup_ns" help:"Load before the measurement, checked but not timed."`
+	RampUp      bool          `group:"Load" json:"ramp_up" help:"Raise the rate linearly from zero during the warm-up, so that connections open gradually."`
 	Batch       int           `group:"Load" json:"batch" placeholder:"N" help:"Batch up to this many checkouts per leader. Default: one per request, to a random node."`
 	BatchDelay  time.Duration `group:"Load" json:"batch_delay_ns" default:"1ms" help:"Longest wait for a batch to fill."`
 	Timeout     time.Duration `group:"Load" json:"timeout_ns" default:"30s" help:"Time after which a request is no longer retried."`
@@ -52,8 +53,9 @@ type Options struct {
 	Reads           float64       `group:"Traffic" json:"reads" default:"0.1" help:"Reads per checkout."`
 	ReadKinds       []string      `group:"Traffic" json:"read_kinds" default:"sku,account,order,charge,outcome" help:"Any of sku, hot-sku, availability, account, order, charge, outcome, orders, charges."`
 
-	Shard   Shard     `group:"Several machines" json:"shard" placeholder:"I/N" help:"Load and send part I of N, counted from 0. The audit is left to bench-merge."`
-	StartAt time.Time `group:"Several machines" json:"start_at,omitzero" placeholder:"TIME" help:"Start the load at this RFC 3339 time."`
+	Shard    Shard     `group:"Several machines" json:"shard" placeholder:"I/N" help:"Load and send part I of N, counted from 0. The audit is left to bench-merge."`
+	Affinity bool      `group:"Several machines" json:"affinity" help:"Draw this shard's customers from its share of the slots, as behind a load balancer that routes by customer."`
+	StartAt  time.Time `group:"Several machines" json:"start_at,omitzero" placeholder:"TIME" help:"Start the load at this RFC 3339 time."`
 
 	MaxP99       time.Duration `group:"Report" json:"max_p99_ns" name:"max-p99" default:"50ms" help:"Highest p99 at which the rate counts as held."`
 	Interval     time.Duration `group:"Report" json:"interval_ns" default:"1s" help:"Resolution of the timeline."`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/layout"
 )
 
 // workload computes each checkout from its index, so that a replay needs no stored request.
@@ -33,7 +34,15 @@ func newRandomID() string { return strconv.FormatUint(rand.Uint64()>>23|1<<41, 3
 // getScheduledTime interleaves the shards' schedules.
 func (w *workload) getScheduledTime(index int64) time.Duration {
 	shard := w.options.Shard
-	return time.Duration((float64(index) + float64(shard.Index)/float64(shard.getCount())) * w.period)
+	steadyTime := (float64(index) + float64(shard.Index)/float64(shard.getCount())) * w.period
+	switch warmup := float64(w.options.Warmup); {
+	case !w.options.RampUp:
+		return time.Duration(steadyTime)
+	case steadyTime < warmup/2:
+		return time.Duration(math.Sqrt(2 * warmup * steadyTime))
+	default:
+		return time.Duration(steadyTime + warmup/2)
+	}
 }
 
 // getSKUIndex returns the SKU with a popularity rank at a time. Rank 0 is the hot SKU.
@@ -52,6 +61,24 @@ type cart struct {
 	skuIndexes   []int
 }
 
+// drawAccountIndex draws a funded account uniformly, with Options.Affinity from those in the shard's slots.
+func (w *workload) drawAccountIndex(random *splitMix) int {
+	o := w.options
+	index := random.drawIndex(o.Accounts)
+	if !o.Affinity {
+		return index
+	}
+	name := make([]byte, 0, len(o.Prefix)+16)
+	// The limit is reached only if the shard has almost no accounts.
+	for range 100 * o.Shard.getCount() {
+		if name = o.appendAccountName(name[:0], index); int(layout.HashSlot(name))*o.Shard.getCount()/layout.SlotCount == o.Shard.Index {
+			break
+		}
+		index = random.drawIndex(o.Accounts)
+	}
+	return index
+}
+
 func (w *workload) generateCheckout(index int64, c *cart, request *client.CheckoutRequest) {
 	o, random := w.options, splitMix(w.seed^uint64(index)*0xd1342543de82ef95)
 	switch {
@@ -60,7 +87,7 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 	case random.drawChance(o.HotAccountShare):
 		c.accountIndex = random.drawIndex(min(o.HotAccounts, o.Accounts))
 	default:
-		c.accountIndex = random.drawIndex(o.Accounts)
+		c.accountIndex = w.drawAccountIndex(&random)
 	}
 	// All names share one allocation. A table of SKU names would cost two cache misses per line.
 	var storage [256]byte

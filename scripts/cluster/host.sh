@@ -7,6 +7,7 @@
 #   erase                       Kill its nodes and delete their data.
 #   load BENCH_FLAG...          Create its shards of the SKUs and accounts.
 #   run NAME TIME BENCH_FLAG... Send its shards of the load from Unix time TIME, into NAME.SHARD.json for bench-merge.
+#   audit                       Scan its shards of an idle cluster, into audit.SHARD.json for audit-merge.
 #   sample NAME TIME SECONDS    Write the host's and its nodes' counters at TIME and SECONDS later to NAME.HOST.usage.
 # Environment: CHECKOUTDB (the binary), DATA_DIRECTORY, RUN_DIRECTORY (memory-backed) and OUTPUT_DIRECTORY.
 set -euo pipefail
@@ -33,9 +34,7 @@ find_process() {
 start_nodes() {
   for name in "${names[@]}"; do
     find_process "$name" >/dev/null && continue
-    # Idle scheduler threads spin, on cores that the host's other nodes need.
-    GOMAXPROCS=${GOMAXPROCS:-$((${#names[@]} > 2 ? (2 * $(nproc) + ${#names[@]} - 1) / ${#names[@]} : $(nproc)))} \
-      nohup "$binary" node --config "$config" --name "$name" --data "$data_directory/$name" --run-dir "$run_directory/$name" \
+    nohup "$binary" node --config "$config" --name "$name" --data "$data_directory/$name" --run-dir "$run_directory/$name" \
       </dev/null >>"$output_directory/$name.log" 2>&1 &
     echo $! >"$run_directory/$name.pid"
   done
@@ -59,7 +58,8 @@ run_shards() {
   local name=$1 pids=() status=0
   shift
   for shard in "${shards[@]}"; do
-    "$binary" bench --config "$config" --prefix scale --shard "$shard/$shard_count" --json --skip-audit "$@" \
+    # A load host has no nodes to leave cores for.
+    GOMAXPROCS=$(nproc) "$binary" "$@" --config "$config" --shard "$shard/$shard_count" --json \
       >"$output_directory/$name.$shard.json" 2>"$output_directory/$name.$shard.log" &
     pids+=($!)
   done
@@ -98,8 +98,12 @@ erase)
   signal_nodes KILL >/dev/null
   for name in "${names[@]}"; do rm -rf "${data_directory:?}/$name" "${run_directory:?}/$name"; done
   ;;
-load) run_shards load --duration 0 "$@" ;;
-run) run_shards "${1:?NAME is missing}" --skip-load --start-at "$(date -u -d "@${2:?TIME is missing}" +%FT%TZ)" "${@:3}" ;;
+load) run_shards load bench --prefix scale --skip-audit --duration 0 "$@" ;;
+run)
+  start_time=$(date -u -d "@${2:?TIME is missing}" +%FT%TZ)
+  run_shards "$1" bench --prefix scale --skip-audit --skip-load --start-at "$start_time" "${@:3}"
+  ;;
+audit) run_shards audit audit ;;
 sample)
   {
     sleep_until "${2:?TIME is missing}" && print_counters 0
@@ -107,7 +111,7 @@ sample)
   } >"$output_directory/${1:?NAME is missing}.$host.usage"
   ;;
 *)
-  echo "step \"$step\" is not start, stop, kill, erase, load, run or sample" >&2
+  echo "step \"$step\" is not start, stop, kill, erase, load, run, audit or sample" >&2
   exit 2
   ;;
 esac
