@@ -21,7 +21,8 @@ A configuration change does two things: it commits an entry without the lost rep
 
 A delayed acknowledgement from the old process can raise the match index again. It is below the fence, so it commits
 nothing new, but catch-up stalls. A filter by incarnation number was drafted and dropped: a delayed *request* could then
-make the leader ignore a healthy follower. The replica instead asks for a new fence after 2 s without progress.
+make the leader ignore a healthy follower. The leader instead resets the progress again when a rejection contradicts it.
+`simulation.md` has this and two holes that lost data: reports from different times, and votes for a forgotten campaign.
 
 ## Why a floor replaces copying the log
 
