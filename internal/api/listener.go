@@ -127,8 +127,10 @@ type connection struct {
 	listener *listener
 	element  *list.Element
 	// isAuthenticated belongs to the connection's goroutine.
-	isAuthenticated          bool
-	hasUnreadInput, isClosed atomic.Bool
+	isAuthenticated             bool
+	hasUnreadInput, isClosed    atomic.Bool
+	readDeadline, writeDeadline lazyDeadline
+	writeMutex                  sync.Mutex
 }
 
 func unwrapConnection(conn net.Conn) *connection {

@@ -32,11 +32,8 @@ func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount i
 		}
 		return counts
 	}
-	return GroupCounts{
-		OrderGroups:     2 * orderSetCount,
-		InventoryGroups: min(max(1, orderSetCount/4), 16),
-		PaymentGroups:   2 * paymentSetCount,
-	}
+	// A coordinator does about three times a participant's work on one core (journal/group-counts.md).
+	return GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 1}
 }
 
 // placeGroups assigns slot ranges and replica sets to groups. The nodes must have their IDs.
@@ -191,4 +188,14 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 			countsByZone[getZone(members[rank])]++
 		}
 	}
+}
+
+// CountColocated returns the number of nodes on the host of node, including itself.
+func (c *Config) CountColocated(node Node) (count int) {
+	for _, other := range c.Nodes {
+		if getHost(other.PeerAddress) == getHost(node.PeerAddress) {
+			count++
+		}
+	}
+	return count
 }

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -53,7 +52,6 @@ type Cluster struct {
 	IsRestarted bool
 
 	options      Options
-	coreCount    int              // fixed at Start, because a load generator in this process may lower GOMAXPROCS
 	cores        *coreReservation // nil without Options.CoreCount
 	runDirectory string
 	lockFile     *os.File
@@ -64,12 +62,6 @@ type Cluster struct {
 	// failure is cancelled, with the exit as its cause, when the first node exits by itself.
 	failure       context.Context
 	recordFailure context.CancelCauseFunc
-}
-
-// getNodeGOMAXPROCS returns GOMAXPROCS for each of nodeCount processes. With the runtime's default, every process
-// would start idle spinning and garbage collection threads for all of the machine's cores.
-func getNodeGOMAXPROCS(coreCount, nodeCount int) int {
-	return min(coreCount, max(2, 2*coreCount/nodeCount))
 }
 
 // BuildTopology returns the loopback topology of options. Zones a, b and c are assigned round-robin within each role.
@@ -105,7 +97,7 @@ func FormatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa
 
 // Start creates or reopens a cluster and starts its nodes, without waiting for them. The caller must call Close.
 func Start(options Options) (*Cluster, error) {
-	c := &Cluster{options: options, coreCount: cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0)), nodes: map[string]*supervisedNode{}}
+	c := &Cluster{options: options, nodes: map[string]*supervisedNode{}}
 	c.failure, c.recordFailure = context.WithCancelCause(context.Background())
 	if err := c.startAll(); err != nil {
 		return nil, errors.Join(err, c.Close())

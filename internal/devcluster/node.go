@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,9 +65,7 @@ func (n *supervisedNode) buildCommand() *exec.Cmd {
 	c := n.cluster
 	command := exec.Command(c.options.Binary, "node", "--config", c.GetConfigDirectory(), "--name", n.name,
 		"--data", c.GetDataDirectory(n.name), "--zone-rtt", c.options.ZoneRoundTrip.String(), "--enable-fault-injection")
-	// The last value of a variable wins, so the user's GOMAXPROCS overrides the default.
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(getNodeGOMAXPROCS(c.coreCount, len(c.nodes)))}, os.Environ()...)
-	command.Env = append(command.Env, "RUNTIME_DIRECTORY=")
+	command.Env = append(os.Environ(), "RUNTIME_DIRECTORY=")
 	if isRunRootMemoryBacked {
 		command.Args = append(command.Args, "--run-dir", n.getRunDirectory())
 	}

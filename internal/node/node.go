@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
-	configureGarbageCollector()
+	configureRuntime(n.config.CountColocated(n.self))
 
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
 	actorContext, stopActors := context.WithCancel(context.Background())

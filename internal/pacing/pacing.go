@@ -23,16 +23,16 @@ func newPacer(lowRate, highRate float64, lowInterval, highInterval time.Duration
 }
 
 // NewGatewayPacer returns the Pacer of a gateway's iterations. It counts received messages.
-func NewGatewayPacer() *Pacer { return newPacer(5_000, 15_000, 0, time.Millisecond) }
+func NewGatewayPacer() *Pacer { return newPacer(4_000, 10_000, 0, 2*time.Millisecond) }
 
 // NewEntryPacer returns the Pacer of a group's log entries, each of which costs eight messages and five syncs. It counts bytes.
-func NewEntryPacer() *Pacer { return newPacer(1e6, 4e6, time.Millisecond, 2500*time.Microsecond) }
+func NewEntryPacer() *Pacer { return newPacer(0.6e6, 2e6, time.Millisecond, 4*time.Millisecond) }
 
 // NewStreamPacer returns the Pacer of the batches to a participant that hears from senderCount coordinators. It counts bytes.
 func NewStreamPacer(senderCount int) *Pacer {
 	// This keeps an inventory leader, which hears from every order group, at a bounded message rate.
 	fanInInterval := min(time.Duration(senderCount)*200*time.Microsecond, 12*time.Millisecond)
-	return newPacer(0.5e6, 2e6, max(time.Millisecond, fanInInterval), max(2*time.Millisecond, fanInInterval))
+	return newPacer(0.3e6, 1e6, max(time.Millisecond, fanInInterval), max(3*time.Millisecond, fanInInterval))
 }
 
 // Count adds to the measured load.

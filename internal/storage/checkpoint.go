@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -32,7 +33,12 @@ type pendingSave struct {
 }
 
 // NeedsCheckpoint implements state.Store.
-func (s *Store) NeedsCheckpoint() bool { return s.activeSize >= s.directory.budget.bufferSize }
+func (s *Store) NeedsCheckpoint() bool {
+	return s.activeSize >= s.directory.budget.bufferSize-s.bufferJitter
+}
+
+// drawBufferJitter keeps the replicas of a group from all spending CPU on a checkpoint at the same moment.
+func (s *Store) drawBufferJitter() { s.bufferJitter = rand.IntN(s.directory.budget.bufferSize/2 + 1) }
 
 // IsSaving implements state.Store.
 func (s *Store) IsSaving() bool {
@@ -59,6 +65,7 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 	}
 	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
 	s.bufferGeneration++
+	s.drawBufferJitter()
 	db, frozen := s.database, s.frozen
 	db.tasks.Add(1)
 	go func() {

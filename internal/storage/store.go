@@ -32,8 +32,8 @@ type Store struct {
 
 	checkpoint state.Checkpoint
 	// frozen is empty unless save is set.
-	active, frozen *writeBuffer
-	activeSize     int
+	active, frozen           *writeBuffer
+	activeSize, bufferJitter int
 	// bufferGeneration numbers the active buffers, from 1.
 	bufferGeneration uint32
 	save             *pendingSave
@@ -108,6 +108,7 @@ func (s *Store) openGeneration() error {
 	s.checkpoint, s.rows, s.save = checkpoint, rows, nil
 	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
 	s.bufferGeneration = 1
+	s.drawBufferJitter()
 	for table := range s.cursors {
 		s.cursors[table] = cursor{database: db, table: state.Table(table)}
 	}
