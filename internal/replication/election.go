@@ -197,7 +197,12 @@ func (g *raftGroup) requestLeadership() {
 	if e.healthyTicks++; !isHealthy {
 		e.healthyTicks = 0
 	}
-	if e.healthyTicks >= rebalanceTicks<<min(e.rebalanceCount, maxRebalanceBackoffShift) {
+	requiredTicks := rebalanceTicks << min(e.rebalanceCount, maxRebalanceBackoffShift)
+	if g.host.IsScaledOut {
+		// When a zone returns, its hosts are busy catching up for seconds, and not all groups should move at once.
+		requiredTicks += rebalanceTicks * (4 + int(g.ID)%5)
+	}
+	if e.healthyTicks >= requiredTicks {
 		e.healthyTicks = 0
 		e.rebalanceCount++
 		g.node.TransferLeader(getRaftID(g.self))

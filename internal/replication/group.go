@@ -299,7 +299,8 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		m.Commit = new(g.getCampaignID(m.GetTerm()))
 	case m.GetType() == pb.MsgVoteResp:
 		m.Commit = new(p.campaignID)
-	case m.GetType() == pb.MsgHeartbeat && g.host.SkipsHeartbeats && p.hasAcknowledged:
+	case m.GetType() == pb.MsgHeartbeat && g.host.IsScaledOut && p.hasAcknowledged:
+		// An append since the last tick did this heartbeat's job. With entries far apart, that saves a quarter of the messages.
 		p.hasAcknowledged = false
 		return
 	case m.GetType() == pb.MsgSnap:

@@ -24,9 +24,8 @@ type HostOptions struct {
 	FormatNodes NodeFormatter
 	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
 	RetainedLogBytes int
-	// SkipsHeartbeats omits a tick's heartbeat to a follower that has acknowledged an append since the last tick.
-	// That saves a quarter of a busy group's messages when its entries are far apart (journal/scaling.md).
-	SkipsHeartbeats bool
+	// IsScaledOut selects fewer heartbeats and later rebalancing (journal/scaling.md).
+	IsScaledOut bool
 }
 
 // Host is the actor at message.ReplicationPort.

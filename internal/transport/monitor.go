@@ -28,7 +28,9 @@ const (
 	// probes and dials would then sustain it, so links outside the replica set share one round per repairSpacing.
 	maxUnlimitedPeerCount = 16
 	repairSpacing         = 40 * time.Millisecond
-	maxRepairInterval     = 5 * time.Second
+	// maxStreamRepairInterval applies to the few links between leaders, without which checkouts stop.
+	maxStreamRepairInterval = 150 * time.Millisecond
+	maxRepairInterval       = 5 * time.Second
 )
 
 // monitor lists the peers that need periodic checks. Its goroutine does not tick while there are none.
@@ -50,7 +52,11 @@ func (p *peer) getRepairInterval() time.Duration {
 	if !p.isRepairLimited {
 		return 0
 	}
-	return min(time.Duration(p.transport.monitor.limitedSuspectCount.Load())*repairSpacing, maxRepairInterval)
+	limit := maxRepairInterval
+	if p.carriesStream {
+		limit = maxStreamRepairInterval
+	}
+	return min(time.Duration(p.transport.monitor.limitedSuspectCount.Load())*repairSpacing, limit)
 }
 
 func (p *peer) isSuspectLocked(now time.Duration) bool {
@@ -70,7 +76,9 @@ type linkState struct {
 	// unansweredSince is the time of the oldest unanswered ping, or zero.
 	unansweredSince            time.Duration
 	lastPingTime, lastPongTime time.Duration
-	lastRepairTime             time.Duration
+	// carriesStream is set by a message between two groups, until the traffic ends.
+	carriesStream  bool
+	lastRepairTime time.Duration
 	// responseTime is the moving average of the time from ping to pong.
 	responseTime time.Duration
 	// lastTrafficTime covers all outgoing frames; lastMessageTime only this node's messages for the peer.
@@ -205,7 +213,7 @@ func (t *Transport) checkPeers(peers []*peer, now time.Duration, batch *sendBatc
 // checkLinkLocked pings, probes and dials as needed, and reports whether the peer needs a new connection.
 func (p *peer) checkLinkLocked(now time.Duration, batch *sendBatch) bool {
 	if len(p.queue) == 0 && now-p.lastTrafficTime > trafficTimeout {
-		p.monitored, p.queue = false, nil
+		p.monitored, p.carriesStream, p.queue = false, false, nil
 		return false
 	}
 	if p.isSuspectLocked(now) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/message"
 )
 
 const (
@@ -79,6 +80,7 @@ func (p *peer) enqueueFrames(frames []routedFrame, now time.Duration) bool {
 		f := &frames[i].frame
 		if p.isLocalMessage(f) {
 			p.lastMessageTime = now
+			p.carriesStream = p.carriesStream || min(f.From.Port, f.To.Port) >= message.GetGroupPort(0)
 		}
 		if p.queuedBytes+f.getSize() > maxQueuedBytes || len(p.queue) >= maxQueuedFrames {
 			p.transport.counters.countDrop(f)
