@@ -1,6 +1,36 @@
 package api
 
-import "time"
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	idleTimeout = 10 * time.Minute
+	// readTimeout runs from a request's first byte. It covers the headers and a small body.
+	readTimeout = 10 * time.Second
+	// transferTimeout covers a large request body, and a response.
+	transferTimeout = time.Minute
+)
+
+// setReadDeadline replaces fasthttp's ReadTimeout, which would also close the unused new connections of a client's pool.
+// It fails only on a closed connection, which the next read reports.
+func setReadDeadline(conn net.Conn, state fasthttp.ConnState) {
+	switch state {
+	case fasthttp.StateNew, fasthttp.StateIdle:
+		_ = conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	case fasthttp.StateActive:
+		_ = conn.SetReadDeadline(time.Now().Add(readTimeout))
+	}
+}
+
+func isTimeout(err error) bool {
+	var timeoutErr interface{ Timeout() bool }
+	return errors.As(err, &timeoutErr) && timeoutErr.Timeout()
+}
 
 // lazyDeadline avoids a timer update for each request: the socket's deadline is changed only to an earlier one,
 // or when it has expired before the requested one.

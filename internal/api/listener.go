@@ -4,27 +4,15 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
-const (
-	idleTimeout = 10 * time.Minute
-	// readTimeout runs from a request's first byte. It covers the headers and a small body.
-	readTimeout = 10 * time.Second
-	// transferTimeout covers a large request body, and a response.
-	transferTimeout = time.Minute
-	lingerTimeout   = 5 * time.Second
-	maxLingerBytes  = 8 * maxBulkBodySize
-	acceptBackoff   = 50 * time.Millisecond
-)
+const acceptBackoff = 50 * time.Millisecond
 
 // listenTCP binds all interfaces for a host name, which can resolve to a load balancer's or a NAT's address.
 func listenTCP(address string) (net.Listener, error) {
@@ -120,71 +108,4 @@ func (l *listener) evictUnauthenticated() bool {
 	l.refusedCount.Add(1)
 	_ = oldest.Value.(*connection).release()
 	return true
-}
-
-type connection struct {
-	net.Conn
-	listener *listener
-	element  *list.Element
-	// isAuthenticated belongs to the connection's goroutine.
-	isAuthenticated             bool
-	hasUnreadInput, isClosed    atomic.Bool
-	readDeadline, writeDeadline lazyDeadline
-	writeMutex                  sync.Mutex
-}
-
-func unwrapConnection(conn net.Conn) *connection {
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
-		conn = tlsConn.NetConn()
-	}
-	return conn.(*connection)
-}
-
-func (c *connection) markAuthenticated() {
-	if !c.isAuthenticated {
-		c.isAuthenticated = true
-		c.exemptFromEviction()
-	}
-}
-
-func (c *connection) exemptFromEviction() {
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
-	c.listener.unauthenticated.Remove(c.element)
-}
-
-// Close first discards any input that the client is still sending. Closing a socket with unread input sends a reset,
-// which makes the client lose the response that explains the refusal.
-func (c *connection) Close() error {
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.hasUnreadInput.Swap(false) {
-		if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-			_, _ = io.CopyN(io.Discard, socket, maxLingerBytes)
-		}
-	}
-	return c.release()
-}
-
-func (c *connection) release() error {
-	if c.isClosed.Swap(true) {
-		return nil
-	}
-	c.exemptFromEviction()
-	defer c.listener.openCount.Add(-1)
-	return c.Conn.Close()
-}
-
-// setReadDeadline replaces fasthttp's ReadTimeout, which would also close the unused new connections of a client's pool.
-// It fails only on a closed connection, which the next read reports.
-func setReadDeadline(conn net.Conn, state fasthttp.ConnState) {
-	switch state {
-	case fasthttp.StateNew, fasthttp.StateIdle:
-		_ = conn.SetReadDeadline(time.Now().Add(idleTimeout))
-	case fasthttp.StateActive:
-		_ = conn.SetReadDeadline(time.Now().Add(readTimeout))
-	}
-}
-
-func isTimeout(err error) bool {
-	var timeoutErr interface{ Timeout() bool }
-	return errors.As(err, &timeoutErr) && timeoutErr.Timeout()
 }
