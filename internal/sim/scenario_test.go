@@ -39,6 +39,16 @@ type scenario struct {
 // runScenario runs script on a settled cluster with one account and one SKU, and then heals and checks the cluster.
 func runScenario(t *testing.T, script func(s *scenario)) {
 	t.Helper()
+	runScript(t, func(s *scenario) {
+		script(s)
+		s.healAndSettle()
+		s.checkGuarantees()
+	})
+}
+
+// runScript omits the final checks, for a script with too many concurrent requests for the linearizability search.
+func runScript(t *testing.T, script func(s *scenario)) {
+	t.Helper()
 	for seed := range *scenarioSeedCount {
 		s := &scenario{simulation: newSimulation(rand.New(rand.NewPCG(seed, 0)), config{
 			groupCounts: [3]int{1, 1, 1}, orderSetCount: 2, gatewayNodeCount: 1,
@@ -51,8 +61,6 @@ func runScenario(t *testing.T, script func(s *scenario)) {
 			s.execute(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: customerName, Quantity: initialBalance}}}))
 			s.healAndSettle()
 			script(s)
-			s.healAndSettle()
-			s.checkGuarantees()
 		})
 		if result.Err != nil {
 			t.Fatalf("seed %d failed %v\nreplay: go test ./internal/sim -run '%s' -trace-steps", seed, result.Err, t.Name())
