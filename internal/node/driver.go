@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +17,9 @@ import (
 const maxMailboxBytes = 128 << 20
 
 const maxQueuedDispatchCount = 64
+
+// panicExitCode is that of the Go runtime.
+const panicExitCode = 2
 
 // driver runs one actor. Whoever sets isScheduled owns the actor, until it clears the flag or signals wake.
 //
@@ -76,11 +82,22 @@ func (d *driver) scheduleAndUnlock() {
 		return
 	}
 	if d.isInline && d.getPause() == 0 {
-		if d.iterate(); d.tryRelease() {
+		if d.iterateInline(); d.tryRelease() {
 			return
 		}
 	}
 	d.wake <- struct{}{}
+}
+
+// iterateInline ends the process if the actor panics. An HTTP handler would recover, and leave the actor owned forever.
+func (d *driver) iterateInline() {
+	defer func() {
+		if value := recover(); value != nil {
+			fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", value, debug.Stack())
+			os.Exit(panicExitCode)
+		}
+	}()
+	d.iterate()
 }
 
 func (d *driver) getPause() time.Duration {
