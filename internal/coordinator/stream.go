@@ -23,6 +23,9 @@ const (
 	resendInterval    = 100 * time.Millisecond
 	maxResendShift    = 2
 	minResendInterval = 20 * time.Millisecond
+	// lostBatchTimeout is how long a participant may ask for an answered batch before it is presumed to have lost it.
+	// A delayed reply or a deposed leader asks only briefly.
+	lostBatchTimeout = 2 * time.Second
 	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
 	maxStartCount = 2048
 )
@@ -45,6 +48,8 @@ type outgoingStream struct {
 	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
 	progressAt, resentAt time.Time
 	resendCount          int
+	// lostSince is when the participant began to ask for an answered batch, or zero.
+	lostSince time.Time
 	// parked has the transactions that wait for the participant to be reachable.
 	parked []*transaction
 }
@@ -160,11 +165,14 @@ func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
 	case status == stream.NotLeader:
 		l.tracker.Query(now, s.group)
 	case status == stream.Gap:
+		if header.Number < s.firstNumber {
+			s.observeLostBatch(now)
+		}
 		if now.Sub(s.resentAt) >= minResendInterval {
 			s.resendBatches(now, header.Number)
 		}
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
-		s.unanswered[index] = nil
+		s.unanswered[index], s.lostSince = nil, time.Time{}
 		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
 			s.unanswered, s.firstNumber, s.progressAt, s.resendCount = s.unanswered[1:], s.firstNumber+1, now, 0
 		}
@@ -176,6 +184,18 @@ func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
 				l.receiveVote(now, s, &vote)
 			}
 		}
+	}
+}
+
+// observeLostBatch handles a participant that trust-disk has moved back. Only the stream of a new term can continue.
+func (s *outgoingStream) observeLostBatch(now time.Time) {
+	switch {
+	case len(s.unanswered) == 0:
+	case s.lostSince.IsZero():
+		s.lostSince = now
+	case now.Sub(s.lostSince) >= lostBatchTimeout:
+		s.lostSince = now
+		s.leader.proposer.Resign()
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	maxInflightCount = 512
 	// maxUnappliedBytes is the backlog at which a follower stops accepting entries.
 	maxUnappliedBytes = 128 << 20
+	// maxStalledTicks is the disk stall at which a follower does the same. Each reply waits in memory for the disk.
+	maxStalledTicks = 200
 	// followerApplyCount is the number of committed entries that a follower applies without waiting for a tick.
 	followerApplyCount = 16
 )
@@ -144,7 +146,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
-		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes {
+		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes || g.host.countStalledTicks() > maxStalledTicks {
 			g.observeLeader(m)
 			return
 		}

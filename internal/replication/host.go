@@ -82,6 +82,10 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 	case proposal:
 		g := h.findGroup(event.group)
 		g.proposals = append(g.proposals, event)
+	case resignation:
+		if g := h.findGroup(event.group); g.isLeaderInTerm(event.term) {
+			g.transferLeadership()
+		}
 	case logSynced:
 		h.syncedSequence, h.syncProgressTick = event.sequence, h.tickCount
 		h.runSyncWaiters()

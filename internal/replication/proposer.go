@@ -51,6 +51,9 @@ func (p *Proposer) ConfirmRead(callback ReadCallback) {
 	}
 }
 
+// Resign asks Raft to transfer the leadership, which ends this term. The transfer can fail.
+func (p *Proposer) Resign() { p.outbox.Post(message.ReplicationPort, resignation{p.group, p.term}) }
+
 func (p *Proposer) proposeEntry() {
 	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, append([]byte(nil), p.data...)})
 	p.unapplied = append(p.unapplied, p.reads)

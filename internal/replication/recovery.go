@@ -29,6 +29,8 @@ const (
 	// recoveryRestartTicks is the time without progress after which the floor is requested again.
 	recoveryRestartTicks = 80
 	maxDamagedDiskCount  = 2
+	// trustedTermGap skips the terms that only missing disks knew. Participants have fenced them, and order IDs contain them.
+	trustedTermGap = 1 << 12
 )
 
 type recovery struct {
@@ -242,7 +244,9 @@ func (g *raftGroup) adoptReports() {
 	r := g.recovery
 	switch term, floor, waitingFor := g.evaluateReports(); {
 	case waitingFor != "":
-	case r.isTrusted || r.incarnations == r.previousIncarnations:
+	case r.isTrusted:
+		g.adoptFloor(term+trustedTermGap, floor)
+	case r.incarnations == r.previousIncarnations:
 		g.adoptFloor(max(term, 1), floor)
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.

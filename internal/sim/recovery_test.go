@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,82 @@ func TestTrustDiskResumesGroupWithoutItsMissingMember(t *testing.T) {
 		}
 		s.awaitOutcome(checkout, schema.OK)
 		s.requireSold(4)
+	})
+}
+
+// loseWrites runs write, and then stops a group and rolls all of its disks and its history back to before it.
+func (s *scenario) loseWrites(group layout.GroupID, write func()) {
+	h := &s.groups[group]
+	index, term := len(h.committed), h.term
+	for _, n := range s.listMembers(group) {
+		n.disk.takeBackup()
+	}
+	write()
+	s.healAndSettle()
+	for _, n := range s.listMembers(group) {
+		n.stopProcess(true)
+		n.damageDisk(rolledBack, rolledBack)
+	}
+	s.runFor(100 * time.Millisecond)
+	h.committed, h.stateHashes, h.term = h.committed[:index], h.stateHashes[:index], term
+	maps.DeleteFunc(h.leaders, func(leaderTerm uint64, _ layout.NodeID) bool { return leaderTerm > term })
+}
+
+// resumeByTrustDisk starts a stopped group without its last member, whose disk it erases.
+func (s *scenario) resumeByTrustDisk(group layout.GroupID) {
+	members := s.listMembers(group)
+	members[len(members)-1].damageDisk(emptied, emptied)
+	for _, n := range members[:len(members)-1] {
+		n.startProcess()
+		n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: group})
+	}
+}
+
+func TestCheckoutsResumeAfterTrustDiskLosesStreamPosition(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.loseWrites(paymentGroup, func() { s.awaitOutcome(s.send(s.newCheckout("declined", initialStock+1)), schema.OutOfStock) })
+		s.resumeByTrustDisk(paymentGroup)
+		s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
+		s.requireSold(1)
+	})
+}
+
+func TestCheckoutsResumeAfterTrustDiskLosesCoordinatorTerms(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.loseWrites(orderGroup, func() {
+			for range 5 {
+				s.restartNodes(false, s.listMembers(orderGroup)...)
+				s.healAndSettle()
+			}
+		})
+		s.resumeByTrustDisk(orderGroup)
+		s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
+		s.requireSold(1)
+	})
+}
+
+// The leader probes a lagging follower with every heartbeat, and each reply waits in memory until the disk is writable.
+func TestFollowerWithFullDiskQueuesBoundedReplies(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.retainedLogBytes = 1 << 20 // A snapshot would pause the probes.
+		s.restartNodes(false, s.listMembers(orderGroup)...)
+		s.healAndSettle()
+		follower := s.listOtherNodes([]*node{s.getLeader(orderGroup)})[1]
+		follower.fillDisk(forever)
+		s.executeCheckouts("key", 1)
+		s.runFor(30 * time.Second)
+		replyCount := 0
+		s.network.intercept = func(m message.Message) bool {
+			if m.From.Node == follower.id && isRaftMessage(m, orderGroup, pb.MsgAppResp) {
+				replyCount++
+			}
+			return false
+		}
+		follower.disk.setFull(false)
+		s.runFor(time.Second)
+		if replyCount == 0 || replyCount > 300 {
+			failf("the follower sent %d replies after its disk became writable, expected 1 to 300", replyCount)
+		}
 	})
 }
 
