@@ -11,8 +11,8 @@ import (
 
 // A decline needs a moment at which the row is short whatever its reservations do. A sold-out SKU with a stream of
 // refunds, or an empty account with a stream of deposits, may never have one, and its buyers would retry forever.
-// So a credit waits for the contended debits that arrived before it, which lets the row drain, and one vote that
-// shows the shortage declines all of them.
+// So a credit waits for the contended debits that arrived before it, which lets the pending credits end, and one vote
+// that shows the shortage declines all of them.
 
 // maxCreditDelay bounds the wait, since those debits can depend on other rows and other coordinators.
 // All delayed credits then start together: released one by one, they would form the same stream again.

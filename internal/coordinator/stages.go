@@ -59,8 +59,8 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *stream.Vote) {
 // assignStages orders an attempt's prepares; by default they are all in stage 0.
 //
 // A SKU that is probably sold out goes first, so that the decline reserves nothing. Otherwise retries, and carts with a
-// contended SKU, all take one order: payment, then inventory. Whoever holds the scarce stock then has the funds and
-// commits. With any other order, doomed retries can keep holding each other's rows (journal/reservations.md).
+// contended SKU, all take one order: payment, then inventory. An attempt that reserves the stock then has the funds and
+// commits. With any other order, retries can livelock on each other's reservations (journal/reservations.md).
 func (l *leader) assignStages(now time.Time, a *attempt) {
 	t := a.transaction
 	if len(a.legs) < 2 || (len(l.hints) == 0 && t.retryCount == 0) {
