@@ -185,7 +185,7 @@ func (c *Client) exchangeBatch(ctx context.Context, target *node, items []*Submi
 	ctx, stop := target.queue.trackBatch(ctx)
 	defer stop()
 	r, response := request{method: http.MethodPost, path: batchPath, body: buffers.body}, &buffers.response
-	if err := c.attempt(ctx, target, &r, c.getAttemptTimeout(fewestAttempts), response); err != nil {
+	if err := c.sendAttempt(ctx, target, &r, c.getAttemptTimeout(fewestAttempts), response); err != nil {
 		return err
 	}
 	if statusCode := response.StatusCode(); statusCode != http.StatusOK {

@@ -72,8 +72,8 @@ func (c *Client) getCancellation(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// attempt sends r to target once, within the limit on connections.
-func (c *Client) attempt(ctx context.Context, target *node, r *request, timeout time.Duration, response *fasthttp.Response) error {
+// sendAttempt sends r to target once, within the limit on connections.
+func (c *Client) sendAttempt(ctx context.Context, target *node, r *request, timeout time.Duration, response *fasthttp.Response) error {
 	if err := c.getCancellation(ctx); err != nil {
 		return fmt.Errorf("%w: %w", errNotSent, err)
 	}
@@ -98,7 +98,7 @@ func (c *Client) send(ctx context.Context, target *node, r *request, state *retr
 			timeout = c.getAttemptTimeout(state.attemptCount)
 		}
 		state.attemptCount++
-		err := c.attempt(ctx, target, r, timeout, response)
+		err := c.sendAttempt(ctx, target, r, timeout, response)
 		isShed := false
 		if err == nil {
 			statusCode := response.StatusCode()

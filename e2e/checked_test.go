@@ -20,7 +20,7 @@ import (
 
 const (
 	checkedWriteRate = 400
-	// progressTimeout only ends a test that is stuck.
+	// progressTimeout only ends a test that hangs.
 	progressTimeout = 2 * time.Minute
 	// silenceDuration is how long a node is watched for an answer or a vote that it must not give.
 	silenceDuration = time.Second

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// waitTimeout only ends a test that is stuck. It is not a bound on the expected duration.
+	// waitTimeout only ends a test that hangs. It is not a bound on the expected duration.
 	waitTimeout = 2 * time.Minute
 	maxLogBytes = 4096
 )

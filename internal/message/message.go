@@ -26,7 +26,7 @@ type Address struct {
 	Port Port
 }
 
-// Message is a payload with its route. Nobody modifies Payload after Send, so a receiver may retain it.
+// Message is a payload with its route. Payload is immutable after Send, so a receiver may retain it.
 type Message struct {
 	From, To Address
 	// Payload starts with a Type.

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// progressTimeout only ends a case that is stuck. It is not a bound on the expected duration.
+	// progressTimeout only ends a case that hangs. It is not a bound on the expected duration.
 	progressTimeout  = 2 * time.Minute
 	rebalanceTimeout = 10 * time.Second
 	// The requirements on latency, in milliseconds. maxWait is the clients' timeout.

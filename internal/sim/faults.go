@@ -279,8 +279,8 @@ func (f *fault) eraseCommitHolder() {
 // eraseSenderAfterReply damages replicas whose acknowledgements or votes are still in transit.
 func (f *fault) eraseSenderAfterReply() {
 	count := drawElement(f.random, 1, 2)
-	victims := f.members[layout.ReplicaCount-count:]
-	for _, n := range victims {
+	damagedNodes := f.members[layout.ReplicaCount-count:]
+	for _, n := range damagedNodes {
 		n.disk.takeBackup()
 	}
 	if f.drawChance(50) {
@@ -289,12 +289,12 @@ func (f *fault) eraseSenderAfterReply() {
 	} else {
 		f.splitNetwork(f.members[:1], f.members[1:quorumSize], f.drawDuration(f.duration))
 	}
-	f.delayLinks(victims, f.members, f.duration)
+	f.delayLinks(damagedNodes, f.members, f.duration)
 	f.workload.startRound()
 	f.runFor(f.drawDuration(2 * f.getCommitTime()))
-	f.delayLinks(victims, f.members, 0)
+	f.delayLinks(damagedNodes, f.members, 0)
 	f.duration /= 10
-	for _, n := range victims {
+	for _, n := range damagedNodes {
 		f.damageNode(n)
 	}
 }

@@ -20,23 +20,23 @@ import (
 func TestDamagedHolderOfCommitElectsNoLeader(t *testing.T) {
 	for name, damage := range map[string]damageType{"empty": emptied, "old": rolledBack} {
 		for _, isReboot := range []bool{false, true} {
-			for role, victimIndex := range map[string]int{"leader": 0, "follower": 1} {
+			for role, damagedIndex := range map[string]int{"leader": 0, "follower": 1} {
 				t.Run(fmt.Sprintf("%s disk of a %s, reboot %t", name, role, isReboot), func(t *testing.T) {
 					runScenario(t, func(s *scenario) {
 						members := s.listMembers(orderGroup)
-						holders, others, victim := members[:quorumSize], members[quorumSize:], members[victimIndex]
-						victim.disk.takeBackup()
+						holders, others, damagedNode := members[:quorumSize], members[quorumSize:], members[damagedIndex]
+						damagedNode.disk.takeBackup()
 						s.splitNetwork(holders, others, forever)
 						s.awaitOutcome(s.send(s.newCheckout("key", 1)), schema.OK)
 						term := s.groups[orderGroup].term
 						s.splitNetwork(holders, s.nodes, forever)
-						victim.stopProcess(isReboot)
-						victim.damageDisk(damage, damage)
-						victim.startProcess()
-						s.splitNetwork([]*node{victim}, s.listOtherNodes(holders), 0)
+						damagedNode.stopProcess(isReboot)
+						damagedNode.damageDisk(damage, damage)
+						damagedNode.startProcess()
+						s.splitNetwork([]*node{damagedNode}, s.listOtherNodes(holders), 0)
 						read := s.send(s.newRead(orderGroup))
 						s.runFor(3 * time.Second)
-						status := victim.getStatus(orderGroup)
+						status := damagedNode.getStatus(orderGroup)
 						requireEqual("the term of the last leader", s.groups[orderGroup].term, term)
 						requireEqual("the answer to a read", read.answer, nil)
 						requireEqual("the damaged replica's state", status.State, "recovering")
@@ -147,15 +147,15 @@ func TestAcknowledgementFromBeforeTheFenceDoesNotStallRecovery(t *testing.T) {
 		s.retainedLogBytes = 1 << 20 // A snapshot would hide the stall.
 		s.restartNodes(false, s.listMembers(orderGroup)...)
 		s.healAndSettle()
-		victim := s.listMembers(orderGroup)[1]
+		damagedNode := s.listMembers(orderGroup)[1]
 		s.holdMessages(func(m message.Message) bool {
-			return m.From.Node == victim.id && isRaftMessage(m, orderGroup, pb.MsgAppResp)
+			return m.From.Node == damagedNode.id && isRaftMessage(m, orderGroup, pb.MsgAppResp)
 		})
 		s.executeCheckouts("key", 1)
 		s.runUntil("the acknowledgement", func() bool { return len(s.held) > 0 })
-		victim.stopProcess(false)
-		victim.damageDisk(emptied, emptied)
-		victim.startProcess()
+		damagedNode.stopProcess(false)
+		damagedNode.damageDisk(emptied, emptied)
+		damagedNode.startProcess()
 		fenceCount := 0
 		s.network.intercept = func(m message.Message) bool {
 			if messageType, _ := m.Open(); messageType == message.RecoveryFence {
@@ -167,7 +167,7 @@ func TestAcknowledgementFromBeforeTheFenceDoesNotStallRecovery(t *testing.T) {
 			}
 			return false
 		}
-		s.runUntil("the verification", func() bool { return !victim.isRecovering() })
+		s.runUntil("the verification", func() bool { return !damagedNode.isRecovering() })
 		requireEqual("the number of fences", fenceCount, 1)
 	})
 }
@@ -329,20 +329,20 @@ func TestPowerLossDuringApplyKeepsReplicasEqual(t *testing.T) {
 func TestStateOlderThanLogIsNotServed(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		const count = 20
-		victim := s.listMembers(paymentGroup)[1]
-		victim.disk.takeBackup()
+		damagedNode := s.listMembers(paymentGroup)[1]
+		damagedNode.disk.takeBackup()
 		s.executeCheckouts("key", count)
 		s.runFor(200 * time.Millisecond)
-		victim.stopProcess(false)
-		victim.damageDisk(intact, rolledBack)
-		victim.startProcess()
-		requireEqual("the state with a gap before the log", victim.getStatus(paymentGroup).State, "recovering")
+		damagedNode.stopProcess(false)
+		damagedNode.damageDisk(intact, rolledBack)
+		damagedNode.startProcess()
+		requireEqual("the state with a gap before the log", damagedNode.getStatus(paymentGroup).State, "recovering")
 		// The power fails between the installation of the snapshot and the reset of the log.
-		for deadline := s.now + progressTimeout; victim.getStatus(paymentGroup).SnapshotCount == 0 && s.now < deadline; {
+		for deadline := s.now + progressTimeout; damagedNode.getStatus(paymentGroup).SnapshotCount == 0 && s.now < deadline; {
 			s.runFor(s.actorDelay / 2)
 		}
-		requireEqual("the number of snapshots", victim.getStatus(paymentGroup).SnapshotCount, 1)
-		s.restartNodes(true, victim)
+		requireEqual("the number of snapshots", damagedNode.getStatus(paymentGroup).SnapshotCount, 1)
+		s.restartNodes(true, damagedNode)
 		s.requireSold(count)
 	})
 }

@@ -19,7 +19,7 @@ var (
 func (d *Decoder) DecodeAmount(body []byte, request *schema.Request) error {
 	d.start(body)
 	d.openObject()
-	for o := (object{shape: &amountShape}); d.nextMember(&o); {
+	for o := (object{shape: &amountShape}); d.advanceToMember(&o); {
 		request.Amount = d.readInteger(1)
 	}
 	return d.finish()
@@ -29,7 +29,7 @@ func (d *Decoder) DecodeAmount(body []byte, request *schema.Request) error {
 func (d *Decoder) DecodeAdjustment(body []byte, request *schema.Request) error {
 	d.start(body)
 	d.openObject()
-	for o := (object{shape: &deltaShape}); d.nextMember(&o); {
+	for o := (object{shape: &deltaShape}); d.advanceToMember(&o); {
 		if request.Amount = d.readInteger(-schema.MaxAmount); request.Amount == 0 {
 			d.fail("must not be 0")
 		}
@@ -41,7 +41,7 @@ func (d *Decoder) DecodeAdjustment(body []byte, request *schema.Request) error {
 func (d *Decoder) DecodeRefund(body []byte, request *schema.Request) error {
 	d.start(body)
 	d.openObject()
-	for o := (object{shape: &refundShape}); d.nextMember(&o); {
+	for o := (object{shape: &refundShape}); d.advanceToMember(&o); {
 		request.Restock = d.readBool()
 	}
 	return d.finish()
@@ -53,7 +53,7 @@ func (d *Decoder) DecodePatch(body []byte, request *schema.Request) error {
 	*patch = schema.Patch{}
 	d.start(body)
 	d.openObject()
-	for o := (object{shape: &patchShape}); d.nextMember(&o); {
+	for o := (object{shape: &patchShape}); d.advanceToMember(&o); {
 		switch o.name {
 		case "price":
 			patch.HasPrice, patch.Price = true, d.readInteger(0)
@@ -80,9 +80,9 @@ func (d *Decoder) decodeRows(body []byte, bodyShape, rowShape *shape, defaults s
 	var rows []schema.Row
 	d.start(body)
 	d.openObject()
-	for o := (object{shape: bodyShape}); d.nextMember(&o); {
+	for o := (object{shape: bodyShape}); d.advanceToMember(&o); {
 		d.openArray()
-		for i := 0; d.nextElement(i, maxRowCount); i++ {
+		for i := 0; d.advanceToElement(i, maxRowCount); i++ {
 			rows = append(rows, d.readRow(rowShape, defaults))
 		}
 	}
@@ -91,7 +91,7 @@ func (d *Decoder) decodeRows(body []byte, bodyShape, rowShape *shape, defaults s
 
 func (d *Decoder) readRow(members *shape, row schema.Row) schema.Row {
 	d.openObject()
-	for o := (object{shape: members}); d.nextMember(&o); {
+	for o := (object{shape: members}); d.advanceToMember(&o); {
 		switch o.name {
 		case "sku", "customer_id":
 			row.Name = d.readName()

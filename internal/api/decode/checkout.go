@@ -33,9 +33,9 @@ func (d *Decoder) DecodeCheckout(body []byte, request *schema.Request) error {
 func (d *Decoder) DecodeBatch(body []byte, request *schema.Request, visit func(itemErr error)) error {
 	d.start(body)
 	d.openObject()
-	for o := (object{shape: &batchShape}); d.nextMember(&o); {
+	for o := (object{shape: &batchShape}); d.advanceToMember(&o); {
 		d.openArray()
-		for i := 0; d.nextElement(i, maxBatchSize); i++ {
+		for i := 0; d.advanceToElement(i, maxBatchSize); i++ {
 			start, depth := d.offset, d.depth
 			d.readCheckout(&batchItemShape, request)
 			itemErr := d.err
@@ -58,7 +58,7 @@ func (d *Decoder) readCheckout(members *shape, request *schema.Request) {
 	cart := &request.Cart
 	*cart = schema.Cart{Lines: cart.Lines[:0], Metadata: cart.Metadata[:0]}
 	d.openObject()
-	for o := (object{shape: members}); d.nextMember(&o); {
+	for o := (object{shape: members}); d.advanceToMember(&o); {
 		switch o.name {
 		case "customer_id":
 			request.Owner = d.readName()
@@ -84,10 +84,10 @@ func (d *Decoder) readCheckout(members *shape, request *schema.Request) {
 
 func (d *Decoder) readLines(cart *schema.Cart) {
 	d.openArray()
-	for i := 0; d.nextElement(i, maxLineCount); i++ {
+	for i := 0; d.advanceToElement(i, maxLineCount); i++ {
 		var line schema.Line
 		d.openObject()
-		for o := (object{shape: &lineShape}); d.nextMember(&o); {
+		for o := (object{shape: &lineShape}); d.advanceToMember(&o); {
 			switch o.name {
 			case "sku":
 				line.SKU = d.readName()

@@ -128,8 +128,8 @@ func (d *Decoder) pushPath(name string, index int) {
 	d.depth++
 }
 
-// nextElement moves to the element at index, or returns false at the end of the array.
-func (d *Decoder) nextElement(index, maxCount int) bool {
+// advanceToElement moves to the element at index, or returns false at the end of the array.
+func (d *Decoder) advanceToElement(index, maxCount int) bool {
 	if !d.advance(index == 0, ']') {
 		return false
 	}
@@ -152,8 +152,8 @@ func (d *Decoder) readMemberName() []byte {
 	return name
 }
 
-// nextMember moves to the value of the next member, or returns false at the end of the object.
-func (d *Decoder) nextMember(o *object) bool {
+// advanceToMember moves to the value of the next member, or returns false at the end of the object.
+func (d *Decoder) advanceToMember(o *object) bool {
 	if !d.advance(o.seen == 0, '}') {
 		if missing := bits.TrailingZeros(^o.seen); missing < o.shape.requiredCount {
 			d.fail("lacks the required field %q", o.shape.names[missing])

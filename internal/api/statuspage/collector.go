@@ -40,7 +40,7 @@ type Options struct {
 	ReadStock func(skus []string) map[string]Stock
 }
 
-// Collector caches all nodes' reports. Only GetOverview starts polls, so it is idle while nobody watches, and its
+// Collector caches all nodes' reports. Only GetOverview starts polls, so it is idle while no page is open, and its
 // work does not depend on the number of viewers.
 type Collector struct {
 	options      Options
