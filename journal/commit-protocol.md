@@ -6,7 +6,7 @@ exactly once per key, and a split after the prepares must not block the majority
 | Option | Quorum rounds before the answer | Why not |
 |---|---|---|
 | Separate coordinator group and separate key store | 3 | The key record and the decision can disagree, which needs a second atomic commit. |
-| Paxos Commit (one consensus instance per vote) | 1 to 2 | No single record to replay from; the brief asks for a quorum-written decision. |
+| Paxos Commit (one consensus instance per vote) | 1 to 2 | No single record to replay from; a quorum-written decision is a requirement. |
 | Parallel commit (staging record plus votes) | 1 | See [parallel-commit.md](parallel-commit.md). |
 | **The customer's order group coordinates** | 2 | Chosen. |
 
