@@ -29,13 +29,16 @@ const (
 	// recoveryRestartTicks is the time without progress after which the floor is requested again.
 	recoveryRestartTicks = 80
 	maxDamagedDiskCount  = 2
+	// trustedReportTicks gives every reachable member time to report before a trusted replica takes its floor.
+	trustedReportTicks = 8
 	// trustedTermGap skips the terms that only missing disks knew. Participants have fenced them, and order IDs contain them.
 	trustedTermGap = 1 << 12
 )
 
 type recovery struct {
-	nonce   uint64
-	reports [layout.ReplicaCount]*recoveryReport
+	nonce     uint64
+	startTick int
+	reports   [layout.ReplicaCount]*recoveryReport
 	// incarnations are those of the reporting processes, in this round of reports and in the last complete one.
 	incarnations, previousIncarnations [layout.ReplicaCount]uint64
 	isTrusted                          bool
@@ -62,7 +65,7 @@ type fence struct {
 func (g *raftGroup) startRecovery() {
 	g.generation++
 	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
-	g.recovery = &recovery{nonce: g.host.Random.Uint64()}
+	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.host.tickCount}
 	g.alignLogWithCheckpoint()
 }
 
@@ -74,6 +77,7 @@ func (g *raftGroup) tickRecovery() {
 		if g.host.tickCount%recoveryRequestTicks == 0 {
 			g.requestReports()
 		}
+	case r.isTrusted: // The operator may need minutes to trust enough members. Another trust-disk requests a new floor.
 	case r.lastPosition != g.log.getLast():
 		r.lastPosition, r.progressTick = g.log.getLast(), g.host.tickCount
 	case g.host.tickCount-r.progressTick > recoveryRestartTicks:
@@ -122,6 +126,9 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	last, isLeader := g.log.getLast(), g.role == raft.StateLeader
 	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8, nonce, g.log.hardState.Term, last.term, last.index, encodeBool(isLeader), g.host.incarnation))
 	switch f := &g.peers[member].fence; {
+	case g.isWaitingForLogOf(member):
+		// Only that member can lead, so the operator's trust must cover it too.
+		g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, g.recovery.floor.term, g.recovery.floor.index))
 	case !isLeader:
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
 		if g.node.Propose(nil) == nil {
@@ -130,6 +137,13 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	case f.isCommitted:
 		g.sendFence(member)
 	}
+}
+
+// isWaitingForLogOf reports whether this replica is trusted, and has long lacked a floor that it took from member's report.
+func (g *raftGroup) isWaitingForLogOf(member int) bool {
+	r := g.recovery
+	return r != nil && r.isTrusted && r.hasFloor && g.host.tickCount-r.progressTick > recoveryRestartTicks &&
+		g.log.getLast().isBefore(r.floor) && r.reports[member] != nil && r.reports[member].last == r.floor
 }
 
 func (g *raftGroup) confirmFences() {
@@ -245,7 +259,9 @@ func (g *raftGroup) adoptReports() {
 	switch term, floor, waitingFor := g.evaluateReports(); {
 	case waitingFor != "":
 	case r.isTrusted:
-		g.adoptFloor(term+trustedTermGap, floor)
+		if g.host.tickCount-r.startTick >= trustedReportTicks {
+			g.adoptFloor(term+trustedTermGap, floor)
+		}
 	case r.incarnations == r.previousIncarnations:
 		g.adoptFloor(max(term, 1), floor)
 	default:

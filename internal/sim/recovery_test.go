@@ -66,6 +66,28 @@ func TestTrustDiskResumesGroupWithoutItsMissingMember(t *testing.T) {
 	})
 }
 
+// The longest log is on a member that the operator does not trust, and the commands are seconds apart.
+func TestTrustDiskOnAnyThreeMembersElectsLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeCheckouts("before", 3)
+		s.healAndSettle()
+		members, leader := s.listMembers(orderGroup), s.getLeader(orderGroup)
+		followers := slices.DeleteFunc(slices.Clone(members), func(n *node) bool { return n == leader })
+		for _, n := range followers {
+			n.stopProcess(true)
+		}
+		s.send(s.newRead(orderGroup))
+		s.runFor(20 * time.Millisecond)
+		s.restartNodes(true, append(followers[:quorumSize:quorumSize], leader)...)
+		for _, n := range followers[:quorumSize] {
+			s.runFor(5 * time.Second)
+			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: orderGroup})
+		}
+		s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
+		s.requireSold(4)
+	})
+}
+
 // loseWrites runs write, and then stops a group and rolls all of its disks and its history back to before it.
 func (s *scenario) loseWrites(group layout.GroupID, write func()) {
 	h := &s.groups[group]
