@@ -46,9 +46,12 @@ type pendingCall struct {
 }
 
 type groupTraffic struct {
-	pendingCount int
-	progressAt   time.Time
 	admission
+	answeredAt   time.Time
+	arrivalCount int
+	// isAdmitted is the verdict for the submission with the number submissionNumber.
+	isAdmitted       bool
+	submissionNumber uint64
 }
 
 // Gateway is the actor at message.GatewayPort.
@@ -62,9 +65,13 @@ type Gateway struct {
 	sweepAt    time.Time
 	sweepCount int
 	// isSaturated is recomputed while hasShed is set.
-	isSaturated atomic.Bool
-	hasShed     bool
-	orderGroups []*layout.Group
+	isSaturated                        atomic.Bool
+	hasShed                            bool
+	submissionCount                    uint64
+	receivedCallCount, recentCallCount atomic.Int64
+	// arrivalCount is the sum of the groups' counts of recent writes.
+	arrivalCount int
+	orderGroups  []*layout.Group
 }
 
 // New returns a Gateway.
@@ -101,19 +108,34 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 
 func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 	submission.remainingCount, submission.startedAt = len(submission.Calls), now
+	g.submissionCount++
+	g.receivedCallCount.Add(int64(len(submission.Calls)))
 	if len(g.pending) == 0 {
 		g.sweepAt = now.Add(sweepInterval)
 	}
 	for i := range submission.Calls {
 		call := &submission.Calls[i]
 		traffic := &g.groups[call.Group]
-		if traffic.advanceWindow(now, traffic.pendingCount); traffic.isFull(traffic.pendingCount) && !submission.IsUrgent {
-			call.Response, traffic.hasShed, g.hasShed = schema.Response{Code: schema.Overloaded}, true, true
+		isWrite := schema.PeekOperation(call.Request).IsKeyed()
+		if isWrite {
+			g.countArrival(traffic)
+		}
+		// One verdict covers all of a batch's calls to a group, so that an idle cluster accepts the largest batch.
+		if traffic.submissionNumber != g.submissionCount {
+			traffic.advance(now)
+			traffic.submissionNumber, traffic.isAdmitted = g.submissionCount, submission.IsUrgent || !traffic.isFull()
+		}
+		if !traffic.isAdmitted {
+			call.Response, g.hasShed = schema.Response{Code: schema.Overloaded}, true
+			traffic.recordShedding(now)
 			submission.remainingCount--
 			continue
 		}
 		if traffic.pendingCount++; traffic.pendingCount == 1 {
-			traffic.progressAt = now
+			traffic.answeredAt = now
+		}
+		if isWrite {
+			traffic.pendingWriteCount++
 		}
 		g.pending = append(g.pending, pendingCall{call: call, submission: submission})
 		g.sendCall(now, len(g.pending)-1)
@@ -156,9 +178,9 @@ func (g *Gateway) receiveResponse(now time.Time, id uint64, response schema.Resp
 	p := &g.pending[index]
 	if response.Code != schema.NotLeader {
 		traffic := &g.groups[p.call.Group]
-		traffic.progressAt = now
+		traffic.answeredAt = now
 		isNewWrite := response.Code == schema.OK && !response.IsReplayed && schema.PeekOperation(p.call.Request).IsKeyed()
-		traffic.observeCompletion(now.Sub(p.submission.startedAt), isNewWrite)
+		traffic.observeAnswer(now, now.Sub(p.submission.startedAt), isNewWrite)
 		g.completeCall(p, response)
 		return
 	}
@@ -171,7 +193,10 @@ func (g *Gateway) receiveResponse(now time.Time, id uint64, response schema.Resp
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	submission := p.submission
 	p.call.Response = response
-	g.groups[p.call.Group].pendingCount--
+	traffic := &g.groups[p.call.Group]
+	if traffic.pendingCount--; schema.PeekOperation(p.call.Request).IsKeyed() {
+		traffic.pendingWriteCount--
+	}
 	*p = pendingCall{}
 	if submission.remainingCount--; submission.remainingCount == 0 {
 		submission.OnDone()
@@ -190,29 +215,12 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	}
 	g.requester.Flush()
 	if g.hasShed {
-		g.updateSaturation()
+		g.updateSaturation(now)
 	}
 	if len(g.pending) == 0 {
 		return time.Time{}
 	}
 	return g.sweepAt
-}
-
-// IsSaturated reports whether every order group that this node uses would shed a new call. Any goroutine may call it.
-func (g *Gateway) IsSaturated() bool { return g.isSaturated.Load() }
-
-func (g *Gateway) updateSaturation() {
-	isSaturated := false
-	for _, group := range g.orderGroups {
-		if traffic := &g.groups[group.ID]; traffic.pendingCount > 0 {
-			if isSaturated = traffic.isFull(traffic.pendingCount); !isSaturated {
-				break
-			}
-			traffic.hasShed = true // The HTTP layer now sheds on the group's behalf.
-		}
-	}
-	g.hasShed = isSaturated
-	g.isSaturated.Store(isSaturated)
 }
 
 func (g *Gateway) sweepCalls(now time.Time) {
@@ -227,11 +235,14 @@ func (g *Gateway) sweepCalls(now time.Time) {
 	}
 	// The tracker limits its queries, so the first group rotates.
 	g.sweepCount++
+	recentCount := 0.0
 	for offset := range g.groups {
 		i := (g.sweepCount + offset) % len(g.groups)
 		traffic := &g.groups[i]
-		if traffic.advanceWindow(now, traffic.pendingCount); traffic.pendingCount > 0 && now.Sub(traffic.progressAt) > routing.SuspicionTimeout {
+		recentCount += traffic.budget.countAtProgress
+		if traffic.advance(now); traffic.pendingCount > 0 && now.Sub(traffic.answeredAt) > routing.SuspicionTimeout {
 			g.tracker.Query(now, layout.GroupID(i))
 		}
 	}
+	g.recentCallCount.Store(int64(recentCount))
 }

@@ -18,8 +18,8 @@ import (
 // This file implements api.Backend.
 
 const (
-	// maxPendingCallCount holds a node's share of the requests that arrive during a failover at full load.
-	maxPendingCallCount = 20_000
+	// maxPendingCallCount bounds memory. The gateway's limits, which follow the throughput, normally apply first.
+	maxPendingCallCount = 100_000
 	readinessTimeout    = 350 * time.Millisecond
 	readinessLifetime   = 100 * time.Millisecond
 	// maxProbedGroupCount keeps readiness probes from connecting every node to every leader in a large cluster.
@@ -55,6 +55,7 @@ func (n *node) Execute(calls []gateway.Call) {
 func (n *node) submitCalls(calls []gateway.Call, timeout time.Duration, isUrgent bool) {
 	e := executionPool.Get().(*execution)
 	e.Calls, e.Timeout, e.IsUrgent = calls, timeout, isUrgent
+	n.submittedCallCount.Add(int64(len(calls)))
 	n.gatewayDriver.enqueue(message.Message{Event: &e.Submission})
 	<-e.done
 	e.Calls = nil
@@ -62,7 +63,8 @@ func (n *node) submitCalls(calls []gateway.Call, timeout time.Duration, isUrgent
 }
 
 func (n *node) IsOverloaded() bool {
-	return (n.pendingCallCount.Load() >= maxPendingCallCount || n.engine.Gateway.IsSaturated()) && !n.isHolding.Load()
+	isFull := n.pendingCallCount.Load() >= maxPendingCallCount || n.engine.Gateway.IsSaturated()
+	return (isFull || n.engine.Gateway.IsBehind(n.submittedCallCount.Load())) && !n.isHolding.Load()
 }
 
 func (n *node) GetLeader(group layout.GroupID) layout.NodeID {

@@ -65,11 +65,11 @@ type node struct {
 	log        monitoredLog
 	storeError atomic.Pointer[error]
 
-	pendingCallCount atomic.Int64
-	readiness        readiness
-	isHolding        atomic.Bool
-	faultMutex       sync.Mutex
-	faults           control.Faults
+	pendingCallCount, submittedCallCount atomic.Int64
+	readiness                            readiness
+	isHolding                            atomic.Bool
+	faultMutex                           sync.Mutex
+	faults                               control.Faults
 }
 
 // Run serves until ctx ends, and then hands over its leaderships and stops. SIGHUP reloads the configuration.

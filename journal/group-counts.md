@@ -1,0 +1,22 @@
+# One group per replica set or several
+
+**Problem.** A group's state machine runs on one core. Each further group adds its own entries, messages and syncs.
+
+Measured busy time per checkout under load: a coordinator 6 to 10 µs, a payment or inventory replica 2 to 3 µs,
+an order follower 0.4 µs. One coordinator therefore ends at 100,000 to 150,000/s.
+
+Ten nodes on 32 cores; order/inventory/payment groups. The host was shared, so the spread between runs is large.
+
+| Groups | Load | Result |
+|---|---|---|
+| 2/1/2 | 300,000/s batched, one run | 200,000/s committed; both coordinators were busy 96% of the time in a similar run |
+| 3/1/1 | the same | 288,000/s committed |
+| 4/1/2 | the same | 297,000/s committed |
+| 3/1/1 | 15,000/s, three runs | p50 12.0, 12.0, 12.3 ms; 11.6 cores |
+| 4/1/2 | the same | p50 12.4, 12.2, 12.8 ms; 12.4 cores |
+| 3/1/1 | 200,000/s batched, three runs | p99 180, 78, 1,262 ms |
+| 4/1/2 | the same | p99 71, 83, 92 ms |
+
+**Chosen:** 3/1/1 for the smallest cluster. It is the cheapest at the customer's rate and meets the latency target there;
+4/1/2 is steadier above 150,000/s, and the topology file can ask for it. Larger clusters use one group per set
+([scaling.md](scaling.md)), because their machines are small and their fixed costs dominate.
