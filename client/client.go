@@ -53,7 +53,8 @@ type Config struct {
 
 // Client is safe for concurrent use. Create one per process and cluster.
 type Client struct {
-	config Config
+	config    Config
+	createdAt time.Time
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
@@ -78,7 +79,7 @@ func New(config Config) (*Client, error) {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, 30*time.Second)
 	config.BatchDelay = cmp.Or(config.BatchDelay, time.Millisecond)
 	config.MaxConnections = cmp.Or(config.MaxConnections, 4096)
-	c := &Client{config: config, nodes: map[string]*node{}, permits: make(chan struct{}, config.MaxConnections)}
+	c := &Client{config: config, createdAt: time.Now(), nodes: map[string]*node{}, permits: make(chan struct{}, config.MaxConnections)}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(endpoint)
 		if err != nil || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
@@ -118,6 +119,8 @@ func (c *Client) Close() {
 		n.closeIdleConnections()
 	}
 }
+
+func (c *Client) getAge() time.Duration { return time.Since(c.createdAt) }
 
 func (c *Client) isBatching() bool { return c.config.BatchSize > 1 }
 

@@ -30,12 +30,13 @@ type node struct {
 	// headers is the constant part of a request, from the end of the path.
 	headers     string
 	isAvoided   atomic.Bool
-	hasAnswered atomic.Bool
 	_           cpu.CacheLinePad // Every checkout reads the fields above and writes those below.
 	activeCount atomic.Int64
-	pool        connectionPool
-	queue       batchQueue
-	_           cpu.CacheLinePad
+	// answeredAt is the client's age at the last response to an attempt, or 0.
+	answeredAt atomic.Int64
+	pool       connectionPool
+	queue      batchQueue
+	_          cpu.CacheLinePad
 }
 
 // exchange performs one attempt. It can fail on a connection that the server closed while it was idle.
@@ -65,9 +66,6 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 	}
 	switch {
 	case err == nil:
-		if !n.hasAnswered.Load() {
-			n.hasAnswered.Store(true)
-		}
 		return nil
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)

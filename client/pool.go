@@ -15,6 +15,9 @@ import (
 // and so cause more dials (journal/load-generator.md).
 const (
 	maxConcurrentDials = 8
+	// In a large cluster, all clients' dials would overload a node that has just stalled. One that has not answered for
+	// silentDialInterval gets one dial in that time.
+	silentDialInterval = 200 * time.Millisecond
 	evictionInterval   = 10 * time.Millisecond
 )
 
@@ -35,8 +38,8 @@ type connectionPool struct {
 	// waiters take, in order, whichever connection is first released or dialed.
 	waiters []chan dialResult
 	// openCount includes dialCount.
-	openCount, dialCount int
-	lastEviction         time.Time
+	openCount, dialCount   int
+	lastEviction, lastDial time.Time
 }
 
 type dialResult struct {
@@ -96,6 +99,11 @@ func (n *node) startDial() {
 	if p.dialCount >= min(len(p.waiters), maxConcurrentDials) {
 		return
 	}
+	if table := c.routes.Load(); table != nil && table.isScaledOut && p.openCount > 0 &&
+		time.Since(p.lastDial) < silentDialInterval && c.getAge()-time.Duration(n.answeredAt.Load()) > silentDialInterval {
+		return
+	}
+	p.lastDial = time.Now()
 	mustEvict := c.connectionCount.Load() >= int64(c.config.MaxConnections)
 	if mustEvict {
 		if p.openCount > 0 && time.Since(p.lastEviction) < evictionInterval {

@@ -86,6 +86,8 @@ func (c *Client) sendAttempt(ctx context.Context, target *node, r *request, time
 	<-c.permits
 	if err == nil && response.StatusCode() >= 500 {
 		target.avoid()
+	} else if err == nil {
+		target.answeredAt.Store(int64(c.getAge()))
 	}
 	return err
 }

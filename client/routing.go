@@ -110,7 +110,7 @@ func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
 	}
 	// Members that have answered before are slow rather than unreachable. Sending their load through all other nodes
 	// of a large cluster would spread the overload.
-	if c.routes.Load().isScaledOut && slices.ContainsFunc(group.members, func(n *node) bool { return n.hasAnswered.Load() }) {
+	if c.routes.Load().isScaledOut && slices.ContainsFunc(group.members, func(n *node) bool { return n.answeredAt.Load() > 0 }) {
 		if leader := group.leader.Load(); leader != failed {
 			return leader
 		}

@@ -95,7 +95,7 @@ func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.R
 		l.declineTransaction(now, t, schema.Cancelled, nil)
 	case request.Operation == schema.Refund && l.table.IsRefunded(request.Order):
 		l.declineTransaction(now, t, schema.AlreadyRefunded, nil)
-	case !l.hold.isActive() && slices.ContainsFunc(t.changes, func(c plannedChange) bool { return c.stream.isBacklogged(now) }):
+	case !l.hold.isActive() && slices.ContainsFunc(t.changes, func(c plannedChange) bool { return c.stream.mustShed(now) }):
 		l.responder.RespondCode(w.caller, schema.Overloaded)
 		l.removeTransaction(t)
 	default:

@@ -18,11 +18,9 @@ const (
 	decisionDelay = time.Millisecond
 	// unreachableTimeout is the silence after which no new attempt uses the participant.
 	unreachableTimeout = 100 * time.Millisecond
-	// maxBacklog keeps answers well within the clients' 500 ms timeout.
-	maxBacklog        = 200 * time.Millisecond
-	resendInterval    = 100 * time.Millisecond
-	maxResendShift    = 2
-	minResendInterval = 20 * time.Millisecond
+	resendInterval     = 100 * time.Millisecond
+	maxResendShift     = 2
+	minResendInterval  = 20 * time.Millisecond
 	// lostBatchTimeout is how long a participant may ask for an answered batch before it is presumed to have lost it.
 	// A delayed reply or a deposed leader asks only briefly.
 	lostBatchTimeout = 2 * time.Second
@@ -43,8 +41,12 @@ type outgoingStream struct {
 	items           []byte
 	flushAt, sentAt time.Time
 	// unanswered[i] is the payload of batch firstNumber+i, or nil if it is answered. unanswered[0] is not nil.
-	unanswered  [][]byte
-	firstNumber uint64
+	unanswered      [][]byte
+	firstNumber     uint64
+	unansweredBytes int
+	window          window
+	// isProbing is set while only the oldest batch has been resent.
+	isProbing bool
 	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
 	progressAt, resentAt time.Time
 	resendCount          int
@@ -59,6 +61,7 @@ func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoing
 	if s.pacer = pacing.NewStreamPacer(1); !s.isPayment {
 		s.pacer = pacing.NewStreamPacer(len(l.layout.ListGroups(layout.Order)))
 	}
+	s.window = newWindow(l.layout, s.isPayment)
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
 	l.tracker.Query(now, group)
@@ -66,13 +69,7 @@ func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoing
 }
 
 func (s *outgoingStream) isReachable(now time.Time) bool {
-	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < unreachableTimeout)
-}
-
-// isBacklogged reports whether the participant of a scaled-out cluster answers, but from a long queue. Gateways do not
-// see that overload, because the checkouts that use other participants stay fast.
-func (s *outgoingStream) isBacklogged(now time.Time) bool {
-	return time.Duration(len(s.unanswered))*pacing.GetStreamFloor(s.leader.layout) > maxBacklog && s.isReachable(now)
+	return s.isOpen && !s.isWindowFull() && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < unreachableTimeout)
 }
 
 func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
@@ -92,7 +89,7 @@ func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
 }
 
 func (s *outgoingStream) flush(now time.Time) time.Time {
-	if len(s.items) == 0 {
+	if len(s.items) == 0 || s.hasMaxBatchCount() {
 		return time.Time{}
 	}
 	dueAt := s.flushAt
@@ -115,6 +112,7 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 	header := stream.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
 	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
 	s.pacer.Count(now, len(payload))
+	s.unansweredBytes += len(payload)
 	if len(s.unanswered) == 0 {
 		s.progressAt = now
 	}
@@ -124,7 +122,7 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 
 // resendBatches sends the unanswered batches again, from firstNumber upward.
 func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
-	s.resentAt = now
+	s.resentAt, s.isProbing = now, false
 	for i, payload := range s.unanswered {
 		if payload != nil && s.firstNumber+uint64(i) >= firstNumber {
 			s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), payload)
@@ -143,7 +141,7 @@ func (s *outgoingStream) sweep(now time.Time) {
 	s.leader.tracker.Query(now, s.group)
 	if silence >= resendInterval && now.Sub(s.resentAt) >= resendInterval<<min(s.resendCount/2, maxResendShift)/2 {
 		s.resendCount++
-		s.resendBatches(now, 0)
+		s.resendAfterSilence(now)
 	}
 }
 
@@ -168,13 +166,17 @@ func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
 		if header.Number < s.firstNumber {
 			s.observeLostBatch(now)
 		}
-		if now.Sub(s.resentAt) >= minResendInterval {
+		if elapsed := now.Sub(s.resentAt); elapsed >= minResendInterval && (!s.hasWindow() || elapsed >= scaledOutResendInterval) {
 			s.resendBatches(now, header.Number)
 		}
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
+		s.unansweredBytes -= len(s.unanswered[index])
 		s.unanswered[index], s.lostSince = nil, time.Time{}
 		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
 			s.unanswered, s.firstNumber, s.progressAt, s.resendCount = s.unanswered[1:], s.firstNumber+1, now, 0
+		}
+		if s.isProbing {
+			s.resendBatches(now, 0)
 		}
 		if header.Number == stream.OpeningNumber {
 			s.resolveEarlierTerms(now, reader)

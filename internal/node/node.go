@@ -31,11 +31,13 @@ import (
 
 const (
 	// retainedLogBytes is shared by a node's groups.
-	retainedLogBytes   = 192 << 20
-	checkpointLogBytes = 64 << 20
-	checkpointInterval = 20 * time.Second
-	drainTimeout       = 600 * time.Millisecond
-	shutdownTimeout    = time.Second
+	retainedLogBytes = 192 << 20
+	// inventoryRetainedLogBytes is lower because a busy inventory group's snapshot is far smaller than seconds of its log.
+	inventoryRetainedLogBytes = 32 << 20
+	checkpointLogBytes        = 64 << 20
+	checkpointInterval        = 20 * time.Second
+	drainTimeout              = 600 * time.Millisecond
+	shutdownTimeout           = time.Second
 )
 
 // Options configures a node.
@@ -133,6 +135,9 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		return err
 	}
 	options.RetainedLogBytes = retainedLogBytes / max(len(n.stores), 1)
+	if n.hostsOnlyInventory() {
+		options.RetainedLogBytes = inventoryRetainedLogBytes
+	}
 	if n.engine, err = engine.New(options); err != nil {
 		return err
 	}
@@ -142,12 +147,17 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 	}
 	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
 	n.gatewayDriver.pacer = pacing.NewGatewayPacer()
-	if groups := n.layout.ListHostedGroups(n.self.ID); len(groups) == 1 && groups[0].Kind == layout.Inventory {
+	if n.hostsOnlyInventory() {
 		// The goroutine of a popular SKU's group limits a large cluster, so it leaves the socket writes to another.
-		n.router.getDriver(message.GetGroupPort(groups[0].ID)).dispatches = make(chan []message.Message, maxQueuedDispatchCount)
+		n.router.getDriver(message.GetGroupPort(n.engine.Replicas[0].Group.ID)).dispatches = make(chan []message.Message, maxQueuedDispatchCount)
 		n.gatewayDriver.pacer = pacing.NewForwardingPacer()
 	}
 	return nil
+}
+
+func (n *node) hostsOnlyInventory() bool {
+	groups := n.layout.ListHostedGroups(n.self.ID)
+	return len(groups) == 1 && groups[0].Kind == layout.Inventory
 }
 
 func (n *node) listenForPeers() error {

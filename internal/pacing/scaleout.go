@@ -11,7 +11,7 @@ import (
 const (
 	entryFloor     = 5 * time.Millisecond
 	minStreamFloor = 8 * time.Millisecond
-	maxStreamFloor = 16 * time.Millisecond
+	maxStreamFloor = 20 * time.Millisecond
 	// streamFloorPerGroup bounds the message rate of an inventory leader, which hears from every order group.
 	streamFloorPerGroup = 250 * time.Microsecond
 )

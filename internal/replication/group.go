@@ -44,12 +44,13 @@ type raftGroup struct {
 	role                 raft.StateType
 	leaderID, leaderTerm uint64
 	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
-	deliveredIndex uint64
-	committed      []wal.Entry
-	proposals      []proposal
-	peers          [layout.ReplicaCount]peer
-	election       election
-	recovery       *recovery // nil once the disk is verified
+	deliveredIndex         uint64
+	lastTickDeliveredIndex uint64
+	committed              []wal.Entry
+	proposals              []proposal
+	peers                  [layout.ReplicaCount]peer
+	election               election
+	recovery               *recovery // nil once the disk is verified
 }
 
 // peer is the state for one other member.
@@ -59,6 +60,7 @@ type peer struct {
 	hasAcknowledged   bool
 	isSendingSnapshot bool
 	snapshotRetryTick int
+	catchUp           catchUp
 	fence             fence
 	// campaignID is that of the member's last vote request.
 	campaignID uint64
@@ -123,12 +125,16 @@ func (g *raftGroup) writeRecord(record wal.Record) {
 func (g *raftGroup) scheduleRaftStart() { g.host.runAfterSync(g, nil) }
 
 func (g *raftGroup) startRaft() {
+	inflightBytes := uint64(maxInflightBytes)
+	if g.host.IsScaledOut {
+		inflightBytes /= 4 // Nodes share hosts, whose network queues delay the heartbeats of all of them.
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: getRaftID(g.self), Storage: &g.log, Applied: g.deliveredIndex, Logger: raftLogger{g.logger},
 		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
-		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: inflightBytes,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("group %s: invalid raft configuration: %v", g.Name, err))
@@ -329,6 +335,9 @@ func (g *raftGroup) tick() {
 	}
 	g.postCommitted()
 	g.tickRecovery()
+	if g.host.IsScaledOut {
+		g.tickCatchUp()
+	}
 	if g.node != nil {
 		g.tickElection()
 		g.truncateLog()

@@ -125,7 +125,7 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	}
 	switch messageType {
 	case message.Raft:
-		if raftMessage := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self)); raftMessage != nil {
+		if raftMessage := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self)); raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
 			g.receiveRaftMessage(raftMessage)
 		}
 	case message.RecoveryRequest:

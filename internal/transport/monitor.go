@@ -29,7 +29,8 @@ const (
 	maxUnlimitedPeerCount = 16
 	repairSpacing         = 40 * time.Millisecond
 	// maxStreamRepairInterval applies to the few links between leaders, without which checkouts stop.
-	maxStreamRepairInterval = 150 * time.Millisecond
+	maxStreamRepairInterval = 250 * time.Millisecond
+	maxRepairBackoff        = time.Second
 	maxRepairInterval       = 5 * time.Second
 )
 
@@ -56,7 +57,12 @@ func (p *peer) getRepairInterval() time.Duration {
 	if p.carriesStream {
 		limit = maxStreamRepairInterval
 	}
-	return min(time.Duration(p.transport.monitor.limitedSuspectCount.Load())*repairSpacing, limit)
+	// Rounds that have not helped are repeated less and less often.
+	var backoff time.Duration
+	if p.unansweredSince != 0 && p.relay.Load() == nil {
+		backoff = min((p.lastRepairTime-p.unansweredSince)/2, maxRepairBackoff)
+	}
+	return max(min(time.Duration(p.transport.monitor.limitedSuspectCount.Load())*repairSpacing, limit), backoff)
 }
 
 func (p *peer) isSuspectLocked(now time.Duration) bool {

@@ -1,0 +1,59 @@
+package replication
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// When a zone of a scaled-out cluster returns, every leader has two followers to catch up at once, which would fill
+// the hosts' networks (journal/scaling.md). Raft sends as fast as acknowledgements arrive, so a leader delays those of
+// a follower that is far behind. That is safe because the network may delay them too.
+const (
+	// minPacedLagBytes is how far behind the commit index a follower must be.
+	minPacedLagBytes = 4 << 20
+	// Each tick allows catchUpBytesPerTick plus one and a half times what was committed since the last one.
+	catchUpBytesPerTick = 100 << 10
+)
+
+// catchUp is the state for one follower.
+type catchUp struct {
+	delayed       []*pb.Message
+	releasedIndex uint64
+	creditBytes   int
+}
+
+// delayAcknowledgement reports whether tickCatchUp will step m instead of the caller.
+func (g *raftGroup) delayAcknowledgement(m *pb.Message) bool {
+	if !g.host.IsScaledOut || m.GetType() != pb.MsgAppResp || m.GetReject() {
+		return false
+	}
+	c := &g.peers[m.GetFrom()-1].catchUp
+	if m.GetIndex() >= g.deliveredIndex || g.log.countBytes(m.GetIndex(), g.deliveredIndex) < minPacedLagBytes {
+		return false
+	}
+	if len(c.delayed) == 0 && (c.releasedIndex > m.GetIndex() || g.log.countBytes(c.releasedIndex, m.GetIndex()) > maxInflightBytes) {
+		c.releasedIndex = m.GetIndex() // This is the start of another catch-up.
+	}
+	c.delayed = append(c.delayed, m)
+	return true
+}
+
+// tickCatchUp releases everything while nothing commits, because the quorum may then need the follower.
+func (g *raftGroup) tickCatchUp() {
+	committedBytes := g.log.countBytes(min(g.lastTickDeliveredIndex, g.deliveredIndex), g.deliveredIndex)
+	g.lastTickDeliveredIndex = g.deliveredIndex
+	for i := range g.peers {
+		c := &g.peers[i].catchUp
+		c.creditBytes = min(c.creditBytes, 0) + catchUpBytesPerTick + committedBytes*3/2
+		for len(c.delayed) > 0 && (c.creditBytes > 0 || committedBytes == 0) {
+			m := c.delayed[0]
+			c.delayed[0], c.delayed = nil, c.delayed[1:]
+			if m.GetIndex() > c.releasedIndex {
+				if committedBytes > 0 {
+					c.creditBytes -= g.log.countBytes(c.releasedIndex, m.GetIndex())
+				}
+				c.releasedIndex = m.GetIndex()
+			}
+			g.receiveRaftMessage(m)
+		}
+	}
+}
