@@ -32,8 +32,8 @@ func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount i
 		}
 		return counts
 	}
-	// A coordinator does about three times a participant's work on one core (journal/group-counts.md).
-	return GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 1}
+	// Each group runs on one core, and each payment group then hears from one coordinator (journal/group-counts.md).
+	return GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 3}
 }
 
 // placeGroups assigns slot ranges and replica sets to groups. The nodes must have their IDs.
