@@ -17,6 +17,9 @@ Ten nodes on 32 cores; order/inventory/payment groups. The host was shared, so t
 | 3/1/1 | 200,000/s batched, three runs | p99 180, 78, 1,262 ms |
 | 4/1/2 | the same | p99 71, 83, 92 ms |
 
-**Chosen:** 3/1/1 for the smallest cluster. It is the cheapest at the customer's rate and meets the latency target there;
-4/1/2 is steadier above 150,000/s, and the topology file can ask for it. Larger clusters use one group per set
-([scaling.md](scaling.md)), because their machines are small and their fixed costs dominate.
+**First choice, wrong:** 3/1/1, as the cheapest at the customer's rate. On a quiet machine its payment leader was then
+busy 88% of the time at 280,000/s, and it was the first group to queue.
+
+**Chosen:** 3/1/3 for the smallest cluster. Each payment group hears from one coordinator, whose batches are already
+paced, so it proposes them at once: p50 at 15,000/s is 11.9 ms in spite of two more groups. Larger clusters use one group
+per set ([scaling.md](scaling.md)), because their machines are small and their fixed costs dominate.

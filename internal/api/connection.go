@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 )
 
 const (
@@ -50,7 +52,7 @@ func (c *connection) exemptFromEviction() {
 // Close first discards any input that the client is still sending. Closing a socket with unread input sends a reset,
 // which makes the client lose the response that explains the refusal.
 func (c *connection) Close() error {
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP && c.hasUnreadInput.Swap(false) {
+	if socket, isTCP := c.Conn.(*rawsocket.Conn); isTCP && c.hasUnreadInput.Swap(false) {
 		if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 			_, _ = io.CopyN(io.Discard, socket, maxLingerBytes)
 		}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 )
 
 const acceptBackoff = 50 * time.Millisecond
@@ -66,7 +68,7 @@ func (l *listener) waitForAccept() {
 func (l *listener) Accept() (net.Conn, error) {
 	l.isAccepting.Store(true)
 	for {
-		socket, err := l.Listener.Accept()
+		socket, err := l.acceptSocket()
 		if errors.Is(err, net.ErrClosed) {
 			return nil, err
 		}
@@ -87,6 +89,14 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		return c, nil
 	}
+}
+
+func (l *listener) acceptSocket() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.NewConn(socket.(*net.TCPConn))
 }
 
 func (l *listener) addConnection(socket net.Conn) *connection {

@@ -38,6 +38,7 @@ const (
 	checkpointInterval        = 20 * time.Second
 	drainTimeout              = 600 * time.Millisecond
 	shutdownTimeout           = time.Second
+	exitTimeout               = 20 * time.Second
 )
 
 // Options configures a node.
@@ -225,6 +226,11 @@ func (n *node) reloadConfig(server *api.Server) error {
 // drain hands over the node's leaderships and finishes its requests, within bounded times.
 func (n *node) drain(server *api.Server) {
 	n.Logger.Info("stopping")
+	// A replica can be blocked on a full disk. Exiting without it is as safe as a crash.
+	time.AfterFunc(exitTimeout, func() {
+		n.Logger.Error("exiting with a blocked replica", "timeout", exitTimeout, "storage_error", n.GetStatus().StorageError)
+		os.Exit(1)
+	})
 	n.router.post(message.ReplicationPort, replication.Drain{})
 	isLeader := func(group control.GroupStatus) bool { return group.State == "leader" }
 	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline) && slices.ContainsFunc(n.GetStatus().Groups, isLeader); {

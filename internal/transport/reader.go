@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 )
 
 // readBuffers is the scratch space of one read. A reader holds none while it waits.
@@ -32,7 +33,7 @@ func (c *connection) readFrames() {
 	buffers := readBufferPool.Get().(*readBuffers)
 	readOnce := func(descriptor uintptr) bool {
 		buffers = readBufferPool.Get().(*readBuffers)
-		if size, readErr = readDescriptor(descriptor, buffers.ciphertext[:]); errors.Is(readErr, errWouldBlock) {
+		if size, readErr = rawsocket.ReadDescriptor(descriptor, buffers.ciphertext[:]); errors.Is(readErr, errWouldBlock) {
 			readBufferPool.Put(buffers)
 			buffers = nil
 			return false

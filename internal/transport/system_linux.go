@@ -9,29 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The descriptors are non-blocking, so these calls skip the scheduler's system call bookkeeping, which wakes the
-// runtime's monitor thread after every idle period (journal/transport.md).
-
-func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	return transferBytes(unix.SYS_READ, descriptor, buffer)
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return transferBytes(unix.SYS_WRITE, descriptor, data)
-}
-
-func transferBytes(call, descriptor uintptr, buffer []byte) (int, error) {
-	for {
-		count, _, errno := unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-		if errno == 0 {
-			return int(count), nil
-		}
-		if errno != unix.EINTR {
-			return 0, errno
-		}
-	}
-}
-
 // isRetransmitting distinguishes a lossy path from a slow process, whose kernel still acknowledges data.
 func isRetransmitting(raw syscall.RawConn) (retransmitting bool) {
 	_ = raw.Control(func(descriptor uintptr) {

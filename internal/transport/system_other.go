@@ -3,26 +3,9 @@
 package transport
 
 import (
-	"errors"
 	"syscall"
 	"time"
 )
-
-func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	return transferBytes(syscall.Read, descriptor, buffer)
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return transferBytes(syscall.Write, descriptor, data)
-}
-
-func transferBytes(call func(int, []byte) (int, error), descriptor uintptr, buffer []byte) (int, error) {
-	for {
-		if count, err := call(int(descriptor), buffer); !errors.Is(err, syscall.EINTR) {
-			return max(count, 0), err
-		}
-	}
-}
 
 // isRetransmitting has no portable implementation, so a silent link is replaced only after silenceTimeout.
 func isRetransmitting(syscall.RawConn) bool { return false }

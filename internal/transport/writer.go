@@ -3,6 +3,8 @@ package transport
 import (
 	"errors"
 	"sync"
+
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 )
 
 const (
@@ -26,7 +28,7 @@ type writeBuffers struct {
 var writeBufferPool = sync.Pool{New: func() any {
 	b := new(writeBuffers)
 	b.writeOnce = func(descriptor uintptr) bool {
-		b.writtenSize, b.err = writeDescriptor(descriptor, b.ciphertext)
+		b.writtenSize, b.err = rawsocket.WriteDescriptor(descriptor, b.ciphertext)
 		return true
 	}
 	return b
