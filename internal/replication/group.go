@@ -152,6 +152,9 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
+		if g.detectDivergence(m) {
+			return
+		}
 		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes || g.host.countStalledTicks() > maxStalledTicks {
 			g.observeLeader(m)
 			return

@@ -42,8 +42,10 @@ type recovery struct {
 	// incarnations are those of the reporting processes, in this round of reports and in the last complete one.
 	incarnations, previousIncarnations [layout.ReplicaCount]uint64
 	isTrusted                          bool
-	hasFloor                           bool
-	floor                              position
+	// isDiverged is final; see detectDivergence.
+	isDiverged bool
+	hasFloor   bool
+	floor      position
 	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             position
@@ -72,7 +74,7 @@ func (g *raftGroup) startRecovery() {
 func (g *raftGroup) tickRecovery() {
 	r := g.recovery
 	switch {
-	case r == nil:
+	case r == nil || r.isDiverged:
 	case !r.hasFloor:
 		if g.host.tickCount%recoveryRequestTicks == 0 {
 			g.requestReports()
@@ -290,6 +292,9 @@ func (g *raftGroup) finishRecovery() {
 }
 
 func (g *raftGroup) describeRecovery() string {
+	if g.recovery.isDiverged {
+		return "an operator to erase the data directory: it has writes that the group lost by trust-disk"
+	}
 	if r := g.recovery; r.hasFloor {
 		return fmt.Sprintf("log entry %d of term %d; it has entry %d", r.floor.index, r.floor.term, g.log.getLast().index)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,7 +90,8 @@ func TestTrustDiskOnAnyThreeMembersElectsLeader(t *testing.T) {
 }
 
 // loseWrites runs write, and then stops a group and rolls all of its disks and its history back to before it.
-func (s *scenario) loseWrites(group layout.GroupID, write func()) {
+// The members in cutOff keep running with their writes, but can reach nobody for a while.
+func (s *scenario) loseWrites(group layout.GroupID, write func(), cutOff ...*node) {
 	h := &s.groups[group]
 	index, term := len(h.committed), h.term
 	for _, n := range s.listMembers(group) {
@@ -97,9 +99,12 @@ func (s *scenario) loseWrites(group layout.GroupID, write func()) {
 	}
 	write()
 	s.healAndSettle()
+	s.splitNetwork(cutOff, s.nodes, 10*time.Second)
 	for _, n := range s.listMembers(group) {
-		n.stopProcess(true)
-		n.damageDisk(rolledBack, rolledBack)
+		if !slices.Contains(cutOff, n) {
+			n.stopProcess(true)
+			n.damageDisk(rolledBack, rolledBack)
+		}
 	}
 	s.runFor(100 * time.Millisecond)
 	h.committed, h.stateHashes, h.term = h.committed[:index], h.stateHashes[:index], term
@@ -389,5 +394,32 @@ func TestConflictingTailNeedsFewSnapshots(t *testing.T) {
 		if snapshotCount := leader.getStatus(paymentGroup).SnapshotCount; snapshotCount < 1 || snapshotCount > 2 {
 			failf("the former leader installed %d snapshots, expected 1 or 2", snapshotCount)
 		}
+	})
+}
+
+func TestMemberWithWritesLostByTrustDiskStaysOut(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.listMembers(paymentGroup)
+		s.retainedLogBytes = 1 << 20 // A later snapshot would replace the member's rows instead.
+		s.restartNodes(false, members...)
+		s.healAndSettle()
+		returning := members[len(members)-1]
+		s.loseWrites(paymentGroup, func() {
+			for range 10 {
+				s.execute(s.newRead(paymentGroup)) // Each read commits an entry.
+			}
+		}, returning)
+		for _, n := range members[:len(members)-1] {
+			n.startProcess()
+			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
+		}
+		s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
+		s.runFor(15 * time.Second)
+		requireEqual("whether the returned member asks to be erased", strings.Contains(returning.getStatus(paymentGroup).WaitingFor, "erase"), true)
+
+		returning.stopProcess(false)
+		returning.damageDisk(emptied, emptied)
+		returning.startProcess()
+		s.requireSold(1)
 	})
 }

@@ -1,0 +1,36 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/wal"
+)
+
+// detectDivergence stops a replica that has applied writes which its group gave up by trust-disk. Raft assumes that
+// committed entries agree, so it would keep this replica's rows, and might later make it the leader.
+//
+// The evidence is an append that reaches into the committed entries with a term from after the trust-disk's jump.
+func (g *raftGroup) detectDivergence(m *pb.Message) bool {
+	commit := g.log.hardState.Commit
+	if m.GetIndex() > commit || m.GetTerm() < g.log.hardState.Term {
+		return false
+	}
+	leaderTerm := m.GetLogTerm()
+	if count := min(uint64(len(m.Entries)), commit-m.GetIndex()); count > 0 {
+		leaderTerm = m.Entries[count-1].GetTerm()
+	}
+	if ownTerm, err := g.log.Term(commit); err != nil || leaderTerm < ownTerm+trustedTermGap/2 {
+		return false
+	}
+	g.logger.Error("this replica has writes that its group lost by trust-disk; erase the data directory", "commit_index", commit)
+	if g.role == raft.StateLeader {
+		g.postToReplica(leadershipChanged{})
+	}
+	g.startRecovery()
+	g.recovery.isDiverged = true
+	// After a restart the replica must again meet a leader before it votes.
+	g.log.hardState.IsVerified = false
+	g.writeRecord(wal.Record{})
+	return true
+}
