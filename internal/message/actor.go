@@ -26,6 +26,8 @@ const (
 	// stream
 	StreamBatch
 	StreamReply
+	// replication
+	Abdication
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -45,6 +45,7 @@ type election struct {
 	lastAppliedIndex   uint64
 	applyProgressTick  int
 	lastCampaignedTerm uint64
+	abdicatedTerm      uint64
 	lastTransfereeID   uint64
 	// leaderCommit is the highest commit index that a leader has announced.
 	leaderCommit uint64
@@ -163,6 +164,7 @@ func (g *raftGroup) tickLeader(status raft.BasicStatus) {
 	if status.LeadTransferee == raft.None && (g.host.isDraining || isDiskStalled || g.isApplyStalled()) {
 		g.transferLeadership()
 	}
+	g.abdicateIfUnheard()
 	g.node.Tick()
 }
 

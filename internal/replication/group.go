@@ -60,8 +60,10 @@ type peer struct {
 	hasAcknowledged   bool
 	isSendingSnapshot bool
 	snapshotRetryTick int
-	catchUp           catchUp
-	fence             fence
+	// heardTick is when its last Raft message arrived, or when this replica was elected.
+	heardTick int
+	catchUp   catchUp
+	fence     fence
 	// campaignID is that of the member's last vote request.
 	campaignID uint64
 }
@@ -232,6 +234,9 @@ func (g *raftGroup) updateRole(now time.Time) {
 	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
 	if g.role == raft.StateLeader {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
+		for i := range g.peers {
+			g.peers[i].heardTick = g.host.tickCount
+		}
 		g.postToReplica(leadershipChanged{g.leaderTerm})
 	} else if wasLeader {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
@@ -313,6 +318,8 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 	case m.GetType() == pb.MsgHeartbeat && g.host.IsScaledOut && p.hasAcknowledged:
 		// An append since the last tick did this heartbeat's job. With entries far apart, that saves a quarter of the messages.
 		p.hasAcknowledged = false
+		return
+	case g.hasAbdicated() && m.GetTerm() == g.leaderTerm:
 		return
 	case m.GetType() == pb.MsgSnap:
 		g.startSnapshot(member, m.GetTerm())

@@ -125,9 +125,12 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	}
 	switch messageType {
 	case message.Raft:
+		g.peers[member].heardTick = h.tickCount
 		if raftMessage := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self)); raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
 			g.receiveRaftMessage(raftMessage)
 		}
+	case message.Abdication:
+		g.receiveAbdication(member, &reader)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:
