@@ -165,7 +165,10 @@ func (g *Gateway) sendCall(now time.Time, index int) {
 func (g *Gateway) resendCalls(now time.Time, group layout.GroupID) {
 	for i := range g.pending {
 		if call := g.pending[i].call; call != nil && call.Group == group {
-			g.sendCall(now, i)
+			// The failover has used half of the client's timeout, so a lost copy cannot wait for the doubled delay.
+			if g.sendCall(now, i); schema.PeekOperation(call.Request).IsKeyed() {
+				g.pending[i].resendAt = now.Add(firstResendDelay / 2)
+			}
 		}
 	}
 }
