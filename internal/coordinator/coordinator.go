@@ -47,6 +47,7 @@ type Coordinator struct {
 	tracker   *routing.Tracker
 	random    *rand.Rand
 	hold      Hold
+	rate      rateMeter
 	leader    *leader // nil on a follower
 }
 
@@ -60,7 +61,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 
 // Apply implements replication.StateMachine.
 func (c *Coordinator) Apply(now time.Time, command []byte) {
-	if command[0] == recordCommand {
+	if c.rate.countDecision(now); command[0] == recordCommand {
 		c.table.AddRecord(command[1:])
 	}
 	if c.leader != nil {
@@ -83,6 +84,7 @@ func (c *Coordinator) Restore([]byte) error {
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
 	c.leader = newLeader(now, c, proposer)
+	c.outbox.Post(message.GatewayPort, message.TrafficExpected{Group: c.group.ID, CallsPerSecond: c.rate.getRecentRate(now)})
 }
 
 // StopLeading implements replication.StateMachine.

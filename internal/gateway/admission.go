@@ -40,6 +40,12 @@ func (a *admission) isFull() bool {
 
 func (a *admission) recordShedding(now time.Time) { a.budget.shedAt, a.queue.hasShed = now, true }
 
+// expectTraffic makes room for a group's traffic and for its backlog from a failover.
+func (a *admission) expectTraffic(now time.Time, callsPerSecond float64) {
+	a.advance(now)
+	a.budget.stallCount = max(a.budget.stallCount, 2*callsPerSecond*budgetHorizon.Seconds())
+}
+
 func (a *admission) advance(now time.Time) {
 	a.budget.advance(now, a.pendingCount)
 	a.queue.advance(now, a.pendingCount)

@@ -90,9 +90,11 @@ func (g *Gateway) GetLeader(group layout.GroupID) layout.NodeID {
 
 // Receive implements message.Actor.
 func (g *Gateway) Receive(now time.Time, m message.Message) {
-	if submission, isSubmission := m.Event.(*Submission); isSubmission {
-		g.startCalls(now, submission)
-		return
+	switch event := m.Event.(type) {
+	case *Submission:
+		g.startCalls(now, event)
+	case message.TrafficExpected:
+		g.groups[event.Group].expectTraffic(now, event.CallsPerSecond)
 	}
 	switch messageType, reader := m.Open(); messageType {
 	case message.Responses:

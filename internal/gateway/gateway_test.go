@@ -35,7 +35,7 @@ type queueModel struct {
 }
 
 func newQueueModel() *queueModel {
-	m := &queueModel{now: time.Unix(1000, 0), isQueued: map[rpc.Caller]bool{}}
+	m := &queueModel{now: time.Unix(1000, 0), isQueued: map[rpc.Caller]bool{}, countsByCode: map[schema.Code]int{}}
 	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount}}, 0)
 	m.gateway = New(l, message.Outbox{Sender: senderFunc(func(sent message.Message) {
 		if messageType, reader := sent.Open(); messageType == message.Requests {
@@ -122,5 +122,16 @@ func TestUnansweredCallTimesOut(t *testing.T) {
 	m.submitCheckouts(1)
 	if m.run(DefaultTimeout+time.Second, 0, 0); m.countsByCode[schema.Unavailable] != 1 {
 		t.Errorf("the results are %v, expected 1 of code unavailable", m.countsByCode)
+	}
+}
+
+func TestNewLeaderAcceptsItsGroupsBacklog(t *testing.T) {
+	m := newQueueModel()
+	m.gateway.Receive(m.now, message.Message{Event: message.TrafficExpected{CallsPerSecond: 30_000}})
+	for range 100 {
+		m.submitCheckouts(100)
+	}
+	if m.run(time.Second, 0, 100); m.countsByCode[schema.OK] != 10_000 {
+		t.Errorf("the results are %v, expected 10000 of code ok", m.countsByCode)
 	}
 }

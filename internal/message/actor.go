@@ -63,6 +63,14 @@ func (o Outbox) Post(to Port, event any) {
 // PeerDown is the event that a node's process has ended. It only speeds up failover; safety does not depend on it.
 type PeerDown struct{ Node layout.NodeID }
 
+// TrafficExpected is the event that tells a gateway about a group that its node has begun to lead. Clients that batch
+// per leader will send it that group's traffic, of which it has no history.
+type TrafficExpected struct {
+	Group layout.GroupID
+	// CallsPerSecond is the group's rate before the change.
+	CallsPerSecond float64
+}
+
 // GetEarlier returns the earlier of two results of Flush.
 func GetEarlier(a, b time.Time) time.Time {
 	if a.IsZero() || (!b.IsZero() && b.Before(a)) {

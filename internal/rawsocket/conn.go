@@ -66,8 +66,11 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) Write(data []byte) (total int, err error) {
 	c.writer.mutex.Lock()
 	defer c.writer.mutex.Unlock()
-	for count := 0; total < len(data) && err == nil; total += count {
-		count, err = c.writer.run("write", c.raw.Write, data[total:])
+	for total < len(data) {
+		count, err := c.writer.run("write", c.raw.Write, data[total:])
+		if total += count; err != nil {
+			return total, err
+		}
 	}
-	return total, err
+	return total, nil
 }
