@@ -5,8 +5,8 @@ set -euo pipefail
 print_usage() {
   cat <<'USAGE'
 usage: run.sh [FLAG VALUE]...
-  --single-rate N         checkoutdb's offered rate with one checkout per request (150000)
-  --batched-rate N        checkoutdb's offered rate with batches of up to 100 (300000)
+  --single-rate N         checkoutdb's offered rate with one checkout per request (100000)
+  --batched-rate N        checkoutdb's offered rate with batches of up to 100 (200000)
   --duration SECONDS      length of each measured run (10)
   --warmup SECONDS        unmeasured load before each run (1)
   --trial MILLISECONDS    length of the trial of each PostgreSQL concurrency and batch size (2000)
@@ -26,7 +26,7 @@ exit_with_error() {
 
 log_step() { echo "== ${SECONDS}s: $1" >&2; }
 
-single_rate=150000 batched_rate=300000 duration=10 warmup=1 trial=2000 run_count=3 base_port=24000
+single_rate=100000 batched_rate=200000 duration=10 warmup=1 trial=2000 run_count=3 base_port=24000
 postgres_bin='' postgres_user=nobody data_directory=/var/tmp output_directory=''
 
 parse_flags() {
