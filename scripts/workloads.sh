@@ -3,7 +3,8 @@
 #
 # Usage: scripts/workloads.sh BINARY [PATTERN]
 # PATTERN is a regular expression that selects workloads by name. SKU_COUNT and ACCOUNT_COUNT choose the data size,
-# and BASE_PORT and TMPDIR the ports and the disk. The exit status is non-zero after an error or an audit mismatch.
+# SETTLE_SECONDS the pause for compaction after loading, and BASE_PORT and TMPDIR the ports and the disk.
+# The exit status is non-zero after an error or an audit mismatch.
 set -euo pipefail
 binary=${1:?usage: scripts/workloads.sh BINARY [PATTERN]}
 pattern=${2:-.}
@@ -129,6 +130,7 @@ echo "workload              ops/s p99ms cores  us/op"
 initial_usage=$(read_usage)
 run_command bench --duration 0 --skip-audit "${standard_data[@]}" || { report_failure bulk-load; exit 1; }
 print_bulk_row bulk-load $((sku_count + account_count + account_count / 100)) "$initial_usage"
+sleep "${SETTLE_SECONDS:-0}"
 
 measure_checkouts single-base --rate 20000
 measure_checkouts single-standard --rate 80000
