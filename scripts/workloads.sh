@@ -9,7 +9,7 @@ set -euo pipefail
 binary=${1:?usage: scripts/workloads.sh BINARY [PATTERN]}
 pattern=${2:-.}
 sku_count=${SKU_COUNT:-120000} account_count=${ACCOUNT_COUNT:-3000000} base_port=${BASE_PORT:-17100}
-warmup_seconds=1 duration_seconds=3 page_count=30 exit_status=0
+start_delay_seconds=2 warmup_seconds=1 duration_seconds=3 page_count=30 exit_status=0
 standard_data=(--prefix standard --skus "$sku_count" --accounts "$account_count")
 
 directory=$(mktemp -d)
@@ -59,11 +59,11 @@ measure_traffic() {
   local name=$1 start_at bench_pid before after rate p99 note
   shift
   is_selected "$name" || return 0
-  start_at=$(date -u -d '0.6 seconds' +%Y-%m-%dT%H:%M:%S.%NZ)
+  start_at=$(date -u -d "$start_delay_seconds seconds" +%Y-%m-%dT%H:%M:%S.%NZ)
   run_command bench --skip-load --skip-audit --start-at "$start_at" --timeout 5s \
     --ramp-up --warmup "${warmup_seconds}s" --duration "${duration_seconds}s" "$@" &
   bench_pid=$!
-  sleep 0.6 "$warmup_seconds"
+  sleep "$start_delay_seconds" "$warmup_seconds"
   before=$(read_usage)
   sleep "$duration_seconds"
   after=$(read_usage)
