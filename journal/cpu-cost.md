@@ -50,3 +50,8 @@ Cores, from `perf` over all ten nodes (one run each, three order groups):
 | An epoll loop for HTTP instead of a goroutine per connection | 18 µs of 130 | Most of the cost is the kernel's loopback write; it needs a second HTTP parser |
 | Followers apply the leader's votes and cancel matching prepares and decisions | 15 µs | Votes would have to be logged, which is a new format and a second apply path |
 | Two of four followers receive entries every 8 ms | 0.7 cores | It gives up the fastest-two-of-four quorum |
+
+## Baseline
+
+The tag `baseline` (`3788b19`) is the first commit on which `bench` completed the standard workload: 15,000/s with p50 17.4 ms,
+p99 29.7 ms and a clean audit, on a busy machine. On an idle one its p50 was 14.5 to 15.2 ms.

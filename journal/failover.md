@@ -50,6 +50,11 @@ machine, one run. The figure is the longest wait of a request sent to a healthy 
   committed 94.5% of capacity with no election. A fixed limit that low cannot hold the requests of a failover at a high rate.
 - **A leader that sends but cannot receive is the slowest case**, up to 1,063 ms with a client's second timeout. Its heartbeats keep
   the followers from campaigning until check-quorum deposes it, after 250 to 500 ms, and only then do their 200 ms start.
-  Announcing the resignation would save those 200 ms. It is not built, since only progress is required there.
+  At first this was left alone. The leader now announces its abdication after 200 ms without a quorum's replies, and stops
+  sending: 1,015 and 1,010 ms became 273 and 253 ms.
+- **Two rare waits over 500 ms remain unexplained:** 1,004 ms for 237 checkouts with the inventory leader isolated, and 510 ms
+  for one with an order leader paused, in 22 such cases. Both are multiples of the client's timeout, which fits a lost request:
+  the resend to a new leader doubled the gateway's delay, so the next copy came after the timeout. That delay is now 125 ms.
+  Where a request was lost was not found; a relay through the failed node is one candidate.
 - **Second outages of 250 to 290 ms on rejoining** looked like a lost request and the gateway's 250 ms resend. They appeared only
   with saturated cores, and in none of 18 runs at 1,500/s.

@@ -20,3 +20,13 @@ kept, but changed little. The second was that the gateway goroutine was starved 
 check is kept too (`IsBehind`), but the 100,000 pending calls had been admitted by the stall allowance.
 
 What separates the two causes in the end is history: in a failover nothing was being shed before the stall.
+
+## Still open
+
+That 91.5% did not repeat: further runs on two cores gave 35%, 21% and 20%, the last two with 15 to 20 elections while
+another cluster ran on the same machine. On four cores two runs gave 86% and 68%, with no election. With a fifth of a core
+per node, reading and refusing 500,000 attempts a second starves Raft's goroutines, which Go cannot prioritize. The next
+thing to try is a limit on the HTTP handlers that run at once.
+
+A batching client moves to a new leader whose gateway has no history, so 1,200 to 3,800 checkouts got a 429 in a failover at
+100,000/s. A new coordinator now tells its gateway the group's earlier rate.
