@@ -58,3 +58,7 @@ machine, one run. The figure is the longest wait of a request sent to a healthy 
   Where a request was lost was not found; a relay through the failed node is one candidate.
 - **Second outages of 250 to 290 ms on rejoining** looked like a lost request and the gateway's 250 ms resend. They appeared only
   with saturated cores, and in none of 18 runs at 1,500/s.
+- **One kill in six cost 300 to 420 ms instead of 90.** The logs showed a leader deposed 3 ms after its election. A follower
+  with a longer log had refused its vote and campaigned at once, a shortcut meant for pre-votes; it passed its own pre-vote
+  before the voters had heard from the winner, and then lost. The deposed leader waited 175 ms more. Only a pre-vote
+  triggers that shortcut now. This may also explain the two long waits above.

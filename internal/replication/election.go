@@ -75,6 +75,9 @@ func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 				g.election.hasYielded = true
 				g.postponeCampaign()
 			}
+		case m.GetType() == pb.MsgVote:
+			// A quorum has granted that candidate's pre-vote. A campaign now would depose it just after it has won.
+			g.postponeCampaign()
 		case status.RaftState == raft.StateFollower && status.GetTerm() != g.election.lastCampaignedTerm:
 			// That candidate may be unable to win without this replica's vote, so do not wait for the next rank.
 			g.campaign()

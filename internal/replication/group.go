@@ -241,7 +241,7 @@ func (g *raftGroup) updateRole(now time.Time) {
 	} else if wasLeader {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
 		g.postToReplica(leadershipChanged{})
-		g.election.silentTicks, g.election.healthyTicks, g.election.campaignTick = 0, 0, g.host.tickCount+leaderTimeoutTicks
+		g.election.silentTicks, g.election.healthyTicks, g.election.campaignTick = 0, 0, g.host.tickCount+voteTimeoutTicks
 	}
 	if g.role == raft.StateCandidate {
 		g.postponeCampaign()
