@@ -29,4 +29,4 @@ per node, reading and refusing 500,000 attempts a second starves Raft's goroutin
 thing to try is a limit on the HTTP handlers that run at once.
 
 A batching client moves to a new leader whose gateway has no history, so 1,200 to 3,800 checkouts got a 429 in a failover at
-100,000/s. A new coordinator now tells its gateway the group's earlier rate.
+100,000/s. A new coordinator now tells its gateway the group's earlier rate, which left 48 to 514 second attempts. (That they were 429s is inferred: the scenario counts attempts, not statuses.)
