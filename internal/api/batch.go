@@ -7,17 +7,18 @@ import (
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
-func (e *exchange) handleBatch() {
+func (e *exchange) startBatch() {
 	e.request.Operation = schema.Checkout
 	if err := e.decoder.DecodeBatch(e.body, &e.request, e.addBatchItem); err != nil {
 		e.failInvalid(err.Error())
-		return
+	} else if len(e.Calls) == 0 {
+		e.finishBatch()
 	}
-	if len(e.calls) > 0 {
-		e.server.backend.Execute(e.calls)
-	}
+}
+
+func (e *exchange) finishBatch() {
 	e.output = append(e.output, `{"results":[`...)
-	calls := e.calls
+	calls := e.Calls
 	for i, itemErr := range e.itemErrors {
 		if i > 0 {
 			e.output = append(e.output, ',')
@@ -47,8 +48,7 @@ func (e *exchange) appendResult(call *gateway.Call) error {
 	if code := call.Response.Code; code != schema.OK {
 		detail := ""
 		if code == schema.KeyReused {
-			_, _, key := schema.PeekKey(call.Request)
-			detail = describeKeyReuse(key)
+			detail = describeKeyReuse(call)
 		}
 		e.appendProblemResult(render.ConvertCode(code), detail)
 		return nil

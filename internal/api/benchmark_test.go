@@ -6,8 +6,10 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/gateway"
+	"heathmoor.example/checkoutdb/internal/poller"
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
@@ -17,29 +19,27 @@ type committingBackend struct {
 	bodies []byte
 }
 
-func (b *committingBackend) Execute(calls []gateway.Call) {
+func (b *committingBackend) Submit(submissions ...*gateway.Submission) {
 	b.bodies = b.bodies[:0]
-	for i := range calls {
-		start := len(b.bodies)
-		b.bodies = (&schema.Record{CreatedAt: testCreatedAt, Request: calls[i].Request}).Append(b.bodies)
-		calls[i].Response.Body = b.bodies[start:]
+	for _, submission := range submissions {
+		for i := range submission.Calls {
+			start, call := len(b.bodies), &submission.Calls[i]
+			b.bodies = (&schema.Record{CreatedAt: testCreatedAt, Request: call.Request}).Append(b.bodies)
+			call.Response.Body = b.bodies[start:]
+		}
 	}
 }
 
-// replayConn pipelines one request until remainingCount is zero, and discards the responses.
+// replayConn has one request for each call of receiveRequest, and discards the responses.
 type replayConn struct {
 	net.Conn
-	request, unread []byte
-	remainingCount  int
-	hasFailed       bool
+	unread    []byte
+	hasFailed bool
 }
 
 func (c *replayConn) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
-		if c.remainingCount--; c.remainingCount < 0 {
-			return 0, net.ErrClosed
-		}
-		c.unread = c.request
+		return 0, poller.ErrWouldBlock
 	}
 	count := copy(buffer, c.unread)
 	c.unread = c.unread[count:]
@@ -47,11 +47,11 @@ func (c *replayConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *replayConn) Write(data []byte) (int, error) {
-	c.hasFailed = c.hasFailed || bytes.HasPrefix(data, []byte("HTTP/1.1 ")) && !bytes.Contains(data, []byte(`"committed"`))
+	c.hasFailed = c.hasFailed || !bytes.Contains(data, []byte(`"committed"`))
 	return len(data), nil
 }
 
-// benchmarkRequest measures everything between the socket and the Backend, deadlines included.
+// benchmarkRequest measures a worker's two steps, without the system calls.
 func benchmarkRequest(b *testing.B, target, body string) {
 	config := newConfig(b)
 	tokens, err := config.LoadTokens()
@@ -60,16 +60,18 @@ func benchmarkRequest(b *testing.B, target, body string) {
 	requireNoError(b, err)
 	listener, err := listenTCP("127.0.0.1:0")
 	requireNoError(b, err)
-	server.serve(listener, testConnectionLimit)
+	requireNoError(b, server.serve(listener, testConnectionLimit))
 	defer func() { requireNoError(b, server.Shutdown(context.Background())) }()
-	socket, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(b, err)
-	replay := &replayConn{Conn: socket, request: []byte(formatRawRequest(target, tokens.Storefront[0], len(body), body)), remainingCount: b.N}
+	request, replay := []byte(formatRawRequest(target, tokens.Storefront[0], len(body), body)), &replayConn{}
+	w, c, now := newWorker(server), &connection{Conn: replay, isAuthenticated: true, hasHandshake: true}, time.Now()
 	b.ReportAllocs()
-	b.ResetTimer()
-	_ = server.httpServer.ServeConn(server.listener.addConnection(replay)) // It ends with net.ErrClosed.
-	b.StopTimer()
-	expectEqual(b, "a request failed", false, replay.hasFailed || replay.remainingCount >= 0)
+	for b.Loop() {
+		replay.unread = request
+		w.serveConnection(c, now)
+		w.submitRequests()
+		w.serveConnection(c, now)
+	}
+	expectEqual(b, "a request failed", false, replay.hasFailed)
 }
 
 func BenchmarkCheckoutRequest(b *testing.B) { benchmarkRequest(b, checkoutTarget, testCart) }

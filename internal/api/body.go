@@ -63,7 +63,7 @@ func (e *exchange) readBody() bool {
 }
 
 func (e *exchange) extendReadDeadline() {
-	_ = e.ctx.Conn().SetReadDeadline(time.Now().Add(transferTimeout)) // The next read reports a closed connection.
+	_ = e.connection.SetReadDeadline(time.Now().Add(e.server.timeouts.transfer))
 }
 
 func (e *exchange) growBody(size int) bool {
@@ -92,6 +92,11 @@ func (e *exchange) readChunkedBody(stream io.Reader, limit int) {
 	e.fail(render.RequestTooLarge, fmt.Sprintf("the body must have at most %d bytes", limit))
 }
 
+func isTimeout(err error) bool {
+	var timeoutErr interface{ Timeout() bool }
+	return errors.As(err, &timeoutErr) && timeoutErr.Timeout()
+}
+
 func (e *exchange) finishRead(err error) {
 	switch {
 	case err == nil:
@@ -109,6 +114,6 @@ func (e *exchange) finishRead(err error) {
 func (e *exchange) abandonBody() {
 	if length := e.ctx.Request.Header.ContentLength(); length == chunkedLength || length > maxDrainedBodySize {
 		e.ctx.SetConnectionClose()
-		unwrapConnection(e.ctx.Conn()).hasUnreadInput.Store(true)
+		e.connection.hasUnreadInput = true
 	}
 }

@@ -51,8 +51,8 @@ func (e *exchange) createRows(operation schema.Operation, targetKind, storageKin
 			e.addCall(key.target)
 		}
 	}
-	if len(e.calls) > 0 {
-		e.server.backend.Execute(e.calls)
+	if len(e.Calls) > 0 {
+		e.executeCalls(e.server.backend)
 	}
 	e.reportCreatedRows(int64(len(rows)))
 }
@@ -60,7 +60,7 @@ func (e *exchange) createRows(operation schema.Operation, targetKind, storageKin
 func (e *exchange) reportCreatedRows(rowCount int64) {
 	var createdCount int64
 	var failures []schema.Code
-	for _, call := range e.calls {
+	for _, call := range e.Calls {
 		if call.Response.Code != schema.OK {
 			failures = append(failures, call.Response.Code)
 			continue
@@ -75,7 +75,7 @@ func (e *exchange) reportCreatedRows(rowCount int64) {
 	case len(failures) == 0:
 		e.output = render.AppendInteger(e.output, `{"created":`, createdCount)
 		e.output = append(render.AppendInteger(e.output, `,"existing":`, rowCount-createdCount), '}')
-	case len(failures) == len(e.calls) && len(slices.Compact(failures)) == 1:
+	case len(failures) == len(e.Calls) && len(slices.Compact(failures)) == 1:
 		e.failCode(failures[0])
 	default:
 		// Any other status would claim that nothing was stored.

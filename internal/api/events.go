@@ -31,10 +31,10 @@ func (e *exchange) handleEvents() {
 			e.request.Cursor, e.request.Limit = w.cursor.Positions[index], max((w.limit-w.itemCount)/fanOut, 1)
 			e.addCall(groups[index].ID)
 		}
-		e.server.backend.Execute(e.calls)
+		e.executeCalls(e.server.backend)
 		// The position of a group whose page is not used stays unchanged.
 		for i := 0; i < fanOut && w.hasSpace(); i++ {
-			index, response := queue[0], &e.calls[i].Response
+			index, response := queue[0], &e.Calls[i].Response
 			queue = queue[1:]
 			if response.Code == schema.InvalidRequest {
 				w.failPage(response.Code)

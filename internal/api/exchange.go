@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"runtime/debug"
 	"sync"
@@ -24,12 +25,12 @@ const (
 	maxPooledBufferSize = 1 << 20
 )
 
-// exchange is the state of one request. Its buffers are pooled, and not kept by connections, so that memory follows
-// the number of requests in flight.
+// exchange is the state of one request while a goroutine works on it. Its buffers are pooled, and not kept by
+// connections, so that memory follows the number of requests in flight.
 type exchange struct {
+	*pendingRequest
 	server *Server
 	ctx    *fasthttp.RequestCtx
-	route  *route
 
 	segments     [][]byte
 	segmentArray [maxSegmentCount][]byte
@@ -42,15 +43,12 @@ type exchange struct {
 	decoder  decode.Decoder
 	renderer render.Renderer
 	request  schema.Request
-	// encoded holds the Request of each of calls.
-	encoded []byte
-	calls   []gateway.Call
-	// itemErrors has one element for each item of a batch. Those that are nil correspond to calls.
-	itemErrors []error
 
-	output      []byte
+	output []byte
+	// statusCode is 200 and contentType is JSON unless they are set. isWritten means that the handler has written to ctx.
 	statusCode  int
 	contentType string
+	isWritten   bool
 	outcome     render.Outcome
 	isReplayed  bool
 	checkouts   metrics.Tally
@@ -60,67 +58,84 @@ var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
 type exchangeKey struct{}
 
+// handleRequest serves a request of serveBlocking.
+func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
+	e := exchangePool.Get().(*exchange)
+	ctx.SetUserValue(exchangeKey{}, e)
+	e.server, e.ctx, e.pendingRequest = s, ctx, newPendingRequest(ctx.Conn().(*connection), ctx.Time())
+	e.routeRequest(ctx.URI().PathOriginal())
+	if e.runStep((*exchange).startRequest); e.isWaiting() {
+		e.executeCalls(s.backend)
+		e.runStep(e.route.finish)
+	}
+	if !e.isBodyRead {
+		e.abandonBody()
+	}
+	e.finishResponse(time.Now())
+}
+
 // Close recycles e. fasthttp calls it, as for any user value, after it has written the response from e.output.
 func (e *exchange) Close() error {
 	if e.reservedBytes > 0 {
 		e.server.bufferedBytes.Add(-int64(e.reservedBytes))
 	}
-	if max(cap(e.body), cap(e.output), cap(e.encoded)) > maxPooledBufferSize {
-		return nil
+	body := e.body[:0]
+	if e.releaseRequest(); max(cap(body), cap(e.output)) <= maxPooledBufferSize {
+		e.ctx, e.body = nil, body
+		exchangePool.Put(e)
 	}
-	clear(e.calls)
-	clear(e.itemErrors)
-	*e = exchange{
-		body: e.body[:0], encoded: e.encoded[:0], output: e.output[:0], calls: e.calls[:0], itemErrors: e.itemErrors[:0],
-		decoder: e.decoder, renderer: e.renderer, request: schema.Request{Cart: e.request.Cart},
-	}
-	exchangePool.Put(e)
 	return nil
 }
 
-func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
-	e := exchangePool.Get().(*exchange)
-	ctx.SetUserValue(exchangeKey{}, e)
-	e.server, e.ctx, e.statusCode, e.contentType = s, ctx, fasthttp.StatusOK, jsonContentType
-	e.segments = splitPath(e.segmentArray[:0], ctx.URI().PathOriginal())
-	e.route = s.findRoute(ctx.Method(), e.segments)
-	e.dispatch()
-	e.writeResponse()
-
-	latency := time.Since(ctx.Time())
-	e.route.metrics.Outcomes[e.outcome].Add(1)
-	e.route.metrics.Latency.Observe(latency, 1)
-	if e.isReplayed {
-		e.route.metrics.Replays.Add(1)
-	}
-	s.metrics.ObserveCheckouts(&e.checkouts, latency)
+func (e *exchange) releaseRequest() {
+	e.release()
+	e.resetScratch()
 }
 
-func (e *exchange) dispatch() {
-	// Clients retry at other nodes, so a request that crashed this node would crash all of them.
+// resetScratch prepares e for another request, and leaves the pendingRequest unchanged.
+func (e *exchange) resetScratch() {
+	*e = exchange{
+		server: e.server, ctx: e.ctx, output: e.output[:0], decoder: e.decoder, renderer: e.renderer, request: schema.Request{Cart: e.request.Cart},
+	}
+}
+
+func (e *exchange) routeRequest(path []byte) {
+	e.path = append(e.path[:0], path...)
+	e.segments = splitPath(e.segmentArray[:0], e.path)
+	e.route = e.server.findRoute(e.ctx.Method(), e.segments)
+}
+
+// runStep recovers from a panic: clients retry at other nodes, so a request that crashed this node would crash all of them.
+func (e *exchange) runStep(step func(*exchange)) {
 	defer func() {
 		if value := recover(); value != nil {
 			e.failInternal(fmt.Errorf("panic: %v\n%s", value, debug.Stack()))
 		}
 	}()
+	step(e)
+}
+
+func (e *exchange) startRequest() {
 	if e.route.role > anonymous {
 		if !e.authorize() {
 			return
 		}
 		if e.route.class != unshed && e.server.backend.IsOverloaded() {
 			e.failCode(schema.Overloaded)
-			if e.route.operation == "checkout" {
-				e.checkouts.Add(e.outcome, false)
-			}
 			return
 		}
-		if !e.readBody() {
+		if !e.isBodyRead && !e.readBody() {
 			return
 		}
 	}
 	if e.bindParameters() {
-		e.route.handle(e)
+		e.route.start(e)
 	}
+}
+
+// isWaiting reports whether startRequest has left calls for the gateway, after which the route's finish must run.
+func (e *exchange) isWaiting() bool {
+	return e.route.finish != nil && e.outcome == render.Outcome(schema.OK) && len(e.Calls) > 0
 }
 
 func (e *exchange) authorize() bool {
@@ -130,7 +145,7 @@ func (e *exchange) authorize() bool {
 		e.fail(render.Unauthorized, "")
 		return false
 	}
-	unwrapConnection(e.ctx.Conn()).markAuthenticated()
+	e.connection.markAuthenticated()
 	if actual < e.route.role {
 		e.fail(render.Forbidden, "")
 		return false
@@ -138,48 +153,61 @@ func (e *exchange) authorize() bool {
 	return true
 }
 
-func (e *exchange) writeResponse() {
-	if !e.isBodyRead {
-		e.abandonBody()
-	}
-	if e.statusCode == 0 {
-		return // The handler has written to ctx.
-	}
+// finishResponse fills ctx.Response, and counts the request.
+func (e *exchange) finishResponse(now time.Time) {
+	e.observeRequest(now.Sub(e.startedAt))
 	response := &e.ctx.Response
+	if e.server.isStopping.Load() {
+		response.SetConnectionClose()
+	}
 	switch {
+	case e.isWritten:
+		return
 	case e.isReplayed:
 		response.Header.Set("Idempotent-Replayed", "true")
 	case e.statusCode == fasthttp.StatusTooManyRequests || e.statusCode == fasthttp.StatusServiceUnavailable:
 		response.Header.Set(fasthttp.HeaderRetryAfter, "1")
 	}
-	response.SetStatusCode(e.statusCode)
-	response.Header.SetContentType(e.contentType)
+	response.SetStatusCode(cmp.Or(e.statusCode, fasthttp.StatusOK))
+	response.Header.SetContentType(cmp.Or(e.contentType, jsonContentType))
 	response.SetBodyRaw(e.output)
+}
+
+func (e *exchange) observeRequest(latency time.Duration) {
+	e.route.metrics.Outcomes[e.outcome].Add(1)
+	e.route.metrics.Latency.Observe(latency, 1)
+	if e.isReplayed {
+		e.route.metrics.Replays.Add(1)
+	}
+	if e.route.operation == "checkout" && e.outcome != render.Unauthorized {
+		e.checkouts.Add(e.outcome, e.isReplayed)
+	}
+	e.server.metrics.ObserveCheckouts(&e.checkouts, latency)
 }
 
 // addCall encodes e.request for a group. If that reallocates e.encoded, the earlier calls keep the previous array.
 func (e *exchange) addCall(group layout.GroupID) {
 	start := len(e.encoded)
 	e.encoded = e.request.Append(e.encoded)
-	e.calls = append(e.calls, gateway.Call{Group: group, Request: e.encoded[start:len(e.encoded):len(e.encoded)]})
-}
-
-func (e *exchange) resetCalls() {
-	clear(e.calls)
-	e.calls, e.encoded = e.calls[:0], e.encoded[:0]
+	e.Calls = append(e.Calls, gateway.Call{Group: group, Request: e.encoded[start:len(e.encoded):len(e.encoded)]})
 }
 
 func (e *exchange) callGroup(group layout.GroupID) *schema.Response {
 	e.resetCalls()
 	e.addCall(group)
-	e.server.backend.Execute(e.calls)
-	return &e.calls[0].Response
+	e.executeCalls(e.server.backend)
+	return &e.Calls[0].Response
 }
 
-// execute sends e.request to the group of e.slot. It returns nil, having set the response, unless the code is OK.
-func (e *exchange) execute(operation schema.Operation, kind layout.Kind) *schema.Response {
+// addSlotCall encodes e.request for the group of e.slot.
+func (e *exchange) addSlotCall(operation schema.Operation, kind layout.Kind) {
 	e.request.Operation = operation
-	response := e.callGroup(e.server.layout.FindGroup(kind, e.slot))
+	e.addCall(e.server.layout.FindGroup(kind, e.slot))
+}
+
+// getResponse returns the response to the only call. It returns nil, having set a problem, unless the code is OK.
+func (e *exchange) getResponse() *schema.Response {
+	response := &e.Calls[0].Response
 	if response.Code != schema.OK {
 		e.failCode(response.Code)
 		return nil
@@ -198,20 +226,20 @@ func (e *exchange) failCode(code schema.Code) {
 	case schema.NotFound:
 		e.failNotFound()
 	case schema.KeyReused:
-		e.fail(render.Outcome(code), describeKeyReuse(e.request.Key))
+		e.fail(render.Outcome(code), describeKeyReuse(&e.Calls[0]))
 	default:
 		e.fail(render.ConvertCode(code), "")
 	}
 }
 
-func describeKeyReuse(key []byte) string {
+func describeKeyReuse(call *gateway.Call) string {
+	_, _, key := schema.PeekKey(call.Request)
 	return "idempotency key " + decode.Quote(key) + " has a stored outcome for a different request"
 }
 
 func (e *exchange) failNotFound() {
 	const maxPathSize = 1024
-	path := e.ctx.URI().PathOriginal()
-	e.fail(render.Outcome(schema.NotFound), fmt.Sprintf("nothing exists at %q", path[:min(len(path), maxPathSize)]))
+	e.fail(render.Outcome(schema.NotFound), fmt.Sprintf("nothing exists at %q", e.path[:min(len(e.path), maxPathSize)]))
 }
 
 func (e *exchange) failInvalid(detail string) { e.fail(render.Outcome(schema.InvalidRequest), detail) }

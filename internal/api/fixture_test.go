@@ -31,7 +31,16 @@ type fakeBackend struct {
 	isOverloaded atomic.Bool
 }
 
-func (b *fakeBackend) Execute(calls []gateway.Call) {
+func (b *fakeBackend) Submit(submissions ...*gateway.Submission) {
+	for _, submission := range submissions {
+		go func() {
+			b.answerCalls(submission.Calls)
+			submission.OnDone()
+		}()
+	}
+}
+
+func (b *fakeBackend) answerCalls(calls []gateway.Call) {
 	b.callCount.Add(int64(len(calls)))
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -103,6 +112,10 @@ type fixture struct {
 const testConnectionLimit = 8
 
 func newFixture(t *testing.T, respond respondFunc) *fixture {
+	return newFixtureWithTimeouts(t, respond, defaultTimeouts)
+}
+
+func newFixtureWithTimeouts(t *testing.T, respond respondFunc, timeouts timeouts) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, backend: &fakeBackend{respond: respond}, config: newConfig(t), client: &http.Client{Transport: &http.Transport{}}}
 	var err error
@@ -112,8 +125,9 @@ func newFixture(t *testing.T, respond respondFunc) *fixture {
 	requireNoError(t, err)
 	socket, err := listenTCP("127.0.0.1:0")
 	requireNoError(t, err)
-	f.address = socket.Addr().String()
-	f.server.serve(socket, testConnectionLimit)
+	f.address = socket.Address.String()
+	f.server.timeouts = timeouts
+	requireNoError(t, f.server.serve(socket, testConnectionLimit))
 	t.Cleanup(func() {
 		f.client.CloseIdleConnections()
 		requireNoError(t, f.server.Shutdown(context.Background()))

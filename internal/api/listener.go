@@ -11,13 +11,13 @@ import (
 	"syscall"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/rawsocket"
+	"heathmoor.example/checkoutdb/internal/poller"
 )
 
 const acceptBackoff = 50 * time.Millisecond
 
 // listenTCP binds all interfaces for a host name, which can resolve to a load balancer's or a NAT's address.
-func listenTCP(address string) (net.Listener, error) {
+func listenTCP(address string) (*poller.Listener, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -25,7 +25,7 @@ func listenTCP(address string) (net.Listener, error) {
 	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
 		host = ""
 	}
-	return net.Listen("tcp", net.JoinHostPort(host, port))
+	return poller.Listen(net.JoinHostPort(host, port))
 }
 
 func getDescriptorLimit() int {
@@ -39,7 +39,7 @@ func getDescriptorLimit() int {
 // computeConnectionLimit returns the descriptors that remain after the reserve for storage and, for each node, two
 // peer connections and the status page's.
 func computeConnectionLimit(descriptorLimit, nodeCount int) int {
-	// The upper bound limits the memory of connection buffers to about 2 GiB.
+	// The upper bound limits the memory of slow clients' buffers to about 2 GiB.
 	const storageReserve, minimum, maximum = 3000, 16, 65536
 	return min(max(descriptorLimit-min(storageReserve, descriptorLimit/2)-3*nodeCount, minimum), maximum)
 }
@@ -47,65 +47,51 @@ func computeConnectionLimit(descriptorLimit, nodeCount int) int {
 // listener limits the number of open connections. At the limit, a new connection replaces the oldest one that has
 // never presented a token, so clients without a token cannot lock the storefront out.
 type listener struct {
-	net.Listener
+	*poller.Listener
+	poller *poller.Poller
+	queue  *workQueue
 	limit  int
 	getTLS func() *tls.Config
 
-	isAccepting             atomic.Bool
 	openCount, refusedCount atomic.Int64
 
 	mutex           sync.Mutex
 	unauthenticated list.List
 }
 
-// waitForAccept returns once fasthttp has registered the listener. An earlier shutdown would leave it open.
-func (l *listener) waitForAccept() {
-	for !l.isAccepting.Load() {
-		time.Sleep(100 * time.Microsecond)
-	}
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	l.isAccepting.Store(true)
+// acceptConnections runs until Close.
+func (l *listener) acceptConnections() {
 	for {
-		socket, err := l.acceptSocket()
-		if errors.Is(err, net.ErrClosed) {
-			return nil, err
-		}
-		if err != nil {
-			// fasthttp would stop serving for good after a transient error such as EMFILE.
+		switch descriptor, err := l.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case errors.Is(err, syscall.ECONNABORTED):
+		case err != nil:
 			l.refusedCount.Add(1)
-			time.Sleep(acceptBackoff)
-			continue
-		}
-		if l.openCount.Load() >= int64(l.limit) && !l.evictUnauthenticated() {
+			time.Sleep(acceptBackoff) // An error such as EMFILE is transient.
+		case l.openCount.Load() >= int64(l.limit) && !l.evictUnauthenticated():
 			l.refusedCount.Add(1)
-			_ = socket.Close()
-			continue
+			_ = syscall.Close(descriptor)
+		default:
+			l.addConnection(descriptor)
 		}
-		c := l.addConnection(socket)
-		if config := l.getTLS(); config != nil {
-			return tls.Server(c, config), nil
-		}
-		return c, nil
 	}
 }
 
-func (l *listener) acceptSocket() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+func (l *listener) addConnection(descriptor int) {
+	c := &connection{listener: l, activeAt: time.Now(), hasHandshake: true}
+	c.Conn = &c.socket
+	if config := l.getTLS(); config != nil {
+		c.Conn, c.hasHandshake = tls.Server(&c.socket, config), false
 	}
-	return rawsocket.NewConn(socket.(*net.TCPConn))
-}
-
-func (l *listener) addConnection(socket net.Conn) *connection {
-	c := &connection{Conn: socket, listener: l}
 	l.openCount.Add(1)
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	c.element = l.unauthenticated.PushBack(c)
-	return c
+	l.mutex.Unlock()
+	if l.poller.Add(&c.socket, descriptor, c) != nil {
+		l.refusedCount.Add(1)
+		c.release()
+	}
 }
 
 func (l *listener) evictUnauthenticated() bool {
@@ -116,6 +102,15 @@ func (l *listener) evictUnauthenticated() bool {
 		return false
 	}
 	l.refusedCount.Add(1)
-	_ = oldest.Value.(*connection).release()
+	oldest.Value.(*connection).release()
 	return true
+}
+
+// closeIdleConnections closes the parked connections without activity since a time.
+func (l *listener) closeIdleConnections(since time.Time) {
+	for _, socket := range l.poller.ListSockets() {
+		if c := socket.Owner.(*connection); socket.Unpark(func() bool { return c.activeAt.Before(since) }) {
+			c.release()
+		}
+	}
 }

@@ -104,5 +104,5 @@ func (e *exchange) handleMetrics() {
 
 func (e *exchange) handleProfile() {
 	pprofhandler.PprofHandler(e.ctx)
-	e.statusCode = 0
+	e.isWritten = true
 }

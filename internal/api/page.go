@@ -39,14 +39,15 @@ func (s *Server) getReport() *statuspage.Report {
 }
 
 func (s *Server) readStock(skus []string) map[string]statuspage.Stock {
-	calls := make([]gateway.Call, len(skus))
-	for i, sku := range skus {
+	r := newPendingRequest(nil, time.Now())
+	defer r.release()
+	for _, sku := range skus {
 		request := schema.Request{Operation: schema.GetAvailability, Owner: []byte(sku)}
-		calls[i] = gateway.Call{Group: s.layout.FindGroup(layout.Inventory, layout.HashSlot(request.Owner)), Request: request.Append(nil)}
+		r.Calls = append(r.Calls, gateway.Call{Group: s.layout.FindGroup(layout.Inventory, layout.HashSlot(request.Owner)), Request: request.Append(nil)})
 	}
-	s.backend.Execute(calls)
+	r.executeCalls(s.backend)
 	stock := map[string]statuspage.Stock{}
-	for i, call := range calls {
+	for i, call := range r.Calls {
 		if availability, err := schema.DecodeAvailability(call.Response.Body); call.Response.Code == schema.OK && err == nil {
 			stock[skus[i]] = statuspage.Stock{Min: availability.MinStock, Max: availability.MaxStock}
 		}

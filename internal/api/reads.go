@@ -20,12 +20,12 @@ const (
 	maxPageDuration = time.Second
 )
 
-func newRowHandler(operation schema.Operation, kind layout.Kind, appendRow render.AppendFunc) func(*exchange) {
-	return func(e *exchange) { e.executeForRow(operation, kind, appendRow) }
+func newRowHandler(operation schema.Operation, kind layout.Kind, appendRow render.AppendFunc) handler {
+	return handler{func(e *exchange) { e.addSlotCall(operation, kind) }, func(e *exchange) { e.finishRow(appendRow) }}
 }
 
-func (e *exchange) executeForRow(operation schema.Operation, kind layout.Kind, appendRow render.AppendFunc) {
-	if response := e.execute(operation, kind); response != nil {
+func (e *exchange) finishRow(appendRow render.AppendFunc) {
+	if response := e.getResponse(); response != nil {
 		e.setOutput(appendRow(&e.renderer, e.output, response.Body))
 	}
 }
@@ -93,7 +93,7 @@ func (w *pageWriter) addPage(body []byte) (schema.Page, bool) {
 func (w *pageWriter) hasSpace() bool { return w.itemCount < w.limit && len(w.output) < maxPageBytes }
 
 func (w *pageWriter) isFull() bool {
-	return !w.hasSpace() || w.itemCount > 0 && time.Since(w.ctx.Time()) > maxPageDuration
+	return !w.hasSpace() || w.itemCount > 0 && time.Since(w.startedAt) > maxPageDuration
 }
 
 func (w *pageWriter) finishPage(hasMore bool) {
@@ -106,8 +106,8 @@ func (w *pageWriter) finishPage(hasMore bool) {
 
 // newListHandler serves the list of the path's customer or, if it has none, walks all groups of a kind in order,
 // or only the one that the parameter group names.
-func newListHandler(operation schema.Operation, kind layout.Kind, appendItem render.AppendFunc) func(*exchange) {
-	return func(e *exchange) {
+func newListHandler(operation schema.Operation, kind layout.Kind, appendItem render.AppendFunc) handler {
+	return handler{start: func(e *exchange) {
 		groups := e.server.layout.ListGroups(kind)
 		if len(e.request.Owner) > 0 {
 			groups = []*layout.Group{&e.server.layout.Groups[e.server.layout.FindGroup(kind, e.slot)]}
@@ -123,7 +123,7 @@ func newListHandler(operation schema.Operation, kind layout.Kind, appendItem ren
 		if w, isOK := e.startPage(len(groups), 1, appendItem); isOK {
 			w.walkGroups(groups)
 		}
-	}
+	}}
 }
 
 func (w *pageWriter) walkGroups(groups []*layout.Group) {

@@ -32,56 +32,59 @@ type endpoint struct {
 	operation string
 	role      role
 	class     endpointClass
-	handle    func(*exchange)
+	handler
 }
+
+// handler has an endpoint's two steps: start adds calls or sets the response, and finish follows the calls. Neither may
+// block, unless finish is nil: start then runs in a goroutine of its own.
+type handler struct{ start, finish func(*exchange) }
 
 // listEndpoints returns the API, with the most frequent requests first: routing is a linear search.
 func listEndpoints(enableFaultInjection bool) []endpoint {
 	type renderer = render.Renderer
 	endpoints := []endpoint{
-		{"POST /v1/customers/{customer_id}/checkouts", "checkout", storefront, write, (*exchange).handleCheckout},
-		{"POST /v1/checkouts/batch", "checkout_batch", storefront, bulkWrite, (*exchange).handleBatch},
+		{"POST /v1/customers/{customer_id}/checkouts", "checkout", storefront, write, newKeyedHandler(schema.Checkout, (*decode.Decoder).DecodeCheckout)},
+		{"POST /v1/checkouts/batch", "checkout_batch", storefront, bulkWrite, handler{(*exchange).startBatch, (*exchange).finishBatch}},
 		{"GET /v1/orders/{order_id}", "get_order", storefront, unshed, newRowHandler(schema.GetOrder, layout.Order, (*renderer).AppendOrder)},
 		{"GET /v1/charges/{order_id}", "get_charge", storefront, unshed, newRowHandler(schema.GetCharge, layout.Payment, (*renderer).AppendCharge)},
 		{"GET /v1/skus/{sku}", "get_sku", storefront, unshed, newRowHandler(schema.GetRow, layout.Inventory, (*renderer).AppendSKU)},
 		{"GET /v1/skus/{sku}/availability", "get_availability", storefront, unshed, newRowHandler(schema.GetAvailability, layout.Inventory, (*renderer).AppendAvailability)},
 		{"GET /v1/customers/{customer_id}/account", "get_account", storefront, unshed, newRowHandler(schema.GetRow, layout.Payment, (*renderer).AppendAccount)},
-		{"GET /v1/customers/{customer_id}/checkouts/{key}", "get_checkout", storefront, unshed, (*exchange).handleGetCheckout},
+		{"GET /v1/customers/{customer_id}/checkouts/{key}", "get_checkout", storefront, unshed, newOutcomeHandler(schema.GetOutcome, schema.NotFound)},
 		{"GET /v1/customers/{customer_id}/orders", "list_customer_orders", storefront, unshed, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
 		{"GET /v1/customers/{customer_id}/charges", "list_customer_charges", storefront, unshed, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
-		{"POST /v1/customers/{customer_id}/checkouts/{key}/cancel", "cancel", storefront, write, (*exchange).handleCancel},
-		{"GET /v1/routing", "get_routing", storefront, unshed, (*exchange).handleRouting},
+		{"POST /v1/customers/{customer_id}/checkouts/{key}/cancel", "cancel", storefront, write, newOutcomeHandler(schema.Cancel, schema.KeyReused)},
+		{"GET /v1/routing", "get_routing", storefront, unshed, handler{start: (*exchange).handleRouting}},
 
 		{"POST /v1/customers/{customer_id}/deposits", "deposit", admin, write, newKeyedHandler(schema.Deposit, (*decode.Decoder).DecodeAmount)},
 		{"POST /v1/customers/{customer_id}/withdrawals", "withdrawal", admin, write, newKeyedHandler(schema.Withdrawal, (*decode.Decoder).DecodeAmount)},
 		{"POST /v1/skus/{sku}/adjustments", "adjustment", admin, write, newKeyedHandler(schema.Adjustment, (*decode.Decoder).DecodeAdjustment)},
 		{"POST /v1/orders/{order_id}/refunds", "refund", admin, write, newKeyedHandler(schema.Refund, (*decode.Decoder).DecodeRefund)},
-		{"POST /v1/skus", "create_skus", admin, bulkWrite, (*exchange).handleCreateSKUs},
-		{"POST /v1/accounts", "create_accounts", admin, bulkWrite, (*exchange).handleCreateAccounts},
-		// Not shed here, so that an operator can take a SKU off sale during the overload that it causes.
-		{"PATCH /v1/skus/{sku}", "patch_sku", admin, unshed, (*exchange).handlePatchSKU},
+		{"POST /v1/skus", "create_skus", admin, bulkWrite, handler{start: (*exchange).handleCreateSKUs}},
+		{"POST /v1/accounts", "create_accounts", admin, bulkWrite, handler{start: (*exchange).handleCreateAccounts}},
+		{"PATCH /v1/skus/{sku}", "patch_sku", admin, unshed, handler{(*exchange).startPatch, (*exchange).finishPatch}},
 		{"GET /v1/customers/{customer_id}/keys/{key}", "get_key", admin, unshed, newRowHandler(schema.GetOutcome, layout.Order, (*renderer).AppendKeyRecord)},
 		{"GET /v1/orders", "list_orders", admin, unshed, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
 		{"GET /v1/charges", "list_charges", admin, unshed, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
 		{"GET /v1/skus", "list_skus", admin, unshed, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},
 		{"GET /v1/accounts", "list_accounts", admin, unshed, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendListedAccount)},
-		{"GET /v1/events", "list_events", admin, unshed, (*exchange).handleEvents},
+		{"GET /v1/events", "list_events", admin, unshed, handler{start: (*exchange).handleEvents}},
 
-		{"GET /v1/status", "get_status", admin, unshed, (*exchange).handleStatus},
-		{"GET /v1/stats", "get_stats", admin, unshed, (*exchange).handleStats},
-		{"GET /v1/overview", "get_overview", admin, unshed, (*exchange).handleOverview},
-		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, (*exchange).handleTrustDisk},
-		{"GET /metrics", "get_metrics", admin, unshed, (*exchange).handleMetrics},
-		{"GET /debug/pprof/{profile}", "get_profile", admin, unshed, (*exchange).handleProfile},
-		{"GET /healthz", "check_health", anonymous, unshed, (*exchange).handleHealth},
-		{"GET /readyz", "check_ready", anonymous, unshed, (*exchange).handleReady},
-		{"GET /status", "redirect_to_page", anonymous, unshed, (*exchange).handlePageRedirect},
-		{"GET /status/{asset}", "get_asset", anonymous, unshed, (*exchange).handleAsset},
+		{"GET /v1/status", "get_status", admin, unshed, handler{start: (*exchange).handleStatus}},
+		{"GET /v1/stats", "get_stats", admin, unshed, handler{start: (*exchange).handleStats}},
+		{"GET /v1/overview", "get_overview", admin, unshed, handler{start: (*exchange).handleOverview}},
+		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, handler{start: (*exchange).handleTrustDisk}},
+		{"GET /metrics", "get_metrics", admin, unshed, handler{start: (*exchange).handleMetrics}},
+		{"GET /debug/pprof/{profile}", "get_profile", admin, unshed, handler{start: (*exchange).handleProfile}},
+		{"GET /healthz", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},
+		{"GET /readyz", "check_ready", anonymous, unshed, handler{start: (*exchange).handleReady}},
+		{"GET /status", "redirect_to_page", anonymous, unshed, handler{start: (*exchange).handlePageRedirect}},
+		{"GET /status/{asset}", "get_asset", anonymous, unshed, handler{start: (*exchange).handleAsset}},
 	}
 	if enableFaultInjection {
 		endpoints = append(endpoints,
-			endpoint{"GET /v1/faults", "get_faults", admin, unshed, (*exchange).handleGetFaults},
-			endpoint{"PUT /v1/faults", "set_faults", admin, unshed, (*exchange).handleSetFaults})
+			endpoint{"GET /v1/faults", "get_faults", admin, unshed, handler{start: (*exchange).handleGetFaults}},
+			endpoint{"PUT /v1/faults", "set_faults", admin, unshed, handler{start: (*exchange).handleSetFaults}})
 	}
 	return endpoints
 }
@@ -99,7 +102,7 @@ func (s *Server) registerRoutes(enableFaultInjection bool) {
 		method, path, _ := strings.Cut(e.pattern, " /")
 		s.routes = append(s.routes, route{e, method, strings.Split(path, "/"), s.metrics.AddOperation(e.operation)})
 	}
-	s.unrouted = route{endpoint: endpoint{role: storefront, handle: (*exchange).handleUnrouted}, metrics: s.metrics.AddOperation("unknown")}
+	s.unrouted = route{endpoint: endpoint{role: storefront, handler: handler{start: (*exchange).handleUnrouted}}, metrics: s.metrics.AddOperation("unknown")}
 }
 
 // splitPath appends the segments of a raw path, which is neither decoded nor normalized: "%2F" and ".." are data.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -22,13 +21,16 @@ import (
 	"heathmoor.example/checkoutdb/internal/control"
 	"heathmoor.example/checkoutdb/internal/gateway"
 	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/poller"
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
+const shutdownPollInterval = 5 * time.Millisecond
+
 // Backend is the rest of the node. All methods are called concurrently.
 type Backend interface {
-	// Execute blocks until every call has its Response. It routes, batches and resends.
-	Execute(calls []gateway.Call)
+	// Submit starts the calls of submissions without blocking. It routes, batches and resends.
+	Submit(submissions ...*gateway.Submission)
 	// IsOverloaded reports whether a new write would be shed. It precedes the parsing of every write.
 	IsOverloaded() bool
 	GetStatus() control.Status
@@ -71,7 +73,10 @@ type Server struct {
 
 	listener   *listener
 	httpServer *fasthttp.Server
-	stopped    chan struct{}
+	timeouts   timeouts
+	isStopping atomic.Bool
+	// stopped is closed when the listener has closed.
+	stopped chan struct{}
 }
 
 // settings is what Reload replaces.
@@ -94,14 +99,13 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on api_address %s: %w", address, err)
 	}
-	s.serve(socket, computeConnectionLimit(getDescriptorLimit(), len(options.Config.Nodes)))
-	return s, nil
+	return s, s.serve(socket, computeConnectionLimit(getDescriptorLimit(), len(options.Config.Nodes)))
 }
 
 func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
-		startedAt: time.Now(), stopped: make(chan struct{}),
+		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()
@@ -110,31 +114,45 @@ func newServer(options Options) (*Server, error) {
 	return s, s.Reload(options.Config)
 }
 
-func (s *Server) serve(socket net.Listener, connectionLimit int) {
-	s.listener = &listener{Listener: socket, limit: connectionLimit, getTLS: func() *tls.Config { return s.settings.Load().serverTLS }}
+func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
+	p, err := poller.New()
+	if err != nil {
+		return errors.Join(err, socket.Close())
+	}
+	s.listener = &listener{
+		Listener: socket, poller: p, queue: newWorkQueue(s), limit: connectionLimit, getTLS: func() *tls.Config { return s.settings.Load().serverTLS },
+	}
 	s.httpServer = &fasthttp.Server{
 		Handler:      s.handleRequest,
 		ErrorHandler: s.handleProtocolError,
-		ConnState:    setReadDeadline,
+		ConnState:    s.observeState,
 		Logger:       debugLogger{s.logger},
-		WriteTimeout: transferTimeout,
+		WriteTimeout: s.timeouts.transfer,
 		// The header limit. An event cursor grows with the number of order groups.
 		ReadBufferSize: 8<<10 + 16*len(s.layout.ListGroups(layout.Order)),
 		// The handler reads the body, after authentication and against the endpoint's limit.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader:        true,
-		CloseOnShutdown:              true,
 		// Parse errors must not quote the headers, which have the token.
 		SecureErrorLogMessage: true,
 	}
+	go s.listener.queue.pollConnections(p)
 	go func() {
 		defer close(s.stopped)
-		if err := s.httpServer.Serve(s.listener); err != nil {
-			s.logger.Error("HTTP server stopped", "error", err)
+		s.listener.acceptConnections()
+	}()
+	go func() {
+		for ticks := time.Tick(s.timeouts.idle / 10); ; {
+			select {
+			case now := <-ticks:
+				s.listener.closeIdleConnections(now.Add(-s.timeouts.idle))
+			case <-s.stopped:
+				return
+			}
 		}
 	}()
-	s.listener.waitForAccept()
+	return nil
 }
 
 // Reload applies new tokens, a new API certificate and new node addresses. Open connections stay open.
@@ -163,9 +181,18 @@ func (s *Server) Reload(config *cluster.Config) error {
 
 // Shutdown stops accepting connections and waits for the requests in flight, or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
-	err := s.httpServer.ShutdownWithContext(ctx)
+	if s.isStopping.Swap(true) {
+		return nil
+	}
+	err := s.listener.Close()
 	<-s.stopped
-	return err
+	for ; s.listener.openCount.Load() > 0 && ctx.Err() == nil; time.Sleep(shutdownPollInterval) {
+		s.listener.closeIdleConnections(time.Now())
+	}
+	for _, socket := range s.listener.poller.ListSockets() {
+		socket.Owner.(*connection).release()
+	}
+	return errors.Join(err, ctx.Err(), s.listener.poller.Close())
 }
 
 // handleProtocolError answers a request that is not valid HTTP. The connection closes afterwards.
@@ -177,7 +204,7 @@ func (s *Server) handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
 	if isTimeout(err) {
 		outcome, detail = render.RequestTimeout, ""
 	} else {
-		unwrapConnection(ctx.Conn()).hasUnreadInput.Store(true)
+		ctx.Conn().(*connection).hasUnreadInput = true
 	}
 	s.unrouted.metrics.Outcomes[outcome].Add(1)
 	ctx.SetStatusCode(outcome.GetStatusCode())

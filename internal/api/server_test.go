@@ -142,9 +142,9 @@ func TestConnectionLimitPrefersAuthenticatedClients(t *testing.T) {
 }
 
 func TestShutdownFinishesRequestInFlight(t *testing.T) {
-	var f *fixture
+	f := newFixture(t, nil)
 	shutdownResult := make(chan error)
-	f = newFixture(t, func(group layout.GroupID, request *schema.Request) schema.Response {
+	f.backend.setResponder(func(group layout.GroupID, request *schema.Request) schema.Response {
 		go func() { shutdownResult <- f.server.Shutdown(context.Background()) }()
 		select {
 		case <-f.server.stopped:

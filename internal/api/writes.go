@@ -33,13 +33,13 @@ func (e *exchange) bindKeyHeader() bool {
 	return err == nil
 }
 
-// executeForRecord sends a request whose response is a Record. It returns false after it has set a problem.
-func (e *exchange) executeForRecord(operation schema.Operation) (schema.Record, bool) {
-	response := e.execute(operation, layout.Order)
+// getRecord decodes the response to the only call. It returns false after it has set a problem.
+func (e *exchange) getRecord() (schema.Record, bool) {
+	response := e.getResponse()
 	if response == nil {
 		return schema.Record{}, false
 	}
-	e.isReplayed = response.IsReplayed && operation.IsKeyed()
+	e.isReplayed = response.IsReplayed && schema.PeekOperation(e.Calls[0].Request).IsKeyed()
 	record, err := schema.DecodeRecord(response.Body)
 	if err != nil {
 		e.failInternal(fmt.Errorf("decode record: %w", err))
@@ -47,8 +47,19 @@ func (e *exchange) executeForRecord(operation schema.Operation) (schema.Record, 
 	return record, err == nil
 }
 
-func (e *exchange) executeKeyedWrite(operation schema.Operation) {
-	record, isOK := e.executeForRecord(operation)
+func newKeyedHandler(operation schema.Operation, decodeRequest decodeFunc) handler {
+	return handler{func(e *exchange) {
+		if !e.bindKeyHeader() || !e.decodeBody(decodeRequest) {
+			return
+		}
+		if e.addSlotCall(operation, layout.Order); operation == schema.Checkout {
+			e.server.metrics.HotSKUs.Observe(e.request.Cart.Lines)
+		}
+	}, (*exchange).finishKeyedWrite}
+}
+
+func (e *exchange) finishKeyedWrite() {
+	record, isOK := e.getRecord()
 	if !isOK {
 		return
 	}
@@ -59,41 +70,26 @@ func (e *exchange) executeKeyedWrite(operation schema.Operation) {
 	e.setOutput(e.renderer.AppendRecord(e.output, &record))
 }
 
-func newKeyedHandler(operation schema.Operation, decodeRequest decodeFunc) func(*exchange) {
-	return func(e *exchange) {
-		if e.bindKeyHeader() && e.decodeBody(decodeRequest) {
-			e.executeKeyedWrite(operation)
+// newOutcomeHandler reports a checkout's outcome, or mismatchCode if the key belongs to another kind of write.
+func newOutcomeHandler(operation schema.Operation, mismatchCode schema.Code) handler {
+	return handler{func(e *exchange) { e.addSlotCall(operation, layout.Order) }, func(e *exchange) {
+		record, isOK := e.getRecord()
+		if !isOK {
+			return
 		}
+		if stored := schema.PeekOperation(record.Request); stored != schema.Checkout && stored != schema.Cancel {
+			e.failCode(mismatchCode)
+			return
+		}
+		e.output = render.AppendCheckoutOutcome(e.output, &record)
+	}}
+}
+
+// startPatch is exempt from shedding, so that an operator can take a SKU off sale during the overload that it causes.
+func (e *exchange) startPatch() {
+	if e.IsUrgent = true; e.decodeBody((*decode.Decoder).DecodePatch) {
+		e.addSlotCall(schema.PatchSKU, layout.Inventory)
 	}
 }
 
-func (e *exchange) handleCheckout() {
-	if e.bindKeyHeader() && e.decodeBody((*decode.Decoder).DecodeCheckout) {
-		e.server.metrics.HotSKUs.Observe(e.request.Cart.Lines)
-		e.executeKeyedWrite(schema.Checkout)
-	}
-	e.checkouts.Add(e.outcome, e.isReplayed)
-}
-
-func (e *exchange) handleCancel() { e.reportCheckoutOutcome(schema.Cancel, schema.KeyReused) }
-
-func (e *exchange) handleGetCheckout() { e.reportCheckoutOutcome(schema.GetOutcome, schema.NotFound) }
-
-// reportCheckoutOutcome fails with mismatchCode if the key belongs to another kind of write, such as a deposit.
-func (e *exchange) reportCheckoutOutcome(operation schema.Operation, mismatchCode schema.Code) {
-	record, isOK := e.executeForRecord(operation)
-	if !isOK {
-		return
-	}
-	if stored := schema.PeekOperation(record.Request); stored != schema.Checkout && stored != schema.Cancel {
-		e.failCode(mismatchCode)
-		return
-	}
-	e.output = render.AppendCheckoutOutcome(e.output, &record)
-}
-
-func (e *exchange) handlePatchSKU() {
-	if e.decodeBody((*decode.Decoder).DecodePatch) {
-		e.executeForRow(schema.PatchSKU, layout.Inventory, (*render.Renderer).AppendSKU)
-	}
-}
+func (e *exchange) finishPatch() { e.finishRow((*render.Renderer).AppendSKU) }

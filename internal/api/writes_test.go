@@ -84,8 +84,8 @@ func TestKeyOfAnotherOperation(t *testing.T) {
 }
 
 func TestBatchResultsAreInRequestOrder(t *testing.T) {
-	var f *fixture
-	f = newFixture(t, func(group layout.GroupID, request *schema.Request) schema.Response {
+	f := newFixture(t, nil)
+	f.backend.setResponder(func(group layout.GroupID, request *schema.Request) schema.Response {
 		expectEqual(t, "group", f.config.Layout.FindGroup(layout.Order, layout.HashSlot(request.Owner)), group)
 		response := respondWithCommit(group, request)
 		response.IsReplayed = string(request.Owner) == "replayed"
@@ -112,8 +112,8 @@ func TestBatchResultsAreInRequestOrder(t *testing.T) {
 }
 
 func TestBulkRowsAreDeduplicatedAndPartitioned(t *testing.T) {
-	var f *fixture
-	f = newFixture(t, func(group layout.GroupID, request *schema.Request) schema.Response {
+	f := newFixture(t, nil)
+	f.backend.setResponder(func(group layout.GroupID, request *schema.Request) schema.Response {
 		placement := f.config.Layout
 		expectEqual(t, "call is within the row limit", true, len(request.Rows) <= maxRowsPerCall)
 		for _, row := range request.Rows {

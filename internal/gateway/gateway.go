@@ -65,10 +65,12 @@ type Gateway struct {
 	sweepAt    time.Time
 	sweepCount int
 	// isSaturated is recomputed while hasShed is set.
-	isSaturated                        atomic.Bool
-	hasShed                            bool
-	submissionCount                    uint64
-	receivedCallCount, recentCallCount atomic.Int64
+	isSaturated     atomic.Bool
+	hasShed         bool
+	submissionCount uint64
+	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
+	pendingCount   int
+	publishedCount atomic.Int64
 	// arrivalCount is the sum of the groups' counts of recent writes.
 	arrivalCount int
 	orderGroups  []*layout.Group
@@ -93,6 +95,10 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case *Submission:
 		g.startCalls(now, event)
+	case []*Submission:
+		for _, submission := range event {
+			g.startCalls(now, submission)
+		}
 	case message.TrafficExpected:
 		g.groups[event.Group].expectTraffic(now, event.CallsPerSecond)
 	}
@@ -111,7 +117,6 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 	submission.remainingCount, submission.startedAt = len(submission.Calls), now
 	g.submissionCount++
-	g.receivedCallCount.Add(int64(len(submission.Calls)))
 	if len(g.pending) == 0 {
 		g.sweepAt = now.Add(sweepInterval)
 	}
@@ -125,7 +130,7 @@ func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 		// One verdict covers all of a batch's calls to a group, so that an idle cluster accepts the largest batch.
 		if traffic.submissionNumber != g.submissionCount {
 			traffic.advance(now)
-			traffic.submissionNumber, traffic.isAdmitted = g.submissionCount, submission.IsUrgent || !traffic.isFull()
+			traffic.submissionNumber, traffic.isAdmitted = g.submissionCount, submission.IsUrgent || !g.isFull(traffic)
 		}
 		if !traffic.isAdmitted {
 			call.Response, g.hasShed = schema.Response{Code: schema.Overloaded}, true
@@ -133,6 +138,7 @@ func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 			submission.remainingCount--
 			continue
 		}
+		g.pendingCount++
 		if traffic.pendingCount++; traffic.pendingCount == 1 {
 			traffic.answeredAt = now
 		}
@@ -199,6 +205,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	submission := p.submission
 	p.call.Response = response
 	traffic := &g.groups[p.call.Group]
+	g.pendingCount--
 	if traffic.pendingCount--; schema.PeekOperation(p.call.Request).IsKeyed() {
 		traffic.pendingWriteCount--
 	}
@@ -219,6 +226,7 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 		g.firstID++
 	}
 	g.requester.Flush()
+	g.publishedCount.Store(int64(g.pendingCount))
 	if g.hasShed {
 		g.updateSaturation(now)
 	}
@@ -240,14 +248,11 @@ func (g *Gateway) sweepCalls(now time.Time) {
 	}
 	// The tracker limits its queries, so the first group rotates.
 	g.sweepCount++
-	recentCount := 0.0
 	for offset := range g.groups {
 		i := (g.sweepCount + offset) % len(g.groups)
 		traffic := &g.groups[i]
-		recentCount += traffic.budget.countAtProgress
 		if traffic.advance(now); traffic.pendingCount > 0 && now.Sub(traffic.answeredAt) > routing.SuspicionTimeout {
 			g.tracker.Query(now, layout.GroupID(i))
 		}
 	}
-	g.recentCallCount.Store(int64(recentCount))
 }

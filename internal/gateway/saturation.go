@@ -3,6 +3,8 @@ package gateway
 import "time"
 
 const (
+	// maxPendingCount bounds memory. The limits of admission, which follow the throughput, normally apply first.
+	maxPendingCount = 100_000
 	// saturationPercent is the share of recent writes that must belong to full groups. It is high enough that
 	// retries to one unavailable group do not shed the writes of the others.
 	saturationPercent = 90
@@ -13,10 +15,11 @@ const (
 // parsing it. Any goroutine may call it.
 func (g *Gateway) IsSaturated() bool { return g.isSaturated.Load() }
 
-// IsBehind reports whether too many of submittedCount calls have not reached the gateway yet. When HTTP handlers take
-// all of the CPU, the gateway cannot run to apply its limits. Any goroutine may call it.
-func (g *Gateway) IsBehind(submittedCount int64) bool {
-	return submittedCount-g.receivedCallCount.Load() >= 2*baseBudget+g.recentCallCount.Load()
+// CountPending returns the number of unanswered calls. Any goroutine may call it.
+func (g *Gateway) CountPending() int64 { return g.publishedCount.Load() }
+
+func (g *Gateway) isFull(traffic *groupTraffic) bool {
+	return g.pendingCount >= maxPendingCount || traffic.isFull()
 }
 
 func (g *Gateway) countArrival(traffic *groupTraffic) {
@@ -34,7 +37,7 @@ func (g *Gateway) countArrival(traffic *groupTraffic) {
 func (g *Gateway) updateSaturation(now time.Time) {
 	fullCount := 0
 	for _, group := range g.orderGroups {
-		if traffic := &g.groups[group.ID]; traffic.isFull() {
+		if traffic := &g.groups[group.ID]; g.isFull(traffic) {
 			fullCount += traffic.arrivalCount
 			traffic.recordShedding(now)
 		}

@@ -18,54 +18,20 @@ import (
 // This file implements api.Backend.
 
 const (
-	// maxPendingCallCount bounds memory. The gateway's limits, which follow the throughput, normally apply first.
-	maxPendingCallCount = 100_000
-	readinessTimeout    = 350 * time.Millisecond
-	readinessLifetime   = 100 * time.Millisecond
+	readinessTimeout  = 350 * time.Millisecond
+	readinessLifetime = 100 * time.Millisecond
 	// maxProbedGroupCount keeps readiness probes from connecting every node to every leader in a large cluster.
 	maxProbedGroupCount = 4
 )
 
-// execution is a reusable Submission that a goroutine can wait for.
-type execution struct {
-	gateway.Submission
-	done chan struct{}
-}
-
-var executionPool = sync.Pool{New: func() any {
-	e := &execution{done: make(chan struct{}, 1)}
-	e.OnDone = func() { e.done <- struct{}{} }
-	return e
-}}
-
-func (n *node) Execute(calls []gateway.Call) {
-	// An operator must be able to take a SKU off sale during an overload.
-	isUrgent := n.isHolding.Load() || (len(calls) == 1 && schema.PeekOperation(calls[0].Request) == schema.PatchSKU)
-	if n.pendingCallCount.Load() >= maxPendingCallCount && !isUrgent {
-		for i := range calls {
-			calls[i].Response = schema.Response{Code: schema.Overloaded}
-		}
-		return
+func (n *node) Submit(submissions ...*gateway.Submission) {
+	for _, submission := range submissions {
+		submission.IsUrgent = submission.IsUrgent || n.isHolding.Load()
 	}
-	n.pendingCallCount.Add(int64(len(calls)))
-	n.submitCalls(calls, gateway.DefaultTimeout, isUrgent)
-	n.pendingCallCount.Add(-int64(len(calls)))
+	n.gatewayDriver.enqueue(message.Message{Event: slices.Clone(submissions)})
 }
 
-func (n *node) submitCalls(calls []gateway.Call, timeout time.Duration, isUrgent bool) {
-	e := executionPool.Get().(*execution)
-	e.Calls, e.Timeout, e.IsUrgent = calls, timeout, isUrgent
-	n.submittedCallCount.Add(int64(len(calls)))
-	n.gatewayDriver.enqueue(message.Message{Event: &e.Submission})
-	<-e.done
-	e.Calls = nil
-	executionPool.Put(e)
-}
-
-func (n *node) IsOverloaded() bool {
-	isFull := n.pendingCallCount.Load() >= maxPendingCallCount || n.engine.Gateway.IsSaturated()
-	return (isFull || n.engine.Gateway.IsBehind(n.submittedCallCount.Load())) && !n.isHolding.Load()
-}
+func (n *node) IsOverloaded() bool { return n.engine.Gateway.IsSaturated() && !n.isHolding.Load() }
 
 func (n *node) GetLeader(group layout.GroupID) layout.NodeID {
 	for _, replica := range n.engine.Replicas {
@@ -117,7 +83,9 @@ func (n *node) CheckReady() error {
 			calls = append(calls, gateway.Call{Group: groups[(int(n.self.ID)+i)%len(groups)].ID, Request: ping})
 		}
 	}
-	n.submitCalls(calls, readinessTimeout, true)
+	done := make(chan struct{})
+	n.Submit(&gateway.Submission{Calls: calls, Timeout: readinessTimeout, IsUrgent: true, OnDone: func() { close(done) }})
+	<-done
 	n.readiness.checkedAt, n.readiness.err = time.Now(), nil
 	if i := slices.IndexFunc(calls, func(call gateway.Call) bool { return call.Response.Code != schema.OK }); i >= 0 {
 		n.readiness.err = fmt.Errorf("group %s has no reachable leader", n.layout.Groups[calls[i].Group].Name)

@@ -15,7 +15,7 @@ func (n *node) WriteMetrics(w io.Writer) {
 		name, metricType, help string
 		value                  any
 	}{
-		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.pendingCallCount.Load()},
+		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.engine.Gateway.CountPending()},
 		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
 		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
 		{"peer_connections", "gauge", "Open connections to other nodes.", peers.Connections},

@@ -68,11 +68,10 @@ type node struct {
 	log        monitoredLog
 	storeError atomic.Pointer[error]
 
-	pendingCallCount, submittedCallCount atomic.Int64
-	readiness                            readiness
-	isHolding                            atomic.Bool
-	faultMutex                           sync.Mutex
-	faults                               control.Faults
+	readiness  readiness
+	isHolding  atomic.Bool
+	faultMutex sync.Mutex
+	faults     control.Faults
 }
 
 // Run serves until ctx ends, and then hands over its leaderships and stops. SIGHUP reloads the configuration.
@@ -147,7 +146,6 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		d.actor, d.isInline = binding.Actor, binding.Port == message.GatewayPort || binding.Port == message.ReplicationPort
 	}
 	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
-	n.gatewayDriver.pacer = pacing.NewGatewayPacer()
 	if n.hostsOnlyInventory() {
 		// The goroutine of a popular SKU's group limits a large cluster, so it leaves the socket writes to another.
 		n.router.getDriver(message.GetGroupPort(n.engine.Replicas[0].Group.ID)).dispatches = make(chan []message.Message, maxQueuedDispatchCount)

@@ -22,8 +22,8 @@ func newPacer(lowRate, highRate float64, lowInterval, highInterval time.Duration
 	return &Pacer{lowRate: lowRate, highRate: highRate, lowInterval: lowInterval, highInterval: highInterval, interval: lowInterval}
 }
 
-// NewGatewayPacer returns the Pacer of a gateway's iterations. It counts received messages.
-func NewGatewayPacer() *Pacer { return newPacer(4_000, 10_000, 0, 2*time.Millisecond) }
+// NewRequestPacer returns the Pacer of a node's polls for HTTP requests. It counts requests.
+func NewRequestPacer() *Pacer { return newPacer(2_000, 6_000, 0, 2*time.Millisecond) }
 
 // NewEntryPacer returns the Pacer of a group's log entries, each of which costs eight messages and five syncs. It counts bytes.
 func NewEntryPacer() *Pacer { return newPacer(0.6e6, 2e6, time.Millisecond, 4*time.Millisecond) }

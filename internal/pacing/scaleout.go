@@ -40,6 +40,6 @@ func GetEntryFloors(l *layout.Layout) EntryFloors {
 	return EntryFloors{Commands: entryFloor, Reads: GetStreamFloor(l) + entryFloor}
 }
 
-// NewForwardingPacer replaces NewGatewayPacer on the nodes of a scaled-out cluster's inventory sets, whose followers
+// NewForwardingPacer paces the gateway on the nodes of a scaled-out cluster's inventory sets, whose followers
 // combine the reads of popular SKUs for their leader.
 func NewForwardingPacer() *Pacer { return newPacer(200, 1_000, 0, 4*time.Millisecond) }
