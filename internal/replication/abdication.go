@@ -23,11 +23,7 @@ func (g *raftGroup) abdicateIfUnheard() {
 		return
 	}
 	g.election.abdicatedTerm = g.leaderTerm
-	for member := range g.peers {
-		if member != g.self {
-			g.sendToMember(member, newPayload(message.Abdication, g.ID, 0, g.leaderTerm))
-		}
-	}
+	g.sendToOthers(newPayload(message.Abdication, g.ID, 0, g.leaderTerm))
 }
 
 // hasAbdicated reports whether this leader must send nothing more. The quorum check then ends its term.

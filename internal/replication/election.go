@@ -17,8 +17,13 @@ const (
 	// quorumCheckTicks is the period in which a leader must hear from a quorum, and the timeout of a transfer.
 	quorumCheckTicks = 10
 	// voteTimeoutTicks is the first allowance for a round of votes, which needs two log writes in sequence.
-	voteTimeoutTicks = 3
+	voteTimeoutTicks = 4
 	maxBackoffShift  = 4
+	// preVoteTimeoutTicks is the time in which a pre-candidate that can win asks for votes.
+	preVoteTimeoutTicks = 2
+	// maxYieldCount bounds the pre-vote requests of one member and term that postpone a campaign, because a member that
+	// cannot receive sends them forever. It outlasts leaderTimeoutTicks, for which another follower may ignore them.
+	maxYieldCount = 12
 	// diskStallTicks and applyStallTicks are the stalls after which a leader hands over to a follower.
 	diskStallTicks  = 6
 	applyStallTicks = 40
@@ -37,16 +42,16 @@ type election struct {
 	// campaignTick is when a replica without a leader next campaigns.
 	campaignTick int
 	failedCount  int // rounds of votes since a leader was last known
-	// hasYielded is set once a pre-vote has postponed the next campaign. A member that cannot receive sends them forever.
-	hasYielded   bool
-	healthyTicks int
+	// hasYielded ends this replica's pre-vote in favor of another's. Two that pass together split the votes.
+	hasYielded    bool
+	preVoteCounts [layout.ReplicaCount]int // by member, in this term
+	healthyTicks  int
 	// rebalanceCount counts the requests for leadership since this replica last kept it for long.
-	rebalanceCount     int
-	lastAppliedIndex   uint64
-	applyProgressTick  int
-	lastCampaignedTerm uint64
-	abdicatedTerm      uint64
-	lastTransfereeID   uint64
+	rebalanceCount    int
+	lastAppliedIndex  uint64
+	applyProgressTick int
+	abdicatedTerm     uint64
+	lastTransfereeID  uint64
 	// leaderCommit is the highest commit index that a leader has announced.
 	leaderCommit uint64
 }
@@ -59,55 +64,102 @@ func (g *raftGroup) resetElection() {
 // Commit. A replica with an old disk can campaign twice in one term, and a vote for the first campaign can be a forgotten one.
 func (g *raftGroup) getCampaignID(term uint64) uint64 { return g.host.incarnation + term }
 
+// admitElectionMessage reports whether raft may process m.
+func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgPreVote:
+		// A leader that campaigns has been deposed or restarted, and raft would ignore it for leaderTimeoutTicks.
+		if status := g.node.BasicStatus(); m.GetFrom() == status.Lead && m.GetTerm() > status.GetTerm() {
+			g.forgetLeader(status.Lead, preVoteTimeoutTicks)
+		}
+	case pb.MsgPreVoteResp:
+		// Raft would also count a late grant for the current term, and so depose that term's leader.
+		return m.GetReject() || (!g.election.hasYielded && m.GetTerm() > g.node.BasicStatus().GetTerm())
+	case pb.MsgVote:
+		g.peers[m.GetFrom()-1].campaignID = m.GetCommit()
+	case pb.MsgVoteResp:
+		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
+			return false
+		}
+	case pb.MsgTimeoutNow:
+		return !g.host.isDraining
+	}
+	return true
+}
+
 // observeElectionMessage runs after raft has processed m.
 func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		g.observeLeader(m)
-	case pb.MsgTimeoutNow:
-		g.postponeCampaign()
-	case pb.MsgPreVote, pb.MsgVote:
-		switch status := g.node.BasicStatus(); {
-		case status.Lead != raft.None || m.GetTerm() < status.GetTerm():
-		case !(position{m.GetLogTerm(), m.GetIndex()}).isBefore(g.log.getLast()):
-			// Among equal logs the lower rank goes first, so two pre-candidates do not both postpone forever.
-			if m.GetType() == pb.MsgVote || (!g.election.hasYielded && (status.RaftState == raft.StateFollower || m.GetFrom() < status.ID)) {
-				g.election.hasYielded = true
-				g.postponeCampaign()
-			}
-		case m.GetType() == pb.MsgVote:
-			// A quorum has granted that candidate's pre-vote. A campaign now would depose it just after it has won.
-			g.postponeCampaign()
-		case status.RaftState == raft.StateFollower && status.GetTerm() != g.election.lastCampaignedTerm:
-			// That candidate may be unable to win without this replica's vote, so do not wait for the next rank.
-			g.campaign()
+	case pb.MsgPreVote:
+		g.observePreVote(m)
+	case pb.MsgVote:
+		// After a split vote, only the preferred candidate keeps its earlier timer.
+		if status := g.node.BasicStatus(); m.GetTerm() == status.GetTerm() && (status.RaftState != raft.StateCandidate || g.isPreferred(m)) {
+			g.yieldCampaign()
 		}
+	}
+}
+
+// isPreferred reports whether the sender of a request should lead rather than this replica: by log, and then by rank.
+func (g *raftGroup) isPreferred(m *pb.Message) bool {
+	own, other := g.log.getLast(), position{m.GetLogTerm(), m.GetIndex()}
+	return own.isBefore(other) || (own == other && m.GetFrom() < getRaftID(g.self))
+}
+
+func (g *raftGroup) observePreVote(m *pb.Message) {
+	e, status := &g.election, g.node.BasicStatus()
+	if m.GetTerm() <= status.GetTerm() {
+		return
+	}
+	count := &e.preVoteCounts[m.GetFrom()-1]
+	switch *count++; {
+	case status.Lead != raft.None || *count > maxYieldCount:
+	case g.isPreferred(m):
+		g.yieldCampaign()
+	case status.RaftState == raft.StatePreCandidate && !e.hasYielded:
+	case g.log.getLast() == position{m.GetLogTerm(), m.GetIndex()}:
+		g.yieldCampaign()
+	case *count == 1 || e.campaignTick > g.host.tickCount+preVoteTimeoutTicks:
+		// That shorter log may be unable to win without this replica's vote, so do not wait for the next rank.
+		e.campaignTick = g.host.tickCount + preVoteTimeoutTicks
 	}
 }
 
 func (g *raftGroup) observeLeader(m *pb.Message) {
 	if m.GetTerm() >= g.leaderTerm {
-		g.election.silentTicks, g.election.failedCount, g.election.hasYielded = 0, 0, false
+		g.election.silentTicks, g.election.failedCount = 0, 0
 		g.election.leaderCommit = max(g.election.leaderCommit, m.GetCommit())
 	}
 }
 
-func (g *raftGroup) postponeCampaign() {
-	delay := voteTimeoutTicks << min(g.election.failedCount, maxBackoffShift)
-	g.election.campaignTick = max(g.election.campaignTick, g.host.tickCount+delay+g.host.Random.IntN(delay))
+func (g *raftGroup) getVoteTimeoutTicks() int {
+	return voteTimeoutTicks << min(g.election.failedCount, maxBackoffShift)
+}
+
+// yieldCampaign leaves another member the time to win, or else to start its next round first.
+func (g *raftGroup) yieldCampaign() {
+	delay := g.getVoteTimeoutTicks()
+	g.election.campaignTick, g.election.hasYielded = g.host.tickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), true
 }
 
 func (g *raftGroup) campaign() {
 	if g.recovery != nil || g.host.isDraining || g.host.countStalledTicks() >= diskStallTicks {
 		return
 	}
-	status := g.node.BasicStatus()
-	if status.RaftState == raft.StateCandidate {
+	if g.node.BasicStatus().RaftState == raft.StateCandidate {
 		g.election.failedCount++
 	}
-	g.election.lastCampaignedTerm, g.election.hasYielded = status.GetTerm(), false
-	g.postponeCampaign()
+	delay := g.getVoteTimeoutTicks()
+	g.election.campaignTick, g.election.hasYielded = g.host.tickCount+delay+g.host.Random.IntN(delay), false
 	_ = g.node.Campaign() // It fails only for a node that is not a voter.
+}
+
+// repeatPreVote reaches the followers that had not yet forgotten the leader. A new campaign would discard the grants so far.
+func (g *raftGroup) repeatPreVote(term uint64) {
+	last := g.log.getLast()
+	g.sendToOthers(encodeRaftMessage(g.ID, &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.term, Index: &last.index}))
 }
 
 // forgetLeader schedules this replica's campaign by its rank among the other members.
@@ -120,8 +172,6 @@ func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
 	_ = g.node.ForgetLeader() // It never fails for a follower.
 	if delayTicks+rank == 0 {
 		g.campaign()
-		// The other followers may not have seen the failure yet, and then ignore this round.
-		g.election.campaignTick = g.host.tickCount + 1
 	}
 }
 
@@ -150,6 +200,8 @@ func (g *raftGroup) tickElection() {
 		e.healthyTicks = 0
 		if g.host.tickCount >= e.campaignTick {
 			g.campaign()
+		} else if status.RaftState == raft.StatePreCandidate && !e.hasYielded {
+			g.repeatPreVote(status.GetTerm())
 		}
 	}
 }

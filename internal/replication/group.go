@@ -149,7 +149,7 @@ func (g *raftGroup) startRaft() {
 func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
 
 func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
-	if g.node == nil || !g.admitDuringRecovery(m) {
+	if g.node == nil || !g.admitDuringRecovery(m) || !g.admitElectionMessage(m) {
 		return
 	}
 	switch m.GetType() {
@@ -166,16 +166,6 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 		if m.GetReject() {
 			g.peers[m.GetFrom()-1].canProbe = true
 			g.discardForgottenMatch(m)
-		}
-	case pb.MsgVote:
-		g.peers[m.GetFrom()-1].campaignID = m.GetCommit()
-	case pb.MsgVoteResp:
-		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
-			return
-		}
-	case pb.MsgTimeoutNow:
-		if g.host.isDraining {
-			return
 		}
 	}
 	g.step(m)
@@ -231,6 +221,9 @@ func (g *raftGroup) processReady(now time.Time) {
 func (g *raftGroup) updateRole(now time.Time) {
 	status := g.node.BasicStatus()
 	wasLeader := g.role == raft.StateLeader
+	if status.GetTerm() != g.leaderTerm {
+		clear(g.election.preVoteCounts[:])
+	}
 	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
 	if g.role == raft.StateLeader {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
@@ -241,10 +234,11 @@ func (g *raftGroup) updateRole(now time.Time) {
 	} else if wasLeader {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
 		g.postToReplica(leadershipChanged{})
-		g.election.silentTicks, g.election.healthyTicks, g.election.campaignTick = 0, 0, g.host.tickCount+voteTimeoutTicks
+		g.election.silentTicks, g.election.healthyTicks = 0, 0
+		g.election.campaignTick = max(g.election.campaignTick, g.host.tickCount+preVoteTimeoutTicks)
 	}
 	if g.role == raft.StateCandidate {
-		g.postponeCampaign()
+		g.election.campaignTick = g.host.tickCount + g.getVoteTimeoutTicks()
 	}
 	g.announcer.SetLeader(now, g.leaderTerm, int(g.leaderID)-1)
 	g.publishStatus()
@@ -337,6 +331,14 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 
 func (g *raftGroup) sendToMember(member int, payload []byte) {
 	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
+}
+
+func (g *raftGroup) sendToOthers(payload []byte) {
+	for member := range g.Members {
+		if member != g.self {
+			g.sendToMember(member, payload)
+		}
+	}
 }
 
 func (g *raftGroup) tick() {

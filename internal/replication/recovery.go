@@ -89,11 +89,7 @@ func (g *raftGroup) tickRecovery() {
 }
 
 func (g *raftGroup) requestReports() {
-	for member := range g.Members {
-		if member != g.self {
-			g.sendToMember(member, newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce))
-		}
-	}
+	g.sendToOthers(newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce))
 }
 
 // admitDuringRecovery reports whether raft may process m.

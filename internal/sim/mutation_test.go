@@ -88,7 +88,7 @@ var mutations = []mutation{
 		`case silentMembers != nil:`, `case len(silentMembers) > 2:`, `early verification`,
 	},
 	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations`, `true`, `early verification`},
-	{"a vote for another campaign", "replication/group.go", `m.GetCommit\(\) != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
+	{"a vote for another campaign", "replication/election.go", `m.GetCommit\(\) != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
 	{
 		"an unconfirmed read at a coordinator", "coordinator/request.go",
 		`l.confirmRead\(caller, func\(time.Time\) \{ (l.responder.Respond\(caller, l.table.Read\(encoded\)\)) \}\)`, `${1}`, wrongResult,
