@@ -4,7 +4,11 @@
 // This one shrinks, leaves no tombstones, touches one cache line per access, and iterates deterministically.
 package hashmap
 
-import "iter"
+import (
+	"iter"
+
+	"heathmoor.example/checkoutdb/internal/cpucache"
+)
 
 const minSlotCount = 64
 
@@ -21,6 +25,13 @@ type Map[V any] struct {
 
 // Len returns the number of values.
 func (m *Map[V]) Len() int { return m.count }
+
+// PrefetchSlot is a hint that the hash is about to be used.
+func (m *Map[V]) PrefetchSlot(hash uint64) {
+	if len(m.slots) > 0 {
+		cpucache.PrefetchValue(&m.slots[hash&uint64(len(m.slots)-1)])
+	}
+}
 
 // Find returns a value with the hash for which isMatch is true or nil, or nil if there is none.
 func (m *Map[V]) Find(hash uint64, isMatch func(*V) bool) *V {

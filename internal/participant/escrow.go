@@ -25,11 +25,6 @@ type escrow struct {
 	heldSince        time.Time
 	waitingReadCount int
 
-	prepare stream.Prepare
-	names   [][]byte
-	decided []*reservation
-	// prefetchSum keeps the compiler from removing the loads of prefetchReservations.
-	prefetchSum      uint64
 	freeRows         []*reservedRow
 	freeReservations []*reservation
 }
@@ -58,7 +53,7 @@ type reservation struct {
 	order           schema.AttemptID
 	holds           []hold
 	// firstHolds backs holds for a typical cart, in the same cache lines.
-	firstHolds [2]hold
+	firstHolds [3]hold
 }
 
 // hold is a reservation's part on one row.
@@ -68,15 +63,18 @@ type hold struct {
 	amount int64
 }
 
+// rowHash has 32 bits so that a reservedRow fits in two cache lines.
+type rowHash uint32
+
 // reservedRow is a row's committed value with the sums of its reservations.
 // Its true quantity is between Quantity-debit and Quantity+credit.
 type reservedRow struct {
 	schema.Row
 	waitList
-	// hash is that of Name, which aliases the prepare that first reserved the row.
-	hash          uint64
-	exists        bool
 	debit, credit int64
+	// hash is that of Name, which aliases the prepare that first reserved the row.
+	hash   rowHash
+	exists bool
 	// isBeingCreated is set by a Create. An absent row's other reservations are deposits that would open it.
 	isBeingCreated bool
 }

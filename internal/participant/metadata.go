@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/stream"
 )
 
 // EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
@@ -29,15 +30,16 @@ func (p *Participant) EncodeMetadata() []byte {
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	reader := codec.NewReader(slices.Clone(metadata))
+	var prepare stream.Prepare
 	for reader.HasMore() {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
 		for range reader.ReadCount() {
-			id := schema.ReadAttemptID(&reader)
-			r, err := p.openReservation(reader.ReadBytes())
-			if err != nil {
+			id, encoded := schema.ReadAttemptID(&reader), reader.ReadBytes()
+			if err := prepare.Decode(encoded); err != nil {
 				return err
 			}
+			r := p.openReservation(&prepare, encoded)
 			r.detail = reader.ReadBytes()
 			p.reserve(s, id, r)
 		}

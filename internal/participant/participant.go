@@ -20,16 +20,16 @@ import (
 
 // Participant implements replication.StateMachine.
 type Participant struct {
-	layout              *layout.Layout
-	group               *layout.Group
-	isPayment           bool
-	prefetchesDecisions bool
-	store               state.Store
-	index               *index.Index
-	outbox              message.Outbox
-	responder           *rpc.Responder
-	escrow              escrow
-	leader              *leadership // nil on a follower
+	layout    *layout.Layout
+	group     *layout.Group
+	isPayment bool
+	store     state.Store
+	index     *index.Index
+	outbox    message.Outbox
+	responder *rpc.Responder
+	escrow    escrow
+	batch     batch
+	leader    *leadership // nil on a follower
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
 	buffer, votes []byte
 }
@@ -45,7 +45,7 @@ type leadership struct {
 // New returns the state machine of a payment or inventory group.
 func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox) *Participant {
 	return &Participant{
-		layout: l, group: group, isPayment: group.Kind == layout.Payment, prefetchesDecisions: l.IsScaledOut(), store: store, index: index.New(store, l.HashSeed),
+		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.New(store, l.HashSeed),
 		outbox: outbox, responder: rpc.NewResponder(outbox),
 	}
 }

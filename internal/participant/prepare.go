@@ -10,18 +10,20 @@ import (
 	"heathmoor.example/checkoutdb/internal/stream"
 )
 
+func (p *Participant) hashRow(name []byte) rowHash { return rowHash(p.index.HashName(name)) }
+
 // findRow returns a row that has reservations, or nil.
 func (p *Participant) findRow(name []byte) *reservedRow {
-	return p.findRowByHash(p.index.HashName(name), name)
+	return p.findRowByHash(p.hashRow(name), name)
 }
 
-func (p *Participant) findRowByHash(hash uint64, name []byte) *reservedRow {
-	return p.escrow.rows.Find(hash, func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
+func (p *Participant) findRowByHash(hash rowHash, name []byte) *reservedRow {
+	return p.escrow.rows.Find(uint64(hash), func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
 }
 
 // openRow returns a row with its reservations. If it has none, the caller must reserve it or call closeRow.
 func (p *Participant) openRow(name []byte) *reservedRow {
-	hash := p.index.HashName(name)
+	hash := p.hashRow(name)
 	if row := p.findRowByHash(hash, name); row != nil {
 		return row
 	}
@@ -36,7 +38,7 @@ func (p *Participant) closeRow(row *reservedRow) {
 	if row.reservationCount > 0 {
 		return
 	}
-	p.escrow.rows.Remove(row.hash, row)
+	p.escrow.rows.Remove(uint64(row.hash), row)
 	*row = reservedRow{}
 	addFree(&p.escrow.freeRows, row)
 }
@@ -83,19 +85,15 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (stream
 	return stream.Contended, schema.OK
 }
 
-// openReservation decodes a prepare into p.escrow.prepare and opens its rows, without reserving them.
-func (p *Participant) openReservation(encoded []byte) (*reservation, error) {
-	prepare := &p.escrow.prepare
-	if err := prepare.Decode(encoded); err != nil {
-		return nil, err
-	}
+// openReservation opens the rows of a prepare, without reserving them.
+func (p *Participant) openReservation(prepare *stream.Prepare, encoded []byte) *reservation {
 	r := takeFree(&p.escrow.freeReservations)
 	r.encoded, r.createdAt, r.order, r.holds = encoded, prepare.CreatedAt, prepare.Order, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		r.holds = append(r.holds, hold{p.openRow(change.Name), change.Kind, change.Amount})
 	}
-	return r, nil
+	return r
 }
 
 func (p *Participant) closeReservation(r *reservation) {
@@ -116,7 +114,7 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 			continue
 		}
 		if h.row.reservationCount == 0 {
-			e.rows.Add(h.row.hash, h.row)
+			e.rows.Add(uint64(h.row.hash), h.row)
 		}
 		h.row.adjustBounds(&h, +1)
 		kept = append(kept, h)
@@ -128,12 +126,8 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 }
 
 // applyPrepare reserves all changes of a prepare or none.
-func (p *Participant) applyPrepare(s *source, encoded []byte) (stream.Vote, error) {
-	r, err := p.openReservation(encoded)
-	if err != nil {
-		return stream.Vote{}, err
-	}
-	prepare := &p.escrow.prepare
+func (p *Participant) applyPrepare(s *source, prepare *stream.Prepare, encoded []byte) stream.Vote {
+	r := p.openReservation(prepare, encoded)
 	vote := stream.Vote{Sequence: prepare.Sequence, Verdict: stream.Yes}
 	for i := 0; i < len(prepare.Changes) && vote.Verdict != stream.No; i++ {
 		change, row := &prepare.Changes[i], r.holds[i].row
@@ -147,14 +141,14 @@ func (p *Participant) applyPrepare(s *source, encoded []byte) (stream.Vote, erro
 	}
 	if vote.Verdict != stream.Yes {
 		p.closeReservation(r)
-		return vote, nil
+		return vote
 	}
 	p.reserve(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, r)
 	if len(prepare.Changes) > 0 && prepare.Changes[0].Kind == stream.Create {
 		r.detail = codec.AppendUint(nil, uint64(len(r.holds)))
 	}
 	vote.Detail = r.detail
-	return vote, nil
+	return vote
 }
 
 // applyDecision does nothing for an attempt without a reservation: its prepare was refused, or it is already resolved.

@@ -59,7 +59,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 // answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.
 func (p *Participant) answerDuplicate(to message.Address, header stream.Header, s *source, items *codec.Reader) {
 	votes := s.appendOlderAttempts(header, nil)
-	for prepare := &p.escrow.prepare; prepare.DecodeNext(items); {
+	for prepare := new(stream.Prepare); prepare.DecodeNext(items); {
 		vote := stream.Vote{Sequence: prepare.Sequence, Verdict: stream.Contended}
 		if r := s.findReservation(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
 			vote.Verdict, vote.Detail = stream.Yes, r.detail
@@ -100,45 +100,6 @@ func (s *source) appendOlderAttempts(header stream.Header, reply []byte) []byte 
 	return reply
 }
 
-// prefetchRows overlaps the cache misses of a batch's rows, which otherwise take most of the time to apply it.
-func (p *Participant) prefetchRows(items codec.Reader) {
-	e := &p.escrow
-	for e.prepare.DecodeNext(&items) {
-		for i := range e.prepare.Changes {
-			e.names = append(e.names, e.prepare.Changes[i].Name)
-		}
-	}
-	p.store.PrefetchRows(e.names)
-	clear(e.names)
-	e.names = e.names[:0]
-}
-
-// prefetchReservations overlaps the cache misses of a batch's decisions, one level of pointers at a time, and lists
-// their rows for prefetchRows. With long intervals, the reservations have left the CPU cache since their prepares.
-func (p *Participant) prefetchReservations(s *source, items codec.Reader) {
-	e := &p.escrow
-	for items.HasMore() {
-		if stream.ItemType(items.ReadUint8()) == stream.PrepareItem {
-			items.ReadBytes()
-		} else if r := s.reservations.Find(hashAttempt(schema.ReadAttemptID(&items)), nil); r != nil {
-			e.decided = append(e.decided, r)
-		}
-	}
-	for _, r := range e.decided {
-		e.prefetchSum += r.serial + uint64(len(r.holds)) + uint64(r.firstHolds[1].amount)
-	}
-	var previous *reservedRow
-	for _, r := range e.decided {
-		if len(r.holds) > 0 && r.holds[0].row != previous {
-			previous = r.holds[0].row
-			e.prefetchSum += uint64(previous.debit)
-			e.names = append(e.names, previous.Name)
-		}
-	}
-	clear(e.decided)
-	e.decided = e.decided[:0]
-}
-
 func (p *Participant) applyBatch(items *codec.Reader) error {
 	header := stream.ReadHeader(items)
 	s := p.escrow.getSource(header.Group)
@@ -150,20 +111,18 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	}
 	s.position++
 	p.votes = p.votes[:0]
-	if p.prefetchesDecisions {
-		p.prefetchReservations(s, *items)
+	if err := p.batch.decodeItems(items, s.term); err != nil {
+		return err
 	}
-	p.prefetchRows(*items)
-	for items.HasMore() {
-		itemType := stream.ItemType(items.ReadUint8())
-		if itemType != stream.PrepareItem {
-			p.applyDecision(header.Group, s, schema.ReadAttemptID(items), itemType == stream.CommitItem)
+	defer p.batch.reset()
+	p.prefetchBatch(s)
+	for i := range p.batch.items {
+		item := &p.batch.items[i]
+		if item.itemType != stream.PrepareItem {
+			p.applyDecision(header.Group, s, item.id, item.itemType == stream.CommitItem)
 			continue
 		}
-		vote, err := p.applyPrepare(s, items.ReadBytes())
-		if err != nil {
-			return err
-		}
+		vote := p.applyPrepare(s, &p.batch.prepares[item.prepareIndex].Prepare, p.batch.prepares[item.prepareIndex].encoded)
 		if p.leader != nil {
 			p.votes = vote.Append(p.votes)
 		}
@@ -171,5 +130,5 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	if p.leader != nil && p.leader.streams[header.Group].term == header.Term {
 		p.sendReply(p.leader.streams[header.Group].coordinator, header.Term, header.Number, stream.Applied, s.appendOlderAttempts(header, p.votes))
 	}
-	return items.Err()
+	return nil
 }

@@ -144,4 +144,4 @@ func (s *MemoryStore) HashContents() uint64 {
 }
 
 // PrefetchRows implements Store.
-func (*MemoryStore) PrefetchRows([][]byte) {}
+func (*MemoryStore) PrefetchRows(_, _ [][]byte) {}

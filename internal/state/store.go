@@ -18,8 +18,8 @@ const (
 	CustomerIndex // one hash can have millions of keys
 	RefundIndex   // nearly all lookups find nothing
 
-	// Rows maps a customer ID or SKU to a small value of constant size, which nearly every transaction reads and
-	// overwrites. Read by Get and Scan.
+	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
+	// overwrites. All values of one store have the same size. Read by Get and Scan.
 	Rows
 )
 
@@ -49,8 +49,8 @@ type Snapshot interface {
 type Store interface {
 	Get(table Table, key []byte) (value []byte, isFound bool)
 	Put(table Table, key, value []byte)
-	// PrefetchRows is a hint that these keys of Rows are about to be read.
-	PrefetchRows(keys [][]byte)
+	// PrefetchRows is a hint that these keys of Rows are about to be read and written.
+	PrefetchRows(readKeys, writtenKeys [][]byte)
 	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
 	Scan(table Table, start []byte, visit func(key, value []byte) bool)
 	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.

@@ -9,7 +9,10 @@ import (
 
 // minMappedSize is the size from which a slice is mapped outside the Go heap. There it does not raise the collector's
 // heap target, untouched capacity costs no memory, and freeSlice returns it to the kernel at once.
-const minMappedSize = 256 << 10
+const minMappedSize = 64 << 10
+
+// growthFactor is large because the first access to a page is expensive, and each copy repeats it.
+const growthFactor = 8
 
 // allocateSlice returns length zero elements, for freeSlice to release. T must not contain pointers.
 func allocateSlice[T any](length int) []T {
@@ -21,8 +24,16 @@ func allocateSlice[T any](length int) []T {
 	if err != nil {
 		panic(fmt.Sprintf("storage: map %d bytes of memory: %v", size, err))
 	}
-	adviseHugePages(data)
 	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), length)
+}
+
+// growSlice returns slice, or a copy that replaces it, with capacity for count more elements.
+func growSlice[T any](slice []T, count int) []T {
+	if len(slice)+count <= cap(slice) {
+		return slice
+	}
+	defer freeSlice(slice)
+	return append(allocateSlice[T](growthFactor * (len(slice) + count))[:0], slice...)
 }
 
 // freeSlice releases nil, or a result of allocateSlice with its original capacity.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+
+	"heathmoor.example/checkoutdb/internal/cpucache"
 )
 
 const recordHeaderSize = 6
@@ -21,8 +23,8 @@ func (a *arena) appendRecord(key, value []byte) uint32 {
 		panic(fmt.Sprintf("storage: a key of %d bytes or a buffer of %d bytes exceeds its limit", len(key), end))
 	}
 	if end > cap(data) {
-		defer freeSlice(data)
-		data = append(allocateSlice[byte](4 * end)[:0], data...)
+		key, value = bytes.Clone(key), bytes.Clone(value)
+		data = growSlice(data, end-offset)
 	}
 	data = data[:end]
 	binary.LittleEndian.PutUint16(data[offset:], uint16(len(key)))
@@ -48,18 +50,12 @@ func (a arena) getNextOffset(offset uint32) uint32 {
 	return offset + recordHeaderSize + uint32(binary.LittleEndian.Uint16(a[offset:])) + binary.LittleEndian.Uint32(a[offset+2:])
 }
 
-// prefetchCount is the number of records whose cache misses prefetch overlaps.
+// prefetchCount is the number of records whose cache misses a scan overlaps.
 const prefetchCount = 64
 
-// prefetch loads records into the CPU cache. Its loads are independent, unlike those of a loop that processes each one.
-// The result only keeps the compiler from removing them.
-//
-//go:noinline
-func (a arena) prefetch(offsets []uint32) (sum byte) {
-	for _, offset := range offsets {
-		sum += a[offset] + a[min(int(offset)+31, len(a)-1)]
-	}
-	return sum
+// prefetchRecord covers the key and the start of the value.
+func (a arena) prefetchRecord(offset uint32) {
+	cpucache.PrefetchBytes(a[offset:min(int(offset)+48, len(a))])
 }
 
 var keySeed = maphash.MakeSeed()
@@ -90,6 +86,12 @@ func (t *hashTable) findSlot(hash uint64, isMatch func(value uint32) bool) *hash
 		if slot := &t.slots[i&mask]; *slot == 0 || uint64(*slot)>>32 == hash>>32 && isMatch(slot.getValue()) {
 			return slot
 		}
+	}
+}
+
+func (t *hashTable) prefetchSlot(hash uint64) {
+	if len(t.slots) > 0 {
+		cpucache.PrefetchValue(&t.slots[hash>>32&uint64(len(t.slots)-1)])
 	}
 }
 

@@ -11,24 +11,25 @@ import (
 // minCachedChainLength is the number of keys from which a hash keeps its sorted list between scans.
 const minCachedChainLength = 32
 
-// tableBuffer holds one table's unsaved writes. A write only appends. Each index catches up when a read needs it, so
-// a replica that never reads builds none.
+// tableBuffer holds one table's unsaved writes. Except for Rows, a write only appends, and each index catches up when
+// a read needs it, so a replica that never reads builds none.
 type tableBuffer struct {
 	data        arena
 	recordCount int
+	// wasRead is set by a read of the table while this buffer is active, unless the row cache answers it.
+	wasRead bool
 
 	// sorted orders the records in data[:sortedSize] by key.
 	sorted     []uint32
 	sortedSize uint32
 
-	// hashed covers the hashedCount records in data[:hashedSize]. For Rows it maps a key to its last record's offset.
-	// For an index table it maps a hash to the index in links of its last record.
-	hashed      hashTable
-	hashedSize  uint32
-	hashedCount int
-	links       []chainLink
-	chains      map[uint64]*sortedChain
-	scratch     []uint32
+	// For Rows, hashed maps each key to its record's offset. For an index table, it maps a hash to the index in links of
+	// its last record, and covers the records in data[:hashedSize].
+	hashed     hashTable
+	hashedSize uint32
+	links      []chainLink
+	chains     map[uint64]*sortedChain
+	scratch    []uint32
 }
 
 // chainLink is a record, and the index of the previous link with the same hash.
@@ -53,16 +54,19 @@ func (b *writeBuffer) getSize() (size int) {
 	return size
 }
 
-// reset empties the buffer. Keeping the arenas saves their page faults.
-func (b *writeBuffer) reset(keepsArenas bool) {
+// reset empties the buffer. Keeping the memory saves its page faults.
+func (b *writeBuffer) reset(keepsMemory bool) {
 	for i := range b {
-		data := b[i].data[:0]
-		if !keepsArenas || len(b[i].data) == 0 {
-			freeSlice(data)
-			data = nil
+		t := &b[i]
+		if keepsMemory && t.recordCount > 0 {
+			clear(t.hashed.slots)
+			*t = tableBuffer{data: t.data[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0]}
+			continue
 		}
-		freeSlice(b[i].hashed.slots)
-		b[i] = tableBuffer{data: data}
+		freeSlice(t.data)
+		freeSlice(t.hashed.slots)
+		freeSlice(t.links)
+		*t = tableBuffer{}
 	}
 }
 
@@ -91,17 +95,16 @@ func (b *tableBuffer) getSorted(key []byte) (value []byte, isFound bool) {
 }
 
 func (b *tableBuffer) getHashed(hash uint64, key []byte) (value []byte, isFound bool) {
-	b.hashed.reserveSlots(b.recordCount - b.hashedCount)
-	for ; b.hashedCount < b.recordCount; b.hashedCount++ {
-		recordKey := b.data.getKey(b.hashedSize)
-		recordHash := hashKey(recordKey)
-		b.hashed.setSlot(b.hashed.findKey(recordHash, b.data, recordKey), recordHash, b.hashedSize)
-		b.hashedSize = b.data.getNextOffset(b.hashedSize)
-	}
 	if slot := *b.hashed.findKey(hash, b.data, key); slot != 0 {
 		return b.data.getValue(slot.getValue()), true
 	}
 	return nil, false
+}
+
+func (b *tableBuffer) prefetchHashed(hash uint64) {
+	if slot := *b.hashed.findSlot(hash, func(uint32) bool { return true }); slot != 0 {
+		b.data.prefetchRecord(slot.getValue())
+	}
 }
 
 func getIndexHash(key []byte) uint64 { return binary.BigEndian.Uint64(key[:state.HashSize]) }
@@ -117,39 +120,28 @@ func (b *tableBuffer) findChain(hash uint64) *hashSlot {
 
 // linkNewRecords delays a new leader's first lookup, so it works in batches whose cache misses overlap.
 func (b *tableBuffer) linkNewRecords() {
-	b.hashed.reserveSlots(b.recordCount - b.hashedCount)
-	b.links = slices.Grow(b.links, b.recordCount-b.hashedCount)
+	b.hashed.reserveSlots(b.recordCount - len(b.links))
+	b.links = growSlice(b.links, b.recordCount-len(b.links))
 	var batch [prefetchCount]uint64
-	for b.hashedCount < b.recordCount {
-		hashes := batch[:min(prefetchCount, b.recordCount-b.hashedCount)]
+	for len(b.links) < b.recordCount {
+		first, hashes := len(b.links), batch[:min(prefetchCount, b.recordCount-len(b.links))]
 		for i := range hashes {
 			hashes[i] = getIndexHash(b.data.getKey(b.hashedSize))
+			b.hashed.prefetchSlot(mixIndexHash(hashes[i]))
 			b.links = append(b.links, chainLink{offset: b.hashedSize})
 			b.hashedSize = b.data.getNextOffset(b.hashedSize)
 		}
-		prefetchChains(b.hashed.slots, hashes)
-		for _, hash := range hashes {
+		for i, hash := range hashes {
 			slot := b.findChain(hash)
-			b.links[b.hashedCount].previous = slot.getValue()
-			b.hashed.setSlot(slot, mixIndexHash(hash), uint32(b.hashedCount))
-			b.hashedCount++
+			b.links[first+i].previous = slot.getValue()
+			b.hashed.setSlot(slot, mixIndexHash(hash), uint32(first+i))
 		}
 	}
-}
-
-// prefetchChains is arena.prefetch for the slots of index hashes.
-//
-//go:noinline
-func prefetchChains(slots []hashSlot, hashes []uint64) (sum hashSlot) {
-	for _, hash := range hashes {
-		sum += slots[mixIndexHash(hash)>>32&uint64(len(slots)-1)]
-	}
-	return sum
 }
 
 // seekHash is seekSorted limited to the hash of start.
 func (b *tableBuffer) seekHash(start []byte) []uint32 {
-	if b.hashedCount < b.recordCount {
+	if len(b.links) < b.recordCount {
 		b.linkNewRecords()
 	}
 	hash := getIndexHash(start)
@@ -160,7 +152,7 @@ func (b *tableBuffer) seekHash(start []byte) []uint32 {
 	chain := b.chains[hash]
 	if chain == nil {
 		b.scratch = b.listChain(slot.getValue(), noLink, b.scratch[:0])
-		sorted := sortOffsets(b.data, b.scratch)
+		sorted := sortOffsetsOnce(b.data, b.scratch)
 		if len(b.scratch) >= minCachedChainLength {
 			if b.chains == nil {
 				b.chains = map[uint64]*sortedChain{}

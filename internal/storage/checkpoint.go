@@ -64,7 +64,6 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 		s.frozen.reset(false) // The load has dropped, so return the spare arenas.
 	}
 	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
-	s.bufferGeneration++
 	s.drawBufferJitter()
 	db, frozen := s.database, s.frozen
 	db.tasks.Add(1)
@@ -87,14 +86,21 @@ func (s *Store) finishSaveIfDone() {
 	s.checkpoint, s.save = s.save.checkpoint, nil
 }
 
+// sortBuffer returns each table's offsets in key order. They are valid until the next call.
+func (d *database) sortBuffer(buffer *writeBuffer) (sorted [tableCount][]uint32) {
+	d.directory.sorterMutex.Lock()
+	defer d.directory.sorterMutex.Unlock()
+	for table := range buffer {
+		data := buffer[table].data
+		d.offsets[table] = listOffsets(data, 0, growSlice(d.offsets[table][:0], buffer[table].recordCount))
+		sorted[table] = d.directory.sorter.sortOffsets(data, d.offsets[table])
+	}
+	return sorted
+}
+
 // saveBuffer durably and atomically adds buffer and checkpoint. It fails only if the database closes.
 func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) error {
-	var sorted [tableCount][]uint32
-	for table := range buffer {
-		offsets := allocateSlice[uint32](buffer[table].recordCount)
-		defer freeSlice(offsets)
-		sorted[table] = sortOffsets(buffer[table].data, listOffsets(buffer[table].data, 0, offsets[:0]))
-	}
+	sorted := d.sortBuffer(buffer)
 	d.ingestMutex.Lock()
 	defer d.ingestMutex.Unlock()
 	for _, table := range filteredTables {
@@ -105,6 +111,7 @@ func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) 
 		ingestion := ingestion{database: d}
 		defer ingestion.removeFiles()
 		for table := range buffer {
+			ingestion.isUnread[table] = !buffer[table].wasRead
 			if err := ingestion.addTable(state.Table(table), buffer[table].data, sorted[table]); err != nil {
 				return err
 			}
@@ -135,6 +142,8 @@ type ingestion struct {
 	database *database
 	paths    []string
 	runs     []streamRun
+	// isUnread marks the tables whose files bypass the page cache: all of a follower's, as a rule.
+	isUnread [tableCount]bool
 }
 
 func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstable.Writer) error) error {
@@ -145,7 +154,7 @@ func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstable.Wr
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(newTableFile(file, d), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	file = vfs.NewSyncingFile(newTableFile(file, d, i.isUnread[table]), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.getWriterOptions(table))
 	return errors.Join(writeRows(writer), writer.Close())
 }
@@ -156,13 +165,11 @@ func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) erro
 	}
 	return i.addFile(table, func(writer *sstable.Writer) error {
 		key := []byte{byte(table)}
-		for offsets := range slices.Chunk(sorted, prefetchCount) {
-			data.prefetch(offsets)
-			for _, offset := range offsets {
-				key = append(key[:1], data.getKey(offset)...)
-				if err := writer.Set(key, data.getValue(offset)); err != nil {
-					return err
-				}
+		for j, offset := range sorted {
+			data.prefetchRecord(sorted[min(j+prefetchCount, len(sorted)-1)])
+			key = append(key[:1], data.getKey(offset)...)
+			if err := writer.Set(key, data.getValue(offset)); err != nil {
+				return err
 			}
 		}
 		return nil

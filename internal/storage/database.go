@@ -40,6 +40,9 @@ type database struct {
 	isServing  atomic.Bool
 	corruption atomic.Pointer[error]
 
+	// offsets is the memory of sortBuffer.
+	offsets [tableCount][]uint32
+
 	ingestMutex sync.Mutex
 	filters     [tableCount]tableFilter
 	// smallRuns is keyed by the end of a stream. ingestMutex guards it.
@@ -75,6 +78,9 @@ func (d *database) close() error {
 	d.tasks.Wait()
 	d.isAborted.Store(true)
 	d.preloadedRows.Swap(nil).free()
+	for _, offsets := range d.offsets {
+		freeSlice(offsets)
+	}
 	return d.pebble.Close()
 }
 

@@ -67,6 +67,10 @@ type Directory struct {
 	// compactionSlots is a semaphore. Equally loaded stores compact at the same time, and would occupy every core.
 	compactionSlots chan struct{}
 
+	// The checkpoints of all stores share one sorter.
+	sorterMutex sync.Mutex
+	sorter      sorter
+
 	storesMutex sync.Mutex
 	// stores is nil after Close.
 	stores map[string]*Store
@@ -276,6 +280,7 @@ func (d *Directory) Close() error {
 		errs = append(errs, s.close())
 	}
 	d.stores = nil
+	d.sorter.free()
 	d.blockCache.Unref()
 	d.fileCache.Unref()
 	return errors.Join(append(errs, d.lock.Close())...)

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"path/filepath"
@@ -12,10 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	tableSuffix     = ".sst"
-	writeBufferSize = 256 << 10
-)
+const tableSuffix = ".sst"
 
 // databaseFileSystem adapts Pebble to a full disk. Pebble repeats a failed compaction without delay, and treats a
 // failed manifest write as fatal.
@@ -60,7 +56,7 @@ func (f *databaseFileSystem) createCompactionOutput(name string, category vfs.Di
 		releaseSlot()
 		return nil, err
 	}
-	return &compactionOutput{newTableFile(file, f.database), releaseSlot}, nil
+	return &compactionOutput{newTableFile(file, f.database, false), releaseSlot}, nil
 }
 
 type compactionOutput struct {
@@ -94,35 +90,6 @@ func (f *manifestFile) Write(data []byte) (writtenSize int, err error) {
 		return err
 	})
 	return writtenSize, err
-}
-
-// tableFile replaces Pebble's one system call per block with one per writeBufferSize.
-type tableFile struct {
-	vfs.File
-	buffer   *bufio.Writer
-	database *database
-}
-
-func newTableFile(file vfs.File, d *database) vfs.File {
-	return &tableFile{file, bufio.NewWriterSize(struct{ io.Writer }{file}, writeBufferSize), d}
-}
-
-func (f *tableFile) Write(data []byte) (int, error) {
-	if f.database.isAborted.Load() {
-		return 0, errClosed
-	}
-	return f.buffer.Write(data)
-}
-
-func (f *tableFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f *tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f *tableFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
-
-func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
 }
 
 func syncDirectory(fileSystem vfs.FS, path string) error {

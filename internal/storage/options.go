@@ -29,7 +29,7 @@ func newBudget(groupCount int) budget {
 	groupCount = max(groupCount, 1)
 	return budget{
 		bufferSize:   min(112<<20/groupCount, 48<<20),
-		rowCacheSize: 256 << 20 / groupCount,
+		rowCacheSize: 1024 << 20 / groupCount,
 		filterSize:   160 << 20 / groupCount,
 	}
 }

@@ -1,28 +1,73 @@
 package storage
 
 import (
-	"encoding/binary"
+	"bytes"
+	"fmt"
+	"math"
 
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
-// rowShardCount bounds both the pause of one rehash and the share of the cache that one eviction drops.
-const rowShardCount = 16
+const (
+	// rowShardCount bounds both the pause of one rehash and the share of the cache that one eviction drops.
+	rowShardCount = 128
+	// A slot has 8 bits of the hash above a record's offset plus one. It is zero when empty.
+	rowOffsetBits = 24
+	rowOffsetMask = 1<<rowOffsetBits - 1
+	// A record is the size of the prefix that its key shares with rowCache.referenceKey, the size of the rest of the
+	// key, that rest, and the value.
+	rowHeaderSize = 2
+	// rowPrefetchSize covers a typical record.
+	rowPrefetchSize = 64
+)
 
+// rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
 type rowShard struct {
-	data  arena
-	index hashTable
+	records  []byte
+	slots    []uint32
+	rowCount int
 }
 
-func (s *rowShard) getSize() int { return len(s.data) + 8*len(s.index.slots) }
+func (s *rowShard) getSize() int { return len(s.records) + 4*len(s.slots) }
 
-// rowCache holds current values of the Rows table. When it is full it drops whole shards in rotation, so a hit needs no
-// bookkeeping and a hot row costs one miss per rotation.
+func (s *rowShard) getFirstIndex(hash uint64) int {
+	return int(hash >> 32 * uint64(len(s.slots)) >> 32)
+}
+
+func getRowTag(hash uint64) uint32 { return uint32(hash) &^ rowOffsetMask }
+
+// findCandidate returns the first index from start on whose slot is empty or has the tag of hash.
+func (s *rowShard) findCandidate(hash uint64, start int) int {
+	for i := start; ; i++ {
+		if i == len(s.slots) {
+			i = 0
+		}
+		if s.slots[i] == 0 || s.slots[i]&^rowOffsetMask == getRowTag(hash) {
+			return i
+		}
+	}
+}
+
+func (s *rowShard) getRecord(index int) []byte { return s.records[s.slots[index]&rowOffsetMask-1:] }
+
+func (s *rowShard) addSlot(hash uint64, offset int) {
+	i := s.findCandidate(hash, s.getFirstIndex(hash))
+	for s.slots[i] != 0 {
+		i = s.findCandidate(hash, i+1)
+	}
+	s.slots[i] = getRowTag(hash) | uint32(offset+1)
+}
+
+// rowCache holds current values of the Rows table, at about 8 bytes more than a value and the distinct end of its key.
+// When it is full it drops whole shards in rotation, so a hit needs no bookkeeping and a hot row costs one miss per rotation.
 type rowCache struct {
 	shards        [rowShardCount]rowShard
 	size, maxSize int
 	evictionCount int
-	scratch       []byte
+	// referenceKey and valueSize are those of the first row. Identifiers tend to share a prefix.
+	referenceKey []byte
+	valueSize    int
 	// isComplete means that the cache started with every row.
 	isComplete bool
 }
@@ -30,80 +75,90 @@ type rowCache struct {
 // hasAllRows reports whether a miss proves that the row does not exist.
 func (c *rowCache) hasAllRows() bool { return c.isComplete && c.evictionCount == 0 }
 
-// cachedRow is a row's value in the cache, after the location of its last write in the active buffer.
-type cachedRow []byte
+func (c *rowCache) getShard(hash uint64) *rowShard { return &c.shards[hash%rowShardCount] }
 
-const locationSize = 8
-
-func (r cachedRow) getValue() []byte { return r[locationSize:] }
-
-// getLocation returns the generation of the buffer, or 0 if the row was not written, and the record's offset in it.
-func (r cachedRow) getLocation() (generation, offset uint32) {
-	return binary.LittleEndian.Uint32(r), binary.LittleEndian.Uint32(r[4:])
+// splitRecord decodes the record at the start of records.
+func (c *rowCache) splitRecord(records []byte) (keyPrefix, keySuffix, value []byte) {
+	keyEnd := rowHeaderSize + int(records[1])
+	return c.referenceKey[:records[0]], records[rowHeaderSize:keyEnd], records[keyEnd : keyEnd+c.valueSize : keyEnd+c.valueSize]
 }
 
-func (r cachedRow) setLocation(generation, offset uint32) {
-	binary.LittleEndian.PutUint64(r, uint64(offset)<<32|uint64(generation))
-}
-
-// find returns nil if the row is not cached.
-func (c *rowCache) find(hash uint64, key []byte) cachedRow {
-	shard := &c.shards[hash%rowShardCount]
-	if slot := *shard.index.findKey(hash, shard.data, key); slot != 0 {
-		return shard.data.getValue(slot.getValue())
+func (c *rowCache) visitRows(shard *rowShard, visit func(offset int, key, value []byte)) {
+	key := make([]byte, 0, math.MaxUint8)
+	for offset := 0; offset < len(shard.records); {
+		prefix, suffix, value := c.splitRecord(shard.records[offset:])
+		visit(offset, append(append(key, prefix...), suffix...), value)
+		offset += rowHeaderSize + len(suffix) + len(value)
 	}
-	return nil
 }
 
-// prefetch loads the slots of hashes, and then the records that they point to, as arena.prefetch does.
-//
-//go:noinline
-func (c *rowCache) prefetch(hashes []uint64) (sum byte) {
-	var slots [prefetchCount]hashSlot
-	for i, hash := range hashes {
-		if index := c.shards[hash%rowShardCount].index.slots; len(index) > 0 {
-			slots[i] = index[hash>>32&uint64(len(index)-1)]
+func (c *rowCache) find(hash uint64, key []byte) (value []byte, isFound bool) {
+	shard := c.getShard(hash)
+	if shard.rowCount == 0 {
+		return nil, false
+	}
+	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
+		prefix, suffix, value := c.splitRecord(shard.getRecord(i))
+		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) {
+			return value, true
 		}
 	}
-	for i, hash := range hashes {
-		shard := &c.shards[hash%rowShardCount]
-		if slots[i] != 0 && uint64(slots[i])>>32 != hash>>32 {
-			slots[i] = *shard.index.findSlot(hash, func(uint32) bool { return true })
-		}
-	}
-	for i, hash := range hashes {
-		if data, offset := c.shards[hash%rowShardCount].data, int(slots[i].getValue()); slots[i] != 0 {
-			sum += data[offset] + data[min(offset+63, len(data)-1)]
-		}
-	}
-	return sum
+	return nil, false
 }
 
-// put stores a value that has no location.
-func (c *rowCache) put(hash uint64, key, value []byte) cachedRow {
-	c.scratch = append(append(c.scratch[:0], make([]byte, locationSize)...), value...)
-	if cached := c.find(hash, key); len(cached) == len(c.scratch) {
-		copy(cached, c.scratch)
-		return cached
+func (c *rowCache) prefetchSlot(hash uint64) {
+	if shard := c.getShard(hash); shard.rowCount > 0 {
+		cpucache.PrefetchValue(&shard.slots[shard.getFirstIndex(hash)])
 	}
-	for c.size > c.maxSize {
+}
+
+func (c *rowCache) prefetchRecord(hash uint64) {
+	if shard := c.getShard(hash); shard.rowCount > 0 {
+		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
+			record := shard.getRecord(i)
+			cpucache.PrefetchBytes(record[:min(len(record), rowPrefetchSize)])
+		}
+	}
+}
+
+// put copies key and value. For a new row they must not refer to the cache, which put may evict.
+func (c *rowCache) put(hash uint64, key, value []byte) {
+	if c.referenceKey == nil {
+		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
+	}
+	if len(key) > math.MaxUint8 || len(value) != c.valueSize {
+		panic(fmt.Sprintf("storage: row %q has a value of %d bytes; expected %d, and a key of at most %d", key, len(value), c.valueSize, math.MaxUint8))
+	}
+	if cached, isFound := c.find(hash, key); isFound {
+		copy(cached, value)
+		return
+	}
+	shard := c.getShard(hash)
+	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
 		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
 		c.evictionCount++
 	}
-	shard := &c.shards[hash%rowShardCount]
 	c.size -= shard.getSize()
-	shard.index.reserveSlots(1)
-	slot := shard.index.findKey(hash, shard.data, key)
-	offset := shard.data.appendRecord(key, c.scratch)
-	shard.index.setSlot(slot, hash, offset)
+	if shard.rowCount++; 6*shard.rowCount > 5*len(shard.slots) {
+		c.growSlots(shard)
+	}
+	shard.addSlot(hash, len(shard.records))
+	prefixSize := countCommonBytes(key, c.referenceKey)
+	shard.records = growSlice(shard.records, rowHeaderSize+len(key)+len(value))
+	shard.records = append(append(append(shard.records, byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
 	c.size += shard.getSize()
-	return shard.data.getValue(offset)
+}
+
+func (c *rowCache) growSlots(shard *rowShard) {
+	freeSlice(shard.slots)
+	shard.slots = allocateSlice[uint32](max(len(shard.slots)*3/2, 4))
+	c.visitRows(shard, func(offset int, key, _ []byte) { shard.addSlot(hashKey(key), offset) })
 }
 
 func (c *rowCache) dropShard(shard *rowShard) {
 	c.size -= shard.getSize()
-	freeSlice(shard.data)
-	freeSlice(shard.index.slots)
+	freeSlice(shard.records)
+	freeSlice(shard.slots)
 	*shard = rowShard{}
 }
 
@@ -121,7 +176,7 @@ func (d *database) preloadRows(maxSize int) {
 	var err error
 	cache.isComplete, err = d.scanRange(getTableBounds(state.Rows), func(key, value []byte) bool {
 		cache.put(hashKey(key[1:]), key[1:], value)
-		return cache.size < maxSize/8*7
+		return cache.size < maxSize
 	})
 	if err != nil {
 		cache.free()
@@ -143,11 +198,7 @@ func (s *Store) adoptPreloadedRows() {
 		return
 	}
 	for i := range s.rows.shards {
-		data := s.rows.shards[i].data
-		for offset := uint32(0); int(offset) < len(data); offset = data.getNextOffset(offset) {
-			key := data.getKey(offset)
-			preloaded.put(hashKey(key), key, cachedRow(data.getValue(offset)).getValue())
-		}
+		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(hashKey(key), key, value) })
 	}
 	s.rows.free()
 	s.rows = preloaded

@@ -18,19 +18,36 @@ type sortItem struct {
 	keySize uint32
 }
 
+// sorter keeps its memory between sorts.
+type sorter struct{ memory []sortItem }
+
+func (s *sorter) free() {
+	freeSlice(s.memory)
+	s.memory = nil
+}
+
+func sortOffsetsOnce(data arena, offsets []uint32) []uint32 {
+	var s sorter
+	defer s.free()
+	return s.sortOffsets(data, offsets)
+}
+
 // sortOffsets sorts offsets, which must be in write order, by key. It keeps only the last record of each key.
-func sortOffsets(data arena, offsets []uint32) []uint32 {
+func (s *sorter) sortOffsets(data arena, offsets []uint32) []uint32 {
 	if isStrictlyAscending(data, offsets) {
 		return offsets
 	}
-	memory := allocateSlice[sortItem](2 * len(offsets))
-	defer freeSlice(memory)
-	items := memory[:len(offsets)]
+	if len(s.memory) < 2*len(offsets) {
+		s.free()
+		s.memory = allocateSlice[sortItem](3 * len(offsets))
+	}
+	items := s.memory[:len(offsets)]
 	for i, offset := range offsets {
 		items[i].offset = offset
 	}
-	loadWords(data, items, 0)
-	sortItems(data, items, memory[len(offsets):], 0)
+	depth := findCommonPrefixSize(data, offsets)
+	loadWords(data, items, depth)
+	sortItems(data, items, s.memory[len(offsets):], depth)
 	offsets = offsets[:0]
 	for _, item := range items {
 		if item.keySize != supersededKeySize {
@@ -52,6 +69,24 @@ func isStrictlyAscending(data arena, offsets []uint32) bool {
 	return true
 }
 
+func countCommonBytes(a, b []byte) (count int) {
+	for count < len(a) && count < len(b) && a[count] == b[count] {
+		count++
+	}
+	return count
+}
+
+// findCommonPrefixSize reads the arena in order. Without it, a later pass would read it in the order of the keys.
+func findCommonPrefixSize(data arena, offsets []uint32) int {
+	prefix := data.getKey(offsets[0])
+	for i := 1; i < len(offsets) && len(prefix) > 0; i++ {
+		if key := data.getKey(offsets[i]); !bytes.HasPrefix(key, prefix) {
+			prefix = prefix[:countCommonBytes(key, prefix)]
+		}
+	}
+	return len(prefix)
+}
+
 // loadWords caches the key bytes from depth on, padded with zeros.
 func loadWords(data arena, items []sortItem, depth int) {
 	for i := range items {
@@ -60,9 +95,10 @@ func loadWords(data arena, items []sortItem, depth int) {
 		if len(key) >= depth+8 {
 			items[i].word = binary.BigEndian.Uint64(key[depth:])
 		} else {
-			var padded [8]byte
-			copy(padded[:], key[min(depth, len(key)):])
-			items[i].word = binary.BigEndian.Uint64(padded[:])
+			items[i].word = 0
+			for j, digit := range key[min(depth, len(key)):] {
+				items[i].word |= uint64(digit) << (56 - 8*j)
+			}
 		}
 	}
 }
@@ -149,7 +185,7 @@ func searchOffsets(data arena, offsets []uint32, key []byte) int {
 
 // mergeOffsets merges newer, which is in write order, into sorted. It moves only the tail above newer's smallest key.
 func mergeOffsets(data arena, sorted, newer []uint32) []uint32 {
-	newer = sortOffsets(data, newer)
+	newer = sortOffsetsOnce(data, newer)
 	if len(sorted) == 0 {
 		return newer
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,13 +33,13 @@ type Store struct {
 	// frozen is empty unless save is set.
 	active, frozen           *writeBuffer
 	activeSize, bufferJitter int
-	// bufferGeneration numbers the active buffers, from 1.
-	bufferGeneration uint32
-	save             *pendingSave
-	rows             *rowCache
-	cursors          [tableCount]cursor
+	save                     *pendingSave
+	rows                     *rowCache
+	cursors                  [tableCount]cursor
 	// key is the current call's table number and key.
 	key []byte
+	// hashes is the scratch space of PrefetchRows.
+	hashes []uint64
 }
 
 var _ state.Store = (*Store)(nil)
@@ -107,7 +106,6 @@ func (s *Store) openGeneration() error {
 	s.databaseMutex.Unlock()
 	s.checkpoint, s.rows, s.save = checkpoint, rows, nil
 	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
-	s.bufferGeneration = 1
 	s.drawBufferJitter()
 	for table := range s.cursors {
 		s.cursors[table] = cursor{database: db, table: state.Table(table)}
@@ -149,6 +147,7 @@ func (s *Store) closeCursors() {
 // startRead returns the Pebble key for key. It copies first, because key can refer to a buffer that is released here.
 func (s *Store) startRead(table state.Table, key []byte) []byte {
 	s.key = append(append(s.key[:0], byte(table)), key...)
+	s.active[table].wasRead = true
 	s.finishSaveIfDone()
 	return s.key
 }
@@ -175,30 +174,35 @@ func (s *Store) appendToBuffer(table state.Table, key, value []byte) (offset uin
 
 // putRow overwrites a row that is already in the active buffer, so a checkpoint sorts each hot row once.
 func (s *Store) putRow(key, value []byte) {
-	hash := hashKey(key)
-	cached := s.rows.find(hash, key)
-	if len(cached) != locationSize+len(value) {
-		offset := s.appendToBuffer(state.Rows, key, value)
-		data := s.active[state.Rows].data // key and value can refer to the cache, which put may evict.
-		s.rows.put(hash, data.getKey(offset), data.getValue(offset)).setLocation(s.bufferGeneration, offset)
-		return
-	}
-	copy(cached.getValue(), value)
-	if generation, offset := cached.getLocation(); generation == s.bufferGeneration {
-		copy(s.active[state.Rows].data.getValue(offset), value)
+	hash, buffer := hashKey(key), &s.active[state.Rows]
+	buffer.hashed.reserveSlots(1)
+	slot := buffer.hashed.findKey(hash, buffer.data, key)
+	if *slot == 0 {
+		buffer.hashed.setSlot(slot, hash, s.appendToBuffer(state.Rows, key, value))
 	} else {
-		cached.setLocation(s.bufferGeneration, s.appendToBuffer(state.Rows, key, cached.getValue()))
+		copy(buffer.data.getValue(slot.getValue()), value)
 	}
+	s.rows.put(hash, buffer.data.getKey(slot.getValue()), buffer.data.getValue(slot.getValue()))
 }
 
 // PrefetchRows implements state.Store.
-func (s *Store) PrefetchRows(keys [][]byte) {
-	var hashes [prefetchCount]uint64
-	for chunk := range slices.Chunk(keys, prefetchCount) {
-		for i, key := range chunk {
-			hashes[i] = hashKey(key)
+func (s *Store) PrefetchRows(readKeys, writtenKeys [][]byte) {
+	buffer := &s.active[state.Rows]
+	s.hashes = s.hashes[:0]
+	for _, keys := range [...][][]byte{readKeys, writtenKeys} {
+		for _, key := range keys {
+			s.hashes = append(s.hashes, hashKey(key))
 		}
-		s.rows.prefetch(hashes[:len(chunk)])
+	}
+	for i, hash := range s.hashes {
+		if s.rows.prefetchSlot(hash); i >= len(readKeys) {
+			buffer.hashed.prefetchSlot(hash)
+		}
+	}
+	for i, hash := range s.hashes {
+		if s.rows.prefetchRecord(hash); i >= len(readKeys) {
+			buffer.prefetchHashed(hash)
+		}
 	}
 }
 
@@ -218,19 +222,13 @@ func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) 
 
 func (s *Store) getRow(key []byte) (value []byte, isFound bool) {
 	hash := hashKey(key)
-	if cached := s.rows.find(hash, key); cached != nil {
-		return cached.getValue(), true
-	}
-	if s.rows.hasAllRows() {
-		return nil, false
+	if value, isFound = s.rows.find(hash, key); isFound || s.rows.hasAllRows() {
+		return value, isFound
 	}
 	pebbleKey := s.startRead(state.Rows, key)
 	key = pebbleKey[1:]
-	// Until it evicts, the cache holds every buffered row.
-	if s.rows.evictionCount > 0 {
-		if value, isFound = s.active[state.Rows].getHashed(hash, key); !isFound {
-			value, isFound = s.frozen[state.Rows].getHashed(hash, key)
-		}
+	if value, isFound = s.active[state.Rows].getHashed(hash, key); !isFound {
+		value, isFound = s.frozen[state.Rows].getHashed(hash, key)
 	}
 	if !isFound {
 		value, isFound = s.cursors[state.Rows].get(pebbleKey)

@@ -90,7 +90,9 @@ func (g *keyGenerator) putRows(count int, stores ...state.Store) {
 		table := g.generateTable()
 		key := g.generateKey(table)
 		var value []byte
-		if !isIndexTable(table) {
+		if table == state.Rows {
+			value = binary.BigEndian.AppendUint32(nil, g.Uint32())
+		} else if !isIndexTable(table) {
 			value = binary.AppendUvarint(nil, g.Uint64N(1<<16))
 		}
 		for _, store := range stores {
@@ -132,6 +134,7 @@ func (g *keyGenerator) compareRead(t *testing.T, actual, expected state.Store) {
 	if isIndexTable(table) && g.IntN(2) == 0 {
 		key = key[:state.HashSize]
 	}
+	actual.PrefetchRows([][]byte{key}, [][]byte{key})
 	if !isIndexTable(table) {
 		a, isFound := actual.Get(table, key)
 		if e, isExpected := expected.Get(table, key); isFound != isExpected || !bytes.Equal(a, e) {

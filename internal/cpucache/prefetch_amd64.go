@@ -1,0 +1,6 @@
+package cpucache
+
+import "unsafe"
+
+//go:noescape
+func prefetchRange(start unsafe.Pointer, size uintptr)

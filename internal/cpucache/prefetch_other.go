@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package cpucache
+
+import "unsafe"
+
+func prefetchRange(unsafe.Pointer, uintptr) {}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package storage
+
+import "errors"
+
+func setDirectIO(uintptr, bool) error { return errors.ErrUnsupported }
