@@ -218,8 +218,10 @@ func (t *Transport) checkPeers(peers []*peer, now time.Duration, batch *sendBatc
 
 // checkLinkLocked pings, probes and dials as needed, and reports whether the peer needs a new connection.
 func (p *peer) checkLinkLocked(now time.Duration, batch *sendBatch) bool {
-	if len(p.queue) == 0 && now-p.lastTrafficTime > trafficTimeout {
+	// Only a pong ends the use of a relay, which may have failed by the time of the next message.
+	if idleTime := now - p.lastTrafficTime; len(p.queue) == 0 && idleTime > trafficTimeout && (p.relay.Load() == nil || idleTime > idleTimeout) {
 		p.monitored, p.carriesStream, p.queue = false, false, nil
+		p.clearRelayLocked()
 		return false
 	}
 	if p.isSuspectLocked(now) {

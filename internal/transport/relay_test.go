@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/layout"
 )
@@ -87,4 +88,20 @@ func TestStreamCarriesDataAndOrigin(t *testing.T) {
 		}
 		requireNoError(t, opened.Close())
 	}
+}
+
+// The link heals while it has no traffic. The next message may be the one that replaces the failed relay as a leader.
+func TestIdleLinkDoesNotKeepItsRelay(t *testing.T) {
+	nodes := startCluster(t, "abc")
+	nodes[0].SetFaults([]layout.NodeID{1}, []layout.NodeID{1})
+	sendUntilDelivered(t, nodes[0], nodes[1])
+	time.Sleep(trafficTimeout * 5 / 4)
+	nodes[0].SetFaults(nil, nil)
+	requireCondition(t, "both ends use the direct link", func() bool {
+		return nodes[0].peers[1].relay.Load() == nil && nodes[1].peers[0].relay.Load() == nil
+	})
+	nodes[2].SetFaults([]layout.NodeID{0, 1}, []layout.NodeID{0, 1})
+	expected := len(nodes[1].getReceived()) + 1
+	nodes[0].sendSequence(nodes[1], 8)
+	requireReceivedCount(t, nodes[1], expected)
 }
