@@ -10,17 +10,18 @@ import (
 // detectDivergence stops a replica that has applied writes which its group gave up by trust-disk. Raft assumes that
 // committed entries agree, so it would keep this replica's rows, and might later make it the leader.
 //
-// The evidence is an append that reaches into the committed entries with a term from after the trust-disk's jump.
+// The evidence is an append, from after the trust-disk's jump in terms, that contradicts a committed entry.
 func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	commit := g.log.hardState.Commit
-	if m.GetIndex() > commit || m.GetTerm() < g.log.hardState.Term {
+	commitTerm, err := g.log.Term(commit)
+	if err != nil || m.GetIndex() > commit || m.GetTerm() < max(g.log.hardState.Term, commitTerm+trustedTermGap/2) {
 		return false
 	}
-	leaderTerm := m.GetLogTerm()
+	shared := position{m.GetLogTerm(), m.GetIndex()}
 	if count := min(uint64(len(m.Entries)), commit-m.GetIndex()); count > 0 {
-		leaderTerm = m.Entries[count-1].GetTerm()
+		shared = position{m.Entries[count-1].GetTerm(), m.GetIndex() + count}
 	}
-	if ownTerm, err := g.log.Term(commit); err != nil || leaderTerm < ownTerm+trustedTermGap/2 {
+	if g.log.contains(shared) || (shared.index < g.log.base.index && shared.term <= g.log.base.term) {
 		return false
 	}
 	g.logger.Error("this replica has writes that its group lost by trust-disk; erase the data directory", "commit_index", commit)
