@@ -21,7 +21,7 @@ const (
 	maxBackoffShift  = 4
 	// preVoteTimeoutTicks is the time in which a pre-candidate that can win asks for votes.
 	preVoteTimeoutTicks = 2
-	// maxYieldCount bounds the pre-vote requests of one member and term that postpone a campaign, because a member that
+	// maxYieldCount bounds a member's consecutive pre-vote requests that postpone a campaign, because a member that
 	// cannot receive sends them forever. It outlasts leaderTimeoutTicks, for which another follower may ignore them.
 	maxYieldCount = 12
 	// diskStallTicks and applyStallTicks are the stalls after which a leader hands over to a follower.
@@ -43,9 +43,8 @@ type election struct {
 	campaignTick int
 	failedCount  int // rounds of votes since a leader was last known
 	// hasYielded ends this replica's pre-vote in favor of another's. Two that pass together split the votes.
-	hasYielded    bool
-	preVoteCounts [layout.ReplicaCount]int // by member, in this term
-	healthyTicks  int
+	hasYielded   bool
+	healthyTicks int
 	// rebalanceCount counts the requests for leadership since this replica last kept it for long.
 	rebalanceCount    int
 	lastAppliedIndex  uint64
@@ -67,16 +66,19 @@ func (g *raftGroup) getCampaignID(term uint64) uint64 { return g.host.incarnatio
 // admitElectionMessage reports whether raft may process m.
 func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
 	switch m.GetType() {
-	case pb.MsgPreVote:
-		// A leader that campaigns has been deposed or restarted, and raft would ignore it for leaderTimeoutTicks.
-		if status := g.node.BasicStatus(); m.GetFrom() == status.Lead && m.GetTerm() > status.GetTerm() {
+	case pb.MsgPreVote, pb.MsgVote:
+		// Raft would ignore these requests for leaderTimeoutTicks. But a leader that campaigns no longer leads, and a
+		// candidate's higher term deposes the leader anyway.
+		isVote, status := m.GetType() == pb.MsgVote, g.node.BasicStatus()
+		if status.Lead != raft.None && m.GetTerm() > status.GetTerm() && (isVote || m.GetFrom() == status.Lead) {
 			g.forgetLeader(status.Lead, preVoteTimeoutTicks)
 		}
+		if isVote {
+			g.peers[m.GetFrom()-1].campaignID = m.GetCommit()
+		}
 	case pb.MsgPreVoteResp:
-		// Raft would also count a late grant for the current term, and so depose that term's leader.
-		return m.GetReject() || (!g.election.hasYielded && m.GetTerm() > g.node.BasicStatus().GetTerm())
-	case pb.MsgVote:
-		g.peers[m.GetFrom()-1].campaignID = m.GetCommit()
+		// Raft would count a late grant for the current term, and let a late rejection hide its sender's grant.
+		return m.GetTerm() > g.node.BasicStatus().GetTerm() && (m.GetReject() || !g.election.hasYielded)
 	case pb.MsgVoteResp:
 		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
 			return false
@@ -113,15 +115,18 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 	if m.GetTerm() <= status.GetTerm() {
 		return
 	}
-	count := &e.preVoteCounts[m.GetFrom()-1]
-	switch *count++; {
-	case status.Lead != raft.None || *count > maxYieldCount:
+	p := &g.peers[m.GetFrom()-1]
+	if g.host.tickCount-p.preVoteTick > voteTimeoutTicks {
+		p.preVoteCount = 0
+	}
+	switch p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.host.tickCount; {
+	case status.Lead != raft.None || p.preVoteCount > maxYieldCount:
 	case g.isPreferred(m):
 		g.yieldCampaign()
 	case status.RaftState == raft.StatePreCandidate && !e.hasYielded:
 	case g.log.getLast() == position{m.GetLogTerm(), m.GetIndex()}:
 		g.yieldCampaign()
-	case *count == 1 || e.campaignTick > g.host.tickCount+preVoteTimeoutTicks:
+	case p.preVoteCount == 1 || e.campaignTick > g.host.tickCount+preVoteTimeoutTicks:
 		// That shorter log may be unable to win without this replica's vote, so do not wait for the next rank.
 		e.campaignTick = g.host.tickCount + preVoteTimeoutTicks
 	}

@@ -66,6 +66,8 @@ type peer struct {
 	fence     fence
 	// campaignID is that of the member's last vote request.
 	campaignID uint64
+	// preVoteCount counts its consecutive pre-vote requests, the last of which arrived at preVoteTick.
+	preVoteCount, preVoteTick int
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }
@@ -221,9 +223,6 @@ func (g *raftGroup) processReady(now time.Time) {
 func (g *raftGroup) updateRole(now time.Time) {
 	status := g.node.BasicStatus()
 	wasLeader := g.role == raft.StateLeader
-	if status.GetTerm() != g.leaderTerm {
-		clear(g.election.preVoteCounts[:])
-	}
 	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
 	if g.role == raft.StateLeader {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
