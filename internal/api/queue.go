@@ -3,6 +3,7 @@ package api
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/pacing"
@@ -14,6 +15,8 @@ const (
 	maxTakeCount = 8
 	// workerDelay is the time after which a worker with a backlog starts another. Waking a thread costs several requests.
 	workerDelay = time.Millisecond
+	// batchedPerRequest is the number of checkouts in batches that count as one request for pacing.
+	batchedPerRequest = 8
 )
 
 // workQueue has the connections with input or with an answered request, and runs as few workers as keep up with it.
@@ -21,6 +24,8 @@ type workQueue struct {
 	server *Server
 	// maxWorkerCount leaves half of the processors to replication, however many requests arrive.
 	maxWorkerCount int
+	// batchedCount is the checkouts in batches since the last poll.
+	batchedCount atomic.Int64
 
 	mutex       sync.Mutex
 	connections []*connection
@@ -50,7 +55,7 @@ func (q *workQueue) pollConnections(p *poller.Poller) {
 		}
 		w := q.acquireWorker(1)
 		q.mutex.Unlock()
-		pacer.Count(start, len(ready))
+		pacer.Count(start, len(ready)+int(q.batchedCount.Swap(0))/batchedPerRequest)
 		if clear(ready); w != nil {
 			q.runWorker(w, true)
 		}

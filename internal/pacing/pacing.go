@@ -6,7 +6,7 @@ package pacing
 import "time"
 
 // window is the period over which a rate is measured.
-const window = 50 * time.Millisecond
+const window, minWindow = 50 * time.Millisecond, 10 * time.Millisecond
 
 // Pacer maps a measured rate to an interval, linearly between two points.
 type Pacer struct {
@@ -22,11 +22,12 @@ func newPacer(lowRate, highRate float64, lowInterval, highInterval time.Duration
 	return &Pacer{lowRate: lowRate, highRate: highRate, lowInterval: lowInterval, highInterval: highInterval, interval: lowInterval}
 }
 
-// NewRequestPacer returns the Pacer of a node's polls for HTTP requests. It counts requests.
-func NewRequestPacer() *Pacer { return newPacer(2_000, 6_000, 0, 2*time.Millisecond) }
+// NewRequestPacer returns the Pacer of a node's polls for HTTP requests. It counts requests, and a fraction of the
+// checkouts in batches.
+func NewRequestPacer() *Pacer { return newPacer(2_000, 7_000, 0, 3*time.Millisecond) }
 
-// NewEntryPacer returns the Pacer of a group's log entries, each of which costs eight messages and five syncs. It counts bytes.
-func NewEntryPacer() *Pacer { return newPacer(0.6e6, 2e6, time.Millisecond, 4*time.Millisecond) }
+// NewEntryPacer returns the Pacer of a node's log entries, each of which costs eight messages and five syncs. It counts bytes.
+func NewEntryPacer() *Pacer { return newPacer(1.2e6, 3e6, time.Millisecond, 4*time.Millisecond) }
 
 // NewStreamPacer returns the Pacer of the batches to a participant that hears from senderCount coordinators. It counts bytes.
 func NewStreamPacer(senderCount int) *Pacer {
@@ -38,8 +39,13 @@ func NewStreamPacer(senderCount int) *Pacer {
 // Count adds to the measured load.
 func (p *Pacer) Count(now time.Time, count int) {
 	p.count += count
-	if elapsed := now.Sub(p.windowStart); elapsed >= window {
-		share := (float64(p.count)/elapsed.Seconds() - p.lowRate) / (p.highRate - p.lowRate)
+	elapsed := now.Sub(p.windowStart)
+	if elapsed < minWindow {
+		return
+	}
+	share := (float64(p.count)/elapsed.Seconds() - p.lowRate) / (p.highRate - p.lowRate)
+	// A window ends early after a step in load, when every message saved shortens the backlog.
+	if elapsed >= window || share >= 1 && p.interval < p.highInterval {
 		p.interval = p.lowInterval + time.Duration(min(max(share, 0), 1)*float64(p.highInterval-p.lowInterval))
 		p.windowStart, p.count = now, 0
 	}

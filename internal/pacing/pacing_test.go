@@ -15,8 +15,10 @@ func TestIntervalFollowsTheRateOfTheLastWindow(t *testing.T) {
 	}{
 		{time.Second, 500, time.Millisecond},
 		{time.Second, 2000, 3 * time.Millisecond},
-		{window - 1, 1_000_000, 3 * time.Millisecond}, // The window has not ended.
-		{1, 0, 5 * time.Millisecond},
+		{window - 1, 0, 3 * time.Millisecond}, // The window has not ended.
+		{1, 0, time.Millisecond},
+		{minWindow - 1, 1_000_000, time.Millisecond},
+		{1, 0, 5 * time.Millisecond}, // A step ends it early.
 		{time.Minute, 1, time.Millisecond},
 	} {
 		now = now.Add(step.elapsed)

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -172,16 +171,6 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 	}
 	g.step(m)
 	g.observeElectionMessage(m)
-}
-
-// submitProposals keeps proposals during a leadership transfer: raft drops them then, and the transfer may fail.
-func (g *raftGroup) submitProposals() {
-	for len(g.proposals) > 0 {
-		if p := g.proposals[0]; g.isLeaderInTerm(p.term) && errors.Is(g.node.Propose(p.data), raft.ErrProposalDropped) {
-			return
-		}
-		g.proposals[0], g.proposals = proposal{}, g.proposals[1:]
-	}
 }
 
 func (g *raftGroup) isLeaderInTerm(term uint64) bool {

@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/wal"
 )
 
@@ -37,6 +38,8 @@ type Host struct {
 	tickCount   int
 	tickAt      time.Time
 	isDraining  bool
+	pacer       *pacing.Pacer
+	submittedAt time.Time
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []wal.Record
@@ -57,7 +60,7 @@ type syncWaiter struct {
 
 // NewHost returns a Host without groups.
 func NewHost(options HostOptions) *Host {
-	return &Host{HostOptions: options, incarnation: options.Random.Uint64()}
+	return &Host{HostOptions: options, incarnation: options.Random.Uint64(), pacer: pacing.NewEntryPacer()}
 }
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
@@ -182,9 +185,10 @@ func (h *Host) Flush(now time.Time) time.Time {
 		if isTick {
 			g.tick()
 		}
-		g.submitProposals()
-		g.processReady(now)
-		if isTick {
+	}
+	submitAt := h.submitEntries(now)
+	for _, g := range h.groups {
+		if g.processReady(now); isTick {
 			g.publishStatus()
 		}
 	}
@@ -193,5 +197,5 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records = nil
 	}
-	return h.tickAt
+	return message.GetEarlier(h.tickAt, submitAt)
 }

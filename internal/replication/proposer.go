@@ -14,23 +14,26 @@ const maxEntryBytes = 256 << 10
 // ReadCallback runs when a read may proceed, or with isConfirmed false when the leadership has ended.
 type ReadCallback func(now time.Time, isConfirmed bool)
 
-// Proposer packs one term's commands into log entries.
+// Proposer passes one term's commands to the Host, which joins consecutive proposals into log entries.
 type Proposer struct {
 	group  layout.GroupID
 	term   uint64
 	outbox message.Outbox
 	data   []byte
 	reads  []ReadCallback
-	// unapplied has the reads of each proposed entry, oldest first.
-	unapplied  [][]ReadCallback
+	// unapplied has the proposals that the Host has, oldest first.
+	unapplied  []unappliedProposal
 	proposedAt time.Time
-	pacer      *pacing.Pacer
-	// floors apply even when no entry is outstanding.
-	floors pacing.EntryFloors
+	floors     pacing.EntryFloors
+}
+
+type unappliedProposal struct {
+	size  int
+	reads []ReadCallback
 }
 
 func newProposer(group layout.GroupID, term uint64, outbox message.Outbox, floors pacing.EntryFloors) *Proposer {
-	return &Proposer{group: group, term: term, outbox: outbox, pacer: pacing.NewEntryPacer(), floors: floors}
+	return &Proposer{group: group, term: term, outbox: outbox, floors: floors}
 }
 
 // GetTerm returns the term under which all commands are proposed.
@@ -39,7 +42,7 @@ func (p *Proposer) GetTerm() uint64 { return p.term }
 // Propose copies a non-empty command into the next entry. If a command commits, so do all earlier ones of the term.
 func (p *Proposer) Propose(command []byte) {
 	if p.data = codec.AppendBytes(p.data, command); len(p.data) >= maxEntryBytes {
-		p.proposeEntry()
+		p.postProposal()
 	}
 }
 
@@ -54,9 +57,9 @@ func (p *Proposer) ConfirmRead(callback ReadCallback) {
 // Resign asks Raft to transfer the leadership, which ends this term. The transfer can fail.
 func (p *Proposer) Resign() { p.outbox.Post(message.ReplicationPort, resignation{p.group, p.term}) }
 
-func (p *Proposer) proposeEntry() {
+func (p *Proposer) postProposal() {
 	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, append([]byte(nil), p.data...)})
-	p.unapplied = append(p.unapplied, p.reads)
+	p.unapplied = append(p.unapplied, unappliedProposal{len(p.data), p.reads})
 	p.data, p.reads = p.data[:0], nil
 }
 
@@ -71,26 +74,25 @@ func (p *Proposer) flush(now time.Time) time.Time {
 	if dueAt := p.proposedAt.Add(floor); now.Before(dueAt) {
 		return dueAt
 	}
-	if dueAt := p.proposedAt.Add(p.pacer.GetInterval()); len(p.unapplied) > 0 && now.Before(dueAt) {
-		return dueAt
-	}
 	p.proposedAt = now
-	p.pacer.Count(now, len(p.data))
-	p.proposeEntry()
+	p.postProposal()
 	return time.Time{}
 }
 
-func (p *Proposer) finishEntry(now time.Time) {
-	reads := p.unapplied[0]
-	p.unapplied[0], p.unapplied = nil, p.unapplied[1:]
-	for _, callback := range reads {
-		callback(now, true)
+// finishEntry follows the apply of an entry of this term with size bytes.
+func (p *Proposer) finishEntry(now time.Time, size int) {
+	for size > 0 {
+		finished := p.unapplied[0]
+		p.unapplied[0], p.unapplied, size = unappliedProposal{}, p.unapplied[1:], size-finished.size
+		for _, callback := range finished.reads {
+			callback(now, true)
+		}
 	}
 }
 
 func (p *Proposer) cancelReads(now time.Time) {
-	for _, reads := range append(p.unapplied, p.reads) {
-		for _, callback := range reads {
+	for _, cancelled := range append(p.unapplied, unappliedProposal{reads: p.reads}) {
+		for _, callback := range cancelled.reads {
 			callback(now, false)
 		}
 	}

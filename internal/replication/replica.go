@@ -146,8 +146,8 @@ func (r *Replica) applyEntry(now time.Time, entry wal.Entry) {
 		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox, r.EntryFloors)
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
-	case len(entry.Data) > 0: // The Host's own entries are empty.
-		r.proposer.finishEntry(now)
+	default:
+		r.proposer.finishEntry(now, len(entry.Data)) // The Host's own entries are empty.
 	}
 }
 
