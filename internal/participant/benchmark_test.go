@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
@@ -26,8 +29,16 @@ func BenchmarkApply(b *testing.B) {
 	b.Run("inventory", func(b *testing.B) { runApply(b, layout.Inventory, 120_000, zipf.Uint64) })
 }
 
+func getCPUTime(b *testing.B, clock int32) (nanoseconds float64) {
+	var elapsed unix.Timespec
+	if err := unix.ClockGettime(clock, &elapsed); err != nil {
+		b.Fatal(err)
+	}
+	return float64(elapsed.Nano())
+}
+
 func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() uint64) {
-	const batchSize, decisionLag = 200, 1000
+	const batchSize, decisionLag = 500, 2000
 	directory, err := storage.OpenDirectory(storage.Options{Directory: b.TempDir(), GroupCount: 3, Logger: slog.New(slog.DiscardHandler), OnError: func(error) {}})
 	if err != nil {
 		b.Fatal(err)
@@ -49,6 +60,8 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 		for sequence := first; sequence < first+batchSize; sequence++ {
 			prepare := stream.Prepare{Sequence: sequence, Changes: []stream.Change{{Kind: stream.Purchase, Name: formatName(drawRow()), Amount: 1, Price: 1}}}
 			batch = codec.AppendBytes(append(batch, byte(stream.PrepareItem)), prepare.Append(nil))
+		}
+		for sequence := first; sequence < first+batchSize; sequence++ {
 			batch = stream.AppendDecision(batch, schema.AttemptID{Term: 1, Sequence: sequence - decisionLag}, true)
 		}
 		batches = append(batches, batch)
@@ -56,12 +69,17 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 	if err := p.Restore(nil); err != nil {
 		b.Fatal(err)
 	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	applyStart, totalStart := getCPUTime(b, unix.CLOCK_THREAD_CPUTIME_ID), getCPUTime(b, unix.CLOCK_PROCESS_CPUTIME_ID)
 	b.ResetTimer()
 	for i, batch := range batches {
 		if p.Apply(time.Time{}, batch); store.NeedsCheckpoint() {
 			store.SaveCheckpoint(state.Checkpoint{Index: uint64(i + 1), Term: 1, Metadata: p.EncodeMetadata()})
 		}
 	}
+	b.ReportMetric((getCPUTime(b, unix.CLOCK_THREAD_CPUTIME_ID)-applyStart)/float64(b.N), "apply-cpu-ns/op")
+	b.ReportMetric((getCPUTime(b, unix.CLOCK_PROCESS_CPUTIME_ID)-totalStart)/float64(b.N), "total-cpu-ns/op")
 	if count, _ := p.CountInDoubt(); count != min(decisionLag, len(batches)*batchSize) {
 		b.Fatalf("%d reservations remain", count)
 	}

@@ -28,7 +28,7 @@ type Participant struct {
 	outbox    message.Outbox
 	responder *rpc.Responder
 	escrow    escrow
-	batch     batch
+	chunk     chunk
 	leader    *leadership // nil on a follower
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
 	buffer, votes []byte

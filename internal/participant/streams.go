@@ -111,21 +111,12 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	}
 	s.position++
 	p.votes = p.votes[:0]
-	if err := p.batch.decodeItems(items, s.term); err != nil {
-		return err
-	}
-	defer p.batch.reset()
-	p.prefetchBatch(s)
-	for i := range p.batch.items {
-		item := &p.batch.items[i]
-		if item.itemType != stream.PrepareItem {
-			p.applyDecision(header.Group, s, item.id, item.itemType == stream.CommitItem)
-			continue
+	for items.HasMore() {
+		if err := p.chunk.decodeItems(items, s.term); err != nil {
+			return err
 		}
-		vote := p.applyPrepare(s, &p.batch.prepares[item.prepareIndex].Prepare, p.batch.prepares[item.prepareIndex].encoded)
-		if p.leader != nil {
-			p.votes = vote.Append(p.votes)
-		}
+		p.prefetchChunk(s)
+		p.applyChunk(header.Group, s)
 	}
 	if p.leader != nil && p.leader.streams[header.Group].term == header.Term {
 		p.sendReply(p.leader.streams[header.Group].coordinator, header.Term, header.Number, stream.Applied, s.appendOlderAttempts(header, p.votes))

@@ -16,6 +16,8 @@ const minCachedChainLength = 32
 type tableBuffer struct {
 	data        arena
 	recordCount int
+	// peakSize is the largest size that data has had at a reset.
+	peakSize int
 	// wasRead is set by a read of the table while this buffer is active, unless the row cache answers it.
 	wasRead bool
 
@@ -47,20 +49,13 @@ type sortedChain struct {
 // writeBuffer holds the writes between two checkpoints.
 type writeBuffer [tableCount]tableBuffer
 
-func (b *writeBuffer) getSize() (size int) {
-	for i := range b {
-		size += len(b[i].data)
-	}
-	return size
-}
-
-// reset empties the buffer. Keeping the memory saves its page faults.
-func (b *writeBuffer) reset(keepsMemory bool) {
+// reset empties the buffer. Keeping a table's memory saves its page faults, unless the load has dropped.
+func (b *writeBuffer) reset(mayKeepMemory bool) {
 	for i := range b {
 		t := &b[i]
-		if keepsMemory && t.recordCount > 0 {
+		if mayKeepMemory && 4*len(t.data) > t.peakSize {
 			clear(t.hashed.slots)
-			*t = tableBuffer{data: t.data[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0]}
+			*t = tableBuffer{data: t.data[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0], peakSize: max(t.peakSize, len(t.data))}
 			continue
 		}
 		freeSlice(t.data)

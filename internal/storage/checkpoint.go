@@ -60,9 +60,6 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 		s.finishSaveIfDone()
 	}
 	save := &pendingSave{checkpoint: checkpoint, done: make(chan struct{})}
-	if s.activeSize < s.directory.budget.bufferSize/2 {
-		s.frozen.reset(false) // The load has dropped, so return the spare arenas.
-	}
 	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
 	s.drawBufferJitter()
 	db, frozen := s.database, s.frozen
@@ -82,7 +79,7 @@ func (s *Store) finishSaveIfDone() {
 		return
 	}
 	s.closeCursors() // They predate the ingestion.
-	s.frozen.reset(s.frozen.getSize() >= s.directory.budget.bufferSize/2)
+	s.frozen.reset(true)
 	s.checkpoint, s.save = s.save.checkpoint, nil
 }
 

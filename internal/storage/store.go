@@ -166,6 +166,10 @@ func (s *Store) Put(table state.Table, key, value []byte) {
 
 func (s *Store) appendToBuffer(table state.Table, key, value []byte) (offset uint32) {
 	buffer := &s.active[table]
+	if buffer.data == nil {
+		// Untouched capacity costs no memory, and copying a full arena would stop the replica for tens of milliseconds.
+		buffer.data = allocateSlice[byte](2 * s.directory.budget.bufferSize)[:0]
+	}
 	offset = buffer.data.appendRecord(key, value)
 	buffer.recordCount++
 	s.activeSize += len(buffer.data) - int(offset)
