@@ -53,7 +53,7 @@ func (p *Participant) findCharge(id schema.OrderID) (charge schema.Charge, isFou
 // findChargedCustomer returns the customer of a stored or reserved charge, or nil.
 func (p *Participant) findChargedCustomer(id schema.OrderID) []byte {
 	if s := p.escrow.sources[p.layout.FindGroup(layout.Order, id.Slot)]; s != nil {
-		if r := s.findReservation(id.Attempt); r != nil && len(r.holds) > 0 {
+		if r := s.reservations.find(id.Attempt); r != nil && len(r.holds) > 0 {
 			return r.holds[0].row.Name
 		}
 	}

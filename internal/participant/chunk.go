@@ -27,6 +27,7 @@ type chunk struct {
 }
 
 type chunkItem struct {
+	// id is that of a decision.
 	id           schema.AttemptID
 	prepareIndex int32
 	itemType     stream.ItemType
@@ -37,7 +38,7 @@ type decodedPrepare struct {
 	encoded []byte
 }
 
-func (c *chunk) decodeItems(items *codec.Reader, term uint64) error {
+func (c *chunk) decodeItems(items *codec.Reader) error {
 	c.items, c.prepares, c.changes = c.items[:0], c.prepares[:0], c.changes[:0]
 	for items.HasMore() && len(c.items) < maxChunkItemCount {
 		item := chunkItem{itemType: stream.ItemType(items.ReadUint8()), prepareIndex: int32(len(c.prepares))}
@@ -50,7 +51,6 @@ func (c *chunk) decodeItems(items *codec.Reader, term uint64) error {
 			}
 			// This copies in place, unless Decode had to allocate.
 			c.changes = append(c.changes, prepare.Changes...)
-			item.id = schema.AttemptID{Term: term, Sequence: prepare.Sequence}
 		} else {
 			item.id = schema.ReadAttemptID(items)
 		}
@@ -64,9 +64,6 @@ func (c *chunk) decodeItems(items *codec.Reader, term uint64) error {
 func (p *Participant) prefetchChunk(s *source) {
 	c, rows := &p.chunk, &p.escrow.rows
 	c.hashes, c.decided, c.readNames, c.writtenNames = c.hashes[:0], c.decided[:0], c.readNames[:0], c.writtenNames[:0]
-	for i := range c.items {
-		s.reservations.PrefetchSlot(hashAttempt(c.items[i].id))
-	}
 	for i := range c.changes {
 		c.hashes = append(c.hashes, p.hashRow(c.changes[i].Name))
 		rows.PrefetchSlot(uint64(c.hashes[i]))
@@ -75,7 +72,7 @@ func (p *Participant) prefetchChunk(s *source) {
 		if c.items[i].itemType == stream.PrepareItem {
 			continue
 		}
-		if r := s.reservations.Find(hashAttempt(c.items[i].id), nil); r != nil {
+		if r := s.reservations.peek(c.items[i].id); r != nil {
 			cpucache.PrefetchValue(r)
 			c.decided = append(c.decided, r)
 		}

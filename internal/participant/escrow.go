@@ -32,28 +32,22 @@ type escrow struct {
 // source is the stream from one order group.
 type source struct {
 	term, position uint64
-	reservations   hashmap.Map[reservation]
+	reservations   reservationTable
 }
 
-// hashAttempt keeps four consecutive attempts in one cache line.
-func hashAttempt(id schema.AttemptID) uint64 {
-	return (id.Term<<40^id.Sequence>>2)*0x9e3779b97f4a7c15>>30&^3 | id.Sequence&3
-}
-
-func (s *source) findReservation(id schema.AttemptID) *reservation {
-	return s.reservations.Find(hashAttempt(id), func(r *reservation) bool { return r.id == id })
-}
-
+// reservation fits in three cache lines.
 type reservation struct {
 	id     schema.AttemptID
 	serial uint64
+	// next belongs to reservationTable.
+	next *reservation
 	// encoded is the stream.Prepare, and detail that of its Yes vote.
 	encoded, detail []byte
 	createdAt       int64
 	order           schema.AttemptID
 	holds           []hold
-	// firstHolds backs holds for a typical cart, in the same cache lines.
-	firstHolds [3]hold
+	// firstHolds backs holds for a typical cart.
+	firstHolds [2]hold
 }
 
 // hold is a reservation's part on one row.

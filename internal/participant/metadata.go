@@ -15,12 +15,11 @@ func (p *Participant) EncodeMetadata() []byte {
 	var buffer []byte
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
-		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(s.reservations.Len())} {
+		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(s.reservations.count)} {
 			buffer = codec.AppendUint(buffer, field)
 		}
-		for _, id := range s.listAttempts() {
-			r := s.findReservation(id)
-			buffer = codec.AppendBytes(codec.AppendBytes(id.Append(buffer), r.encoded), r.detail)
+		for _, r := range s.listReservations() {
+			buffer = codec.AppendBytes(codec.AppendBytes(r.id.Append(buffer), r.encoded), r.detail)
 		}
 	}
 	return buffer

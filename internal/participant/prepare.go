@@ -122,7 +122,7 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 	e.serial++
 	e.all.reservationCount++
 	r.id, r.holds, r.serial = id, kept, e.serial
-	s.reservations.Add(hashAttempt(id), r)
+	s.reservations.add(r)
 }
 
 // applyPrepare reserves all changes of a prepare or none.
@@ -153,11 +153,11 @@ func (p *Participant) applyPrepare(s *source, prepare *stream.Prepare, encoded [
 
 // applyDecision does nothing for an attempt without a reservation: its prepare was refused, or it is already resolved.
 func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id schema.AttemptID, isCommit bool) {
-	r := s.findReservation(id)
+	r := s.reservations.find(id)
 	if r == nil {
 		return
 	}
-	s.reservations.Remove(hashAttempt(id), r)
+	s.reservations.remove(r)
 	var complete []*waiter
 	for i := range r.holds {
 		h := &r.holds[i]

@@ -61,7 +61,7 @@ func (p *Participant) answerDuplicate(to message.Address, header stream.Header, 
 	votes := s.appendOlderAttempts(header, nil)
 	for prepare := new(stream.Prepare); prepare.DecodeNext(items); {
 		vote := stream.Vote{Sequence: prepare.Sequence, Verdict: stream.Contended}
-		if r := s.findReservation(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
+		if r := s.reservations.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
 			vote.Verdict, vote.Detail = stream.Yes, r.detail
 		}
 		votes = vote.Append(votes)
@@ -69,31 +69,31 @@ func (p *Participant) answerDuplicate(to message.Address, header stream.Header, 
 	p.sendReply(to, header.Term, header.Number, stream.Applied, votes)
 }
 
-// listAttempts returns the unresolved attempts in the order of their prepares. That, not the order of their IDs, is the
+// listReservations returns the reservations in the order of their prepares. That, not the order of their IDs, is the
 // order in which a customer's attempts commit, and a waiting read may run between any two decisions.
-func (s *source) listAttempts() []schema.AttemptID {
-	type preparedAttempt struct {
-		serial uint64
-		id     schema.AttemptID
+func (s *source) listReservations() []*reservation {
+	type sortedReservation struct {
+		serial      uint64
+		reservation *reservation
 	}
-	attempts := make([]preparedAttempt, 0, s.reservations.Len())
-	for r := range s.reservations.All() {
-		attempts = append(attempts, preparedAttempt{r.serial, r.id})
+	sorted := make([]sortedReservation, 0, s.reservations.count)
+	for r := range s.reservations.listAll() {
+		sorted = append(sorted, sortedReservation{r.serial, r})
 	}
-	slices.SortFunc(attempts, func(a, b preparedAttempt) int { return cmp.Compare(a.serial, b.serial) })
-	ids := make([]schema.AttemptID, len(attempts))
-	for i := range attempts {
-		ids[i] = attempts[i].id
+	slices.SortFunc(sorted, func(a, b sortedReservation) int { return cmp.Compare(a.serial, b.serial) })
+	reservations := make([]*reservation, len(sorted))
+	for i := range sorted {
+		reservations[i] = sorted[i].reservation
 	}
-	return ids
+	return reservations
 }
 
 // appendOlderAttempts appends the reply to an opening batch: the unresolved attempts of earlier terms, in order.
 func (s *source) appendOlderAttempts(header stream.Header, reply []byte) []byte {
 	if header.Number == stream.OpeningNumber {
-		for _, id := range s.listAttempts() {
-			if id.Term < header.Term {
-				reply = id.Append(reply)
+		for _, r := range s.listReservations() {
+			if r.id.Term < header.Term {
+				reply = r.id.Append(reply)
 			}
 		}
 	}
@@ -112,7 +112,7 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 	s.position++
 	p.votes = p.votes[:0]
 	for items.HasMore() {
-		if err := p.chunk.decodeItems(items, s.term); err != nil {
+		if err := p.chunk.decodeItems(items); err != nil {
 			return err
 		}
 		p.prefetchChunk(s)

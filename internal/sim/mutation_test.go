@@ -44,7 +44,7 @@ var mutations = []mutation{
 		`${1}
 		case 255:
 			for group := range layout.GroupID(len(p.layout.Groups)) {
-				if s := p.escrow.sources[group]; s != nil { for _, id := range s.listAttempts() { p.applyDecision(group, s, id, false) } }
+				if s := p.escrow.sources[group]; s != nil { for _, r := range s.listReservations() { p.applyDecision(group, s, r.id, false) } }
 			}${2}p.escrow.trackAge(now)
 		if since := p.escrow.heldSince; p.leader != nil && !since.IsZero() && now.Sub(since) > 200*time.Millisecond { p.leader.proposer.Propose([]byte{255}) }`,
 		wrongResult,
