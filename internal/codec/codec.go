@@ -4,6 +4,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed reports input that is truncated or has an invalid length.
@@ -72,6 +73,17 @@ func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
 func (r *Reader) ReadUint() uint64 {
 	if len(r.data) > 0 && r.data[0] < 0x80 {
 		return uint64(r.ReadUint8())
+	}
+	// The loop of binary.Uvarint has a branch per byte.
+	if len(r.data) >= 8 {
+		word := binary.LittleEndian.Uint64(r.data)
+		if lastBytes := ^word & 0x8080808080808080; lastBytes != 0 {
+			r.data = r.data[bits.TrailingZeros64(lastBytes)/8+1:]
+			word &= lastBytes ^ (lastBytes - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
 	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 {

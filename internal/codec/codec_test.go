@@ -20,3 +20,16 @@ func TestReaderDecodesValuesAndRefusesEveryTruncation(t *testing.T) {
 		}
 	}
 }
+
+func TestReadUintOfEverySize(t *testing.T) {
+	for shift := range 64 {
+		for _, expected := range []uint64{1 << shift, 1<<shift - 1, 0xfedcba9876543211 >> shift} {
+			for _, rest := range []string{"", "\xff\xff\xff\xff\xff\xff\xff\xff", "\x01\x02\x03\x04\x05\x06\x07"} {
+				reader := NewReader(append(AppendUint(nil, expected), rest...))
+				if actual := reader.ReadUint(); actual != expected || string(reader.PeekRest()) != rest {
+					t.Fatalf("read %#x before %x, expected %#x before %x", actual, reader.PeekRest(), expected, rest)
+				}
+			}
+		}
+	}
+}
