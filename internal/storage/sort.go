@@ -103,10 +103,30 @@ func loadWords(data arena, items []sortItem, depth int) {
 	}
 }
 
-// sortItems is a stable most-significant-digit radix sort of items whose keys agree before depth.
+// sortItems is a stable sort of items whose keys agree before depth.
 func sortItems(data arena, items, scratch []sortItem, depth int) {
+	sortByWord(items, scratch)
+	prefetched := 1
+	for start, end := 0, 1; start < len(items); start, end = end, end+1 {
+		for ; prefetched < min(start+prefetchCount, len(items)); prefetched++ {
+			if items[prefetched-1].word == items[prefetched].word {
+				data.prefetchRecord(items[prefetched-1].offset)
+				data.prefetchRecord(items[prefetched].offset)
+			}
+		}
+		for end < len(items) && items[end].word == items[start].word {
+			end++
+		}
+		if end > start+1 {
+			sortEqualWords(data, items[start:end], scratch, depth)
+		}
+	}
+}
+
+// sortByWord is a stable most-significant-digit radix sort.
+func sortByWord(items, scratch []sortItem) {
 	if len(items) <= maxInsertionSortCount {
-		sortFewItems(data, items, scratch, depth)
+		sortFewItems(items)
 		return
 	}
 	var differingBits uint64
@@ -114,7 +134,6 @@ func sortItems(data arena, items, scratch []sortItem, depth int) {
 		differingBits |= items[i].word ^ items[0].word
 	}
 	if differingBits == 0 {
-		sortEqualWords(data, items, scratch, depth)
 		return
 	}
 	shift := max(bits.Len64(differingBits)-8, 0)
@@ -135,27 +154,19 @@ func sortItems(data arena, items, scratch []sortItem, depth int) {
 	start = 0
 	for _, end := range &ends {
 		if end > start+1 {
-			sortItems(data, items[start:end], scratch, depth)
+			sortByWord(items[start:end], scratch)
 		}
 		start = end
 	}
 }
 
-func sortFewItems(data arena, items, scratch []sortItem, depth int) {
+func sortFewItems(items []sortItem) {
 	for i := 1; i < len(items); i++ {
 		item, j := items[i], i
 		for ; j > 0 && items[j-1].word > item.word; j-- {
 			items[j] = items[j-1]
 		}
 		items[j] = item
-	}
-	for start, end := 0, 1; start < len(items); start, end = end, end+1 {
-		for end < len(items) && items[end].word == items[start].word {
-			end++
-		}
-		if end > start+1 {
-			sortEqualWords(data, items[start:end], scratch, depth)
-		}
 	}
 }
 
