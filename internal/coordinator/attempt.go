@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
@@ -127,11 +128,34 @@ func (l *leader) enqueueBehindCustomer(a *attempt, customerHash uint64) {
 	}
 }
 
+// prefetchAttempts overlaps the cache misses of the attempts that follow queue[0], one level of pointers per distance.
+func (l *leader) prefetchAttempts(queue []*attempt) {
+	const distance = 3
+	if len(queue) <= 3*distance {
+		return
+	}
+	cpucache.PrefetchValue(queue[3*distance])
+	if a := queue[2*distance]; a != nil {
+		cpucache.PrefetchValue(a.transaction)
+	}
+	if a := queue[distance]; a != nil {
+		t := a.transaction
+		cpucache.PrefetchBytes(t.request[:min(len(t.request), 128)])
+		l.lastCommitByCustomer.PrefetchSlot(t.ownerHash)
+		if a.phase == voting {
+			l.lastByCustomer.PrefetchSlot(t.ownerHash)
+		} else {
+			l.transactions.PrefetchSlot(t.keyHash)
+		}
+	}
+}
+
 func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *stream.Vote) {
 	index := vote.Sequence - l.firstSequence
 	if index >= uint64(len(l.attempts)) || l.attempts[index] == nil || l.attempts[index].phase != voting {
 		return
 	}
+	l.prefetchAttempts(l.attempts[index:])
 	a := l.attempts[index]
 	isAwaitingVote, hasUnsentLeg, isContended, stage := false, false, false, 0
 	for i := range a.legs {

@@ -71,6 +71,7 @@ func (l *leader) getAttemptID(a *attempt) schema.AttemptID {
 
 // finishAttempt runs when a command of this term is applied. The commands are those of l.proposed, in order.
 func (l *leader) finishAttempt(now time.Time, command []byte) {
+	l.prefetchAttempts(l.proposed)
 	a := l.proposed[0]
 	t := a.transaction
 	l.proposed[0], l.proposed = nil, l.proposed[1:]
