@@ -6,10 +6,21 @@ package cpucache
 
 import "unsafe"
 
+// aheadDistance is about what a sequential pass processes during one cache miss.
+const aheadDistance = 512
+
 // PrefetchValue starts to load *value. value may be nil.
-func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+func PrefetchValue[T any](value *T) {
+	prefetchRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
 
 // PrefetchBytes starts to load data.
-func PrefetchBytes(data []byte) {
-	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)))
+func PrefetchBytes(data []byte) { prefetchRange(getAddress(data), uintptr(len(data))) }
+
+// PrefetchAhead starts to load what a sequential pass that is at data will reach soon. That memory need not exist.
+// The hardware's own prefetcher stops at the end of each page.
+func PrefetchAhead(data []byte) {
+	prefetchRange(getAddress(data)+aheadDistance, uintptr(min(len(data), aheadDistance)))
 }
+
+func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }

@@ -1,6 +1,3 @@
 package cpucache
 
-import "unsafe"
-
-//go:noescape
-func prefetchRange(start unsafe.Pointer, size uintptr)
+func prefetchRange(start, size uintptr)

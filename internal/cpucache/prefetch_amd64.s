@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetchRange(start unsafe.Pointer, size uintptr)
+// func prefetchRange(start, size uintptr)
 TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ size+8(FP), BX

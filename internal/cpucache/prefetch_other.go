@@ -2,6 +2,4 @@
 
 package cpucache
 
-import "unsafe"
-
-func prefetchRange(unsafe.Pointer, uintptr) {}
+func prefetchRange(_, _ uintptr) {}

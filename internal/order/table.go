@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/index"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/state"
@@ -47,6 +48,7 @@ func (t *Table) mustDecodeRequest(encoded []byte) *schema.Request {
 
 // AddRecord stores a decision with everything that derives from it.
 func (t *Table) AddRecord(encoded []byte) {
+	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)
 	t.key = record.Attempt.AppendKey(t.key[:0])
 	t.store.Put(state.Outcomes, t.key, encoded)

@@ -46,6 +46,7 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 			c.changes = slices.Grow(c.changes, 4)
 			c.prepares = append(c.prepares, decodedPrepare{stream.Prepare{Changes: c.changes[len(c.changes):]}, items.ReadBytes()})
 			prepare := &c.prepares[item.prepareIndex]
+			cpucache.PrefetchAhead(prepare.encoded)
 			if err := prepare.Decode(prepare.encoded); err != nil {
 				return err
 			}
@@ -84,6 +85,8 @@ func (p *Participant) prefetchChunk(s *source) {
 			c.readNames = append(c.readNames, c.changes[i].Name)
 		}
 	}
+	prefetchFree(p.escrow.freeReservations, len(c.prepares))
+	prefetchFree(p.escrow.freeRows, len(c.readNames))
 	for _, r := range c.decided {
 		for _, h := range r.holds {
 			cpucache.PrefetchValue(h.row)

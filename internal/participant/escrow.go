@@ -3,6 +3,7 @@ package participant
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/hashmap"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -10,7 +11,7 @@ import (
 )
 
 // maxFreeCount bounds the objects that are kept for reuse after a backlog.
-const maxFreeCount = 8192
+const maxFreeCount = 32768
 
 // escrow is the in-memory, replicated state: the streams' positions and the unresolved reservations.
 type escrow struct {
@@ -170,6 +171,13 @@ func takeFree[T any](free *[]*T) *T {
 	object := (*free)[len(*free)-1]
 	*free = (*free)[:len(*free)-1]
 	return object
+}
+
+// prefetchFree loads the objects that the next count calls of takeFree return.
+func prefetchFree[T any](free []*T, count int) {
+	for _, object := range free[max(len(free)-count, 0):] {
+		cpucache.PrefetchValue(object)
+	}
 }
 
 func addFree[T any](free *[]*T, object *T) {

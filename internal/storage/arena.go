@@ -27,6 +27,7 @@ func (a *arena) appendRecord(key, value []byte) uint32 {
 		data = growSlice(data, end-offset)
 	}
 	data = data[:end]
+	cpucache.PrefetchAhead(data[offset:])
 	binary.LittleEndian.PutUint16(data[offset:], uint16(len(key)))
 	binary.LittleEndian.PutUint32(data[offset+2:], uint32(len(value)))
 	copy(data[offset+recordHeaderSize:], key)
@@ -65,6 +66,10 @@ func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 // hashSlot holds 32 bits of a hash, and a value plus one. It is zero when empty.
 type hashSlot uint64
 
+func newHashSlot(hash uint64, value uint32) hashSlot { return hashSlot(hash>>32<<32 | uint64(value+1)) }
+
+func (s hashSlot) hasHash(hash uint64) bool { return s != 0 && uint64(s)>>32 == hash>>32 }
+
 func (s hashSlot) getValue() uint32 { return uint32(s) - 1 }
 
 // hashTable is a pointer-free table with linear probing. The caller stores and compares the keys.
@@ -83,7 +88,7 @@ func (t *hashTable) findSlot(hash uint64, isMatch func(value uint32) bool) *hash
 	}
 	mask := uint64(len(t.slots) - 1)
 	for i := hash >> 32; ; i++ {
-		if slot := &t.slots[i&mask]; *slot == 0 || uint64(*slot)>>32 == hash>>32 && isMatch(slot.getValue()) {
+		if slot := &t.slots[i&mask]; *slot == 0 || slot.hasHash(hash) && isMatch(slot.getValue()) {
 			return slot
 		}
 	}
@@ -104,7 +109,7 @@ func (t *hashTable) setSlot(slot *hashSlot, hash uint64, value uint32) {
 	if *slot == 0 {
 		t.usedCount++
 	}
-	*slot = hashSlot(hash>>32<<32 | uint64(value+1))
+	*slot = newHashSlot(hash, value)
 }
 
 // reserveSlots makes room for count more values, at a load factor of at most 3/4.

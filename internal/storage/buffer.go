@@ -11,8 +11,8 @@ import (
 // minCachedChainLength is the number of keys from which a hash keeps its sorted list between scans.
 const minCachedChainLength = 32
 
-// tableBuffer holds one table's unsaved writes. Except for Rows, a write only appends, and each index catches up when
-// a read needs it, so a replica that never reads builds none.
+// tableBuffer holds one table's unsaved writes. A write only appends. Each index catches up when a read needs it, so
+// a replica that never reads builds none.
 type tableBuffer struct {
 	data        arena
 	recordCount int
@@ -25,8 +25,8 @@ type tableBuffer struct {
 	sorted     []uint32
 	sortedSize uint32
 
-	// For Rows, hashed maps each key to its record's offset. For an index table, it maps a hash to the index in links of
-	// its last record, and covers the records in data[:hashedSize].
+	// hashed covers the records in data[:hashedSize]. For Rows it maps a key to its last record's offset. For an index
+	// table it maps a hash to the index in links of its last record.
 	hashed     hashTable
 	hashedSize uint32
 	links      []chainLink
@@ -55,7 +55,7 @@ func (b *writeBuffer) reset(mayKeepMemory bool) {
 		t := &b[i]
 		if mayKeepMemory && 4*len(t.data) > t.peakSize {
 			clear(t.hashed.slots)
-			*t = tableBuffer{data: t.data[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0], peakSize: max(t.peakSize, len(t.data))}
+			*t = tableBuffer{data: t.data[:0], sorted: t.sorted[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0], peakSize: max(t.peakSize, len(t.data))}
 			continue
 		}
 		freeSlice(t.data)
@@ -90,16 +90,16 @@ func (b *tableBuffer) getSorted(key []byte) (value []byte, isFound bool) {
 }
 
 func (b *tableBuffer) getHashed(hash uint64, key []byte) (value []byte, isFound bool) {
+	for ; int(b.hashedSize) < len(b.data); b.hashedSize = b.data.getNextOffset(b.hashedSize) {
+		b.hashed.reserveSlots(1)
+		recordKey := b.data.getKey(b.hashedSize)
+		recordHash := hashKey(recordKey)
+		b.hashed.setSlot(b.hashed.findKey(recordHash, b.data, recordKey), recordHash, b.hashedSize)
+	}
 	if slot := *b.hashed.findKey(hash, b.data, key); slot != 0 {
 		return b.data.getValue(slot.getValue()), true
 	}
 	return nil, false
-}
-
-func (b *tableBuffer) prefetchHashed(hash uint64) {
-	if slot := *b.hashed.findSlot(hash, func(uint32) bool { return true }); slot != 0 {
-		b.data.prefetchRecord(slot.getValue())
-	}
 }
 
 func getIndexHash(key []byte) uint64 { return binary.BigEndian.Uint64(key[:state.HashSize]) }

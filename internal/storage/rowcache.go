@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"heathmoor.example/checkoutdb/internal/cpucache"
-	"heathmoor.example/checkoutdb/internal/state"
 )
 
 const (
@@ -18,8 +17,8 @@ const (
 	// A record is the size of the prefix that its key shares with rowCache.referenceKey, the size of the rest of the
 	// key, that rest, and the value.
 	rowHeaderSize = 2
-	// rowPrefetchSize covers a typical record.
-	rowPrefetchSize = 64
+	// rowPrefetchSize covers the header and the end of a typical key.
+	rowPrefetchSize = 12
 )
 
 // rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
@@ -116,7 +115,7 @@ func (c *rowCache) prefetchRecord(hash uint64) {
 	if shard := c.getShard(hash); shard.rowCount > 0 {
 		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
 			record := shard.getRecord(i)
-			cpucache.PrefetchBytes(record[:min(len(record), rowPrefetchSize)])
+			cpucache.PrefetchBytes(record[:min(len(record), rowPrefetchSize+c.valueSize)])
 		}
 	}
 }
@@ -168,38 +167,4 @@ func (c *rowCache) free() {
 			c.dropShard(&c.shards[i])
 		}
 	}
-}
-
-// preloadRows fills a cache by one scan, which costs a small fraction of a lookup per row.
-func (d *database) preloadRows(maxSize int) {
-	cache := &rowCache{maxSize: maxSize}
-	var err error
-	cache.isComplete, err = d.scanRange(getTableBounds(state.Rows), func(key, value []byte) bool {
-		cache.put(hashKey(key[1:]), key[1:], value)
-		return cache.size < maxSize
-	})
-	if err != nil {
-		cache.free()
-		d.logBackgroundError(err)
-		return
-	}
-	d.preloadedRows.Store(cache)
-}
-
-// adoptPreloadedRows switches to the preloaded cache once it is ready. Its rows are at least as new as the opened
-// database, and the current cache holds every row written since then, unless it has evicted.
-func (s *Store) adoptPreloadedRows() {
-	if s.database.preloadedRows.Load() == nil {
-		return
-	}
-	preloaded := s.database.preloadedRows.Swap(nil)
-	if s.rows.evictionCount > 0 {
-		preloaded.free()
-		return
-	}
-	for i := range s.rows.shards {
-		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(hashKey(key), key, value) })
-	}
-	s.rows.free()
-	s.rows = preloaded
 }

@@ -198,7 +198,7 @@ func searchOffsets(data arena, offsets []uint32, key []byte) int {
 func mergeOffsets(data arena, sorted, newer []uint32) []uint32 {
 	newer = sortOffsetsOnce(data, newer)
 	if len(sorted) == 0 {
-		return newer
+		return append(sorted, newer...)
 	}
 	// sorted[:unmergedCount] is unmerged and sorted[mergedStart:] is merged.
 	unmergedCount := len(sorted)

@@ -37,7 +37,8 @@ type Store struct {
 	rows                     *rowCache
 	cursors                  [tableCount]cursor
 	// key is the current call's table number and key.
-	key []byte
+	key        []byte
+	recentRows recentRows
 	// hashes is the scratch space of PrefetchRows.
 	hashes []uint64
 }
@@ -106,6 +107,7 @@ func (s *Store) openGeneration() error {
 	s.databaseMutex.Unlock()
 	s.checkpoint, s.rows, s.save = checkpoint, rows, nil
 	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
+	clear(s.recentRows)
 	s.drawBufferJitter()
 	for table := range s.cursors {
 		s.cursors[table] = cursor{database: db, table: state.Table(table)}
@@ -176,40 +178,6 @@ func (s *Store) appendToBuffer(table state.Table, key, value []byte) (offset uin
 	return offset
 }
 
-// putRow overwrites a row that is already in the active buffer, so a checkpoint sorts each hot row once.
-func (s *Store) putRow(key, value []byte) {
-	hash, buffer := hashKey(key), &s.active[state.Rows]
-	buffer.hashed.reserveSlots(1)
-	slot := buffer.hashed.findKey(hash, buffer.data, key)
-	if *slot == 0 {
-		buffer.hashed.setSlot(slot, hash, s.appendToBuffer(state.Rows, key, value))
-	} else {
-		copy(buffer.data.getValue(slot.getValue()), value)
-	}
-	s.rows.put(hash, buffer.data.getKey(slot.getValue()), buffer.data.getValue(slot.getValue()))
-}
-
-// PrefetchRows implements state.Store.
-func (s *Store) PrefetchRows(readKeys, writtenKeys [][]byte) {
-	buffer := &s.active[state.Rows]
-	s.hashes = s.hashes[:0]
-	for _, keys := range [...][][]byte{readKeys, writtenKeys} {
-		for _, key := range keys {
-			s.hashes = append(s.hashes, hashKey(key))
-		}
-	}
-	for i, hash := range s.hashes {
-		if s.rows.prefetchSlot(hash); i >= len(readKeys) {
-			buffer.hashed.prefetchSlot(hash)
-		}
-	}
-	for i, hash := range s.hashes {
-		if s.rows.prefetchRecord(hash); i >= len(readKeys) {
-			buffer.prefetchHashed(hash)
-		}
-	}
-}
-
 // Get implements state.Store.
 func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) {
 	if table == state.Rows {
@@ -222,26 +190,6 @@ func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) 
 		}
 	}
 	return s.cursors[table].get(pebbleKey)
-}
-
-func (s *Store) getRow(key []byte) (value []byte, isFound bool) {
-	hash := hashKey(key)
-	if value, isFound = s.rows.find(hash, key); isFound || s.rows.hasAllRows() {
-		return value, isFound
-	}
-	pebbleKey := s.startRead(state.Rows, key)
-	key = pebbleKey[1:]
-	if value, isFound = s.active[state.Rows].getHashed(hash, key); !isFound {
-		value, isFound = s.frozen[state.Rows].getHashed(hash, key)
-	}
-	if !isFound {
-		value, isFound = s.cursors[state.Rows].get(pebbleKey)
-	}
-	if isFound {
-		s.rows.put(hash, key, value)
-	}
-	s.adoptPreloadedRows()
-	return value, isFound
 }
 
 // Scan implements state.Store.
@@ -260,6 +208,7 @@ func (s *Store) ScanHash(table state.Table, start []byte, visit func(key []byte)
 	start = pebbleKey[1:]
 	active, frozen, stored := &s.active[table], &s.frozen[table], &s.cursors[table]
 	stored.isValid = false
+	active.hashed.prefetchSlot(mixIndexHash(getIndexHash(start)))
 	if s.database.filters[table].current.Load().mayContain(getIndexHash(start)) {
 		stored.seek(pebbleKey, true)
 	}
