@@ -54,7 +54,7 @@ func newFailover(seed uint64, placement *cluster.Config) *failover {
 	f := &failover{longestWaits: map[string]time.Duration{}, simulation: &simulation{
 		random: random, trace: getTraceWriter(), counters: Counters{}, layout: layout.New(placement.Layout.Groups, 0),
 		config: config{
-			retainedLogBytes: 8 << 20, segmentBytes: 64 << 10, checkpointLogBytes: 8 << 20, checkpointInterval: time.Minute,
+			retainedLogBytes: 8 << 20, segmentBytes: 64 << 10, checkpointLogBytes: 8 << 20, checkpointInterval: time.Minute, gatewayTimeout: gateway.DefaultTimeout,
 			linkDelay: 200 * time.Microsecond, actorDelay: drawElement(random, 50*time.Microsecond, 500*time.Microsecond),
 			syncDelay: drawElement(random, time.Millisecond, 4*time.Millisecond, 10*time.Millisecond),
 		},
@@ -132,7 +132,7 @@ func (f *failover) stallHealthyNodes() {
 func (f *failover) run() {
 	f.createRows()
 	leader := f.getLeader(drawElement(f.random, f.layout.Groups...).ID)
-	scope, faultName := drawElement(f.random, "leader", "zone"), drawElement(f.random, "kill", "reboot", "pause", "isolate")
+	scope, faultName := drawElement(f.random, "leader", "zone"), drawElement(f.random, "kill", "reboot", "pause", "isolate", "cut-input", "cut-output", "stall-disk")
 	if f.victims = []*node{leader}; scope == "zone" {
 		zone := drawElement(f.random, f.zones[leader.id], drawElement(f.random, f.zones...))
 		f.victims = slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return f.zones[n.id] != zone })
@@ -155,6 +155,12 @@ func (f *failover) run() {
 			n.blockActors(duration)
 		case "isolate":
 			f.splitNetwork([]*node{n}, f.listOtherNodes(f.victims), duration)
+		case "cut-input":
+			f.cutLinks(f.listOtherNodes(f.victims), []*node{n}, duration)
+		case "cut-output":
+			f.cutLinks([]*node{n}, f.listOtherNodes(f.victims), duration)
+		case "stall-disk":
+			n.blockActors(duration, message.LogPort)
 		default:
 			n.stopProcess(faultName == "reboot")
 			f.schedule(duration, n.startProcess)
@@ -207,6 +213,6 @@ func TestFailoverKeepsLatency(t *testing.T) {
 	workers.Wait()
 	for _, phase := range slices.Sorted(maps.Keys(waitsByPhase)) {
 		waits := slices.Sorted(slices.Values(waitsByPhase[phase]))
-		t.Logf("%-14s %6d runs, longest wait: median %v, p99 %v, maximum %v", phase, len(waits), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+		t.Logf("%-17s %6d runs, longest wait: median %v, p99 %v, maximum %v", phase, len(waits), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
 	}
 }
