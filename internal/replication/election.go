@@ -27,6 +27,9 @@ const (
 	// diskStallTicks and applyStallTicks are the stalls after which a leader hands over to a follower.
 	diskStallTicks  = 6
 	applyStallTicks = 40
+	// longDiskStallTicks is the stall after which it does so although its followers cannot commit. Another leader may
+	// reach more of them, or have the disk space to send a snapshot.
+	longDiskStallTicks = 80
 	// replicaProbeTicks spaces a leader's probes. A blocked Replica proposes nothing, so its backlog can stay empty.
 	replicaProbeTicks = 8
 	// rebalanceTicks is the time for which the preferred leader must be a healthy follower before it takes over.
@@ -220,7 +223,8 @@ func (g *raftGroup) tickLeader(status raft.BasicStatus) {
 		g.postToReplica(replicaProbe{})
 	}
 	// If followers have committed what this node cannot write, its own disk is at fault, not the load.
-	isDiskStalled := g.host.countStalledTicks() >= diskStallTicks && status.GetCommit() > g.deliveredIndex
+	stalledTicks := g.host.countStalledTicks()
+	isDiskStalled := (stalledTicks >= diskStallTicks && status.GetCommit() > g.deliveredIndex) || stalledTicks >= longDiskStallTicks
 	if status.LeadTransferee == raft.None && (g.host.isDraining || isDiskStalled || g.isApplyStalled()) {
 		g.transferLeadership()
 	}

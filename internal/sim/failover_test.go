@@ -216,3 +216,18 @@ func TestFailoverKeepsLatency(t *testing.T) {
 		t.Logf("%-17s %6d runs, longest wait: median %v, p99 %v, maximum %v", phase, len(waits), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
 	}
 }
+
+// Three healthy members reach each other, but the leader hears from only two of them, which cannot commit without its disk.
+func TestLeaderWithFullDiskAndTwoFollowersHandsOver(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.listMembers(orderGroup)
+		members[4].stopProcess(false)
+		s.splitNetwork(members[:1], members[3:], forever)
+		members[0].fillDisk(forever)
+		checkout := s.newCheckout("key", 1)
+		s.history.gateways = []*node{s.client}
+		s.sendUntilAnswered(checkout)
+		s.awaitOutcome(checkout, schema.OK)
+		s.requireSold(1)
+	})
+}
