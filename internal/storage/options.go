@@ -23,14 +23,19 @@ const (
 )
 
 // budget is one store's share of the node's memory, in bytes.
-type budget struct{ bufferSize, rowCacheSize, filterSize int }
+type budget struct {
+	bufferSize, rowCacheSize, filterSize int
+	// lastRoundSize is the size of a snapshot's round that needs no further one.
+	lastRoundSize int64
+}
 
 func newBudget(groupCount int) budget {
 	groupCount = max(groupCount, 1)
 	return budget{
-		bufferSize:   min(112<<20/groupCount, 48<<20),
-		rowCacheSize: 1024 << 20 / groupCount,
-		filterSize:   160 << 20 / groupCount,
+		bufferSize:    min(112<<20/groupCount, 48<<20),
+		rowCacheSize:  1024 << 20 / groupCount,
+		filterSize:    160 << 20 / groupCount,
+		lastRoundSize: 64 << 20,
 	}
 }
 

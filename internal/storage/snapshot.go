@@ -26,6 +26,7 @@ var (
 	snapshotFilePattern = regexp.MustCompile(`^(\d+\.(sst|log)|MANIFEST-\d+|OPTIONS-\d+|marker\.[a-z-]+\.\d+\.[A-Z0-9-]+)$`)
 )
 
+// snapshotHeader starts each round. One with a FileCount of 0 ends the stream.
 type snapshotHeader struct {
 	Magic              [8]byte
 	Version, FileCount uint32
@@ -36,6 +37,13 @@ type snapshotFileHeader struct {
 	NameSize uint8
 	Size     int64
 }
+
+const (
+	// unchangedFileSize marks an sstable whose contents an earlier round had.
+	unchangedFileSize = -1
+	// maxSnapshotRoundCount ends a transfer that is slower than the store's writes.
+	maxSnapshotRoundCount = 16
+)
 
 // stagedSnapshot is a complete, synced database in the store's directory.
 type stagedSnapshot struct {
@@ -68,35 +76,67 @@ func (s *Store) useDatabase(use func(db *database) error) error {
 	return use(s.database)
 }
 
-// WriteSnapshot streams the last durable checkpoint. Any goroutine may call it.
-func (s *Store) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	path := s.newTransferPath("outgoing")
-	defer s.removeTree(path)
+// snapshotWriter is the state of one transfer.
+type snapshotWriter struct {
+	*bufio.Writer
+	store      *Store
+	source     *database
+	sentTables map[string]bool
+	sentSize   int64
+}
+
+// WriteSnapshot streams a durable checkpoint that is recent when the stream ends. Any goroutine may call it.
+//
+// The receiver continues from the leader's log, which a long transfer outlasts. So each round sends the latest checkpoint
+// without the sstables that earlier rounds had, until a round is short.
+func (s *Store) WriteSnapshot(ctx context.Context, destination io.Writer) error {
+	w := &snapshotWriter{Writer: bufio.NewWriterSize(contextWriter{ctx, destination}, writeBufferSize), store: s, sentTables: map[string]bool{}}
+	for range maxSnapshotRoundCount {
+		w.sentSize = 0
+		if err := w.writeRound(ctx); err != nil {
+			return err
+		}
+		if w.sentSize <= s.directory.budget.lastRoundSize {
+			break
+		}
+	}
+	return errors.Join(w.writeHeader(0), w.Flush())
+}
+
+func (w *snapshotWriter) writeHeader(fileCount int) error {
+	return binary.Write(w, binary.BigEndian, snapshotHeader{snapshotMagic, formatVersion, uint32(fileCount)})
+}
+
+func (w *snapshotWriter) writeRound(ctx context.Context) error {
+	path := w.store.newTransferPath("outgoing")
+	defer w.store.removeTree(path)
 	// The hard links outlive compactions, InstallSnapshot and Close.
-	var source *database
-	if err := s.useDatabase(func(db *database) error { source = db; return db.pebble.Checkpoint(path) }); err != nil {
+	err := w.store.useDatabase(func(db *database) error {
+		if db != w.source { // The names of sstables are unique only within one database.
+			w.source = db
+			clear(w.sentTables)
+		}
+		return db.pebble.Checkpoint(path)
+	})
+	if errors.Is(err, errClosed) && w.source != nil {
+		return nil // The previous round is a complete snapshot.
+	}
+	if err != nil {
 		return fmt.Errorf("link the snapshot's files: %w", err)
 	}
-	names, err := s.directory.fileSystem.List(path)
+	names, err := w.store.directory.fileSystem.List(path)
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriterSize(contextWriter{ctx, w}, writeBufferSize)
-	if err := binary.Write(writer, binary.BigEndian, snapshotHeader{snapshotMagic, formatVersion, uint32(len(names))}); err != nil {
+	if err := w.writeHeader(len(names)); err != nil {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, tableSuffix) {
-			err = source.validateTable(ctx, filepath.Join(path, name))
-		}
-		if err == nil {
-			err = s.writeSnapshotFile(writer, filepath.Join(path, name))
-		}
-		if err != nil {
+		if err := w.writeFile(ctx, filepath.Join(path, name)); err != nil {
 			return fmt.Errorf("send snapshot file %s: %w", name, err)
 		}
 	}
-	return writer.Flush()
+	return w.Flush()
 }
 
 // validateTable keeps a corrupt block from spreading to another replica.
@@ -121,8 +161,18 @@ func (d *database) validateTable(ctx context.Context, path string) error {
 	return err
 }
 
-func (s *Store) writeSnapshotFile(writer io.Writer, path string) error {
-	file, err := s.directory.fileSystem.Open(path)
+func (w *snapshotWriter) writeFile(ctx context.Context, path string) error {
+	name := filepath.Base(path)
+	if w.sentTables[name] {
+		return w.writeContents(name, unchangedFileSize, nil)
+	}
+	if strings.HasSuffix(name, tableSuffix) {
+		if err := w.source.validateTable(ctx, path); err != nil {
+			return err
+		}
+		w.sentTables[name] = true
+	}
+	file, err := w.store.directory.fileSystem.Open(path)
 	if err != nil {
 		return err
 	}
@@ -131,15 +181,19 @@ func (s *Store) writeSnapshotFile(writer io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
-	name, checksum := filepath.Base(path), crc32.New(castagnoli)
-	if err := binary.Write(writer, binary.BigEndian, snapshotFileHeader{uint8(len(name)), info.Size()}); err != nil {
+	w.sentSize += info.Size()
+	return w.writeContents(name, info.Size(), file)
+}
+
+func (w *snapshotWriter) writeContents(name string, size int64, file io.Reader) error {
+	if err := binary.Write(w, binary.BigEndian, snapshotFileHeader{uint8(len(name)), size}); err != nil {
 		return err
 	}
-	contents := io.MultiReader(strings.NewReader(name), file)
-	if _, err := io.CopyN(io.MultiWriter(writer, checksum), contents, int64(len(name))+info.Size()); err != nil {
+	contents, checksum := io.MultiReader(strings.NewReader(name), file), crc32.New(castagnoli)
+	if _, err := io.CopyN(io.MultiWriter(w, checksum), contents, int64(len(name))+max(size, 0)); err != nil {
 		return err
 	}
-	return binary.Write(writer, binary.BigEndian, checksum.Sum32())
+	return binary.Write(w, binary.BigEndian, checksum.Sum32())
 }
 
 type contextWriter struct {
@@ -177,48 +231,75 @@ func (s *Store) ReadSnapshot(r io.Reader) (state.Snapshot, error) {
 }
 
 func (s *Store) readSnapshotFiles(reader io.Reader, path string) error {
-	var header snapshotHeader
-	if err := binary.Read(reader, binary.BigEndian, &header); err != nil {
-		return err
-	}
-	if header.Magic != snapshotMagic || header.Version != formatVersion {
-		return fmt.Errorf("magic %q and version %d, expected %q and %d", header.Magic[:], header.Version, snapshotMagic[:], formatVersion)
-	}
-	if err := s.useDatabase(func(*database) error { return s.directory.fileSystem.MkdirAll(path, 0o700) }); err != nil {
-		return err
-	}
-	for range header.FileCount {
-		if err := s.readSnapshotFile(reader, path); err != nil {
+	for {
+		var header snapshotHeader
+		if err := binary.Read(reader, binary.BigEndian, &header); err != nil {
+			return err
+		}
+		if header.Magic != snapshotMagic || header.Version != formatVersion {
+			return fmt.Errorf("magic %q and version %d, expected %q and %d", header.Magic[:], header.Version, snapshotMagic[:], formatVersion)
+		}
+		if header.FileCount == 0 {
+			return syncDirectory(s.directory.fileSystem, path)
+		}
+		if err := s.readSnapshotRound(reader, path, header.FileCount); err != nil {
 			return err
 		}
 	}
-	return syncDirectory(s.directory.fileSystem, path)
 }
 
-func (s *Store) readSnapshotFile(reader io.Reader, directory string) error {
+// readSnapshotRound leaves exactly the round's files in path.
+func (s *Store) readSnapshotRound(reader io.Reader, path string, fileCount uint32) error {
+	fileSystem := s.directory.fileSystem
+	if err := s.useDatabase(func(*database) error { return fileSystem.MkdirAll(path, 0o700) }); err != nil {
+		return err
+	}
+	isListed := map[string]bool{}
+	for range fileCount {
+		name, err := s.readSnapshotFile(reader, path)
+		if err != nil {
+			return err
+		}
+		isListed[name] = true
+	}
+	names, err := fileSystem.List(path)
+	for _, name := range names {
+		if err == nil && !isListed[name] {
+			err = fileSystem.Remove(filepath.Join(path, name))
+		}
+	}
+	return err
+}
+
+func (s *Store) readSnapshotFile(reader io.Reader, directory string) (fileName string, err error) {
 	var header snapshotFileHeader
 	if err := binary.Read(reader, binary.BigEndian, &header); err != nil {
-		return err
+		return "", err
 	}
 	checksum := crc32.New(castagnoli)
 	checkedReader, name := io.TeeReader(reader, checksum), make([]byte, header.NameSize)
 	if _, err := io.ReadFull(checkedReader, name); err != nil {
-		return err
+		return "", err
 	}
-	if !snapshotFilePattern.Match(name) || header.Size < 0 {
-		return fmt.Errorf("invalid file name %q or size %d", name, header.Size)
+	if !snapshotFilePattern.Match(name) || header.Size < unchangedFileSize {
+		return "", fmt.Errorf("invalid file name %q or size %d", name, header.Size)
 	}
-	if err := writeFile(s.directory.fileSystem, filepath.Join(directory, string(name)), io.LimitReader(checkedReader, header.Size)); err != nil {
-		return err
+	if path := filepath.Join(directory, string(name)); header.Size == unchangedFileSize {
+		_, err = s.directory.fileSystem.Stat(path)
+	} else {
+		err = writeFile(s.directory.fileSystem, path, io.LimitReader(checkedReader, header.Size))
+	}
+	if err != nil {
+		return "", err
 	}
 	var expected uint32
 	if err := binary.Read(reader, binary.BigEndian, &expected); err != nil {
-		return err
+		return "", err
 	}
 	if checksum.Sum32() != expected {
-		return fmt.Errorf("file %s has checksum %08x, expected %08x", name, checksum.Sum32(), expected)
+		return "", fmt.Errorf("file %s has checksum %08x, expected %08x", name, checksum.Sum32(), expected)
 	}
-	return nil
+	return string(name), nil
 }
 
 // InstallSnapshot implements state.Store. The commit point is the rename of the staged database to the next generation.

@@ -29,7 +29,7 @@ func openTestDirectory(t testing.TB, fileSystem vfs.FS, options Options) *Direct
 	requireNoError(t, fileSystem.MkdirAll(options.Directory, 0o700))
 	directory, err := openLockedDirectory(options, fileSystem, io.NopCloser(nil))
 	requireNoError(t, err)
-	directory.budget.rowCacheSize = 8 << 10
+	directory.budget.rowCacheSize, directory.budget.lastRoundSize = 8<<10, 32<<10
 	t.Cleanup(func() { requireNoError(t, directory.Close()) })
 	return directory
 }
