@@ -169,9 +169,13 @@ func BenchmarkOrderLeader(b *testing.B) {
 
 func BenchmarkPaymentReplica(b *testing.B) {
 	// The store has half of the node's budget, so the node has twice as many accounts.
-	for _, accountCount := range []int{benchmarkAccountCount / 2, 5 * benchmarkAccountCount} {
-		b.Run(fmt.Sprint(accountCount), func(b *testing.B) {
-			store := openBenchmarkStore(b, b.TempDir())
+	for _, c := range []struct {
+		name                    string
+		accountCount, cacheSize int
+	}{{"small", 1_500_000, 512 << 20}, {"large", 15_000_000, 512 << 20}, {"uncached", 15_000_000, 32 << 20}} {
+		b.Run(c.name, func(b *testing.B) {
+			store, accountCount := openBenchmarkStore(b, b.TempDir()), c.accountCount
+			store.rows.maxSize = c.cacheSize
 			w := newCheckoutWorkload(store)
 			if b.N == 1 {
 				return
