@@ -13,7 +13,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/jsonscan"
 )
 
-const maxBatchBytes = 1 << 20
+const (
+	maxBatchBytes = 1 << 20
+	// Each batch in flight needs a connection, so a stall would cause a TLS handshake per Config.BatchDelay. The delay
+	// doubles with every batchesPerDelay batches in flight, up to maxStretchedDelay.
+	batchesPerDelay   = 24
+	maxStretchedDelay = 32 * time.Millisecond
+)
 
 var (
 	batchPath          = []byte("/v1/checkouts/batch")
@@ -55,10 +61,14 @@ func (n *node) enqueue(s *Submission) {
 		}
 		go n.deliverBatch(q.takeItems())
 	case q.timer == nil:
-		q.timer = time.AfterFunc(config.BatchDelay, n.flushQueue)
+		q.timer = time.AfterFunc(q.getDelay(config.BatchDelay), n.flushQueue)
 	case len(q.items) == 1:
-		q.timer.Reset(config.BatchDelay)
+		q.timer.Reset(q.getDelay(config.BatchDelay))
 	}
+}
+
+func (q *batchQueue) getDelay(batchDelay time.Duration) time.Duration {
+	return max(batchDelay, min(batchDelay<<min(len(q.inFlight)/batchesPerDelay, 8), maxStretchedDelay))
 }
 
 func (q *batchQueue) takeItems() []*Submission {
@@ -90,7 +100,13 @@ func (n *node) deliverBatch(items []*Submission) {
 	}
 	for attemptCount, group := range retriesByAttemptCount {
 		go func() {
-			_ = c.sleep(context.Background(), getBackoff(attemptCount, isShed)) // The next attempt reports a cancellation.
+			// The next attempt reports a cancellation of either sleep.
+			if isShed {
+				_ = c.sleep(context.Background(), n.budget.getBackoff(attemptCount))
+				n.retryShed(group)
+				return
+			}
+			_ = c.sleep(context.Background(), getBackoff(attemptCount, false))
 			for _, s := range group {
 				c.route(s.hash, n).enqueue(s)
 			}
@@ -139,13 +155,18 @@ func (q *batchQueue) cancelBatches() {
 func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submission) (retries []*Submission, isShed bool) {
 	buffers := batchBufferPool.Get().(*batchBuffers) //nolint:errcheck // The pool holds one type.
 	batchErr := c.exchangeBatch(ctx, target, items, buffers)
-	now := time.Now()
+	now, credit := time.Now(), 0.0
 	for i, s := range items {
 		s.attemptCount++
 		cause := batchErr
 		if cause == nil {
 			reply := &buffers.replies[i]
 			if !isRetryable(reply.StatusCode) && (!s.mayHaveExecuted || settlesWrite(reply.StatusCode, reply.Body)) {
+				if s.attemptCount == 1 {
+					credit += firstAttemptCredit
+				} else {
+					credit += retryCredit
+				}
 				s.finish(*reply)
 				continue
 			}
@@ -172,6 +193,9 @@ func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submissio
 		s.finish(Reply{Err: &UnknownOutcomeError{Cause: cause}})
 	}
 	batchBufferPool.Put(buffers)
+	if credit > 0 {
+		target.budget.addCredit(now, credit)
+	}
 	return retries, isShed
 }
 

@@ -248,3 +248,46 @@ func TestBatchLeavesPausedLeaderOf200Groups(t *testing.T) {
 	}
 	checkouts.Wait()
 }
+
+// The server sheds everything until the whole backlog has arrived, and then answers everything.
+func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
+	const checkoutCount = 5000
+	var shedCount atomic.Int64
+	var isShedding atomic.Bool
+	isShedding.Store(true)
+	url := startServer(t, answerCheckouts(func(string) (int, string) {
+		if isShedding.Load() {
+			shedCount.Add(1)
+			return 429, formatProblem("overloaded")
+		}
+		return 201, orderBody
+	}))
+	c := newClient(t, client.Config{Endpoints: []string{url}, BatchSize: 1000, AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
+	var answers sync.WaitGroup
+	var retriedTwiceCount atomic.Int64
+	startedAt := time.Now()
+	for i := range checkoutCount {
+		answers.Add(1)
+		c.Submit(&client.Submission{Request: newCheckout(fmt.Sprint(i)), OnReply: func(reply client.Reply) {
+			if reply.StatusCode != 201 {
+				t.Errorf("checkout %d got the reply %+v", i, reply)
+			}
+			if reply.AttemptCount > 2 && i >= checkoutCount-100 {
+				retriedTwiceCount.Add(1)
+			}
+			answers.Done()
+		}})
+	}
+	for shedCount.Load() < checkoutCount+500 {
+		time.Sleep(time.Millisecond)
+	}
+	isShedding.Store(false)
+	// Without answers, the budget is 1,600 retries per second.
+	if retryCount, limit := shedCount.Load()-checkoutCount, 100+int64(1600*time.Since(startedAt).Seconds()); retryCount > limit {
+		t.Errorf("%d retries were shed, expected at most %d", retryCount, limit)
+	}
+	answers.Wait()
+	if count := retriedTwiceCount.Load(); count > 0 {
+		t.Errorf("%d of the 100 newest checkouts were retried while older ones waited", count)
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 const (
 	probeInterval    = 250 * time.Millisecond
+	silenceTimeout   = 200 * time.Millisecond
 	maxResponseBytes = 1 << 30
 )
 
@@ -36,6 +37,7 @@ type node struct {
 	answeredAt atomic.Int64
 	pool       connectionPool
 	queue      batchQueue
+	budget     retryBudget
 	_          cpu.CacheLinePad
 }
 
@@ -49,7 +51,7 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 	}
 	conn, err := getConnection(ctx, deadline)
 	if err != nil {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !n.isOnlySlow() {
 			n.avoid()
 		}
 		return fmt.Errorf("%s: %w: %w", n.url, errNotSent, err)
@@ -71,11 +73,21 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 		err = context.Cause(ctx)
 	case conn.isReused && time.Now().Before(deadline):
 		n.closeIdleConnections()
-	default:
+	case !n.isOnlySlow():
 		n.avoid()
 	}
 	return fmt.Errorf("%s: %w", n.url, err)
 }
+
+// isSilent reports whether the node has answered nothing for silenceTimeout.
+func (n *node) isSilent() bool {
+	answeredAt := time.Duration(n.answeredAt.Load())
+	return answeredAt == 0 || n.client.getAge()-answeredAt > silenceTimeout
+}
+
+// isOnlySlow reports whether a node of a large cluster still answers other requests. One that timed out was then waiting
+// for a participant, and moving all of the node's traffic to another member would add handshakes and a hop.
+func (n *node) isOnlySlow() bool { return n.client.isScaledOut() && !n.isSilent() }
 
 // roundTrip returns isIntact false if a cancellation may have changed the connection's deadline.
 func (c *connection) roundTrip(ctx context.Context, headers string, r *request, deadline time.Time, response *fasthttp.Response) (isIntact bool, err error) {

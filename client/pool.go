@@ -15,8 +15,8 @@ import (
 // and so cause more dials (journal/load-generator.md).
 const (
 	maxConcurrentDials = 8
-	// In a large cluster, all clients' dials would overload a node that has just stalled. One that has not answered for
-	// silentDialInterval gets one dial in that time.
+	// In a large cluster, all clients' dials would overload a node that has just stalled. A silent one gets one dial
+	// per silentDialInterval.
 	silentDialInterval = 200 * time.Millisecond
 	evictionInterval   = 10 * time.Millisecond
 )
@@ -99,8 +99,7 @@ func (n *node) startDial() {
 	if p.dialCount >= min(len(p.waiters), maxConcurrentDials) {
 		return
 	}
-	if table := c.routes.Load(); table != nil && table.isScaledOut && p.openCount > 0 &&
-		time.Since(p.lastDial) < silentDialInterval && c.getAge()-time.Duration(n.answeredAt.Load()) > silentDialInterval {
+	if c.isScaledOut() && p.openCount > 0 && time.Since(p.lastDial) < silentDialInterval && n.isSilent() {
 		return
 	}
 	p.lastDial = time.Now()

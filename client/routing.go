@@ -20,6 +20,8 @@ const (
 	maintenanceInterval = 25 * time.Millisecond
 	maxRefreshesPerTick = 8
 	ticksPerRefresh     = 20
+	// A large cluster's clients use more groups, whose leaders also move without a failure.
+	scaledOutTicksPerRefresh = 4
 	// A group that stays suspect for longer than fastRefreshTicks is overloaded or down, and is polled slowly.
 	fastRefreshTicks = 20
 	// maxSingleSetNodeCount is the size of a cluster with one replica set per database.
@@ -45,11 +47,15 @@ type routeTable struct {
 	isScaledOut bool
 	groups      []*replicaGroup
 	byName      map[string]*replicaGroup
+	// refreshIndex belongs to maintainRoutes.
+	refreshIndex int
 }
 
 type replicaGroup struct {
 	members []*node
 	leader  atomic.Pointer[node]
+	// isUsed is set by a request, and cleared by the group's periodic refresh.
+	isUsed atomic.Bool
 	// isReadThroughFollowers marks a large cluster's inventory groups, whose followers combine the reads of popular SKUs.
 	isReadThroughFollowers bool
 	// suspectTicks belongs to maintainRoutes.
@@ -67,14 +73,36 @@ func (c *Client) route(hash uint32, failed *node) *node {
 // findReadGroup returns the group whose members get a point read, or nil if any endpoint does. A small cluster's nodes
 // forward reads in batches, but in a large one each would cost a round trip, and every node would connect to every leader.
 func (c *Client) findReadGroup(kind groupKind, hash uint32) *replicaGroup {
-	if table := c.routes.Load(); table != nil && table.isScaledOut {
-		return table.findGroup(kind, hash)
+	if c.isScaledOut() {
+		return c.routes.Load().findGroup(kind, hash)
 	}
 	return nil
 }
 
+func (c *Client) isScaledOut() bool {
+	table := c.routes.Load()
+	return table != nil && table.isScaledOut
+}
+
 func (t *routeTable) findGroup(kind groupKind, hash uint32) *replicaGroup {
-	return t.slots[kind][hash%uint32(len(t.slots[kind]))]
+	group := t.slots[kind][hash%uint32(len(t.slots[kind]))]
+	if !group.isUsed.Load() {
+		group.isUsed.Store(true)
+	}
+	return group
+}
+
+// selectPeriodicRefresh returns the used group whose turn it is at tick, or nil.
+func (t *routeTable) selectPeriodicRefresh(tick int) *replicaGroup {
+	if tick%ticksPerRefresh != 0 && (!t.isScaledOut || tick%scaledOutTicksPerRefresh != 0) {
+		return nil
+	}
+	for range t.groups {
+		if t.refreshIndex = (t.refreshIndex + 1) % len(t.groups); t.groups[t.refreshIndex].isUsed.Swap(false) {
+			return t.groups[t.refreshIndex]
+		}
+	}
+	return nil
 }
 
 // selectTarget returns the node for an attempt of r. failed is the previous attempt's node.
@@ -99,7 +127,7 @@ func hashOrderID(orderID string) uint32 {
 }
 
 func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
-	if leader := group.leader.Load(); leader != failed && !leader.isAvoided.Load() {
+	if leader := group.leader.Load(); !leader.isAvoided.Load() && (leader != failed || leader.isOnlySlow()) {
 		return leader
 	}
 	// Any member forwards to the leader. Always taking the first keeps the batches large.
@@ -110,7 +138,7 @@ func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
 	}
 	// Members that have answered before are slow rather than unreachable. Sending their load through all other nodes
 	// of a large cluster would spread the overload.
-	if c.routes.Load().isScaledOut && slices.ContainsFunc(group.members, func(n *node) bool { return n.answeredAt.Load() > 0 }) {
+	if c.isScaledOut() && slices.ContainsFunc(group.members, func(n *node) bool { return n.answeredAt.Load() > 0 }) {
 		if leader := group.leader.Load(); leader != failed {
 			return leader
 		}
@@ -119,7 +147,7 @@ func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
 	return c.selectEndpoint(failed)
 }
 
-// maintainRoutes polls one group at a time, and at once those whose leader has failed or stalls.
+// maintainRoutes polls one used group at a time, and at once those whose leader has failed or stalls.
 func (c *Client) maintainRoutes() {
 	for c.routes.Load() == nil {
 		source := c.selectEndpoint(nil)
@@ -132,7 +160,7 @@ func (c *Client) maintainRoutes() {
 	}
 	table := c.routes.Load()
 	for tick := 0; c.sleep(c.lifetime, maintenanceInterval) == nil; tick++ {
-		now := time.Now()
+		now, periodicGroup := time.Now(), table.selectPeriodicRefresh(tick)
 		var sources []*node
 		for i := range table.groups {
 			group := table.groups[(i+tick*maxRefreshesPerTick)%len(table.groups)]
@@ -141,11 +169,7 @@ func (c *Client) maintainRoutes() {
 				group.suspectTicks = 0
 			}
 			isDue := group.suspectTicks > 0 && (group.suspectTicks <= fastRefreshTicks || group.suspectTicks%ticksPerRefresh == 0) ||
-				tick%ticksPerRefresh == 0 && group == table.groups[tick/ticksPerRefresh%len(table.groups)]
-			// Leadership returns to the first member soon after it recovers, and a full round of polls is long in a large cluster.
-			if preferred := group.members[0]; table.isScaledOut && leader != preferred && !preferred.isAvoided.Load() {
-				isDue = isDue || rand.IntN(2*ticksPerRefresh) == 0
-			}
+				group == periodicGroup
 			isCovered := func(source *node) bool { return source != leader && slices.Contains(group.members, source) }
 			if !isDue || len(sources) == maxRefreshesPerTick || slices.ContainsFunc(sources, isCovered) {
 				continue
@@ -233,7 +257,7 @@ func (c *Client) refreshLeaders(table *routeTable, source *node) {
 func (c *Client) watchDeposedLeader(n *node) {
 	isStalled := false
 	for deadline := time.Now().Add(c.config.AttemptTimeout); time.Now().Before(deadline); {
-		if n.queue.hasStalledBatch(time.Now()) || isStalled && n.isAvoided.Load() {
+		if n.queue.hasStalledBatch(time.Now()) && !n.isOnlySlow() || isStalled && n.isAvoided.Load() {
 			isStalled = true
 			n.avoid()
 			n.queue.cancelBatches()
