@@ -16,9 +16,10 @@ const (
 	maxDefaultInventoryGroups = 16
 	// minSetsToDedicate is the number of order replica sets from which inventory groups have sets of their own.
 	minSetsToDedicate = 10
-	// inventoryLeaderWeight is an inventory leader's load on its host, relative to another leader's.
-	inventoryLeaderWeight = 3
 )
+
+// leaderWeights has the relative load of a scaled-out cluster's leaders on their hosts.
+var leaderWeights = map[layout.Kind]int{layout.Inventory: 4, layout.Order: 2, layout.Payment: 1}
 
 type replicaSet [layout.ReplicaCount]layout.NodeID
 
@@ -144,7 +145,7 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 	countsByNode := make([]int, len(nodes))
 	countsByZone := map[databaseZone]int{}
 	getZone := func(id layout.NodeID) databaseZone { return databaseZone{nodes[id].Role, nodes[id].Zone} }
-	// Hosts are compared by load per node. Inventory groups of a scaled-out cluster choose first, as the heaviest.
+	// Hosts are compared by load per node. The heaviest groups choose first.
 	loadsByHost, nodeCountsByHost := map[string]int{}, map[string]int{}
 	for _, node := range nodes {
 		nodeCountsByHost[getHost(node.PeerAddress)]++
@@ -155,8 +156,8 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 	}
 	isScaledOut := layout.New(groups, 0).IsScaledOut()
 	getWeight := func(group *layout.Group) int {
-		if isScaledOut && group.Kind == layout.Inventory {
-			return inventoryLeaderWeight
+		if isScaledOut {
+			return leaderWeights[group.Kind]
 		}
 		return 1
 	}
