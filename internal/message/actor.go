@@ -28,6 +28,7 @@ const (
 	StreamReply
 	// replication
 	Abdication
+	PressureReport
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

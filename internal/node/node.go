@@ -101,6 +101,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for _, d := range n.router.drivers {
 		n.goroutines.Go(func() { d.run(actorContext) })
 	}
+	n.goroutines.Go(func() { n.reportPressure(actorContext) })
 	defer func() {
 		stopActors()
 		n.log.isStalled.Store(false)

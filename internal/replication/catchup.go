@@ -10,8 +10,10 @@ import (
 const (
 	// minPacedLagBytes is how far behind the commit index a follower must be.
 	minPacedLagBytes = 4 << 20
-	// Each tick allows catchUpBytesPerTick plus one and a half times what was committed since the last one.
-	catchUpBytesPerTick = 100 << 10
+	// Each tick allows catchUpBytesPerTick plus five quarters of what was committed since the last one.
+	catchUpBytesPerTick = 64 << 10
+	// minStalledTicks without a commit end the pacing. An overloaded leader has shorter pauses, which a burst would lengthen.
+	minStalledTicks = 6
 )
 
 // catchUp is the state for one follower.
@@ -41,14 +43,18 @@ func (g *raftGroup) delayAcknowledgement(m *pb.Message) bool {
 func (g *raftGroup) tickCatchUp() {
 	committedBytes := g.log.countBytes(min(g.lastTickDeliveredIndex, g.deliveredIndex), g.deliveredIndex)
 	g.lastTickDeliveredIndex = g.deliveredIndex
+	if committedBytes > 0 {
+		g.commitTick = g.host.tickCount
+	}
+	isStalled := g.host.tickCount-g.commitTick >= minStalledTicks
 	for i := range g.peers {
 		c := &g.peers[i].catchUp
-		c.creditBytes = min(c.creditBytes, 0) + catchUpBytesPerTick + committedBytes*3/2
-		for len(c.delayed) > 0 && (c.creditBytes > 0 || committedBytes == 0) {
+		c.creditBytes = min(c.creditBytes, 0) + catchUpBytesPerTick + committedBytes*5/4
+		for len(c.delayed) > 0 && (c.creditBytes > 0 || isStalled) {
 			m := c.delayed[0]
 			c.delayed[0], c.delayed = nil, c.delayed[1:]
 			if m.GetIndex() > c.releasedIndex {
-				if committedBytes > 0 {
+				if !isStalled {
 					c.creditBytes -= g.log.countBytes(c.releasedIndex, m.GetIndex())
 				}
 				c.releasedIndex = m.GetIndex()

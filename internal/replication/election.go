@@ -86,6 +86,8 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
 		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
 			return false
 		}
+	case pb.MsgTransferLeader:
+		return g.getHandoverGain(int(m.GetFrom())-1) >= -maxReturnLoss
 	case pb.MsgTimeoutNow:
 		return !g.host.isDraining
 	}
@@ -254,13 +256,16 @@ func (g *raftGroup) transferLeadership() {
 	}
 }
 
+func (g *raftGroup) isFitToLead() bool {
+	return g.recovery == nil && !g.host.isDraining && g.host.countStalledTicks() < diskStallTicks && !g.isApplyStalled() &&
+		g.election.leaderCommit <= g.replica.GetAppliedIndex()+maxRebalanceLagEntries
+}
+
 // requestLeadership returns a group to its preferred leader, which keeps leaders balanced after failures.
 // The backoff limits the harm of a node that looks healthy as a follower and fails as a leader.
 func (g *raftGroup) requestLeadership() {
 	e := &g.election
-	isHealthy := g.recovery == nil && !g.host.isDraining && g.host.countStalledTicks() < diskStallTicks && !g.isApplyStalled() &&
-		g.election.leaderCommit <= g.replica.GetAppliedIndex()+maxRebalanceLagEntries
-	if e.healthyTicks++; !isHealthy {
+	if e.healthyTicks++; !g.isFitToLead() {
 		e.healthyTicks = 0
 	}
 	requiredTicks := rebalanceTicks << min(e.rebalanceCount, maxRebalanceBackoffShift)

@@ -45,6 +45,7 @@ type raftGroup struct {
 	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
 	deliveredIndex         uint64
 	lastTickDeliveredIndex uint64
+	commitTick             int
 	committed              []wal.Entry
 	proposals              []proposal
 	peers                  [layout.ReplicaCount]peer
@@ -62,6 +63,7 @@ type peer struct {
 	// heardTick is when its last Raft message arrived, or when this replica was elected.
 	heardTick int
 	catchUp   catchUp
+	pressure  pressureReport
 	fence     fence
 	// campaignID is that of the member's last vote request.
 	campaignID uint64
@@ -337,6 +339,7 @@ func (g *raftGroup) tick() {
 	g.tickRecovery()
 	if g.host.IsScaledOut {
 		g.tickCatchUp()
+		g.tickHandover()
 	}
 	if g.node != nil {
 		g.tickElection()

@@ -40,6 +40,8 @@ type Host struct {
 	isDraining  bool
 	pacer       *pacing.Pacer
 	submittedAt time.Time
+	// pressurePercent is that of the last Pressure.
+	pressurePercent int
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []wal.Record
@@ -105,6 +107,8 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		for _, g := range h.groups {
 			g.transferLeadership()
 		}
+	case Pressure:
+		h.pressurePercent = event.Percent
 	case message.PeerDown:
 		for _, g := range h.groups {
 			g.handlePeerDown(event.Node)
@@ -134,6 +138,8 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 		}
 	case message.Abdication:
 		g.receiveAbdication(member, &reader)
+	case message.PressureReport:
+		g.receivePressureReport(member, &reader)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:
