@@ -94,19 +94,22 @@ func (n *node) deliverBatch(items []*Submission) {
 	if len(retries) == 0 {
 		return
 	}
-	retriesByAttemptCount := map[int][]*Submission{}
-	for _, s := range retries {
-		retriesByAttemptCount[s.attemptCount] = append(retriesByAttemptCount[s.attemptCount], s)
+	type retryClass struct {
+		budget       *retryBudget
+		attemptCount int
 	}
-	for attemptCount, group := range retriesByAttemptCount {
+	retriesByClass := map[retryClass][]*Submission{}
+	for _, s := range retries {
+		class := retryClass{c.findBudget(s), s.attemptCount}
+		retriesByClass[class] = append(retriesByClass[class], s)
+	}
+	for class, group := range retriesByClass {
 		go func() {
-			// The next attempt reports a cancellation of either sleep.
 			if isShed {
-				_ = c.sleep(context.Background(), n.budget.getBackoff(attemptCount))
-				n.retryShed(group)
+				class.budget.retryShed(c, group)
 				return
 			}
-			_ = c.sleep(context.Background(), getBackoff(attemptCount, false))
+			_ = c.sleep(context.Background(), getBackoff(class.attemptCount, false)) // The next attempt reports a cancellation.
 			for _, s := range group {
 				c.route(s.hash, n).enqueue(s)
 			}
@@ -155,18 +158,14 @@ func (q *batchQueue) cancelBatches() {
 func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submission) (retries []*Submission, isShed bool) {
 	buffers := batchBufferPool.Get().(*batchBuffers) //nolint:errcheck // The pool holds one type.
 	batchErr := c.exchangeBatch(ctx, target, items, buffers)
-	now, credit := time.Now(), 0.0
+	now := time.Now()
 	for i, s := range items {
 		s.attemptCount++
 		cause := batchErr
 		if cause == nil {
 			reply := &buffers.replies[i]
 			if !isRetryable(reply.StatusCode) && (!s.mayHaveExecuted || settlesWrite(reply.StatusCode, reply.Body)) {
-				if s.attemptCount == 1 {
-					credit += firstAttemptCredit
-				} else {
-					credit += retryCredit
-				}
+				c.findBudget(s).countAnswer(now, s)
 				s.finish(*reply)
 				continue
 			}
@@ -193,9 +192,6 @@ func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submissio
 		s.finish(Reply{Err: &UnknownOutcomeError{Cause: cause}})
 	}
 	batchBufferPool.Put(buffers)
-	if credit > 0 {
-		target.budget.addCredit(now, credit)
-	}
 	return retries, isShed
 }
 

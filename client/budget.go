@@ -2,16 +2,18 @@ package client
 
 import (
 	"container/heap"
+	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Backoff alone does not bound the retries of a client with thousands of shed checkouts, and it makes the oldest wait
-// longest. A node's shed checkouts are therefore retried oldest first, at a rate that its answers set (journal/scaling.md).
+// longest. A group's shed checkouts are therefore retried oldest first, at a rate that its answers set (journal/scaling.md).
 const (
 	// An answer to a first attempt allows a quarter of a retry. An answer to a retry allows a whole one, so that a backlog
 	// also drains without new checkouts.
-	firstAttemptCredit, retryCredit = 0.25, 1
+	firstAttemptCredit, retryCredit = 0.25, 1.0
 	maxRetryCredit                  = 2 * MaxBatchSize
 	// Each releaseInterval adds intervalCredit, whatever the answers.
 	releaseInterval = 10 * time.Millisecond
@@ -20,55 +22,66 @@ const (
 	progressTimeout = 300 * time.Millisecond
 )
 
-// retryBudget holds the checkouts that one node has shed.
+// retryBudget holds the shed checkouts of one order group.
 type retryBudget struct {
+	// isReleasing is set while a goroutine resends waiting. It changes under mutex.
+	isReleasing atomic.Bool
 	mutex       sync.Mutex
 	waiting     oldestFirst
 	credit      float64
-	creditedAt  time.Time
-	isReleasing bool
+	answeredAt  time.Time
 }
 
-func (b *retryBudget) addCredit(now time.Time, credit float64) {
+func (c *Client) findBudget(s *Submission) *retryBudget {
+	if table := c.routes.Load(); table != nil {
+		return &table.findGroup(orderKind, s.hash).budget
+	}
+	return &c.unroutedBudget
+}
+
+// countAnswer precedes the end of s. Without shed checkouts it takes no lock.
+func (b *retryBudget) countAnswer(now time.Time, s *Submission) {
+	credit := retryCredit
+	if s.attemptCount == 1 {
+		if credit = firstAttemptCredit; !b.isReleasing.Load() {
+			return
+		}
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.credit, b.creditedAt = min(b.credit+credit, maxRetryCredit), now
+	b.credit, b.answeredAt = min(b.credit+credit, maxRetryCredit), now
 }
 
-// getBackoff returns the delay before shed checkouts join the queue.
+// retryShed queues items, which have one attempt count, after their backoff. Unless another call is already doing so,
+// it then resends the queue until that is empty.
+func (b *retryBudget) retryShed(c *Client, items []*Submission) {
+	_ = c.sleep(context.Background(), b.getBackoff(items[0].attemptCount)) // The next attempt reports a cancellation.
+	for hasMore := b.addItems(items); hasMore; time.Sleep(releaseInterval) {
+		items, hasMore = b.takeDue(time.Now(), c.lifetime.Err() != nil)
+		for _, s := range items {
+			// Another member would only forward to the same leader.
+			c.route(s.hash, nil).enqueue(s)
+		}
+	}
+}
+
 func (b *retryBudget) getBackoff(attemptCount int) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if time.Since(b.creditedAt) < progressTimeout {
+	if time.Since(b.answeredAt) < progressTimeout {
 		attemptCount = 1
 	}
 	return getBackoff(attemptCount, true)
 }
 
-// retryShed queues items. Unless another call is already doing so, it then resends the queue until that is empty.
-func (n *node) retryShed(items []*Submission) {
-	c, b := n.client, &n.budget
+// addItems reports whether the caller must resend the queue.
+func (b *retryBudget) addItems(items []*Submission) bool {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	for _, s := range items {
 		heap.Push(&b.waiting, s)
 	}
-	hasMore := !b.isReleasing
-	b.isReleasing = true
-	b.mutex.Unlock()
-	for hasMore {
-		items, hasMore = b.takeDue(time.Now(), c.lifetime.Err() != nil)
-		for _, s := range items {
-			// Another member would only forward to the same leader, but it helps if this node is cut off from its peers.
-			if c.routes.Load() == nil || s.attemptCount%8 == 0 {
-				c.route(s.hash, n).enqueue(s)
-			} else {
-				c.route(s.hash, nil).enqueue(s)
-			}
-		}
-		if hasMore {
-			time.Sleep(releaseInterval)
-		}
-	}
+	return !b.isReleasing.Swap(true)
 }
 
 // takeDue returns the checkouts that the credit covers, and those whose next attempt is their last.
@@ -80,8 +93,8 @@ func (b *retryBudget) takeDue(now time.Time, isClosed bool) (items []*Submission
 		b.credit = max(b.credit-1, 0)
 		items = append(items, heap.Pop(&b.waiting).(*Submission)) //nolint:errcheck // The heap holds one type.
 	}
-	b.isReleasing = len(b.waiting) > 0
-	return items, b.isReleasing
+	b.isReleasing.Store(len(b.waiting) > 0)
+	return items, len(b.waiting) > 0
 }
 
 // oldestFirst implements heap.Interface.

@@ -67,6 +67,8 @@ type Client struct {
 	_               cpu.CacheLinePad
 	connectionCount atomic.Int64
 	workers         workerPool
+	// unroutedBudget applies until there are routes.
+	unroutedBudget retryBudget
 }
 
 // New returns a Client. It connects on demand.

@@ -269,7 +269,7 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 	for i := range checkoutCount {
 		answers.Add(1)
 		c.Submit(&client.Submission{Request: newCheckout(fmt.Sprint(i)), OnReply: func(reply client.Reply) {
-			if reply.StatusCode != 201 {
+			if reply.StatusCode != http.StatusCreated {
 				t.Errorf("checkout %d got the reply %+v", i, reply)
 			}
 			if reply.AttemptCount > 2 && i >= checkoutCount-100 {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +17,10 @@ import (
 )
 
 const (
-	probeInterval    = 250 * time.Millisecond
-	silenceTimeout   = 200 * time.Millisecond
-	maxResponseBytes = 1 << 30
+	probeInterval     = 250 * time.Millisecond
+	silenceTimeout    = 200 * time.Millisecond
+	maxExtensionCount = 8
+	maxResponseBytes  = 1 << 30
 )
 
 // errNotSent marks an attempt that failed before any byte of the request was written.
@@ -37,7 +39,6 @@ type node struct {
 	answeredAt atomic.Int64
 	pool       connectionPool
 	queue      batchQueue
-	budget     retryBudget
 	_          cpu.CacheLinePad
 }
 
@@ -45,18 +46,20 @@ type node struct {
 func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, response *fasthttp.Response) error {
 	n.activeCount.Add(1)
 	defer n.activeCount.Add(-1)
-	deadline, getConnection := time.Now().Add(timeout), n.acquireConnection
+	getConnection := n.acquireConnection
 	if r.isSentOnce {
 		getConnection = n.dial // A stale idle connection would make the outcome unknown.
 	}
-	conn, err := getConnection(ctx, deadline)
+	conn, err := getConnection(ctx, time.Now().Add(timeout))
 	if err != nil {
 		if ctx.Err() == nil && !n.isOnlySlow() {
 			n.avoid()
 		}
 		return fmt.Errorf("%s: %w: %w", n.url, errNotSent, err)
 	}
-	isIntact, err := conn.roundTrip(ctx, n.headers, r, deadline, response)
+	// With one deadline for both steps, a queue of waiters would time out, and so close, every connection that it got.
+	deadline := time.Now().Add(timeout)
+	isIntact, err := conn.roundTrip(ctx, n, r, deadline, response)
 	switch {
 	case r.isSentOnce:
 		conn.closeSocket()
@@ -85,12 +88,12 @@ func (n *node) isSilent() bool {
 	return answeredAt == 0 || n.client.getAge()-answeredAt > silenceTimeout
 }
 
-// isOnlySlow reports whether a node of a large cluster still answers other requests. One that timed out was then waiting
+// isOnlySlow reports whether a node of a large cluster still answers other requests. A late one is then waiting
 // for a participant, and moving all of the node's traffic to another member would add handshakes and a hop.
 func (n *node) isOnlySlow() bool { return n.client.isScaledOut() && !n.isSilent() }
 
 // roundTrip returns isIntact false if a cancellation may have changed the connection's deadline.
-func (c *connection) roundTrip(ctx context.Context, headers string, r *request, deadline time.Time, response *fasthttp.Response) (isIntact bool, err error) {
+func (c *connection) roundTrip(ctx context.Context, n *node, r *request, deadline time.Time, response *fasthttp.Response) (isIntact bool, err error) {
 	if err := c.SetDeadline(deadline); err != nil {
 		return false, err
 	}
@@ -98,7 +101,7 @@ func (c *connection) roundTrip(ctx context.Context, headers string, r *request, 
 		stop := context.AfterFunc(ctx, func() { _ = c.SetDeadline(time.Unix(1, 0)) })
 		defer func() { isIntact = stop() && isIntact }()
 	}
-	buffer := append(append(append(append(c.buffer[:0], r.method...), ' '), r.path...), headers...)
+	buffer := append(append(append(append(c.buffer[:0], r.method...), ' '), r.path...), n.headers...)
 	if r.key != "" {
 		buffer = append(appendKeyHeader(append(buffer, "Idempotency-Key: "...), r.key), "\r\n"...)
 	}
@@ -115,7 +118,24 @@ func (c *connection) roundTrip(ctx context.Context, headers string, r *request, 
 	if errors.Is(writeErr, os.ErrDeadlineExceeded) {
 		return false, writeErr
 	}
+	if err := c.awaitResponse(ctx, n); err != nil {
+		return false, err
+	}
 	return writeErr == nil, response.ReadLimitBody(c.reader, maxResponseBytes)
+}
+
+// awaitResponse extends the deadline while the node is only slow. It resends by itself, so a retry would add only load.
+func (c *connection) awaitResponse(ctx context.Context, n *node) error {
+	for extensionCount := 0; ; extensionCount++ {
+		_, err := c.reader.Peek(1)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || extensionCount == maxExtensionCount || !n.isOnlySlow() {
+			return err
+		}
+		// A cancellation before this call had set an earlier deadline.
+		if err := cmp.Or(c.SetDeadline(time.Now().Add(n.client.config.AttemptTimeout)), ctx.Err()); err != nil {
+			return err
+		}
+	}
 }
 
 // avoid takes the node out of rotation until it reports ready, so that no checkout serves as the probe.

@@ -58,6 +58,7 @@ type replicaGroup struct {
 	isUsed atomic.Bool
 	// isReadThroughFollowers marks a large cluster's inventory groups, whose followers combine the reads of popular SKUs.
 	isReadThroughFollowers bool
+	budget                 retryBudget
 	// suspectTicks belongs to maintainRoutes.
 	suspectTicks int
 }
