@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/layout"
@@ -119,7 +120,27 @@ func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 		}
 		sets[i%len(sets)][i/len(sets)] = node.ID
 	}
+	scatterSets(nodes, sets)
 	return sets, nil
+}
+
+// scatterSets exchanges nodes of one zone between sets. Otherwise the same five hosts would share all their sets, and the
+// leaderships of a lost or slow host could move only to those (journal/scaling.md).
+func scatterSets(nodes []Node, sets []replicaSet) {
+	random := rand.New(rand.NewPCG(1, 1))
+	canJoin := func(set *replicaSet, id layout.NodeID) bool {
+		return !slices.ContainsFunc(set[:], func(member layout.NodeID) bool {
+			return getHost(nodes[member].PeerAddress) == getHost(nodes[id].PeerAddress)
+		})
+	}
+	for i := range sets {
+		for column := range layout.ReplicaCount {
+			first, second := &sets[i], &sets[random.IntN(len(sets))]
+			if a, b := first[column], second[column]; nodes[a].Zone == nodes[b].Zone && canJoin(first, b) && canJoin(second, a) {
+				first[column], second[column] = b, a
+			}
+		}
+	}
 }
 
 // findLargestZone returns the first zone with the most nodes that store data.
