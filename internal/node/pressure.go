@@ -14,7 +14,7 @@ import (
 const (
 	pressureInterval = time.Second
 	// stealWeight counts time that the hypervisor takes as worse than other processes' time: it comes in long pauses.
-	stealWeight = 3
+	stealWeight = 2
 	// The steal estimate rises within a few intervals and falls over a minute, because a machine that has given up its
 	// leaderships loses less time.
 	sampleWeight, stealFallWeight = 1.0 / 4, 1.0 / 64

@@ -12,7 +12,7 @@ import (
 const (
 	// minHandoverGain is how much less Pressure a follower needs to get the leadership, and maxReturnLoss how much more the
 	// preferred leader may have to get it back. The gap between them keeps a group from alternating.
-	minHandoverGain, maxReturnLoss = 25, 3
+	minHandoverGain, maxReturnLoss = 18, 3
 	pressureReportTicks            = 40
 	// meanHandoverTicks is the mean of a random delay, without which several groups would select the same idle machine.
 	meanHandoverTicks = 160
