@@ -7,7 +7,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/pacing"
-	"heathmoor.example/checkoutdb/internal/routing"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
@@ -134,11 +133,11 @@ func (s *outgoingStream) sweep(now time.Time) {
 	for len(s.parked) > 0 && s.leader.expireTransaction(now, s.parked[0]) {
 		s.parked[0], s.parked = nil, s.parked[1:]
 	}
-	silence := now.Sub(s.progressAt)
-	if len(s.unanswered) == 0 || silence < routing.SuspicionTimeout {
+	if len(s.unanswered) == 0 {
 		return
 	}
-	s.leader.tracker.Query(now, s.group)
+	silence := now.Sub(s.progressAt)
+	s.leader.tracker.ObserveSilence(now, s.group, silence)
 	if silence >= resendInterval && now.Sub(s.resentAt) >= resendInterval<<min(s.resendCount/2, maxResendShift)/2 {
 		s.resendCount++
 		s.resendAfterSilence(now)

@@ -91,6 +91,7 @@ func (b *throughputBudget) advance(now time.Time, pendingCount int) {
 // standingQueue shortens the queue of a lasting overload, in which even the fastest new write is slow, window after window.
 // The limit is then what the group completed in the last window, which by Little's law makes a call wait about one window.
 type standingQueue struct {
+	minDelay  time.Duration
 	windowEnd time.Time
 	// bestLatency is the group's latency without a queue; distant zones or slow disks lengthen the window.
 	bestLatency, windowLatency time.Duration
@@ -112,7 +113,7 @@ func (q *standingQueue) advance(now time.Time, pendingCount int) {
 	if q.windowLatency > 0 && (q.bestLatency == 0 || q.windowLatency < q.bestLatency) {
 		q.bestLatency = q.windowLatency
 	}
-	window := max(minQueueDelay, 3*q.bestLatency)
+	window := max(q.minDelay, 3*q.bestLatency)
 	switch {
 	case q.windowLatency > window:
 		q.slowWindowCount++

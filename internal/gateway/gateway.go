@@ -8,6 +8,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/routing"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -31,7 +32,9 @@ type Submission struct {
 	// OnDone runs in the gateway when every call has its Response.
 	OnDone func()
 	// IsUrgent exempts the calls from load shedding.
-	IsUrgent       bool
+	IsUrgent bool
+	// isRelayed marks the call of another gateway.
+	isRelayed      bool
 	remainingCount int
 	startedAt      time.Time
 }
@@ -43,12 +46,24 @@ type pendingCall struct {
 	sendCount  int
 	// isRefused means that the last copy reached a replica that did not act on it.
 	isRefused bool
+	// relayGroup is the group whose leader relays the last copy, or nil.
+	relayGroup *layout.Group
+}
+
+// getDestination returns the group whose leader has the last copy.
+func (p *pendingCall) getDestination() layout.GroupID {
+	if p.relayGroup != nil {
+		return p.relayGroup.ID
+	}
+	return p.call.Group
 }
 
 type groupTraffic struct {
 	admission
 	answeredAt   time.Time
 	arrivalCount int
+	// isAwaited means that the current sweep has found a call that went directly to the group.
+	isAwaited bool
 	// isAdmitted is the verdict for the submission with the number submissionNumber.
 	isAdmitted       bool
 	submissionNumber uint64
@@ -58,6 +73,7 @@ type groupTraffic struct {
 type Gateway struct {
 	tracker   *routing.Tracker
 	requester *rpc.Requester
+	relay     relay
 	// pending[i] has the request ID firstID+i.
 	pending    []pendingCall
 	firstID    uint64
@@ -78,11 +94,16 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
-	return &Gateway{
+	g := &Gateway{
 		tracker: routing.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
 		// A response to an earlier process of this node must not match a request of this one.
-		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order),
+		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox),
 	}
+	for i := range g.groups {
+		// A scaled-out cluster's floors take the place of a queue. A limit that is based on less would shrink with each window.
+		g.groups[i].queue.minDelay = minQueueDelay + 10*pacing.GetStreamFloor(l)
+	}
+	return g
 }
 
 // GetLeader returns a group's presumed leader. Any goroutine may call it.
@@ -107,6 +128,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		for id, response := range rpc.ReadResponses(&reader) {
 			g.receiveResponse(now, id, response)
 		}
+	case message.Requests:
+		g.startRelayedCalls(now, m.From.Node, &reader)
 	case message.LeaderHint:
 		if group, isChanged := g.tracker.ReceiveHint(&reader); isChanged {
 			g.resendCalls(now, group)
@@ -166,16 +189,21 @@ func (g *Gateway) sendCall(now time.Time, index int) {
 		delay = creationResendDelay
 	}
 	p.sendCount++
-	p.resendAt, p.isRefused = now.Add(delay), false
-	g.requester.Request(g.tracker.GetLeader(p.call.Group), g.firstID+uint64(index), p.call.Request)
+	mayRelay := p.resendAt.IsZero() || p.relayGroup != nil && now.Before(p.resendAt)
+	p.resendAt, p.isRefused, p.relayGroup = now.Add(delay), false, nil
+	if id := g.firstID + uint64(index); mayRelay && g.relay.canCombine(p) {
+		g.relayCall(now, p, id)
+	} else {
+		g.requester.Request(g.tracker.GetLeader(p.call.Group), id, p.call.Request)
+	}
 }
 
 func (g *Gateway) resendCalls(now time.Time, group layout.GroupID) {
 	for i := range g.pending {
-		if call := g.pending[i].call; call != nil && call.Group == group {
+		if p := &g.pending[i]; p.call != nil && p.getDestination() == group {
 			// The failover has used half of the client's timeout, so a lost copy cannot wait for the doubled delay.
-			if g.sendCall(now, i); schema.PeekOperation(call.Request).IsKeyed() {
-				g.pending[i].resendAt = now.Add(firstResendDelay / 2)
+			if g.sendCall(now, i); p.relayGroup == nil && schema.PeekOperation(p.call.Request).IsKeyed() {
+				p.resendAt = now.Add(firstResendDelay / 2)
 			}
 		}
 	}
@@ -230,10 +258,11 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	if g.hasShed {
 		g.updateSaturation(now)
 	}
+	wakeAt := g.relay.flush(now)
 	if len(g.pending) == 0 {
-		return time.Time{}
+		return wakeAt
 	}
-	return g.sweepAt
+	return message.GetEarlier(wakeAt, g.sweepAt)
 }
 
 func (g *Gateway) sweepCalls(now time.Time) {
@@ -243,7 +272,13 @@ func (g *Gateway) sweepCalls(now time.Time) {
 		case now.Sub(p.submission.startedAt) > p.submission.Timeout:
 			g.completeCall(p, schema.Response{Code: schema.Unavailable})
 		case now.After(p.resendAt):
+			g.relay.abandon(p.relayGroup)
 			g.sendCall(now, i)
+			g.groups[p.call.Group].isAwaited = true
+		case p.relayGroup != nil:
+			g.tracker.ObserveSilence(now, p.relayGroup.ID, now.Sub(p.submission.startedAt))
+		default:
+			g.groups[p.call.Group].isAwaited = true
 		}
 	}
 	// The tracker limits its queries, so the first group rotates.
@@ -251,8 +286,9 @@ func (g *Gateway) sweepCalls(now time.Time) {
 	for offset := range g.groups {
 		i := (g.sweepCount + offset) % len(g.groups)
 		traffic := &g.groups[i]
-		if traffic.advance(now); traffic.pendingCount > 0 && now.Sub(traffic.answeredAt) > routing.SuspicionTimeout {
-			g.tracker.Query(now, layout.GroupID(i))
+		if traffic.advance(now); traffic.isAwaited {
+			traffic.isAwaited = false
+			g.tracker.ObserveSilence(now, layout.GroupID(i), now.Sub(traffic.answeredAt))
 		}
 	}
 }

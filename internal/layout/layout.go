@@ -50,9 +50,8 @@ type Layout struct {
 	// Groups is indexed by GroupID.
 	Groups []Group
 	// HashSeed keys the on-disk indexes, so that a client cannot choose colliding names.
-	HashSeed uint64
-	byKind   [kindCount][]*Group
-	// storageNodeCount is the number of nodes that host a group.
+	HashSeed         uint64
+	byKind           [kindCount][]*Group
 	storageNodeCount int
 }
 
@@ -69,6 +68,9 @@ func New(groups []Group, hashSeed uint64) *Layout {
 	l.storageNodeCount = len(members)
 	return l
 }
+
+// CountStorageNodes returns the number of nodes that host a group.
+func (l *Layout) CountStorageNodes() int { return l.storageNodeCount }
 
 // IsScaledOut reports whether either database has more than one replica set.
 func (l *Layout) IsScaledOut() bool { return l.storageNodeCount > 2*ReplicaCount }

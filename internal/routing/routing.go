@@ -5,6 +5,7 @@
 package routing
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,21 +15,26 @@ import (
 )
 
 const (
-	// SuspicionTimeout is the silence after which a sender should call Tracker.Query.
-	SuspicionTimeout = 60 * time.Millisecond
-	queryInterval    = 100 * time.Millisecond
-	watchDuration    = time.Second
+	// suspicionTimeout is the silence after which a sender asks for the leader.
+	suspicionTimeout = 60 * time.Millisecond
+	// A scaled-out cluster answers a checkout in about suspicionTimeout, and a query costs more messages than the checkout.
+	scaledOutSuspicionTimeout = 160 * time.Millisecond
+	queryInterval             = 100 * time.Millisecond
+	watchDuration             = time.Second
 	// In a scaled-out cluster, congestion makes every group suspect at once, and unlimited queries would sustain it.
 	// A Tracker then sends one query per querySpacing, after a burst of queryBurst.
 	scaledOutQueryInterval = 250 * time.Millisecond
 	querySpacing           = 30 * time.Millisecond
 	queryBurst             = 16
+	// scaledOutAskedCount members other than the silent leader include a live one, if the group has a quorum.
+	scaledOutAskedCount = 2
 )
 
 type leaderView struct {
-	node      atomic.Uint32
-	term      uint64
-	queriedAt time.Time
+	node       atomic.Uint32
+	term       uint64
+	queriedAt  time.Time
+	queryCount int
 }
 
 // Tracker is one actor's view of the leaders.
@@ -54,6 +60,13 @@ func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
 	return message.Address{Node: layout.NodeID(t.leaders[group].node.Load()), Port: message.GetGroupPort(group)}
 }
 
+// ObserveSilence calls Query if a group has left messages unanswered for too long.
+func (t *Tracker) ObserveSilence(now time.Time, group layout.GroupID, silence time.Duration) {
+	if silence >= scaledOutSuspicionTimeout || silence >= suspicionTimeout && !t.layout.IsScaledOut() {
+		t.Query(now, group)
+	}
+}
+
 // Query asks the members of a group for its leader, unless it did so recently.
 func (t *Tracker) Query(now time.Time, group layout.GroupID) {
 	view := &t.leaders[group]
@@ -65,9 +78,21 @@ func (t *Tracker) Query(now time.Time, group layout.GroupID) {
 	}
 	view.queriedAt = now
 	payload := codec.AppendUint([]byte{byte(message.LeaderQuery)}, uint64(group))
-	for _, member := range t.layout.Groups[group].Members {
+	for _, member := range t.selectAskedMembers(group) {
 		t.outbox.Send(message.Address{Node: member, Port: message.ReplicationPort}, payload)
 	}
+}
+
+// selectAskedMembers saves a scaled-out cluster's messages and connections. Its queries take turns, because a live member may not know the leader.
+func (t *Tracker) selectAskedMembers(group layout.GroupID) []layout.NodeID {
+	members, view := t.layout.Groups[group].Members, &t.leaders[group]
+	if !t.layout.IsScaledOut() {
+		return members[:]
+	}
+	others := slices.DeleteFunc(members[:], func(id layout.NodeID) bool { return id == t.GetLeader(group).Node })
+	first := view.queryCount * scaledOutAskedCount % len(others)
+	view.queryCount++
+	return others[first : first+scaledOutAskedCount]
 }
 
 func (t *Tracker) spendBudget(now time.Time) bool {

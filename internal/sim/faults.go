@@ -25,7 +25,7 @@ var faultTypes = []func(*fault){
 	(*fault).partitionNodes, (*fault).partitionNodes, (*fault).disturbLinks, (*fault).degradeNetwork, (*fault).pauseNodes,
 	(*fault).delayActor, (*fault).stallDisks, (*fault).drainNode, (*fault).holdDecisions, (*fault).advanceClock,
 	(*fault).eraseCommitHolder, (*fault).eraseSenderAfterReply, (*fault).reportFalsePeerDown, (*fault).delayVotes, (*fault).eraseCandidate,
-	(*fault).readFromDeposedLeader,
+	(*fault).readFromDeposedLeader, (*fault).contendMachines,
 }
 
 // injectRound injects faults while the requests of a round are in flight, and then lets a random time pass.
@@ -81,6 +81,7 @@ func (s *simulation) healFaults() {
 		n.disk.setFull(false)
 		n.blockActors(0)
 		n.setHold(coordinator.Hold{})
+		n.setPressure(0)
 		n.startProcess()
 	}
 }
@@ -229,6 +230,22 @@ func (f *fault) drainNode() {
 	n.postEvent(message.ReplicationPort, replication.Drain{})
 	f.runFor(f.drawDuration(3 * f.getCommitTime()))
 	f.stopNodes(f.members[:1], false)
+}
+
+// contendMachines gives the leader of a scaled-out cluster the time and the reason to hand over.
+func (f *fault) contendMachines() {
+	for _, n := range f.members {
+		n.setPressure(f.random.IntN(60))
+	}
+	f.members[0].setPressure(100)
+	for range 4 {
+		f.runFor(f.duration)
+		f.workload.startRound()
+	}
+}
+
+func (n *node) setPressure(percent int) {
+	n.postEvent(message.ReplicationPort, replication.Pressure{Percent: percent})
 }
 
 func (f *fault) holdDecisions() {

@@ -67,6 +67,11 @@ func parseVotes(m message.Message) (votes []stream.Vote) {
 	return votes
 }
 
+func isRelayedRequest(m message.Message) bool {
+	messageType, _ := m.Open()
+	return messageType == message.Requests && m.To.Port == message.GatewayPort
+}
+
 // observeMessage sees every payload when it is sent.
 func (s *simulation) observeMessage(m message.Message) {
 	route := uint64(m.From.Node)<<48 | uint64(m.To.Node)<<32 | uint64(m.To.Port)
@@ -76,6 +81,9 @@ func (s *simulation) observeMessage(m message.Message) {
 			s.observeLeader(header.group, header.term, m.From.Node)
 		}
 		return
+	}
+	if isRelayedRequest(m) {
+		s.counters["relayed requests"]++
 	}
 	header, items := parseBatch(m)
 	for _, item := range items {
@@ -124,13 +132,16 @@ func describeMessage(m message.Message) string {
 	case message.StreamReply:
 		return fmt.Sprintf("%s reply %+v status %d %v", route, stream.ReadHeader(&r), r.ReadUint8(), parseVotes(m))
 	case message.Requests:
+		if isRelayedRequest(m) {
+			return route + " requests for a relay"
+		}
 		return fmt.Sprintf("%s requests for g%d", route, m.To.Port-message.GetGroupPort(0))
 	case message.Responses:
 		return route + " responses"
 	default:
 		name := map[message.Type]string{
 			message.RecoveryRequest: "RecoveryRequest", message.RecoveryReport: "RecoveryReport", message.RecoveryFence: "RecoveryFence",
-			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint",
+			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint", message.PressureReport: "PressureReport",
 		}[messageType]
 		group, fields := r.ReadUint(), []uint64{}
 		for r.HasMore() {
