@@ -5,20 +5,28 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
 
+const (
+	typicalReservationSize = 80
+	prefetchDistance       = 16
+)
+
 // EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
 func (p *Participant) EncodeMetadata() []byte {
-	var buffer []byte
+	buffer := make([]byte, 0, typicalReservationSize*p.escrow.all.reservationCount)
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
 		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(s.reservations.count)} {
 			buffer = codec.AppendUint(buffer, field)
 		}
-		for _, r := range s.listReservations() {
+		reservations := s.listReservations()
+		for i, r := range reservations {
+			cpucache.PrefetchBytes(reservations[min(i+prefetchDistance, len(reservations)-1)].encoded)
 			buffer = codec.AppendBytes(codec.AppendBytes(r.id.Append(buffer), r.encoded), r.detail)
 		}
 	}

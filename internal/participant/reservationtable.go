@@ -3,6 +3,7 @@ package participant
 import (
 	"iter"
 
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
@@ -74,7 +75,10 @@ func (t *reservationTable) resize(bucketCount int) {
 // listAll lets its caller change the next field of the reservation that it yields.
 func (t *reservationTable) listAll() iter.Seq[*reservation] {
 	return func(yield func(*reservation) bool) {
-		for _, next := range t.buckets {
+		for i, next := range t.buckets {
+			if ahead := t.buckets[(i+prefetchDistance)&(len(t.buckets)-1)]; ahead != nil {
+				cpucache.PrefetchValue(ahead)
+			}
 			for r := next; r != nil; r = next {
 				if next = r.next; !yield(r) {
 					return

@@ -27,6 +27,14 @@ func allocateSlice[T any](length int) []T {
 	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), length)
 }
 
+// allocateTable is allocateSlice for memory that is read before it is written. Such a page would fault twice, and the
+// second fault interrupts every core that runs the process.
+func allocateTable[T any](length int) []T {
+	table := allocateSlice[T](length)
+	clear(table)
+	return table
+}
+
 // growSlice returns slice, or a copy that replaces it, with capacity for count more elements.
 func growSlice[T any](slice []T, count int) []T {
 	if len(slice)+count <= cap(slice) {
@@ -42,7 +50,10 @@ func freeSlice[T any](slice []T) {
 	if size < minMappedSize {
 		return
 	}
-	if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), size)); err != nil {
-		panic(fmt.Sprintf("storage: unmap %d bytes of memory: %v", size, err))
-	}
+	// Unmapping waits for every core that runs the process, for up to 10 ms in a busy virtual machine.
+	go func() {
+		if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), size)); err != nil {
+			panic(fmt.Sprintf("storage: unmap %d bytes of memory: %v", size, err))
+		}
+	}()
 }

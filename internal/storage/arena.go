@@ -122,7 +122,7 @@ func (t *hashTable) reserveSlots(count int) {
 		return
 	}
 	oldSlots := t.slots
-	t.slots = allocateSlice[hashSlot](size)
+	t.slots = allocateTable[hashSlot](size)
 	for _, slot := range oldSlots {
 		if slot != 0 {
 			*t.findSlot(uint64(slot), func(uint32) bool { return false }) = slot

@@ -27,7 +27,7 @@ var filteredTables = [...]state.Table{state.KeyIndex, state.RefundIndex}
 type bloomFilter struct{ words []atomic.Uint64 }
 
 func newBloomFilter(wordCount int) *bloomFilter {
-	filter := &bloomFilter{allocateSlice[atomic.Uint64](wordCount)}
+	filter := &bloomFilter{allocateTable[atomic.Uint64](wordCount)}
 	runtime.AddCleanup(filter, freeSlice[atomic.Uint64], filter.words) // The reader holds no lock.
 	return filter
 }

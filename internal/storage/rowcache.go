@@ -150,7 +150,7 @@ func (c *rowCache) put(hash uint64, key, value []byte) {
 
 func (c *rowCache) growSlots(shard *rowShard) {
 	freeSlice(shard.slots)
-	shard.slots = allocateSlice[uint32](max(len(shard.slots)*3/2, 4))
+	shard.slots = allocateTable[uint32](max(len(shard.slots)*3/2, 4))
 	c.visitRows(shard, func(offset int, key, _ []byte) { shard.addSlot(hashKey(key), offset) })
 }
 
