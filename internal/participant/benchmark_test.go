@@ -52,7 +52,7 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 	p := New(l, &l.Groups[0], store, message.Outbox{})
 	formatName := func(i uint64) []byte { return fmt.Appendf(nil, "benchmark-row-%d", i) }
 	for i := range rowCount {
-		p.storeRow(&schema.Row{Name: formatName(i), Quantity: 1 << 50, Price: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true})
+		p.storeRow(&schema.Row{Name: formatName(i), Quantity: 1 << 50, Price: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}, new(state.NewRowHint(formatName(i))))
 	}
 	var batches [][]byte
 	for first := uint64(0); first < uint64(b.N); first += batchSize {

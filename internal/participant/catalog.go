@@ -5,6 +5,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
 )
 
 // Creating or patching SKUs changes one group and no reserved quantity, so it is a single log command.
@@ -38,9 +39,10 @@ func (p *Participant) applyCatalogWrite(encoded []byte) error {
 
 func (p *Participant) createSKUs(rows []schema.Row) (createdCount uint64) {
 	for i := range rows {
-		if _, exists := p.loadRow(rows[i].Name); !exists {
+		hint := new(state.NewRowHint(rows[i].Name))
+		if !p.loadRow(&schema.Row{Name: rows[i].Name}, hint) {
 			rows[i].Supplied, rows[i].WrittenOff = rows[i].Quantity, 0
-			p.storeRow(&rows[i])
+			p.storeRow(&rows[i], hint)
 			createdCount++
 		}
 	}
@@ -48,7 +50,7 @@ func (p *Participant) createSKUs(rows []schema.Row) (createdCount uint64) {
 }
 
 func (p *Participant) patchSKU(sku []byte, patch *schema.Patch) {
-	row := p.openRow(sku)
+	row := p.openRow(sku, state.NewRowHint(sku))
 	defer p.closeRow(row)
 	if !row.exists {
 		return
@@ -62,7 +64,7 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch) {
 	if patch.HasOnSale {
 		row.OnSale = patch.OnSale
 	}
-	p.storeRow(&row.Row)
+	p.storeRow(&row.Row, &row.hint)
 	// Later reads must not share the result of a read point that precedes the patch.
 	p.escrow.serial++
 }

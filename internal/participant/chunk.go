@@ -1,12 +1,11 @@
 package participant
 
 import (
-	"slices"
-
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
 
@@ -15,47 +14,52 @@ const maxChunkItemCount = 64
 
 // chunk is the decoded part of a batch that is being applied. Its memory is reused.
 type chunk struct {
-	items    []chunkItem
-	prepares []decodedPrepare
-	// changes backs the Changes of all prepares.
-	changes []stream.Change
+	items []chunkItem
+	// The items point to the first prepareCount prepares.
+	prepares     [maxChunkItemCount]decodedPrepare
+	prepareCount int
 
 	// The remaining fields are the work lists of prefetchChunk.
-	hashes                  []rowHash
-	decided                 []*reservation
-	readNames, writtenNames [][]byte
+	decided               []*reservation
+	readRows, writtenRows []state.RowHint
 }
 
+// chunkItem is a prepare, or else the decision of an attempt.
 type chunkItem struct {
-	// id is that of a decision.
-	id           schema.AttemptID
-	prepareIndex int32
-	itemType     stream.ItemType
+	prepare  *decodedPrepare
+	id       schema.AttemptID
+	isCommit bool
 }
 
 type decodedPrepare struct {
 	stream.Prepare
 	encoded []byte
+	// hints has one element per change.
+	hints []state.RowHint
+}
+
+func (d *decodedPrepare) decode(encoded []byte) error {
+	err := d.Decode(encoded)
+	d.encoded, d.hints = encoded, d.hints[:0]
+	for i := range d.Changes {
+		d.hints = append(d.hints, state.NewRowHint(d.Changes[i].Name))
+	}
+	return err
 }
 
 func (c *chunk) decodeItems(items *codec.Reader) error {
-	c.items, c.prepares, c.changes = c.items[:0], c.prepares[:0], c.changes[:0]
+	c.items, c.prepareCount = c.items[:0], 0
 	for items.HasMore() && len(c.items) < maxChunkItemCount {
-		item := chunkItem{itemType: stream.ItemType(items.ReadUint8()), prepareIndex: int32(len(c.prepares))}
-		if item.itemType == stream.PrepareItem {
-			c.changes = slices.Grow(c.changes, 4)
-			c.prepares = append(c.prepares, decodedPrepare{stream.Prepare{Changes: c.changes[len(c.changes):]}, items.ReadBytes()})
-			prepare := &c.prepares[item.prepareIndex]
-			cpucache.PrefetchAhead(prepare.encoded)
-			if err := prepare.Decode(prepare.encoded); err != nil {
-				return err
-			}
-			// This copies in place, unless Decode had to allocate.
-			c.changes = append(c.changes, prepare.Changes...)
-		} else {
-			item.id = schema.ReadAttemptID(items)
+		if itemType := stream.ItemType(items.ReadUint8()); itemType != stream.PrepareItem {
+			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == stream.CommitItem})
+			continue
 		}
-		c.items = append(c.items, item)
+		prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
+		cpucache.PrefetchAhead(encoded)
+		if err := prepare.decode(encoded); err != nil {
+			return err
+		}
+		c.items, c.prepareCount = append(c.items, chunkItem{prepare: prepare}), c.prepareCount+1
 	}
 	return items.Err()
 }
@@ -64,52 +68,48 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 // Each loop follows one more level of pointers.
 func (p *Participant) prefetchChunk(s *source) {
 	c, rows := &p.chunk, &p.escrow.rows
-	c.hashes, c.decided, c.readNames, c.writtenNames = c.hashes[:0], c.decided[:0], c.readNames[:0], c.writtenNames[:0]
-	for i := range c.changes {
-		c.hashes = append(c.hashes, p.hashRow(c.changes[i].Name))
-		rows.PrefetchSlot(uint64(c.hashes[i]))
-	}
-	for i := range c.items {
-		if c.items[i].itemType == stream.PrepareItem {
-			continue
-		}
-		if r := s.reservations.peek(c.items[i].id); r != nil {
+	c.decided, c.readRows, c.writtenRows = c.decided[:0], c.readRows[:0], c.writtenRows[:0]
+	for _, item := range c.items {
+		if item.prepare != nil {
+			for _, hint := range item.prepare.hints {
+				rows.PrefetchSlot(hint.Hash)
+			}
+		} else if r := s.reservations.peek(item.id); r != nil {
 			cpucache.PrefetchValue(r)
 			c.decided = append(c.decided, r)
 		}
 	}
-	for i, hash := range c.hashes {
-		if row := rows.Find(uint64(hash), nil); row != nil {
-			cpucache.PrefetchValue(row)
-		} else {
-			c.readNames = append(c.readNames, c.changes[i].Name)
+	prefetchFree(p.escrow.freeReservations, c.prepareCount)
+	for i := range c.prepareCount {
+		for _, hint := range c.prepares[i].hints {
+			if row := rows.Find(hint.Hash, nil); row != nil {
+				cpucache.PrefetchValue(row)
+			} else {
+				c.readRows = append(c.readRows, hint)
+			}
 		}
 	}
-	prefetchFree(p.escrow.freeReservations, len(c.prepares))
-	prefetchFree(p.escrow.freeRows, len(c.readNames))
 	for _, r := range c.decided {
 		for _, h := range r.holds {
 			cpucache.PrefetchValue(h.row)
 		}
 	}
+	prefetchFree(p.escrow.freeRows, len(c.readRows))
 	for _, r := range c.decided {
 		for _, h := range r.holds {
 			cpucache.PrefetchBytes(h.row.Name)
-			rows.PrefetchSlot(uint64(h.row.hash))
-			c.writtenNames = append(c.writtenNames, h.row.Name)
+			rows.PrefetchSlot(h.row.hint.Hash)
+			c.writtenRows = append(c.writtenRows, h.row.hint)
 		}
 	}
-	p.store.PrefetchRows(c.readNames, c.writtenNames)
+	p.store.PrefetchRows(c.readRows, c.writtenRows)
 }
 
 func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 	for _, item := range p.chunk.items {
-		if item.itemType != stream.PrepareItem {
-			p.applyDecision(coordinator, s, item.id, item.itemType == stream.CommitItem)
-			continue
-		}
-		prepare := &p.chunk.prepares[item.prepareIndex]
-		if vote := p.applyPrepare(s, &prepare.Prepare, prepare.encoded); p.leader != nil {
+		if item.prepare == nil {
+			p.applyDecision(coordinator, s, item.id, item.isCommit)
+		} else if vote := p.applyPrepare(s, item.prepare); p.leader != nil {
 			p.votes = vote.Append(p.votes)
 		}
 	}

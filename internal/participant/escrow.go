@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/hashmap"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
 
@@ -58,17 +59,14 @@ type hold struct {
 	amount int64
 }
 
-// rowHash has 32 bits so that a reservedRow fits in two cache lines.
-type rowHash uint32
-
 // reservedRow is a row's committed value with the sums of its reservations.
 // Its true quantity is between Quantity-debit and Quantity+credit.
 type reservedRow struct {
 	schema.Row
 	waitList
 	debit, credit int64
-	// hash is that of Name, which aliases the prepare that first reserved the row.
-	hash   rowHash
+	// hint is that of Name, which aliases the prepare that first reserved the row.
+	hint   state.RowHint
 	exists bool
 	// isBeingCreated is set by a Create. An absent row's other reservations are deposits that would open it.
 	isBeingCreated bool

@@ -8,7 +8,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
-	"heathmoor.example/checkoutdb/internal/stream"
 )
 
 const (
@@ -37,16 +36,16 @@ func (p *Participant) EncodeMetadata() []byte {
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	reader := codec.NewReader(slices.Clone(metadata))
-	var prepare stream.Prepare
+	var prepare decodedPrepare
 	for reader.HasMore() {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
 		for range reader.ReadCount() {
 			id, encoded := schema.ReadAttemptID(&reader), reader.ReadBytes()
-			if err := prepare.Decode(encoded); err != nil {
+			if err := prepare.decode(encoded); err != nil {
 				return err
 			}
-			r := p.openReservation(&prepare, encoded)
+			r := p.openReservation(&prepare)
 			r.detail = reader.ReadBytes()
 			p.reserve(s, id, r)
 		}

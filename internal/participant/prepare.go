@@ -7,29 +7,27 @@ import (
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
 
-func (p *Participant) hashRow(name []byte) rowHash { return rowHash(p.index.HashName(name)) }
-
 // findRow returns a row that has reservations, or nil.
 func (p *Participant) findRow(name []byte) *reservedRow {
-	return p.findRowByHash(p.hashRow(name), name)
+	return p.findRowByHash(state.NewRowHint(name).Hash, name)
 }
 
-func (p *Participant) findRowByHash(hash rowHash, name []byte) *reservedRow {
-	return p.escrow.rows.Find(uint64(hash), func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
+func (p *Participant) findRowByHash(hash uint64, name []byte) *reservedRow {
+	return p.escrow.rows.Find(hash, func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
 }
 
 // openRow returns a row with its reservations. If it has none, the caller must reserve it or call closeRow.
-func (p *Participant) openRow(name []byte) *reservedRow {
-	hash := p.hashRow(name)
-	if row := p.findRowByHash(hash, name); row != nil {
+func (p *Participant) openRow(name []byte, hint state.RowHint) *reservedRow {
+	if row := p.findRowByHash(hint.Hash, name); row != nil {
 		return row
 	}
 	row := takeFree(&p.escrow.freeRows)
-	row.Row, row.exists = p.loadRow(name)
-	row.hash = hash
+	row.Name, row.hint = name, hint
+	row.exists = p.loadRow(&row.Row, &row.hint)
 	return row
 }
 
@@ -38,7 +36,7 @@ func (p *Participant) closeRow(row *reservedRow) {
 	if row.reservationCount > 0 {
 		return
 	}
-	p.escrow.rows.Remove(uint64(row.hash), row)
+	p.escrow.rows.Remove(row.hint.Hash, row)
 	*row = reservedRow{}
 	addFree(&p.escrow.freeRows, row)
 }
@@ -86,12 +84,12 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (stream
 }
 
 // openReservation opens the rows of a prepare, without reserving them.
-func (p *Participant) openReservation(prepare *stream.Prepare, encoded []byte) *reservation {
+func (p *Participant) openReservation(prepare *decodedPrepare) *reservation {
 	r := takeFree(&p.escrow.freeReservations)
-	r.encoded, r.createdAt, r.order, r.holds = encoded, prepare.CreatedAt, prepare.Order, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
+	r.encoded, r.createdAt, r.order, r.holds = prepare.encoded, prepare.CreatedAt, prepare.Order, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
-		r.holds = append(r.holds, hold{p.openRow(change.Name), change.Kind, change.Amount})
+		r.holds = append(r.holds, hold{p.openRow(change.Name, prepare.hints[i]), change.Kind, change.Amount})
 	}
 	return r
 }
@@ -114,7 +112,7 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 			continue
 		}
 		if h.row.reservationCount == 0 {
-			e.rows.Add(uint64(h.row.hash), h.row)
+			e.rows.Add(h.row.hint.Hash, h.row)
 		}
 		h.row.adjustBounds(&h, +1)
 		kept = append(kept, h)
@@ -126,8 +124,8 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 }
 
 // applyPrepare reserves all changes of a prepare or none.
-func (p *Participant) applyPrepare(s *source, prepare *stream.Prepare, encoded []byte) stream.Vote {
-	r := p.openReservation(prepare, encoded)
+func (p *Participant) applyPrepare(s *source, prepare *decodedPrepare) stream.Vote {
+	r := p.openReservation(prepare)
 	vote := stream.Vote{Sequence: prepare.Sequence, Verdict: stream.Yes}
 	for i := 0; i < len(prepare.Changes) && vote.Verdict != stream.No; i++ {
 		change, row := &prepare.Changes[i], r.holds[i].row
@@ -168,7 +166,7 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 		}
 		commitHold(&h.row.Row, h)
 		h.row.exists = true
-		p.storeRow(&h.row.Row)
+		p.storeRow(&h.row.Row, &h.row.hint)
 		if p.isPayment {
 			p.recordCharge(coordinator, id, r, h)
 		}

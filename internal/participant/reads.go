@@ -42,7 +42,7 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 	case schema.GetRow:
 		p.respondWithRow(caller, request.Owner)
 	case schema.GetAvailability:
-		row := p.openRow(request.Owner)
+		row := p.openRow(request.Owner, state.NewRowHint(request.Owner))
 		availability := schema.Availability{Row: row.Row, MinStock: row.Quantity - row.debit, MaxStock: row.Quantity + row.credit}
 		p.respond(caller, availability.Append(nil), row.exists)
 		p.closeRow(row)
@@ -98,8 +98,8 @@ func (p *Participant) readRow(name []byte, callback func(row *schema.Row, exists
 	} else if len(name) == 0 {
 		callback(&schema.Row{}, false)
 	} else {
-		row, exists := p.loadRow(name)
-		callback(&row, exists)
+		row := &schema.Row{Name: name}
+		callback(row, p.loadRow(row, new(state.NewRowHint(name))))
 	}
 }
 
@@ -135,7 +135,8 @@ func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
 		p.respond(caller, page.Finish(next, next != nil), true)
 	}
 	for i, pair := range pairs {
-		if rows[i] = decodeRow(pair.Key, pair.Value); p.findRow(pair.Key) != nil {
+		rows[i].Name = pair.Key
+		if decodeRow(&rows[i], pair.Value); p.findRow(pair.Key) != nil {
 			remainingCount++
 			p.readRow(pair.Key, func(row *schema.Row, _ bool) {
 				rows[i] = *row

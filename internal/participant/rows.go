@@ -12,23 +12,24 @@ import (
 // accountValueSize is the size of a stored account. Values have a fixed size, so the store overwrites them in place.
 const accountValueSize = 16
 
-func decodeRow(name, value []byte) schema.Row {
+func decodeRow(row *schema.Row, value []byte) {
 	readField := func(i int) int64 { return int64(binary.LittleEndian.Uint64(value[8*i:])) }
-	row := schema.Row{Name: name, Quantity: readField(0), Supplied: readField(1)}
+	row.Quantity, row.Supplied = readField(0), readField(1)
 	if len(value) > accountValueSize {
 		row.Price, row.PurchaseLimit, row.WrittenOff, row.OnSale = readField(2), readField(3), readField(4), value[40] != 0
 	}
-	return row
 }
 
-func (p *Participant) loadRow(name []byte) (row schema.Row, exists bool) {
-	if value, isFound := p.store.Get(state.Rows, name); isFound {
-		return decodeRow(name, value), true
+// loadRow reads the row with the Name of row, whose other fields are zero.
+func (p *Participant) loadRow(row *schema.Row, hint *state.RowHint) (exists bool) {
+	value, exists := p.store.GetRow(row.Name, hint)
+	if exists {
+		decodeRow(row, value)
 	}
-	return schema.Row{Name: name}, false
+	return exists
 }
 
-func (p *Participant) storeRow(row *schema.Row) {
+func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
 	if row.Quantity < 0 || row.Quantity > schema.MaxAmount {
 		panic(fmt.Sprintf("group %s: row %q has the quantity %d", p.group.Name, row.Name, row.Quantity))
 	}
@@ -39,5 +40,5 @@ func (p *Participant) storeRow(row *schema.Row) {
 	if !p.isPayment {
 		p.buffer = codec.AppendBool(appendField(appendField(appendField(p.buffer, row.Price), row.PurchaseLimit), row.WrittenOff), row.OnSale)
 	}
-	p.store.Put(state.Rows, row.Name, p.buffer)
+	p.store.PutRow(row.Name, hint, p.buffer)
 }

@@ -73,6 +73,22 @@ func (s *observedStore) Put(table state.Table, key, value []byte) {
 	s.replaceResult(nil, nil)
 }
 
+func requireHint(key []byte, hint *state.RowHint) {
+	if hint.Hash != state.NewRowHint(key).Hash {
+		failf("row %q was accessed with the hint of another key", key)
+	}
+}
+
+func (s *observedStore) GetRow(key []byte, hint *state.RowHint) ([]byte, bool) {
+	requireHint(key, hint)
+	return s.Get(state.Rows, key)
+}
+
+func (s *observedStore) PutRow(key []byte, hint *state.RowHint, value []byte) {
+	requireHint(key, hint)
+	s.Put(state.Rows, key, value)
+}
+
 func (s *observedStore) visitCopy(key, value []byte, visit func(key, value []byte) bool) bool {
 	pair := s.replaceResult(key, value)
 	s.isScanning = true

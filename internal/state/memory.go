@@ -143,5 +143,13 @@ func (s *MemoryStore) HashContents() uint64 {
 	return hash.Sum64()
 }
 
+// GetRow implements Store.
+func (s *MemoryStore) GetRow(key []byte, _ *RowHint) (value []byte, isFound bool) {
+	return s.Get(Rows, key)
+}
+
+// PutRow implements Store.
+func (s *MemoryStore) PutRow(key []byte, _ *RowHint, value []byte) { s.Put(Rows, key, value) }
+
 // PrefetchRows implements Store.
-func (*MemoryStore) PrefetchRows(_, _ [][]byte) {}
+func (*MemoryStore) PrefetchRows(_, _ []RowHint) {}

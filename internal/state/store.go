@@ -3,6 +3,8 @@
 // The store has no log of its own. It persists atomic checkpoints, and the Raft log supplies the writes after the last one.
 package state
 
+import "hash/maphash"
+
 // Table is a separate key space. The values are stored on disk.
 type Table uint8
 
@@ -25,6 +27,19 @@ const (
 
 // HashSize is the length of the hash that starts each key of an index table.
 const HashSize = 8
+
+var keySeed = maphash.MakeSeed()
+
+// RowHint saves repeated work on one key of Rows. It belongs to that key and to one Store.
+type RowHint struct {
+	// Hash differs between processes.
+	Hash uint64
+	// Location is set by the Store, and ignored once it is out of date.
+	Location uint64
+}
+
+// NewRowHint returns the hint for a key that has not been read.
+func NewRowHint(key []byte) RowHint { return RowHint{Hash: maphash.Bytes(keySeed, key)} }
 
 // Checkpoint identifies the log position of a store's contents.
 type Checkpoint struct {
@@ -49,8 +64,10 @@ type Snapshot interface {
 type Store interface {
 	Get(table Table, key []byte) (value []byte, isFound bool)
 	Put(table Table, key, value []byte)
-	// PrefetchRows is a hint that these keys of Rows are about to be read and written.
-	PrefetchRows(readKeys, writtenKeys [][]byte)
+	// GetRow and PutRow are Get and Put for Rows. PrefetchRows announces their next calls.
+	GetRow(key []byte, hint *RowHint) (value []byte, isFound bool)
+	PutRow(key []byte, hint *RowHint, value []byte)
+	PrefetchRows(read, written []RowHint)
 	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
 	Scan(table Table, start []byte, visit func(key, value []byte) bool)
 	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.

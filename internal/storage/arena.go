@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"math"
 
 	"heathmoor.example/checkoutdb/internal/cpucache"
+	"heathmoor.example/checkoutdb/internal/state"
 )
 
 const recordHeaderSize = 6
@@ -59,9 +59,7 @@ func (a arena) prefetchRecord(offset uint32) {
 	cpucache.PrefetchBytes(a[offset:min(int(offset)+48, len(a))])
 }
 
-var keySeed = maphash.MakeSeed()
-
-func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
+func hashKey(key []byte) uint64 { return state.NewRowHint(key).Hash }
 
 // hashSlot holds 32 bits of a hash, and a value plus one. It is zero when empty.
 type hashSlot uint64

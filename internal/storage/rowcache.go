@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/cpucache"
+	"heathmoor.example/checkoutdb/internal/state"
 )
 
 const (
@@ -48,7 +50,7 @@ func (s *rowShard) findCandidate(hash uint64, start int) int {
 	}
 }
 
-func (s *rowShard) getRecord(index int) []byte { return s.records[s.slots[index]&rowOffsetMask-1:] }
+func (s *rowShard) getOffset(index int) int { return int(s.slots[index]&rowOffsetMask - 1) }
 
 func (s *rowShard) addSlot(hash uint64, offset int) {
 	i := s.findCandidate(hash, s.getFirstIndex(hash))
@@ -69,6 +71,28 @@ type rowCache struct {
 	valueSize    int
 	// isComplete means that the cache started with every row.
 	isComplete bool
+	// epoch changes whenever records are dropped. A state.RowHint's Location is an epoch above the offset of a value.
+	epoch uint64
+}
+
+// locationOffsetBits covers the value of a record that starts at the largest offset.
+const locationOffsetBits = rowOffsetBits + 1
+
+// lastEpoch keeps the epochs of all caches distinct, since one cache can replace another.
+var lastEpoch atomic.Uint64
+
+func newRowCache(maxSize int) *rowCache { return &rowCache{maxSize: maxSize, epoch: lastEpoch.Add(1)} }
+
+func (c *rowCache) isLocated(hint *state.RowHint) bool {
+	return hint.Location>>locationOffsetBits == c.epoch
+}
+
+func (c *rowCache) setLocation(hint *state.RowHint, valueOffset int) {
+	hint.Location = c.epoch<<locationOffsetBits | uint64(valueOffset)
+}
+
+func (c *rowCache) getLocatedValue(hint *state.RowHint) []byte {
+	return c.getShard(hint.Hash).records[hint.Location%(1<<locationOffsetBits):][:c.valueSize:c.valueSize]
 }
 
 // hasAllRows reports whether a miss proves that the row does not exist.
@@ -91,14 +115,18 @@ func (c *rowCache) visitRows(shard *rowShard, visit func(offset int, key, value 
 	}
 }
 
-func (c *rowCache) find(hash uint64, key []byte) (value []byte, isFound bool) {
-	shard := c.getShard(hash)
+func (c *rowCache) find(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
+	if c.isLocated(hint) {
+		return c.getLocatedValue(hint), true
+	}
+	hash, shard := hint.Hash, c.getShard(hint.Hash)
 	if shard.rowCount == 0 {
 		return nil, false
 	}
 	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
-		prefix, suffix, value := c.splitRecord(shard.getRecord(i))
+		prefix, suffix, value := c.splitRecord(shard.records[shard.getOffset(i):])
 		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) {
+			c.setLocation(hint, shard.getOffset(i)+rowHeaderSize+len(suffix))
 			return value, true
 		}
 	}
@@ -114,34 +142,34 @@ func (c *rowCache) prefetchSlot(hash uint64) {
 func (c *rowCache) prefetchRecord(hash uint64) {
 	if shard := c.getShard(hash); shard.rowCount > 0 {
 		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
-			record := shard.getRecord(i)
+			record := shard.records[shard.getOffset(i):]
 			cpucache.PrefetchBytes(record[:min(len(record), rowPrefetchSize+c.valueSize)])
 		}
 	}
 }
 
 // put copies key and value. For a new row they must not refer to the cache, which put may evict.
-func (c *rowCache) put(hash uint64, key, value []byte) {
+func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 	if c.referenceKey == nil {
 		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
 	}
 	if len(key) > math.MaxUint8 || len(value) != c.valueSize {
 		panic(fmt.Sprintf("storage: row %q has a value of %d bytes; expected %d, and a key of at most %d", key, len(value), c.valueSize, math.MaxUint8))
 	}
-	if cached, isFound := c.find(hash, key); isFound {
+	if cached, isFound := c.find(key, hint); isFound {
 		copy(cached, value)
 		return
 	}
-	shard := c.getShard(hash)
+	shard := c.getShard(hint.Hash)
 	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
 		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
-		c.evictionCount++
+		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
 	}
 	c.size -= shard.getSize()
 	if shard.rowCount++; 6*shard.rowCount > 5*len(shard.slots) {
 		c.growSlots(shard)
 	}
-	shard.addSlot(hash, len(shard.records))
+	shard.addSlot(hint.Hash, len(shard.records))
 	prefixSize := countCommonBytes(key, c.referenceKey)
 	shard.records = growSlice(shard.records, rowHeaderSize+len(key)+len(value))
 	shard.records = append(append(append(shard.records, byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)

@@ -15,66 +15,62 @@ type recentRows []hashSlot
 
 func (r recentRows) getSlot(hash uint64) *hashSlot { return &r[hash>>8%recentRowCount] }
 
-// putRow overwrites a recent row in the active buffer, so a checkpoint sorts each hot row once.
-func (s *Store) putRow(key, value []byte) {
+// PutRow implements state.Store. It overwrites a recent row in the active buffer, so a checkpoint sorts each hot row once.
+func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {
 	if s.recentRows == nil {
 		s.recentRows = make(recentRows, recentRowCount)
 	}
-	hash, data := hashKey(key), &s.active[state.Rows].data
-	slot := s.recentRows.getSlot(hash)
-	if slot.hasHash(hash) && bytes.Equal(data.getKey(slot.getValue()), key) {
+	data, slot := &s.active[state.Rows].data, s.recentRows.getSlot(hint.Hash)
+	if slot.hasHash(hint.Hash) && bytes.Equal(data.getKey(slot.getValue()), key) {
 		copy(data.getValue(slot.getValue()), value)
 	} else {
-		*slot = newHashSlot(hash, s.appendToBuffer(state.Rows, key, value))
+		*slot = newHashSlot(hint.Hash, s.appendToBuffer(state.Rows, key, value))
 	}
-	s.rows.put(hash, data.getKey(slot.getValue()), data.getValue(slot.getValue()))
+	s.rows.put(data.getKey(slot.getValue()), hint, data.getValue(slot.getValue()))
 }
 
 // PrefetchRows implements state.Store.
-func (s *Store) PrefetchRows(readKeys, writtenKeys [][]byte) {
-	s.hashes = s.hashes[:0]
-	for _, keys := range [...][][]byte{readKeys, writtenKeys} {
-		for _, key := range keys {
-			hash := hashKey(key)
-			s.rows.prefetchSlot(hash)
-			s.hashes = append(s.hashes, hash)
+func (s *Store) PrefetchRows(read, written []state.RowHint) {
+	if s.recentRows == nil {
+		written = nil
+	}
+	for _, hint := range read {
+		s.rows.prefetchSlot(hint.Hash)
+	}
+	for _, hint := range written {
+		cpucache.PrefetchValue(s.recentRows.getSlot(hint.Hash))
+		if s.rows.isLocated(&hint) {
+			cpucache.PrefetchBytes(s.rows.getLocatedValue(&hint))
 		}
 	}
-	var writtenHashes []uint64
-	if s.recentRows != nil {
-		writtenHashes = s.hashes[len(readKeys):]
+	for _, hint := range read {
+		s.rows.prefetchRecord(hint.Hash)
 	}
-	for _, hash := range writtenHashes {
-		cpucache.PrefetchValue(s.recentRows.getSlot(hash))
-	}
-	for _, hash := range s.hashes {
-		s.rows.prefetchRecord(hash)
-	}
-	for _, hash := range writtenHashes {
-		if slot := s.recentRows.getSlot(hash); slot.hasHash(hash) {
+	for _, hint := range written {
+		if slot := s.recentRows.getSlot(hint.Hash); slot.hasHash(hint.Hash) {
 			s.active[state.Rows].data.prefetchRecord(slot.getValue())
 		}
 	}
 }
 
-func (s *Store) getRow(key []byte) (value []byte, isFound bool) {
-	hash := hashKey(key)
-	if value, isFound = s.rows.find(hash, key); isFound || s.rows.hasAllRows() {
+// GetRow implements state.Store.
+func (s *Store) GetRow(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
+	if value, isFound = s.rows.find(key, hint); isFound || s.rows.hasAllRows() {
 		return value, isFound
 	}
 	pebbleKey := s.startRead(state.Rows, key)
 	key = pebbleKey[1:]
 	// Until it evicts, the cache holds every buffered row.
 	if s.rows.evictionCount > 0 {
-		if value, isFound = s.active[state.Rows].getHashed(hash, key); !isFound {
-			value, isFound = s.frozen[state.Rows].getHashed(hash, key)
+		if value, isFound = s.active[state.Rows].getHashed(hint.Hash, key); !isFound {
+			value, isFound = s.frozen[state.Rows].getHashed(hint.Hash, key)
 		}
 	}
 	if !isFound {
 		value, isFound = s.cursors[state.Rows].get(pebbleKey)
 	}
 	if isFound {
-		s.rows.put(hash, key, value)
+		s.rows.put(key, hint, value)
 	}
 	s.adoptPreloadedRows()
 	return value, isFound
@@ -82,10 +78,10 @@ func (s *Store) getRow(key []byte) (value []byte, isFound bool) {
 
 // preloadRows fills a cache by one scan, which costs a small fraction of a lookup per row.
 func (d *database) preloadRows(maxSize int) {
-	cache := &rowCache{maxSize: maxSize}
+	cache := newRowCache(maxSize)
 	var err error
 	cache.isComplete, err = d.scanRange(getTableBounds(state.Rows), func(key, value []byte) bool {
-		cache.put(hashKey(key[1:]), key[1:], value)
+		cache.put(key[1:], new(state.NewRowHint(key[1:])), value)
 		return cache.size < maxSize
 	})
 	if err != nil {
@@ -108,7 +104,7 @@ func (s *Store) adoptPreloadedRows() {
 		return
 	}
 	for i := range s.rows.shards {
-		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(hashKey(key), key, value) })
+		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(key, new(state.NewRowHint(key)), value) })
 	}
 	s.rows.free()
 	s.rows = preloaded

@@ -39,8 +39,6 @@ type Store struct {
 	// key is the current call's table number and key.
 	key        []byte
 	recentRows recentRows
-	// hashes is the scratch space of PrefetchRows.
-	hashes []uint64
 }
 
 var _ state.Store = (*Store)(nil)
@@ -91,7 +89,7 @@ func (s *Store) openGeneration() error {
 	if err != nil {
 		return err
 	}
-	rows := &rowCache{maxSize: s.directory.budget.rowCacheSize}
+	rows := newRowCache(s.directory.budget.rowCacheSize)
 	if rows.isComplete, err = db.isRangeEmpty(getTableBounds(state.Rows)); err == nil {
 		err = db.initializeFilters()
 	}
@@ -160,7 +158,7 @@ func (s *Store) Put(table state.Table, key, value []byte) {
 		panic(fmt.Sprintf("storage: invalid key %x for table %d", key, table))
 	}
 	if table == state.Rows {
-		s.putRow(key, value)
+		s.PutRow(key, new(state.NewRowHint(key)), value)
 	} else {
 		s.appendToBuffer(table, key, value)
 	}
@@ -181,7 +179,7 @@ func (s *Store) appendToBuffer(table state.Table, key, value []byte) (offset uin
 // Get implements state.Store.
 func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) {
 	if table == state.Rows {
-		return s.getRow(key)
+		return s.GetRow(key, new(state.NewRowHint(key)))
 	}
 	pebbleKey := s.startRead(table, key)
 	for _, buffer := range [...]*writeBuffer{s.active, s.frozen} {

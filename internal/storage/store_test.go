@@ -61,6 +61,24 @@ type keyGenerator struct {
 	*rand.Rand
 	sequence uint32
 	rowCount int
+	hints    map[hintOwner]*state.RowHint
+}
+
+type hintOwner struct {
+	store state.Store
+	key   string
+}
+
+// getHint keeps hints through evictions, checkpoints and snapshots.
+func (g *keyGenerator) getHint(store state.Store, key []byte) *state.RowHint {
+	if g.hints == nil {
+		g.hints = map[hintOwner]*state.RowHint{}
+	}
+	owner := hintOwner{store, string(key)}
+	if g.hints[owner] == nil {
+		g.hints[owner] = new(state.NewRowHint(key))
+	}
+	return g.hints[owner]
 }
 
 func (g *keyGenerator) generateKey(table state.Table) []byte {
@@ -96,7 +114,11 @@ func (g *keyGenerator) putRows(count int, stores ...state.Store) {
 			value = binary.AppendUvarint(nil, g.Uint64N(1<<16))
 		}
 		for _, store := range stores {
-			store.Put(table, key, value)
+			if table == state.Rows && g.sequence%2 == 0 {
+				store.PutRow(key, g.getHint(store, key), value)
+			} else {
+				store.Put(table, key, value)
+			}
 		}
 	}
 }
@@ -134,9 +156,14 @@ func (g *keyGenerator) compareRead(t *testing.T, actual, expected state.Store) {
 	if isIndexTable(table) && g.IntN(2) == 0 {
 		key = key[:state.HashSize]
 	}
-	actual.PrefetchRows([][]byte{key}, [][]byte{key})
+	if table == state.Rows {
+		actual.PrefetchRows([]state.RowHint{*g.getHint(actual, key)}, []state.RowHint{*g.getHint(actual, key)})
+	}
 	if !isIndexTable(table) {
 		a, isFound := actual.Get(table, key)
+		if table == state.Rows && g.IntN(2) == 0 {
+			a, isFound = actual.GetRow(key, g.getHint(actual, key))
+		}
 		if e, isExpected := expected.Get(table, key); isFound != isExpected || !bytes.Equal(a, e) {
 			t.Fatalf("Get(%d, %x) = %x, %t; expected %x, %t", table, key, a, isFound, e, isExpected)
 		}
