@@ -17,7 +17,7 @@ func (e *exchange) startBatch() {
 }
 
 func (e *exchange) finishBatch() {
-	e.server.listener.queue.batchedCount.Add(int64(len(e.Calls)))
+	e.server.queue.batchedCount.Add(int64(len(e.Calls)))
 	e.output = append(e.output, `{"results":[`...)
 	calls := e.Calls
 	for i, itemErr := range e.itemErrors {

@@ -147,6 +147,6 @@ func (s *Server) parkConnection(c *connection, now time.Time) {
 	case c.socket.HasUnsent():
 		go s.serveBlocking(c)
 	case !c.socket.Park():
-		s.listener.queue.addConnection(c)
+		s.queue.addConnection(c)
 	}
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +21,7 @@ const (
 // workQueue has the connections with input or with an answered request, and runs as few workers as keep up with it.
 type workQueue struct {
 	server *Server
-	// maxWorkerCount leaves half of the processors to replication, however many requests arrive.
+	// maxWorkerCount leaves half of the cores to replication, however many requests arrive.
 	maxWorkerCount int
 	// batchedCount is the checkouts in batches since the last poll.
 	batchedCount atomic.Int64
@@ -32,10 +31,6 @@ type workQueue struct {
 	takenCount  int
 	workerCount int
 	idleWorkers []*worker
-}
-
-func newWorkQueue(s *Server) *workQueue {
-	return &workQueue{server: s, maxWorkerCount: max(1, runtime.GOMAXPROCS(0)/2)}
 }
 
 // pollConnections feeds the queue until the poller closes. Under load it polls at intervals, so that one wake-up and

@@ -52,6 +52,8 @@ type Options struct {
 	Node    layout.NodeID
 	Backend Backend
 	Logger  *slog.Logger
+	// CoreCount is the number of cores that the node may use.
+	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
 	EnableFaultInjection bool
 }
@@ -72,6 +74,7 @@ type Server struct {
 	bufferedBytes atomic.Int64
 
 	listener   *listener
+	queue      *workQueue
 	httpServer *fasthttp.Server
 	timeouts   timeouts
 	isStopping atomic.Bool
@@ -110,6 +113,7 @@ func newServer(options Options) (*Server, error) {
 	if s.logger == nil {
 		s.logger = slog.Default()
 	}
+	s.queue = &workQueue{server: s, maxWorkerCount: max(1, options.CoreCount/2)}
 	s.registerRoutes(options.EnableFaultInjection)
 	return s, s.Reload(options.Config)
 }
@@ -120,7 +124,7 @@ func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
 		return errors.Join(err, socket.Close())
 	}
 	s.listener = &listener{
-		Listener: socket, poller: p, queue: newWorkQueue(s), limit: connectionLimit, getTLS: func() *tls.Config { return s.settings.Load().serverTLS },
+		Listener: socket, poller: p, queue: s.queue, limit: connectionLimit, getTLS: func() *tls.Config { return s.settings.Load().serverTLS },
 	}
 	s.httpServer = &fasthttp.Server{
 		Handler:      s.handleRequest,
@@ -137,7 +141,7 @@ func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
 		// Parse errors must not quote the headers, which have the token.
 		SecureErrorLogMessage: true,
 	}
-	go s.listener.queue.pollConnections(p)
+	go s.queue.pollConnections(p)
 	go func() {
 		defer close(s.stopped)
 		s.listener.acceptConnections()

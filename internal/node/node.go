@@ -87,7 +87,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
-	configureRuntime(n.config.CountColocated(n.self))
+	coreCount := configureRuntime(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
 
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
 	actorContext, stopActors := context.WithCancel(context.Background())
@@ -108,7 +108,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		n.goroutines.Wait()
 		err = errors.Join(err, n.router.transport.Close())
 	}()
-	server, err := api.Listen(api.Options{Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, EnableFaultInjection: n.EnableFaultInjection})
+	server, err := api.Listen(api.Options{
+		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, CoreCount: coreCount, EnableFaultInjection: n.EnableFaultInjection,
+	})
 	if err != nil {
 		return err
 	}

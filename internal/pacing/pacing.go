@@ -27,7 +27,7 @@ func newPacer(lowRate, highRate float64, lowInterval, highInterval time.Duration
 func NewRequestPacer() *Pacer { return newPacer(2_000, 7_000, 0, 3*time.Millisecond) }
 
 // NewEntryPacer returns the Pacer of a node's log entries, each of which costs eight messages and five syncs. It counts bytes.
-func NewEntryPacer() *Pacer { return newPacer(1.2e6, 3e6, time.Millisecond, 4*time.Millisecond) }
+func NewEntryPacer() *Pacer { return newPacer(1.2e6, 3e6, time.Millisecond/2, 4*time.Millisecond) }
 
 // NewStreamPacer returns the Pacer of the batches to a participant that hears from senderCount coordinators. It counts bytes.
 func NewStreamPacer(senderCount int) *Pacer {

@@ -47,7 +47,7 @@ func (r *runner) newExcessOptions(rate float64, duration time.Duration) bench.Op
 	return options
 }
 
-// measureCapacity raises the rate until the cluster falls behind, and returns the highest committed rate.
+// measureCapacity raises the rate until the cluster commits only half of it, and returns the highest committed rate.
 func (r *runner) measureCapacity() (capacity float64, err error) {
 	for rate := float64(firstRampRate); ; rate *= rampFactor {
 		options := r.newExcessOptions(rate, rampStep)
@@ -58,7 +58,7 @@ func (r *runner) measureCapacity() (capacity float64, err error) {
 		}
 		r.narrate("offered %.0f/s, committed %.0f/s, p99 %.0f ms", rate, result.CommittedRate, result.Latency.P99)
 		capacity = max(capacity, result.CommittedRate)
-		if err := r.acceptLoad(result); err != nil || result.CommittedRate < 0.9*rate {
+		if err := r.acceptLoad(result); err != nil || result.CommittedRate < rate/2 {
 			return capacity, err
 		}
 	}
