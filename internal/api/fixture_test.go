@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -60,6 +61,7 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 }
 
 func (b *fakeBackend) IsOverloaded() bool                   { return b.isOverloaded.Load() }
+func (*fakeBackend) GetMinPause() time.Duration             { return 0 }
 func (*fakeBackend) GetLeader(layout.GroupID) layout.NodeID { return 0 }
 func (*fakeBackend) CheckReady() error                      { return errors.New("order-0 has no quorum") }
 func (*fakeBackend) GetFaults() control.Faults              { return control.Faults{} }

@@ -54,7 +54,7 @@ func (q *workQueue) pollConnections(p *poller.Poller) {
 		if clear(ready); w != nil {
 			q.runWorker(w, true)
 		}
-		p.Pause(pacer.GetInterval() - time.Since(start))
+		p.Pause(max(pacer.GetInterval()-time.Since(start), q.server.backend.GetMinPause()))
 	}
 }
 

@@ -33,6 +33,8 @@ type Backend interface {
 	Submit(submissions ...*gateway.Submission)
 	// IsOverloaded reports whether a new write would be shed. It precedes the parsing of every write.
 	IsOverloaded() bool
+	// GetMinPause returns the least time between two polls for requests, which is 0 unless the node lacks CPU.
+	GetMinPause() time.Duration
 	GetStatus() control.Status
 	// GetLeader returns a hint.
 	GetLeader(layout.GroupID) layout.NodeID

@@ -21,6 +21,8 @@ import (
 type Options struct {
 	Layout *layout.Layout
 	Node   layout.NodeID
+	// CoreCount is the number of cores that the node may use.
+	CoreCount int
 	// Log, StoredLogs and Stores cover the groups that the node hosts, if any.
 	Log        replication.Log
 	StoredLogs map[layout.GroupID]wal.GroupLog
@@ -47,6 +49,7 @@ type Engine struct {
 	Bindings []Binding
 	Gateway  *gateway.Gateway
 	Replicas []*replication.Replica
+	Delays   pacing.DelayPacer
 }
 
 // New restores the node's replicas and connects the actors.
@@ -55,7 +58,7 @@ func New(o Options) (*Engine, error) {
 		return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port)}
 	}
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
-	e := &Engine{Gateway: gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom())}
+	e := &Engine{Gateway: gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount)}
 	e.Bindings = []Binding{{message.GatewayPort, e.Gateway}}
 	groups := o.Layout.ListHostedGroups(o.Node)
 	if len(groups) == 0 {
@@ -63,7 +66,7 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
-		IsScaledOut: o.Layout.IsScaledOut(),
+		Delays: &e.Delays, IsScaledOut: o.Layout.IsScaledOut(),
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {

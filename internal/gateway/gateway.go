@@ -8,7 +8,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/routing"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -22,6 +21,8 @@ const (
 	firstResendDelay = 250 * time.Millisecond
 	// creationResendDelay is longer because a repeated creation counts its own rows as existing.
 	creationResendDelay = 2 * time.Second
+	// overloadResendDelay exceeds the wait that admission allows.
+	overloadResendDelay = time.Second
 	refusalResendDelay  = 40 * time.Millisecond
 )
 
@@ -92,16 +93,15 @@ type Gateway struct {
 	orderGroups  []*layout.Group
 }
 
-// New returns a Gateway.
-func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
+// New returns the Gateway of a node that may use coreCount cores.
+func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount int) *Gateway {
 	g := &Gateway{
 		tracker: routing.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
 		// A response to an earlier process of this node must not match a request of this one.
 		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox),
 	}
 	for i := range g.groups {
-		// A scaled-out cluster's floors take the place of a queue. A limit that is based on less would shrink with each window.
-		g.groups[i].queue.minDelay = minQueueDelay + 10*pacing.GetStreamFloor(l)
+		g.groups[i].baseCount = baseCountPerCore * max(coreCount, 1)
 	}
 	return g
 }
@@ -153,11 +153,11 @@ func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 		// One verdict covers all of a batch's calls to a group, so that an idle cluster accepts the largest batch.
 		if traffic.submissionNumber != g.submissionCount {
 			traffic.advance(now)
-			traffic.submissionNumber, traffic.isAdmitted = g.submissionCount, submission.IsUrgent || !g.isFull(traffic)
+			traffic.submissionNumber, traffic.isAdmitted = g.submissionCount, submission.IsUrgent || !g.isFull(now, traffic)
 		}
 		if !traffic.isAdmitted {
 			call.Response, g.hasShed = schema.Response{Code: schema.Overloaded}, true
-			traffic.recordShedding(now)
+			traffic.shedAt = now
 			submission.remainingCount--
 			continue
 		}
@@ -187,6 +187,9 @@ func (g *Gateway) sendCall(now time.Time, index int) {
 		}
 	case schema.CreateAccounts, schema.CreateSKUs:
 		delay = creationResendDelay
+	}
+	if g.groups[p.call.Group].isOverloaded(now) {
+		delay = max(delay, overloadResendDelay)
 	}
 	p.sendCount++
 	mayRelay := p.resendAt.IsZero() || p.relayGroup != nil && now.Before(p.resendAt)
@@ -245,7 +248,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 
 // Flush implements message.Actor.
 func (g *Gateway) Flush(now time.Time) time.Time {
-	if len(g.pending) > 0 && !now.Before(g.sweepAt) {
+	if (len(g.pending) > 0 || g.hasShed) && !now.Before(g.sweepAt) {
 		g.sweepAt = now.Add(sweepInterval)
 		g.sweepCalls(now)
 	}
@@ -259,7 +262,7 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 		g.updateSaturation(now)
 	}
 	wakeAt := g.relay.flush(now)
-	if len(g.pending) == 0 {
+	if len(g.pending) == 0 && !g.hasShed {
 		return wakeAt
 	}
 	return message.GetEarlier(wakeAt, g.sweepAt)

@@ -18,8 +18,8 @@ func (g *Gateway) IsSaturated() bool { return g.isSaturated.Load() }
 // CountPending returns the number of unanswered calls. Any goroutine may call it.
 func (g *Gateway) CountPending() int64 { return g.publishedCount.Load() }
 
-func (g *Gateway) isFull(traffic *groupTraffic) bool {
-	return g.pendingCount >= maxPendingCount || traffic.isFull()
+func (g *Gateway) isFull(now time.Time, traffic *groupTraffic) bool {
+	return g.pendingCount >= maxPendingCount || traffic.isFull(now)
 }
 
 func (g *Gateway) countArrival(traffic *groupTraffic) {
@@ -37,9 +37,9 @@ func (g *Gateway) countArrival(traffic *groupTraffic) {
 func (g *Gateway) updateSaturation(now time.Time) {
 	fullCount := 0
 	for _, group := range g.orderGroups {
-		if traffic := &g.groups[group.ID]; g.isFull(traffic) {
+		if traffic := &g.groups[group.ID]; g.isFull(now, traffic) {
 			fullCount += traffic.arrivalCount
-			traffic.recordShedding(now)
+			traffic.shedAt = now
 		}
 	}
 	g.hasShed = fullCount > 0 && 100*fullCount >= saturationPercent*g.arrivalCount

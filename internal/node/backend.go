@@ -33,6 +33,8 @@ func (n *node) Submit(submissions ...*gateway.Submission) {
 
 func (n *node) IsOverloaded() bool { return n.engine.Gateway.IsSaturated() && !n.isHolding.Load() }
 
+func (n *node) GetMinPause() time.Duration { return n.engine.Delays.GetInterval() }
+
 func (n *node) GetLeader(group layout.GroupID) layout.NodeID {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.ID == group {

@@ -54,9 +54,10 @@ type Options struct {
 
 type node struct {
 	Options
-	config *cluster.Config
-	layout *layout.Layout
-	self   cluster.Node
+	config    *cluster.Config
+	layout    *layout.Layout
+	self      cluster.Node
+	coreCount int
 
 	engine        *engine.Engine
 	router        *router
@@ -87,7 +88,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
-	coreCount := configureRuntime(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
+	n.coreCount = configureRuntime(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
 
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
 	actorContext, stopActors := context.WithCancel(context.Background())
@@ -109,7 +110,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = errors.Join(err, n.router.transport.Close())
 	}()
 	server, err := api.Listen(api.Options{
-		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, CoreCount: coreCount, EnableFaultInjection: n.EnableFaultInjection,
+		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 	})
 	if err != nil {
 		return err
@@ -130,7 +131,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (n *node) createEngine(ctx context.Context) (err error) {
 	options := engine.Options{
-		Layout: n.layout, Node: n.self.ID, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Layout: n.layout, Node: n.self.ID, CoreCount: n.coreCount, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.getDriver(port) },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
 	}

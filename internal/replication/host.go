@@ -25,6 +25,8 @@ type HostOptions struct {
 	FormatNodes NodeFormatter
 	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
 	RetainedLogBytes int
+	// Delays receives the delay of each tick.
+	Delays *pacing.DelayPacer
 	// IsScaledOut selects fewer heartbeats and later rebalancing (journal/scaling.md).
 	IsScaledOut bool
 }
@@ -182,6 +184,9 @@ func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick
 func (h *Host) Flush(now time.Time) time.Time {
 	isTick := !now.Before(h.tickAt)
 	if isTick {
+		if h.tickCount > 0 {
+			h.Delays.Observe(now.Sub(h.tickAt))
+		}
 		h.tickAt = now.Add(TickInterval)
 		if h.tickCount++; h.syncedSequence == h.sentSequence {
 			h.syncProgressTick = h.tickCount
