@@ -70,6 +70,15 @@ type groupTraffic struct {
 	submissionNumber uint64
 }
 
+// getSilence discounts the time without an answer under overload, when it is common and queries would add a quarter
+// to the messages.
+func (t *groupTraffic) getSilence(now time.Time) time.Duration {
+	if t.isOverloaded(now) {
+		return now.Sub(t.answeredAt) / 3
+	}
+	return now.Sub(t.answeredAt)
+}
+
 // Gateway is the actor at message.GatewayPort.
 type Gateway struct {
 	tracker   *routing.Tracker
@@ -291,7 +300,7 @@ func (g *Gateway) sweepCalls(now time.Time) {
 		traffic := &g.groups[i]
 		if traffic.advance(now); traffic.isAwaited {
 			traffic.isAwaited = false
-			g.tracker.ObserveSilence(now, layout.GroupID(i), now.Sub(traffic.answeredAt))
+			g.tracker.ObserveSilence(now, layout.GroupID(i), traffic.getSilence(now))
 		}
 	}
 }
