@@ -136,6 +136,9 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	case message.Raft:
 		g.peers[member].heardTick = h.tickCount
 		if raftMessage := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self)); raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
+			if raftMessage.GetType() == pb.MsgPreVote {
+				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
+			}
 			g.receiveRaftMessage(raftMessage)
 		}
 	case message.Abdication:

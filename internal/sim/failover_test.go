@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	failoverSeedCount = flag.Uint64("failover-seed-count", 100, "the number of seeds of TestFailoverKeepsLatency, from -first-seed")
+	failoverSeedCount = flag.Uint64("failover-seed-count", 300, "the number of seeds of TestFailoverKeepsLatency, from -first-seed")
 	failoverLimit     = flag.Duration("failover-limit", clientTimeout, "the wait at which TestFailoverKeepsLatency fails")
 )
 
