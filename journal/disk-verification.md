@@ -41,3 +41,9 @@ more empty disks and any data, the group waits for `trust-disk`, since that exce
   crash, report a lower term, and later count a forgotten vote. Vote requests now wait for the sync.
 - A high-water mark that is only a sequence number accepts a *newer* copy restored after an older one. The mark therefore
   includes a lineage ID that changes on every unproven start.
+
+## Divergence after `trust-disk`
+
+The first check needed a leader's entry from after the jump in terms, at or below the returning member's commit index. If the
+trusted log ends with a deposed leader's entries, the contradiction is in an older term, and the member went unreported. Any
+contradicted committed entry now counts, provided that the append's own term is from after the jump.

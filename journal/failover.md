@@ -11,7 +11,7 @@ take less. Load alone must still cause no election.
 
 Only leaders tick the library. A follower forgets its leader after 200 ms of silence, or at once when its connection
 resets. Followers then campaign in member order, one 25 ms tick apart, so votes rarely split. One that sees a candidate with
-a shorter log campaigns at once. A leader hands over after 150 ms of a stalled disk. A returning preferred leader asks for
+a shorter log campaigns within two ticks. A leader hands over after 150 ms of a stalled disk. A returning preferred leader asks for
 a transfer after one second as a healthy follower, so rejoining costs a transfer and no timeout.
 
 ## Numbers
@@ -52,7 +52,7 @@ machine, one run. The figure is the longest wait of a request sent to a healthy 
   the followers from campaigning until check-quorum deposes it, after 250 to 500 ms, and only then do their 200 ms start.
   At first this was left alone. The leader now announces its abdication after 200 ms without a quorum's replies, and stops
   sending: 1,015 and 1,010 ms became 273 and 253 ms.
-- **Two rare waits over 500 ms remain unexplained:** 1,004 ms for 237 checkouts with the inventory leader isolated, and 510 ms
+- **Two rare waits over 500 ms were at first unexplained:** 1,004 ms for 237 checkouts with the inventory leader isolated, and 510 ms
   for one with an order leader paused, in 22 such cases. Both are multiples of the client's timeout, which fits a lost request:
   the resend to a new leader doubled the gateway's delay, so the next copy came after the timeout. That delay is now 125 ms.
   Where a request was lost was not found; a relay through the failed node is one candidate.
@@ -62,3 +62,41 @@ machine, one run. The figure is the longest wait of a request sent to a healthy 
   with a longer log had refused its vote and campaigned at once, a shortcut meant for pre-votes; it passed its own pre-vote
   before the voters had heard from the winner, and then lost. The deposed leader waited 175 ms more. Only a pre-vote
   triggers that shortcut now. This may also explain the two long waits above.
+
+## The tail, in the simulator
+
+`TestFailoverKeepsLatency` runs the default ten nodes with 1 ms between zones and syncs of up to 1, 4 or 10 ms. Half of the
+runs also stall healthy nodes for up to 30 ms. One leader or zone fails and returns. Traffic is 67 requests/s, and 3,300/s just
+before the fault; the test has no CPU cost, transport or client.
+
+Before the changes below, 23 of 2,000 runs had a wait of 500 ms or more, up to 856 ms. Every such run that was traced was slow
+in its election, not in hints or resending. A client's two timeouts turn such an outage into the 1,004 ms above.
+
+| Cause | Change | Longest wait of 1,000 runs without it (363 ms with all) |
+|---|---|---|
+| Pre-votes are not exclusive, and the shortcut for a longer log started campaigns together. One group split its votes four times in a row. | A pre-candidate drops its grants once it sees a better log or rank. The shortcut waits two ticks. | 429 ms, counting the grants |
+| A follower that still knew the leader ignored the only request of a round. | The request is repeated every tick, without resetting the grants. | 433 ms |
+| A leader was deposed just after its election, or returned during one, and its followers ignored all requests for 200 ms. | They forget it on its own pre-vote, or on any vote request. | 471 ms |
+| Raft counts a late grant for the current term, and keeps a voter's first reply even if it is a stale rejection. | Only replies for a later term reach it. | Not measured alone |
+
+The first version let two pre-candidates yield to each other, for 200 ms: one compared a log that lacked the entries of the
+same batch of messages. Ready is now processed before each pre-vote request.
+
+| Longest wait of a run, ms; seeds 1 to 8,000 | Median | p99 | Maximum |
+|---|---|---|---|
+| Leader or zone killed | 86 to 93 | 117 to 142 | 153 |
+| Paused, rebooted, isolated or cut one way | 248 to 259 | 293 to 350 | 390 |
+| Disk stalled | 168 to 174 | 228 to 291 | 314 |
+| Rejoining | 36 | 132 | 168 |
+
+With a 70 ms round trip between zones the longest wait of 150 runs fell from 2.7 to 1.3 s. With 140 ms, 130 of 150 runs had failed before, in the
+three that were read because the leaders never settled; none does now.
+
+Two more faults were found by reading, and each has a test:
+
+- A leader with a full disk and only two followers never handed over, because nothing committed. It now does after 2 s.
+- A link that healed without traffic kept its relay, so the relay's later failure lost the link's next messages.
+
+The connection storm of `transport.md` still drops up to 88 of 3,540 messages. Each had waited over 1 s for a connection, whose
+TCP connect had not finished or whose handshake had failed; the one process also ran out of file descriptors. Forbidding
+overlapping connects under overload did not help.
