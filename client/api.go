@@ -67,7 +67,10 @@ func (c *Client) GetAccount(ctx context.Context, customerID string) (*Account, e
 // GetSKU reads a SKU, waiting for in-doubt transactions on it.
 func (c *Client) GetSKU(ctx context.Context, sku string) (*SKU, error) {
 	r := c.newPointRead(inventoryKind, hashName(sku), buildPath("skus", sku))
-	return fetch[SKU](ctx, c, r, validateName("sku", sku))
+	if r.group == nil {
+		return fetch[SKU](ctx, c, r, validateName("sku", sku))
+	}
+	return c.skuReads.readSKU(ctx, sku, func() (*SKU, error) { return fetch[SKU](context.Background(), c, r, validateName("sku", sku)) })
 }
 
 // GetAvailability reads the bounds on a SKU's stock without waiting for in-doubt transactions.

@@ -20,6 +20,8 @@ const (
 	intervalCredit  = 16
 	// progressTimeout is the time without a final answer after which the backoff grows again.
 	progressTimeout = 300 * time.Millisecond
+	// maxRetriedReadCount is the number of one group's reads that may be retried at a time. The others wait in order.
+	maxRetriedReadCount = 32
 )
 
 // retryBudget holds the shed checkouts of one order group.

@@ -67,6 +67,7 @@ type Client struct {
 	_               cpu.CacheLinePad
 	connectionCount atomic.Int64
 	workers         workerPool
+	skuReads        skuReads
 	// unroutedBudget applies until there are routes.
 	unroutedBudget retryBudget
 }
@@ -82,6 +83,7 @@ func New(config Config) (*Client, error) {
 	config.BatchDelay = cmp.Or(config.BatchDelay, time.Millisecond)
 	config.MaxConnections = cmp.Or(config.MaxConnections, 4096)
 	c := &Client{config: config, createdAt: time.Now(), nodes: map[string]*node{}, permits: make(chan struct{}, config.MaxConnections)}
+	c.skuReads.byName = map[string]*skuQueue{}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(endpoint)
 		if err != nil || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" || parsed.Scheme != "http" && parsed.Scheme != "https" {

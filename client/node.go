@@ -17,14 +17,18 @@ import (
 )
 
 const (
-	probeInterval     = 250 * time.Millisecond
-	silenceTimeout    = 200 * time.Millisecond
-	maxExtensionCount = 8
-	maxResponseBytes  = 1 << 30
+	probeInterval       = 250 * time.Millisecond
+	silenceTimeout      = 200 * time.Millisecond
+	maxExtensionCount   = 8
+	lateResponseTimeout = 4 * time.Second
+	maxResponseBytes    = 1 << 30
 )
 
 // errNotSent marks an attempt that failed before any byte of the request was written.
 var errNotSent = errors.New("request not sent")
+
+// errNoResponse marks an attempt that timed out before any byte of the response.
+var errNoResponse = fmt.Errorf("no response: %w", os.ErrDeadlineExceeded)
 
 // node is the connections, health and pending batch of one server.
 type node struct {
@@ -35,6 +39,9 @@ type node struct {
 	isAvoided   atomic.Bool
 	_           cpu.CacheLinePad // Every checkout reads the fields above and writes those below.
 	activeCount atomic.Int64
+	// lateCount is the number of connections in discardLateResponse.
+	lateCount     atomic.Int64
+	hasLateAnswer atomic.Bool
 	// answeredAt is the client's age at the last response to an attempt, or 0.
 	answeredAt atomic.Int64
 	pool       connectionPool
@@ -66,6 +73,9 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 	case err == nil && isIntact && !response.ConnectionClose():
 		conn.isReused = true
 		n.releaseConnection(conn)
+	case errors.Is(err, errNoResponse) && isIntact && n.client.isScaledOut():
+		n.lateCount.Add(1)
+		go n.discardLateResponse(conn)
 	default:
 		n.closeConnection(conn)
 	}
@@ -81,6 +91,25 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 	}
 	return fmt.Errorf("%s: %w", n.url, err)
 }
+
+// discardLateResponse keeps the connection of an attempt that has timed out. When a large cluster stalls, replacing all such
+// connections and probing their nodes would cost far more than the requests.
+func (n *node) discardLateResponse(conn *connection) {
+	defer n.lateCount.Add(-1)
+	defer context.AfterFunc(n.client.lifetime, conn.closeSocket)()
+	var response fasthttp.Response
+	if conn.SetDeadline(time.Now().Add(lateResponseTimeout)) != nil || response.ReadLimitBody(conn.reader, maxResponseBytes) != nil ||
+		response.ConnectionClose() || response.StatusCode() >= 500 {
+		n.closeConnection(conn)
+		return
+	}
+	n.recordAnswer()
+	n.hasLateAnswer.Store(n.isAvoided.Load())
+	conn.isReused = true
+	n.releaseConnection(conn)
+}
+
+func (n *node) recordAnswer() { n.answeredAt.Store(int64(n.client.getAge())) }
 
 // isSilent reports whether the node has answered nothing for silenceTimeout.
 func (n *node) isSilent() bool {
@@ -119,7 +148,7 @@ func (c *connection) roundTrip(ctx context.Context, n *node, r *request, deadlin
 		return false, writeErr
 	}
 	if err := c.awaitResponse(ctx, n); err != nil {
-		return false, err
+		return writeErr == nil, err
 	}
 	return writeErr == nil, response.ReadLimitBody(c.reader, maxResponseBytes)
 }
@@ -128,8 +157,11 @@ func (c *connection) roundTrip(ctx context.Context, n *node, r *request, deadlin
 func (c *connection) awaitResponse(ctx context.Context, n *node) error {
 	for extensionCount := 0; ; extensionCount++ {
 		_, err := c.reader.Peek(1)
-		if !errors.Is(err, os.ErrDeadlineExceeded) || extensionCount == maxExtensionCount || !n.isOnlySlow() {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
+		}
+		if extensionCount == maxExtensionCount || !n.isOnlySlow() {
+			return errNoResponse
 		}
 		// A cancellation before this call had set an earlier deadline.
 		if err := cmp.Or(c.SetDeadline(time.Now().Add(n.client.config.AttemptTimeout)), ctx.Err()); err != nil {
@@ -148,6 +180,13 @@ func (n *node) avoid() {
 		probe := &request{method: http.MethodGet, path: []byte("/readyz")}
 		var response fasthttp.Response
 		for c := n.client; c.sleep(c.lifetime, probeInterval) == nil; {
+			// A request that has timed out serves as the probe.
+			if n.hasLateAnswer.Swap(false) {
+				return
+			}
+			if n.lateCount.Load() > 0 {
+				continue
+			}
 			if n.exchange(c.lifetime, probe, 2*c.config.AttemptTimeout, &response) == nil && response.StatusCode() < 500 {
 				return
 			}

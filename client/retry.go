@@ -87,7 +87,7 @@ func (c *Client) sendAttempt(ctx context.Context, target *node, r *request, time
 	if err == nil && response.StatusCode() >= 500 {
 		target.avoid()
 	} else if err == nil {
-		target.answeredAt.Store(int64(c.getAge()))
+		target.recordAnswer()
 	}
 	return err
 }
@@ -119,6 +119,14 @@ func (c *Client) send(ctx context.Context, target *node, r *request, state *retr
 		}
 		if cancellation := c.sleep(ctx, getBackoff(state.attemptCount, isShed)); cancellation != nil {
 			return r.wrapFailure(fmt.Errorf("%w; last attempt: %w", cancellation, err))
+		}
+		if r.group != nil && state.attemptCount == 1 {
+			select {
+			case r.group.readRetries <- struct{}{}:
+				defer func() { <-r.group.readRetries }()
+			case <-ctx.Done():
+				return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
+			}
 		}
 		target = c.selectTarget(r, target)
 	}

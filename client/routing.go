@@ -59,6 +59,8 @@ type replicaGroup struct {
 	// isReadThroughFollowers marks a large cluster's inventory groups, whose followers combine the reads of popular SKUs.
 	isReadThroughFollowers bool
 	budget                 retryBudget
+	// readRetries has one element for each read that is being retried.
+	readRetries chan struct{}
 	// suspectTicks belongs to maintainRoutes.
 	suspectTicks int
 }
@@ -112,7 +114,7 @@ func (c *Client) selectTarget(r *request, failed *node) *node {
 	case r.group == nil:
 		return c.selectEndpoint(failed)
 	case r.group.isReadThroughFollowers:
-		if follower := c.selectNode(r.group.members, r.group.leader.Load()); follower != nil && follower != failed {
+		if follower := c.selectNode(r.group.members, r.group.leader.Load()); follower != nil {
 			return follower
 		}
 	}
@@ -217,7 +219,10 @@ func (c *Client) buildRouteTable(routing *Routing, scheme string) *routeTable {
 		if kind < 0 || len(route.APIAddresses) == 0 {
 			continue
 		}
-		group := &replicaGroup{isReadThroughFollowers: groupKind(kind) == inventoryKind && len(addresses) >= minFollowerReadNodeCount}
+		group := &replicaGroup{
+			isReadThroughFollowers: groupKind(kind) == inventoryKind && len(addresses) >= minFollowerReadNodeCount,
+			readRetries:            make(chan struct{}, maxRetriedReadCount),
+		}
 		for _, address := range route.APIAddresses {
 			group.members = append(group.members, c.getNode(scheme, address))
 		}
