@@ -19,7 +19,7 @@ const (
 	relayInterval = 10 * time.Millisecond
 	// relayTimeout is the time after which a call goes directly to its leader. It is longer than a failover, during
 	// which the relay resends for all of its nodes.
-	relayTimeout = 750 * time.Millisecond
+	relayTimeout = 1500 * time.Millisecond
 	// maxRelayedCallCount excludes a submission that is a batch by itself.
 	maxRelayedCallCount = 8
 )

@@ -26,7 +26,7 @@ const (
 	scaledOutQueryInterval = 250 * time.Millisecond
 	querySpacing           = 30 * time.Millisecond
 	queryBurst             = 16
-	// scaledOutAskedCount members other than the silent leader include a live one, if the group has a quorum.
+	// Besides the presumed leader, scaledOutAskedCount members are asked. They include a live one if the group has a quorum.
 	scaledOutAskedCount = 2
 )
 
@@ -89,10 +89,11 @@ func (t *Tracker) selectAskedMembers(group layout.GroupID) []layout.NodeID {
 	if !t.layout.IsScaledOut() {
 		return members[:]
 	}
-	others := slices.DeleteFunc(members[:], func(id layout.NodeID) bool { return id == t.GetLeader(group).Node })
+	leader := t.GetLeader(group).Node
+	others := slices.DeleteFunc(members[:], func(id layout.NodeID) bool { return id == leader })
 	first := view.queryCount * scaledOutAskedCount % len(others)
 	view.queryCount++
-	return others[first : first+scaledOutAskedCount]
+	return append(others[first:first+scaledOutAskedCount], leader)
 }
 
 func (t *Tracker) spendBudget(now time.Time) bool {

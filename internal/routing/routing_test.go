@@ -87,6 +87,6 @@ func TestQueriesAreRateLimited(t *testing.T) {
 		for group := range layout.GroupID(groupCount) {
 			tracker.Query(startTime.Add(time.Duration(step)*querySpacing), group)
 		}
-		sender.takeMessages(t, "queries of a scaled-out cluster", expectedCount*scaledOutAskedCount)
+		sender.takeMessages(t, "queries of a scaled-out cluster", expectedCount*(1+scaledOutAskedCount))
 	}
 }
