@@ -120,17 +120,22 @@ func (e *exchange) startRequest() {
 		if !e.authorize() {
 			return
 		}
-		if e.route.class != unshed && e.server.backend.IsOverloaded() {
-			e.failCode(schema.Overloaded)
-			return
-		}
-		if !e.isBodyRead && !e.readBody() {
+		// The node can become overloaded while a body arrives.
+		if e.shedIfOverloaded() || !e.isBodyRead && (!e.readBody() || e.shedIfOverloaded()) {
 			return
 		}
 	}
 	if e.bindParameters() {
 		e.route.start(e)
 	}
+}
+
+func (e *exchange) shedIfOverloaded() bool {
+	isShed := e.route.class != unshed && e.server.backend.IsOverloaded()
+	if isShed {
+		e.failCode(schema.Overloaded)
+	}
+	return isShed
 }
 
 // isWaiting reports whether startRequest has left calls for the gateway, after which the route's finish must run.

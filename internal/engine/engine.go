@@ -58,7 +58,8 @@ func New(o Options) (*Engine, error) {
 		return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port)}
 	}
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
-	e := &Engine{Gateway: gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount)}
+	e := new(Engine)
+	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount, &e.Delays)
 	e.Bindings = []Binding{{message.GatewayPort, e.Gateway}}
 	groups := o.Layout.ListHostedGroups(o.Node)
 	if len(groups) == 0 {

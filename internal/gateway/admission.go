@@ -11,11 +11,13 @@ import (
 const (
 	// baseCountPerCore is the number of pending calls that a group may have without any history.
 	baseCountPerCore = 128
-	// minHorizon is also the time constant of the history.
-	minHorizon = 300 * time.Millisecond
-	// For overloadMemory after shedding, a stall counts as an effect of the load and adds no room, and overloadBaseCount applies.
+	// normalHorizon is also the time constant of the history.
+	normalHorizon = 300 * time.Millisecond
+	// For overloadMemory after shedding, a stall counts as an effect of the load and adds no room, and the tighter
+	// overloadBaseCount and overloadHorizon apply.
 	overloadMemory    = time.Second
 	overloadBaseCount = 16
+	overloadHorizon   = 150 * time.Millisecond
 	// stallTimeout is the time without a completion from which a group counts as failing over.
 	stallTimeout = 40 * time.Millisecond
 	// retryFactor allows for the retries that clients add during a stall.
@@ -29,19 +31,24 @@ const (
 type admission struct {
 	baseCount                       int
 	pendingCount, pendingWriteCount int
-	// recentCount is the completions and stallCount the allowance for a stall; both decay over minHorizon.
+	// recentCount is the completions and stallCount the allowance for a stall; both decay over normalHorizon.
 	recentCount, stallCount float64
 	// countAtProgress is recentCount as of progressAt.
 	countAtProgress               float64
 	progressAt, updatedAt, shedAt time.Time
 	// bestLatency is that of a write without a queue; distant zones or slow disks lengthen the horizon.
-	bestLatency time.Duration
-	pausedUntil time.Time
+	bestLatency, lastLatency time.Duration
+	pausedUntil              time.Time
 }
 
 func (a *admission) isOverloaded(now time.Time) bool { return now.Sub(a.shedAt) < overloadMemory }
 
-func (a *admission) getHorizon() time.Duration { return max(minHorizon, 3*a.bestLatency) }
+func (a *admission) getHorizon(now time.Time) time.Duration {
+	if a.isOverloaded(now) {
+		return max(overloadHorizon, 3*a.bestLatency)
+	}
+	return max(normalHorizon, 3*a.bestLatency)
+}
 
 // isFull needs a recent call of advance.
 func (a *admission) isFull(now time.Time) bool {
@@ -49,13 +56,13 @@ func (a *admission) isFull(now time.Time) bool {
 	if a.isOverloaded(now) {
 		baseCount = overloadBaseCount
 	}
-	return a.pendingCount >= baseCount+int(a.stallCount+a.recentCount*a.getHorizon().Seconds()/minHorizon.Seconds()) || now.Before(a.pausedUntil)
+	return a.pendingCount >= baseCount+int(a.stallCount+a.recentCount*a.getHorizon(now).Seconds()/normalHorizon.Seconds()) || now.Before(a.pausedUntil)
 }
 
 // expectTraffic makes room for a group's traffic and for its backlog from a failover.
 func (a *admission) expectTraffic(now time.Time, callsPerSecond float64) {
 	a.advance(now)
-	a.stallCount = max(a.stallCount, 2*callsPerSecond*minHorizon.Seconds())
+	a.stallCount = max(a.stallCount, 2*callsPerSecond*normalHorizon.Seconds())
 }
 
 func (a *admission) recordProgress(now time.Time) {
@@ -63,15 +70,16 @@ func (a *admission) recordProgress(now time.Time) {
 }
 
 // advance decays the history. During a stall it adds room in proportion to the earlier rate, so that normal traffic can wait.
+// A stall that follows slow writes is an effect of the load.
 func (a *admission) advance(now time.Time) {
 	if elapsed := now.Sub(a.updatedAt); elapsed >= time.Millisecond {
-		decay := math.Exp(-elapsed.Seconds() / minHorizon.Seconds())
+		decay := math.Exp(-elapsed.Seconds() / normalHorizon.Seconds())
 		a.updatedAt, a.recentCount, a.stallCount = now, a.recentCount*decay, a.stallCount*decay
 	}
 	if a.pendingCount == 0 {
 		a.recordProgress(now)
-	} else if stall := now.Sub(a.progressAt); stall >= stallTimeout && !a.isOverloaded(now) {
-		a.stallCount = max(a.stallCount, retryFactor*a.countAtProgress*stall.Seconds()/minHorizon.Seconds())
+	} else if stall := now.Sub(a.progressAt); stall >= stallTimeout && !a.isOverloaded(now) && a.lastLatency < a.getHorizon(now)/2 {
+		a.stallCount = max(a.stallCount, retryFactor*a.countAtProgress*stall.Seconds()/normalHorizon.Seconds())
 	}
 }
 
@@ -84,11 +92,11 @@ func (a *admission) observeAnswer(now time.Time, latency time.Duration, isNewWri
 	if !isNewWrite {
 		return
 	}
-	if a.bestLatency == 0 || latency < a.bestLatency {
+	if a.lastLatency = latency; a.bestLatency == 0 || latency < a.bestLatency {
 		a.bestLatency = max(latency, 1)
 	}
 	// A batch is admitted whole, so one from each gateway can already be too many.
-	if excess := latency - a.getHorizon(); excess > 0 && a.pendingWriteCount == 1 && a.isOverloaded(now) {
+	if excess := latency - a.getHorizon(now); excess > 0 && a.pendingWriteCount == 1 && a.isOverloaded(now) {
 		a.pausedUntil = now.Add(min(pauseFactor*excess, maxPause))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/routing"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -84,6 +85,7 @@ type Gateway struct {
 	tracker   *routing.Tracker
 	requester *rpc.Requester
 	relay     relay
+	delays    *pacing.DelayPacer
 	// pending[i] has the request ID firstID+i.
 	pending    []pendingCall
 	firstID    uint64
@@ -103,11 +105,11 @@ type Gateway struct {
 }
 
 // New returns the Gateway of a node that may use coreCount cores.
-func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount int) *Gateway {
+func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount int, delays *pacing.DelayPacer) *Gateway {
 	g := &Gateway{
 		tracker: routing.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
 		// A response to an earlier process of this node must not match a request of this one.
-		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox),
+		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox), delays: delays,
 	}
 	for i := range g.groups {
 		g.groups[i].baseCount = baseCountPerCore * max(coreCount, 1)

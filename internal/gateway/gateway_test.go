@@ -7,6 +7,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/pacing"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
 )
@@ -45,7 +46,7 @@ func newQueueModel() *queueModel {
 				}
 			}
 		}
-	})}, rand.New(rand.NewPCG(1, 1)), 1)
+	})}, rand.New(rand.NewPCG(1, 1)), 1, new(pacing.DelayPacer))
 	m.responder = rpc.NewResponder(message.Outbox{Sender: senderFunc(func(sent message.Message) { m.gateway.Receive(m.now, sent) })})
 	return m
 }
@@ -97,7 +98,7 @@ func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 	if m.run(2*time.Second, 100, 10); m.maxLatency > 500*time.Millisecond {
 		t.Errorf("the longest wait at the start of the overload is %v", m.maxLatency)
 	}
-	if m.run(time.Second, 100, 10); m.countsByCode[schema.OK] < 9900 || m.maxLatency > minHorizon+baseLatency {
+	if m.run(time.Second, 100, 10); m.countsByCode[schema.OK] < 9900 || m.maxLatency > overloadHorizon+baseLatency {
 		t.Errorf("a lasting overload has the results %v and the longest wait %v", m.countsByCode, m.maxLatency)
 	}
 	if m.run(time.Millisecond, 100, 0); !m.gateway.IsSaturated() {

@@ -8,7 +8,9 @@ const (
 	// saturationPercent is the share of recent writes that must belong to full groups. It is high enough that
 	// retries to one unavailable group do not shed the writes of the others.
 	saturationPercent = 90
-	arrivalWindow     = 4096
+	// starvedPercent applies instead while the node waits for CPU, which parsing refused writes would take from the admitted.
+	starvedPercent = 30
+	arrivalWindow  = 4096
 )
 
 // IsSaturated reports whether nearly every new write would be shed, so that the HTTP layer can refuse it without
@@ -42,6 +44,10 @@ func (g *Gateway) updateSaturation(now time.Time) {
 			traffic.shedAt = now
 		}
 	}
-	g.hasShed = fullCount > 0 && 100*fullCount >= saturationPercent*g.arrivalCount
+	percent := saturationPercent
+	if g.delays.GetInterval() > 0 {
+		percent = starvedPercent
+	}
+	g.hasShed = fullCount > 0 && 100*fullCount >= percent*g.arrivalCount
 	g.isSaturated.Store(g.hasShed)
 }
