@@ -107,8 +107,8 @@ func (d *database) newPebbleOptions() *pebble.Options {
 }
 
 func (d *database) getWriterOptions(table state.Table) sstable.WriterOptions {
-	options := d.options.MakeWriterOptions(0, d.pebble.TableFormat())
-	options.DisableValueBlocks = true
+	// Later formats split and compare each key twice to support value blocks, which no table needs.
+	options := d.options.MakeWriterOptions(0, sstable.TableFormatPebblev2)
 	if isSequentialTable(table) {
 		// Reads are for keys that exist, and these tables are most of the bytes on disk.
 		options.FilterPolicy, options.BlockSize, options.Compression = nil, 8<<10, sstable.SnappyCompression
