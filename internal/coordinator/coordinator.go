@@ -84,6 +84,10 @@ func (c *Coordinator) Restore([]byte) error {
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
 	c.leader = newLeader(now, c, proposer)
+	c.announceTraffic(now)
+}
+
+func (c *Coordinator) announceTraffic(now time.Time) {
 	c.outbox.Post(message.GatewayPort, message.TrafficExpected{Group: c.group.ID, CallsPerSecond: c.rate.getRecentRate(now)})
 }
 
@@ -104,11 +108,13 @@ func (c *Coordinator) CountInDoubt() (int, time.Time) {
 
 // Receive implements message.Actor.
 func (c *Coordinator) Receive(now time.Time, m message.Message) {
-	if hold, isHold := m.Event.(Hold); isHold {
-		if c.hold = hold; c.leader != nil {
+	switch event := m.Event.(type) {
+	case Hold:
+		if c.hold = event; c.leader != nil {
 			c.leader.releaseHeld(now)
 		}
-		return
+	case message.PeerDown: // The Host passes on that of the leader.
+		c.announceTraffic(now)
 	}
 	switch messageType, reader := m.Open(); {
 	case messageType == message.Requests:

@@ -87,11 +87,11 @@ type Gateway struct {
 	relay     relay
 	delays    *pacing.DelayPacer
 	// pending[i] has the request ID firstID+i.
-	pending    []pendingCall
-	firstID    uint64
-	groups     []groupTraffic
-	sweepAt    time.Time
-	sweepCount int
+	pending, pendingArray []pendingCall
+	firstID               uint64
+	groups                []groupTraffic
+	sweepAt               time.Time
+	sweepCount            int
 	// isSaturated is recomputed while hasShed is set.
 	isSaturated     atomic.Bool
 	hasShed         bool
@@ -179,12 +179,25 @@ func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 		if isWrite {
 			traffic.pendingWriteCount++
 		}
+		if len(g.pending) == cap(g.pending) {
+			g.compactPending()
+		}
 		g.pending = append(g.pending, pendingCall{call: call, submission: submission})
 		g.sendCall(now, len(g.pending)-1)
 	}
 	if submission.remainingCount == 0 {
 		submission.OnDone()
 	}
+}
+
+// compactPending moves the pending calls to the start of their array, so that steady traffic allocates nothing.
+func (g *Gateway) compactPending() {
+	if size := max(len(g.pending), 256); cap(g.pendingArray) < 2*size || cap(g.pendingArray) > 16*size {
+		g.pendingArray = make([]pendingCall, 4*size)
+	}
+	moved := append(g.pendingArray[:0], g.pending...)
+	clear(g.pending)
+	g.pending = moved
 }
 
 func (g *Gateway) sendCall(now time.Time, index int) {

@@ -64,8 +64,8 @@ func (o Outbox) Post(to Port, event any) {
 // PeerDown is the event that a node's process has ended. It only speeds up failover; safety does not depend on it.
 type PeerDown struct{ Node layout.NodeID }
 
-// TrafficExpected is the event that tells a gateway about a group that its node has begun to lead. Clients that batch
-// per leader will send it that group's traffic, of which it has no history.
+// TrafficExpected is the event that tells a gateway that one of its node's groups has lost or changed its leader.
+// Clients that batch per leader will send it that group's traffic, of which it has no history.
 type TrafficExpected struct {
 	Group layout.GroupID
 	// CallsPerSecond is the group's rate before the change.

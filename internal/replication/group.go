@@ -51,6 +51,15 @@ type raftGroup struct {
 	peers                  [layout.ReplicaCount]peer
 	election               election
 	recovery               *recovery // nil once the disk is verified
+	lastAppend             appendKey
+	lastAppendPayload      []byte
+}
+
+// appendKey identifies the contents of an append.
+type appendKey struct {
+	term, index, commit uint64
+	firstEntry          *pb.Entry
+	entryCount          int
 }
 
 // peer is the state for one other member.
@@ -316,7 +325,18 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		}
 		p.canProbe = false
 	}
-	g.sendToMember(member, encodeRaftMessage(g.ID, m))
+	g.sendToMember(member, g.encodeMessage(m))
+}
+
+// encodeMessage shares one payload among the followers that get the same append.
+func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
+	if len(m.Entries) == 0 {
+		return encodeRaftMessage(g.ID, m)
+	}
+	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
+		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m)
+	}
+	return g.lastAppendPayload
 }
 
 func (g *raftGroup) sendToMember(member int, payload []byte) {
