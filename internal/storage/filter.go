@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math/bits"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -27,9 +28,17 @@ var filteredTables = [...]state.Table{state.KeyIndex, state.RefundIndex}
 type bloomFilter struct{ words []atomic.Uint64 }
 
 func newBloomFilter(wordCount int) *bloomFilter {
-	filter := &bloomFilter{allocateTable[atomic.Uint64](wordCount)}
+	filter := &bloomFilter{allocateSlice[atomic.Uint64](wordCount)}
 	runtime.AddCleanup(filter, freeSlice[atomic.Uint64], filter.words) // The reader holds no lock.
 	return filter
+}
+
+// touchPages does what allocateTable would, but can run in the background, concurrently with addHashes.
+func (f *bloomFilter) touchPages() {
+	for i := 0; i < len(f.words); i += os.Getpagesize() / 8 {
+		f.words[i].Or(0)
+	}
+	runtime.KeepAlive(f)
 }
 
 func (f *bloomFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
@@ -107,6 +116,7 @@ func (d *database) rebuildFilterIfNeeded(table state.Table) {
 	filter.next = next
 	initialCount := filter.keyCount
 	d.tasks.Go(func() {
+		next.touchPages()
 		scannedCount := 0
 		_, err := d.scanRange(getTableBounds(table), func(key, _ []byte) bool {
 			next.addHashes([]uint64{getIndexHash(key[1:])})
