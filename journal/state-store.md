@@ -53,7 +53,9 @@ file descriptors, and `SaveCheckpoint` calls under 75 µs. Empty, they use 2 MiB
 **The 2.5 µs target is missed.** Pebble rewrites each index key about twice, at 0.45 µs each time. Size-tiered runs with a fan-in
 of 12 would rewrite it once and save about 0.9 µs, but need a merge policy outside Pebble and more seeks per customer list. Not built.
 
-With 15 million accounts in one of two groups, most `Rows` reads miss the cache, and a checkout costs 33 µs.
+With 15 million accounts in one of two groups, most `Rows` reads missed the first cache, and a checkout cost 33 µs.
+[row-cache.md](row-cache.md) has its replacement, [apply-cost.md](apply-cost.md) the later work on CPU time, and
+[snapshot-rounds.md](snapshot-rounds.md) the transfer of large stores.
 
 ## Failures and wrong guesses
 
@@ -66,4 +68,4 @@ With 15 million accounts in one of two groups, most `Rows` reads miss the cache,
 - Pebble does not mark a missing or truncated sstable as corruption at open. So every open error counts as corruption, except the
   system errors that describe the environment.
 
-Not measured: huge pages, the 256 KiB write buffer and `BytesPerSync` by themselves, and log sync latency during a checkpoint.
+Not measured: the 256 KiB write buffer and `BytesPerSync` by themselves, and log sync latency during a checkpoint.
