@@ -126,6 +126,12 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *Socket) Write(data []byte) (total int, err error) {
+	// A non-blocking TLS read can write. Appending to its excess would let unsent grow without a bound.
+	if s.IsBlocking && s.HasUnsent() {
+		if err := s.Flush(); err != nil {
+			return 0, err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for total < len(data) && len(s.unsent) == 0 && err == nil {
