@@ -110,10 +110,12 @@ func (e *exchange) finishRead(err error) {
 	e.ctx.SetConnectionClose()
 }
 
-// abandonBody closes the connection after a response that left a large body unread.
+// abandonBody closes the connection after a response that left a large body unread. fasthttp discards a smaller one,
+// but not if the connection closes anyway.
 func (e *exchange) abandonBody() {
-	if length := e.ctx.Request.Header.ContentLength(); length == chunkedLength || length > maxDrainedBodySize {
+	length := e.ctx.Request.Header.ContentLength()
+	if length == chunkedLength || length > maxDrainedBodySize {
 		e.ctx.SetConnectionClose()
-		e.connection.hasUnreadInput = true
 	}
+	e.connection.hasUnreadInput = length == chunkedLength || length > 0
 }

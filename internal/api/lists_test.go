@@ -13,8 +13,8 @@ import (
 // newListFixture serves rowCounts[i] orders, whose keys are "i-0", "i-1" and so on, from the i-th order group.
 // Its pages have at most 3 items. A negative count makes the group unavailable.
 func newListFixture(t *testing.T, rowCounts ...int) *fixture {
-	var f *fixture
-	f = newFixture(t, func(group layout.GroupID, request *schema.Request) schema.Response {
+	f := newFixture(t, nil)
+	f.backend.setResponder(func(group layout.GroupID, request *schema.Request) schema.Response {
 		index := slices.IndexFunc(f.config.Layout.ListGroups(layout.Order), func(g *layout.Group) bool { return g.ID == group })
 		if rowCounts[index] < 0 {
 			return schema.Response{Code: schema.Unavailable}

@@ -12,20 +12,26 @@ import (
 	"heathmoor.example/checkoutdb/internal/poller"
 )
 
-// maxSubmittedCallCount lets the gateway apply its limits before a worker parses more than it would admit.
-const maxSubmittedCallCount = 512
+const (
+	// maxSubmittedCallCount lets the gateway apply its limits before a worker parses more than it would admit.
+	maxSubmittedCallCount = 512
+	// maxReadCount bounds a worker's time on one connection: over TLS, a Read can process 16 key updates for one byte.
+	maxReadCount = 32
+)
 
 // worker serves the common requests without blocking, and leaves all others to serveBlocking. Between its two steps a
 // request is only a pendingRequest, so the buffers of parsing and rendering stay in the CPU cache.
 type worker struct {
 	exchange
-	context     fasthttp.RequestCtx
-	source      bytes.Reader
-	reader      *bufio.Reader
-	writer      *bufio.Writer
-	submissions []*gateway.Submission
-	callCount   int
-	input       [maxBodySize]byte
+	context       fasthttp.RequestCtx
+	uri           fasthttp.URI
+	lastValidHost []byte
+	source        bytes.Reader
+	reader        *bufio.Reader
+	writer        *bufio.Writer
+	submissions   []*gateway.Submission
+	callCount     int
+	input         [maxBodySize]byte
 }
 
 func newWorker(s *Server) *worker {
@@ -50,8 +56,9 @@ func (w *worker) serveConnection(c *connection, now time.Time) {
 func (w *worker) receiveRequest(c *connection, now time.Time) {
 	var size, count int
 	var err error
-	for ; err == nil && size < len(w.input); size += count {
+	for readCount := 0; err == nil && size < len(w.input) && readCount < maxReadCount; readCount++ {
 		count, err = c.Conn.Read(w.input[size:])
+		size += count
 	}
 	isDrained := errors.Is(err, poller.ErrWouldBlock)
 	switch {
@@ -79,7 +86,7 @@ func (w *worker) parseRequest(c *connection, input []byte, now time.Time) bool {
 	header := &w.context.Request.Header
 	w.source.Reset(input)
 	w.reader.Reset(&w.source)
-	if header.Read(w.reader) != nil || !header.IsHTTP11() || header.ConnectionClose() || header.IsHead() || len(header.Host()) == 0 ||
+	if header.Read(w.reader) != nil || !header.IsHTTP11() || header.ConnectionClose() || header.IsHead() || !w.isValidHost(header.Host()) ||
 		w.context.Request.MayContinue() || bytes.ContainsAny(header.RequestURI(), "?#") || !bytes.HasPrefix(header.RequestURI(), []byte("/")) {
 		return false
 	}
@@ -93,6 +100,18 @@ func (w *worker) parseRequest(c *connection, input []byte, now time.Time) bool {
 		return false
 	}
 	w.body, w.isBodyRead, w.isQueued = body, true, true
+	return true
+}
+
+// isValidHost repeats the checks that ServeConn makes after RequestHeader.Read, which refuses an empty host.
+func (w *worker) isValidHost(host []byte) bool {
+	if bytes.Equal(host, w.lastValidHost) {
+		return true
+	}
+	if bytes.IndexByte(host, '@') >= 0 || w.uri.Parse(host, []byte("/")) != nil {
+		return false
+	}
+	w.lastValidHost = append(w.lastValidHost[:0], host...)
 	return true
 }
 
