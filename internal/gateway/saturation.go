@@ -8,7 +8,8 @@ const (
 	// saturationPercent is the share of recent writes that must belong to full groups. It is high enough that
 	// retries to one unavailable group do not shed the writes of the others.
 	saturationPercent = 90
-	// starvedPercent applies instead while the node waits for CPU, which parsing refused writes would take from the admitted.
+	// starvedPercent suffices while the node waits for CPU, which parsing refused writes would take from the admitted.
+	// It counts only groups that answer, because an unavailable group stays full at any load.
 	starvedPercent = 30
 	arrivalWindow  = 4096
 )
@@ -37,17 +38,16 @@ func (g *Gateway) countArrival(traffic *groupTraffic) {
 }
 
 func (g *Gateway) updateSaturation(now time.Time) {
-	fullCount := 0
+	fullCount, answeringCount := 0, 0
 	for _, group := range g.orderGroups {
 		if traffic := &g.groups[group.ID]; g.isFull(now, traffic) {
 			fullCount += traffic.arrivalCount
-			traffic.shedAt = now
+			if traffic.shedAt = now; now.Sub(traffic.answeredAt) < overloadMemory {
+				answeringCount += traffic.arrivalCount
+			}
 		}
 	}
-	percent := saturationPercent
-	if g.delays.GetInterval() > 0 {
-		percent = starvedPercent
-	}
-	g.hasShed = fullCount > 0 && 100*fullCount >= percent*g.arrivalCount
+	g.hasShed = fullCount > 0 && (100*fullCount >= saturationPercent*g.arrivalCount ||
+		g.delays.GetInterval() > 0 && 100*answeringCount >= starvedPercent*g.arrivalCount)
 	g.isSaturated.Store(g.hasShed)
 }
