@@ -61,7 +61,10 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 
 // Apply implements replication.StateMachine.
 func (c *Coordinator) Apply(now time.Time, command []byte) {
-	if c.rate.countDecision(now); command[0] == recordCommand {
+	if c.rate.countDecision(now) {
+		c.announceTraffic(now, false)
+	}
+	if command[0] == recordCommand {
 		c.table.AddRecord(command[1:])
 	}
 	if c.leader != nil {
@@ -84,11 +87,10 @@ func (c *Coordinator) Restore([]byte) error {
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
 	c.leader = newLeader(now, c, proposer)
-	c.announceTraffic(now)
 }
 
-func (c *Coordinator) announceTraffic(now time.Time) {
-	c.outbox.Post(message.GatewayPort, message.TrafficExpected{Group: c.group.ID, CallsPerSecond: c.rate.getRecentRate(now)})
+func (c *Coordinator) announceTraffic(now time.Time, isFailover bool) {
+	c.outbox.Post(message.GatewayPort, message.TrafficExpected{Group: c.group.ID, CallsPerSecond: c.rate.getRecentRate(now), IsFailover: isFailover})
 }
 
 // StopLeading implements replication.StateMachine.
@@ -113,8 +115,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		if c.hold = event; c.leader != nil {
 			c.leader.releaseHeld(now)
 		}
-	case message.PeerDown: // The Host passes on that of the leader.
-		c.announceTraffic(now)
+	case replication.LeaderChanged:
+		c.announceTraffic(now, true)
 	}
 	switch messageType, reader := m.Open(); {
 	case messageType == message.Requests:

@@ -12,11 +12,12 @@ type rateMeter struct {
 	counts [3]int
 }
 
-func (m *rateMeter) countDecision(now time.Time) {
-	if now.Sub(m.windowStart) >= rateWindow {
+func (m *rateMeter) countDecision(now time.Time) (isNewWindow bool) {
+	if isNewWindow = now.Sub(m.windowStart) >= rateWindow; isNewWindow {
 		m.windowStart, m.counts = now, [3]int{0, m.counts[0], m.counts[1]}
 	}
 	m.counts[0]++
+	return isNewWindow
 }
 
 func (m *rateMeter) getRecentRate(now time.Time) float64 {

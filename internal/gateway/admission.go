@@ -3,6 +3,8 @@ package gateway
 import (
 	"math"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/message"
 )
 
 // A group may have as many pending calls as it recently completed within a horizon, which by Little's law bounds their
@@ -18,6 +20,8 @@ const (
 	overloadMemory    = time.Second
 	overloadBaseCount = 16
 	overloadHorizon   = 150 * time.Millisecond
+	// groupShare is the part of a group's own throughput for which each member has room without any history.
+	groupShare = 1.0 / 3
 	// stallTimeout is the time without a completion from which a group counts as failing over.
 	stallTimeout = 40 * time.Millisecond
 	// retryFactor allows for the retries that clients add during a stall.
@@ -33,6 +37,8 @@ type admission struct {
 	pendingCount, pendingWriteCount int
 	// recentCount is the completions and stallCount the allowance for a stall; both decay over normalHorizon.
 	recentCount, stallCount float64
+	// groupCount is what the whole group completes in normalHorizon, if this node is a member.
+	groupCount float64
 	// countAtProgress is recentCount as of progressAt.
 	countAtProgress               float64
 	progressAt, updatedAt, shedAt time.Time
@@ -52,17 +58,18 @@ func (a *admission) getHorizon(now time.Time) time.Duration {
 
 // isFull needs a recent call of advance.
 func (a *admission) isFull(now time.Time) bool {
-	baseCount := a.baseCount
+	baseCount := max(a.baseCount, int(a.groupCount*groupShare))
 	if a.isOverloaded(now) {
 		baseCount = overloadBaseCount
 	}
 	return a.pendingCount >= baseCount+int(a.stallCount+a.recentCount*a.getHorizon(now).Seconds()/normalHorizon.Seconds()) || now.Before(a.pausedUntil)
 }
 
-// expectTraffic makes room for a group's traffic and for its backlog from a failover.
-func (a *admission) expectTraffic(now time.Time, callsPerSecond float64) {
-	a.advance(now)
-	a.stallCount = max(a.stallCount, 2*callsPerSecond*normalHorizon.Seconds())
+func (a *admission) expectTraffic(now time.Time, traffic message.TrafficExpected) {
+	if a.groupCount = traffic.CallsPerSecond * normalHorizon.Seconds(); traffic.IsFailover {
+		a.advance(now)
+		a.stallCount = max(a.stallCount, 2*a.groupCount)
+	}
 }
 
 func (a *admission) recordProgress(now time.Time) {
@@ -79,7 +86,7 @@ func (a *admission) advance(now time.Time) {
 	if a.pendingCount == 0 {
 		a.recordProgress(now)
 	} else if stall := now.Sub(a.progressAt); stall >= stallTimeout && !a.isOverloaded(now) && a.lastLatency < a.getHorizon(now)/2 {
-		a.stallCount = max(a.stallCount, retryFactor*a.countAtProgress*stall.Seconds()/normalHorizon.Seconds())
+		a.stallCount = max(a.stallCount, retryFactor*max(a.countAtProgress, a.groupCount)*stall.Seconds()/normalHorizon.Seconds())
 	}
 }
 

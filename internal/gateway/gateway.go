@@ -132,7 +132,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 			g.startCalls(now, submission)
 		}
 	case message.TrafficExpected:
-		g.groups[event.Group].expectTraffic(now, event.CallsPerSecond)
+		g.groups[event.Group].expectTraffic(now, event)
 	}
 	switch messageType, reader := m.Open(); messageType {
 	case message.Responses:

@@ -128,7 +128,7 @@ func TestUnansweredCallTimesOut(t *testing.T) {
 
 func TestNewLeaderAcceptsItsGroupsBacklog(t *testing.T) {
 	m := newQueueModel()
-	m.gateway.Receive(m.now, message.Message{Event: message.TrafficExpected{CallsPerSecond: 30_000}})
+	m.gateway.Receive(m.now, message.Message{Event: message.TrafficExpected{CallsPerSecond: 30_000, IsFailover: true}})
 	for range 100 {
 		m.submitCheckouts(100)
 	}

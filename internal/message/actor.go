@@ -64,12 +64,13 @@ func (o Outbox) Post(to Port, event any) {
 // PeerDown is the event that a node's process has ended. It only speeds up failover; safety does not depend on it.
 type PeerDown struct{ Node layout.NodeID }
 
-// TrafficExpected is the event that tells a gateway that one of its node's groups has lost or changed its leader.
-// Clients that batch per leader will send it that group's traffic, of which it has no history.
+// TrafficExpected is the event that tells a gateway the rate of one of its node's groups. Clients that batch
+// per leader can move all of that traffic to any member, which has no history of it.
 type TrafficExpected struct {
-	Group layout.GroupID
-	// CallsPerSecond is the group's rate before the change.
+	Group          layout.GroupID
 	CallsPerSecond float64
+	// IsFailover means that the clients will also bring a backlog.
+	IsFailover bool
 }
 
 // GetEarlier returns the earlier of two results of Flush.

@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
-	n.coreCount = configureRuntime(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
+	n.coreCount = configureProcessors(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
 
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
 	actorContext, stopActors := context.WithCancel(context.Background())
@@ -103,6 +103,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		n.goroutines.Go(func() { d.run(actorContext) })
 	}
 	n.goroutines.Go(func() { n.reportPressure(actorContext) })
+	n.goroutines.Go(func() {
+		if err := limitMemory(actorContext); err != nil {
+			n.Logger.Warn("the heap has no limit", "error", err)
+		}
+	})
 	defer func() {
 		stopActors()
 		n.log.isStalled.Store(false)

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/message"
 )
 
 // Only leaders tick their RawNode. Followers use the timers below instead of the library's, whose timeouts are drawn
@@ -188,7 +187,6 @@ func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
 
 func (g *raftGroup) handlePeerDown(node layout.NodeID) {
 	if member := g.FindMember(node); g.node != nil && member >= 0 && member != g.self && g.node.BasicStatus().Lead == getRaftID(member) {
-		g.postToReplica(message.PeerDown{Node: node})
 		g.forgetLeader(getRaftID(member), 0)
 	}
 }

@@ -42,6 +42,9 @@ type (
 // EntriesCommitted passes entries from the Host to a Replica. The simulator compares them across replicas.
 type EntriesCommitted struct{ Entries []wal.Entry }
 
+// LeaderChanged tells a StateMachine that its group has lost or found a leader.
+type LeaderChanged struct{}
+
 // position is a log position. Positions are ordered as Raft orders logs in an election.
 type position struct{ term, index uint64 }
 

@@ -239,6 +239,7 @@ func (g *raftGroup) updateRole(now time.Time) {
 	if g.role == raft.StateCandidate {
 		g.election.campaignTick = g.host.tickCount + g.getVoteTimeoutTicks()
 	}
+	g.postToReplica(LeaderChanged{})
 	g.announcer.SetLeader(now, g.leaderTerm, int(g.leaderID)-1)
 	g.publishStatus()
 }
