@@ -10,7 +10,7 @@ import (
 // detectDivergence stops a replica that has applied writes which its group gave up by trust-disk. Raft assumes that
 // committed entries agree, so it would keep this replica's rows, and might later make it the leader.
 //
-// The evidence is an append, from after the trust-disk's jump in terms, that contradicts a committed entry.
+// The evidence is an append or a snapshot, from after the trust-disk's jump in terms, that contradicts a committed entry.
 func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	commit := g.log.hardState.Commit
 	commitTerm, err := g.log.Term(commit)

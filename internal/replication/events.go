@@ -67,8 +67,10 @@ type (
 		group    layout.GroupID
 		position position
 	}
-	snapshotInstalled struct {
+	// snapshotProcessed has the Replica's checkpoint after it has installed or discarded a snapshot.
+	snapshotProcessed struct {
 		checkpointDurable
+		snapshot   position
 		from       layout.NodeID
 		leaderTerm uint64
 	}

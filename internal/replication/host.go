@@ -98,7 +98,7 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		h.runSyncWaiters()
 	case checkpointDurable:
 		h.findGroup(event.group).setCheckpoint(event.position)
-	case snapshotInstalled:
+	case snapshotProcessed:
 		h.findGroup(event.group).adoptSnapshot(event)
 	case SnapshotSent:
 		h.findGroup(event.Group).finishSnapshot(event)

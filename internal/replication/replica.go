@@ -177,8 +177,8 @@ func (r *Replica) saveCheckpoint() {
 
 func (r *Replica) installSnapshot(event SnapshotReceived) {
 	// A leader has every committed entry in its log, and its machine must see each one applied.
-	index := event.Snapshot.GetIndex()
-	if index <= r.applied.index || r.electedTerm != 0 {
+	snapshot := position{event.Snapshot.GetTerm(), event.Snapshot.GetIndex()}
+	if snapshot.index <= r.applied.index || r.electedTerm != 0 {
 		event.Snapshot.Discard()
 	} else {
 		r.Store.InstallSnapshot(event.Snapshot)
@@ -187,9 +187,8 @@ func (r *Replica) installSnapshot(event SnapshotReceived) {
 			panic(err) // The transfer was checksummed, so the sender's state is invalid.
 		}
 	}
-	// This also covers a repeated snapshot, whose first copy raft ignored because its sender had been deposed.
-	if checkpoint := r.getDurableCheckpoint(); checkpoint.position.index == index && checkpoint.position.term <= event.LeaderTerm {
-		r.Outbox.Post(message.ReplicationPort, snapshotInstalled{checkpoint, event.From, event.LeaderTerm})
+	if snapshot.term <= event.LeaderTerm {
+		r.Outbox.Post(message.ReplicationPort, snapshotProcessed{r.getDurableCheckpoint(), snapshot, event.From, event.LeaderTerm})
 	}
 }
 

@@ -60,16 +60,25 @@ func (g *raftGroup) finishSnapshot(event SnapshotSent) {
 	g.node.ReportSnapshot(getRaftID(member), status)
 }
 
-// adoptSnapshot tells raft about a snapshot that the Replica has already made durable. A snapshot is committed state,
-// so installing it is safe even if raft then ignores the message; the Replica skips the entries that it covers.
-func (g *raftGroup) adoptSnapshot(event snapshotInstalled) {
-	g.setCheckpoint(event.position)
-	if g.node == nil {
-		g.alignLogWithCheckpoint()
-		return
+// adoptSnapshot tells raft about a snapshot that the Replica has made durable. A snapshot is committed state, so
+// installing it is safe even if raft then ignores the message; the Replica skips the entries that it covers.
+// A repeated snapshot counts too, because raft ignores the first copy if its sender was deposed.
+func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
+	isDurable := event.position == event.snapshot
+	if isDurable {
+		g.setCheckpoint(event.position)
 	}
-	g.step(&pb.Message{
-		Type: pb.MsgSnap.Enum(), From: new(getRaftID(g.FindMember(event.from))), To: new(getRaftID(g.self)),
-		Term: &event.leaderTerm, Snapshot: newSnapshot(event.position),
-	})
+	switch {
+	case g.node == nil:
+		if isDurable {
+			g.alignLogWithCheckpoint()
+		}
+	// Raft acknowledges a snapshot below its commit index without comparing the terms.
+	case g.detectDivergence(&pb.Message{Term: &event.leaderTerm, LogTerm: &event.snapshot.term, Index: &event.snapshot.index}):
+	case isDurable:
+		g.step(&pb.Message{
+			Type: pb.MsgSnap.Enum(), From: new(getRaftID(g.FindMember(event.from))), To: new(getRaftID(g.self)),
+			Term: &event.leaderTerm, Snapshot: newSnapshot(event.snapshot),
+		})
+	}
 }

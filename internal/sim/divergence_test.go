@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/replication"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -37,4 +39,37 @@ func TestMemberWithWritesLostBehindOlderEntriesStaysOut(t *testing.T) {
 		returning.startProcess()
 		s.requireSold(1)
 	})
+}
+
+// The leader's log no longer has the entries that the returning member needs, and its checkpoint is not beyond the member's.
+func TestMemberWithLostWritesDoesNotAcknowledgeSnapshot(t *testing.T) {
+	for _, distance := range []uint64{0, 3} {
+		runScenario(t, func(s *scenario) {
+			members := s.listMembers(paymentGroup)
+			returning := members[len(members)-1]
+			s.loseWrites(paymentGroup, func() {
+				for range 20 {
+					s.execute(s.newRead(paymentGroup)) // Each read commits an entry.
+				}
+			}, returning)
+			for _, n := range members[:len(members)-1] {
+				n.startProcess()
+				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
+			}
+			for uint64(len(s.groups[paymentGroup].committed))+distance < returning.getStatus(paymentGroup).AppliedIndex {
+				s.execute(s.newRead(paymentGroup))
+			}
+			s.holdMessages(func(m message.Message) bool {
+				return m.From.Node == returning.id && isRaftMessage(m, paymentGroup, pb.MsgAppResp)
+			})
+			s.runFor(15 * time.Second)
+			requireEqual("the returned member's number of append responses", len(s.held), 0)
+			requireEqual("whether the returned member asks to be erased", strings.Contains(returning.getStatus(paymentGroup).WaitingFor, "erase"), true)
+
+			s.releaseMessages()
+			returning.stopProcess(false)
+			returning.damageDisk(emptied, emptied)
+			returning.startProcess()
+		})
+	}
 }

@@ -68,8 +68,10 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 			p.checkReplicaState(replica)
 		}
 	case replication.SnapshotReceived:
-		replica.Receive(now, m)
-		p.checkReplicaState(replica)
+		previousIndex := replica.GetAppliedIndex()
+		if replica.Receive(now, m); replica.GetAppliedIndex() != previousIndex {
+			p.checkReplicaState(replica)
+		}
 	default:
 		replica.Receive(now, m)
 	}

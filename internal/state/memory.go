@@ -28,6 +28,7 @@ type memoryImage struct {
 }
 
 func (i *memoryImage) GetIndex() uint64 { return i.checkpoint.Index }
+func (i *memoryImage) GetTerm() uint64  { return i.checkpoint.Term }
 func (*memoryImage) Discard()           {}
 
 // MemoryStore is a deterministic Store for simulators and unit tests. The caller decides when a checkpoint is durable.

@@ -50,8 +50,9 @@ type Checkpoint struct {
 
 // Snapshot is a checkpoint that was received from another replica. Only the Store that staged it can install it.
 type Snapshot interface {
-	// GetIndex returns the Checkpoint.Index of the snapshot.
+	// GetIndex and GetTerm return the position of the snapshot's Checkpoint.
 	GetIndex() uint64
+	GetTerm() uint64
 	// Discard releases a snapshot that will not be installed.
 	Discard()
 }

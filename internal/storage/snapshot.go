@@ -47,12 +47,14 @@ const (
 
 // stagedSnapshot is a complete, synced database in the store's directory.
 type stagedSnapshot struct {
-	store *Store
-	path  string
-	index uint64
+	store       *Store
+	path        string
+	index, term uint64
 }
 
 func (s *stagedSnapshot) GetIndex() uint64 { return s.index }
+
+func (s *stagedSnapshot) GetTerm() uint64 { return s.term }
 
 func (s *stagedSnapshot) Discard() { s.store.removeTree(s.path) }
 
@@ -219,7 +221,7 @@ func (s *Store) ReadSnapshot(r io.Reader) (state.Snapshot, error) {
 			if err != nil {
 				return err
 			}
-			snapshot.index = checkpoint.Index
+			snapshot.index, snapshot.term = checkpoint.Index, checkpoint.Term
 			return db.close()
 		})
 	}
