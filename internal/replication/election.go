@@ -87,7 +87,7 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
 			return false
 		}
 	case pb.MsgTransferLeader:
-		return g.getHandoverGain(int(m.GetFrom())-1) >= -maxReturnLoss
+		return g.mayReturnTo(int(m.GetFrom()) - 1)
 	case pb.MsgTimeoutNow:
 		return !g.host.isDraining
 	}

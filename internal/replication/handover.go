@@ -4,16 +4,19 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 )
 
 // A quorum hides a slow follower but not a slow leader. Among the many machines of a scaled-out cluster, some always lose
 // CPU time to their hypervisor or lead too many groups. A leader there hands over to a member that has more (journal/scaling.md).
 const (
-	// minHandoverGain is how much less Pressure a follower needs to get the leadership, and maxReturnLoss how much more the
-	// preferred leader may have to get it back. The gap between them keeps a group from alternating.
-	minHandoverGain, maxReturnLoss = 18, 3
-	pressureReportTicks            = 40
+	// minHandoverGain is how much less Pressure a follower needs to get the leadership. An inventory group's handover
+	// delays the checkouts of every order group, so it needs more.
+	minHandoverGain, minInventoryHandoverGain = 18, 28
+	// maxReturnLoss is how much more Pressure the preferred leader may have to get an idle machine's group back.
+	maxReturnLoss       = 3
+	pressureReportTicks = 40
 	// meanHandoverTicks is the mean of a random delay, without which several groups would select the same idle machine.
 	meanHandoverTicks = 160
 )
@@ -52,6 +55,22 @@ func (g *raftGroup) getHandoverGain(member int) int {
 	return g.host.pressurePercent - p.pressure.percent
 }
 
+func (g *raftGroup) getMinHandoverGain() int {
+	if g.Kind == layout.Inventory {
+		return minInventoryHandoverGain
+	}
+	return minHandoverGain
+}
+
+// mayReturnTo answers the preferred leader's request. Under load it must gain as much as any other member, because
+// returns for small differences cause handovers in turn.
+func (g *raftGroup) mayReturnTo(member int) bool {
+	if g.host.IsScaledOut && g.host.pressurePercent >= minHandoverGain {
+		return g.getHandoverGain(member) >= g.getMinHandoverGain()
+	}
+	return g.getHandoverGain(member) >= -maxReturnLoss
+}
+
 func (g *raftGroup) handOverToLeastContended() {
 	best := 0
 	for member := range g.peers {
@@ -59,7 +78,7 @@ func (g *raftGroup) handOverToLeastContended() {
 			best = member
 		}
 	}
-	if gain := g.getHandoverGain(best); gain >= minHandoverGain {
+	if gain := g.getHandoverGain(best); gain >= g.getMinHandoverGain() {
 		g.logger.Info("transferring leadership", "to_member", best, "pressure_percent", g.host.pressurePercent, "gain_percent", gain)
 		g.election.healthyTicks = 0 // A transfer that fails stops the group for quorumCheckTicks, so it is not repeated soon.
 		g.node.TransferLeader(getRaftID(best))

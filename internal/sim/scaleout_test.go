@@ -66,7 +66,12 @@ func TestLeadersLeaveContendedMachinesAndReturn(t *testing.T) {
 			term := s.groups[group.ID].term
 			s.runFor(20 * time.Second)
 			requireEqual("the term while the pressures are constant", s.groups[group.ID].term, term)
-			preferred.setPressure(40)
+			preferred.setPressure(35)
+			s.runFor(20 * time.Second)
+			requireEqual("the term while the leader's machine is busy", s.groups[group.ID].term, term)
+			for _, member := range group.Members {
+				s.nodes[member].setPressure(0)
+			}
 			sellUntil("the return", func() bool { return s.getLeader(group.ID) == preferred })
 		}
 		s.requireSold(soldCount)
