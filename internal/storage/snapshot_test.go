@@ -54,3 +54,60 @@ func TestLongSnapshotTransferEndsWithRecentCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+// Between rounds the source compacts, and later installs a database whose sstables have the same names and other contents.
+func TestSnapshotRoundsNeverMixCheckpoints(t *testing.T) {
+	for _, installIndex := range []uint64{3, 100} {
+		g, disk := newKeyGenerator(), vfs.NewMem()
+		source, other, destination := openTestStore(t, vfs.NewMem(), Options{}), openTestStore(t, vfs.NewMem(), Options{}), openTestStore(t, disk, Options{})
+		source.directory.budget.lastRoundSize = 0
+		model, otherModel, models, index := state.NewMemoryStore(), state.NewMemoryStore(), map[uint64]*state.MemoryStore{}, uint64(0)
+		saveRows(g, installIndex, other, otherModel)
+		waitForSave(other)
+		changeSource := func() {
+			if index++; index == installIndex {
+				source.InstallSnapshot(transferSnapshot(t, other, source))
+				model = otherModel
+			} else {
+				saveRows(g, index, source, model)
+				waitForSave(source)
+			}
+			if index%4 == 0 {
+				requireNoError(t, source.database.pebble.Compact(t.Context(), []byte{0}, []byte{byte(tableCount)}, false))
+			}
+			models[index] = model.Clone()
+		}
+		changeSource()
+		link := &roundLink{onRoundEnd: changeSource}
+		requireNoError(t, source.WriteSnapshot(t.Context(), link))
+		stream := link.stream.Bytes()
+		for _, size := range link.roundEnds[:maxSnapshotRoundCount] {
+			if _, err := destination.ReadSnapshot(bytes.NewReader(stream[:size])); err == nil {
+				t.Fatalf("ReadSnapshot accepted %d of %d bytes", size, len(stream))
+			}
+		}
+		if names, _ := disk.List(destination.path); len(names) != 1 {
+			t.Fatalf("the store's directory holds %v, expected one generation", names)
+		}
+		snapshot, err := destination.ReadSnapshot(bytes.NewReader(stream))
+		requireNoError(t, err)
+		if snapshot.GetIndex() != maxSnapshotRoundCount || snapshot.GetTerm() != 1 {
+			t.Fatalf("the snapshot has index %d and term %d, expected %d and 1", snapshot.GetIndex(), snapshot.GetTerm(), maxSnapshotRoundCount)
+		}
+		destination.InstallSnapshot(snapshot)
+		requireEqualStores(t, destination, models[maxSnapshotRoundCount])
+	}
+}
+
+// roundLink receives each round in one write, if it is smaller than writeBufferSize.
+type roundLink struct {
+	stream     bytes.Buffer
+	roundEnds  []int
+	onRoundEnd func()
+}
+
+func (l *roundLink) Write(data []byte) (int, error) {
+	l.roundEnds = append(l.roundEnds, l.stream.Len()+len(data))
+	l.onRoundEnd()
+	return l.stream.Write(data)
+}

@@ -29,7 +29,7 @@ func openTestDirectory(t testing.TB, fileSystem vfs.FS, options Options) *Direct
 	requireNoError(t, fileSystem.MkdirAll(options.Directory, 0o700))
 	directory, err := openLockedDirectory(options, fileSystem, io.NopCloser(nil))
 	requireNoError(t, err)
-	directory.budget.rowCacheSize, directory.budget.lastRoundSize = 8<<10, 32<<10
+	directory.budget.rowCacheSize, directory.budget.lastRoundSize, directory.budget.bufferSize = 8<<10, 32<<10, 1<<10
 	t.Cleanup(func() { requireNoError(t, directory.Close()) })
 	return directory
 }
@@ -81,6 +81,17 @@ func (g *keyGenerator) getHint(store state.Store, key []byte) *state.RowHint {
 	return g.hints[owner]
 }
 
+// formatRowKey gives some keys the maximum size, and some no common prefix with the others.
+func formatRowKey(number int) []byte {
+	switch number % 16 {
+	case 0:
+		return fmt.Appendf(nil, "%0255d", number)
+	case 1:
+		return fmt.Append(nil, number)
+	}
+	return fmt.Appendf(nil, "customer-%d", number)
+}
+
 func (g *keyGenerator) generateKey(table state.Table) []byte {
 	g.sequence++
 	sequence := binary.BigEndian.AppendUint32(make([]byte, 6), g.sequence+100-g.Uint32N(100))
@@ -94,7 +105,7 @@ func (g *keyGenerator) generateKey(table state.Table) []byte {
 	case g.IntN(50) == 0:
 		return bytes.Repeat([]byte{byte(-g.IntN(2))}, g.IntN(12))
 	case table == state.Rows:
-		return fmt.Appendf(nil, "customer-%d", g.IntN(g.rowCount))
+		return formatRowKey(g.IntN(g.rowCount))
 	case table == state.Charges:
 		return append([]byte{0, byte(g.IntN(3) * 255)}, sequence...)
 	}
