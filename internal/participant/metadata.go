@@ -10,10 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
-const (
-	typicalReservationSize = 80
-	prefetchDistance       = 16
-)
+const typicalReservationSize = 80
 
 // EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
 func (p *Participant) EncodeMetadata() []byte {

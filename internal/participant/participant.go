@@ -3,6 +3,9 @@
 //
 // Every replica evaluates each prepare when it applies it, so a vote is durable on a quorum before the leader sends it.
 // Only a decision from the coordinator's group releases a reservation; nothing here has a timer.
+//
+// A batch passes through streams.go (ordering and replies) and chunk.go (decoding and prefetching), then each item through
+// prepare.go or decision.go. escrow.go has the state in memory, and rows.go loads and stores the rows.
 package participant
 
 import (

@@ -1,45 +1,12 @@
 package participant
 
 import (
-	"bytes"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/codec"
-	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/schema"
-	"heathmoor.example/checkoutdb/internal/state"
 	"heathmoor.example/checkoutdb/internal/stream"
 )
-
-// findRow returns a row that has reservations, or nil.
-func (p *Participant) findRow(name []byte) *reservedRow {
-	return p.findRowByHash(state.NewRowHint(name).Hash, name)
-}
-
-func (p *Participant) findRowByHash(hash uint64, name []byte) *reservedRow {
-	return p.escrow.rows.Find(hash, func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
-}
-
-// openRow returns a row with its reservations. If it has none, the caller must reserve it or call closeRow.
-func (p *Participant) openRow(name []byte, hint state.RowHint) *reservedRow {
-	if row := p.findRowByHash(hint.Hash, name); row != nil {
-		return row
-	}
-	row := takeFree(&p.escrow.freeRows)
-	row.Name, row.hint = name, hint
-	row.exists = p.loadRow(&row.Row, &row.hint)
-	return row
-}
-
-// closeRow forgets a row that has no reservations.
-func (p *Participant) closeRow(row *reservedRow) {
-	if row.reservationCount > 0 {
-		return
-	}
-	p.escrow.rows.Remove(row.hint.Hash, row)
-	*row = reservedRow{}
-	addFree(&p.escrow.freeRows, row)
-}
 
 // evaluateChange returns the verdict on one change, with the decline of a No.
 func (p *Participant) evaluateChange(change *stream.Change, row *reservedRow) (stream.Verdict, schema.Code) {
@@ -85,7 +52,7 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (stream
 
 // openReservation opens the rows of a prepare, without reserving them.
 func (p *Participant) openReservation(prepare *decodedPrepare) *reservation {
-	r := takeFree(&p.escrow.freeReservations)
+	r := p.escrow.freeReservations.take()
 	r.encoded, r.createdAt, r.order, r.holds = prepare.encoded, prepare.CreatedAt, prepare.Order, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
@@ -99,7 +66,7 @@ func (p *Participant) closeReservation(r *reservation) {
 		p.closeRow(h.row)
 	}
 	*r = reservation{}
-	addFree(&p.escrow.freeReservations, r)
+	p.escrow.freeReservations.add(r)
 }
 
 // reserve adds the holds of r to their rows. The creation of an existing row holds nothing.
@@ -147,37 +114,4 @@ func (p *Participant) applyPrepare(s *source, prepare *decodedPrepare) stream.Vo
 	}
 	vote.Detail = r.detail
 	return vote
-}
-
-// applyDecision does nothing for an attempt without a reservation: its prepare was refused, or it is already resolved.
-func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id schema.AttemptID, isCommit bool) {
-	r := s.reservations.find(id)
-	if r == nil {
-		return
-	}
-	s.reservations.remove(r)
-	var complete []*waiter
-	for i := range r.holds {
-		h := &r.holds[i]
-		h.row.adjustBounds(h, -1)
-		if !isCommit {
-			complete = h.row.notify(r.serial, nil, complete)
-			continue
-		}
-		commitHold(&h.row.Row, h)
-		h.row.exists = true
-		p.storeRow(&h.row.Row, &h.row.hint)
-		if p.isPayment {
-			p.recordCharge(coordinator, id, r, h)
-		}
-		complete = h.row.notify(r.serial, h, complete)
-	}
-	p.escrow.all.reservationCount--
-	complete = p.escrow.all.notify(r.serial, nil, complete)
-	p.closeReservation(r)
-	for _, w := range complete {
-		for _, callback := range w.callbacks {
-			callback(&w.row, w.exists)
-		}
-	}
 }

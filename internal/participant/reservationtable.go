@@ -1,7 +1,9 @@
 package participant
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -11,6 +13,8 @@ const (
 	minBucketCount = 16
 	// A table of up to maxIdleBucketCount does not shrink, so the swings of normal batches cause no resize.
 	maxIdleBucketCount = 8192
+	// prefetchDistance is how many reservations ahead a pass over all of them prefetches.
+	prefetchDistance = 16
 )
 
 // reservationTable is a hash table with chaining whose hash is the sequence. Prepares and decisions arrive in nearly
@@ -86,4 +90,23 @@ func (t *reservationTable) listAll() iter.Seq[*reservation] {
 			}
 		}
 	}
+}
+
+// listReservations returns the reservations in the order of their prepares. That, not the order of their IDs, is the
+// order in which a customer's attempts commit, and a waiting read may run between any two decisions.
+func (s *source) listReservations() []*reservation {
+	type sortedReservation struct {
+		serial      uint64
+		reservation *reservation
+	}
+	sorted := make([]sortedReservation, 0, s.reservations.count)
+	for r := range s.reservations.listAll() {
+		sorted = append(sorted, sortedReservation{r.serial, r})
+	}
+	slices.SortFunc(sorted, func(a, b sortedReservation) int { return cmp.Compare(a.serial, b.serial) })
+	reservations := make([]*reservation, len(sorted))
+	for i := range sorted {
+		reservations[i] = sorted[i].reservation
+	}
+	return reservations
 }

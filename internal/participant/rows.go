@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -41,4 +42,34 @@ func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
 		p.buffer = codec.AppendBool(appendField(appendField(appendField(p.buffer, row.Price), row.PurchaseLimit), row.WrittenOff), row.OnSale)
 	}
 	p.store.PutRow(row.Name, hint, p.buffer)
+}
+
+// findRow returns a row that has reservations, or nil.
+func (p *Participant) findRow(name []byte) *reservedRow {
+	return p.findRowByHash(state.NewRowHint(name).Hash, name)
+}
+
+func (p *Participant) findRowByHash(hash uint64, name []byte) *reservedRow {
+	return p.escrow.rows.Find(hash, func(row *reservedRow) bool { return bytes.Equal(row.Name, name) })
+}
+
+// openRow returns a row with its reservations. If it has none, the caller must reserve it or call closeRow.
+func (p *Participant) openRow(name []byte, hint state.RowHint) *reservedRow {
+	if row := p.findRowByHash(hint.Hash, name); row != nil {
+		return row
+	}
+	row := p.escrow.freeRows.take()
+	row.Name, row.hint = name, hint
+	row.exists = p.loadRow(&row.Row, &row.hint)
+	return row
+}
+
+// closeRow forgets a row that has no reservations.
+func (p *Participant) closeRow(row *reservedRow) {
+	if row.reservationCount > 0 {
+		return
+	}
+	p.escrow.rows.Remove(row.hint.Hash, row)
+	*row = reservedRow{}
+	p.escrow.freeRows.add(row)
 }

@@ -1,9 +1,6 @@
 package participant
 
 import (
-	"cmp"
-	"slices"
-
 	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -67,25 +64,6 @@ func (p *Participant) answerDuplicate(to message.Address, header stream.Header, 
 		votes = vote.Append(votes)
 	}
 	p.sendReply(to, header.Term, header.Number, stream.Applied, votes)
-}
-
-// listReservations returns the reservations in the order of their prepares. That, not the order of their IDs, is the
-// order in which a customer's attempts commit, and a waiting read may run between any two decisions.
-func (s *source) listReservations() []*reservation {
-	type sortedReservation struct {
-		serial      uint64
-		reservation *reservation
-	}
-	sorted := make([]sortedReservation, 0, s.reservations.count)
-	for r := range s.reservations.listAll() {
-		sorted = append(sorted, sortedReservation{r.serial, r})
-	}
-	slices.SortFunc(sorted, func(a, b sortedReservation) int { return cmp.Compare(a.serial, b.serial) })
-	reservations := make([]*reservation, len(sorted))
-	for i := range sorted {
-		reservations[i] = sorted[i].reservation
-	}
-	return reservations
 }
 
 // appendOlderAttempts appends the reply to an opening batch: the unresolved attempts of earlier terms, in order.

@@ -1,20 +1,12 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/state"
 )
-
-// A store's directory holds its database as generationPrefix plus a number. Any other entry is a leftover.
-const generationPrefix = "db-"
 
 // Store is the production state.Store. A read merges the active buffer, the frozen buffer and Pebble, in that order.
 type Store struct {
@@ -42,101 +34,6 @@ type Store struct {
 }
 
 var _ state.Store = (*Store)(nil)
-
-func (s *Store) getGenerationPath(generation uint64) string {
-	return filepath.Join(s.path, generationPrefix+strconv.FormatUint(generation, 10))
-}
-
-func (s *Store) open() error {
-	fileSystem := s.directory.fileSystem
-	if err := createDirectory(fileSystem, s.path); err != nil {
-		return err
-	}
-	names, err := fileSystem.List(s.path)
-	if err != nil {
-		return err
-	}
-	s.generation = 1
-	for _, name := range names {
-		if number, isGeneration := strings.CutPrefix(name, generationPrefix); isGeneration {
-			generation, _ := strconv.ParseUint(number, 10, 63) // An invalid name is a leftover.
-			s.generation = max(s.generation, generation)
-		}
-	}
-	path := s.getGenerationPath(s.generation)
-	// The rename that installed this generation must be durable before the previous one is removed.
-	if err := createDirectory(fileSystem, path); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if name != filepath.Base(path) {
-			if err := fileSystem.RemoveAll(filepath.Join(s.path, name)); err != nil {
-				return err
-			}
-		}
-	}
-	if _, err := fileSystem.Stat(filepath.Join(path, corruptFileName)); err == nil {
-		return errors.New("an earlier run found corruption")
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return s.openGeneration()
-}
-
-// openGeneration makes s.generation the store's contents. The caller disposes of the previous contents.
-func (s *Store) openGeneration() error {
-	db, checkpoint, err := s.directory.openDatabase(s.getGenerationPath(s.generation), false)
-	if err != nil {
-		return err
-	}
-	rows := newRowCache(s.directory.budget.rowCacheSize)
-	if rows.isComplete, err = db.isRangeEmpty(getTableBounds(state.Rows)); err == nil {
-		err = db.initializeFilters()
-	}
-	if err != nil {
-		return errors.Join(err, db.close())
-	}
-	db.isServing.Store(true)
-	if !rows.isComplete {
-		db.tasks.Go(func() { db.preloadRows(s.directory.budget.rowCacheSize) })
-	}
-	s.databaseMutex.Lock()
-	s.database = db
-	s.databaseMutex.Unlock()
-	s.checkpoint, s.rows, s.save = checkpoint, rows, nil
-	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
-	clear(s.recentRows)
-	s.drawBufferJitter()
-	for table := range s.cursors {
-		s.cursors[table] = cursor{database: db, table: state.Table(table)}
-	}
-	return nil
-}
-
-// detachContents returns a function that closes the current database and frees its buffers.
-func (s *Store) detachContents() (closeContents func() error) {
-	s.closeCursors()
-	db, rows, active, frozen := s.database, s.rows, s.active, s.frozen
-	s.rows, s.active, s.frozen = nil, nil, nil
-	return func() error {
-		err := db.close()
-		rows.free()
-		active.reset(false)
-		frozen.reset(false)
-		return err
-	}
-}
-
-func (s *Store) close() error {
-	closeContents := s.detachContents()
-	s.database.isServing.Store(false)
-	s.database.startClose() // A snapshot goroutine with the read lock can be waiting for a blocked manifest write.
-	s.databaseMutex.Lock()
-	s.database = nil
-	s.databaseMutex.Unlock()
-	s.retirements.Wait()
-	return closeContents()
-}
 
 func (s *Store) closeCursors() {
 	for i := range s.cursors {

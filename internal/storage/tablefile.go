@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -86,4 +87,16 @@ func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
 		_, err = f.File.SyncTo(length)
 	}
 	return false, err
+}
+
+func setDirectIO(descriptor uintptr, isEnabled bool) error {
+	flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0)
+	if err != nil {
+		return err
+	}
+	if flags &^= unix.O_DIRECT; isEnabled {
+		flags |= unix.O_DIRECT
+	}
+	_, err = unix.FcntlInt(descriptor, unix.F_SETFL, flags)
+	return err
 }

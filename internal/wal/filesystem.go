@@ -72,8 +72,8 @@ func (f osFileSystem) OpenFile(name string, isWriteThrough bool) (File, error) {
 		return nil, err
 	}
 	path, flags := filepath.Join(f.directory, name), os.O_WRONLY|os.O_CREATE
-	if isWriteThrough && writeThroughFlags != 0 {
-		file, err := os.OpenFile(path, flags|writeThroughFlags, 0o600)
+	if isWriteThrough {
+		file, err := os.OpenFile(path, flags|syscall.O_DIRECT|syscall.O_DSYNC, 0o600)
 		if err == nil {
 			return &writeThroughFile{File: file}, nil
 		}

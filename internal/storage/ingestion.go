@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heathmoor.example/checkoutdb/internal/state"
+)
+
+// ingestion collects sstables that enter the database together. The caller holds ingestMutex.
+type ingestion struct {
+	database *database
+	paths    []string
+	runs     []streamRun
+	// isUnread marks the tables whose files bypass the page cache: all of a follower's, as a rule.
+	isUnread [tableCount]bool
+}
+
+func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstable.Writer) error) error {
+	d := i.database
+	path := fmt.Sprintf("%s/ingest-%s-%d%s", filepath.Dir(d.path), filepath.Base(d.path), len(i.paths), tableSuffix)
+	i.paths = append(i.paths, path)
+	file, err := d.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(newTableFile(file, d, i.isUnread[table]), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.getWriterOptions(table))
+	return errors.Join(writeRows(writer), writer.Close())
+}
+
+func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) error {
+	if len(sorted) == 0 {
+		return nil
+	}
+	return i.addFile(table, func(writer *sstable.Writer) error {
+		key := []byte{byte(table)}
+		for j, offset := range sorted {
+			data.prefetchRecord(sorted[min(j+prefetchCount, len(sorted)-1)])
+			key = append(key[:1], data.getKey(offset)...)
+			if err := writer.Set(key, data.getValue(offset)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (i *ingestion) addTable(table state.Table, data arena, sorted []uint32) error {
+	if isSequentialTable(table) {
+		return i.addStreams(table, data, sorted)
+	}
+	return i.addRows(table, data, sorted)
+}
+
+// commit atomically drops the keys in replaced and adds the files.
+func (i *ingestion) commit(replaced pebble.KeyRange) error {
+	_, err := i.database.pebble.IngestAndExcise(context.Background(), i.paths, nil, nil, replaced)
+	if err == nil {
+		i.paths = nil // Pebble has removed them.
+	}
+	return err
+}
+
+func (i *ingestion) removeFiles() {
+	for _, path := range i.paths {
+		_ = i.database.directory.fileSystem.Remove(path) // The next open removes a leftover.
+	}
+}

@@ -1,5 +1,0 @@
-package wal
-
-import "syscall"
-
-const writeThroughFlags = syscall.O_DIRECT | syscall.O_DSYNC
