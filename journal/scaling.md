@@ -1,6 +1,6 @@
 # Scaling out
 
-Current figures are in docs/scaling.md. Everything here is single runs on virtual machines whose speed differs by up to 2
+Current figures are in docs/scaling.md. The sections up to "Measuring" describe commit 45eb48a. Everything here is single runs on virtual machines whose speed differs by up to 2
 times, so small differences are noise. For lack of time most changes went in together; a gain is attributed to one change only
 where it says so. All of them apply only if a database has more than one replica set (`Layout.IsScaledOut`).
 
@@ -55,15 +55,6 @@ A returning zone was as bad as a lost one. Delaying the return of leadership (5 
 second of the return, with the catch-up traffic. With catch-up paced, 100 nodes still wait up to 4.4 s (4.2 s before), although the committed
 rate now dips to 78% instead of 45%.
 
-## Still open
-
-- At 1,000 nodes and 1 million/s, the loss of a zone leaves a retry storm of 52 s. A shed checkout costs its node a full parse, and the
-  client retries each one separately. A retry budget in the client is the next thing to try. Two groups were also without a leader, one of
-  them for 4 s, just after that load ended; the cause is not known.
-- Plain HTTP clients do not scale: 375 checkouts/s per core at 30 nodes and 125 at 300, because gateways cannot batch for so many leaders.
-- Stream relays per zone would divide the inventory leaders' fan-in by about 30.
-- The simulator covers the floors and the window's batch limit, but its logs are too short to trigger the pacing of catch-up.
-
 ## Measuring
 
 One auditor reads about 50,000 orders/s per group and cannot cover 170 million, hence `audit --shard`. Check that all its reports have
@@ -71,3 +62,81 @@ been collected before releasing the machines: one of 23 was missing in the 1,000
 
 Commits measured: 45eb48a at 10, 30, 100 and 1,000 nodes; that change without the pacing of catch-up at 300; 7a25dcf on one machine and in the
 first 1,000-node run; 87df6c2 and 44b3fc8 in the ten-machine fault runs.
+
+# Retry storms, slow leaders and relays
+
+Again single runs, each on new machines, which differ more than most changes do. Unless a line says otherwise, its changes were measured together.
+
+## What limits the rate per core
+
+At 100 nodes and 340,000/s (8cd63ac) the machines were 37% busy, yet p99 was 111 to 131 ms. Two of 20 machines steadily lost 1 to 2 cores to the
+hypervisor. The first touch of a page costs 15 µs there (4 s per GiB, against 0.6 s), and freed pages go back to the host within
+seconds. `GODEBUG=madvdontneed=0` made no difference that could be told from noise (139 against 150 ms), so it was not kept.
+
+Packets of 300 nodes at 700,000/s, estimated from the counters: single HTTP reads 40%, Raft 25%, streams 10%, the 1% of duplicates 9%.
+
+**Wrong guess: the fan-in at the inventory leaders.** At 1,000 nodes and 1.9 million/s, no tunnel averaged more than 59% of its core and no inventory replica
+more than 41% of its time. By estimate, stream relays would save about a seventh of all packets and add a hop and a wait, and allotted stock would relieve a goroutine that is
+not busy. Neither was built. The earlier tail at 1,000 nodes was probably this instead: a gateway asked all five members for the
+leader after 60 ms without an answer, which there is a checkout's normal latency, so most duplicates cost ten more messages.
+It now waits 160 ms and asks three.
+
+A starved load generator looks like a slow cluster. At 595 nodes and 1.2 million/s, 18 generators saw a p99 of mostly 55 to 90 ms each second, and the one
+that lost 2.4 cores 100 to 530 ms, which set the merged figure.
+
+## Leaders that leave slow machines
+
+| Rule | Result |
+|---|---|
+| None, 100 nodes, 340,000/s | p99 111 ms |
+| Hand over at 8% steal, to the next preferred member with a third of it | 69 and 100 ms, but one machine collected three order groups and an inventory group, and 450,000/s overloaded it (2.6 s) |
+| Pressure = other processes' CPU + 3 × steal, gain 20 | 300 nodes on 240 cores: 500,000/s at 64 ms. 2 to 3 handovers a second. |
+| Slower estimate, gain 25 | A machine still led 5 of its 7 groups: the same five hosts shared all their sets |
+| Sets scattered over the hosts, 2 × steal, gain 18 | 300 nodes on 270 cores: 700,000/s at 83 ms (154 before, on worse machines). 1,000 nodes: an inventory handover every 2 s. |
+| No return to the preferred leader under load without the full gain; gain 28 for inventory | 300 nodes: 11 handovers in 70 s. Not run at 1,000. |
+
+Pressure leaves out the node's own process, or a leader would flee from its own load. An order group's handover delays its checkouts by 100 to 700 ms.
+
+## Two-hop forwarding
+
+| Plain HTTP, same machines | Direct | Through relays |
+|---|---|---|
+| 100 nodes, 65,000/s: peer messages/s; p99 | 155,000; 115 ms | 89,000; 86 ms |
+| 100 nodes, 45,000/s: p50; p99 | 35; 75 ms | 41; 87 ms |
+| 300 nodes, 60,000/s: packets sent per machine; p99 | 16,400/s; 131 ms | 13,900/s; 102 ms |
+| 300 nodes on 240 cores, 100,000/s | Collapse to 6,000/s | Collapse to 22,000/s |
+| 300 nodes, 700,000/s batched: leader queries | about 350/s | about 30/s |
+
+The gain shrinks with size, because a node has only about 300 checkouts/s and relays × leaders links remain. The larger gain is that only the relays
+track leaders. The collapsed run with relays reported 404s for acknowledged orders: the test script erased and restarted the cluster while its generators were still retrying.
+
+## The retry storm
+
+One zone cut off for 12 s. "Wait" is the longest of a checkout; 20 s is the timeout.
+
+| Build | Nodes, rate | Wait | Retries | What the trace showed next |
+|---|---|---|---|---|
+| 8cd63ac | 100, 300,000 | 9.4 s | 2.1 M | The backlog was only 0.3 s of traffic. Backoff made the oldest wait longest, and each retry went through a follower. |
+| Retry budget per node, oldest first | 100, 340,000 | 2.8 s; 9.0 s at the return | 1.1 M | Leaders piled up. A leader that stalled for one tick released all catch-up traffic (203 MB/s). |
+| Pressure, relays, stricter catch-up | 300, 600,000 | 20 s, 171,000 failed | 9.5 M | Every node queried and dialed every group. The gateways' 80 ms queue limit shrank with each window. |
+| Only relays query; scattered sets | 300, 600,000 | 20 s, 16,000 failed | 13.7 M | A follower's budget never earned credit. One generator dialed one node 800 times a second for 20 s: waiters got each connection just before their deadline, and closed it. |
+| Budget per group; separate deadlines; extended attempts (5e68654) | 300, 600,000 | 3.3 s | 0.4 M | |
+| The same | 595, 1,200,000 | 23 s, 819,000 failed | 33 M | Each replica of the hot SKU shed 17,000 retried *reads* a second, which filled its tunnel. Each duplicate that timed out cost two TLS handshakes. |
+| Combined SKU reads, 32 read retries per group, late responses kept (96ade9b) | 595, 1,200,000 | 5.8 s | 4.0 M | |
+| 43d245b, cut for 15 s | 1,000, 1,250,000 | 6.8 s | 3.6 M | |
+
+The retry budget alone, which was the expected fix, did little. Sending the benchmark's duplicates to a member of the right group would have hidden the
+cost of timeouts, so the workload stayed as it was. The rehearsals at 595 nodes, which had no audit, together cost 40% of the run at 1,000, and the first found what would have ruined it.
+
+## Still open
+
+- At 30 and 100 nodes, single order groups stall for 200 to 600 ms above about 30,000 checkouts/s each, without an election and on machines without steal.
+  That, not the CPU, sets the held rate. The cause is unknown; checkpoints and first touches of memory are the suspects.
+- An order group whose leader has just moved can lag for 1 to 4 s, mostly on a machine that has returned.
+- A batch is answered with its slowest checkout, so one slow inventory group delays all of them.
+- A batch endpoint for reads would remove about a quarter of all packets.
+- Clients that do not batch have no retry budget, and their overload of a large cluster was not measured again.
+- The hot SKU's group has not failed over at 1,000 nodes. The simulator's logs are too short to trigger the pacing of catch-up.
+
+In the 1,000-node run, the warm-up lost 11 of 32 generators, which checked for rows that others were still loading, and the first measurement
+missed its start time and sent nothing. The warm-up's orders are part of the audit.
