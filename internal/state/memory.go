@@ -2,8 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
-	"hash/fnv"
 	"slices"
 )
 
@@ -128,20 +126,6 @@ func (s *MemoryStore) Clone() *MemoryStore {
 	clone := *s
 	clone.tables = s.tables.clone()
 	return &clone
-}
-
-// HashContents returns a hash of all rows, including unsaved ones. It does not cover the checkpoint.
-func (s *MemoryStore) HashContents() uint64 {
-	hash := fnv.New64a()
-	var buffer []byte
-	for table, rows := range s.tables {
-		for _, row := range rows {
-			buffer = append(binary.AppendUvarint(append(buffer[:0], byte(table)), uint64(len(row.key))), row.key...)
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(row.value))), row.value...)
-			_, _ = hash.Write(buffer) // A hash.Hash never returns an error.
-		}
-	}
-	return hash.Sum64()
 }
 
 // GetRow implements Store.

@@ -12,7 +12,6 @@ func TestMemoryStoreKeepsOnlyDurableCheckpoint(t *testing.T) {
 	if !store.NeedsCheckpoint() {
 		t.Fatal("NeedsCheckpoint is false with a full buffer")
 	}
-	durableHash := store.HashContents()
 	store.SaveCheckpoint(Checkpoint{Index: 1})
 	store.Put(Rows, []byte("a"), []byte("2"))
 	store.SaveCheckpoint(Checkpoint{Index: 2})
@@ -20,14 +19,14 @@ func TestMemoryStoreKeepsOnlyDurableCheckpoint(t *testing.T) {
 	destination.InstallSnapshot(store.CreateSnapshot())
 	store.Crash()
 	for _, s := range []*MemoryStore{store, destination} {
-		if value, _ := s.Get(Rows, []byte("a")); string(value) != "1" || s.HashContents() != durableHash || s.GetCheckpoint().Index != 1 || s.IsSaving() {
+		if value, _ := s.Get(Rows, []byte("a")); string(value) != "1" || s.GetCheckpoint().Index != 1 || s.IsSaving() {
 			t.Fatalf("value %q at checkpoint %d, expected 1 at 1", value, s.GetCheckpoint().Index)
 		}
 	}
 	clone.CompleteCheckpoint()
 	clone.Crash()
-	if clone.GetCheckpoint().Index != 2 || clone.HashContents() == durableHash {
-		t.Fatalf("the clone is at checkpoint %d, expected 2 with other contents", clone.GetCheckpoint().Index)
+	if value, _ := clone.Get(Rows, []byte("a")); string(value) != "2" || clone.GetCheckpoint().Index != 2 {
+		t.Fatalf("the clone has value %q at checkpoint %d, expected 2 at 2", value, clone.GetCheckpoint().Index)
 	}
 }
 
