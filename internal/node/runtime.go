@@ -17,7 +17,7 @@ const (
 	minHeapLimit        = 400 << 20
 	memoryCheckInterval = time.Second
 	// oversubscription lets a busy node use more than its even share of a machine's cores.
-	oversubscription = 3
+	oversubscription = 2
 	// spareProcessorCount is in addition to one processor per group, even with fewer cores. The kernel lets a thread
 	// that wakes preempt a busy one, while Go would queue a heartbeat behind every busy goroutine (journal/overload.md).
 	spareProcessorCount = 4

@@ -24,10 +24,10 @@ func newPacer(lowRate, highRate float64, lowInterval, highInterval time.Duration
 
 // NewRequestPacer returns the Pacer of a node's polls for HTTP requests. It counts requests, and a fraction of the
 // checkouts in batches.
-func NewRequestPacer() *Pacer { return newPacer(2_000, 7_000, 0, 3*time.Millisecond) }
+func NewRequestPacer() *Pacer { return newPacer(2_000, 8_500, 0, 4*time.Millisecond) }
 
 // NewEntryPacer returns the Pacer of a node's log entries, each of which costs eight messages and five syncs. It counts bytes.
-func NewEntryPacer() *Pacer { return newPacer(1.2e6, 3e6, time.Millisecond/2, 4*time.Millisecond) }
+func NewEntryPacer() *Pacer { return newPacer(1.2e6, 3e6, time.Millisecond/2, 5*time.Millisecond) }
 
 // NewStreamPacer returns the Pacer of the batches to a participant that hears from senderCount coordinators. It counts bytes.
 func NewStreamPacer(senderCount int) *Pacer {
