@@ -65,6 +65,16 @@ func TestTwoDamagedDisksPerGroupRejoin(t *testing.T) {
 	c.checkHistory()
 }
 
+func TestDiskFaultsAcceptGatewayNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
+	c.RequireNoError(c.SaveDisk("gateway-1"))
+	for _, damage := range diskDamages {
+		c.RequireNoError(c.Restart(damage, "gateway-1"))
+		c.RequireReady()
+	}
+}
+
 // The latest commits are on exactly three replicas. If the damaged one voted, the two that lack them would form a quorum with it.
 func TestDamagedDiskDoesNotVoteWhileOtherHoldersAreDown(t *testing.T) {
 	c := startLoadedCluster(t)

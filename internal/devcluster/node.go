@@ -73,7 +73,8 @@ func (n *supervisedNode) buildCommand() *exec.Cmd {
 }
 
 func (n *supervisedNode) start() error {
-	if err := os.MkdirAll(n.getRunDirectory(), 0o700); err != nil {
+	// Disk faults need the data directory, which a gateway never creates.
+	if err := errors.Join(os.MkdirAll(n.getRunDirectory(), 0o700), os.MkdirAll(n.cluster.GetDataDirectory(n.name), 0o700)); err != nil {
 		return err
 	}
 	logFile, err := os.OpenFile(n.cluster.GetLogPath(n.name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
