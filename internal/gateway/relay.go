@@ -10,11 +10,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
-// A node of a scaled-out cluster has too few checkouts for each leader to batch them, or to keep track of all leaders. It sends
+// A node of a large cluster has too few checkouts for each leader to batch them, or to keep track of all leaders. It sends
 // them to one relay, which combines those of many nodes. Any gateway can relay; selecting the leader of a payment group
 // gives one that is alive and not on a contended machine. The values come from journal/scaling.md.
 const (
-	nodesPerRelay = 20
+	// MinRelayNodeCount is the cluster size from which relays are worth their 15 ms of latency.
+	MinRelayNodeCount = 60
+	nodesPerRelay     = 20
 	// relayInterval is the least time between two messages on either hop.
 	relayInterval = 10 * time.Millisecond
 	// relayTimeout is the time after which a call goes directly to its leader. It is longer than a failover, during
@@ -26,8 +28,9 @@ const (
 
 // relay is a gateway's state for both hops.
 type relay struct {
-	layout *layout.Layout
-	self   layout.NodeID
+	isEnabled bool
+	layout    *layout.Layout
+	self      layout.NodeID
 	// The leader of groups[index] relays for this node. groups is empty if the node sends directly.
 	groups    []*layout.Group
 	index     int
@@ -38,9 +41,15 @@ type relay struct {
 }
 
 func newRelay(l *layout.Layout, outbox message.Outbox) relay {
-	r := relay{layout: l, self: outbox.Self.Node, requester: rpc.NewRequester(outbox), responder: rpc.NewResponder(outbox)}
+	return relay{layout: l, self: outbox.Self.Node, requester: rpc.NewRequester(outbox), responder: rpc.NewResponder(outbox)}
+}
+
+// EnableRelays makes the gateway send its single checkouts through a relay. It precedes the first Receive.
+func (g *Gateway) EnableRelays() {
+	r, l := &g.relay, g.relay.layout
+	r.isEnabled = true
 	// A node without groups exists to take many requests.
-	if l.IsScaledOut() && len(l.ListHostedGroups(r.self)) > 0 {
+	if len(l.ListHostedGroups(r.self)) > 0 {
 		groups, nodeCount := l.ListGroups(layout.Payment), l.CountStorageNodes()
 		relayCount := min(len(groups), (nodeCount+nodesPerRelay-1)/nodesPerRelay)
 		for i := range relayCount {
@@ -48,12 +57,11 @@ func newRelay(l *layout.Layout, outbox message.Outbox) relay {
 		}
 		r.index = int(r.self) % relayCount
 	}
-	return r
 }
 
 // canCombine reports whether relayCall may send a call.
 func (r *relay) canCombine(p *pendingCall) bool {
-	return r.layout.IsScaledOut() && len(p.submission.Calls) <= maxRelayedCallCount &&
+	return r.isEnabled && len(p.submission.Calls) <= maxRelayedCallCount &&
 		schema.PeekOperation(p.call.Request) == schema.Checkout && r.layout.Groups[p.call.Group].FindMember(r.self) < 0
 }
 
