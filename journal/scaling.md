@@ -99,14 +99,17 @@ Pressure leaves out the node's own process, or a leader would flee from its own 
 
 ## Two-hop forwarding
 
-| Plain HTTP, same machines | Direct | Through relays |
+| Plain HTTP | Direct | Through relays |
 |---|---|---|
 | 100 nodes, 65,000/s: peer messages/s; p99 | 155,000; 115 ms | 89,000; 86 ms |
 | 100 nodes, 45,000/s: p50; p99 | 35; 75 ms | 41; 87 ms |
 | 300 nodes, 60,000/s: packets sent per machine; p99 | 16,400/s; 131 ms | 13,900/s; 102 ms |
 | 300 nodes on 240 cores, 100,000/s | Collapse to 6,000/s | Collapse to 22,000/s |
 | 300 nodes, 700,000/s batched: leader queries | about 350/s | about 30/s |
+| 30 nodes, 35,000/s, different machines: p99 | 82 ms | 72 ms |
+| 50 nodes on one machine, `verify` at 15,000/s: p50; p99 | 21 to 22; 32 to 34 ms | 36; 52 ms, a miss |
 
+Relays were first on in every scaled-out cluster, until that miss. They now start at 60 nodes, a value between the two sizes measured.
 The gain shrinks with size, because a node has only about 300 checkouts/s and relays × leaders links remain. The larger gain is that only the relays
 track leaders. The collapsed run with relays reported 404s for acknowledged orders: the test script erased and restarted the cluster while its generators were still retrying.
 
