@@ -118,6 +118,7 @@ func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) 
 	if err != nil {
 		return err
 	}
+	d.sublevelCount.Store(d.pebble.Metrics().Levels[0].Sublevels)
 	for _, table := range filteredTables {
 		d.rebuildFilterIfNeeded(table)
 	}

@@ -43,6 +43,9 @@ type database struct {
 	// offsets is the memory of sortBuffer.
 	offsets [tableCount][]uint32
 
+	// sublevelCount is that of L0 after the last checkpoint.
+	sublevelCount atomic.Int32
+
 	ingestMutex sync.Mutex
 	filters     [tableCount]tableFilter
 	// smallRuns is keyed by the end of a stream. ingestMutex guards it.

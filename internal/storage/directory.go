@@ -118,7 +118,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	d := &Directory{
 		options: options, fileSystem: fileSystem, lock: lock, budget: newBudget(options.GroupCount),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
-		compactionSlots: make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3),
+		compactionSlots: make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4),
 	}
 	err := d.checkIdentity()
 	for _, name := range []string{logDirectoryName, stateDirectoryName} {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,33 +39,6 @@ func (f *databaseFileSystem) Create(name string, category vfs.DiskWriteCategory)
 		}
 	}
 	return file, err
-}
-
-// createCompactionOutput waits for one of the node's compaction slots, which the file holds until it is closed.
-func (f *databaseFileSystem) createCompactionOutput(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	slots := f.database.directory.compactionSlots
-	select {
-	case slots <- struct{}{}:
-	case <-f.database.closing.Done():
-		return nil, errClosed
-	}
-	releaseSlot := sync.OnceFunc(func() { <-slots })
-	file, err := f.FS.Create(name, category)
-	if err != nil {
-		releaseSlot()
-		return nil, err
-	}
-	return &compactionOutput{newTableFile(file, f.database, false), releaseSlot}, nil
-}
-
-type compactionOutput struct {
-	vfs.File
-	releaseSlot func()
-}
-
-func (f *compactionOutput) Close() error {
-	defer f.releaseSlot()
-	return f.File.Close()
 }
 
 // retryManifestOperation is retryOperation, except that opening a database waits only for disk space.
