@@ -12,7 +12,7 @@ import (
 // which is minutes of work for the slowest (journal/overload.md).
 const (
 	// baseCountPerCore is the number of pending calls that a group may have without any history.
-	baseCountPerCore = 512
+	baseCountPerCore = 128
 	// normalHorizon is also the time constant of the history.
 	normalHorizon = 300 * time.Millisecond
 	// For overloadMemory after shedding, a stall counts as an effect of the load and adds no room, and the tighter
