@@ -7,6 +7,8 @@ much there as on an idle machine: applying a payment prepare and its commit take
 The host is shared. Its wait for CPU varied from 1 to 360 s per 40 s run, and that decided more comparisons than any
 change did. Figures from single runs below are indications only.
 
+The later work is in [event-loop.md](event-loop.md) and [apply-cost.md](apply-cost.md).
+
 ## Where it goes
 
 Cores, from `perf` over all ten nodes (one run each, three order groups):
@@ -47,7 +49,6 @@ Cores, from `perf` over all ten nodes (one run each, three order groups):
 
 | Idea | Estimated gain | Why not yet |
 |---|---|---|
-| An epoll loop for HTTP instead of a goroutine per connection | 18 µs of 130 | Most of the cost is the kernel's loopback write; it needs a second HTTP parser |
 | Followers apply the leader's votes and cancel matching prepares and decisions | 15 µs | Votes would have to be logged, which is a new format and a second apply path |
 | Two of four followers receive entries every 8 ms | 0.7 cores | It gives up the fastest-two-of-four quorum |
 

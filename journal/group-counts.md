@@ -23,3 +23,15 @@ busy 88% of the time at 280,000/s, and it was the first group to queue.
 **Chosen:** 3/1/3 for the smallest cluster. Each payment group hears from one coordinator, whose batches are already
 paced, so it proposes them at once: p50 at 15,000/s is 11.9 ms in spite of two more groups. Larger clusters use one group
 per set ([scaling.md](scaling.md)), because their machines are small and their fixed costs dominate.
+
+## One group of each kind, after the event loop
+
+Three alternating runs. The first pair met a busy host.
+
+| Load | 1/1/1 | 3/1/3 |
+|---|---|---|
+| 15,000/s: p50; nodes' cores | 13.8, 11.8, 11.6 ms; 9 | 11.8, 11.6, 11.6 ms; 12 |
+| 150,000/s single: p99 | 1,524, 87, 104 ms | 98, 55, 45 ms |
+| 300,000/s batched: committed | 173,000, 236,000, 242,000/s | 280,000, 300,000, 300,000/s |
+
+One group per kind saves a quarter of the CPU at the customer's rate, and holds neither peak rate.

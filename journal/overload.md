@@ -21,12 +21,30 @@ check is kept too (`IsBehind`), but the 100,000 pending calls had been admitted 
 
 What separates the two causes in the end is history: in a failover nothing was being shed before the stall.
 
+## Second design
+
+That 91.5% did not repeat: further runs on two cores gave 20 to 35%, with up to 20 elections. The [event loop](event-loop.md) bounded the
+handlers and made `IsBehind` unnecessary. The ramp had also understated the capacity; it now runs until only half of the load commits.
+Single runs on a busy host, while applying became cheaper too:
+
+| Step | Capacity | Committed under overload | Elections |
+|---|--:|--:|--:|
+| Event loop, two processors per node | 9,000-9,600/s (old ramp) | 2,500-8,700/s | 0, 4 |
+| One processor per group plus four: the kernel preempts for a heartbeat, Go does not | 18,300/s | 4,700/s | 0 |
+| The standing queue replaced by a shorter horizon; a pause after a slow batch | 26,300/s | 11,600/s | 0 |
+| Intervals that grow while ticks are late (`DelayPacer`); fewer resends and leader queries | 17,900-38,300/s | 16,300-25,100/s | 0 |
+| No stall allowance after slow writes; earlier refusal while waiting for CPU; horizons of 100, 150 and 220 ms | 14,500-34,500/s | 11,500-26,800/s | 0 in seven runs, 6 in one |
+
+`DelayPacer` alone took p50 on two cores from 84 to 48 ms at 5,000/s, and from 328 to 103 ms at 15,000/s. Its first version, proportional to the
+mean delay of a tick, changed nothing: the kernel favors sleepers, so ticks are only 1 to 4 ms late on a saturated machine. It is now an integrator.
+
 ## Still open
 
-That 91.5% did not repeat: further runs on two cores gave 35%, 21% and 20%, the last two with 15 to 20 elections while
-another cluster ran on the same machine. On four cores two runs gave 86% and 68%, with no election. With a fifth of a core
-per node, reading and refusing 500,000 attempts a second starves Raft's goroutines, which Go cannot prioritize. The next
-thing to try is a limit on the HTTP handlers that run at once.
+Reading and refusing requests takes a fifth of the two cores, and fixed costs a third, so about 85% of the capacity is the ceiling. Batches of
+1,000 are admitted whole, and those that then outlast the client's 500 ms are committed but never counted.
 
-A batching client moves to a new leader whose gateway has no history, so 1,200 to 3,800 checkouts got a 429 in a failover at
-100,000/s. A new coordinator now tells its gateway the group's earlier rate, which left 48 to 514 second attempts. (That they were 429s is inferred: the scenario counts attempts, not statuses.)
+## Failover at 100,000/s
+
+A batching client moves a group's traffic to any member, whose gateway has no history of it, and up to 54,000 checkouts got a 429. Telling only
+the new leader's gateway was not enough, nor was telling followers of a reset connection: most learn of the failure from a pre-vote. Every member's
+gateway now hears the group's rate twice a second, and at each change of leader.

@@ -9,7 +9,7 @@ The follower then needs another complete snapshot, without end.
 | Keep the log until the transfer ends | Memory grows with the store's size times the load, on a leader that may have 2 GiB. Not built. |
 | Serve old entries from the write-ahead log | The Host must never wait for a disk, so it needs an asynchronous read path in Raft's storage. Not built. |
 | Slow the clients | It trades the group's availability for one replica. Not built. |
-| **Repeat the transfer without the sstables that the receiver has** | Chosen. It changes only `storage/snapshot.go`, and neither Raft nor the log. |
+| **Repeat the transfer without the sstables that the receiver has** | Chosen. It changes only the store, and neither Raft nor the log. |
 
 Most bytes are sequential tables, which are never rewritten, so each round is far shorter than the previous one while the store
 writes more slowly than the link carries. The log then only has to cover one checkpoint and a last round of at most 64 MiB.
