@@ -100,3 +100,11 @@ Two more faults were found by reading, and each has a test:
 The connection storm of `transport.md` still drops up to 88 of 3,540 messages. Each had waited over 1 s for a connection, whose
 TCP connect had not finished or whose handshake had failed; the one process also ran out of file descriptors. Forbidding
 overlapping connects under overload did not help.
+
+## Open: a slow zone failover after a payment restart
+
+At 15,000/s with clients that cancel at 500 ms, a sequence of six faults ends with the restart of a payment leader and, 6 s later, the
+isolation of the leaders' zone. In 4 of 13 runs that last fault caused waits of 2 to 6 s, and the load generator fell 1 to 3 s behind. No answer
+was wrong. In the one failing run with logs, all seven groups had new leaders after about 220 ms. Six isolations in a row never showed it, nor did seven
+runs with tracing. Profile-guided optimization was a wrong guess: it fails without too. Runs that directly followed an equal run all passed, so the
+present guess is first-touch page faults during the surge of connections. That is not proven.

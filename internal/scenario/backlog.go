@@ -68,7 +68,8 @@ func (b *backlog) prepareBacklog() error {
 	if err := b.HoldDecisions(b.ctx); err != nil {
 		return err
 	}
-	c := b.newSingleAttemptClient(progressTimeout, b.ListNodes()...)
+	// Only the order nodes suspend their admission limits during a hold.
+	c := b.newSingleAttemptClient(progressTimeout, b.listMembers(b.getFirstGroup(layout.Order))...)
 	return b.waitUntil("the backlog is prepared", func() error {
 		c.CheckoutBatch(b.ctx, undecided)
 		return b.checkReserved()
