@@ -81,7 +81,7 @@ func TestUnavailableGroupDoesNotSaturateStarvedNode(t *testing.T) {
 	g.groups[1].arrivalCount, g.arrivalCount = baseCountPerCore, baseCountPerCore
 	for range baseCountPerCore + 1 {
 		calls := []Call{{Request: []byte{byte(schema.Checkout)}}}
-		g.Receive(now, message.Message{Event: &Submission{Calls: calls, Timeout: DefaultTimeout, OnDone: func() {}}})
+		g.Receive(now, message.Message{Event: []*Submission{{Calls: calls, Timeout: DefaultTimeout, OnDone: func() {}}}})
 	}
 	if g.Flush(now); !g.IsSaturated() {
 		t.Error("IsSaturated is false while a group with half of the writes is full")

@@ -27,7 +27,7 @@ const (
 	refusalResendDelay  = 40 * time.Millisecond
 )
 
-// Submission is the event that starts calls.
+// Submission is a set of calls that complete together. The event that starts calls is a []*Submission.
 type Submission struct {
 	Calls   []Call
 	Timeout time.Duration
@@ -125,8 +125,6 @@ func (g *Gateway) GetLeader(group layout.GroupID) layout.NodeID {
 // Receive implements message.Actor.
 func (g *Gateway) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
-	case *Submission:
-		g.startCalls(now, event)
 	case []*Submission:
 		for _, submission := range event {
 			g.startCalls(now, submission)

@@ -60,7 +60,7 @@ func (m *queueModel) submitCheckouts(count int) {
 		m.countsByCode[submission.Calls[0].Response.Code] += count
 		m.maxLatency = max(m.maxLatency, m.now.Sub(start))
 	}
-	m.gateway.Receive(m.now, message.Message{Event: submission})
+	m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
 }
 
 // run clears the counters and advances the clock. Rates are per millisecond.

@@ -121,7 +121,7 @@ func (s *simulation) sendCall(r *request, n *node) {
 	}
 	submission := &gateway.Submission{Calls: []gateway.Call{{Group: r.group, Request: body.Append(nil)}}, Timeout: s.gatewayTimeout}
 	submission.OnDone = func() { s.finishCall(c, submission.Calls[0].Response) }
-	n.postEvent(message.GatewayPort, submission)
+	n.postEvent(message.GatewayPort, []*gateway.Submission{submission})
 }
 
 func (s *simulation) finishCall(c *call, response schema.Response) {

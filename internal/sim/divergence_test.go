@@ -26,18 +26,7 @@ func TestMemberWithWritesLostBehindOlderEntriesStaysOut(t *testing.T) {
 			s.runFor(2 * time.Millisecond)
 		}
 		s.loseWrites(paymentGroup, func() { s.awaitNewLeader(paymentGroup, deposed) }, returning)
-		for _, n := range members[:len(members)-1] {
-			n.startProcess()
-			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
-		}
-		s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
-		s.runFor(15 * time.Second)
-		requireEqual("whether the returned member asks to be erased", strings.Contains(returning.getStatus(paymentGroup).WaitingFor, "erase"), true)
-
-		returning.stopProcess(false)
-		returning.damageDisk(emptied, emptied)
-		returning.startProcess()
-		s.requireSold(1)
+		s.requireErasureAfterTrust(members[:len(members)-1], returning)
 	})
 }
 
@@ -72,4 +61,20 @@ func TestMemberWithLostWritesDoesNotAcknowledgeSnapshot(t *testing.T) {
 			returning.startProcess()
 		})
 	}
+}
+
+// requireErasureAfterTrust restarts trusted with trust-disk. returning must then ask to be erased, and rejoin once it is.
+func (s *scenario) requireErasureAfterTrust(trusted []*node, returning *node) {
+	for _, n := range trusted {
+		n.startProcess()
+		n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
+	}
+	s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
+	s.runFor(15 * time.Second)
+	requireEqual("whether the returned member asks to be erased", strings.Contains(returning.getStatus(paymentGroup).WaitingFor, "erase"), true)
+
+	returning.stopProcess(false)
+	returning.damageDisk(emptied, emptied)
+	returning.startProcess()
+	s.requireSold(1)
 }

@@ -116,7 +116,7 @@ func (f *failover) sendRequests() {
 		f.pendingCount--
 		f.longestWaits[phase] = max(f.longestWaits[phase], f.now-sentAt)
 	}
-	n.postEvent(message.GatewayPort, submission)
+	n.postEvent(message.GatewayPort, []*gateway.Submission{submission})
 }
 
 // stallHealthyNodes keeps delaying the disk or all actors of random nodes, as a busy machine does.

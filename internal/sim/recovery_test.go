@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -409,17 +408,6 @@ func TestMemberWithWritesLostByTrustDiskStaysOut(t *testing.T) {
 				s.execute(s.newRead(paymentGroup)) // Each read commits an entry.
 			}
 		}, returning)
-		for _, n := range members[:len(members)-1] {
-			n.startProcess()
-			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
-		}
-		s.awaitOutcome(s.send(s.newCheckout("after", 1)), schema.OK)
-		s.runFor(15 * time.Second)
-		requireEqual("whether the returned member asks to be erased", strings.Contains(returning.getStatus(paymentGroup).WaitingFor, "erase"), true)
-
-		returning.stopProcess(false)
-		returning.damageDisk(emptied, emptied)
-		returning.startProcess()
-		s.requireSold(1)
+		s.requireErasureAfterTrust(members[:len(members)-1], returning)
 	})
 }
