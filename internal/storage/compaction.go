@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"sync"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,21 +27,20 @@ func (f *databaseFileSystem) createCompactionOutput(name string, category vfs.Di
 	case <-f.database.closing.Done():
 		return nil, errClosed
 	}
-	releaseSlot := sync.OnceFunc(func() { <-slots })
 	file, err := f.FS.Create(name, category)
 	if err != nil {
-		releaseSlot()
+		<-slots
 		return nil, err
 	}
-	return &compactionOutput{File: newTableFile(file, f.database, false), database: f.database, releaseSlot: releaseSlot, resumedAt: time.Now()}, nil
+	return &compactionOutput{File: newTableFile(file, f.database, false), database: f.database, resumedAt: time.Now()}, nil
 }
 
 type compactionOutput struct {
 	vfs.File
 	database       *database
-	releaseSlot    func()
 	resumedAt      time.Time
 	uncheckedBytes int
+	isClosed       bool
 }
 
 func (f *compactionOutput) Write(data []byte) (int, error) {
@@ -60,7 +59,24 @@ func getCompactionPause(sublevelCount int32) time.Duration {
 	return maxPauseFactor * compactionQuantum * time.Duration(min(max(unpacedSublevelCount-sublevelCount, 0), fullRange)) / fullRange
 }
 
+// SyncData closes f after a failure, such as a full disk. Pebble's vfs.NewSyncingFile syncs in Close and then returns
+// without closing, which would hold the slot forever.
+func (f *compactionOutput) SyncData() error {
+	if f.isClosed {
+		return errClosed
+	}
+	if err := f.File.SyncData(); err != nil {
+		return errors.Join(err, f.Close())
+	}
+	return nil
+}
+
+// Close releases the slot. Only its first call has an effect.
 func (f *compactionOutput) Close() error {
-	defer f.releaseSlot()
+	if f.isClosed {
+		return nil
+	}
+	f.isClosed = true
+	defer func() { <-f.database.directory.compactionSlots }()
 	return f.File.Close()
 }
