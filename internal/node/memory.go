@@ -1,0 +1,65 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// residentLimit covers the Go heap and the stores' memory outside it, which grows to about 1,400 MiB.
+	residentLimit = 1900 << 20
+	// minHeapLimit has room for the retained log.
+	minHeapLimit = 400 << 20
+	// minGrowthPercent is the least room above the live heap. Backlogs can exceed any fixed limit, and the collector
+	// would then run continuously and take the CPU time that drains them.
+	minGrowthPercent    = 33
+	memoryCheckInterval = time.Second
+)
+
+// limitMemory gives the Go heap what the stores leave of residentLimit, until ctx ends, unless GOMEMLIMIT is set.
+func limitMemory(ctx context.Context) error {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	// The file stays open, so that a shortage of descriptors does not end the updates.
+	statm, err := os.Open("/proc/self/statm")
+	if err != nil {
+		return err
+	}
+	defer statm.Close()
+	for ticks := time.Tick(memoryCheckInterval); ; {
+		var virtualPages, residentPages int64
+		if _, err := fmt.Fscan(bufio.NewReader(io.NewSectionReader(statm, 0, math.MaxInt64)), &virtualPages, &residentPages); err != nil {
+			debug.SetMemoryLimit(math.MaxInt64)
+			return err
+		}
+		debug.SetMemoryLimit(computeHeapLimit(residentPages * int64(os.Getpagesize())))
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// computeHeapLimit returns the runtime's memory limit for a process with residentBytes.
+func computeHeapLimit(residentBytes int64) int64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	runtimeBytes, heapBytes, liveBytes := getBytes(0)-getBytes(1), getBytes(2)+getBytes(3), getBytes(4)
+	storeBytes := max(residentBytes-runtimeBytes, 0)
+	// The runtime counts stacks, metadata and fragmentation against the limit too.
+	requiredBytes := runtimeBytes - heapBytes + liveBytes*(100+minGrowthPercent)/100
+	return max(residentLimit-storeBytes, minHeapLimit, requiredBytes)
+}
