@@ -40,21 +40,38 @@ func readCPUTicks() (cpuTicks, error) {
 	return cpuTicks{busy - own, steal, busy + idle + ioWait + steal}, err
 }
 
+// pressureEstimate has moving averages of the shares of CPU time that this process could not use.
+type pressureEstimate struct{ othersShare, stolenShare float64 }
+
+func (e *pressureEstimate) addInterval(start, end cpuTicks) {
+	total := max(end.total-start.total, 1)
+	e.othersShare += ((end.others-start.others)/total - e.othersShare) * sampleWeight
+	change := (end.stolen-start.stolen)/total - e.stolenShare
+	e.stolenShare += max(change*sampleWeight, change*stealFallWeight)
+}
+
+func (e *pressureEstimate) getPercent() int {
+	return max(int(100*(e.othersShare+stealWeight*e.stolenShare)), 0)
+}
+
 // reportPressure posts a replication.Pressure every pressureInterval, unless the system has no /proc/stat.
 func (n *node) reportPressure(ctx context.Context) {
-	var othersShare, stolenShare float64
-	for previous, err := readCPUTicks(); err == nil; {
-		n.router.post(message.ReplicationPort, replication.Pressure{Percent: max(int(100*(othersShare+stealWeight*stolenShare)), 0)})
+	previous, err := readCPUTicks()
+	if err != nil {
+		return
+	}
+	var estimate pressureEstimate
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(pressureInterval):
 		}
-		var current cpuTicks
-		current, err = readCPUTicks()
-		total := max(current.total-previous.total, 1)
-		othersShare += ((current.others-previous.others)/total - othersShare) * sampleWeight
-		change := (current.stolen-previous.stolen)/total - stolenShare
-		stolenShare, previous = stolenShare+max(change*sampleWeight, change*stealFallWeight), current
+		// A failed read, as in a shortage of descriptors, only lengthens the interval.
+		if current, err := readCPUTicks(); err == nil {
+			estimate.addInterval(previous, current)
+			previous = current
+			n.router.post(message.ReplicationPort, replication.Pressure{Percent: estimate.getPercent()})
+		}
 	}
 }
