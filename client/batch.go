@@ -13,17 +13,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/jsonscan"
 )
 
-const (
-	maxBatchBytes = 1 << 20
-	// Each batch in flight needs a connection, so a stall would cause a TLS handshake per Config.BatchDelay. The delay
-	// doubles with every batchesPerDelay batches in flight, up to maxStretchedDelay.
-	batchesPerDelay   = 24
-	maxStretchedDelay = 32 * time.Millisecond
-)
+const maxBatchBytes = 1 << 20
 
 var (
 	batchPath          = []byte("/v1/checkouts/batch")
-	errLeaderChanged   = errors.New("the leader changed")
 	batchBufferPool    = sync.Pool{New: func() any { return new(batchBuffers) }}
 	errMalformedResult = errors.New("the batch response does not have one result per checkout")
 )
@@ -35,123 +28,37 @@ type batchBuffers struct {
 	replies  []Reply
 }
 
-// batchQueue collects the checkouts for one node, whichever of its groups they belong to.
-type batchQueue struct {
-	mutex    sync.Mutex
-	items    []*Submission
-	size     int
-	timer    *time.Timer
-	inFlight map[*pendingBatch]struct{}
-}
-
-type pendingBatch struct {
-	sentAt time.Time
-	cancel context.CancelCauseFunc
-}
-
-func (n *node) enqueue(s *Submission) {
-	q, config := &n.queue, &n.client.config
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.items, q.size = append(q.items, s), q.size+len(s.body)
-	switch {
-	case len(q.items) >= config.BatchSize || q.size >= maxBatchBytes:
-		if q.timer != nil {
-			q.timer.Stop()
+// CheckoutBatch sends any number of independent checkouts through the batch endpoint, retries those without
+// a final answer, and returns the results in request order.
+func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest) []CheckoutResult {
+	results := make([]CheckoutResult, len(checkouts))
+	var senders sync.WaitGroup
+	sendItems := func(target *node, items []*Submission) {
+		senders.Go(func() {
+			for len(items) > 0 {
+				var isShed bool
+				if items, isShed = c.sendBatch(ctx, target, items); len(items) > 0 {
+					_ = c.sleep(ctx, getBackoff(items[0].attemptCount, isShed)) // The next attempt reports a cancellation.
+				}
+				target = c.selectEndpoint(target)
+			}
+		})
+	}
+	var items []*Submission
+	target, size := c.selectEndpoint(nil), 0
+	for i := range checkouts {
+		s := &Submission{Request: checkouts[i], ctx: ctx, OnReply: func(reply Reply) { results[i].Order, results[i].Err = reply.Decode() }}
+		if !c.prepareSubmission(s, target, true) {
+			continue
 		}
-		go n.deliverBatch(q.takeItems())
-	case q.timer == nil:
-		q.timer = time.AfterFunc(q.getDelay(config.BatchDelay), n.flushQueue)
-	case len(q.items) == 1:
-		q.timer.Reset(q.getDelay(config.BatchDelay))
-	}
-}
-
-func (q *batchQueue) getDelay(batchDelay time.Duration) time.Duration {
-	return max(batchDelay, min(batchDelay<<min(len(q.inFlight)/batchesPerDelay, 8), maxStretchedDelay))
-}
-
-func (q *batchQueue) takeItems() []*Submission {
-	items := q.items
-	q.items, q.size = make([]*Submission, 0, len(items)+len(items)/4), 0
-	return items
-}
-
-func (n *node) flushQueue() {
-	n.queue.mutex.Lock()
-	items := n.queue.takeItems()
-	n.queue.mutex.Unlock()
-	if len(items) > 0 {
-		n.deliverBatch(items)
-	}
-}
-
-// deliverBatch makes one attempt, and routes the items that need another one again. A batch mixes new checkouts with
-// retries, so each attempt count has its own backoff.
-func (n *node) deliverBatch(items []*Submission) {
-	c := n.client
-	retries, isShed := c.sendBatch(context.Background(), n, items)
-	if len(retries) == 0 {
-		return
-	}
-	type retryClass struct {
-		budget       *retryBudget
-		attemptCount int
-	}
-	retriesByClass := map[retryClass][]*Submission{}
-	for _, s := range retries {
-		class := retryClass{c.findBudget(s), s.attemptCount}
-		retriesByClass[class] = append(retriesByClass[class], s)
-	}
-	for class, group := range retriesByClass {
-		go func() {
-			if isShed {
-				class.budget.retryShed(c, group)
-				return
-			}
-			_ = c.sleep(context.Background(), getBackoff(class.attemptCount, false)) // The next attempt reports a cancellation.
-			for _, s := range group {
-				c.route(s.hash, n).enqueue(s)
-			}
-		}()
-	}
-}
-
-// trackBatch lets the route maintainer see and cancel an attempt until stop is called.
-func (q *batchQueue) trackBatch(parent context.Context) (ctx context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(parent)
-	batch := &pendingBatch{sentAt: time.Now(), cancel: cancel}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.inFlight == nil {
-		q.inFlight = map[*pendingBatch]struct{}{}
-	}
-	q.inFlight[batch] = struct{}{}
-	return ctx, func() {
-		cancel(nil)
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		delete(q.inFlight, batch)
-	}
-}
-
-func (q *batchQueue) hasStalledBatch(now time.Time) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for batch := range q.inFlight {
-		if now.Sub(batch.sentAt) > stallThreshold {
-			return true
+		if items, size = append(items, s), size+len(s.body); len(items) == MaxBatchSize || size >= maxBatchBytes {
+			sendItems(target, items)
+			target, items, size = c.selectEndpoint(nil), nil, 0
 		}
 	}
-	return false
-}
-
-func (q *batchQueue) cancelBatches() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for batch := range q.inFlight {
-		batch.cancel(errLeaderChanged)
-	}
+	sendItems(target, items)
+	senders.Wait()
+	return results
 }
 
 // sendBatch makes one attempt and finishes the items that need no other. It returns the rest.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
-	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp"
@@ -140,37 +139,4 @@ func (c *Client) sendSubmission(ctx context.Context, s *Submission) {
 type CheckoutResult struct {
 	Order *Order
 	Err   error
-}
-
-// CheckoutBatch sends any number of independent checkouts through the batch endpoint, retries those without
-// a final answer, and returns the results in request order.
-func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest) []CheckoutResult {
-	results := make([]CheckoutResult, len(checkouts))
-	var senders sync.WaitGroup
-	sendItems := func(target *node, items []*Submission) {
-		senders.Go(func() {
-			for len(items) > 0 {
-				var isShed bool
-				if items, isShed = c.sendBatch(ctx, target, items); len(items) > 0 {
-					_ = c.sleep(ctx, getBackoff(items[0].attemptCount, isShed)) // The next attempt reports a cancellation.
-				}
-				target = c.selectEndpoint(target)
-			}
-		})
-	}
-	var items []*Submission
-	target, size := c.selectEndpoint(nil), 0
-	for i := range checkouts {
-		s := &Submission{Request: checkouts[i], ctx: ctx, OnReply: func(reply Reply) { results[i].Order, results[i].Err = reply.Decode() }}
-		if !c.prepareSubmission(s, target, true) {
-			continue
-		}
-		if items, size = append(items, s), size+len(s.body); len(items) == MaxBatchSize || size >= maxBatchBytes {
-			sendItems(target, items)
-			target, items, size = c.selectEndpoint(nil), nil, 0
-		}
-	}
-	sendItems(target, items)
-	senders.Wait()
-	return results
 }

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -22,13 +19,6 @@ const (
 )
 
 var errNoConnection = errors.New("timeout while waiting for a connection")
-
-type connection struct {
-	net.Conn
-	reader   *bufio.Reader
-	buffer   []byte
-	isReused bool
-}
 
 // connectionPool is one node's connections. It is not fasthttp's, which has neither cancellation
 // nor a limit shared between hosts.
@@ -141,19 +131,6 @@ func (n *node) finishDial(conn *connection, err error) {
 	n.startDial()
 }
 
-func (n *node) dial(ctx context.Context, deadline time.Time) (*connection, error) {
-	dialer := &net.Dialer{Deadline: deadline}
-	dialContext := dialer.DialContext
-	if n.scheme == "https" {
-		dialContext = (&tls.Dialer{NetDialer: dialer, Config: n.client.config.TLS}).DialContext
-	}
-	conn, err := dialContext(ctx, "tcp", n.address)
-	if err != nil {
-		return nil, err
-	}
-	return &connection{Conn: conn, reader: bufio.NewReader(conn)}, nil
-}
-
 // evictIdleConnections closes idle connections of any node until the total is within the limit.
 func (c *Client) evictIdleConnections() {
 	for _, n := range c.listNodes() {
@@ -178,14 +155,6 @@ func (n *node) releaseConnection(conn *connection) {
 	if n.client.lifetime.Err() != nil {
 		n.closeIdleConnections()
 	}
-}
-
-func (c *connection) closeSocket() {
-	socket := c.Conn
-	if tlsConn, isTLS := socket.(*tls.Conn); isTLS {
-		socket = tlsConn.NetConn() // The closing alert can block for seconds on a paused peer.
-	}
-	_ = socket.Close()
 }
 
 func (n *node) closeConnection(conn *connection) {

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// stallThreshold is the age of a batch at which the client asks another member who leads.
+	stallThreshold = 100 * time.Millisecond
+	// A routing response grows with the cluster, so these limit how many are fetched.
+	maintenanceInterval = 25 * time.Millisecond
+	maxRefreshesPerTick = 8
+	ticksPerRefresh     = 20
+	// A large cluster's clients use more groups, whose leaders also move without a failure.
+	scaledOutTicksPerRefresh = 4
+	// A group that stays suspect for longer than fastRefreshTicks is overloaded or down, and is polled slowly.
+	fastRefreshTicks = 20
+)
+
+// maintainRoutes polls one used group at a time, and at once those whose leader has failed or stalls.
+func (c *Client) maintainRoutes() {
+	for c.routes.Load() == nil {
+		source := c.selectEndpoint(nil)
+		if routing := c.fetchRouting(source, "/v1/routing"); routing != nil {
+			c.routes.Store(c.buildRouteTable(routing, source.scheme))
+		}
+		if c.sleep(c.lifetime, 4*maintenanceInterval) != nil {
+			return
+		}
+	}
+	table := c.routes.Load()
+	for tick := 0; c.sleep(c.lifetime, maintenanceInterval) == nil; tick++ {
+		now, periodicGroup := time.Now(), table.selectPeriodicRefresh(tick)
+		var sources []*node
+		for i := range table.groups {
+			group := table.groups[(i+tick*maxRefreshesPerTick)%len(table.groups)]
+			leader := group.leader.Load()
+			if group.suspectTicks++; !leader.isAvoided.Load() && !leader.queue.hasStalledBatch(now) {
+				group.suspectTicks = 0
+			}
+			isDue := group.suspectTicks > 0 && (group.suspectTicks <= fastRefreshTicks || group.suspectTicks%ticksPerRefresh == 0) ||
+				group == periodicGroup
+			isCovered := func(source *node) bool { return source != leader && slices.Contains(group.members, source) }
+			if !isDue || len(sources) == maxRefreshesPerTick || slices.ContainsFunc(sources, isCovered) {
+				continue
+			}
+			if source := c.selectNode(group.members, leader); source != nil {
+				sources = append(sources, source)
+				go c.refreshLeaders(table, source)
+			}
+		}
+	}
+}
+
+// selectPeriodicRefresh returns the used group whose turn it is at tick, or nil.
+func (t *routeTable) selectPeriodicRefresh(tick int) *replicaGroup {
+	if tick%ticksPerRefresh != 0 && (!t.isScaledOut || tick%scaledOutTicksPerRefresh != 0) {
+		return nil
+	}
+	for range t.groups {
+		if t.refreshIndex = (t.refreshIndex + 1) % len(t.groups); t.groups[t.refreshIndex].isUsed.Swap(false) {
+			return t.groups[t.refreshIndex]
+		}
+	}
+	return nil
+}
+
+func (c *Client) fetchRouting(source *node, path string) *Routing {
+	var response fasthttp.Response
+	var routing Routing
+	if source.exchange(c.lifetime, newGetRequest([]byte(path)), c.config.AttemptTimeout, &response) != nil ||
+		response.StatusCode() != http.StatusOK || json.Unmarshal(response.Body(), &routing) != nil {
+		return nil
+	}
+	return &routing
+}
+
+// refreshLeaders adopts the hints of source for the groups of which it is a member.
+func (c *Client) refreshLeaders(table *routeTable, source *node) {
+	routing := c.fetchRouting(source, "/v1/routing?hosted=true")
+	if routing == nil {
+		return
+	}
+	var deposed []*node
+	for _, route := range routing.Groups {
+		group := table.byName[route.Group]
+		if group == nil || !slices.Contains(group.members, source) || !slices.Contains(route.APIAddresses, route.LeaderAPIAddress) {
+			continue
+		}
+		leader := c.getNode(source.scheme, route.LeaderAPIAddress)
+		if previous := group.leader.Swap(leader); previous != leader && !slices.Contains(deposed, previous) {
+			deposed = append(deposed, previous)
+			go c.watchDeposedLeader(previous)
+		}
+	}
+}
+
+// watchDeposedLeader resends the batches of a paused or cut-off leader before their attempts time out. One check
+// is not enough: the last batches routed to it may still be queued, or be younger than stallThreshold.
+func (c *Client) watchDeposedLeader(n *node) {
+	isStalled := false
+	for deadline := time.Now().Add(c.config.AttemptTimeout); time.Now().Before(deadline); {
+		if n.queue.hasStalledBatch(time.Now()) && !n.isOnlySlow() || isStalled && n.isAvoided.Load() {
+			isStalled = true
+			n.avoid()
+			n.queue.cancelBatches()
+		}
+		if c.sleep(c.lifetime, maintenanceInterval) != nil {
+			return
+		}
+	}
+}
