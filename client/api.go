@@ -81,7 +81,7 @@ func (c *Client) GetAvailability(ctx context.Context, sku string) (*Availability
 
 // GetRouting returns one node's view of the slot map and leaders.
 func (c *Client) GetRouting(ctx context.Context) (*Routing, error) {
-	return fetch[Routing](ctx, c, newGetRequest([]byte("/v1/routing")))
+	return fetch[Routing](ctx, c, newGetRequest([]byte(fullRoutingPath)))
 }
 
 // GetStatus returns the view of whichever endpoint answers. It needs the admin token.

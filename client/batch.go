@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,42 +64,33 @@ func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest)
 
 // sendBatch makes one attempt and finishes the items that need no other. It returns the rest.
 func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submission) (retries []*Submission, isShed bool) {
+	if items = slices.DeleteFunc(items, (*Submission).finishIfAbandoned); len(items) == 0 {
+		return nil, false
+	}
 	buffers := batchBufferPool.Get().(*batchBuffers) //nolint:errcheck // The pool holds one type.
+	defer batchBufferPool.Put(buffers)
 	batchErr := c.exchangeBatch(ctx, target, items, buffers)
 	now := time.Now()
 	for i, s := range items {
-		s.attemptCount++
-		cause := batchErr
-		if cause == nil {
-			reply := &buffers.replies[i]
-			if !isRetryable(reply.StatusCode) && (!s.mayHaveExecuted || settlesWrite(reply.StatusCode, reply.Body)) {
-				c.findBudget(s).countAnswer(now, s)
-				s.finish(*reply)
-				continue
-			}
-			if !isRetryable(reply.StatusCode) || now.After(s.deadline) {
-				s.finish(Reply{Err: &UnknownOutcomeError{Cause: decodeProblem(reply.StatusCode, false, reply.Body)}})
-				continue
-			}
-			if reply.StatusCode == http.StatusTooManyRequests {
-				isShed = true
-			} else {
-				s.mayHaveExecuted = true
-			}
-		} else if !errors.Is(cause, errNotSent) {
-			s.mayHaveExecuted = true
+		var reply Reply
+		if batchErr == nil {
+			reply = buffers.replies[i]
 		}
-		if c.lifetime.Err() != nil {
-			cause = ErrClosed
-		} else if s.ctx != nil && s.ctx.Err() != nil {
-			cause = s.ctx.Err()
-		} else if !now.After(s.deadline) {
-			retries = append(retries, s)
-			continue
+		switch result := s.recordAttempt(batchErr, reply.StatusCode, reply.Body); {
+		case result == resultAnswered:
+			c.findBudget(s).countAnswer(now, s)
+			s.finish(reply)
+		case s.finishIfAbandoned():
+		case c.lifetime.Err() != nil:
+			s.finishAsUnknown(ErrClosed)
+		case result != resultUnsettled && !now.After(s.deadline):
+			retries, isShed = append(retries, s), isShed || result == resultShed
+		case batchErr != nil:
+			s.finishAsUnknown(batchErr)
+		default:
+			s.finishAsUnknown(decodeProblem(reply.StatusCode, false, reply.Body))
 		}
-		s.finish(Reply{Err: &UnknownOutcomeError{Cause: cause}})
 	}
-	batchBufferPool.Put(buffers)
 	return retries, isShed
 }
 

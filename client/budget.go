@@ -86,13 +86,16 @@ func (b *retryBudget) addItems(items []*Submission) bool {
 	return !b.isReleasing.Swap(true)
 }
 
-// takeDue returns the checkouts that the credit covers, and those whose next attempt is their last.
+// takeDue returns the checkouts that the credit covers, and those whose next attempt is their last. Abandoned
+// ones cost no credit, because sendBatch only finishes them.
 func (b *retryBudget) takeDue(now time.Time, isClosed bool) (items []*Submission, hasMore bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.credit = min(b.credit+intervalCredit, maxRetryCredit)
 	for len(b.waiting) > 0 && (b.credit >= 1 || isClosed || now.After(b.waiting[0].deadline)) {
-		b.credit = max(b.credit-1, 0)
+		if !b.waiting[0].isAbandoned() {
+			b.credit = max(b.credit-1, 0)
+		}
 		items = append(items, heap.Pop(&b.waiting).(*Submission)) //nolint:errcheck // The heap holds one type.
 	}
 	b.isReleasing.Store(len(b.waiting) > 0)

@@ -47,7 +47,7 @@ type Submission struct {
 	// ExcludedEndpoint, if set, sends the first attempt to a random endpoint other than this result of Submit.
 	ExcludedEndpoint string
 
-	// ctx, if not nil, stops retries.
+	// ctx, if not nil, prevents further attempts once it has ended.
 	ctx        context.Context
 	path, body []byte
 	hash       uint32
@@ -58,6 +58,22 @@ type Submission struct {
 func (s *Submission) finish(reply Reply) {
 	reply.FirstEndpoint, reply.AttemptCount = s.firstNode.url, s.attemptCount
 	s.OnReply(reply)
+}
+
+func (s *Submission) finishAsUnknown(cause error) {
+	s.finish(Reply{Err: &UnknownOutcomeError{Cause: cause}})
+}
+
+// isAbandoned reports whether the caller's context has ended.
+func (s *Submission) isAbandoned() bool { return s.ctx != nil && s.ctx.Err() != nil }
+
+// finishIfAbandoned reports whether it has finished s.
+func (s *Submission) finishIfAbandoned() bool {
+	isAbandoned := s.isAbandoned()
+	if isAbandoned {
+		s.finishAsUnknown(s.ctx.Err())
+	}
+	return isAbandoned
 }
 
 // Checkout commits an order and its charge, or returns a *DeclineError, an *APIError or ErrOutcomeUnknown.
@@ -73,9 +89,6 @@ func (c *Client) Checkout(ctx context.Context, checkout CheckoutRequest) (*Order
 		}
 		result := <-results
 		return result.Order, result.Err
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, &UnknownOutcomeError{Cause: err}
 	}
 	c.Submit(s)
 	select {

@@ -41,7 +41,7 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// BulkAttemptTimeout limits one attempt of a list page, a bulk creation or PatchSKU. Default 10 s.
 	BulkAttemptTimeout time.Duration
-	// RetryTimeout is the time after which a call starts no further attempt. Default 30 s.
+	// RetryTimeout is the time from a call's start after which an attempt that fails is not retried. Default 30 s.
 	RetryTimeout time.Duration
 	// BatchSize, if above 1, combines up to that many concurrent checkouts into one request to their leader.
 	BatchSize int

@@ -291,3 +291,44 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 		t.Errorf("%d of the 100 newest checkouts were retried while older ones waited", count)
 	}
 }
+
+// A storefront's deadlines are far shorter than RetryTimeout, so under overload most of the oldest checkouts are abandoned.
+func TestAbandonedCheckoutsAreNotSentAndUseNoBudget(t *testing.T) {
+	const abandonedCount = 20_000 // Their budget would take over 12 s.
+	var shedKeys sync.Map
+	var shedCount, lateCount atomic.Int64
+	var isAbandoned atomic.Bool
+	url := startServer(t, answerCheckouts(func(key string) (int, string) {
+		_, isRetry := shedKeys.Swap(key, true)
+		switch {
+		case !isRetry:
+			shedCount.Add(1)
+		case key == "awaited":
+			return 201, orderBody
+		case isAbandoned.Load():
+			lateCount.Add(1)
+		}
+		return 429, formatProblem("overloaded")
+	}))
+	c := newClient(t, client.Config{Endpoints: []string{url}, BatchSize: 1000, AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
+	ctx, cancel := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	for i := range abandonedCount {
+		callers.Go(func() { _, _ = c.Checkout(ctx, newCheckout(fmt.Sprint(i))) })
+	}
+	for shedCount.Load() < abandonedCount {
+		time.Sleep(time.Millisecond)
+	}
+	cancel()
+	callers.Wait()
+	isAbandoned.Store(true)
+	ctx, cancel = context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if _, err := c.Checkout(ctx, newCheckout("awaited")); err != nil {
+		t.Errorf("the checkout behind the abandoned ones got %v", err)
+	}
+	// Batches that were in flight at the cancellation still arrive.
+	if count := lateCount.Load(); count > abandonedCount/10 {
+		t.Errorf("%d of %d checkouts were resent after their context had ended", count, abandonedCount)
+	}
+}

@@ -57,6 +57,7 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 	}
 	// With one deadline for both steps, a queue of waiters would time out, and so close, every connection that it got.
 	deadline := time.Now().Add(timeout)
+	wasReused := conn.isReused // Another goroutine can own conn by the end of this function.
 	isIntact, err := conn.roundTrip(ctx, n, r, deadline, response)
 	switch {
 	case r.isSentOnce:
@@ -75,7 +76,7 @@ func (n *node) exchange(ctx context.Context, r *request, timeout time.Duration, 
 		return nil
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
-	case conn.isReused && time.Now().Before(deadline):
+	case wasReused && time.Now().Before(deadline):
 		n.closeIdleConnections()
 	case !n.isOnlySlow():
 		n.avoid()

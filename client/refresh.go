@@ -20,41 +20,62 @@ const (
 	scaledOutTicksPerRefresh = 4
 	// A group that stays suspect for longer than fastRefreshTicks is overloaded or down, and is polled slowly.
 	fastRefreshTicks = 20
+	// ticksPerFullRefresh spaces the requests for all routes, which find a group whose known members are all gone.
+	ticksPerFullRefresh = 200
 )
 
-// maintainRoutes polls one used group at a time, and at once those whose leader has failed or stalls.
+const (
+	fullRoutingPath   = "/v1/routing"
+	hostedRoutingPath = "/v1/routing?hosted=true"
+)
+
+// maintainRoutes loads the routes, and keeps them current until Close.
 func (c *Client) maintainRoutes() {
 	for c.routes.Load() == nil {
 		source := c.selectEndpoint(nil)
-		if routing := c.fetchRouting(source, "/v1/routing"); routing != nil {
-			c.routes.Store(c.buildRouteTable(routing, source.scheme))
+		if routing := c.fetchRouting(source, fullRoutingPath); routing != nil {
+			c.routes.Store(c.buildRouteTable(routing, source))
 		}
 		if c.sleep(c.lifetime, 4*maintenanceInterval) != nil {
 			return
 		}
 	}
-	table := c.routes.Load()
+	table, fullRefreshTick := c.routes.Load(), 0
 	for tick := 0; c.sleep(c.lifetime, maintenanceInterval) == nil; tick++ {
-		now, periodicGroup := time.Now(), table.selectPeriodicRefresh(tick)
-		var sources []*node
-		for i := range table.groups {
-			group := table.groups[(i+tick*maxRefreshesPerTick)%len(table.groups)]
-			leader := group.leader.Load()
-			if group.suspectTicks++; !leader.isAvoided.Load() && !leader.queue.hasStalledBatch(now) {
-				group.suspectTicks = 0
-			}
-			isDue := group.suspectTicks > 0 && (group.suspectTicks <= fastRefreshTicks || group.suspectTicks%ticksPerRefresh == 0) ||
-				group == periodicGroup
-			isCovered := func(source *node) bool { return source != leader && slices.Contains(group.members, source) }
-			if !isDue || len(sources) == maxRefreshesPerTick || slices.ContainsFunc(sources, isCovered) {
-				continue
-			}
-			if source := c.selectNode(group.members, leader); source != nil {
-				sources = append(sources, source)
-				go c.refreshLeaders(table, source)
-			}
+		sources, hasUnreachableGroup := c.selectRefreshSources(table, tick)
+		for _, source := range sources {
+			go c.refreshRoutes(table, source, hostedRoutingPath)
+		}
+		if hasUnreachableGroup && tick >= fullRefreshTick {
+			fullRefreshTick = tick + ticksPerFullRefresh
+			go c.refreshRoutes(table, c.selectEndpoint(nil), fullRoutingPath)
 		}
 	}
+}
+
+// selectRefreshSources returns the followers to poll at tick: for one used group at a time, and at once for those whose
+// leader has failed or stalls. hasUnreachableGroup means that such a group has no healthy follower.
+func (c *Client) selectRefreshSources(table *routeTable, tick int) (sources []*node, hasUnreachableGroup bool) {
+	now, periodicGroup := time.Now(), table.selectPeriodicRefresh(tick)
+	for i := range table.groups {
+		group := table.groups[(i+tick*maxRefreshesPerTick)%len(table.groups)]
+		leader, members := group.leader.Load(), group.listMembers()
+		if group.suspectTicks++; !leader.isAvoided.Load() && !leader.queue.hasStalledBatch(now) {
+			group.suspectTicks = 0
+		}
+		isDue := group.suspectTicks > 0 && (group.suspectTicks <= fastRefreshTicks || group.suspectTicks%ticksPerRefresh == 0) ||
+			group == periodicGroup
+		isCovered := func(source *node) bool { return source != leader && slices.Contains(members, source) }
+		if !isDue || len(sources) == maxRefreshesPerTick || slices.ContainsFunc(sources, isCovered) {
+			continue
+		}
+		if source := c.selectNode(members, leader); source != nil {
+			sources = append(sources, source)
+		} else {
+			hasUnreachableGroup = true
+		}
+	}
+	return sources, hasUnreachableGroup
 }
 
 // selectPeriodicRefresh returns the used group whose turn it is at tick, or nil.
@@ -80,22 +101,28 @@ func (c *Client) fetchRouting(source *node, path string) *Routing {
 	return &routing
 }
 
-// refreshLeaders adopts the hints of source for the groups of which it is a member.
-func (c *Client) refreshLeaders(table *routeTable, source *node) {
-	routing := c.fetchRouting(source, "/v1/routing?hosted=true")
+// refreshRoutes adopts the addresses that source reports, and its leader hints for the groups of which it is a member.
+func (c *Client) refreshRoutes(table *routeTable, source *node, path string) {
+	routing := c.fetchRouting(source, path)
 	if routing == nil {
 		return
 	}
 	var deposed []*node
 	for _, route := range routing.Groups {
 		group := table.byName[route.Group]
-		if group == nil || !slices.Contains(group.members, source) || !slices.Contains(route.APIAddresses, route.LeaderAPIAddress) {
+		if group == nil || len(route.APIAddresses) == 0 {
 			continue
 		}
-		leader := c.getNode(source.scheme, route.LeaderAPIAddress)
-		if previous := group.leader.Swap(leader); previous != leader && !slices.Contains(deposed, previous) {
-			deposed = append(deposed, previous)
-			go c.watchDeposedLeader(previous)
+		members, leaderIndex := group.listMembers(), slices.Index(route.APIAddresses, route.LeaderAPIAddress)
+		switch {
+		case !slices.EqualFunc(members, route.APIAddresses, func(n *node, address string) bool { return n.address == address }):
+			c.adoptMembers(group, route, source)
+		case leaderIndex >= 0 && slices.Contains(members, source):
+			leader := members[leaderIndex]
+			if previous := group.leader.Swap(leader); previous != leader && !slices.Contains(deposed, previous) {
+				deposed = append(deposed, previous)
+				go c.watchDeposedLeader(previous)
+			}
 		}
 	}
 }

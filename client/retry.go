@@ -32,6 +32,35 @@ type retryState struct {
 	mayHaveExecuted bool
 }
 
+// attemptResult is what one attempt means for its call.
+type attemptResult int
+
+const (
+	// resultAnswered is a final answer.
+	resultAnswered attemptResult = iota
+	// resultUnsettled is a refusal that a retry would repeat, and that leaves an earlier attempt's outcome unknown.
+	resultUnsettled
+	resultShed
+	resultFailed
+)
+
+// recordAttempt takes the error of an attempt or, if that is nil, its response.
+func (s *retryState) recordAttempt(err error, statusCode int, body []byte) attemptResult {
+	s.attemptCount++
+	switch {
+	case errors.Is(err, errNotSent):
+		return resultFailed
+	case err == nil && statusCode == http.StatusTooManyRequests:
+		return resultShed
+	case err != nil || isRetryable(statusCode):
+		s.mayHaveExecuted = true
+		return resultFailed
+	case s.mayHaveExecuted && !settlesWrite(statusCode, body):
+		return resultUnsettled
+	}
+	return resultAnswered
+}
+
 func (c *Client) newRetryState() retryState {
 	return retryState{deadline: time.Now().Add(c.config.RetryTimeout)}
 }
@@ -99,31 +128,26 @@ func (c *Client) send(ctx context.Context, target *node, r *request, state *retr
 		if !r.isBulk {
 			timeout = c.getAttemptTimeout(state.attemptCount)
 		}
-		state.attemptCount++
 		err := c.sendAttempt(ctx, target, r, timeout, response)
-		isShed := false
-		if err == nil {
-			statusCode := response.StatusCode()
-			if !isRetryable(statusCode) && (!state.mayHaveExecuted || settlesWrite(statusCode, response.Body())) {
-				return nil
-			}
-			err = decodeProblem(statusCode, false, response.Body())
-			if !isRetryable(statusCode) {
-				return r.wrapFailure(err)
-			}
-			isShed = statusCode == http.StatusTooManyRequests
+		result := state.recordAttempt(err, response.StatusCode(), response.Body())
+		if result == resultAnswered {
+			return nil
 		}
-		state.mayHaveExecuted = state.mayHaveExecuted || !isShed && !errors.Is(err, errNotSent)
-		if r.isSentOnce && state.mayHaveExecuted || time.Now().After(state.deadline) {
+		if err == nil {
+			err = decodeProblem(response.StatusCode(), false, response.Body())
+		}
+		if result == resultUnsettled || r.isSentOnce && state.mayHaveExecuted || time.Now().After(state.deadline) {
 			return r.wrapFailure(err)
 		}
-		if cancellation := c.sleep(ctx, getBackoff(state.attemptCount, isShed)); cancellation != nil {
+		if cancellation := c.sleep(ctx, getBackoff(state.attemptCount, result == resultShed)); cancellation != nil {
 			return r.wrapFailure(fmt.Errorf("%w; last attempt: %w", cancellation, err))
 		}
 		if r.group != nil && state.attemptCount == 1 {
 			select {
 			case r.group.readRetries <- struct{}{}:
 				defer func() { <-r.group.readRetries }()
+			case <-time.After(time.Until(state.deadline)):
+				return err
 			case <-ctx.Done():
 				return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"hash/crc32"
+	"net"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -24,7 +25,7 @@ const (
 
 var kindNames = []string{orderKind: "order", inventoryKind: "inventory", paymentKind: "payment"}
 
-// routeTable maps slots to groups. Only the leaders change.
+// routeTable maps slots to groups. Only the groups' members and leaders change.
 type routeTable struct {
 	// slots has only order groups unless isScaledOut is set.
 	slots       [kindCount][]*replicaGroup
@@ -36,7 +37,8 @@ type routeTable struct {
 }
 
 type replicaGroup struct {
-	members []*node
+	// members changes when a machine is replaced.
+	members atomic.Pointer[[]*node]
 	leader  atomic.Pointer[node]
 	// isUsed is set by a request, and cleared by the group's periodic refresh.
 	isUsed atomic.Bool
@@ -80,7 +82,7 @@ func hashOrderID(orderID string) uint32 {
 }
 
 // buildRouteTable returns nil if routing is not usable; checkouts then go to the configured endpoints.
-func (c *Client) buildRouteTable(routing *Routing, scheme string) *routeTable {
+func (c *Client) buildRouteTable(routing *Routing, source *node) *routeTable {
 	if routing.Hash != "crc32-ieee" || routing.SlotCount < 1 || routing.SlotCount > 1<<20 {
 		return nil
 	}
@@ -107,10 +109,7 @@ func (c *Client) buildRouteTable(routing *Routing, scheme string) *routeTable {
 			isReadThroughFollowers: groupKind(kind) == inventoryKind && len(addresses) >= minFollowerReadNodeCount,
 			readRetries:            make(chan struct{}, maxRetriedReadCount),
 		}
-		for _, address := range route.APIAddresses {
-			group.members = append(group.members, c.getNode(scheme, address))
-		}
-		group.leader.Store(group.members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))])
+		c.adoptMembers(group, route, source)
 		for slot := max(0, route.FirstSlot); slot < min(route.EndSlot, routing.SlotCount); slot++ {
 			table.slots[kind][slot] = group
 		}
@@ -120,4 +119,30 @@ func (c *Client) buildRouteTable(routing *Routing, scheme string) *routeTable {
 		return nil
 	}
 	return table
+}
+
+func (g *replicaGroup) listMembers() []*node { return *g.members.Load() }
+
+// adoptMembers sets the members and the leader of group as source reports them. route has at least one address.
+func (c *Client) adoptMembers(group *replicaGroup, route GroupRoute, source *node) {
+	var members []*node
+	for _, address := range route.APIAddresses {
+		members = append(members, c.getReportedNode(address, source))
+	}
+	group.members.Store(&members)
+	group.leader.Store(members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))])
+}
+
+// getReportedNode returns the node at an address from source, which has no scheme. A node serves plain HTTP on
+// loopback even if the others use TLS, so that is no reason to send the token in plain text to another host.
+func (c *Client) getReportedNode(address string, source *node) *node {
+	if isLoopback(source.address) && !isLoopback(address) {
+		return c.getNode("https", address)
+	}
+	return c.getNode(source.scheme, address)
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

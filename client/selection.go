@@ -19,7 +19,7 @@ func (c *Client) selectTarget(r *request, failed *node) *node {
 	case r.group == nil:
 		return c.selectEndpoint(failed)
 	case r.group.isReadThroughFollowers:
-		if follower := c.selectNode(r.group.members, r.group.leader.Load()); follower != nil {
+		if follower := c.selectNode(r.group.listMembers(), r.group.leader.Load()); follower != nil {
 			return follower
 		}
 	}
@@ -30,19 +30,20 @@ func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
 	if leader := group.leader.Load(); !leader.isAvoided.Load() && (leader != failed || leader.isOnlySlow()) {
 		return leader
 	}
+	members := group.listMembers()
 	// Any member forwards to the leader. Always taking the first keeps the batches large.
-	for _, member := range group.members {
+	for _, member := range members {
 		if member != failed && !member.isAvoided.Load() {
 			return member
 		}
 	}
 	// Members that have answered before are slow rather than unreachable. Sending their load through all other nodes
 	// of a large cluster would spread the overload.
-	if c.isScaledOut() && slices.ContainsFunc(group.members, func(n *node) bool { return n.answeredAt.Load() > 0 }) {
+	if c.isScaledOut() && slices.ContainsFunc(members, func(n *node) bool { return n.answeredAt.Load() > 0 }) {
 		if leader := group.leader.Load(); leader != failed {
 			return leader
 		}
-		return group.members[rand.IntN(len(group.members))]
+		return members[rand.IntN(len(members))]
 	}
 	return c.selectEndpoint(failed)
 }

@@ -37,7 +37,7 @@ func (p *workerPool) dispatch(c *Client, s *Submission) {
 func (p *workerPool) runWorker(c *Client, s *Submission) {
 	for inbox := make(chan *Submission, 1); s != nil; s = p.takeSubmission(inbox) {
 		if time.Now().After(s.deadline) {
-			s.finish(Reply{Err: &UnknownOutcomeError{Cause: context.DeadlineExceeded}})
+			s.finishAsUnknown(context.DeadlineExceeded)
 			continue
 		}
 		if s.firstNode.isAvoided.Load() {
