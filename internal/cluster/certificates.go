@@ -74,7 +74,7 @@ func (a *authority) issueNodeCertificate(directory string, node Node) error {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range slices.Compact([]string{node.Name, getHost(node.PeerAddress), getHost(node.APIAddress)}) {
+	for _, host := range slices.Compact([]string{node.Name, node.getPeerHost(), getHost(node.APIAddress)}) {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else {

@@ -103,6 +103,16 @@ func (c *Config) FindGroup(name string) (*layout.Group, error) {
 	return nil, fmt.Errorf("%s has no group named %q", filepath.Join(c.Directory, FileName), name)
 }
 
+// CountColocated returns the number of nodes on the host of node, including itself.
+func (c *Config) CountColocated(node Node) (count int) {
+	for _, other := range c.Nodes {
+		if other.getPeerHost() == node.getPeerHost() {
+			count++
+		}
+	}
+	return count
+}
+
 // GetAPIURL returns the base URL of a node's API, without a trailing slash.
 func (c *Config) GetAPIURL(node Node) string {
 	if c.usesAPITLS(node) {

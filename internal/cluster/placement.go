@@ -19,9 +19,6 @@ const (
 	minSetsToDedicate = 10
 )
 
-// leaderWeights has the relative load of a scaled-out cluster's leaders on their hosts.
-var leaderWeights = map[layout.Kind]int{layout.Inventory: 4, layout.Order: 2, layout.Payment: 1}
-
 type replicaSet [layout.ReplicaCount]layout.NodeID
 
 // getDefaultGroupCounts returns the group counts for the given numbers of replica sets.
@@ -50,14 +47,7 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 	}
 	defaults := getDefaultGroupCounts(len(orderSets), len(paymentSets), counts.InventoryGroups)
 	orderCount, inventoryCount := cmp.Or(counts.OrderGroups, defaults.OrderGroups), cmp.Or(counts.InventoryGroups, defaults.InventoryGroups)
-	// With as many groups as sets in the order database, each set hosts one.
-	coordinatorSets := slices.Clone(orderSets)
-	if orderCount > 0 && orderCount+inventoryCount == len(orderSets) {
-		for i := inventoryCount - 1; i >= 0; i-- {
-			index := i * len(orderSets) / inventoryCount
-			coordinatorSets = slices.Delete(coordinatorSets, index, index+1)
-		}
-	}
+	coordinatorSets := selectCoordinatorSets(orderSets, orderCount, inventoryCount)
 	var groups []layout.Group
 	for _, plan := range []struct {
 		kind            layout.Kind
@@ -92,13 +82,26 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 	return groups, nil
 }
 
+// selectCoordinatorSets returns the sets that host order groups. With as many groups as sets in the order database,
+// each set hosts one, so those of the inventory groups are left out.
+func selectCoordinatorSets(sets []replicaSet, orderCount, inventoryCount int) []replicaSet {
+	selected := slices.Clone(sets)
+	if orderCount > 0 && orderCount+inventoryCount == len(sets) {
+		for i := inventoryCount - 1; i >= 0; i-- {
+			index := i * len(sets) / inventoryCount
+			selected = slices.Delete(selected, index, index+1)
+		}
+	}
+	return selected
+}
+
 // buildReplicaSets sorts the nodes of a role by zone and host, and assigns them to sets round-robin. With k sets, any
 // contiguous range of k nodes (a host) then has at most one node in each set, and a range of 2k (a zone) at most two.
 func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 	var members []Node
 	nodeCountsByZone, hostRanks := map[string]int{}, map[string]int{}
 	for _, node := range nodes {
-		if host := getHost(node.PeerAddress); hostRanks[host] == 0 {
+		if host := node.getPeerHost(); hostRanks[host] == 0 {
 			hostRanks[host] = len(hostRanks) + 1
 		}
 		if node.Role == role {
@@ -111,7 +114,7 @@ func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 	}
 	sets := make([]replicaSet, len(members)/layout.ReplicaCount)
 	slices.SortStableFunc(members, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(hostRanks[getHost(a.PeerAddress)], hostRanks[getHost(b.PeerAddress)]))
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(hostRanks[a.getPeerHost()], hostRanks[b.getPeerHost()]))
 	})
 	for i, node := range members {
 		if count, limit := nodeCountsByZone[node.Zone], maxReplicasPerZone*len(sets); count > limit {
@@ -130,7 +133,7 @@ func scatterSets(nodes []Node, sets []replicaSet) {
 	random := rand.New(rand.NewPCG(1, 1))
 	canJoin := func(set *replicaSet, id layout.NodeID) bool {
 		return !slices.ContainsFunc(set[:], func(member layout.NodeID) bool {
-			return getHost(nodes[member].PeerAddress) == getHost(nodes[id].PeerAddress)
+			return nodes[member].getPeerHost() == nodes[id].getPeerHost()
 		})
 	}
 	for i := range sets {
@@ -141,83 +144,4 @@ func scatterSets(nodes []Node, sets []replicaSet) {
 			}
 		}
 	}
-}
-
-// findLargestZone returns the first zone with the most nodes that store data.
-func findLargestZone(nodes []Node) (largest string) {
-	countsByZone := map[string]int{}
-	for _, node := range nodes {
-		if node.Role != RoleGateway {
-			if countsByZone[node.Zone]++; countsByZone[node.Zone] > countsByZone[largest] {
-				largest = node.Zone
-			}
-		}
-	}
-	return largest
-}
-
-// sortMembersByPreference selects every group's first choice of leader, then every group's second choice, and so on.
-// Each choice is the least selected node, so leaders stay spread after a failover too.
-//
-// First choices are limited to leaderZone if it has a member. That removes one of a checkout's four round trips between
-// zones, which is worth more than balance in the smallest cluster (journal/leader-placement.md).
-func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone string) {
-	type databaseZone struct{ role, zone string }
-	countsByNode := make([]int, len(nodes))
-	countsByZone := map[databaseZone]int{}
-	getZone := func(id layout.NodeID) databaseZone { return databaseZone{nodes[id].Role, nodes[id].Zone} }
-	// Hosts are compared by load per node. The heaviest groups choose first.
-	loadsByHost, nodeCountsByHost := map[string]int{}, map[string]int{}
-	for _, node := range nodes {
-		nodeCountsByHost[getHost(node.PeerAddress)]++
-	}
-	getHostLoad := func(id layout.NodeID) float64 {
-		host := getHost(nodes[id].PeerAddress)
-		return float64(loadsByHost[host]) / float64(nodeCountsByHost[host])
-	}
-	isScaledOut := layout.New(groups, 0).IsScaledOut()
-	getWeight := func(group *layout.Group) int {
-		if isScaledOut {
-			return leaderWeights[group.Kind]
-		}
-		return 1
-	}
-	var byWeight []*layout.Group
-	for i := range groups {
-		byWeight = append(byWeight, &groups[i])
-	}
-	slices.SortStableFunc(byWeight, func(a, b *layout.Group) int { return cmp.Compare(getWeight(b), getWeight(a)) })
-	for rank := range layout.ReplicaCount {
-		for _, group := range byWeight {
-			members := group.Members[:]
-			// The successor should survive the loss of the leader's zone.
-			getPenalty := func(id layout.NodeID) int {
-				if zone := nodes[id].Zone; (rank == 0 && zone != leaderZone) || (rank == 1 && zone == nodes[members[0]].Zone) {
-					return 1
-				}
-				return 0
-			}
-			slices.SortFunc(members[rank:], func(a, b layout.NodeID) int {
-				return cmp.Or(
-					cmp.Compare(getPenalty(a), getPenalty(b)),
-					cmp.Compare(countsByNode[a], countsByNode[b]),
-					cmp.Compare(getHostLoad(a), getHostLoad(b)),
-					cmp.Compare(countsByZone[getZone(a)], countsByZone[getZone(b)]),
-					cmp.Compare(a, b))
-			})
-			countsByNode[members[rank]]++
-			loadsByHost[getHost(nodes[members[rank]].PeerAddress)] += getWeight(group)
-			countsByZone[getZone(members[rank])]++
-		}
-	}
-}
-
-// CountColocated returns the number of nodes on the host of node, including itself.
-func (c *Config) CountColocated(node Node) (count int) {
-	for _, other := range c.Nodes {
-		if getHost(other.PeerAddress) == getHost(node.PeerAddress) {
-			count++
-		}
-	}
-	return count
 }

@@ -35,6 +35,8 @@ type Node struct {
 	APIAddress  string        `toml:"api_address"`
 }
 
+func (n Node) getPeerHost() string { return getHost(n.PeerAddress) }
+
 // GroupCounts holds the total number of groups of each kind. Zero selects the default.
 type GroupCounts struct {
 	OrderGroups     int `toml:"order_groups,omitzero"`
