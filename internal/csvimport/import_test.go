@@ -21,6 +21,7 @@ func TestSpreadsheetVariantsGiveTheSameRows(t *testing.T) {
 		"clean":             clean,
 		"BOM and CRLF":      "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
 		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
+		"CR, LF in a cell":  "sku,price,stock,limit,notes\rTENT-2P,1290.50,5,2,\"two\nlines\"\rCafé,13,1200,,\r",
 		"UTF-16 with tabs":  utf16,
 		"title, empty rows": "The 27\" sale,,,\n\n" + clean + ",,,\n\n",
 		"German":            "sep=;\nSKU;Price;Stock;Purchase Limit\nTENT-2P;1.290,50 €;5;2\nCafé;13,00 €;1 200;\n",
@@ -29,6 +30,19 @@ func TestSpreadsheetVariantsGiveTheSameRows(t *testing.T) {
 		file, err := ReadSKUs(strings.NewReader(input), NumberFormat{Decimals: new(2)})
 		if err != nil || !reflect.DeepEqual(file.Rows, expected) {
 			t.Errorf("%s: got %+v, %v", name, file, err)
+		}
+	}
+}
+
+// UTF-16 shrinks when it is decoded, so the decoded size does not show that the input was cut.
+func TestOversizedUTF16FileIsRefusedInsteadOfTruncated(t *testing.T) {
+	input, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("customer_id,balance\nalice,100000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, maxBytes := range []int{len(input), len(input) - 1, len(input) - 8} {
+		if text, err := readText(strings.NewReader(input), int64(maxBytes)); (err == nil) != (maxBytes == len(input)) {
+			t.Errorf("%d bytes with a limit of %d gave %q and the error %v", len(input), maxBytes, text, err)
 		}
 	}
 }
@@ -71,7 +85,7 @@ func TestParseMoney(t *testing.T) {
 		{"12,9", "", 1290}, {".5", "", 50}, {"0.500", "", 50}, {"1,234,567", "", 123456700}, {"1'234.50", "", 123450},
 		{"1,23,456.00", "", 12345600}, {"1,234", ".", 123400}, {"1.230", ",", 123000}, {"1.230", ".", 123},
 		{"1,234", "", rejected}, {"12,90", ".", rejected}, {"12.90", ",", rejected}, {"0.001", "", rejected},
-		{"1.2.3", "", rejected}, {"12 90", "", rejected}, {"1e3", "", rejected}, {"$", "", rejected},
+		{"1.2.3", "", rejected}, {"12 90", "", rejected}, {"1e3", "", rejected}, {"$", "", rejected}, {"50¢", "", rejected},
 	} {
 		parser := numberParser{NumberFormat: NumberFormat{Decimals: new(2), DecimalSeparator: test.separator}}
 		actual, err := parser.parseMoney(test.text)

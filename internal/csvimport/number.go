@@ -65,6 +65,9 @@ func (p *numberParser) parseMoney(text string) (int64, error) {
 	}
 	if number != text {
 		symbol := strings.TrimSpace(strings.Replace(text, number, "", 1))
+		if strings.ContainsAny(symbol, "¢￠") {
+			return 0, errors.New("is in cents, but --decimals means major units")
+		}
 		if p.currencySymbol != "" && p.currencySymbol != symbol {
 			return 0, fmt.Errorf("is not in the currency of earlier rows, %s", p.currencySymbol)
 		}

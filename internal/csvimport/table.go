@@ -48,16 +48,24 @@ type table struct {
 	errorCount int
 }
 
+// readText returns input without its byte order mark, as UTF-8 with line endings that package csv accepts.
+func readText(input io.Reader, maxBytes int64) ([]byte, error) {
+	limited := &io.LimitedReader{R: input, N: maxBytes + 1}
+	data, err := io.ReadAll(transform.NewReader(limited, textunicode.BOMOverride(transform.Nop)))
+	if limited.N == 0 {
+		return nil, fmt.Errorf("the file is larger than %d MiB; split it", maxBytes>>20)
+	}
+	// In Excel's "Macintosh CSV", rows end with CR, and only the line breaks within a cell are LF.
+	if end := bytes.IndexAny(data, "\r\n"); end >= 0 && data[end] == '\r' && !bytes.HasPrefix(data[end:], []byte("\r\n")) {
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
+	}
+	return data, err
+}
+
 func openTable(input io.Reader, columns []column) (*table, error) {
-	data, err := io.ReadAll(transform.NewReader(io.LimitReader(input, maxFileBytes+4), textunicode.BOMOverride(transform.Nop)))
+	data, err := readText(input, maxFileBytes)
 	if err != nil {
 		return nil, err
-	}
-	if len(data) > maxFileBytes {
-		return nil, errors.New("the file is larger than 2 GiB; split it")
-	}
-	if !bytes.ContainsRune(data, '\n') {
-		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n")) // Excel's "Macintosh CSV"
 	}
 	var closest *table
 	for _, separator := range separatorChoices {
