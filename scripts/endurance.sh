@@ -4,46 +4,30 @@
 # Usage: scripts/endurance.sh BINARY BENCH FLAGS...
 # BASE_PORT and TMPDIR choose the ports and the disk. Needs curl.
 set -euo pipefail
-binary=$1 base_port=${BASE_PORT:-17100}
+binary=$1
 shift
-directory=$(mktemp -d)
-config=$directory/config
+# shellcheck source=scripts/devcluster.sh
+source "$(dirname "$0")/devcluster.sh"
 
-start_cluster() {
-  "$binary" dev --dir "$directory" --base-port "$base_port" --zone-rtt 2ms >>"$directory/dev.log" 2>&1 &
-  dev_pid=$!
-}
-
-# send_deposit prints the response's headers. Every call has the same key.
+# send_deposit saves the response's headers. Every call has the same key.
 send_deposit() {
-  curl -fsS -o /dev/null -D - -H "Authorization: Bearer $(<"$config/admin.token")" -H 'Idempotency-Key: oldest' \
-    -d '{"amount": 1}' "http://127.0.0.1:$((base_port + 1))/v1/customers/first/deposits"
+  call_api 0 /v1/customers/first/deposits -o /dev/null -D "$directory/headers" -H 'Idempotency-Key: oldest' -d '{"amount": 1}'
 }
 
 start_cluster
-trap 'kill "$dev_pid"; wait "$dev_pid" || true; rm -rf "$directory"' EXIT
-until "$binary" status --config "$config" >/dev/null 2>&1; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log"; exit 1; }
-  sleep 0.5
-done
-send_deposit >/dev/null
+wait_for_leaders
+send_deposit
 "$binary" bench --config "$config" --skip-audit "$@" 2>"$directory/progress.log"
 
-mapfile -t node_pids < <(pgrep -P "$dev_pid")
-for pid in "${node_pids[@]}"; do
-  awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"
-done | sort -n | tail -n 1 | sed 's/.*/largest peak resident memory & MiB/'
+echo "largest peak resident memory $(get_peak_memory) MiB"
 echo "data directories $(du -sm "$directory" | cut -f 1) MiB"
 
+mapfile -t node_pids < <(list_node_pids)
 kill -9 "${node_pids[@]}"
-kill "$dev_pid"
-wait "$dev_pid" || true
+stop_cluster
 restarted_at=$EPOCHREALTIME
 start_cluster
-until headers=$(send_deposit 2>/dev/null); do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log"; exit 1; }
-  sleep 0.1
-done
-grep -qi '^Idempotent-Replayed: true' <<<"$headers" || { echo "the oldest key was not replayed"; exit 1; }
+wait_until 0.1 send_deposit
+grep -qi '^Idempotent-Replayed: true' "$directory/headers" || { echo "the oldest key was not replayed"; exit 1; }
 awk "BEGIN {printf \"oldest key replayed %.1f s after the restart\n\", $EPOCHREALTIME - $restarted_at}"
 "$binary" audit --config "$config"

@@ -8,29 +8,19 @@
 set -euo pipefail
 binary=${1:?usage: scripts/workloads.sh BINARY [PATTERN]}
 pattern=${2:-.}
-sku_count=${SKU_COUNT:-120000} account_count=${ACCOUNT_COUNT:-3000000} base_port=${BASE_PORT:-17100}
+sku_count=${SKU_COUNT:-120000} account_count=${ACCOUNT_COUNT:-3000000}
 start_delay_seconds=2 warmup_seconds=1 duration_seconds=3 page_count=30 exit_status=0
 standard_data=(--prefix standard --skus "$sku_count" --accounts "$account_count")
 
-directory=$(mktemp -d)
-config=$directory/config
-"$binary" dev --dir "$directory" --base-port "$base_port" --zone-rtt 2ms >"$directory/dev.log" 2>&1 &
-dev_pid=$!
-trap 'kill "$dev_pid"; wait "$dev_pid" || true; rm -rf "$directory"' EXIT
-until "$binary" status --config "$config" >/dev/null 2>&1; do
-  kill -0 "$dev_pid" || { cat "$directory/dev.log"; exit 1; }
-  sleep 0.5
-done
-mapfile -t stat_files < <(pgrep -P "$dev_pid" | sed 's|.*|/proc/&/stat|')
-tick_rate=$(getconf CLK_TCK)
+# shellcheck source=scripts/devcluster.sh
+source "$(dirname "$0")/devcluster.sh"
+start_cluster
+wait_for_leaders
 
 is_selected() { [[ $1 =~ $pattern ]]; }
 
 # read_usage prints the time and the sum of the nodes' CPU seconds.
-read_usage() {
-  awk -v now="$EPOCHREALTIME" -v tick_rate="$tick_rate" \
-    '{sub(/.*\) /, ""); ticks += $12 + $13} END {printf "%s %.2f\n", now, ticks / tick_rate}' "${stat_files[@]}"
-}
+read_usage() { echo "$EPOCHREALTIME $(get_cpu_seconds)"; }
 
 # print_row takes a name, operations per second, a p99, two results of read_usage and a note.
 print_row() {
@@ -97,8 +87,7 @@ measure_pages() {
   before=$(read_usage)
   for ((page_index = 0; page_index < page_count; page_index++)); do
     page_file=$directory/page-$page_index.json
-    curl -fsSG -o "$page_file" -H "Authorization: Bearer $(<"$config/admin.token")" -d limit=10000 "${cursor_flags[@]}" \
-      "http://127.0.0.1:$((base_port + 1))$2" 2>"$directory/error.log" || { report_failure "$1"; return; }
+    call_api 0 "$2" -G -o "$page_file" -d limit=10000 "${cursor_flags[@]}" 2>"$directory/error.log" || { report_failure "$1"; return; }
     [[ $(tail -c 4096 "$page_file") =~ \"next_cursor\":\"([^\"]+)\" ]] || break
     cursor_flags=(--data-urlencode "cursor=${BASH_REMATCH[1]}")
   done
@@ -157,5 +146,5 @@ measure_pages order-list /v1/orders order_id
 measure_audit
 measure_import skus "$sku_count" sku,price,stock 'imported-%.0f,1290,1000'
 measure_import accounts "$account_count" customer_id,balance 'imported-%.0f,100000'
-awk '/VmHWM/ && $2 > peak {peak = $2} END {printf "largest peak resident memory %d MiB\n", peak / 1024}' "${stat_files[@]/%stat/status}"
+echo "largest peak resident memory $(get_peak_memory) MiB"
 exit "$exit_status"
