@@ -2,67 +2,14 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 
-	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/audit"
 	"heathmoor.example/checkoutdb/internal/bench"
-	"heathmoor.example/checkoutdb/internal/cluster"
 )
 
-// apiClientFlags are the flags of the commands that use the client package.
-type apiClientFlags struct {
-	Config  string   `required:"" type:"existingdir" placeholder:"DIR" help:"Configuration directory."`
-	Targets []string `placeholder:"NAME" help:"Send requests only to these nodes, roles or zones. Default: all nodes."`
-	JSON    bool     `name:"json" help:"Print the result as JSON."`
-}
-
-func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
-	config, err := cluster.Load(f.Config)
-	if err != nil {
-		return client.Config{}, err
-	}
-	tokens, err := config.LoadTokens()
-	if err != nil {
-		return client.Config{}, err
-	}
-	isSelected := func(node cluster.Node, target string) bool {
-		return target == node.Name || target == node.Role || target == node.Zone
-	}
-	for _, target := range f.Targets {
-		if !slices.ContainsFunc(config.Nodes, func(node cluster.Node) bool { return isSelected(node, target) }) {
-			return client.Config{}, fmt.Errorf("--targets: %q is not a node, role or zone of this cluster", target)
-		}
-	}
-	clientConfig := client.Config{Token: tokens.Admin[0]}
-	for _, node := range config.Nodes {
-		if len(f.Targets) == 0 || slices.ContainsFunc(f.Targets, func(target string) bool { return isSelected(node, target) }) {
-			clientConfig.Endpoints = append(clientConfig.Endpoints, config.GetAPIURL(node))
-		}
-	}
-	clientConfig.TLS, err = config.LoadAPIClientTLS()
-	return clientConfig, err
-}
-
-func (f *apiClientFlags) newClient() (*client.Client, error) {
-	config, err := f.loadClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	return client.New(config)
-}
-
-func (f *apiClientFlags) printResult(result interface{ FormatText() string }) error {
-	if f.JSON {
-		return json.NewEncoder(os.Stdout).Encode(result)
-	}
-	_, err := fmt.Print(result.FormatText())
-	return err
-}
+var errMismatches = errors.New("the audit found mismatches")
 
 type auditCommand struct {
 	Flags apiClientFlags `embed:""`
@@ -94,7 +41,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err := c.Flags.printResult(report); err != nil || report.IsClean() {
 		return err
 	}
-	return errors.New("the audit found mismatches")
+	return errMismatches
 }
 
 type auditMergeCommand struct {
@@ -125,20 +72,5 @@ func (c *auditMergeCommand) Run() error {
 	if _, err := fmt.Print(report.FormatText()); err != nil || report.IsClean() {
 		return err
 	}
-	return errors.New("the audit found mismatches")
-}
-
-func readJSONFiles[T any](paths []string) ([]*T, error) {
-	values := make([]*T, len(paths))
-	for i, path := range paths {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		values[i] = new(T)
-		if err := json.Unmarshal(data, values[i]); err != nil {
-			return nil, fmt.Errorf("decode %s: %w", path, err)
-		}
-	}
-	return values, nil
+	return errMismatches
 }

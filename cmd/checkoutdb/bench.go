@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -43,18 +42,9 @@ type benchMergeCommand struct {
 }
 
 func (c *benchMergeCommand) Run(ctx context.Context) error {
-	parts := make([]*bench.Result, len(c.Files))
-	for i, path := range c.Files {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		parts[i] = new(bench.Result)
-		if err := json.Unmarshal(data, parts[i]); err != nil {
-			return fmt.Errorf("%s is not the output of bench --json: %w", path, err)
-		} else if len(parts[i].Expected.RunIDs) == 0 {
-			return fmt.Errorf("%s is not the output of bench --json: expected.run_ids is missing", path)
-		}
+	parts, err := readBenchResults(c.Files)
+	if err != nil {
+		return err
 	}
 	result, err := bench.Merge(parts)
 	if err != nil {
@@ -69,4 +59,14 @@ func (c *benchMergeCommand) Run(ctx context.Context) error {
 		auditErr = result.RunAudit(ctx, target)
 	}
 	return errors.Join(auditErr, c.Flags.printResult(result), result.Check())
+}
+
+func readBenchResults(paths []string) ([]*bench.Result, error) {
+	results, err := readJSONFiles[bench.Result](paths)
+	for i, result := range results {
+		if len(result.Expected.RunIDs) == 0 {
+			return nil, fmt.Errorf("%s is not the output of bench --json: expected.run_ids is missing", paths[i])
+		}
+	}
+	return results, err
 }

@@ -4,7 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
+
+	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/cluster"
 )
 
 // configFlag is embedded in every command that reads a configuration directory.
@@ -19,9 +23,52 @@ func validateZoneRoundTrip(roundTrip time.Duration) error {
 	return nil
 }
 
-// printJSON writes the output of --json.
-func printJSON(value any) error {
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+// apiClientFlags are the flags of the commands that use the client package.
+type apiClientFlags struct {
+	Config  string   `required:"" type:"existingdir" placeholder:"DIR" help:"Configuration directory."`
+	Targets []string `placeholder:"NAME" help:"Send requests only to these nodes, roles or zones. Default: all nodes."`
+	JSON    bool     `name:"json" help:"Print the result as JSON."`
+}
+
+func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
+	config, err := cluster.Load(f.Config)
+	if err != nil {
+		return client.Config{}, err
+	}
+	tokens, err := config.LoadTokens()
+	if err != nil {
+		return client.Config{}, err
+	}
+	isSelected := func(node cluster.Node, target string) bool {
+		return target == node.Name || target == node.Role || target == node.Zone
+	}
+	for _, target := range f.Targets {
+		if !slices.ContainsFunc(config.Nodes, func(node cluster.Node) bool { return isSelected(node, target) }) {
+			return client.Config{}, fmt.Errorf("--targets: %q is not a node, role or zone of this cluster", target)
+		}
+	}
+	clientConfig := client.Config{Token: tokens.Admin[0]}
+	for _, node := range config.Nodes {
+		if len(f.Targets) == 0 || slices.ContainsFunc(f.Targets, func(target string) bool { return isSelected(node, target) }) {
+			clientConfig.Endpoints = append(clientConfig.Endpoints, config.GetAPIURL(node))
+		}
+	}
+	clientConfig.TLS, err = config.LoadAPIClientTLS()
+	return clientConfig, err
+}
+
+func (f *apiClientFlags) newClient() (*client.Client, error) {
+	config, err := f.loadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+func (f *apiClientFlags) printResult(result interface{ FormatText() string }) error {
+	if f.JSON {
+		return json.NewEncoder(os.Stdout).Encode(result)
+	}
+	_, err := fmt.Print(result.FormatText())
+	return err
 }
