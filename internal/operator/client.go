@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/cluster"
@@ -18,9 +17,7 @@ import (
 
 const (
 	requestTimeout = 10 * time.Second
-	maxConcurrency = 128
 	maxErrorBytes  = 4096
-	pollInterval   = 50 * time.Millisecond
 )
 
 // Client sends requests with the admin token to the nodes of one cluster.
@@ -118,41 +115,4 @@ func (c *Client) TrustDisk(ctx context.Context, nodeName, groupName string) erro
 		return fmt.Errorf("node %s is not a member of group %s", nodeName, groupName)
 	}
 	return c.Call(ctx, node, http.MethodPost, "/v1/groups/"+url.PathEscape(groupName)+"/trust-disk", nil, nil)
-}
-
-// RunInParallel calls run for each item with bounded concurrency, and joins the errors in item order.
-func RunInParallel[T any](items []T, run func(T) error) error {
-	errs := make([]error, len(items))
-	semaphore := make(chan struct{}, maxConcurrency)
-	var calls sync.WaitGroup
-	for i, item := range items {
-		semaphore <- struct{}{}
-		calls.Go(func() {
-			errs[i] = run(item)
-			<-semaphore
-		})
-	}
-	calls.Wait()
-	return errors.Join(errs...)
-}
-
-// WaitUntil polls check until it returns nil. If ctx ends first, the error includes the last complete check's error.
-func WaitUntil(ctx context.Context, check func() error) error {
-	var lastErr error
-	for {
-		start := time.Now()
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		// Slow checks run less often, so polling 1,000 nodes leaves them CPU time.
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
-		case <-time.After(pollInterval + min(time.Since(start), time.Second)):
-		}
-	}
 }
