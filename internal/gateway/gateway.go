@@ -95,6 +95,7 @@ type Gateway struct {
 	// isSaturated is recomputed while hasShed is set.
 	isSaturated     atomic.Bool
 	hasShed         bool
+	isIsolated      bool
 	submissionCount uint64
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
 	pendingCount   int
@@ -131,6 +132,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		}
 	case message.TrafficExpected:
 		g.groups[event.Group].expectTraffic(now, event)
+	case message.IsolationChanged:
+		g.isIsolated = event.IsIsolated
 	}
 	switch messageType, reader := m.Open(); messageType {
 	case message.Responses:
@@ -165,8 +168,10 @@ func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 			traffic.submissionNumber, traffic.isAdmitted = g.submissionCount, submission.IsUrgent || !g.isFull(now, traffic)
 		}
 		if !traffic.isAdmitted {
-			call.Response, g.hasShed = schema.Response{Code: schema.Overloaded}, true
-			traffic.shedAt = now
+			g.hasShed, traffic.shedAt = true, now
+		}
+		if !traffic.isAdmitted || !submission.IsUrgent && g.isUnreachable(now, traffic) {
+			call.Response = schema.Response{Code: schema.Overloaded}
 			submission.remainingCount--
 			continue
 		}

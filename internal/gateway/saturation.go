@@ -25,6 +25,12 @@ func (g *Gateway) isFull(now time.Time, traffic *groupTraffic) bool {
 	return g.pendingCount >= maxPendingCount || traffic.isFull(now)
 }
 
+// isUnreachable reports whether a new call would only wait for its client's timeout, while another node could serve it. Each such
+// timeout costs the client a connection (journal/failover.md). The calls that are already pending notice when the group answers again.
+func (g *Gateway) isUnreachable(now time.Time, traffic *groupTraffic) bool {
+	return g.isIsolated && traffic.pendingCount > 0 && now.Sub(traffic.answeredAt) > firstResendDelay
+}
+
 func (g *Gateway) countArrival(traffic *groupTraffic) {
 	traffic.arrivalCount++
 	if g.arrivalCount++; g.arrivalCount < arrivalWindow {

@@ -64,6 +64,9 @@ func (o Outbox) Post(to Port, event any) {
 // PeerDown is the event that a node's process has ended. It only speeds up failover; safety does not depend on it.
 type PeerDown struct{ Node layout.NodeID }
 
+// IsolationChanged is the event that tells a gateway whether its node has lost the majority of its replica set.
+type IsolationChanged struct{ IsIsolated bool }
+
 // TrafficExpected is the event that tells a gateway the rate of one of its node's groups. Clients that batch
 // per leader can move all of that traffic to any member, which has no history of it.
 type TrafficExpected struct {

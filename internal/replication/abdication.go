@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"heathmoor.example/checkoutdb/internal/codec"
-	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 )
 
@@ -13,13 +12,7 @@ import (
 
 // abdicateIfUnheard runs on each of a leader's ticks.
 func (g *raftGroup) abdicateIfUnheard() {
-	heardCount := 1
-	for member := range g.peers {
-		if member != g.self && g.host.tickCount-g.peers[member].heardTick <= leaderTimeoutTicks+1 {
-			heardCount++
-		}
-	}
-	if heardCount > layout.ReplicaCount/2 || g.hasAbdicated() {
+	if g.hasHeardQuorum() || g.hasAbdicated() {
 		return
 	}
 	g.election.abdicatedTerm = g.leaderTerm

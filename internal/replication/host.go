@@ -44,6 +44,9 @@ type Host struct {
 	submittedAt time.Time
 	// pressurePercent is that of the last Pressure.
 	pressurePercent int
+	// quorumContactTick is the last tick at which a group had contact with its quorum.
+	quorumContactTick int
+	isIsolated        bool
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []wal.Record
@@ -195,10 +198,11 @@ func (h *Host) Flush(now time.Time) time.Time {
 			h.syncProgressTick = h.tickCount
 		}
 	}
-	for _, g := range h.groups {
-		if isTick {
+	if isTick {
+		for _, g := range h.groups {
 			g.tick()
 		}
+		h.tickIsolation()
 	}
 	submitAt := h.submitEntries(now)
 	for _, g := range h.groups {
