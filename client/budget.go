@@ -3,6 +3,7 @@ package client
 import (
 	"container/heap"
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// maxRetriedReadCount is the number of one group's reads that may be retried at a time. The others wait in order.
 	maxRetriedReadCount = 32
 )
+
+var errStillShed = &APIError{StatusCode: http.StatusTooManyRequests, Code: Overloaded, Detail: "the retry timeout ended while the checkout's group was shedding load"}
 
 // retryBudget holds the shed checkouts of one order group.
 type retryBudget struct {
@@ -59,10 +62,14 @@ func (b *retryBudget) countAnswer(now time.Time, s *Submission) {
 func (b *retryBudget) retryShed(c *Client, items []*Submission) {
 	_ = c.sleep(context.Background(), b.getBackoff(items[0].attemptCount)) // The next attempt reports a cancellation.
 	for hasMore := b.addItems(items); hasMore; time.Sleep(releaseInterval) {
-		items, hasMore = b.takeDue(time.Now(), c.lifetime.Err() != nil)
+		now := time.Now()
+		items, hasMore = b.takeDue(now, c.lifetime.Err() != nil)
 		for _, s := range items {
-			// Another member would only forward to the same leader.
-			c.route(s.hash, nil).enqueue(s)
+			if now.After(s.deadline) {
+				s.finishAsUnknown(errStillShed) // A last attempt outside the budget would double the load.
+			} else {
+				c.route(s.hash, nil).enqueue(s) // Another member would only forward to the same leader.
+			}
 		}
 	}
 }
@@ -86,14 +93,13 @@ func (b *retryBudget) addItems(items []*Submission) bool {
 	return !b.isReleasing.Swap(true)
 }
 
-// takeDue returns the checkouts that the credit covers, and those whose next attempt is their last. Abandoned
-// ones cost no credit, because sendBatch only finishes them.
+// takeDue returns the checkouts that the credit covers. Expired and abandoned ones cost no credit, because they are only finished.
 func (b *retryBudget) takeDue(now time.Time, isClosed bool) (items []*Submission, hasMore bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.credit = min(b.credit+intervalCredit, maxRetryCredit)
 	for len(b.waiting) > 0 && (b.credit >= 1 || isClosed || now.After(b.waiting[0].deadline)) {
-		if !b.waiting[0].isAbandoned() {
+		if oldest := b.waiting[0]; !oldest.isAbandoned() && !now.After(oldest.deadline) {
 			b.credit = max(b.credit-1, 0)
 		}
 		items = append(items, heap.Pop(&b.waiting).(*Submission)) //nolint:errcheck // The heap holds one type.

@@ -293,6 +293,27 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 }
 
 // A storefront's deadlines are far shorter than RetryTimeout, so under overload most of the oldest checkouts are abandoned.
+func TestShedCheckoutsGetNoAttemptOutsideBudget(t *testing.T) {
+	const checkoutCount = 20_000
+	var attemptCount atomic.Int64
+	url := startServer(t, answerCheckouts(func(string) (int, string) {
+		attemptCount.Add(1)
+		return 429, formatProblem("overloaded")
+	}))
+	c := newClient(t, client.Config{Endpoints: []string{url}, BatchSize: 1000, AttemptTimeout: time.Minute, RetryTimeout: time.Second})
+	var callers sync.WaitGroup
+	for i := range checkoutCount {
+		callers.Go(func() {
+			if _, err := c.Checkout(t.Context(), newCheckout(fmt.Sprint(i))); !errors.Is(err, client.Overloaded) || !errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("got the error %v, expected an unknown outcome with the code overloaded", err)
+			}
+		})
+	}
+	if callers.Wait(); attemptCount.Load() > checkoutCount*3/2 {
+		t.Errorf("%d checkouts made %d attempts", checkoutCount, attemptCount.Load())
+	}
+}
+
 func TestAbandonedCheckoutsAreNotSentAndUseNoBudget(t *testing.T) {
 	const abandonedCount = 20_000 // Their budget would take over 12 s.
 	var shedKeys sync.Map
