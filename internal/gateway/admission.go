@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/pacing"
 )
 
 // A group may have as many pending calls as it recently completed within a horizon, which by Little's law bounds their
@@ -21,8 +20,6 @@ const (
 	overloadMemory    = time.Second
 	overloadBaseCount = 16
 	overloadHorizon   = 150 * time.Millisecond
-	// pacedStepCount is the number of intervals that a write waits for on a node that lacks CPU. They are no queue, so they add to the horizon.
-	pacedStepCount = 8
 	// groupShare is the part of a group's own throughput for which each member has room without any history.
 	groupShare = 1.0 / 3
 	// stallTimeout is the time without a completion from which a group counts as failing over.
@@ -36,7 +33,6 @@ const (
 
 // admission decides which calls to one group are shed.
 type admission struct {
-	delays                          *pacing.DelayPacer
 	baseCount                       int
 	pendingCount, pendingWriteCount int
 	// recentCount is the completions and stallCount the allowance for a stall; both decay over normalHorizon.
@@ -54,11 +50,10 @@ type admission struct {
 func (a *admission) isOverloaded(now time.Time) bool { return now.Sub(a.shedAt) < overloadMemory }
 
 func (a *admission) getHorizon(now time.Time) time.Duration {
-	horizon := max(overloadHorizon+pacedStepCount*a.delays.GetInterval(), 3*a.bestLatency)
 	if a.isOverloaded(now) {
-		return horizon
+		return max(overloadHorizon, 3*a.bestLatency)
 	}
-	return max(normalHorizon, horizon)
+	return max(normalHorizon, 3*a.bestLatency)
 }
 
 // isFull needs a recent call of advance.

@@ -24,7 +24,7 @@ func TestSlowBatchPausesAdmissionUnderOverloadOnly(t *testing.T) {
 		{now, 2, DefaultTimeout, 0},
 		{now.Add(-overloadMemory), 1, DefaultTimeout, 0},
 	} {
-		a := admission{delays: new(pacing.DelayPacer), baseCount: baseCountPerCore, bestLatency: baseLatency, shedAt: test.shedAt, pendingCount: test.pendingCount, pendingWriteCount: test.pendingCount}
+		a := admission{baseCount: baseCountPerCore, bestLatency: baseLatency, shedAt: test.shedAt, pendingCount: test.pendingCount, pendingWriteCount: test.pendingCount}
 		a.observeAnswer(now, test.latency, true)
 		if end := now.Add(test.expectedPause); a.isFull(end) || test.expectedPause > 0 && !a.isFull(end.Add(-1)) {
 			t.Errorf("%+v: the pause ends at %v", test, a.pausedUntil)
@@ -39,25 +39,12 @@ func TestStallAddsRoomOnlyAfterFastWrites(t *testing.T) {
 		latency        time.Duration
 		isFullExpected bool
 	}{{time.Time{}, baseLatency, false}, {time.Time{}, normalHorizon / 2, true}, {now, baseLatency, true}} {
-		a := admission{delays: new(pacing.DelayPacer), baseCount: baseCountPerCore, bestLatency: baseLatency, shedAt: test.shedAt, updatedAt: now, recentCount: 1000, pendingCount: 2000}
+		a := admission{baseCount: baseCountPerCore, bestLatency: baseLatency, shedAt: test.shedAt, updatedAt: now, recentCount: 1000, pendingCount: 2000}
 		a.observeAnswer(now, test.latency, true)
 		later := now.Add(normalHorizon)
 		if a.advance(later); a.isFull(later) != test.isFullExpected {
 			t.Errorf("%+v: the stall allowance is %.0f calls", test, a.stallCount)
 		}
-	}
-}
-
-func TestPacedNodeKeepsThroughputUnderOverload(t *testing.T) {
-	m := newQueueModel()
-	m.run(time.Second, 5, 10)
-	for range 100 {
-		m.gateway.delays.Observe(time.Second)
-	}
-	m.latency = overloadHorizon + 2*m.gateway.delays.GetInterval()
-	m.run(5*time.Second, 100, 10)
-	if m.run(time.Second, 100, 10); m.countsByCode[schema.OK] < 9000 || m.maxLatency > 400*time.Millisecond {
-		t.Errorf("with the latency %v, the results are %v and the longest wait is %v", m.latency, m.countsByCode, m.maxLatency)
 	}
 }
 

@@ -113,7 +113,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount i
 		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox), delays: delays,
 	}
 	for i := range g.groups {
-		g.groups[i].admission = admission{delays: delays, baseCount: baseCountPerCore * max(coreCount, 1)}
+		g.groups[i].baseCount = baseCountPerCore * max(coreCount, 1)
 	}
 	return g
 }

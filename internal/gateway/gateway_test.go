@@ -28,7 +28,6 @@ type queueModel struct {
 	gateway   *Gateway
 	responder *rpc.Responder
 	now       time.Time
-	latency   time.Duration
 	queue     []queuedRequest
 	isQueued  map[rpc.Caller]bool
 
@@ -37,7 +36,7 @@ type queueModel struct {
 }
 
 func newQueueModel() *queueModel {
-	m := &queueModel{now: time.Unix(1000, 0), latency: baseLatency, isQueued: map[rpc.Caller]bool{}, countsByCode: map[schema.Code]int{}}
+	m := &queueModel{now: time.Unix(1000, 0), isQueued: map[rpc.Caller]bool{}, countsByCode: map[schema.Code]int{}}
 	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount}}, 0)
 	m.gateway = New(l, message.Outbox{Sender: senderFunc(func(sent message.Message) {
 		if messageType, reader := sent.Open(); messageType == message.Requests {
@@ -71,7 +70,7 @@ func (m *queueModel) run(duration time.Duration, offeredRate, capacity int) {
 		for range offeredRate {
 			m.submitCheckouts(1)
 		}
-		for i := 0; i < capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0].receivedAt) >= m.latency; i++ {
+		for i := 0; i < capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0].receivedAt) >= baseLatency; i++ {
 			m.responder.RespondCode(m.queue[0].caller, schema.OK)
 			m.queue = m.queue[1:]
 		}
