@@ -24,6 +24,8 @@ const (
 	groupShare = 1.0 / 3
 	// stallTimeout is the time without a completion from which a group counts as failing over.
 	stallTimeout = 40 * time.Millisecond
+	// failoverDuration is the time after a change of leader in which any member may get all of the group's traffic.
+	failoverDuration = time.Second
 	// retryFactor allows for the retries that clients add during a stall.
 	retryFactor = 4
 	// pauseFactor and maxPause turn the excess latency of a gateway's only batch into the pause before its next.
@@ -40,8 +42,8 @@ type admission struct {
 	// groupCount is what the whole group completes in normalHorizon, if this node is a member.
 	groupCount float64
 	// countAtProgress is recentCount as of progressAt.
-	countAtProgress               float64
-	progressAt, updatedAt, shedAt time.Time
+	countAtProgress                           float64
+	progressAt, updatedAt, shedAt, failoverAt time.Time
 	// bestLatency is that of a write without a queue; distant zones or slow disks lengthen the horizon.
 	bestLatency, lastLatency time.Duration
 	pausedUntil              time.Time
@@ -68,7 +70,7 @@ func (a *admission) isFull(now time.Time) bool {
 func (a *admission) expectTraffic(now time.Time, traffic message.TrafficExpected) {
 	if a.groupCount = traffic.CallsPerSecond * normalHorizon.Seconds(); traffic.IsFailover {
 		a.advance(now)
-		a.stallCount = max(a.stallCount, 2*a.groupCount)
+		a.stallCount, a.failoverAt = max(a.stallCount, 2*a.groupCount), now
 	}
 }
 
@@ -86,7 +88,12 @@ func (a *admission) advance(now time.Time) {
 	if a.pendingCount == 0 {
 		a.recordProgress(now)
 	} else if stall := now.Sub(a.progressAt); stall >= stallTimeout && !a.isOverloaded(now) && a.lastLatency < a.getHorizon(now)/2 {
-		a.stallCount = max(a.stallCount, retryFactor*max(a.countAtProgress, a.groupCount)*stall.Seconds()/normalHorizon.Seconds())
+		count := a.countAtProgress
+		// Clients also come to a follower when the leader is overloaded, which is no reason for more room.
+		if now.Sub(a.failoverAt) < failoverDuration {
+			count = max(count, a.groupCount)
+		}
+		a.stallCount = max(a.stallCount, retryFactor*count*stall.Seconds()/normalHorizon.Seconds())
 	}
 }
 

@@ -48,6 +48,18 @@ func TestStallAddsRoomOnlyAfterFastWrites(t *testing.T) {
 	}
 }
 
+func TestGroupRateAddsStallRoomOnlyAfterFailover(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for _, isFailover := range []bool{false, true} {
+		a := admission{baseCount: baseCountPerCore, updatedAt: now, progressAt: now, pendingCount: 10_000}
+		a.expectTraffic(now, message.TrafficExpected{CallsPerSecond: 10_000, IsFailover: isFailover})
+		later := now.Add(normalHorizon)
+		if a.advance(later); a.isFull(later) == isFailover {
+			t.Errorf("with IsFailover %t, the stall allowance is %.0f calls", isFailover, a.stallCount)
+		}
+	}
+}
+
 // followTimers calls Flush only when the gateway asks for it, until it is idle.
 func (m *queueModel) followTimers() {
 	for wakeAt := m.gateway.Flush(m.now); !wakeAt.IsZero(); wakeAt = m.gateway.Flush(m.now) {
