@@ -54,13 +54,3 @@ func (s *outgoingStream) mustShed(now time.Time) bool {
 	silence := now.Sub(s.progressAt)
 	return silence > shedTimeout || silence < unreachableTimeout && s.isWindowFull()
 }
-
-// resendAfterSilence sends only the oldest batch if the stream has a window. The others follow once it is answered.
-func (s *outgoingStream) resendAfterSilence(now time.Time) {
-	if !s.hasWindow() {
-		s.resendBatches(now, 0)
-		return
-	}
-	s.resentAt, s.isProbing = now, true
-	s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), s.unanswered[0])
-}

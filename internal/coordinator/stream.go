@@ -17,8 +17,8 @@ const (
 	decisionDelay = time.Millisecond
 	// unreachableTimeout is the silence after which no new attempt uses the participant.
 	unreachableTimeout = 100 * time.Millisecond
-	resendInterval     = 100 * time.Millisecond
-	maxResendShift     = 2
+	probeInterval      = 100 * time.Millisecond
+	maxProbeShift      = 2
 	minResendInterval  = 20 * time.Millisecond
 	// lostBatchTimeout is how long a participant may ask for an answered batch before it is presumed to have lost it.
 	// A delayed reply or a deposed leader asks only briefly.
@@ -44,11 +44,9 @@ type outgoingStream struct {
 	firstNumber     uint64
 	unansweredBytes int
 	window          window
-	// isProbing is set while only the oldest batch has been resent.
-	isProbing bool
 	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
-	progressAt, resentAt time.Time
-	resendCount          int
+	progressAt, resentAt, probedAt time.Time
+	probeCount                     int
 	// lostSince is when the participant began to ask for an answered batch, or zero.
 	lostSince time.Time
 	// parked has the transactions that wait for the participant to be reachable.
@@ -121,12 +119,33 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 
 // resendBatches sends the unanswered batches again, from firstNumber upward.
 func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
-	s.resentAt, s.isProbing = now, false
-	for i, payload := range s.unanswered {
-		if payload != nil && s.firstNumber+uint64(i) >= firstNumber {
+	s.resentAt, s.probedAt = now, now
+	s.sendPayloads(s.unanswered[min(max(firstNumber, s.firstNumber)-s.firstNumber, uint64(len(s.unanswered))):])
+}
+
+func (s *outgoingStream) sendPayloads(payloads [][]byte) {
+	for _, payload := range payloads {
+		if payload != nil {
 			s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), payload)
 		}
 	}
+}
+
+// mayResend limits the rate of resends, because each later batch reports the same loss.
+func (s *outgoingStream) mayResend(now time.Time) bool {
+	elapsed := now.Sub(s.resentAt)
+	return elapsed >= minResendInterval && (!s.hasWindow() || elapsed >= scaledOutResendInterval)
+}
+
+// sendProbe resends only the newest unanswered batch, whose reply shows what was lost. Usually the participant is only slow,
+// and the whole backlog would slow it further (journal/overload.md).
+func (s *outgoingStream) sendProbe(now time.Time) {
+	s.probeCount, s.probedAt, s.resentAt = s.probeCount+1, now, time.Time{}
+	end := len(s.unanswered)
+	for s.unanswered[end-1] == nil {
+		end--
+	}
+	s.sendPayloads(s.unanswered[end-1 : end])
 }
 
 func (s *outgoingStream) sweep(now time.Time) {
@@ -138,9 +157,8 @@ func (s *outgoingStream) sweep(now time.Time) {
 	}
 	silence := now.Sub(s.progressAt)
 	s.leader.tracker.ObserveSilence(now, s.group, silence)
-	if silence >= resendInterval && now.Sub(s.resentAt) >= resendInterval<<min(s.resendCount/2, maxResendShift)/2 {
-		s.resendCount++
-		s.resendAfterSilence(now)
+	if silence >= probeInterval && now.Sub(s.probedAt) >= probeInterval<<min(s.probeCount/2, maxProbeShift)/2 {
+		s.sendProbe(now)
 	}
 }
 
@@ -165,17 +183,19 @@ func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
 		if header.Number < s.firstNumber {
 			s.observeLostBatch(now)
 		}
-		if elapsed := now.Sub(s.resentAt); elapsed >= minResendInterval && (!s.hasWindow() || elapsed >= scaledOutResendInterval) {
+		if s.mayResend(now) {
 			s.resendBatches(now, header.Number)
 		}
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
 		s.unansweredBytes -= len(s.unanswered[index])
 		s.unanswered[index], s.lostSince = nil, time.Time{}
-		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
-			s.unanswered, s.firstNumber, s.progressAt, s.resendCount = s.unanswered[1:], s.firstNumber+1, now, 0
+		// A participant replies in order, so the earlier replies are lost.
+		if index > 0 && s.mayResend(now) {
+			s.resentAt = now
+			s.sendPayloads(s.unanswered[:index])
 		}
-		if s.isProbing {
-			s.resendBatches(now, 0)
+		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
+			s.unanswered, s.firstNumber, s.progressAt, s.probeCount = s.unanswered[1:], s.firstNumber+1, now, 0
 		}
 		if header.Number == stream.OpeningNumber {
 			s.resolveEarlierTerms(now, reader)

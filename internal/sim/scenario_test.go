@@ -49,9 +49,15 @@ func runScenario(t *testing.T, script func(s *scenario)) {
 // runScript omits the final checks, for a script with too many concurrent requests for the linearizability search.
 func runScript(t *testing.T, script func(s *scenario)) {
 	t.Helper()
+	runScriptOnSets(t, 2, script)
+}
+
+// runScriptOnSets chooses the number of the order database's replica sets. With two, the cluster is scaled out.
+func runScriptOnSets(t *testing.T, orderSetCount int, script func(s *scenario)) {
+	t.Helper()
 	for seed := range *scenarioSeedCount {
 		s := &scenario{simulation: newSimulation(rand.New(rand.NewPCG(seed, 0)), config{
-			groupCounts: [3]int{1, 1, 1}, orderSetCount: 2, gatewayNodeCount: 1,
+			groupCounts: [3]int{1, 1, 1}, orderSetCount: orderSetCount, gatewayNodeCount: 1,
 			retainedLogBytes: 1, segmentBytes: 512, checkpointLogBytes: 600, checkpointInterval: time.Second,
 			linkDelay: time.Millisecond, syncDelay: time.Millisecond, actorDelay: 50 * time.Microsecond, gatewayTimeout: gateway.DefaultTimeout,
 		}, getTraceWriter())}
