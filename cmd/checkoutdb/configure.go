@@ -30,7 +30,7 @@ type replaceNodeCommand struct {
 }
 
 func (*replaceNodeCommand) Help() string {
-	return "Stop the old machine first, and never start its node again. The command edits the configuration directory, which must contain ca.key."
+	return "The old machine may still run or return: the cluster refuses it, and its node exits. The command edits the configuration directory, which must contain ca.key."
 }
 
 func (c *replaceNodeCommand) Run() error {
@@ -41,7 +41,7 @@ func (c *replaceNodeCommand) Run() error {
 	if _, err := config.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {
 		return err
 	}
-	fmt.Printf("Node %[1]s has new addresses and a new certificate. Next:\n  1. %[2]s\n  2. Start %[1]s on the new machine with an empty data directory.\n", c.Name, distributionStep)
+	fmt.Printf("Node %[1]s has new addresses, a new generation and a new certificate. Next:\n  1. %[2]s\n  2. Start %[1]s on the new machine with an empty data directory.\n", c.Name, distributionStep)
 	return nil
 }
 

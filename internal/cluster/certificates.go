@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -67,10 +68,18 @@ func loadAuthority(directory string) (*authority, error) {
 	return &authority{certificate: pair.Leaf, key: pair.PrivateKey}, nil
 }
 
-// issueNodeCertificate writes a new key and a certificate for the node's name and for the hosts of both its addresses.
+// formatGeneration returns the serialNumber attribute of a node certificate's subject, which generation 0 omits.
+func formatGeneration(generation uint32) string {
+	if generation == 0 {
+		return ""
+	}
+	return fmt.Sprint(generation)
+}
+
+// issueNodeCertificate writes a new key and a certificate for the node's name and generation, and for the hosts of both its addresses.
 func (a *authority) issueNodeCertificate(directory string, node Node) error {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: node.Name},
+		Subject:     pkix.Name{CommonName: node.Name, SerialNumber: formatGeneration(node.Generation)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -140,6 +149,11 @@ func (c *Config) LoadPeerCredentials(node Node) (tls.Certificate, *x509.CertPool
 	path := filepath.Join(directory, nodeCertificateFile)
 	if name := pair.Leaf.Subject.CommonName; name != node.Name {
 		return pair, nil, fmt.Errorf("%s is the certificate of node %q; expected %q", path, name, node.Name)
+	}
+	// Otherwise a replaced machine that receives only the new cluster file would pass for its replacement.
+	if generation := pair.Leaf.Subject.SerialNumber; generation != formatGeneration(node.Generation) {
+		return pair, nil, fmt.Errorf("%s is for generation %s of node %s, but %s has generation %d; a replaced machine must not run the node again",
+			path, cmp.Or(generation, "0"), node.Name, FileName, node.Generation)
 	}
 	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: pool}); err != nil {
 		return pair, nil, fmt.Errorf("verify %s against %s: %w", path, authorityFile, err)

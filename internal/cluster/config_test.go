@@ -136,6 +136,36 @@ func TestAPIUsesTLSExceptOnLoopback(t *testing.T) {
 	}
 }
 
+func TestReplacementRaisesGenerationAndInvalidatesOldCertificate(t *testing.T) {
+	config, oldDirectory := createTestConfig(t), t.TempDir()
+	for range 2 {
+		requireNoError(t, config.ExportNode("order-2", oldDirectory))
+		previous := config.Nodes[1].Generation
+		_, err := config.ReplaceNode("order-2", "", "")
+		requireNoError(t, err)
+		config, err = Load(config.Directory)
+		requireNoError(t, err)
+		if config.Nodes[1].Generation <= previous || config.Nodes[0].Generation != 0 {
+			t.Fatalf("the nodes are %+v; expected only the generation of order-2 to rise, from %d", config.Nodes[:2], previous)
+		}
+		requireNoError(t, config.writeClusterFile(oldDirectory))
+		old, err := Load(oldDirectory)
+		requireNoError(t, err)
+		_, _, err = old.LoadPeerCredentials(old.Nodes[1])
+		expectError(t, err, "a replaced machine must not run the node again")
+	}
+}
+
+func TestRenewedCertificateKeepsGeneration(t *testing.T) {
+	config, err := createTestConfig(t).ReplaceNode("order-2", "", "")
+	requireNoError(t, err)
+	issuer, err := loadAuthority(config.Directory)
+	requireNoError(t, err)
+	requireNoError(t, issuer.issueNodeCertificate(config.Directory, config.Nodes[1]))
+	_, _, err = config.LoadPeerCredentials(config.Nodes[1])
+	requireNoError(t, err)
+}
+
 func TestExportOfReplacedNodeHasOnlyItsOwnKey(t *testing.T) {
 	config, directory := createTestConfig(t), t.TempDir()
 	_, err := config.ReplaceNode("order-2", config.Nodes[0].PeerAddress, "")

@@ -18,7 +18,7 @@ const (
 	// FileName is the name of the cluster file in a configuration directory.
 	FileName      = "cluster.toml"
 	formatVersion = 1
-	fileHeader    = "# Only api_tls and the node addresses may change. Data directories depend on all other values and on the order of tables.\n"
+	fileHeader    = "# Edit only api_tls and the node addresses. Data directories depend on all other values and on the order of tables.\n"
 
 	publicFileMode = 0o644
 	secretFileMode = 0o600

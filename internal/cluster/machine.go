@@ -5,19 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
-// ReplaceNode gives a node new addresses (an empty one is unchanged), a new key and a new certificate, and returns the
-// updated configuration. It needs ca.key.
+// ReplaceNode gives a node new addresses (an empty one is unchanged), a higher generation, a new key and a new
+// certificate, and returns the updated configuration. It needs ca.key.
 func (c *Config) ReplaceNode(name, peerAddress, apiAddress string) (*Config, error) {
 	node, err := c.FindNode(name)
 	if err != nil {
 		return nil, err
 	}
 	node.PeerAddress, node.APIAddress = cmp.Or(peerAddress, node.PeerAddress), cmp.Or(apiAddress, node.APIAddress)
+	if node.Generation == math.MaxUint32 {
+		return nil, fmt.Errorf("node %s: generation %d is the maximum", name, node.Generation)
+	}
+	// A counter alone would repeat a generation after the directory is restored from a backup.
+	node.Generation = max(node.Generation+1, uint32(time.Now().Unix()))
 	updated := *c
 	updated.Nodes = slices.Clone(c.Nodes)
 	updated.Nodes[node.ID] = node

@@ -33,6 +33,8 @@ type Node struct {
 	Zone        string        `toml:"zone"`
 	PeerAddress string        `toml:"peer_address"`
 	APIAddress  string        `toml:"api_address"`
+	// Generation identifies the node's current machine. ReplaceNode raises it.
+	Generation uint32 `toml:"generation,omitzero"`
 }
 
 func (n Node) getPeerHost() string { return getHost(n.PeerAddress) }

@@ -80,6 +80,11 @@ func (p *Program) SendSignal(signal os.Signal) { _ = p.command.Process.Signal(si
 // Stop sends signal, waits for the exit and returns the exit code, which is -1 if a signal ended the program.
 func (p *Program) Stop(signal os.Signal) int {
 	p.SendSignal(signal)
+	return p.WaitForExit()
+}
+
+// WaitForExit returns the exit code. It kills the program after a long timeout.
+func (p *Program) WaitForExit() int {
 	select {
 	case <-p.exited:
 	case <-time.After(waitTimeout):

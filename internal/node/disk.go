@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,11 +33,18 @@ func (n *node) openDisk(options *engine.Options) (err error) {
 		return err
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
+	var markDirectory string
 	if n.RunDirectory != "" {
-		if err := os.MkdirAll(n.RunDirectory, 0o700); err != nil {
+		markDirectory = filepath.Join(n.RunDirectory, "mark")
+	}
+	if err := n.mergeStoredGenerations(markDirectory); err != nil {
+		return err
+	}
+	if markDirectory != "" {
+		if err := os.MkdirAll(markDirectory, 0o700); err != nil {
 			return fmt.Errorf("create the run directory: %w", err)
 		}
-		logOptions.RunFiles = wal.NewOSFileSystem(n.RunDirectory)
+		logOptions.RunFiles = wal.NewOSFileSystem(markDirectory)
 	}
 	options.Stores = map[layout.GroupID]state.Store{}
 	for _, group := range groups {

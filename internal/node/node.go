@@ -3,6 +3,8 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -58,6 +60,8 @@ type node struct {
 	layout    *layout.Layout
 	self      cluster.Node
 	coreCount int
+	// generations holds the highest generation of each node that was known at the start.
+	generations []uint32
 
 	engine        *engine.Engine
 	router        *router
@@ -76,6 +80,7 @@ type node struct {
 }
 
 // Run serves until ctx ends, and then hands over its leaderships and stops. SIGHUP reloads the configuration.
+// It returns an error when it learns that this node has been replaced.
 func Run(ctx context.Context, options Options) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -87,6 +92,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.self, err = n.config.FindNode(options.Name); err != nil {
 		return err
 	}
+	// The certificate is checked first, because opening the disk records this node's generation.
+	certificate, authority, err := n.config.LoadPeerCredentials(n.self)
+	if err != nil {
+		return err
+	}
+	n.generations = listGenerations(n.config)
 	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
 	n.coreCount = configureProcessors(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
 
@@ -96,7 +107,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := n.createEngine(actorContext); err != nil {
 		return err
 	}
-	if err := n.listenForPeers(); err != nil {
+	replaced, setReplaced := context.WithCancelCause(context.Background())
+	defer setReplaced(nil)
+	if err := n.listenForPeers(certificate, authority, setReplaced); err != nil {
 		return err
 	}
 	for _, d := range n.router.drivers {
@@ -127,6 +140,10 @@ func Run(ctx context.Context, options Options) (err error) {
 			if err := n.reloadConfig(server); err != nil {
 				n.Logger.Error("the configuration was not reloaded", "error", err)
 			}
+		case <-replaced.Done():
+			n.Logger.Error("this node has been replaced, and its peers refuse it", "error", context.Cause(replaced))
+			n.drain(server)
+			return context.Cause(replaced)
 		case <-ctx.Done():
 			n.drain(server)
 			return nil
@@ -168,14 +185,10 @@ func (n *node) hostsOnlyInventory() bool {
 	return len(groups) == 1 && groups[0].Kind == layout.Inventory
 }
 
-func (n *node) listenForPeers() error {
-	certificate, authority, err := n.config.LoadPeerCredentials(n.self)
-	if err != nil {
-		return err
-	}
+func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
 	peers := make([]transport.Peer, len(n.config.Nodes))
 	for i, peer := range n.config.Nodes {
-		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress}
+		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, Generation: n.generations[i]}
 	}
 	for _, group := range n.layout.Groups {
 		for _, member := range group.Members {
@@ -188,7 +201,7 @@ func (n *node) listenForPeers() error {
 	}
 	n.router.transport, err = transport.Listen(transport.Options{
 		ClusterID: n.config.ClusterID, Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
-		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver,
+		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver, SaveGenerations: n.saveGenerations, OnReplaced: onReplaced,
 		// The Host would run inside this callback, and call the transport.
 		OnPeerDown: func(peer layout.NodeID) { go n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
 		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
@@ -208,7 +221,7 @@ func (n *node) formatNodes(nodes []layout.NodeID) string {
 	return strings.Join(names, ", ")
 }
 
-// reloadConfig adopts new tokens, API certificates and addresses. Placement cannot change.
+// reloadConfig adopts new generations, tokens, API certificates and addresses. Placement cannot change.
 func (n *node) reloadConfig(server *api.Server) error {
 	config, err := cluster.Load(n.ConfigDirectory)
 	if err != nil {
@@ -217,6 +230,9 @@ func (n *node) reloadConfig(server *api.Server) error {
 	hasSameName := func(a, b cluster.Node) bool { return a.Name == b.Name }
 	if config.ClusterID != n.config.ClusterID || !slices.EqualFunc(config.Nodes, n.config.Nodes, hasSameName) || !slices.Equal(config.Layout.Groups, n.layout.Groups) {
 		return fmt.Errorf("the cluster ID, node names or groups in %s differ from those of the running node", n.ConfigDirectory)
+	}
+	if err := n.router.transport.RaiseGenerations(listGenerations(config)); err != nil {
+		return err
 	}
 	if err := server.Reload(config); err != nil {
 		return err

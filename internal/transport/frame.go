@@ -12,8 +12,8 @@ import (
 const MaxPayloadSize = 32 << 20
 
 // A frame header is little-endian: payload size (4 bytes), kind (1), then origin, From.Node, From.Port, To.Node
-// and To.Port (2 each).
-const frameHeaderSize = 15
+// and To.Port (2 each), then originGeneration (4).
+const frameHeaderSize = 19
 
 type frameKind uint8
 
@@ -27,15 +27,17 @@ const (
 	pingFrame       // answered with the next write or monitor tick
 	urgentPingFrame // answered immediately
 	pongFrame
-	closeFrame // the last frame of a connection that is closed deliberately
+	generationsFrame // the sender's generationTable
+	closeFrame       // the last frame of a connection that is closed deliberately
 	frameKindCount
 )
 
 type frame struct {
 	message.Message
 	// origin is the node that created the frame. It differs from the connection's peer after a relay.
-	origin layout.NodeID
-	kind   frameKind
+	origin           layout.NodeID
+	kind             frameKind
+	originGeneration uint32
 }
 
 func (f *frame) getSize() int { return frameHeaderSize + len(f.Payload) }
@@ -47,7 +49,8 @@ func appendFrameHeader(buffer []byte, f *frame) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Node))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Port))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Node))
-	return binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Port))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Port))
+	return binary.LittleEndian.AppendUint32(buffer, f.originGeneration)
 }
 
 // frameParser decodes a byte stream that is split at arbitrary offsets. Each payload gets its own allocation,
@@ -96,6 +99,7 @@ func (p *frameParser) decodeHeader() error {
 	f.From.Port = message.Port(binary.LittleEndian.Uint16(p.header[9:]))
 	f.To.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[11:]))
 	f.To.Port = message.Port(binary.LittleEndian.Uint16(p.header[13:]))
+	f.originGeneration = binary.LittleEndian.Uint32(p.header[15:])
 	if size > MaxPayloadSize {
 		return fmt.Errorf("frame payload size %d exceeds the limit of %d", size, MaxPayloadSize)
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	protocolVersion uint16 = 1
+	protocolVersion uint16 = 2
 	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
 	handshakeTimeout = 15 * time.Second
 )
@@ -26,12 +27,16 @@ const (
 )
 
 // hello follows the TLS handshake and the protocol version, first from the dialer and then from the acceptor.
+// The sender's encoded generationTable follows it.
 type hello struct {
 	ClusterHash [sha256.Size]byte
 	Purpose     uint8
 	// Origin differs from Sender, or Destination from the acceptor, only for a relayed stream.
 	Sender, Origin, Destination layout.NodeID
 	Incarnation, Generation     uint64
+	// SenderGeneration is the sender's node generation, whereas Generation ranks connections.
+	SenderGeneration     uint32
+	GenerationEntryCount uint16
 	// Rejected is set in the reply to an invalid hello.
 	Rejected bool
 }
@@ -41,17 +46,20 @@ type session struct {
 	socket *socket
 	tls    *tls.Conn
 	remote hello
+	// announced is the table that followed this side's hello.
+	announced *generationTable
 }
 
 func (t *Transport) newHello(purpose uint8, origin, destination layout.NodeID, generation uint64) hello {
 	return hello{
-		ClusterHash: sha256.Sum256([]byte(t.options.ClusterID)),
-		Purpose:     purpose,
-		Sender:      t.options.Self,
-		Origin:      origin,
-		Destination: destination,
-		Incarnation: t.incarnation,
-		Generation:  generation,
+		ClusterHash:      sha256.Sum256([]byte(t.options.ClusterID)),
+		Purpose:          purpose,
+		Sender:           t.options.Self,
+		Origin:           origin,
+		Destination:      destination,
+		Incarnation:      t.incarnation,
+		Generation:       generation,
+		SenderGeneration: t.generation,
 	}
 }
 
@@ -96,7 +104,7 @@ func (t *Transport) performClientHandshake(ctx context.Context, s *socket, p *pe
 	stop := context.AfterFunc(ctx, func() { _ = s.Close() })
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
 	established := &session{socket: s, tls: tls.Client(s, t.newTLSConfig(p.name))}
-	err := established.writeHello(local)
+	err := t.writeHello(established, local)
 	if err == nil {
 		err = t.readHello(established)
 	}
@@ -129,20 +137,22 @@ func (t *Transport) performServerHandshake(s *socket) (*session, error) {
 	remote := established.remote
 	reply := t.newHello(remote.Purpose, t.options.Self, remote.Sender, 0)
 	reply.Rejected = err != nil
-	err = errors.Join(err, established.writeHello(reply))
+	err = errors.Join(err, t.writeHello(established, reply))
 	_ = s.SetDeadline(time.Time{})
 	return established, err
 }
 
-func (s *session) writeHello(local hello) error {
+func (t *Transport) writeHello(s *session, local hello) error {
+	s.announced = t.generations.Load()
+	local.GenerationEntryCount = uint16(len(s.announced.encoded) / generationEntrySize)
 	data, err := binary.Append(binary.LittleEndian.AppendUint16(nil, protocolVersion), binary.LittleEndian, local)
 	if err == nil {
-		_, err = s.tls.Write(data)
+		_, err = s.tls.Write(append(data, s.announced.encoded...))
 	}
 	return err
 }
 
-// readHello reads and validates s.remote.
+// readHello reads and validates s.remote, and adopts the generations that follow it.
 func (t *Transport) readHello(s *session) error {
 	var version uint16
 	if err := binary.Read(s.tls, binary.LittleEndian, &version); err != nil {
@@ -154,7 +164,28 @@ func (t *Transport) readHello(s *session) error {
 	if err := binary.Read(s.tls, binary.LittleEndian, &s.remote); err != nil {
 		return err
 	}
-	return t.validateHello(s.remote, s.tls.ConnectionState().PeerCertificates[0].Subject.CommonName)
+	encoded := make([]byte, int(s.remote.GenerationEntryCount)*generationEntrySize)
+	if _, err := io.ReadFull(s.tls, encoded); err != nil {
+		return err
+	}
+	if err := t.validateHello(s.remote, s.tls.ConnectionState().PeerCertificates[0].Subject.CommonName); err != nil {
+		return err
+	}
+	// A rejection has a table too. That is how a replaced process learns of its replacement.
+	announced, err := t.adoptGenerations(encoded)
+	if err != nil {
+		return err
+	}
+	table := t.generations.Load()
+	if err := t.checkBothGenerations(table, s.remote.Sender, s.remote.SenderGeneration); err != nil {
+		return err
+	}
+	if s.remote.Rejected {
+		return fmt.Errorf("peer does not accept this node's certificate for node %d, %q, or cannot save the node generations",
+			t.options.Self, t.peers[t.options.Self].name)
+	}
+	// A relay accepts only the generation of the origin that it announces.
+	return t.checkGeneration(table, s.remote.Origin, announced[s.remote.Origin])
 }
 
 func (t *Transport) validateHello(remote hello, commonName string) error {
@@ -168,8 +199,6 @@ func (t *Transport) validateHello(remote hello, commonName string) error {
 		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, len(t.peers))
 	case commonName != t.peers[remote.Sender].name:
 		return fmt.Errorf("peer certificate has CommonName %q, expected %q", commonName, t.peers[remote.Sender].name)
-	case remote.Rejected:
-		return fmt.Errorf("peer does not accept this node's certificate for node %d, %q", self, t.peers[self].name)
 	case remote.Purpose > streamPurpose:
 		return fmt.Errorf("connection purpose %d is unknown", remote.Purpose)
 	case remote.Sender == self, remote.Origin == self, fromRelay && toRelay, (fromRelay || toRelay) && remote.Purpose != streamPurpose:

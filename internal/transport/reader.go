@@ -88,7 +88,7 @@ func (c *connection) decryptFrames(parser *frameParser, b *readBuffers) error {
 	}
 }
 
-// handleFrames consumes b.frames and reports whether they included a closeFrame.
+// handleFrames consumes b.frames and reports whether the connection must be read no further.
 func (c *connection) handleFrames(b *readBuffers) (closed bool) {
 	p := c.peer
 	t := p.transport
@@ -103,6 +103,11 @@ func (c *connection) handleFrames(b *readBuffers) (closed bool) {
 		switch {
 		case f.kind == closeFrame:
 			closed = true
+		case f.kind == generationsFrame:
+			if _, err := t.adoptGenerations(f.Payload); err != nil {
+				t.options.Logger.Warn("closing a peer connection", "peer", p.name, "error", err)
+				closed, discard = true, true
+			}
 		case discard:
 			t.counters.countDrop(&f)
 		case f.kind == pingFrame || f.kind == urgentPingFrame:
@@ -110,6 +115,8 @@ func (c *connection) handleFrames(b *readBuffers) (closed bool) {
 			mustFlush = mustFlush || f.kind == urgentPingFrame
 		case f.kind == pongFrame:
 			p.handlePong(now)
+		case t.checkBothGenerations(t.generations.Load(), f.origin, f.originGeneration) != nil:
+			t.counters.countDrop(&f)
 		case f.To.Node != t.options.Self:
 			p.forwardFrame(f, &b.outgoing)
 		case f.origin == t.options.Self:

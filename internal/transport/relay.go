@@ -47,7 +47,8 @@ func (p *peer) clearRelayLocked() {
 }
 
 func (p *peer) newControlFrame(kind frameKind) frame {
-	return frame{kind: kind, origin: p.transport.options.Self, Message: message.Message{To: message.Address{Node: p.id}}}
+	t := p.transport
+	return frame{kind: kind, origin: t.options.Self, originGeneration: t.generation, Message: message.Message{To: message.Address{Node: p.id}}}
 }
 
 func (p *peer) probeRelaysLocked(now time.Duration, batch *sendBatch) {

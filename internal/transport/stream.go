@@ -19,7 +19,10 @@ const (
 	relayedStreamTimeout = time.Minute
 )
 
-var errInjectedFault = errors.New("transport: the link is cut by SetFaults")
+var (
+	errInjectedFault      = errors.New("transport: the link is cut by SetFaults")
+	errGenerationsChanged = errors.New("transport: a node was replaced after the stream was opened")
+)
 
 // stream is a connection of its own, so bulk data does not delay messages.
 type stream struct {
@@ -99,12 +102,23 @@ func (t *Transport) forwardStream(destination, source *stream, lastProgressTime 
 	}
 }
 
+// checkUsable fails after any change of generations, because a stream can announce them only in its handshake.
+func (s *stream) checkUsable() error {
+	if s.peer.hasInjectedFault() {
+		return errInjectedFault
+	}
+	if s.peer.transport.generations.Load() != s.announced {
+		return errGenerationsChanged
+	}
+	return nil
+}
+
 func (s *stream) Read(buffer []byte) (int, error) {
 	_ = s.socket.SetReadDeadline(time.Now().Add(streamTimeout))
 	count, err := s.tls.Read(buffer)
-	if s.peer.hasInjectedFault() {
+	if err := s.checkUsable(); err != nil {
 		_ = s.Close()
-		return 0, errInjectedFault
+		return 0, err
 	}
 	return count, err
 }
@@ -112,8 +126,8 @@ func (s *stream) Read(buffer []byte) (int, error) {
 func (s *stream) Write(data []byte) (int, error) {
 	written := 0
 	for written < len(data) {
-		if s.peer.hasInjectedFault() {
-			return written, errInjectedFault
+		if err := s.checkUsable(); err != nil {
+			return written, err
 		}
 		_ = s.socket.SetWriteDeadline(time.Now().Add(streamTimeout))
 		count, err := s.tls.Write(data[written:min(written+maxRecordSize, len(data))])

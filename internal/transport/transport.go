@@ -30,6 +30,8 @@ const closeTimeout = 250 * time.Millisecond
 // Peer describes one node of the cluster.
 type Peer struct {
 	Name, Zone, Address string
+	// Generation is the highest one known at the start. That of Self is the generation of this process.
+	Generation uint32
 	// Neighbors lists the other members of the node's replica set. They are the relay candidates.
 	Neighbors []layout.NodeID
 }
@@ -54,6 +56,11 @@ type Options struct {
 	OnPeerDown func(layout.NodeID)
 	// HandleStream runs on its own goroutine and must close stream. Close closes stream but does not wait for it.
 	HandleStream func(from layout.NodeID, stream io.ReadWriteCloser)
+	// SaveGenerations must make generations, indexed by NodeID, durable for the Peers of the next start. Calls do not
+	// overlap. It may be nil on a node that has no replicas.
+	SaveGenerations func(generations []uint32) error
+	// OnReplaced is called when Self has a later generation. From then on the transport carries nothing. It must not block.
+	OnReplaced func(cause error)
 }
 
 // Transport is one node's endpoint. Its methods are safe for concurrent use.
@@ -72,6 +79,11 @@ type Transport struct {
 	closing     atomic.Bool
 	closeOnce   sync.Once
 	goroutines  sync.WaitGroup
+
+	// generation is that of this process. generationMutex serializes the writers of generations.
+	generation      uint32
+	generations     atomic.Pointer[generationTable]
+	generationMutex sync.Mutex
 
 	mutex           sync.Mutex
 	sockets         map[*socket]struct{} // nil once closed
@@ -131,9 +143,13 @@ func startTransport(options Options, listener net.Listener) (*Transport, error) 
 		monitor:     monitor{wake: make(chan struct{}, 1)},
 		sockets:     map[*socket]struct{}{},
 	}
-	for id := range options.Peers {
+	generations := make([]uint32, len(options.Peers))
+	for id, description := range options.Peers {
 		t.peers = append(t.peers, newPeer(t, layout.NodeID(id)))
+		generations[id] = description.Generation
 	}
+	t.generation = generations[options.Self]
+	t.generations.Store(newGenerationTable(generations))
 	if options.ZoneDelay > 0 {
 		timer, err := newPreciseTimer()
 		if err != nil {

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
+	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/rawsocket"
 )
 
@@ -42,6 +44,17 @@ func (b *writeBuffers) release() {
 
 // encryptFrames moves b.frames into b.ciphertext.
 func (c *connection) encryptFrames(b *writeBuffers) error {
+	// The table is loaded after the frames were produced, so it is at least as new as their content.
+	t := c.peer.transport
+	table := t.generations.Load()
+	if err := t.checkBothGenerations(table, c.peer.id, c.peerNodeGeneration); err != nil {
+		b.frames = removePrefix(b.frames, len(b.frames))
+		return err
+	}
+	if table != c.announced && len(b.frames) > 0 {
+		c.announced = table
+		b.frames = slices.Insert(b.frames, 0, frame{kind: generationsFrame, Message: message.Message{Payload: table.encoded}})
+	}
 	c.socket.swapOutput(b.ciphertext[:0])
 	var err error
 	plaintext := b.plaintext[:0]
@@ -66,7 +79,7 @@ func (c *connection) encryptFrames(b *writeBuffers) error {
 	}
 	b.frames = removePrefix(b.frames, len(b.frames))
 	b.plaintext, b.ciphertext, b.writtenSize, b.err = plaintext, c.socket.swapOutput(nil), 0, nil
-	c.peer.transport.counters.bytesSent.Add(uint64(len(b.ciphertext)))
+	t.counters.bytesSent.Add(uint64(len(b.ciphertext)))
 	return err
 }
 

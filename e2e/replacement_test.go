@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/devcluster"
+)
+
+// machine is a directory with one node's configuration, data and run directory, outside the cluster's supervision.
+type machine struct {
+	t               *testing.T
+	name, directory string
+}
+
+func createMachine(c *checkedCluster, configDirectory, name string) machine {
+	m := machine{c.t, name, c.t.TempDir()}
+	_, err := clustertest.RunCommand(c.t, "export-node", "--config", configDirectory, "--name", name, "--out", filepath.Join(m.directory, "config"))
+	c.RequireNoError(err)
+	return m
+}
+
+// detachMachine stops a node, and returns a machine with its configuration and a copy of its data.
+func detachMachine(c *checkedCluster, name string) machine {
+	c.RequireNoError(c.Stop(name))
+	m := createMachine(c, c.GetConfigDirectory(), name)
+	c.RequireNoError(os.CopyFS(filepath.Join(m.directory, "data"), os.DirFS(c.GetDataDirectory(name))))
+	return m
+}
+
+// replaceMachine runs replace-node in configDirectory, and returns the new machine.
+func replaceMachine(c *checkedCluster, configDirectory, name string) machine {
+	port := clustertest.ReservePorts(c.t, devcluster.PortsPerNode)
+	_, err := clustertest.RunCommand(c.t, "replace-node", "--config", configDirectory, "--name", name,
+		"--peer-address", devcluster.FormatLoopbackAddress(port), "--api-address", devcluster.FormatLoopbackAddress(port+1))
+	c.RequireNoError(err)
+	return createMachine(c, configDirectory, name)
+}
+
+func (m machine) startNode() *clustertest.Program {
+	return clustertest.StartProgram(m.t, m.directory, clustertest.BuildBinary(m.t), "node", "--config", "config", "--name", m.name, "--data", "data", "--run-dir", "run")
+}
+
+// requireReplacedExit requires that a node ends by itself with an error that names the cause.
+func requireReplacedExit(t *testing.T, node *clustertest.Program) {
+	t.Helper()
+	node.WaitForOutput("was replaced by generation")
+	if exitCode := node.WaitForExit(); exitCode != 1 || strings.Contains(node.ReadOutput(), "panic") {
+		t.Fatalf("the replaced node has exit code %d; expected 1 and no panic", exitCode)
+	}
+}
+
+func TestReplacedMachineThatStillRunsIsRefused(t *testing.T) {
+	c := startLoadedCluster(t)
+	name := c.RequireLeader("order-0")
+	old := detachMachine(c, name)
+	oldNode := old.startNode()
+	c.RequireCommand("status", "--wait", "2m")
+
+	replacement := replaceMachine(c, c.GetConfigDirectory(), name)
+	c.RequireNoError(c.Reload())
+	replacement.startNode()
+	requireReplacedExit(t, oldNode)
+	c.waitForProgress()
+	requireReplacedExit(t, old.startNode())
+	c.RequireCommand("status", "--wait", "2m")
+
+	// With two other members down, the group's quorum depends on the new machine.
+	others := c.ListOtherNodes(append(c.RequireNodes("database:payment"), name)...)[:2]
+	c.RequireNoError(c.Stop(others...))
+	c.waitForProgress()
+	c.restartNodes(others...)
+	c.RequireCommand("status", "--wait", "2m")
+	c.checkHistory()
+}
+
+func TestReplacedMachineIsRefusedByRestartedNodesWithOldClusterFile(t *testing.T) {
+	c := startLoadedCluster(t)
+	name := c.RequireLeader("payment-0")
+	old := detachMachine(c, name)
+
+	// Only the new machine gets the new cluster file.
+	editedDirectory := filepath.Join(t.TempDir(), "config")
+	c.RequireNoError(os.CopyFS(editedDirectory, os.DirFS(c.GetConfigDirectory())))
+	replacement := replaceMachine(c, editedDirectory, name)
+	newNode := replacement.startNode()
+	newNode.WaitForOutput("disk verified")
+	c.waitForProgress()
+
+	// Every process that has met the new machine ends before the old machine returns.
+	newNode.Stop(syscall.SIGKILL)
+	c.restartNodes(c.ListOtherNodes(name)...)
+	requireReplacedExit(t, old.startNode())
+	c.waitForProgress()
+
+	c.RequireNoError(os.Rename(filepath.Join(editedDirectory, cluster.FileName), filepath.Join(c.GetConfigDirectory(), cluster.FileName)))
+	c.RequireNoError(c.Reload())
+	replacement.startNode()
+	c.RequireCommand("status", "--wait", "2m")
+	c.checkHistory()
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/cluster"
+)
+
+// generationsFileName is in the data directory. The file has the highest known generation of each node, which may exceed
+// that in the cluster file, and then a CRC-32, all as little-endian 32-bit numbers. Without it, all generations are 0.
+const generationsFileName = "generations"
+
+var errCorruptGenerations = errors.New("wrong size or checksum")
+
+func listGenerations(config *cluster.Config) []uint32 {
+	generations := make([]uint32, len(config.Nodes))
+	for id, peer := range config.Nodes {
+		generations[id] = peer.Generation
+	}
+	return generations
+}
+
+// mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. It first removes
+// markDirectory, if any, when the disk must be verified again.
+func (n *node) mergeStoredGenerations(markDirectory string) error {
+	path := filepath.Join(n.DataDirectory, generationsFileName)
+	stored, err := readGenerations(path, len(n.generations))
+	isCorrupt := errors.Is(err, errCorruptGenerations)
+	if isCorrupt {
+		n.Logger.Error("replacing a corrupt file", "path", path, "error", err)
+	} else if err != nil {
+		return err
+	}
+	if generation := stored[n.self.ID]; generation > n.self.Generation {
+		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", n.self.Generation, n.Name, generation, path)
+	}
+	// The disk of an earlier generation may be a copy. Verification also restores a corrupt file's generations.
+	if markDirectory != "" && (isCorrupt || stored[n.self.ID] < n.self.Generation) {
+		if err := os.RemoveAll(markDirectory); err != nil {
+			return err
+		}
+	}
+	for id, generation := range stored {
+		n.generations[id] = max(n.generations[id], generation)
+	}
+	if !isCorrupt && slices.Equal(stored, n.generations) {
+		return nil
+	}
+	return n.saveGenerations(n.generations)
+}
+
+// readGenerations returns nodeCount values, which are 0 after an error.
+func readGenerations(path string, nodeCount int) ([]uint32, error) {
+	generations := make([]uint32, nodeCount)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return generations, nil
+	}
+	if err != nil {
+		return generations, err
+	}
+	size := binary.Size(generations)
+	if len(content) != size+crc32.Size || binary.LittleEndian.Uint32(content[size:]) != crc32.ChecksumIEEE(content[:size]) {
+		return generations, errCorruptGenerations
+	}
+	_, err = binary.Decode(content, binary.LittleEndian, generations)
+	return generations, err
+}
+
+// saveGenerations replaces the file atomically and durably.
+func (n *node) saveGenerations(generations []uint32) error {
+	if n.directory == nil {
+		return nil // A node without replicas is in no quorum and relays nothing.
+	}
+	content, err := binary.Append(nil, binary.LittleEndian, generations)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(n.DataDirectory, generationsFileName)
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(n.DataDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
