@@ -35,7 +35,8 @@ func (n *node) openDisk(options *engine.Options) (err error) {
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
 	var markDirectory string
 	if n.RunDirectory != "" {
-		markDirectory = filepath.Join(n.RunDirectory, "mark")
+		// The mark of an earlier generation proves nothing: another disk may have been this member since.
+		markDirectory = filepath.Join(n.RunDirectory, fmt.Sprint("generation-", n.self.Generation))
 	}
 	if err := n.mergeStoredGenerations(markDirectory); err != nil {
 		return err

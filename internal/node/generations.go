@@ -27,8 +27,8 @@ func listGenerations(config *cluster.Config) []uint32 {
 	return generations
 }
 
-// mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. It first removes
-// markDirectory, if any, when the disk must be verified again.
+// mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. After a corrupt
+// file it first removes markDirectory, if any, because the verification of the disk restores the lost generations.
 func (n *node) mergeStoredGenerations(markDirectory string) error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	stored, err := readGenerations(path, len(n.generations))
@@ -41,8 +41,7 @@ func (n *node) mergeStoredGenerations(markDirectory string) error {
 	if generation := stored[n.self.ID]; generation > n.self.Generation {
 		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", n.self.Generation, n.Name, generation, path)
 	}
-	// The disk of an earlier generation may be a copy. Verification also restores a corrupt file's generations.
-	if markDirectory != "" && (isCorrupt || stored[n.self.ID] < n.self.Generation) {
+	if markDirectory != "" && isCorrupt {
 		if err := os.RemoveAll(markDirectory); err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ func TestMergeStoredGenerations(t *testing.T) {
 	}{
 		{name: "no file", configured: []uint32{0, 5}, expected: []uint32{0, 5}, isMarkKept: true},
 		{name: "old cluster file", stored: []uint32{3, 5}, configured: []uint32{3, 0}, expected: []uint32{3, 5}, isMarkKept: true},
-		{name: "disk of an earlier generation", stored: []uint32{3, 5}, configured: []uint32{4, 0}, expected: []uint32{4, 5}},
+		{name: "disk of an earlier generation", stored: []uint32{3, 5}, configured: []uint32{4, 0}, expected: []uint32{4, 5}, isMarkKept: true},
 		{name: "corrupt file", stored: []uint32{0, 5}, isCorrupt: true, configured: []uint32{0, 0}, expected: []uint32{0, 0}},
 		{name: "replaced", stored: []uint32{4, 0}, configured: []uint32{3, 0}, expectedError: "generation 3 of node order-1 was replaced by generation 4"},
 	} {
