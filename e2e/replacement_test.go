@@ -81,7 +81,9 @@ func TestReplacedMachineThatStillRunsIsRefused(t *testing.T) {
 
 func TestReplacedMachineIsRefusedByRestartedNodesWithOldClusterFile(t *testing.T) {
 	c := startLoadedCluster(t)
-	name := c.RequireLeader("payment-0")
+	group, err := c.GetConfig().FindGroup("payment-0")
+	c.RequireNoError(err)
+	name := c.GetConfig().Nodes[group.Members[0]].Name // the preferred leader
 	old := detachMachine(c, name)
 
 	// Only the new machine gets the new cluster file.
@@ -89,7 +91,7 @@ func TestReplacedMachineIsRefusedByRestartedNodesWithOldClusterFile(t *testing.T
 	c.RequireNoError(os.CopyFS(editedDirectory, os.DirFS(c.GetConfigDirectory())))
 	replacement := replaceMachine(c, editedDirectory, name)
 	newNode := replacement.startNode()
-	newNode.WaitForOutput("disk verified")
+	newNode.WaitForOutput("elected leader")
 	c.waitForProgress()
 
 	// Every process that has met the new machine ends before the old machine returns.
@@ -101,6 +103,23 @@ func TestReplacedMachineIsRefusedByRestartedNodesWithOldClusterFile(t *testing.T
 	c.RequireNoError(os.Rename(filepath.Join(editedDirectory, cluster.FileName), filepath.Join(c.GetConfigDirectory(), cluster.FileName)))
 	c.RequireNoError(c.Reload())
 	replacement.startNode()
+	c.RequireCommand("status", "--wait", "2m")
+	c.checkHistory()
+}
+
+func TestRotateNodeKeyUnderLoad(t *testing.T) {
+	c := startLoadedCluster(t)
+	node := c.GetConfig().Nodes[0]
+	m := detachMachine(c, node.Name)
+	oldNode := m.startNode()
+	c.RequireCommand("status", "--wait", "2m")
+
+	c.RequireCommand("replace-node", "--name", node.Name, "--peer-address", node.PeerAddress, "--api-address", node.APIAddress)
+	c.RequireCommand("export-node", "--name", node.Name, "--out", filepath.Join(m.directory, "config"))
+	oldNode.SendSignal(syscall.SIGHUP)
+	requireReplacedExit(t, oldNode)
+	c.waitForProgress()
+	m.startNode().WaitForOutput("disk verified")
 	c.RequireCommand("status", "--wait", "2m")
 	c.checkHistory()
 }

@@ -39,8 +39,8 @@ A process that learns of its own replacement, from a rejection or a reload, save
 ## Safety argument
 
 By rules 2 and 3, **a member that has received anything from an informed node is informed, also after a restart.** N is
-informed from its start, and starts unverified even on O's disk, because a change of its generation removes the run
-directory's mark. It becomes a voter in one of two ways.
+informed from its start, and starts unverified even on O's disk, because the run directory's mark belongs to one
+generation. It becomes a voter in one of two ways.
 
 - **A fence.** The leader proposes it on N's request, so every holder of the fence is informed, and O never receives it.
   It commits on three of A to D. Any later leader, and any candidate that can still win, holds the fence, so it was informed
@@ -62,6 +62,13 @@ A table with a wrong checksum therefore removes the mark too.
   machine that receives the new file. Peers trust the hello instead: the table already trusts every node, and a renewed
   certificate with the same subject needs no coordination.
 - A frame header grew from 15 to 19 bytes. Its effect on throughput was not measured.
+
+## What the end-to-end tests found
+
+- The mark was first removed when the saved generation of the node itself was below its own. A replaced process saves the
+  higher one, so its disk kept the mark. The mark's directory is now named after the generation.
+- N became the leader of its group while the order nodes still had its old address, and checkouts stopped: a refused
+  connection suppressed the search for a relay. A refusal at an address of an earlier generation no longer does.
 
 ## Not covered
 

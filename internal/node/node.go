@@ -188,7 +188,7 @@ func (n *node) hostsOnlyInventory() bool {
 func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
 	peers := make([]transport.Peer, len(n.config.Nodes))
 	for i, peer := range n.config.Nodes {
-		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, Generation: n.generations[i]}
+		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, Generation: n.generations[i], AddressGeneration: peer.Generation}
 	}
 	for _, group := range n.layout.Groups {
 		for _, member := range group.Members {
@@ -241,7 +241,7 @@ func (n *node) reloadConfig(server *api.Server) error {
 	for i, peer := range config.Nodes {
 		addresses[i] = peer.PeerAddress
 	}
-	n.router.transport.UpdateAddresses(addresses)
+	n.router.transport.UpdateAddresses(addresses, listGenerations(config))
 	n.Logger.Info("configuration reloaded")
 	return nil
 }

@@ -152,3 +152,13 @@ func TestDecodeGenerationsRejectsMalformedTables(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementAtUnknownAddressIsReachedThroughRelay(t *testing.T) {
+	nodes, _ := createNodes(t, "abc")
+	sender, relay, replacement := nodes[1], nodes[2], createReplacement(t, nodes[0])
+	requireNoError(t, nodes[0].listener.Close())
+	startNodes(t, sender, relay, replacement)
+	sendUntilDelivered(t, replacement, relay)
+	sendUntilDelivered(t, relay, sender)
+	sendUntilDelivered(t, sender, replacement)
+}

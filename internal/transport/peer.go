@@ -40,8 +40,9 @@ type peer struct {
 	// connected mirrors connection != nil, for ranking relay candidates without their mutexes.
 	connected atomic.Bool
 
-	mutex   sync.Mutex
-	address string
+	mutex             sync.Mutex
+	address           string
+	addressGeneration uint32
 	// connection carries new frames. Retired connections are still read until they are drained.
 	connection *connection
 	// generation is the highest one that either side has proposed.
@@ -60,13 +61,14 @@ type peer struct {
 func newPeer(t *Transport, id layout.NodeID) *peer {
 	description := t.options.Peers[id]
 	return &peer{
-		transport:       t,
-		id:              id,
-		name:            description.Name,
-		zone:            description.Zone,
-		address:         description.Address,
-		isRepairLimited: len(t.options.Peers) > maxUnlimitedPeerCount && !slices.Contains(t.options.Peers[t.options.Self].Neighbors, id),
-		delayed:         t.options.ZoneDelay > 0 && description.Zone != t.options.Peers[t.options.Self].Zone,
+		transport:         t,
+		id:                id,
+		name:              description.Name,
+		zone:              description.Zone,
+		address:           description.Address,
+		addressGeneration: description.AddressGeneration,
+		isRepairLimited:   len(t.options.Peers) > maxUnlimitedPeerCount && !slices.Contains(t.options.Peers[t.options.Self].Neighbors, id),
+		delayed:           t.options.ZoneDelay > 0 && description.Zone != t.options.Peers[t.options.Self].Zone,
 	}
 }
 
@@ -253,9 +255,10 @@ func (p *peer) reportDown(cause error) {
 	t.options.Logger.Info("peer is down", "peer", p.name, "cause", cause)
 }
 
-func (p *peer) setAddress(address string) {
+func (p *peer) setAddress(address string, generation uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.addressGeneration = generation
 	if address == p.address {
 		return
 	}

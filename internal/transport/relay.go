@@ -56,7 +56,9 @@ func (p *peer) probeRelaysLocked(now time.Duration, batch *sendBatch) {
 	// A peer that refuses or accepts TCP connections is reachable. Probing for it would only add handshakes when
 	// nodes are already slow to complete them.
 	isReachable := p.down || relay == nil && p.connection == nil && p.handshakeCount > 0
-	if isReachable && !p.hasInjectedFault() && now-p.lastConnectTime < silenceTimeout {
+	// The address of a replaced machine says nothing about its replacement.
+	isAddressCurrent := p.addressGeneration >= p.transport.generations.Load().byNode[p.id]
+	if isReachable && isAddressCurrent && !p.hasInjectedFault() && now-p.lastConnectTime < silenceTimeout {
 		return
 	}
 	if now < p.nextProbeTime || now-p.lastMessageTime > trafficTimeout {

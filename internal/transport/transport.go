@@ -32,6 +32,8 @@ type Peer struct {
 	Name, Zone, Address string
 	// Generation is the highest one known at the start. That of Self is the generation of this process.
 	Generation uint32
+	// AddressGeneration is the generation to which Address belongs.
+	AddressGeneration uint32
 	// Neighbors lists the other members of the node's replica set. They are the relay candidates.
 	Neighbors []layout.NodeID
 }
@@ -176,10 +178,11 @@ func (t *Transport) SetFaults(dropTo, dropFrom []layout.NodeID) {
 	}
 }
 
-// UpdateAddresses sets the peers' addresses, indexed by NodeID, and reconnects to those that changed.
-func (t *Transport) UpdateAddresses(addresses []string) {
+// UpdateAddresses sets the peers' addresses and the generations to which they belong, both indexed by NodeID, and
+// reconnects to those that changed.
+func (t *Transport) UpdateAddresses(addresses []string, generations []uint32) {
 	for id, address := range addresses[:min(len(addresses), len(t.peers))] {
-		t.peers[id].setAddress(address)
+		t.peers[id].setAddress(address, generations[id])
 	}
 }
 

@@ -144,7 +144,7 @@ func TestRefusedPeerIsReportedAndItsQueueExpires(t *testing.T) {
 
 	nodes[1].listener = listenOnLoopback(t)
 	startNodes(t, nodes[1])
-	nodes[0].UpdateAddresses([]string{nodes[0].listener.Addr().String(), nodes[1].listener.Addr().String()})
+	nodes[0].UpdateAddresses([]string{nodes[0].listener.Addr().String(), nodes[1].listener.Addr().String()}, make([]uint32, len(nodes)))
 	sendUntilDelivered(t, nodes[0], nodes[1])
 }
 
