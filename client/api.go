@@ -126,7 +126,7 @@ func (c *Client) postKeyed(ctx context.Context, path []byte, key string, body []
 	return receipt, nil
 }
 
-// PatchSKU changes a SKU's attributes. It has no key, so it is not resent: after ErrOutcomeUnknown, read the SKU.
+// PatchSKU changes a SKU's attributes. It has no key, so it is not resent. After ErrOutcomeUnknown it can still apply later.
 func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
 	fields := map[string]any{}
 	if patch.Price != nil {
