@@ -32,8 +32,9 @@ const (
 	longDiskStallTicks = 80
 	// replicaProbeTicks spaces a leader's probes. A blocked Replica proposes nothing, so its backlog can stay empty.
 	replicaProbeTicks = 8
-	// rebalanceTicks is the time for which the preferred leader must be a healthy follower before it takes over.
+	// rebalanceTicks is the time for which a member must be a healthy follower before it takes over from a later rank.
 	rebalanceTicks           = 40
+	rebalanceTicksPerRank    = 8
 	maxRebalanceBackoffShift = 6
 	maxRebalanceLagEntries   = 64
 	// stableLeaderTicks is the length of a leadership that resets the backoff of rebalanceTicks.
@@ -203,8 +204,10 @@ func (g *raftGroup) tickElection() {
 	case status.Lead != raft.None:
 		if e.silentTicks++; e.silentTicks > leaderTimeoutTicks {
 			g.forgetLeader(status.Lead, 1)
-		} else if g.self == 0 {
+		} else if g.shouldReplace(status.Lead) {
 			g.requestLeadership()
+		} else {
+			e.healthyTicks = 0
 		}
 	default:
 		e.healthyTicks = 0
@@ -261,14 +264,20 @@ func (g *raftGroup) isFitToLead() bool {
 		g.election.leaderCommit <= g.replica.GetAppliedIndex()+maxRebalanceLagEntries
 }
 
-// requestLeadership returns a group to its preferred leader, which keeps leaders balanced after failures.
+// shouldReplace reports whether this follower outranks its leader. A set's groups share their logs' writes and links, so
+// the member with the longest log can win all of their elections. A scaled-out set has one group, and only its first rank matters.
+func (g *raftGroup) shouldReplace(leaderID uint64) bool {
+	return getRaftID(g.self) < leaderID && (g.self == 0 || !g.host.IsScaledOut)
+}
+
+// requestLeadership moves a group to its first-ranked healthy member, which keeps leaders balanced during and after failures.
 // The backoff limits the harm of a node that looks healthy as a follower and fails as a leader.
 func (g *raftGroup) requestLeadership() {
 	e := &g.election
 	if e.healthyTicks++; !g.isFitToLead() {
 		e.healthyTicks = 0
 	}
-	requiredTicks := rebalanceTicks << min(e.rebalanceCount, maxRebalanceBackoffShift)
+	requiredTicks := rebalanceTicks<<min(e.rebalanceCount, maxRebalanceBackoffShift) + g.self*rebalanceTicksPerRank
 	if g.host.IsScaledOut {
 		// When a zone returns, its hosts are busy catching up for seconds, and not all groups should move at once.
 		requiredTicks += rebalanceTicks * (4 + int(g.ID)%5)

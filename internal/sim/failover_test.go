@@ -180,7 +180,8 @@ func (f *failover) run() {
 	f.runUntil("an answer to every request", func() bool { return f.pendingCount == 0 })
 }
 
-func TestFailoverKeepsLatency(t *testing.T) {
+func newDefaultPlacement(t *testing.T) *cluster.Config {
+	t.Helper()
 	topology, err := devcluster.BuildTopology(devcluster.Options{BasePort: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -189,6 +190,11 @@ func TestFailoverKeepsLatency(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return placement
+}
+
+func TestFailoverKeepsLatency(t *testing.T) {
+	placement := newDefaultPlacement(t)
 	var (
 		startedCount atomic.Uint64
 		workers      sync.WaitGroup
@@ -230,4 +236,25 @@ func TestLeaderWithFullDiskAndTwoFollowersHandsOver(t *testing.T) {
 		s.awaitOutcome(checkout, schema.OK)
 		s.requireSold(1)
 	})
+}
+
+func TestLeadershipMovesToFirstRankedSurvivor(t *testing.T) {
+	placement := newDefaultPlacement(t)
+	for seed := range uint64(10) {
+		f := newFailover(seed, placement)
+		result := f.runProtected(func() {
+			f.createRows()
+			group := drawElement(f.random, f.layout.Groups...)
+			successor := f.nodes[group.Members[1]]
+			successor.blockActors(clientTimeout)
+			f.nodes[group.Members[0]].stopProcess(false)
+			f.runFor(clientTimeout)
+			requireEqual("whether the blocked member won the election", f.getLeader(group.ID) == successor, false)
+			f.runFor(2 * time.Second)
+			requireEqual("the leader of "+group.Name, f.getLeader(group.ID).id, successor.id)
+		})
+		if result.Err != nil {
+			t.Fatalf("seed %d failed %v", seed, result.Err)
+		}
+	}
 }
