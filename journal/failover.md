@@ -101,10 +101,41 @@ The connection storm of `transport.md` still drops up to 88 of 3,540 messages. E
 TCP connect had not finished or whose handshake had failed; the one process also ran out of file descriptors. Forbidding
 overlapping connects under overload did not help.
 
-## Open: a slow zone failover after a payment restart
+## A slow zone failover: the clients' connections
 
-At 15,000/s with clients that cancel at 500 ms, a sequence of six faults ends with the restart of a payment leader and, 6 s later, the
-isolation of the leaders' zone. In 4 of 13 runs that last fault caused waits of 2 to 6 s, and the load generator fell 1 to 3 s behind. No answer
-was wrong. In the one failing run with logs, all seven groups had new leaders after about 220 ms. Six isolations in a row never showed it, nor did seven
-runs with tracing. Profile-guided optimization was a wrong guess: it fails without too. Runs that directly followed an equal run all passed, so the
-present guess is first-touch page faults during the surge of connections. That is not proven.
+At 15,000/s with clients that cancel at 500 ms, a sequence of six faults ends with the isolation of the leaders' zone. In 4 of 13 runs
+that last fault caused waits of 2 to 6 s, although elections took their usual 220 ms. No answer was wrong.
+
+Wrong guesses: profile-guided optimization; the gateway's overload mode (nothing was shed); the load generator's limit on descriptors
+(it held 7,400 of 19,500). A trace of the generator at 100 ms intervals then caught one failure in nine runs:
+
+| Time since the cut | Dials per second | Open connections | Answers per second |
+|---|--:|--:|--:|
+| 0.6 to 1.8 s | 6,800 | 6,700 | 16,500 |
+| 1.9 s: the machine's system time rises by half, with 5 vCPUs withheld by the host | 2,400 to 7,000 | 6,000 | 15,000 |
+| 3.4 to 5 s, after the cut has healed | 1,000 to 4,000 | 5,800, falling to 80 | under 1,000 |
+
+An isolated node held every request for 5 s, so 40% of all requests timed out, and each timeout closed a connection. The generator
+kept up with that until the machine slowed. Then requests to healthy nodes timed out too, and connections closed faster than they opened.
+What slowed the machine at that moment was not found. Fewer cores give the same symptoms on demand:
+
+| Cores for nodes and generator | Longest wait at two isolations, ms: before | With refusals |
+|---|---|---|
+| 12 | 419, 350 | 356, 380 |
+| 9 | 990, 1,000 | 474, 459 |
+| 7 | 1,292, 1,019 | 448, 636 |
+
+| Option | Result |
+|---|---|
+| Refuse calls to any group that has been silent for 500 ms | Not built. While the databases are cut from each other no node can answer, and quick refusals would use up the clients' attempts. |
+| End waiting calls early with 503 | Not built. The API promises that 503 after 5 s. |
+| **A node without contact with its own set's majority refuses new calls to silent groups with 429** | Chosen. Dials stop 0.6 s after the cut. Over TLS on an idle 32-core machine, waits of affected requests fell from 680-1,210 to 620-660 ms (three runs each). |
+
+A paused node cannot refuse, so a pause still costs one connection per request. With 30 to 50% of all vCPUs withheld by the host, the
+same workload still misses its limits, and once the generator never recovered.
+
+## One machine wins all elections
+
+A set's groups share their log writes and links, so the follower with the longest log in one group has it in all. On ten machines of
+4 cores, one machine won all four elections of the order database in two of five zone losses. In one of them the median p99 per second was 148 ms,
+against 38 ms before. A follower now asks for the leadership whenever it outranks the leader, not only if it has the first rank.
