@@ -8,9 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-
 	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstwriter"
 )
 
 // The checkpoint table holds the index and term under number 0, then the metadata in chunks.
@@ -133,9 +132,9 @@ func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) 
 func (i *ingestion) addCheckpoint(checkpoint state.Checkpoint) error {
 	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, checkpoint.Index), checkpoint.Term)
 	values := slices.AppendSeq([][]byte{header}, slices.Chunk(checkpoint.Metadata, metadataChunkSize))
-	return i.addFile(checkpointTable, func(writer *sstable.Writer) error {
+	return i.addFile(checkpointTable, func(writer *sstwriter.Writer) error {
 		for number, value := range values {
-			if err := writer.Set(binary.BigEndian.AppendUint32([]byte{byte(checkpointTable)}, uint32(number)), value); err != nil {
+			if err := writer.AddRow(binary.BigEndian.AppendUint32([]byte{byte(checkpointTable)}, uint32(number)), value); err != nil {
 				return err
 			}
 		}

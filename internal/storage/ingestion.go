@@ -7,11 +7,10 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstwriter"
 )
 
 // ingestion collects sstables that enter the database together. The caller holds ingestMutex.
@@ -23,7 +22,7 @@ type ingestion struct {
 	isUnread [tableCount]bool
 }
 
-func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstable.Writer) error) error {
+func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstwriter.Writer) error) error {
 	d := i.database
 	path := fmt.Sprintf("%s/ingest-%s-%d%s", filepath.Dir(d.path), filepath.Base(d.path), len(i.paths), tableSuffix)
 	i.paths = append(i.paths, path)
@@ -32,20 +31,23 @@ func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstable.Wr
 		return err
 	}
 	file = vfs.NewSyncingFile(newTableFile(file, d, i.isUnread[table]), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.getWriterOptions(table))
-	return errors.Join(writeRows(writer), writer.Close())
+	writer := sstwriter.New(file, getWriterOptions(table))
+	if err := writeRows(writer); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(writer.Finish(), file.Sync(), file.Close())
 }
 
 func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) error {
 	if len(sorted) == 0 {
 		return nil
 	}
-	return i.addFile(table, func(writer *sstable.Writer) error {
+	return i.addFile(table, func(writer *sstwriter.Writer) error {
 		key := []byte{byte(table)}
 		for j, offset := range sorted {
 			data.prefetchRecord(sorted[min(j+prefetchCount, len(sorted)-1)])
 			key = append(key[:1], data.getKey(offset)...)
-			if err := writer.Set(key, data.getValue(offset)); err != nil {
+			if err := writer.AddRow(key, data.getValue(offset)); err != nil {
 				return err
 			}
 		}

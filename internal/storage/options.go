@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstwriter"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	bytesPerSync   = 512 << 10
 	blockCacheSize = 96 << 20
 	maxOpenTables  = 1000
+	blockSize      = 4 << 10
+	filterPolicy   = bloom.FilterPolicy(10)
 )
 
 // budget is one store's share of the node's memory, in bytes.
@@ -96,9 +99,9 @@ func (d *database) newPebbleOptions() *pebble.Options {
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = 8 << 20
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize:      4 << 10,
+			BlockSize:      blockSize,
 			IndexBlockSize: 32 << 10,
-			FilterPolicy:   bloom.FilterPolicy(10),
+			FilterPolicy:   filterPolicy,
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 	}
@@ -106,14 +109,12 @@ func (d *database) newPebbleOptions() *pebble.Options {
 	return options
 }
 
-func (d *database) getWriterOptions(table state.Table) sstable.WriterOptions {
-	// Later formats split and compare each key twice to support value blocks, which no table needs.
-	options := d.options.MakeWriterOptions(0, sstable.TableFormatPebblev2)
+func getWriterOptions(table state.Table) sstwriter.Options {
 	if isSequentialTable(table) {
 		// Reads are for keys that exist, and these tables are most of the bytes on disk.
-		options.FilterPolicy, options.BlockSize, options.Compression = nil, 8<<10, sstable.SnappyCompression
+		return sstwriter.Options{Comparer: comparer, BlockSize: 2 * blockSize, IsCompressed: true}
 	}
-	return options
+	return sstwriter.Options{Comparer: comparer, BlockSize: blockSize, FilterPolicy: filterPolicy}
 }
 
 // compactionScheduler starts no compaction during pebble.Open, which would wait seconds for it. The next checkpoint does.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/state"
 )
@@ -170,7 +171,7 @@ func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 		c.growSlots(shard)
 	}
 	shard.addSlot(hint.Hash, len(shard.records))
-	prefixSize := countCommonBytes(key, c.referenceKey)
+	prefixSize := codec.CountCommonBytes(key, c.referenceKey)
 	shard.records = growSlice(shard.records, rowHeaderSize+len(key)+len(value))
 	shard.records = append(append(append(shard.records, byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
 	c.size += shard.getSize()

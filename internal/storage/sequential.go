@@ -6,9 +6,9 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstwriter"
 )
 
 // A stream is a key range that ascends by itself: a sequential table, or one order group's part of Charges. A file that
@@ -119,9 +119,9 @@ func (d *database) consolidateSmallRuns(run streamRun) error {
 	bounds := pebble.KeyRange{Start: runs.start, End: run.bounds.End}
 	ingestion := ingestion{database: d}
 	defer ingestion.removeFiles()
-	err := ingestion.addFile(run.table, func(writer *sstable.Writer) (writeErr error) {
+	err := ingestion.addFile(run.table, func(writer *sstwriter.Writer) (writeErr error) {
 		_, err := d.scanRange(bounds, func(key, value []byte) bool {
-			writeErr = writer.Set(key, value)
+			writeErr = writer.AddRow(key, value)
 			return writeErr == nil
 		})
 		return errors.Join(writeErr, err)

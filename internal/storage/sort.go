@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"heathmoor.example/checkoutdb/internal/codec"
 )
 
 const maxInsertionSortCount = 24
@@ -69,19 +71,12 @@ func isStrictlyAscending(data arena, offsets []uint32) bool {
 	return true
 }
 
-func countCommonBytes(a, b []byte) (count int) {
-	for count < len(a) && count < len(b) && a[count] == b[count] {
-		count++
-	}
-	return count
-}
-
 // findCommonPrefixSize reads the arena in order. Without it, a later pass would read it in the order of the keys.
 func findCommonPrefixSize(data arena, offsets []uint32) int {
 	prefix := data.getKey(offsets[0])
 	for i := 1; i < len(offsets) && len(prefix) > 0; i++ {
 		if key := data.getKey(offsets[i]); !bytes.HasPrefix(key, prefix) {
-			prefix = prefix[:countCommonBytes(key, prefix)]
+			prefix = prefix[:codec.CountCommonBytes(key, prefix)]
 		}
 	}
 	return len(prefix)
