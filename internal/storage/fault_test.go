@@ -59,7 +59,7 @@ func TestPowerLoss(t *testing.T) {
 		}
 		return nil
 	}
-	store := openTestStore(t, injectErrors(disk, copyDisk), Options{})
+	store := openTestStore(t, injectErrors(lockedLinkFileSystem{disk, &mutex}, copyDisk), Options{})
 	models := map[uint64]*state.MemoryStore{0: model.Clone()}
 	for index := uint64(1); index <= maxSmallRunCount; index++ {
 		saveRows(g, index, store, model)
@@ -259,4 +259,16 @@ func TestWriteSnapshotSurvivesInstallAndClose(t *testing.T) {
 	requireNoError(t, err)
 	destination.InstallSnapshot(snapshot)
 	requireEqualStores(t, destination, model)
+}
+
+// lockedLinkFileSystem excludes a concurrent CrashClone, which takes the two locks of vfs.MemFS in the opposite order to Link.
+type lockedLinkFileSystem struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f lockedLinkFileSystem) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldName, newName)
 }

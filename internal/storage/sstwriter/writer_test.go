@@ -81,10 +81,12 @@ func checkTable(t *testing.T, options Options, rows map[string][]byte) {
 			t.Fatalf("%s did not return the row %x; error: %v", operation, key, iterator.Error())
 		}
 	}
+	iterator.First()
 	for _, key := range keys {
-		expectRow("Next", iterator.Next(), key)
+		expectRow("Next", iterator.Valid(), key)
+		iterator.Next()
 	}
-	if iterator.Next() {
+	if iterator.Valid() {
 		t.Fatalf("the key %x follows the last row", iterator.Key())
 	}
 	for i, key := range slices.Backward(keys) {
