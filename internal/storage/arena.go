@@ -14,8 +14,8 @@ const recordHeaderSize = 6
 // arena is a sequence of records: a 16-bit key size, a 32-bit value size, the key and the value.
 type arena []byte
 
-// appendRecord returns the new record's offset. key and value may refer to the arena.
-func (a *arena) appendRecord(key, value []byte) uint32 {
+// appendRecord copies key and value, which may refer to the arena.
+func (a *arena) appendRecord(key, value []byte) {
 	data, offset := *a, len(*a)
 	end := offset + recordHeaderSize + len(key) + len(value)
 	if len(key) > math.MaxUint16 || end >= math.MaxUint32 {
@@ -32,7 +32,6 @@ func (a *arena) appendRecord(key, value []byte) uint32 {
 	copy(data[offset+recordHeaderSize:], key)
 	copy(data[end-len(value):], value)
 	*a = data
-	return uint32(offset)
 }
 
 func (a arena) getKey(offset uint32) []byte {

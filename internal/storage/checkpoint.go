@@ -52,9 +52,9 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 		<-s.save.done
 		s.finishSaveIfDone()
 	}
+	s.rows.flushDirtyRows()
 	save := &pendingSave{checkpoint: checkpoint, done: make(chan struct{})}
 	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
-	clear(s.recentRows)
 	s.drawBufferJitter()
 	db, frozen := s.database, s.frozen
 	db.tasks.Add(1)

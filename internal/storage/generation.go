@@ -73,9 +73,9 @@ func (s *Store) openGeneration() error {
 	s.databaseMutex.Lock()
 	s.database = db
 	s.databaseMutex.Unlock()
-	s.checkpoint, s.rows, s.save = checkpoint, rows, nil
+	s.checkpoint, s.save = checkpoint, nil
 	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
-	clear(s.recentRows)
+	s.setRowCache(rows)
 	s.drawBufferJitter()
 	for table := range s.cursors {
 		s.cursors[table] = cursor{database: db, table: state.Table(table)}

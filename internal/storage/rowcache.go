@@ -18,8 +18,11 @@ const (
 	rowOffsetBits = 24
 	rowOffsetMask = 1<<rowOffsetBits - 1
 	// A record is the size of the prefix that its key shares with rowCache.referenceKey, the size of the rest of the
-	// key, that rest, and the value.
+	// key, that rest, and the value. The first byte also has rowDirtyFlag.
 	rowHeaderSize = 2
+	rowDirtyFlag  = 0x80
+	// maxDirtyRowCount bounds the pause of flushDirtyRows to about a millisecond.
+	maxDirtyRowCount = 1 << 15
 	// rowPrefetchSize covers the header and the end of a typical key.
 	rowPrefetchSize = 12
 )
@@ -72,12 +75,14 @@ type rowCache struct {
 	valueSize    int
 	// isComplete means that the cache started with every row.
 	isComplete bool
-	// epoch changes whenever records are dropped. A state.RowHint's Location is an epoch above the offset of a value.
+	// epoch changes whenever records are dropped. A state.RowHint's Location is an epoch above the offset of a record.
 	epoch uint64
+	// dirtyRows has a shard's index above a record's offset, for each row that writeBack has yet to receive.
+	dirtyRows []uint32
+	writeBack func(key, value []byte)
+	// Scratch space.
+	newRecord, dirtyKey []byte
 }
-
-// locationOffsetBits covers the value of a record that starts at the largest offset.
-const locationOffsetBits = rowOffsetBits + 1
 
 // lastEpoch keeps the epochs of all caches distinct, since one cache can replace another.
 var lastEpoch atomic.Uint64
@@ -85,15 +90,16 @@ var lastEpoch atomic.Uint64
 func newRowCache(maxSize int) *rowCache { return &rowCache{maxSize: maxSize, epoch: lastEpoch.Add(1)} }
 
 func (c *rowCache) isLocated(hint *state.RowHint) bool {
-	return hint.Location>>locationOffsetBits == c.epoch
+	return hint.Location>>rowOffsetBits == c.epoch
 }
 
-func (c *rowCache) setLocation(hint *state.RowHint, valueOffset int) {
-	hint.Location = c.epoch<<locationOffsetBits | uint64(valueOffset)
+func (c *rowCache) setLocation(hint *state.RowHint, offset int) {
+	hint.Location = c.epoch<<rowOffsetBits | uint64(offset)
 }
 
-func (c *rowCache) getLocatedValue(hint *state.RowHint) []byte {
-	return c.getShard(hint.Hash).records[hint.Location%(1<<locationOffsetBits):][:c.valueSize:c.valueSize]
+// getLocatedRecord returns the rest of a shard, from the record on.
+func (c *rowCache) getLocatedRecord(hint *state.RowHint) []byte {
+	return c.getShard(hint.Hash).records[hint.Location&rowOffsetMask:]
 }
 
 // hasAllRows reports whether a miss proves that the row does not exist.
@@ -104,7 +110,7 @@ func (c *rowCache) getShard(hash uint64) *rowShard { return &c.shards[hash%rowSh
 // splitRecord decodes the record at the start of records.
 func (c *rowCache) splitRecord(records []byte) (keyPrefix, keySuffix, value []byte) {
 	keyEnd := rowHeaderSize + int(records[1])
-	return c.referenceKey[:records[0]], records[rowHeaderSize:keyEnd], records[keyEnd : keyEnd+c.valueSize : keyEnd+c.valueSize]
+	return c.referenceKey[:records[0]&^rowDirtyFlag], records[rowHeaderSize:keyEnd], records[keyEnd : keyEnd+c.valueSize : keyEnd+c.valueSize]
 }
 
 func (c *rowCache) visitRows(shard *rowShard, visit func(offset int, key, value []byte)) {
@@ -118,7 +124,8 @@ func (c *rowCache) visitRows(shard *rowShard, visit func(offset int, key, value 
 
 func (c *rowCache) find(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
 	if c.isLocated(hint) {
-		return c.getLocatedValue(hint), true
+		_, _, value = c.splitRecord(c.getLocatedRecord(hint))
+		return value, true
 	}
 	hash, shard := hint.Hash, c.getShard(hint.Hash)
 	if shard.rowCount == 0 {
@@ -127,7 +134,7 @@ func (c *rowCache) find(key []byte, hint *state.RowHint) (value []byte, isFound 
 	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
 		prefix, suffix, value := c.splitRecord(shard.records[shard.getOffset(i):])
 		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) {
-			c.setLocation(hint, shard.getOffset(i)+rowHeaderSize+len(suffix))
+			c.setLocation(hint, shard.getOffset(i))
 			return value, true
 		}
 	}
@@ -140,16 +147,19 @@ func (c *rowCache) prefetchSlot(hash uint64) {
 	}
 }
 
-func (c *rowCache) prefetchRecord(hash uint64) {
+func (c *rowCache) prefetchCandidate(hash uint64) {
 	if shard := c.getShard(hash); shard.rowCount > 0 {
 		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
-			record := shard.records[shard.getOffset(i):]
-			cpucache.PrefetchBytes(record[:min(len(record), rowPrefetchSize+c.valueSize)])
+			c.prefetchRecord(shard.records[shard.getOffset(i):])
 		}
 	}
 }
 
-// put copies key and value. For a new row they must not refer to the cache, which put may evict.
+func (c *rowCache) prefetchRecord(records []byte) {
+	cpucache.PrefetchBytes(records[:min(len(records), rowPrefetchSize+c.valueSize)])
+}
+
+// put copies key and value, and locates hint.
 func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 	if c.referenceKey == nil {
 		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
@@ -161,8 +171,12 @@ func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 		copy(cached, value)
 		return
 	}
+	// key and value can refer to memory that the following steps free.
+	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), rowDirtyFlag-1)
+	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
 	shard := c.getShard(hint.Hash)
 	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
+		c.flushDirtyRows()
 		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
 		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
 	}
@@ -171,10 +185,38 @@ func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 		c.growSlots(shard)
 	}
 	shard.addSlot(hint.Hash, len(shard.records))
-	prefixSize := codec.CountCommonBytes(key, c.referenceKey)
-	shard.records = growSlice(shard.records, rowHeaderSize+len(key)+len(value))
-	shard.records = append(append(append(shard.records, byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
+	c.setLocation(hint, len(shard.records))
+	shard.records = append(growSlice(shard.records, len(c.newRecord)), c.newRecord...)
 	c.size += shard.getSize()
+}
+
+// markDirty requires a located hint. It reports whether the row was clean.
+func (c *rowCache) markDirty(hint *state.RowHint) bool {
+	record := c.getLocatedRecord(hint)
+	if record[0]&rowDirtyFlag != 0 {
+		return false
+	}
+	record[0] |= rowDirtyFlag
+	c.dirtyRows = append(c.dirtyRows, uint32(hint.Hash%rowShardCount<<rowOffsetBits|hint.Location&rowOffsetMask))
+	if len(c.dirtyRows) == maxDirtyRowCount {
+		c.flushDirtyRows()
+	}
+	return true
+}
+
+func (c *rowCache) flushDirtyRows() {
+	getRecord := func(i int) []byte {
+		return c.shards[c.dirtyRows[i]>>rowOffsetBits].records[c.dirtyRows[i]&rowOffsetMask:]
+	}
+	for i := range c.dirtyRows {
+		c.prefetchRecord(getRecord(min(i+prefetchCount, len(c.dirtyRows)-1)))
+		record := getRecord(i)
+		record[0] &^= rowDirtyFlag
+		prefix, suffix, value := c.splitRecord(record)
+		c.dirtyKey = append(append(c.dirtyKey[:0], prefix...), suffix...)
+		c.writeBack(c.dirtyKey, value)
+	}
+	c.dirtyRows = c.dirtyRows[:0]
 }
 
 func (c *rowCache) growSlots(shard *rowShard) {

@@ -1,55 +1,33 @@
 package storage
 
-import (
-	"bytes"
+import "heathmoor.example/checkoutdb/internal/state"
 
-	"heathmoor.example/checkoutdb/internal/cpucache"
-	"heathmoor.example/checkoutdb/internal/state"
-)
-
-const recentRowCount = 1 << 17
-
-// recentRows locates the last record in the active buffer for each value of a few bits of the keys' hashes.
-// It forgets a row on a collision, so it never grows, and the checkpoint's sort drops the duplicates that result.
-type recentRows []hashSlot
-
-func (r recentRows) getSlot(hash uint64) *hashSlot { return &r[hash>>8%recentRowCount] }
-
-// PutRow implements state.Store. It overwrites a recent row in the active buffer, so a checkpoint sorts each hot row once.
+// PutRow implements state.Store. The row reaches the active buffer later, so a hot row is buffered and sorted once for many writes.
 func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {
-	if s.recentRows == nil {
-		s.recentRows = make(recentRows, recentRowCount)
+	s.rows.put(key, hint, value)
+	if s.rows.markDirty(hint) {
+		s.activeSize += recordHeaderSize + len(key) + len(value)
 	}
-	data, slot := &s.active[state.Rows].data, s.recentRows.getSlot(hint.Hash)
-	if slot.hasHash(hint.Hash) && bytes.Equal(data.getKey(slot.getValue()), key) {
-		copy(data.getValue(slot.getValue()), value)
-	} else {
-		*slot = newHashSlot(hint.Hash, s.appendToBuffer(state.Rows, key, value))
-	}
-	s.rows.put(data.getKey(slot.getValue()), hint, data.getValue(slot.getValue()))
+}
+
+// setRowCache makes the active buffer receive the dirty rows of cache. PutRow has counted their size.
+func (s *Store) setRowCache(cache *rowCache) {
+	s.rows = cache
+	cache.writeBack = func(key, value []byte) { s.appendToBuffer(state.Rows, key, value) }
 }
 
 // PrefetchRows implements state.Store.
 func (s *Store) PrefetchRows(read, written []state.RowHint) {
-	if s.recentRows == nil {
-		written = nil
-	}
 	for _, hint := range read {
 		s.rows.prefetchSlot(hint.Hash)
 	}
-	for _, hint := range written {
-		cpucache.PrefetchValue(s.recentRows.getSlot(hint.Hash))
-		if s.rows.isLocated(&hint) {
-			cpucache.PrefetchBytes(s.rows.getLocatedValue(&hint))
+	for i := range written {
+		if s.rows.isLocated(&written[i]) {
+			s.rows.prefetchRecord(s.rows.getLocatedRecord(&written[i]))
 		}
 	}
 	for _, hint := range read {
-		s.rows.prefetchRecord(hint.Hash)
-	}
-	for _, hint := range written {
-		if slot := s.recentRows.getSlot(hint.Hash); slot.hasHash(hint.Hash) {
-			s.active[state.Rows].data.prefetchRecord(slot.getValue())
-		}
+		s.rows.prefetchCandidate(hint.Hash)
 	}
 }
 
@@ -60,7 +38,7 @@ func (s *Store) GetRow(key []byte, hint *state.RowHint) (value []byte, isFound b
 	}
 	pebbleKey := s.startRead(state.Rows, key)
 	key = pebbleKey[1:]
-	// Until it evicts, the cache holds every buffered row.
+	// Until it evicts, the cache holds every buffered row. It writes its dirty rows back before it evicts.
 	if s.rows.evictionCount > 0 {
 		if value, isFound = s.active[state.Rows].getHashed(hint.Hash, key); !isFound {
 			value, isFound = s.frozen[state.Rows].getHashed(hint.Hash, key)
@@ -70,6 +48,9 @@ func (s *Store) GetRow(key []byte, hint *state.RowHint) (value []byte, isFound b
 		value, isFound = s.cursors[state.Rows].get(pebbleKey)
 	}
 	if isFound {
+		// Writing dirty rows back can move the buffer that value refers to.
+		s.value = append(s.value[:0], value...)
+		value = s.value
 		s.rows.put(key, hint, value)
 	}
 	s.adoptPreloadedRows()
@@ -103,9 +84,10 @@ func (s *Store) adoptPreloadedRows() {
 		preloaded.free()
 		return
 	}
+	s.rows.flushDirtyRows()
 	for i := range s.rows.shards {
 		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(key, new(state.NewRowHint(key)), value) })
 	}
 	s.rows.free()
-	s.rows = preloaded
+	s.setRowCache(preloaded)
 }

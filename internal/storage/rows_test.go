@@ -14,7 +14,7 @@ import (
 )
 
 // TestRowsMatchMap keeps each row's hint through evictions, checkpoints, snapshots and the adoption of a preloaded cache.
-// The rows outnumber those of TestStoreMatchesMemoryStore, so that shards are mapped and recentRows has collisions.
+// The rows outnumber those of TestStoreMatchesMemoryStore, so that shards are mapped and the dirty rows reach their limit.
 func TestRowsMatchMap(t *testing.T) {
 	const rowCount = 60_000
 	keys := make([][]byte, rowCount)

@@ -9,6 +9,7 @@ import (
 )
 
 // Store is the production state.Store. A read merges the active buffer, the frozen buffer and Pebble, in that order.
+// The row cache precedes them, since it is a write-back cache.
 type Store struct {
 	directory    *Directory
 	path         string
@@ -29,8 +30,9 @@ type Store struct {
 	rows                     *rowCache
 	cursors                  [tableCount]cursor
 	// key is the current call's table number and key.
-	key        []byte
-	recentRows recentRows
+	key []byte
+	// value is the result of a GetRow that missed the cache.
+	value []byte
 }
 
 var _ state.Store = (*Store)(nil)
@@ -58,19 +60,18 @@ func (s *Store) Put(table state.Table, key, value []byte) {
 		s.PutRow(key, new(state.NewRowHint(key)), value)
 	} else {
 		s.appendToBuffer(table, key, value)
+		s.activeSize += recordHeaderSize + len(key) + len(value)
 	}
 }
 
-func (s *Store) appendToBuffer(table state.Table, key, value []byte) (offset uint32) {
+func (s *Store) appendToBuffer(table state.Table, key, value []byte) {
 	buffer := &s.active[table]
 	if buffer.data == nil {
 		// Untouched capacity costs no memory, and copying a full arena would stop the replica for tens of milliseconds.
 		buffer.data = allocateSlice[byte](2 * s.directory.budget.bufferSize)[:0]
 	}
-	offset = buffer.data.appendRecord(key, value)
+	buffer.data.appendRecord(key, value)
 	buffer.recordCount++
-	s.activeSize += len(buffer.data) - int(offset)
-	return offset
 }
 
 // Get implements state.Store.
@@ -90,6 +91,9 @@ func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) 
 // Scan implements state.Store.
 func (s *Store) Scan(table state.Table, start []byte, visit func(key, value []byte) bool) {
 	pebbleKey := s.startRead(table, start)
+	if table == state.Rows {
+		s.rows.flushDirtyRows()
+	}
 	active, frozen, stored := &s.active[table], &s.frozen[table], &s.cursors[table]
 	stored.seek(pebbleKey, false)
 	mergeSources([2]bufferRange{
