@@ -52,7 +52,6 @@ func (a arena) getNextOffset(offset uint32) uint32 {
 // prefetchCount is the number of records whose cache misses a scan overlaps.
 const prefetchCount = 64
 
-// prefetchRecord covers the key and the start of the value.
-func (a arena) prefetchRecord(offset uint32) {
-	cpucache.PrefetchBytes(a[offset:min(int(offset)+48, len(a))])
+func (a arena) prefetchRecord(offset uint32, size int) {
+	cpucache.PrefetchBytes(a[offset:min(int(offset)+size, len(a))])
 }

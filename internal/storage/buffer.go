@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
@@ -68,6 +69,7 @@ func (b *writeBuffer) reset(mayKeepMemory bool) {
 // listOffsets returns the offsets of the records from start on.
 func listOffsets(data arena, start uint32, offsets []uint32) []uint32 {
 	for ; int(start) < len(data); start = data.getNextOffset(start) {
+		cpucache.PrefetchAhead(data[start:][:1])
 		offsets = append(offsets, start)
 	}
 	return offsets

@@ -13,6 +13,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/sstwriter"
 )
 
+const maxPrefetchSize = 128
+
 // ingestion collects sstables that enter the database together. The caller holds ingestMutex.
 type ingestion struct {
 	database *database
@@ -43,9 +45,9 @@ func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) erro
 		return nil
 	}
 	return i.addFile(table, func(writer *sstwriter.Writer) error {
-		key := []byte{byte(table)}
+		key, typicalSize := []byte{byte(table)}, min(int(data.getNextOffset(sorted[0])-sorted[0]), maxPrefetchSize)
 		for j, offset := range sorted {
-			data.prefetchRecord(sorted[min(j+prefetchCount, len(sorted)-1)])
+			data.prefetchRecord(sorted[min(j+prefetchCount, len(sorted)-1)], typicalSize)
 			key = append(key[:1], data.getKey(offset)...)
 			if err := writer.AddRow(key, data.getValue(offset)); err != nil {
 				return err

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -11,17 +10,19 @@ import (
 	"heathmoor.example/checkoutdb/internal/codec"
 )
 
-const maxInsertionSortCount = 24
+const (
+	// maxComparedCount and minRadixCount are the item counts that divide the three methods of sorting.
+	maxComparedCount = 8
+	minRadixCount    = 512
+	digitBits        = 11
+	// typicalKeyRecordSize covers a record of an index table.
+	typicalKeyRecordSize = 24
+	// supersededItem replaces an item whose key has a later record.
+	supersededItem = ^uint64(0)
+)
 
-// sortItem caches 8 bytes of a record's key, so that a radix pass does not touch the arena.
-type sortItem struct {
-	word    uint64
-	offset  uint32
-	keySize uint32
-}
-
-// sorter keeps its memory between sorts.
-type sorter struct{ memory []sortItem }
+// sorter keeps its memory between sorts. An item is a 32-bit rank above a record's offset. A lower rank means a lower key.
+type sorter struct{ memory []uint64 }
 
 func (s *sorter) free() {
 	freeSlice(s.memory)
@@ -41,26 +42,21 @@ func (s *sorter) sortOffsets(data arena, offsets []uint32) []uint32 {
 	}
 	if len(s.memory) < 2*len(offsets) {
 		s.free()
-		s.memory = allocateSlice[sortItem](3 * len(offsets))
+		s.memory = allocateSlice[uint64](3 * len(offsets))
 	}
 	items := s.memory[:len(offsets)]
 	for i, offset := range offsets {
-		items[i].offset = offset
+		items[i] = uint64(offset)
 	}
-	depth := findCommonPrefixSize(data, offsets)
-	loadWords(data, items, depth)
-	sortItems(data, items, s.memory[len(offsets):], depth)
+	sortItems(data, items, s.memory[len(offsets):])
 	offsets = offsets[:0]
 	for _, item := range items {
-		if item.keySize != supersededKeySize {
-			offsets = append(offsets, item.offset)
+		if item != supersededItem {
+			offsets = append(offsets, uint32(item))
 		}
 	}
 	return offsets
 }
-
-// supersededKeySize marks an item whose key has a later record.
-const supersededKeySize = 1 << 31
 
 func isStrictlyAscending(data arena, offsets []uint32) bool {
 	for i := 1; i < len(offsets); i++ {
@@ -71,114 +67,129 @@ func isStrictlyAscending(data arena, offsets []uint32) bool {
 	return true
 }
 
-// findCommonPrefixSize reads the arena in order. Without it, a later pass would read it in the order of the keys.
-func findCommonPrefixSize(data arena, offsets []uint32) int {
-	prefix := data.getKey(offsets[0])
-	for i := 1; i < len(offsets) && len(prefix) > 0; i++ {
-		if key := data.getKey(offsets[i]); !bytes.HasPrefix(key, prefix) {
-			prefix = prefix[:codec.CountCommonBytes(key, prefix)]
-		}
+// sortItems requires items in write order. It sorts them by rank, and then each run of equal ranks by itself.
+func sortItems(data arena, items, scratch []uint64) {
+	rankBits := 0
+	if len(items) > maxComparedCount {
+		rankBits = assignRanks(data, items, scratch[:len(items)])
 	}
-	return len(prefix)
-}
-
-// loadWords caches the key bytes from depth on, padded with zeros.
-func loadWords(data arena, items []sortItem, depth int) {
-	for i := range items {
-		key := data.getKey(items[i].offset)
-		items[i].keySize = uint32(len(key))
-		if len(key) >= depth+8 {
-			items[i].word = binary.BigEndian.Uint64(key[depth:])
-		} else {
-			items[i].word = 0
-			for j, digit := range key[min(depth, len(key)):] {
-				items[i].word |= uint64(digit) << (56 - 8*j)
-			}
-		}
+	if rankBits == 0 {
+		sortByComparison(data, items)
+		return
 	}
-}
-
-// sortItems is a stable sort of items whose keys agree before depth.
-func sortItems(data arena, items, scratch []sortItem, depth int) {
-	sortByWord(items, scratch)
+	sortByRank(items, scratch[:len(items)], rankBits)
 	prefetched := 1
 	for start, end := 0, 1; start < len(items); start, end = end, end+1 {
-		for ; prefetched < min(start+prefetchCount, len(items)); prefetched++ {
-			if items[prefetched-1].word == items[prefetched].word {
-				data.prefetchRecord(items[prefetched-1].offset)
-				data.prefetchRecord(items[prefetched].offset)
+		for prefetched = max(prefetched, start+1); prefetched < min(start+prefetchCount, len(items)); prefetched++ {
+			if items[prefetched-1]>>32 == items[prefetched]>>32 {
+				data.prefetchRecord(uint32(items[prefetched-1]), typicalKeyRecordSize)
+				data.prefetchRecord(uint32(items[prefetched]), typicalKeyRecordSize)
 			}
 		}
-		for end < len(items) && items[end].word == items[start].word {
+		for end < len(items) && items[end]>>32 == items[start]>>32 {
 			end++
 		}
 		if end > start+1 {
-			sortEqualWords(data, items[start:end], scratch, depth)
+			sortItems(data, items[start:end], scratch)
 		}
 	}
 }
 
-// sortByWord is a stable most-significant-digit radix sort.
-func sortByWord(items, scratch []sortItem) {
-	if len(items) <= maxInsertionSortCount {
-		sortFewItems(items)
-		return
-	}
-	var differingBits uint64
-	for i := range items {
-		differingBits |= items[i].word ^ items[0].word
-	}
-	if differingBits == 0 {
-		return
-	}
-	shift := max(bits.Len64(differingBits)-8, 0)
-	var ends [256]uint32
-	for i := range items {
-		ends[byte(items[i].word>>shift)]++
-	}
-	start := uint32(0)
-	for digit, count := range &ends {
-		ends[digit], start = start, start+count
-	}
-	for _, item := range items {
-		end := &ends[byte(item.word>>shift)]
-		scratch[*end] = item
-		*end++
-	}
-	copy(items, scratch)
-	start = 0
-	for _, end := range &ends {
-		if end > start+1 {
-			sortByWord(items[start:end], scratch)
-		}
-		start = end
-	}
-}
-
-func sortFewItems(items []sortItem) {
-	for i := 1; i < len(items); i++ {
-		item, j := items[i], i
-		for ; j > 0 && items[j-1].word > item.word; j-- {
-			items[j] = items[j-1]
-		}
-		items[j] = item
-	}
-}
-
-func sortEqualWords(data arena, items, scratch []sortItem, depth int) {
-	depth += 8
-	if slices.ContainsFunc(items, func(item sortItem) bool { return int(item.keySize) > depth }) {
-		loadWords(data, items, depth)
-		sortItems(data, items, scratch, depth)
-		return
-	}
-	// The keys differ at most in their number of trailing zero bytes.
-	slices.SortStableFunc(items, func(a, b sortItem) int { return cmp.Compare(a.keySize, b.keySize) })
+func sortByComparison(data arena, items []uint64) {
+	compareKeys := func(a, b uint64) int { return bytes.Compare(data.getKey(uint32(a)), data.getKey(uint32(b))) }
+	slices.SortStableFunc(items, compareKeys)
 	for i := range len(items) - 1 {
-		if items[i].keySize == items[i+1].keySize {
-			items[i].keySize = supersededKeySize
+		if compareKeys(items[i], items[i+1]) == 0 {
+			items[i] = supersededItem
 		}
 	}
+}
+
+// loadWords sets words to the 8 bytes, padded with zeros, that follow the common prefix of the keys.
+func loadWords(data arena, items, words []uint64) {
+	// The first and the last key usually determine the prefix, which saves a pass over the arena.
+	firstKey := data.getKey(uint32(items[0]))
+	prefixSize := codec.CountCommonBytes(firstKey, data.getKey(uint32(items[len(items)-1])))
+	for depth := -1; depth != prefixSize; {
+		depth = prefixSize
+		for i, item := range items {
+			data.prefetchRecord(uint32(items[min(i+prefetchCount, len(items)-1)]), recordHeaderSize)
+			key := data.getKey(uint32(item))
+			if prefixSize > 0 {
+				prefixSize = min(prefixSize, codec.CountCommonBytes(key, firstKey))
+			}
+			words[i] = loadWord(key[min(depth, len(key)):], key)
+		}
+	}
+}
+
+// loadWord returns the first 8 bytes of suffix, which ends key, padded with zeros.
+func loadWord(suffix, key []byte) (word uint64) {
+	switch {
+	case len(suffix) >= 8:
+		return binary.BigEndian.Uint64(suffix)
+	case len(key) >= 8:
+		return binary.BigEndian.Uint64(key[len(key)-8:]) << (64 - 8*len(suffix))
+	}
+	for i, digit := range suffix {
+		word |= uint64(digit) << (56 - 8*i)
+	}
+	return word
+}
+
+// assignRanks packs the leading bits in which the keys differ, so that a decimal digit takes only 4 bits of a rank.
+// It returns the number of bits in use, which is 0 if it could not distinguish any keys.
+func assignRanks(data arena, items, words []uint64) (rankBits int) {
+	loadWords(data, items, words)
+	var differingBits uint64
+	for _, word := range words {
+		differingBits |= word ^ words[0]
+	}
+	type bitField struct {
+		shift, size int
+		mask        uint64
+	}
+	fields := make([]bitField, 0, 32)
+	for differingBits != 0 && rankBits < 32 {
+		skipped := bits.LeadingZeros64(differingBits)
+		size := min(bits.LeadingZeros64(^(differingBits << skipped)), 32-rankBits)
+		field := bitField{64 - skipped - size, size, 1<<size - 1}
+		fields, differingBits, rankBits = append(fields, field), differingBits&^(field.mask<<field.shift), rankBits+size
+	}
+	for i, word := range words {
+		var rank uint64
+		for _, field := range fields {
+			rank = rank<<(field.size&63) | word>>(field.shift&63)&field.mask
+		}
+		items[i] = rank<<32 | uint64(uint32(items[i]))
+	}
+	return rankBits
+}
+
+// sortByRank keeps items of equal rank in write order.
+func sortByRank(items, scratch []uint64, rankBits int) {
+	if len(items) < minRadixCount {
+		slices.Sort(items)
+		return
+	}
+	source, target := items, scratch
+	for shift := 32; shift < 32+rankBits; shift += digitBits {
+		var ends [1 << digitBits]uint32
+		for _, item := range source {
+			ends[item>>(shift&63)%(1<<digitBits)]++
+		}
+		start := uint32(0)
+		for digit, count := range &ends {
+			ends[digit], start = start, start+count
+		}
+		for _, item := range source {
+			end := &ends[item>>(shift&63)%(1<<digitBits)]
+			target[*end] = item
+			*end++
+		}
+		source, target = target, source
+	}
+	copy(items, source)
 }
 
 // searchOffsets returns the index of the first of the sorted offsets whose key is at least key.
