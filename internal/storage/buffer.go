@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
@@ -15,28 +14,26 @@ const minCachedChainLength = 32
 // tableBuffer holds one table's unsaved writes. A write only appends. Each index catches up when a read needs it, so
 // a replica that never reads builds none.
 type tableBuffer struct {
-	data        arena
-	recordCount int
+	data arena
+	// offsets locates each record, in write order. Finding them in data would read all of it.
+	offsets []uint32
 	// peakSize is the largest size that data has had at a reset.
 	peakSize int
 	// wasRead is set by a read of the table while this buffer is active, unless the row cache answers it.
 	wasRead bool
 
-	// sorted orders the records in data[:sortedSize] by key.
-	sorted     []uint32
-	sortedSize uint32
+	// sorted orders the records at offsets[:sortedCount] by key.
+	sorted      []uint32
+	sortedCount int
 
-	// hashed covers the records in data[:hashedSize]. For Rows it maps a key to its last record's offset. For an index
-	// table it maps a hash to the index in links of its last record.
-	hashed     hashTable
-	hashedSize uint32
-	links      []chainLink
-	chains     map[uint64]*sortedChain
-	scratch    []uint32
+	// hashed covers the records at offsets[:hashedCount]. For Rows it maps a key to its last record's offset. For an index
+	// table it maps a hash to the index of its last record, and links has for each record the previous one with its hash.
+	hashed      hashTable
+	hashedCount int
+	links       []uint32
+	chains      map[uint64]*sortedChain
+	scratch     []uint32
 }
-
-// chainLink is a record, and the index of the previous link with the same hash.
-type chainLink struct{ offset, previous uint32 }
 
 // noLink is the value of an empty hashSlot.
 const noLink = ^uint32(0)
@@ -56,30 +53,22 @@ func (b *writeBuffer) reset(mayKeepMemory bool) {
 		t := &b[i]
 		if mayKeepMemory && 4*len(t.data) > t.peakSize {
 			clear(t.hashed.slots)
-			*t = tableBuffer{data: t.data[:0], sorted: t.sorted[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0], peakSize: max(t.peakSize, len(t.data))}
+			*t = tableBuffer{data: t.data[:0], offsets: t.offsets[:0], sorted: t.sorted[:0], hashed: hashTable{slots: t.hashed.slots}, links: t.links[:0], peakSize: max(t.peakSize, len(t.data))}
 			continue
 		}
 		freeSlice(t.data)
+		freeSlice(t.offsets)
 		freeSlice(t.hashed.slots)
 		freeSlice(t.links)
 		*t = tableBuffer{}
 	}
 }
 
-// listOffsets returns the offsets of the records from start on.
-func listOffsets(data arena, start uint32, offsets []uint32) []uint32 {
-	for ; int(start) < len(data); start = data.getNextOffset(start) {
-		cpucache.PrefetchAhead(data[start:][:1])
-		offsets = append(offsets, start)
-	}
-	return offsets
-}
-
 // seekSorted returns, in key order, the offsets of the keys that are at least start.
 func (b *tableBuffer) seekSorted(start []byte) []uint32 {
-	if int(b.sortedSize) < len(b.data) {
-		b.sorted = mergeOffsets(b.data, b.sorted, listOffsets(b.data, b.sortedSize, nil))
-		b.sortedSize = uint32(len(b.data))
+	if b.sortedCount < len(b.offsets) {
+		b.scratch = append(b.scratch[:0], b.offsets[b.sortedCount:]...)
+		b.sorted, b.sortedCount = mergeOffsets(b.data, b.sorted, b.scratch), len(b.offsets)
 	}
 	return b.sorted[searchOffsets(b.data, b.sorted, start):]
 }
@@ -92,11 +81,11 @@ func (b *tableBuffer) getSorted(key []byte) (value []byte, isFound bool) {
 }
 
 func (b *tableBuffer) getHashed(hash uint64, key []byte) (value []byte, isFound bool) {
-	for ; int(b.hashedSize) < len(b.data); b.hashedSize = b.data.getNextOffset(b.hashedSize) {
+	for ; b.hashedCount < len(b.offsets); b.hashedCount++ {
 		b.hashed.reserveSlots(1)
-		recordKey := b.data.getKey(b.hashedSize)
+		recordKey := b.data.getKey(b.offsets[b.hashedCount])
 		recordHash := hashKey(recordKey)
-		b.hashed.setSlot(b.hashed.findKey(recordHash, b.data, recordKey), recordHash, b.hashedSize)
+		b.hashed.setSlot(b.hashed.findKey(recordHash, b.data, recordKey), recordHash, b.offsets[b.hashedCount])
 	}
 	if slot := *b.hashed.findKey(hash, b.data, key); slot != 0 {
 		return b.data.getValue(slot.getValue()), true
@@ -111,34 +100,32 @@ func mixIndexHash(hash uint64) uint64 { return (hash ^ hash>>32) * 0x9e3779b97f4
 
 func (b *tableBuffer) findChain(hash uint64) *hashSlot {
 	return b.hashed.findSlot(mixIndexHash(hash), func(link uint32) bool {
-		return getIndexHash(b.data.getKey(b.links[link].offset)) == hash
+		return getIndexHash(b.data.getKey(b.offsets[link])) == hash
 	})
 }
 
 // linkNewRecords delays a new leader's first lookup, so it works in batches whose cache misses overlap.
 func (b *tableBuffer) linkNewRecords() {
-	b.hashed.reserveSlots(b.recordCount - len(b.links))
-	b.links = growSlice(b.links, b.recordCount-len(b.links))
-	var batch [prefetchCount]uint64
-	for len(b.links) < b.recordCount {
-		first, hashes := len(b.links), batch[:min(prefetchCount, b.recordCount-len(b.links))]
-		for i := range hashes {
-			hashes[i] = getIndexHash(b.data.getKey(b.hashedSize))
+	newOffsets := b.offsets[b.hashedCount:]
+	b.hashed.reserveSlots(len(newOffsets))
+	b.links, b.hashedCount = growSlice(b.links, len(newOffsets)), len(b.offsets)
+	for offsets := range slices.Chunk(newOffsets, prefetchCount) {
+		var hashes [prefetchCount]uint64
+		for i, offset := range offsets {
+			hashes[i] = getIndexHash(b.data.getKey(offset))
 			b.hashed.prefetchSlot(mixIndexHash(hashes[i]))
-			b.links = append(b.links, chainLink{offset: b.hashedSize})
-			b.hashedSize = b.data.getNextOffset(b.hashedSize)
 		}
-		for i, hash := range hashes {
+		for _, hash := range hashes[:len(offsets)] {
 			slot := b.findChain(hash)
-			b.links[first+i].previous = slot.getValue()
-			b.hashed.setSlot(slot, mixIndexHash(hash), uint32(first+i))
+			b.links = append(b.links, slot.getValue())
+			b.hashed.setSlot(slot, mixIndexHash(hash), uint32(len(b.links)-1))
 		}
 	}
 }
 
 // seekHash is seekSorted limited to the hash of start.
 func (b *tableBuffer) seekHash(start []byte) []uint32 {
-	if len(b.links) < b.recordCount {
+	if b.hashedCount < len(b.offsets) {
 		b.linkNewRecords()
 	}
 	hash := getIndexHash(start)
@@ -165,8 +152,8 @@ func (b *tableBuffer) seekHash(start []byte) []uint32 {
 
 // listChain fills the empty slice offsets with a chain's records after endLink, in write order.
 func (b *tableBuffer) listChain(link, endLink uint32, offsets []uint32) []uint32 {
-	for ; link != endLink; link = b.links[link].previous {
-		offsets = append(offsets, b.links[link].offset)
+	for ; link != endLink; link = b.links[link] {
+		offsets = append(offsets, b.offsets[link])
 	}
 	slices.Reverse(offsets)
 	return offsets

@@ -82,9 +82,8 @@ func (d *database) sortBuffer(buffer *writeBuffer) (sorted [tableCount][]uint32)
 	d.directory.sorterMutex.Lock()
 	defer d.directory.sorterMutex.Unlock()
 	for table := range buffer {
-		data := buffer[table].data
-		d.offsets[table] = listOffsets(data, 0, growSlice(d.offsets[table][:0], buffer[table].recordCount))
-		sorted[table] = d.directory.sorter.sortOffsets(data, d.offsets[table])
+		d.offsets[table] = append(growSlice(d.offsets[table][:0], len(buffer[table].offsets)), buffer[table].offsets...)
+		sorted[table] = d.directory.sorter.sortOffsets(buffer[table].data, d.offsets[table])
 	}
 	return sorted
 }
@@ -94,9 +93,6 @@ func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) 
 	sorted := d.sortBuffer(buffer)
 	d.ingestMutex.Lock()
 	defer d.ingestMutex.Unlock()
-	for _, table := range filteredTables {
-		d.addToFilter(table, buffer[table].data, sorted[table])
-	}
 	var runs []streamRun
 	err := d.retryOperation("save a checkpoint", func() error {
 		ingestion := ingestion{database: d}
@@ -119,6 +115,7 @@ func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) 
 	}
 	d.sublevelCount.Store(d.pebble.Metrics().Levels[0].Sublevels)
 	for _, table := range filteredTables {
+		d.filters[table].keyCount += len(sorted[table])
 		d.rebuildFilterIfNeeded(table)
 	}
 	for _, run := range runs {

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/state"
@@ -88,19 +87,14 @@ type tableFilter struct {
 	keyCount int
 }
 
-// addToFilter must precede the ingestion of the keys, under the same hold of ingestMutex.
-func (d *database) addToFilter(table state.Table, data arena, sorted []uint32) {
-	filter := &d.filters[table]
-	current := filter.current.Load()
-	for offsets := range slices.Chunk(sorted, prefetchCount) {
-		var hashes [prefetchCount]uint64
-		for i, offset := range offsets {
-			hashes[i] = getIndexHash(data.getKey(offset))
-		}
-		current.addHashes(hashes[:len(offsets)])
-		filter.next.addHashes(hashes[:len(offsets)])
+// addRecords adds up to prefetchCount records. It must precede their ingestion, under the same hold of ingestMutex.
+func (f *tableFilter) addRecords(data arena, offsets []uint32) {
+	var hashes [prefetchCount]uint64
+	for i, offset := range offsets {
+		hashes[i] = getIndexHash(data.getKey(offset))
 	}
-	filter.keyCount += len(sorted)
+	f.current.Load().addHashes(hashes[:len(offsets)])
+	f.next.addHashes(hashes[:len(offsets)])
 }
 
 // rebuildFilterIfNeeded starts to build a missing or overfull filter. The caller holds ingestMutex.

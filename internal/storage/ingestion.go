@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,11 +47,16 @@ func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) erro
 	}
 	return i.addFile(table, func(writer *sstwriter.Writer) error {
 		key, typicalSize := []byte{byte(table)}, min(int(data.getNextOffset(sorted[0])-sorted[0]), maxPrefetchSize)
+		isFiltered := slices.Contains(filteredTables[:], table)
 		for j, offset := range sorted {
 			data.prefetchRecord(sorted[min(j+prefetchCount, len(sorted)-1)], typicalSize)
 			key = append(key[:1], data.getKey(offset)...)
 			if err := writer.AddRow(key, data.getValue(offset)); err != nil {
 				return err
+			}
+			// The records are in the CPU cache only now.
+			if isFiltered && (j%prefetchCount == prefetchCount-1 || j == len(sorted)-1) {
+				i.database.filters[table].addRecords(data, sorted[j-j%prefetchCount:j+1])
 			}
 		}
 		return nil

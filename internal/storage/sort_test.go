@@ -15,6 +15,7 @@ func TestSortKeepsLastRecordOfEachKey(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		alphabet, prefix := alphabets[random.IntN(len(alphabets))], bytes.Repeat([]byte{'p'}, random.IntN(20))
 		var data arena
+		var offsets []uint32
 		lastOffsets, maxSuffixSize := map[string]uint32{}, 1+random.IntN(40)
 		for range random.IntN(2 << random.IntN(12)) {
 			key := slices.Clone(prefix)
@@ -24,14 +25,14 @@ func TestSortKeepsLastRecordOfEachKey(t *testing.T) {
 			for range random.IntN(maxSuffixSize) {
 				key = append(key, alphabet[random.IntN(len(alphabet))])
 			}
-			lastOffsets[string(key)] = uint32(len(data))
+			lastOffsets[string(key)], offsets = uint32(len(data)), append(offsets, uint32(len(data)))
 			data.appendRecord(key, nil)
 		}
 		var expected []uint32
 		for _, key := range slices.Sorted(maps.Keys(lastOffsets)) {
 			expected = append(expected, lastOffsets[key])
 		}
-		if sorted := sortOffsetsOnce(data, listOffsets(data, 0, nil)); !slices.Equal(sorted, expected) {
+		if sorted := sortOffsetsOnce(data, offsets); !slices.Equal(sorted, expected) {
 			t.Fatalf("seed %d: %d sorted offsets differ from the expected %d", seed, len(sorted), len(expected))
 		}
 		freeSlice(data)

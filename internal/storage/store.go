@@ -69,9 +69,10 @@ func (s *Store) appendToBuffer(table state.Table, key, value []byte) {
 	if buffer.data == nil {
 		// Untouched capacity costs no memory, and copying a full arena would stop the replica for tens of milliseconds.
 		buffer.data = allocateSlice[byte](2 * s.directory.budget.bufferSize)[:0]
+		buffer.offsets = allocateSlice[uint32](s.directory.budget.bufferSize / 16)[:0]
 	}
+	buffer.offsets = append(growSlice(buffer.offsets, 1), uint32(len(buffer.data)))
 	buffer.data.appendRecord(key, value)
-	buffer.recordCount++
 }
 
 // Get implements state.Store.
