@@ -119,13 +119,11 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		c.announceTraffic(now, true)
 	}
 	switch messageType, reader := m.Open(); {
+	case messageType == message.Requests && c.leader != nil:
+		c.leader.receiveRequests(now, m.From.Node, &reader)
 	case messageType == message.Requests:
-		for caller, request := range rpc.ReadRequests(m.From.Node, &reader) {
-			if c.leader == nil {
-				c.responder.RespondCode(caller, schema.NotLeader)
-			} else {
-				c.leader.receiveRequest(now, caller, request)
-			}
+		for caller := range rpc.ReadRequests(m.From.Node, &reader) {
+			c.responder.RespondCode(caller, schema.NotLeader)
 		}
 	case messageType == message.LeaderHint:
 		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil && c.leader.streamsByGroup[group] != nil {

@@ -59,9 +59,10 @@ type leader struct {
 	sweepAt        time.Time
 
 	// Scratch space.
-	request schema.Request
-	prepare stream.Prepare
-	buffer  []byte
+	received []waiter
+	request  schema.Request
+	prepare  stream.Prepare
+	buffer   []byte
 }
 
 func newLeader(now time.Time, c *Coordinator, proposer *replication.Proposer) *leader {

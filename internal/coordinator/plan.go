@@ -21,7 +21,6 @@ type plannedChange struct {
 
 // planChanges translates a request into changes of accounts and SKUs. checkout is the order of a refund.
 func (l *leader) planChanges(t *transaction, request, checkout *schema.Request) {
-	l.lastByCustomer.PrefetchSlot(t.ownerHash)
 	addChange := func(kind layout.Kind, change stream.Change) {
 		t.changes = append(t.changes, plannedChange{change, l.findStream(kind, change.Name)})
 	}

@@ -5,14 +5,47 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/order"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
 )
 
 // maxLoad bounds a leader's waiting requests, and with them its memory and its queueing delay.
 const maxLoad = 100_000
+
+// requestChunkSize is the number of requests whose cache misses overlap.
+const requestChunkSize = 32
+
+func (l *leader) receiveRequests(now time.Time, from layout.NodeID, reader *codec.Reader) {
+	for reader.HasMore() {
+		l.received = l.received[:0]
+		for caller, encoded := range rpc.ReadRequests(from, reader) {
+			l.prefetchKey(encoded)
+			if l.received = append(l.received, waiter{caller, encoded}); len(l.received) == requestChunkSize {
+				break
+			}
+		}
+		for _, w := range l.received {
+			l.receiveRequest(now, w.caller, w.request)
+		}
+	}
+}
+
+// prefetchKey starts to load what startKeyed looks up.
+func (l *leader) prefetchKey(encoded []byte) {
+	cpucache.PrefetchAhead(encoded)
+	if operation, owner, key := schema.PeekKey(encoded); operation.IsKeyed() {
+		ownerHash := l.table.HashName(owner)
+		keyHash := l.table.HashKey(ownerHash, key)
+		l.lastByCustomer.PrefetchSlot(ownerHash)
+		l.transactions.PrefetchSlot(keyHash)
+		l.table.PrefetchHash(state.KeyIndex, keyHash)
+	}
+}
 
 func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte) {
 	request := &l.request

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
@@ -65,6 +66,13 @@ func (f *bloomFilter) addHashes(hashes []uint64) {
 		word.Or(mask)
 	}
 	runtime.KeepAlive(f)
+}
+
+func (f *bloomFilter) prefetchHash(hash uint64) {
+	if f != nil {
+		word, _ := f.locateHash(hash)
+		cpucache.PrefetchValue(word)
+	}
 }
 
 // mayContain is true for a nil filter.

@@ -108,11 +108,17 @@ func (s *Store) ScanHash(table state.Table, start []byte, visit func(key []byte)
 	start = pebbleKey[1:]
 	active, frozen, stored := &s.active[table], &s.frozen[table], &s.cursors[table]
 	stored.isValid = false
-	active.hashed.prefetchSlot(mixIndexHash(getIndexHash(start)))
 	if s.database.filters[table].current.Load().mayContain(getIndexHash(start)) {
 		stored.seek(pebbleKey, true)
 	}
 	mergeSources([2]bufferRange{
 		{active.data, active.seekHash(start)}, {frozen.data, frozen.seekHash(start)},
 	}, stored, func(key, _ []byte) bool { return visit(key) })
+}
+
+// PrefetchHash announces a call of ScanHash. The index package looks for this method.
+func (s *Store) PrefetchHash(table state.Table, hash uint64) {
+	s.active[table].hashed.prefetchSlot(mixIndexHash(hash))
+	s.frozen[table].hashed.prefetchSlot(mixIndexHash(hash))
+	s.database.filters[table].current.Load().prefetchHash(hash)
 }
