@@ -80,7 +80,7 @@ func (l *leader) finishAttempt(now time.Time, command []byte) {
 	for len(l.attempts) > 0 && l.attempts[0] == nil {
 		l.attempts, l.firstSequence = l.attempts[1:], l.firstSequence+1
 	}
-	l.lastCommitByCustomer.Remove(t.ownerHash, a)
+	wasLastCommit := l.lastCommitByCustomer.Remove(t.ownerHash, a)
 	if l.hold.Delivery {
 		l.heldDeliveries = append(l.heldDeliveries, a)
 	} else {
@@ -94,6 +94,10 @@ func (l *leader) finishAttempt(now time.Time, command []byte) {
 		l.removeTransaction(t)
 	default:
 		l.answerWaiters(t, command[1:])
+	}
+	// A first attempt that committed has left every queue, and a customer's last commit is no attempt's previousCommit.
+	if wasLastCommit && a == &t.firstAttempt && !l.hold.Delivery {
+		l.freeTransaction(t)
 	}
 }
 

@@ -28,9 +28,10 @@ type leader struct {
 	electedAt time.Time
 
 	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
-	transactions hashmap.Map[transaction]
-	creations    []*transaction
-	load         int
+	transactions     hashmap.Map[transaction]
+	creations        []*transaction
+	load             int
+	freeTransactions []*transaction
 	// retries wait for their backoff, in no order.
 	retries        []*transaction
 	retryAt        time.Time

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/order"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -13,7 +14,8 @@ const (
 	firstRetryBackoff    = 2 * time.Millisecond
 	maxRetryBackoffShift = 2
 	// backoffPerRetry bounds the rate of retries, however many transactions wait.
-	backoffPerRetry = 50 * time.Microsecond
+	backoffPerRetry         = 50 * time.Microsecond
+	maxFreeTransactionCount = 8192
 )
 
 type waiter struct {
@@ -49,10 +51,30 @@ type transaction struct {
 }
 
 func (l *leader) newTransaction(now time.Time, w waiter, operation schema.Operation) *transaction {
-	t := &transaction{operation: operation, request: w.request, arrivedAt: now, deadline: now.Add(transactionTimeout), arrivalSequence: l.getNextSequence()}
+	t := l.allocateTransaction()
+	t.operation, t.request, t.arrivedAt, t.deadline, t.arrivalSequence = operation, w.request, now, now.Add(transactionTimeout), l.getNextSequence()
 	t.waiters, t.changes = append(t.firstWaiter[:0], w), t.firstChanges[:0]
 	l.load++
 	return t
+}
+
+func (l *leader) allocateTransaction() *transaction {
+	last := len(l.freeTransactions) - 1
+	if last < 0 {
+		return new(transaction)
+	}
+	t := l.freeTransactions[last]
+	cpucache.PrefetchValue(l.freeTransactions[max(last-2, 0)])
+	l.freeTransactions = l.freeTransactions[:last]
+	return t
+}
+
+// freeTransaction requires that nothing refers to t. Transactions are half of what a leader would otherwise allocate.
+func (l *leader) freeTransaction(t *transaction) {
+	if len(l.freeTransactions) < maxFreeTransactionCount {
+		*t = transaction{}
+		l.freeTransactions = append(l.freeTransactions, t)
+	}
 }
 
 // scheduleRetry follows an applied abort. The random backoff separates carts that keep contending with each other.

@@ -69,16 +69,16 @@ func (m *Map[V]) insert(hash uint64, value *V, mayReplace bool) (replaced *V) {
 	return replaced
 }
 
-// Remove deletes exactly this value under the hash, if it is present.
-func (m *Map[V]) Remove(hash uint64, value *V) {
+// Remove deletes exactly this value under the hash, and reports whether it was present.
+func (m *Map[V]) Remove(hash uint64, value *V) bool {
 	if m.count == 0 {
-		return
+		return false
 	}
 	mask := uint64(len(m.slots) - 1)
 	gap := hash & mask
 	for ; m.slots[gap] != (slot[V]{hash, value}); gap = (gap + 1) & mask {
 		if m.slots[gap].value == nil {
-			return
+			return false
 		}
 	}
 	// Move back each following entry whose probe sequence crosses the gap.
@@ -92,6 +92,7 @@ func (m *Map[V]) Remove(hash uint64, value *V) {
 	if m.count--; len(m.slots) > 128*minSlotCount && 32*m.count < len(m.slots) {
 		m.resize(len(m.slots) / 2)
 	}
+	return true
 }
 
 func (m *Map[V]) resize(slotCount int) {
