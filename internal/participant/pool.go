@@ -15,7 +15,7 @@ const (
 // pool allocates zeroed objects at the lowest free index. Objects that are taken together are then adjacent, and
 // share their pages. A free list scatters them, and in a virtual machine a TLB miss costs more than a cache miss.
 type pool[T any] struct {
-	blocks []*[poolBlockSize]T
+	blocks [][]T
 	// usedMasks has one bit per object. The blocks below firstFreeBlock are full.
 	usedMasks      []uint64
 	firstFreeBlock int
@@ -28,7 +28,7 @@ func (p *pool[T]) take() (object *T, index uint32) {
 		block++
 	}
 	if p.firstFreeBlock = block; block == len(p.blocks) {
-		p.blocks, p.usedMasks = append(p.blocks, new([poolBlockSize]T)), append(p.usedMasks, 0)
+		p.blocks, p.usedMasks = append(p.blocks, make([]T, poolBlockSize)), append(p.usedMasks, 0)
 	}
 	bit := bits.TrailingZeros64(^p.usedMasks[block]) % poolBlockSize
 	p.usedMasks[block] |= 1 << bit
