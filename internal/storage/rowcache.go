@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/codec"
@@ -19,8 +20,9 @@ const (
 	rowHeaderSize   = 2
 	maxRowValueSize = pageSize / 2
 	rowDirtyFlag    = 0x80
-	// maxDirtyRowCount bounds the pause of flushDirtyRows to about a millisecond.
-	maxDirtyRowCount = 1 << 15
+	// At maxDirtyRowCount the oldest flushedRowCount are written back, so only a checkpoint pauses for all, for about 2 ms.
+	maxDirtyRowCount = 1 << 14
+	flushedRowCount  = 1 << 10
 	// rowPrefetchSize covers the header and the end of a typical key.
 	rowPrefetchSize = 12
 )
@@ -163,24 +165,26 @@ func (c *rowCache) markDirty(hint *state.RowHint) bool {
 	record[0] |= rowDirtyFlag
 	c.dirtyRows = append(c.dirtyRows, uint32(hint.Hash%rowShardCount<<rowOffsetBits|hint.Location&rowOffsetMask))
 	if len(c.dirtyRows) == maxDirtyRowCount {
-		c.flushDirtyRows()
+		c.flushOldestRows(flushedRowCount)
 	}
 	return true
 }
 
-func (c *rowCache) flushDirtyRows() {
+func (c *rowCache) flushDirtyRows() { c.flushOldestRows(len(c.dirtyRows)) }
+
+func (c *rowCache) flushOldestRows(count int) {
 	getRecord := func(i int) []byte {
 		return c.shards[c.dirtyRows[i]>>rowOffsetBits].getRecord(uint(c.dirtyRows[i] & rowOffsetMask))
 	}
-	for i := range c.dirtyRows {
-		c.prefetchRecord(getRecord(min(i+prefetchCount, len(c.dirtyRows)-1)))
+	for i := range count {
+		c.prefetchRecord(getRecord(min(i+prefetchCount/4, count-1)))
 		record := getRecord(i)
 		record[0] &^= rowDirtyFlag
 		prefix, suffix, value := c.splitRecord(record)
 		c.dirtyKey = append(append(c.dirtyKey[:0], prefix...), suffix...)
 		c.writeBack(c.dirtyKey, value)
 	}
-	c.dirtyRows = c.dirtyRows[:0]
+	c.dirtyRows = slices.Delete(c.dirtyRows, 0, count)
 }
 
 func (c *rowCache) dropShard(shard *rowShard) {
