@@ -15,11 +15,13 @@ import (
 const (
 	// rowShardCount bounds both the pause of one rehash and the share of the cache that one eviction drops.
 	rowShardCount = 128
+	// A slot has 8 bits of the hash above a record's offset plus one. It is zero when empty.
+	rowOffsetBits = 24
+	rowOffsetMask = 1<<rowOffsetBits - 1
 	// A record is the size of the prefix that its key shares with rowCache.referenceKey, the size of the rest of the
 	// key, that rest, and the value. The first byte also has rowDirtyFlag.
-	rowHeaderSize   = 2
-	maxRowValueSize = pageSize / 2
-	rowDirtyFlag    = 0x80
+	rowHeaderSize = 2
+	rowDirtyFlag  = 0x80
 	// At maxDirtyRowCount the oldest flushedRowCount are written back, so only a checkpoint pauses for all, for about 2 ms.
 	maxDirtyRowCount = 1 << 14
 	flushedRowCount  = 1 << 10
@@ -27,11 +29,47 @@ const (
 	rowPrefetchSize = 12
 )
 
+// rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
+type rowShard struct {
+	records  []byte
+	slots    []uint32
+	rowCount int
+}
+
+func (s *rowShard) getSize() int { return len(s.records) + 4*len(s.slots) }
+
+func (s *rowShard) getFirstIndex(hash uint64) int {
+	return int(hash >> 32 * uint64(len(s.slots)) >> 32)
+}
+
+func getRowTag(hash uint64) uint32 { return uint32(hash) &^ rowOffsetMask }
+
+// findCandidate returns the first index from start on whose slot is empty or has the tag of hash.
+func (s *rowShard) findCandidate(hash uint64, start int) int {
+	for i := start; ; i++ {
+		if i == len(s.slots) {
+			i = 0
+		}
+		if s.slots[i] == 0 || s.slots[i]&^rowOffsetMask == getRowTag(hash) {
+			return i
+		}
+	}
+}
+
+func (s *rowShard) getOffset(index int) int { return int(s.slots[index]&rowOffsetMask - 1) }
+
+func (s *rowShard) addSlot(hash uint64, offset int) {
+	i := s.findCandidate(hash, s.getFirstIndex(hash))
+	for s.slots[i] != 0 {
+		i = s.findCandidate(hash, i+1)
+	}
+	s.slots[i] = getRowTag(hash) | uint32(offset+1)
+}
+
 // rowCache holds current values of the Rows table, at about 8 bytes more than a value and the distinct end of its key.
 // When it is full it drops whole shards in rotation, so a hit needs no bookkeeping and a hot row costs one miss per rotation.
 type rowCache struct {
 	shards        [rowShardCount]rowShard
-	pool          pagePool
 	size, maxSize int
 	evictionCount int
 	// referenceKey and valueSize are those of the first row. Identifiers tend to share a prefix.
@@ -57,12 +95,13 @@ func (c *rowCache) isLocated(hint *state.RowHint) bool {
 	return hint.Location>>rowOffsetBits == c.epoch
 }
 
-func (c *rowCache) setLocation(hint *state.RowHint, offset uint) {
+func (c *rowCache) setLocation(hint *state.RowHint, offset int) {
 	hint.Location = c.epoch<<rowOffsetBits | uint64(offset)
 }
 
+// getLocatedRecord returns the rest of a shard, from the record on.
 func (c *rowCache) getLocatedRecord(hint *state.RowHint) []byte {
-	return c.getShard(hint.Hash).getRecord(uint(hint.Location & rowOffsetMask))
+	return c.getShard(hint.Hash).records[hint.Location&rowOffsetMask:]
 }
 
 // hasAllRows reports whether a miss proves that the row does not exist.
@@ -76,14 +115,12 @@ func (c *rowCache) splitRecord(records []byte) (keyPrefix, keySuffix, value []by
 	return c.referenceKey[:records[0]&^rowDirtyFlag], records[rowHeaderSize:keyEnd], records[keyEnd : keyEnd+c.valueSize : keyEnd+c.valueSize]
 }
 
-func (c *rowCache) visitRows(shard *rowShard, visit func(offset uint, key, value []byte)) {
+func (c *rowCache) visitRows(shard *rowShard, visit func(offset int, key, value []byte)) {
 	key := make([]byte, 0, math.MaxUint8)
-	for start := uint(0); start < shard.recordsEnd; start += pageSize {
-		for offset := start; shard.getRecord(offset)[0] != endOfPage; {
-			prefix, suffix, value := c.splitRecord(shard.getRecord(offset))
-			visit(offset, append(append(key, prefix...), suffix...), value)
-			offset += uint(rowHeaderSize + len(suffix) + len(value))
-		}
+	for offset := 0; offset < len(shard.records); {
+		prefix, suffix, value := c.splitRecord(shard.records[offset:])
+		visit(offset, append(append(key, prefix...), suffix...), value)
+		offset += rowHeaderSize + len(suffix) + len(value)
 	}
 }
 
@@ -96,10 +133,10 @@ func (c *rowCache) find(key []byte, hint *state.RowHint) (value []byte, isFound 
 	if shard.rowCount == 0 {
 		return nil, false
 	}
-	for slot, i := shard.findCandidate(hash, shard.getFirstIndex(hash)); slot != 0; slot, i = shard.findCandidate(hash, i+1) {
-		prefix, suffix, value := c.splitRecord(shard.getRecord(getRowOffset(slot)))
+	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
+		prefix, suffix, value := c.splitRecord(shard.records[shard.getOffset(i):])
 		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) {
-			c.setLocation(hint, getRowOffset(slot))
+			c.setLocation(hint, shard.getOffset(i))
 			return value, true
 		}
 	}
@@ -108,14 +145,14 @@ func (c *rowCache) find(key []byte, hint *state.RowHint) (value []byte, isFound 
 
 func (c *rowCache) prefetchSlot(hash uint64) {
 	if shard := c.getShard(hash); shard.rowCount > 0 {
-		cpucache.PrefetchValue(shard.getSlot(shard.getFirstIndex(hash)))
+		cpucache.PrefetchValue(&shard.slots[shard.getFirstIndex(hash)])
 	}
 }
 
 func (c *rowCache) prefetchCandidate(hash uint64) {
 	if shard := c.getShard(hash); shard.rowCount > 0 {
-		if slot, _ := shard.findCandidate(hash, shard.getFirstIndex(hash)); slot != 0 {
-			c.prefetchRecord(shard.getRecord(getRowOffset(slot)))
+		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
+			c.prefetchRecord(shard.records[shard.getOffset(i):])
 		}
 	}
 }
@@ -129,30 +166,29 @@ func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 	if c.referenceKey == nil {
 		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
 	}
-	if len(key) > math.MaxUint8 || len(value) != c.valueSize || len(value) > maxRowValueSize {
-		panic(fmt.Sprintf("storage: row %q has a value of %d bytes; expected %d and at most %d, and a key of at most %d", key, len(value), c.valueSize, maxRowValueSize, math.MaxUint8))
+	if len(key) > math.MaxUint8 || len(value) != c.valueSize {
+		panic(fmt.Sprintf("storage: row %q has a value of %d bytes; expected %d, and a key of at most %d", key, len(value), c.valueSize, math.MaxUint8))
 	}
 	if cached, isFound := c.find(key, hint); isFound {
 		copy(cached, value)
 		return
 	}
 	// key and value can refer to memory that the following steps free.
-	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), endOfPage-1)
+	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), rowDirtyFlag-1)
 	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
 	shard := c.getShard(hint.Hash)
-	for c.size > c.maxSize || shard.isFull() {
+	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
 		c.flushDirtyRows()
 		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
 		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
 	}
 	c.size -= shard.getSize()
-	if shard.rowCount++; 6*shard.rowCount > 5*shard.slotCount {
-		shard.enlargeSlots(&c.pool)
-		c.visitRows(shard, func(offset uint, key, _ []byte) { shard.addSlot(hashKey(key), offset) })
+	if shard.rowCount++; 6*shard.rowCount > 5*len(shard.slots) {
+		c.growSlots(shard)
 	}
-	offset := shard.appendRecord(&c.pool, c.newRecord)
-	shard.addSlot(hint.Hash, offset)
-	c.setLocation(hint, offset)
+	shard.addSlot(hint.Hash, len(shard.records))
+	c.setLocation(hint, len(shard.records))
+	shard.records = append(growSlice(shard.records, len(c.newRecord)), c.newRecord...)
 	c.size += shard.getSize()
 }
 
@@ -174,7 +210,7 @@ func (c *rowCache) flushDirtyRows() { c.flushOldestRows(len(c.dirtyRows)) }
 
 func (c *rowCache) flushOldestRows(count int) {
 	getRecord := func(i int) []byte {
-		return c.shards[c.dirtyRows[i]>>rowOffsetBits].getRecord(uint(c.dirtyRows[i] & rowOffsetMask))
+		return c.shards[c.dirtyRows[i]>>rowOffsetBits].records[c.dirtyRows[i]&rowOffsetMask:]
 	}
 	for i := range count {
 		c.prefetchRecord(getRecord(min(i+prefetchCount/4, count-1)))
@@ -187,16 +223,23 @@ func (c *rowCache) flushOldestRows(count int) {
 	c.dirtyRows = slices.Delete(c.dirtyRows, 0, count)
 }
 
+func (c *rowCache) growSlots(shard *rowShard) {
+	freeSlice(shard.slots)
+	shard.slots = allocateTable[uint32](max(len(shard.slots)*3/2, 4))
+	c.visitRows(shard, func(offset int, key, _ []byte) { shard.addSlot(hashKey(key), offset) })
+}
+
 func (c *rowCache) dropShard(shard *rowShard) {
 	c.size -= shard.getSize()
-	c.pool.releasePages(shard.recordPages)
-	c.pool.releasePages(shard.slotPages)
+	freeSlice(shard.records)
+	freeSlice(shard.slots)
 	*shard = rowShard{}
 }
 
 func (c *rowCache) free() {
 	if c != nil {
-		c.pool.free()
-		*c = rowCache{}
+		for i := range c.shards {
+			c.dropShard(&c.shards[i])
+		}
 	}
 }

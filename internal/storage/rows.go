@@ -86,7 +86,7 @@ func (s *Store) adoptPreloadedRows() {
 	}
 	s.rows.flushDirtyRows()
 	for i := range s.rows.shards {
-		s.rows.visitRows(&s.rows.shards[i], func(_ uint, key, value []byte) { preloaded.put(key, new(state.NewRowHint(key)), value) })
+		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(key, new(state.NewRowHint(key)), value) })
 	}
 	s.rows.free()
 	s.setRowCache(preloaded)
