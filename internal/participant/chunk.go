@@ -83,6 +83,7 @@ func (p *Participant) prefetchChunk(s *source) {
 			c.decided = append(c.decided, r)
 		}
 	}
+	p.escrow.freeReservations.prefetch(c.prepareCount)
 	for i := range c.prepareCount {
 		for _, hint := range c.prepares[i].hints {
 			if row := rows.Find(hint.Hash, nil); row != nil {
@@ -97,6 +98,7 @@ func (p *Participant) prefetchChunk(s *source) {
 			cpucache.PrefetchValue(h.row)
 		}
 	}
+	p.escrow.freeRows.prefetch(len(c.readRows))
 	for _, r := range c.decided {
 		for _, h := range r.holds {
 			cpucache.PrefetchBytes(h.row.Name)
