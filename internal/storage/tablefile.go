@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	writeBufferSize = 256 << 10
+	writeBufferSize = bytesPerSync
 	directAlignment = 4 << 10
 )
 
