@@ -41,15 +41,9 @@ func (f *bloomFilter) touchPages() {
 	runtime.KeepAlive(f)
 }
 
-// locateFilterBits is part of the disk format, through fileFilterPolicy.
-func locateFilterBits(hash uint64, wordCount int) (index, mask uint64) {
-	index, _ = bits.Mul64(hash, uint64(wordCount))
-	return index, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
-}
-
 func (f *bloomFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
-	index, mask := locateFilterBits(hash, len(f.words))
-	return &f.words[index], mask
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
 // addHashes does nothing to a nil filter.

@@ -22,6 +22,7 @@ const (
 	blockCacheSize = 96 << 20
 	maxOpenTables  = 1000
 	blockSize      = 4 << 10
+	filterPolicy   = bloom.FilterPolicy(10)
 )
 
 // budget is one store's share of the node's memory, in bytes.
@@ -100,12 +101,10 @@ func (d *database) newPebbleOptions() *pebble.Options {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      blockSize,
 			IndexBlockSize: 32 << 10,
-			FilterPolicy:   fileFilterPolicy{},
+			FilterPolicy:   filterPolicy,
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 	}
-	// Earlier releases wrote Pebble's filter.
-	options.Filters = map[string]pebble.FilterPolicy{bloom.FilterPolicy(10).Name(): bloom.FilterPolicy(10)}
 	options.EnsureDefaults()
 	return options
 }
@@ -115,7 +114,7 @@ func getWriterOptions(table state.Table) sstwriter.Options {
 		// Reads are for keys that exist, and these tables are most of the bytes on disk.
 		return sstwriter.Options{Comparer: comparer, BlockSize: 2 * blockSize, IsCompressed: true}
 	}
-	return sstwriter.Options{Comparer: comparer, BlockSize: blockSize, FilterPolicy: fileFilterPolicy{}}
+	return sstwriter.Options{Comparer: comparer, BlockSize: blockSize, FilterPolicy: filterPolicy}
 }
 
 // compactionScheduler starts no compaction during pebble.Open, which would wait seconds for it. The next checkpoint does.

@@ -22,7 +22,7 @@ const (
 	// key, that rest, and the value. The first byte also has rowDirtyFlag.
 	rowHeaderSize = 2
 	rowDirtyFlag  = 0x80
-	// At maxDirtyRowCount the oldest flushedRowCount are written back, so only a checkpoint pauses for all, for about 2 ms.
+	// At maxDirtyRowCount the oldest flushedRowCount are written back, so only a checkpoint or a scan pauses for all.
 	maxDirtyRowCount = 1 << 14
 	flushedRowCount  = 1 << 10
 	// rowPrefetchSize covers the header and the end of a typical key.

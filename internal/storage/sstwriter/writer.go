@@ -1,6 +1,6 @@
 // Package sstwriter writes sstables in the Pebblev2 format, for ingestion.
 //
-// Pebble's own writer supports every kind of key, and takes twice as long for the small rows of a checkpoint
+// Pebble's own writer supports every kind of key, at a cost per row that matters for the small rows of a checkpoint
 // (journal/apply-cost.md). This one writes only data blocks, a filter, a single-level index and the properties.
 package sstwriter
 
