@@ -26,7 +26,9 @@ func (p *Participant) recordCharge(coordinator layout.GroupID, id schema.Attempt
 		p.store.Put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
 		p.index.Add(state.CustomerIndex, p.index.HashName(h.row.Name), id)
 	case stream.Return:
-		p.index.MarkRefunded(schema.OrderID{Slot: layout.HashSlot(h.row.Name), Attempt: r.order})
+		var prepare stream.Prepare
+		_ = prepare.Decode(r.encoded) // It was decoded before it was reserved.
+		p.index.MarkRefunded(schema.OrderID{Slot: layout.HashSlot(h.row.Name), Attempt: prepare.Order})
 	}
 }
 

@@ -12,9 +12,6 @@ import (
 // maxChunkItemCount keeps what is prefetched in the first-level cache until it is used.
 const maxChunkItemCount = 64
 
-// batchPrefetchSize covers a typical chunk and the start of the next.
-const batchPrefetchSize = 4 << 10
-
 // chunk is the decoded part of a batch that is being applied. Its memory is reused.
 type chunk struct {
 	items []chunkItem
@@ -52,14 +49,13 @@ func (d *decodedPrepare) decode(encoded []byte) error {
 
 func (c *chunk) decodeItems(items *codec.Reader) error {
 	c.items, c.prepareCount = c.items[:0], 0
-	rest := items.PeekRest()
-	cpucache.PrefetchBytes(rest[:min(len(rest), batchPrefetchSize)])
 	for items.HasMore() && len(c.items) < maxChunkItemCount {
 		if itemType := stream.ItemType(items.ReadUint8()); itemType != stream.PrepareItem {
 			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == stream.CommitItem})
 			continue
 		}
 		prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
+		cpucache.PrefetchAhead(encoded)
 		if err := prepare.decode(encoded); err != nil {
 			return err
 		}
@@ -83,7 +79,6 @@ func (p *Participant) prefetchChunk(s *source) {
 			c.decided = append(c.decided, r)
 		}
 	}
-	p.escrow.freeReservations.prefetch(c.prepareCount)
 	for i := range c.prepareCount {
 		for _, hint := range c.prepares[i].hints {
 			if row := rows.Find(hint.Hash, nil); row != nil {
@@ -98,7 +93,6 @@ func (p *Participant) prefetchChunk(s *source) {
 			cpucache.PrefetchValue(h.row)
 		}
 	}
-	p.escrow.freeRows.prefetch(len(c.readRows))
 	for _, r := range c.decided {
 		for _, h := range r.holds {
 			cpucache.PrefetchBytes(h.row.Name)

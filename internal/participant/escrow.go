@@ -23,8 +23,8 @@ type escrow struct {
 	heldSince        time.Time
 	waitingReadCount int
 
-	freeRows         freeList[reservedRow]
-	freeReservations freeList[reservation]
+	rowPool         pool[reservedRow]
+	reservationPool pool[reservation]
 }
 
 // source is the stream from one order group.
@@ -42,10 +42,10 @@ type reservation struct {
 	// encoded is the stream.Prepare, and detail that of its Yes vote.
 	encoded, detail []byte
 	createdAt       int64
-	order           schema.AttemptID
 	holds           []hold
 	// firstHolds backs holds for a typical cart.
-	firstHolds [2]hold
+	firstHolds [3]hold
+	poolIndex  uint32
 }
 
 // hold is a reservation's part on one row.
@@ -66,6 +66,7 @@ type reservedRow struct {
 	exists bool
 	// isBeingCreated is set by a Create. An absent row's other reservations are deposits that would open it.
 	isBeingCreated bool
+	poolIndex      uint32
 }
 
 // adjustBounds adds (sign +1) or removes (sign -1) a hold.

@@ -52,8 +52,8 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (stream
 
 // openReservation opens the rows of a prepare, without reserving them.
 func (p *Participant) openReservation(prepare *decodedPrepare) *reservation {
-	r := p.escrow.freeReservations.take()
-	r.encoded, r.createdAt, r.order, r.holds = prepare.encoded, prepare.CreatedAt, prepare.Order, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
+	r, poolIndex := p.escrow.reservationPool.take()
+	r.encoded, r.createdAt, r.poolIndex, r.holds = prepare.encoded, prepare.CreatedAt, poolIndex, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		r.holds = append(r.holds, hold{p.openRow(change.Name, prepare.hints[i]), change.Kind, change.Amount})
@@ -65,8 +65,8 @@ func (p *Participant) closeReservation(r *reservation) {
 	for _, h := range r.holds {
 		p.closeRow(h.row)
 	}
+	p.escrow.reservationPool.release(r.poolIndex)
 	*r = reservation{}
-	p.escrow.freeReservations.add(r)
 }
 
 // reserve adds the holds of r to their rows. The creation of an existing row holds nothing.

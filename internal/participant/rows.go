@@ -58,8 +58,8 @@ func (p *Participant) openRow(name []byte, hint state.RowHint) *reservedRow {
 	if row := p.findRowByHash(hint.Hash, name); row != nil {
 		return row
 	}
-	row := p.escrow.freeRows.take()
-	row.Name, row.hint = name, hint
+	row, poolIndex := p.escrow.rowPool.take()
+	row.Name, row.hint, row.poolIndex = name, hint, poolIndex
 	row.exists = p.loadRow(&row.Row, &row.hint)
 	return row
 }
@@ -70,6 +70,6 @@ func (p *Participant) closeRow(row *reservedRow) {
 		return
 	}
 	p.escrow.rows.Remove(row.hint.Hash, row)
+	p.escrow.rowPool.release(row.poolIndex)
 	*row = reservedRow{}
-	p.escrow.freeRows.add(row)
 }
