@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/codec"
@@ -22,9 +21,8 @@ const (
 	// key, that rest, and the value. The first byte also has rowDirtyFlag.
 	rowHeaderSize = 2
 	rowDirtyFlag  = 0x80
-	// At maxDirtyRowCount the oldest flushedRowCount are written back, so only a checkpoint or a scan pauses for all.
+	// maxDirtyRowCount bounds the pause of flushDirtyRows.
 	maxDirtyRowCount = 1 << 14
-	flushedRowCount  = 1 << 10
 	// rowPrefetchSize covers the header and the end of a typical key.
 	rowPrefetchSize = 12
 )
@@ -192,35 +190,35 @@ func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
 	c.size += shard.getSize()
 }
 
-// markDirty requires a located hint. It reports whether the row was clean.
-func (c *rowCache) markDirty(hint *state.RowHint) bool {
-	record := c.getLocatedRecord(hint)
-	if record[0]&rowDirtyFlag != 0 {
-		return false
-	}
-	record[0] |= rowDirtyFlag
-	c.dirtyRows = append(c.dirtyRows, uint32(hint.Hash%rowShardCount<<rowOffsetBits|hint.Location&rowOffsetMask))
-	if len(c.dirtyRows) == maxDirtyRowCount {
-		c.flushOldestRows(flushedRowCount)
-	}
-	return true
+// isDirty and markDirty require a located hint.
+func (c *rowCache) isDirty(hint *state.RowHint) bool {
+	return c.getLocatedRecord(hint)[0]&rowDirtyFlag != 0
 }
 
-func (c *rowCache) flushDirtyRows() { c.flushOldestRows(len(c.dirtyRows)) }
+func (c *rowCache) markDirty(hint *state.RowHint) {
+	c.getLocatedRecord(hint)[0] |= rowDirtyFlag
+	c.dirtyRows = append(c.dirtyRows, uint32(hint.Hash%rowShardCount<<rowOffsetBits|hint.Location&rowOffsetMask))
+	if len(c.dirtyRows) == maxDirtyRowCount {
+		c.flushDirtyRows()
+	}
+}
 
-func (c *rowCache) flushOldestRows(count int) {
+func (c *rowCache) writeBackRecord(record []byte) {
+	record[0] &^= rowDirtyFlag
+	prefix, suffix, value := c.splitRecord(record)
+	c.dirtyKey = append(append(c.dirtyKey[:0], prefix...), suffix...)
+	c.writeBack(c.dirtyKey, value)
+}
+
+func (c *rowCache) flushDirtyRows() {
 	getRecord := func(i int) []byte {
 		return c.shards[c.dirtyRows[i]>>rowOffsetBits].records[c.dirtyRows[i]&rowOffsetMask:]
 	}
-	for i := range count {
-		c.prefetchRecord(getRecord(min(i+prefetchCount/4, count-1)))
-		record := getRecord(i)
-		record[0] &^= rowDirtyFlag
-		prefix, suffix, value := c.splitRecord(record)
-		c.dirtyKey = append(append(c.dirtyKey[:0], prefix...), suffix...)
-		c.writeBack(c.dirtyKey, value)
+	for i := range c.dirtyRows {
+		c.prefetchRecord(getRecord(min(i+prefetchCount, len(c.dirtyRows)-1)))
+		c.writeBackRecord(getRecord(i))
 	}
-	c.dirtyRows = slices.Delete(c.dirtyRows, 0, count)
+	c.dirtyRows = c.dirtyRows[:0]
 }
 
 func (c *rowCache) growSlots(shard *rowShard) {

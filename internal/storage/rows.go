@@ -2,12 +2,29 @@ package storage
 
 import "heathmoor.example/checkoutdb/internal/state"
 
-// PutRow implements state.Store. The row reaches the active buffer later, so a hot row is buffered and sorted once for many writes.
+// recentWrites has a few bits of the hashes of recently written rows. It forgets a row on a collision.
+type recentWrites [1 << 13]uint16
+
+// addHash reports whether hash was probably present.
+func (r *recentWrites) addHash(hash uint64) (wasPresent bool) {
+	slot, tag := &r[hash>>8%uint64(len(r))], uint16(hash>>48)
+	wasPresent, *slot = *slot == tag, tag
+	return wasPresent
+}
+
+// PutRow implements state.Store. A hot row reaches the active buffer later, so it is buffered and sorted once for many
+// writes. Any other row does at once, which saves a second cache miss on it.
 func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {
 	s.rows.put(key, hint, value)
-	if s.rows.markDirty(hint) {
-		s.activeSize += recordHeaderSize + len(key) + len(value)
+	switch {
+	case s.rows.isDirty(hint):
+		return
+	case s.recentWrites.addHash(hint.Hash):
+		s.rows.markDirty(hint)
+	default:
+		s.rows.writeBackRecord(s.rows.getLocatedRecord(hint))
 	}
+	s.activeSize += recordHeaderSize + len(key) + len(value)
 }
 
 // setRowCache makes the active buffer receive the dirty rows of cache. PutRow has counted their size.

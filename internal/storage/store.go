@@ -28,6 +28,7 @@ type Store struct {
 	activeSize, bufferJitter int
 	save                     *pendingSave
 	rows                     *rowCache
+	recentWrites             recentWrites
 	cursors                  [tableCount]cursor
 	// key is the current call's table number and key.
 	key []byte
