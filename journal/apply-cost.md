@@ -68,5 +68,65 @@ Calls over 3 ms were logged at 300,000/s, one run per version.
 | Write sorted rows only at every few checkpoints, and a delta in between | 0.5 cores | A second recovery path |
 | Pack many sequential records into one Pebble entry | 0.35 cores | Late keys need a table of their own |
 | No Snappy | 0.37 cores in the profile | Orders are kept forever on five disks |
-| Prefetch the key filter and the transaction map for a batch of requests | 0.25 cores, on the leaders | Next step |
-| Reuse `transaction` objects | 0.15 cores | Several lists keep pointers to ended transactions |
+| A smaller `transaction` and `reservation` | 0.15 cores | Each field would need a second, compact form |
+| Merge the index tables outside Pebble, with `sstwriter` | Up to half of compaction | It needs the generation in each key, which is a new format |
+
+## Second round
+
+The aim was 10 µs less per checkout, over all nodes. **It was missed**; see the table below.
+
+Two methods were used on ten vCPUs of a host with a load average of 15 to 60, both without profile-guided optimization and without page faults:
+
+- *Cluster*: one group of each kind at 60,000/s batched, with all batch intervals at twice their maximum, in alternating runs. The host's speed
+  varied by half, so times are relative to the user time of unchanged code (HTTP, gateway, Raft, AES) in the same run.
+- *Shared core*: the variants of `BenchmarkApply` or `BenchmarkOrderLeader` run at the same time on one core, three times or more.
+
+| Cluster, µs per checkout, three pairs | Before | After | Relative to unchanged code |
+|---|---|---|--:|
+| Participants' apply | 15.0, 15.5, 16.7 | 14.5, 14.8, 15.0 | -6% |
+| Checkpoints | 10.6, 11.6, 12.1 | 7.9, 8.5, 7.4 | -31% |
+| Coordinator | 5.3, 5.7, 5.7 | 4.9, 4.6, 4.6 | -17% |
+| Garbage collection | 1.5, 1.8, 1.7 | 1.0, 1.1, 1.1 | -36% |
+| Order groups' apply | 1.2, 1.2, 1.4 | 1.4, 1.5, 1.5 | +15% |
+| Sum | 33.7, 35.8, 37.6 | 29.7, 30.5, 29.6 | **-16%** |
+
+Those cores were saturated, so everything took longer than at 300,000/s on the whole machine, where these changes were not measured.
+
+### Each change
+
+| Change | Gain by itself | Method |
+|---|---|---|
+| `sstwriter` instead of Pebble's writer | Writing: payment -17% to -25%, order -13% to -28% | Shared core |
+| A write-back row cache instead of the table of recent rows | Apply: payment -3% to -5%, inventory -14% to -22% | Shared core |
+| Only hot rows are written back later | Participants -6% against the start, where steps of 1,024 rows had +3%. Writing 32,768 rows back at once had -10% and is simpler, but pauses a leader for 4.5 ms three times a second at full load. | Cluster |
+| Reservations and rows at the lowest free index | Not separated from noise in its own three pairs. Without it, and with the prefetch per chunk below, the profile had about 0.7 µs more on those objects and the batch's bytes. | Cluster |
+| Sorting packed 32-bit ranks | Sorting: order -19% to -25%; payment +5% to +33% in one set of runs, and 0% to -13% in another | Shared core |
+| Offsets recorded with each write; the key filter filled while writing | Order: sorting -22% to -37% (-57 to -100 ns), apply +7% to +20% (+18 to +54 ns). Payment: no net change. | Shared core |
+| Writes of 512 KiB instead of 256 | Writing -9%. With 1 MiB it was -8% to -12%, and a log write would queue for longer. | Shared core |
+| Prefetching the lookups of 32 requests | Coordinator -6%, -7%, -9% | Cluster |
+| Reusing transactions | Coordinator -10%, -7%, -7%; garbage collection -37%, -31%, -18% | Cluster |
+
+With compaction, `BenchmarkOrderReplica` (4 million checkouts, six sets on shared cores) went from 2.98-3.52 µs to 2.06-2.68 µs, with the filter below.
+
+### What failed
+
+- **The guess that one cause dominates.** Line by line, the profile is flat. A prefetched random access cost 78 ns on this machine (37 ns in
+  huge pages), and even a sequential pass about 30 ns per cache line, so prefetching overlaps little and only touching fewer lines helps.
+- **`BenchmarkApply` misled three times**, presumably because its TLB is warm and its free lists stay in order. It showed no gain for the pool, little cost for
+  the steps below, and 3% for prefetching 4 KiB of a batch per chunk, which gained nothing in the cluster.
+- **Writing dirty rows back in steps of 1,024** was meant to remove a 4.5 ms pause per 32,768 rows. Its prefetches took 1.5 µs per checkout instead of 0.45.
+- **The row cache in huge pages** (the commit "Keep the row cache in huge pages"): -3% to -9% on a shared core and nothing in the cluster, where its page tables missed
+  the cache instead. The first access to a huge page took 40 ms on average, and up to 98. Its first version was 15% slower, because indexing
+  an array through a pointer loads the array's first byte as a nil check.
+- **A filter with one word per key in each sstable** (the commit "Give sstables a filter that sets one word per key"): writing -10% for payment, and -1% on an order
+  replica with compaction. Not worth a change of format.
+- **16 or 32 partitions per index table**, to sort within the second-level cache: -105 ns per order in the checkpoint, +45 ns in apply and +180 ns in the leader's lookup.
+- An offset instead of a slice in `codec.Reader`, the table's byte in each buffered record, and a prefetch of the offsets gained nothing.
+- `s2.EncodeSnappy` is no faster than the encoder that Pebble uses (1.13 µs per checkout for both). It stayed because it is a direct dependency.
+
+### Stalls
+
+Calls over 3 ms were logged for 35 s at 60,000/s in one order group. **The stalls of 200 to 600 ms that small machines show did not occur.** After loading, the longest
+entry took 37 ms; linking a buffer's keys took up to 11 ms, a Pebble seek 10 ms and `SaveCheckpoint` 9 ms. In a 75 s run on an overloaded host, which ended before
+the first compaction, seeks took up to 147 ms and `SaveCheckpoint` 51 ms, and the profile showed both preemption and reads from disk. Reads of files that were
+written with `O_DIRECT` block the replica's goroutine, so they are the next suspect.

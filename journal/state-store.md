@@ -26,7 +26,7 @@ The chosen design costs more code, a checkpoint that is visible only when comple
 ## Design
 
 - `Put` appends to an arena and builds no index. Sorted offsets and hash chains catch up when a read needs them. `Rows` writes are
-  appended too, and the sort drops the overwritten ones.
+  appended too, except that a hot row waits in the row cache, and the sort drops the overwritten ones.
 - A sequential table's late keys get their own sstable, so the rest overlaps nothing. In 30 million checkouts, 2.2 GB went
   straight to L6 and 1 MB of late keys to L5. L6 is never merged, so the store itself merges every 16 small runs.
 - Each ingestion excises the previous checkpoint row, so large metadata is never compacted.
