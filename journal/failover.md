@@ -107,7 +107,7 @@ At 15,000/s with clients that cancel at 500 ms, a sequence of six faults ends wi
 that last fault caused waits of 2 to 6 s, although elections took their usual 220 ms. No answer was wrong.
 
 Wrong guesses: profile-guided optimization; the gateway's overload mode (nothing was shed); the load generator's limit on descriptors
-(it held 7,400 of 19,500). A trace of the generator at 100 ms intervals then caught one failure in nine runs:
+(it held 7,400 of 19,500). A trace of the generator at 100 ms intervals then caught one failure in eleven runs:
 
 | Time since the cut | Dials per second | Open connections | Answers per second |
 |---|--:|--:|--:|
