@@ -48,6 +48,7 @@ cores ranged from 3,000 to 52,000/s, so only large differences count.
 | On a slow host the unqueued latency exceeded the 150 ms horizon, and the limit shrank to one batch. | Add 8 times the `DelayPacer` interval to the horizon (commit c98c69b) | **Removed.** Two runs on that host rose from 69 and 88% to 90 and 143%. On a fast host three runs fell from 71-85% to 40-70%, because waits passed the client's 500 ms. Medians of eight runs each: 65% without it, 63% with 4 intervals, 51% with 8, and 84% with a horizon of 110 ms, which ranged from 50 to 165% and was not adopted. |
 | Clients that timed out moved to followers, whose stall allowance admitted 20,000 calls at once. | The group's rate counts towards a stall only for 1 s after a change of leader. | Kept; not measured alone |
 | With 39,000 calls pending, the cluster committed a fifth of its capacity for 4 s. After 100 ms of silence a stream resent its whole backlog, and the participant decoded and answered each copy. | Resend only the newest batch. A gap reply, or a reply out of order, shows what was really lost. | Kept; not measured alone. It also replaced the scaled-out cluster's separate probe. |
+| An attempt was aborted and retried after 1 s, even behind a backlog that was draining. | It now expires only if a participant is silent, or after 5 s. | Kept; not measured alone |
 | The client gave each shed checkout a last attempt at its deadline, outside the retry budget. | It ends the checkout instead. | Retries fell from 2.7-3.5 to 0.3-0.4 million, and the time to a normal p99 from 4.5-5 to 3-3.5 s. The scenario's load is lighter for it. |
 
 ## Still open

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/codec"
@@ -55,6 +56,14 @@ type attempt struct {
 	previousCommit *attempt
 
 	firstLegs [2]leg
+}
+
+// isExpired spares an attempt whose participants are working through a backlog, to which its abort and retry would add.
+func (a *attempt) isExpired(now time.Time) bool {
+	age := now.Sub(a.startedAt)
+	return age >= transactionTimeout || age >= attemptTimeout && slices.ContainsFunc(a.legs, func(leg leg) bool {
+		return leg.isSent && leg.verdict == 0 && now.Sub(leg.stream.progressAt) >= attemptTimeout/2
+	})
 }
 
 func (l *leader) getNextSequence() uint64 { return l.firstSequence + uint64(len(l.attempts)) }

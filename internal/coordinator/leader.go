@@ -119,7 +119,7 @@ func (l *leader) abortExpiredAttempts(now time.Time) {
 			return
 		}
 		if a := l.attempts[index]; a != nil && a.phase == voting {
-			if now.Sub(a.startedAt) < attemptTimeout {
+			if !a.isExpired(now) {
 				return
 			}
 			l.concludeAttempt(a, abortAttempt)

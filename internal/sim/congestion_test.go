@@ -48,6 +48,20 @@ func TestSlowParticipantIsNotSentItsBacklogAgain(t *testing.T) {
 	})
 }
 
+func TestAttemptBehindBacklogIsNotRepeated(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		s.holdMessages(isPaymentPrepare)
+		checkouts := s.sendBacklog()
+		for _, m := range s.held[:backlogBatchCount] {
+			s.runFor(2 * attemptTimeout / backlogBatchCount)
+			(&packet{s.nodes[m.To.Node], m, s.now}).execute()
+		}
+		s.releaseMessages()
+		first, last := s.awaitOutcome(checkouts[0], schema.OK), s.awaitOutcome(checkouts[backlogBatchCount-1], schema.OK)
+		requireEqual("the number of attempts", last.Attempt.Sequence-first.Attempt.Sequence+1, backlogBatchCount)
+	})
+}
+
 func TestOneProbeRecoversLostBacklog(t *testing.T) {
 	for name, isLost := range map[string]func(message.Message) bool{"batches": isPaymentPrepare, "replies": isVote} {
 		t.Run(name, func(t *testing.T) {
