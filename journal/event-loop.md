@@ -35,3 +35,10 @@ Three alternating runs each, unless stated.
 - **Blaming the nodes for a load generator's first half second.** A generator that starts with 1,000 connections and needs 4,000 falls
   behind even against a stateless server that answers in 20 ms.
 - **Four times the admission base, for a step from idle to 300,000/s.** The first second's p99 stayed at 440 ms, with 75,000 retries. Reverted.
+
+## A lost wake-up
+
+One end-to-end test hung for six minutes on a healthy, idle cluster, and continued when `status` connected to the node. After a pause, `Wait` polled and
+then opened the gate. Linux signals that change only if the gate does not still list an earlier event, so input between the two calls
+woke nothing until the next event. Under load that comes within a millisecond, which hid the fault. `Wait` now polls again after opening.
+`TestInputRightAfterPauseEndsWait` hit the window within 260 rounds in three of three runs.

@@ -92,8 +92,10 @@ func (p *Poller) ListSockets() []*Socket {
 func (p *Poller) Wait(ready []*Socket) ([]*Socket, error) {
 	var count int
 	err := p.gateConn.Read(func(uintptr) bool {
-		if count = p.pollEvents(); count == 0 {
+		if count = p.pollEvents(); count == 0 && !p.isGateOpen {
+			// Opening signals nothing if the gate still lists an earlier event, so input since that poll needs another.
 			p.setGate(true)
+			count = p.pollEvents()
 		}
 		return count > 0
 	})

@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // fixture is a Poller with a goroutine that sends the results of Wait to ready.
@@ -163,4 +168,43 @@ func TestClosedSocketLeavesItsDescriptorAlone(t *testing.T) {
 	}
 	requireError(t, nil, client.CloseWrite())
 	f.waitForSocket(s)
+}
+
+// The input must arrive between Wait's poll and its opening of the gate, so the test varies that moment over many rounds.
+func TestInputRightAfterPauseEndsWait(t *testing.T) {
+	p, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = p.Close() }()
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	var s Socket
+	if err = errors.Join(err, p.Add(&s, descriptors[0], nil)); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = s.Close(), unix.Close(descriptors[1]) }()
+	watchdog := time.AfterFunc(time.Minute, func() { _ = p.Close() })
+	defer watchdog.Stop()
+	for round := range 20_000 {
+		var isWriting atomic.Bool
+		go func() {
+			isWriting.Store(true)
+			for start := time.Now(); time.Since(start) < rand.N(8*time.Microsecond); {
+			}
+			_, _ = unix.Write(descriptors[1], []byte{1})
+		}()
+		for !isWriting.Load() {
+			runtime.Gosched()
+		}
+		watchdog.Reset(10 * time.Second)
+		for ready := []*Socket(nil); len(ready) == 0; {
+			if ready, err = p.Wait(nil); err != nil {
+				t.Fatalf("round %d: Wait missed the input: %v", round, err)
+			}
+		}
+		if _, err := s.Read(make([]byte, 2)); err != nil || !s.Park() {
+			t.Fatalf("round %d: the socket is not parked after a read with the error %v", round, err)
+		}
+		p.Pause(time.Nanosecond)
+	}
 }
