@@ -86,9 +86,19 @@ func writeFile(fileSystem vfs.FS, path string, reader io.Reader) error {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	if _, err = io.Copy(file, reader); err == nil {
-		err = file.Sync()
+	return writeAndClose(file, func(output io.Writer) error {
+		_, err := io.Copy(output, reader)
+		return err
+	})
+}
+
+// writeAndClose syncs file if write succeeds, and always closes it. It bypasses the Close of vfs.NewSyncingFile, which
+// returns without closing if its sync fails.
+func writeAndClose(file vfs.File, write func(output io.Writer) error) error {
+	output := vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	err := write(output)
+	if err == nil {
+		err = output.Sync()
 	}
 	return errors.Join(err, file.Close())
 }

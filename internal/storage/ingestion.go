@@ -2,8 +2,8 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 
@@ -33,12 +33,13 @@ func (i *ingestion) addFile(table state.Table, writeRows func(writer *sstwriter.
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(newTableFile(file, d, i.isUnread[table]), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-	writer := sstwriter.New(file, getWriterOptions(table))
-	if err := writeRows(writer); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	return errors.Join(writer.Finish(), file.Sync(), file.Close())
+	return writeAndClose(newTableFile(file, d, i.isUnread[table]), func(output io.Writer) error {
+		writer := sstwriter.New(output, getWriterOptions(table))
+		if err := writeRows(writer); err != nil {
+			return err
+		}
+		return writer.Finish()
+	})
 }
 
 func (i *ingestion) addRows(table state.Table, data arena, sorted []uint32) error {
