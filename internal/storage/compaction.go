@@ -19,6 +19,10 @@ const (
 	clockCheckBytes = 32 << 10
 )
 
+// GetSublevelCount returns the number of L0 sublevels after the last checkpoint, or 0 if none was saved since the
+// database opened. Any goroutine may call it.
+func (s *Store) GetSublevelCount() int { return int(s.monitoredDatabase.Load().sublevelCount.Load()) }
+
 // createCompactionOutput waits for one of the node's compaction slots, which the file holds until it is closed.
 func (f *databaseFileSystem) createCompactionOutput(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	slots := f.database.directory.compactionSlots

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"heathmoor.example/checkoutdb/internal/state"
 )
 
 // The output is wrapped and aborted as in a compaction of Pebble's.
@@ -50,6 +52,23 @@ func TestCloseEndsWaitForCompactionSlot(t *testing.T) {
 	requireNoError(t, store.directory.Close())
 	if <-result == nil {
 		t.Fatal("a compaction output was created without a slot")
+	}
+}
+
+func TestSublevelCountFollowsCheckpointsAndSnapshots(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem(), Options{})
+	for index := range 4 {
+		store.Put(state.Rows, []byte("row"), []byte{byte(index)})
+		store.SaveCheckpoint(state.Checkpoint{Index: uint64(index + 1)})
+		waitForSave(store)
+		// The first file overlaps nothing, so it enters the last level.
+		if count := store.GetSublevelCount(); count != index {
+			t.Fatalf("%d sublevels after checkpoint %d, expected %d", count, index+1, index)
+		}
+	}
+	store.InstallSnapshot(transferSnapshot(t, store, store))
+	if count := store.GetSublevelCount(); count != 0 {
+		t.Fatalf("%d sublevels after a snapshot, expected 0", count)
 	}
 }
 

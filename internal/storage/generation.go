@@ -73,6 +73,7 @@ func (s *Store) openGeneration() error {
 	s.databaseMutex.Lock()
 	s.database = db
 	s.databaseMutex.Unlock()
+	s.monitoredDatabase.Store(db)
 	s.checkpoint, s.save = checkpoint, nil
 	s.active, s.frozen, s.activeSize = new(writeBuffer), new(writeBuffer), 0
 	s.setRowCache(rows)

@@ -21,6 +21,8 @@ type Store struct {
 	generation    uint64
 	retirements   sync.WaitGroup
 	transferCount atomic.Uint64
+	// monitoredDatabase is database for metrics, which must not wait for databaseMutex while the disk is full.
+	monitoredDatabase atomic.Pointer[database]
 
 	checkpoint state.Checkpoint
 	// frozen is empty unless save is set.
