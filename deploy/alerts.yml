@@ -63,6 +63,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} had more than 5 elections in 10 minutes"}
 
+      - alert: CheckoutdbCompactionBacklog
+        expr: checkoutdb_group_l0_sublevels > 36
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The store of {{ $labels.group }} on {{ $labels.instance }} has {{ $value }} L0 sublevels"}
+
       - alert: CheckoutdbConnectionsNearLimit
         expr: checkoutdb_http_connections / checkoutdb_http_connection_limit > 0.9
         for: 1m

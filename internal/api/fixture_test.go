@@ -68,7 +68,7 @@ func (*fakeBackend) GetFaults() control.Faults              { return control.Fau
 func (*fakeBackend) SetFaults(control.Faults) error         { return nil }
 func (*fakeBackend) TrustDisk(group string) error           { return errors.New(group + " is not waiting") }
 func (*fakeBackend) WriteMetrics(output io.Writer) {
-	_, _ = io.WriteString(output, "backend_metric 1\n")
+	_, _ = io.WriteString(output, "backend_metric 1\ncheckoutdb_group_l0_sublevels{group=\"order-1\"} 0\n")
 }
 
 func (*fakeBackend) GetStatus() control.Status {
