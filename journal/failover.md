@@ -139,3 +139,12 @@ same workload still misses its limits, and once the generator never recovered.
 A set's groups share their log writes and links, so the follower with the longest log in one group has it in all. On ten machines of
 4 cores, one machine won all four elections of the order database in two of five zone losses. In one of them the median p99 per second was 148 ms,
 against 38 ms before. A follower now asks for the leadership whenever it outranks the leader, not only if it has the first rank.
+
+## Waits of about 150 ms on rejoining
+
+A scenario waited 159 ms when a node took its groups back. With denser traffic and no stalls, the simulator showed 110 to 150 ms in 2% of its runs.
+When a zone returns, coordinators and participants are elected together. A coordinator without any hint sent its opening batch to the preferred
+leader, which was still a candidate and refused it. The first hint then named that same node, which did not count as a change, so the stream waited for its
+100 ms probe. For coordinators it now counts: the p99 of those runs fell from 141 to 64 ms, and in the standard test from 122 to 82 ms.
+
+Counting it for gateways too was wrong. The extra copy was lost in the same fault and doubled the next delay, which gave waits of 575 to 1,220 ms in 1% of runs.

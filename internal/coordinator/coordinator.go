@@ -53,9 +53,11 @@ type Coordinator struct {
 
 // New returns the state machine of an order group.
 func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox, random *rand.Rand) *Coordinator {
+	tracker := routing.NewTracker(l, outbox)
+	tracker.IsFirstHintChange = true
 	return &Coordinator{
 		layout: l, group: group, table: order.NewTable(store, l.HashSeed), outbox: outbox,
-		responder: rpc.NewResponder(outbox), tracker: routing.NewTracker(l, outbox), random: random,
+		responder: rpc.NewResponder(outbox), tracker: tracker, random: random,
 	}
 }
 

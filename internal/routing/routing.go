@@ -39,6 +39,10 @@ type leaderView struct {
 
 // Tracker is one actor's view of the leaders.
 type Tracker struct {
+	// IsFirstHintChange reports a change also for a first hint that names the preferred leader, which may have refused
+	// messages just before its election. A sender that repeats refused messages by itself does not need that.
+	IsFirstHintChange bool
+
 	layout  *layout.Layout
 	outbox  message.Outbox
 	leaders []leaderView
@@ -112,7 +116,7 @@ func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isCha
 		return 0, false
 	}
 	view, node := &t.leaders[index], uint32(t.layout.Groups[index].Members[member])
-	isChanged = view.node.Swap(node) != node || view.term != 0
+	isChanged = view.node.Swap(node) != node || view.term != 0 || t.IsFirstHintChange
 	view.term = term
 	return layout.GroupID(index), isChanged
 }

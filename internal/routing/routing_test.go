@@ -57,6 +57,20 @@ func TestTrackerFollowsOnlyNewerTerms(t *testing.T) {
 	}
 }
 
+func TestFirstHintCanCountAsChange(t *testing.T) {
+	sender := &recordingSender{}
+	tracker, announcer := NewTracker(newLayout(1), message.Outbox{}), NewAnnouncer(0, message.Outbox{Sender: sender})
+	tracker.IsFirstHintChange = true
+	announcer.AnswerQuery(startTime, message.Address{})
+	for _, expected := range []bool{true, false} {
+		announcer.SetLeader(startTime, 2, 0)
+		_, reader := sender.takeMessages(t, "hint", 1)[0].Open()
+		if _, isChanged := tracker.ReceiveHint(&reader); isChanged != expected {
+			t.Fatalf("isChanged is %t, expected %t", isChanged, expected)
+		}
+	}
+}
+
 func TestAnnouncerNotifiesEachWatcherOnceUntilExpiry(t *testing.T) {
 	sender := &recordingSender{}
 	announcer := NewAnnouncer(0, message.Outbox{Sender: sender})
