@@ -51,6 +51,8 @@ cores ranged from 3,000 to 52,000/s, so only large differences count.
 | An attempt was aborted and retried after 1 s, even behind a backlog that was draining. | It now expires only if a participant is silent, or after 5 s. | Kept; not measured alone |
 | The client gave each shed checkout a last attempt at its deadline, outside the retry budget. | It ends the checkout instead. | Retries fell from 2.7-3.5 to 0.3-0.4 million, and the time to a normal p99 from 4.5-5 to 3-3.5 s. The scenario's load is lighter for it. |
 
+With all four kept changes, three alternating pairs on an idle machine gave 78, 79 and 81%, against 34, 50 and 64% before.
+
 ## Still open
 
 Reading and refusing requests takes a fifth of the two cores, and fixed costs a third, so about 85% of the capacity is the ceiling. Batches of
