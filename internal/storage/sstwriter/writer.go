@@ -5,6 +5,7 @@
 package sstwriter
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -87,6 +88,7 @@ func (w *Writer) writeDataBlock() {
 			contents, compression = w.compressed, block.SnappyCompressionIndicator
 		}
 	}
+	// The separator is the block's last key. As in Pebble's writer, every index entry is a restart point.
 	w.index.addRestart()
 	w.index.addEntry(0, w.lastKey, w.writeBlock(contents, compression))
 	w.untilRestart, w.blockCount = 0, w.blockCount+1
@@ -107,12 +109,16 @@ func (w *Writer) writeBytes(data []byte) {
 	}
 }
 
-// Finish completes the file, which must have a row.
+// Finish completes the file. It fails without a row, because Pebble reports a block without a restart point as corruption.
 func (w *Writer) Finish() error {
+	if w.rowCount == 0 && w.err == nil {
+		w.err = errors.New("the sstable has no rows")
+	}
 	if len(w.data.data) > 0 {
 		w.writeDataBlock()
 	}
-	// The names in each metadata block ascend.
+	// The names in each metadata block ascend. Pebble sizes the remainder of an excised file by rocksdb.data.size.
+	// The omitted properties are only statistics, or are right at zero, such as the index type of a single-level index.
 	var properties, metaindex blockBuilder
 	properties.addProperty("rocksdb.comparator", []byte(w.options.Comparer.Name))
 	properties.addProperty("rocksdb.data.size", appendUvarints(nil, w.writtenSize))

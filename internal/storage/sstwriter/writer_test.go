@@ -108,3 +108,67 @@ func TestKeyOutOfOrderFailsTheFile(t *testing.T) {
 		}
 	}
 }
+
+func TestFileWithoutRowsFails(t *testing.T) {
+	var output bytes.Buffer
+	if err := New(&output, Options{Comparer: pebble.DefaultComparer}).Finish(); err == nil || output.Len() > 0 {
+		t.Errorf("Finish wrote %d bytes and returned %v, expected 0 bytes and an error", output.Len(), err)
+	}
+}
+
+// TestFilesSurviveExciseAndCompaction uses keys with suffixes, so the filter holds prefixes and a prefix spans blocks.
+func TestFilesSurviveExciseAndCompaction(t *testing.T) {
+	const prefixSize, prefixCount, suffixCount, excisedPrefix = 3, 100, 40, 50
+	comparer := *pebble.DefaultComparer
+	comparer.Name, comparer.Split = "prefix", func(key []byte) int { return min(len(key), prefixSize) }
+	comparer.ComparePointSuffixes, comparer.CompareRangeSuffixes = bytes.Compare, bytes.Compare
+	fileSystem, policy := vfs.NewMem(), bloom.FilterPolicy(10)
+	db, err := pebble.Open("db", &pebble.Options{
+		FS: fileSystem, Comparer: &comparer, Filters: map[string]pebble.FilterPolicy{policy.Name(): policy},
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises, DisableAutomaticCompactions: true,
+	})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, db.Close()) }()
+	formatPrefix := func(prefix int) []byte { return fmt.Appendf(nil, "%03d", prefix) }
+
+	// File 2 overwrites every second key of file 1.
+	var totalSize uint64
+	for number := 1; number <= 2; number++ {
+		file, err := fileSystem.Create("table", vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		writer := New(file, Options{Comparer: &comparer, BlockSize: 256, FilterPolicy: policy, IsCompressed: number == 1})
+		for prefix := range prefixCount {
+			for suffix := 0; suffix < suffixCount; suffix += number {
+				requireNoError(t, writer.AddRow(append(formatPrefix(prefix), byte(suffix)), []byte{byte(number)}))
+			}
+		}
+		requireNoError(t, errors.Join(writer.Finish(), file.Close(), db.Ingest(t.Context(), []string{"table"})))
+		totalSize += uint64(writer.writtenSize)
+	}
+	requireNoError(t, db.Excise(t.Context(), pebble.KeyRange{Start: formatPrefix(excisedPrefix), End: formatPrefix(excisedPrefix + 1)}))
+	// The filters and indexes are not counted.
+	if size, err := db.EstimateDiskUsage(formatPrefix(0), formatPrefix(prefixCount)); err != nil || size < totalSize/2 || size > totalSize {
+		t.Errorf("the disk usage is %d bytes with error %v, expected %d to %d", size, err, totalSize/2, totalSize)
+	}
+
+	checkRows := func(stage string) {
+		iterator, err := db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		requireNoError(t, err)
+		defer func() { requireNoError(t, iterator.Close()) }()
+		for prefix := range prefixCount {
+			var actual, expected []byte
+			for iterator.SeekPrefixGE(formatPrefix(prefix)); iterator.Valid(); iterator.Next() {
+				actual = append(append(actual, iterator.Key()[prefixSize:]...), iterator.Value()...)
+			}
+			for suffix := 0; suffix < suffixCount && prefix != excisedPrefix; suffix++ {
+				expected = append(expected, byte(suffix), byte(2-suffix%2))
+			}
+			if !bytes.Equal(actual, expected) {
+				t.Fatalf("%s, prefix %d has the suffixes and values %v, expected %v", stage, prefix, actual, expected)
+			}
+		}
+	}
+	checkRows("after the excise")
+	requireNoError(t, db.Compact(t.Context(), formatPrefix(0), formatPrefix(prefixCount), false))
+	checkRows("after the compaction")
+}
