@@ -82,21 +82,5 @@ func (n *node) saveGenerations(generations []uint32) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(n.DataDirectory, generationsFileName)
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(n.DataDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return n.directory.ReplaceFile(generationsFileName, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
 }

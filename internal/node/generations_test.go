@@ -28,11 +28,15 @@ func TestMergeStoredGenerations(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := &node{
-				Options:   Options{Name: "order-1", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
-				directory: &storage.Directory{}, self: cluster.Node{Generation: test.configured[0]}, generations: test.configured,
+				Options: Options{Name: "order-1", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
+				self:    cluster.Node{Generation: test.configured[0]}, generations: test.configured,
 			}
 			path, markDirectory := filepath.Join(n.DataDirectory, generationsFileName), t.TempDir()
 			var err error
+			if n.directory, err = storage.OpenDirectory(storage.Options{Directory: n.DataDirectory}); err != nil {
+				t.Fatal(err)
+			}
+			defer n.directory.Close()
 			if test.stored != nil {
 				err = n.saveGenerations(test.stored)
 			}

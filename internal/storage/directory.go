@@ -177,20 +177,26 @@ func (d *Directory) initialize(identity identityFile) error {
 	if err != nil {
 		return err
 	}
-	path := d.getPath(identityFileName)
-	if err := writeFile(d.fileSystem, path+".tmp", bytes.NewReader(append(contents, '\n'))); err != nil {
-		return err
-	}
-	if err := d.fileSystem.Rename(path+".tmp", path); err != nil {
-		return err
-	}
-	if err := syncDirectory(d.fileSystem, d.options.Directory); err != nil {
+	if err := d.ReplaceFile(identityFileName, append(contents, '\n')); err != nil {
 		return err
 	}
 	if err := syncDirectory(d.fileSystem, d.getPath("..")); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return nil
+}
+
+// ReplaceFile atomically and durably creates or replaces a file at the top level of the directory.
+// Calls with the same name must not overlap.
+func (d *Directory) ReplaceFile(name string, contents []byte) error {
+	path := d.getPath(name)
+	if err := writeFile(d.fileSystem, path+".tmp", bytes.NewReader(contents)); err != nil {
+		return err
+	}
+	if err := d.fileSystem.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return syncDirectory(d.fileSystem, d.options.Directory)
 }
 
 // GetLogDirectory returns the existing directory for the write-ahead log's segments.

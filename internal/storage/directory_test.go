@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,6 +33,20 @@ func TestOpenDirectoryChecksOwnerAndFormat(t *testing.T) {
 	requireOpenError(testIdentity, ErrNewerFormat)
 	requireNoError(t, os.Remove(filepath.Join(path, identityFileName)))
 	requireOpenError(testIdentity, ErrWrongIdentity)
+}
+
+func TestReplacedFileSurvivesPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	directory := openTestDirectory(t, disk, Options{})
+	for _, expected := range []string{"first contents", "second"} {
+		requireNoError(t, directory.ReplaceFile("file", []byte(expected)))
+		file, err := disk.CrashClone(vfs.CrashCloneCfg{}).Open(directory.getPath("file"))
+		requireNoError(t, err)
+		actual, err := io.ReadAll(file)
+		if err = errors.Join(err, file.Close()); err != nil || string(actual) != expected {
+			t.Fatalf("the file has %q with error %v, expected %q", actual, err, expected)
+		}
+	}
 }
 
 // TestLargeBuffersOnDisk covers the mapped buffers, filter growth, preloading and the callback on the real file system.
