@@ -48,10 +48,9 @@ func computeConnectionLimit(descriptorLimit, nodeCount int) int {
 // never presented a token, so clients without a token cannot lock the storefront out.
 type listener struct {
 	*poller.Listener
+	server *Server
 	poller *poller.Poller
-	queue  *workQueue
 	limit  int
-	getTLS func() *tls.Config
 
 	openCount, refusedCount atomic.Int64
 
@@ -81,7 +80,7 @@ func (l *listener) acceptConnections() {
 func (l *listener) addConnection(descriptor int) {
 	c := &connection{listener: l, activeAt: time.Now(), hasHandshake: true}
 	c.Conn = &c.socket
-	if config := l.getTLS(); config != nil {
+	if config := l.server.settings.Load().serverTLS; config != nil {
 		c.Conn, c.hasHandshake = tls.Server(&c.socket, config), false
 	}
 	l.openCount.Add(1)

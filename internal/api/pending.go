@@ -38,7 +38,7 @@ func newPendingRequest(c *connection, now time.Time) *pendingRequest {
 // resume runs in the gateway.
 func (r *pendingRequest) resume() {
 	if r.isQueued {
-		r.connection.listener.queue.addConnection(r.connection)
+		r.connection.listener.server.queue.addConnection(r.connection)
 	} else {
 		r.done <- struct{}{}
 	}

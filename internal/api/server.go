@@ -125,9 +125,7 @@ func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
 	if err != nil {
 		return errors.Join(err, socket.Close())
 	}
-	s.listener = &listener{
-		Listener: socket, poller: p, queue: s.queue, limit: connectionLimit, getTLS: func() *tls.Config { return s.settings.Load().serverTLS },
-	}
+	s.listener = &listener{Listener: socket, server: s, poller: p, limit: connectionLimit}
 	s.httpServer = &fasthttp.Server{
 		Handler:      s.handleRequest,
 		ErrorHandler: s.handleProtocolError,
