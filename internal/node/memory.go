@@ -10,12 +10,16 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
-	// residentLimit covers the Go heap and the stores' memory outside it, which grows to about 1,400 MiB.
-	residentLimit = 1900 << 20
-	// minHeapLimit has room for the retained log.
+	// maxResidentLimit covers the Go heap and the stores' memory outside it, which grows to about 1,400 MiB.
+	maxResidentLimit = 1900 << 20
+	// containerPercent leaves room for the kernel's memory, and gives a container of 2 GiB the whole maxResidentLimit.
+	containerPercent = 93
+	// minHeapLimit has room for the retained log. It shrinks in proportion to a lower resident limit.
 	minHeapLimit = 400 << 20
 	// minGrowthPercent is the least room above the live heap. Backlogs can exceed any fixed limit, and the collector
 	// would then run continuously and take the CPU time that drains them.
@@ -23,7 +27,16 @@ const (
 	memoryCheckInterval = time.Second
 )
 
-// limitMemory gives the Go heap what the stores leave of residentLimit, until ctx ends, unless GOMEMLIMIT is set.
+// getResidentLimit returns the process's budget in bytes. getContainerLimit fails outside a cgroup with a memory limit.
+func getResidentLimit(getContainerLimit memlimit.Provider) int64 {
+	containerBytes, err := getContainerLimit()
+	if err != nil {
+		return maxResidentLimit
+	}
+	return int64(min(containerBytes/100*containerPercent, maxResidentLimit))
+}
+
+// limitMemory gives the Go heap what the stores leave of the resident limit, until ctx ends, unless GOMEMLIMIT is set.
 func limitMemory(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
@@ -34,13 +47,14 @@ func limitMemory(ctx context.Context) error {
 		return err
 	}
 	defer statm.Close()
+	residentLimit := getResidentLimit(memlimit.FromCgroup)
 	for ticks := time.Tick(memoryCheckInterval); ; {
 		var virtualPages, residentPages int64
 		if _, err := fmt.Fscan(bufio.NewReader(io.NewSectionReader(statm, 0, math.MaxInt64)), &virtualPages, &residentPages); err != nil {
 			debug.SetMemoryLimit(math.MaxInt64)
 			return err
 		}
-		debug.SetMemoryLimit(computeHeapLimit(residentPages * int64(os.Getpagesize())))
+		debug.SetMemoryLimit(computeHeapLimit(residentPages*int64(os.Getpagesize()), residentLimit))
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -50,7 +64,7 @@ func limitMemory(ctx context.Context) error {
 }
 
 // computeHeapLimit returns the runtime's memory limit for a process with residentBytes.
-func computeHeapLimit(residentBytes int64) int64 {
+func computeHeapLimit(residentBytes, residentLimit int64) int64 {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"},
@@ -61,5 +75,5 @@ func computeHeapLimit(residentBytes int64) int64 {
 	storeBytes := max(residentBytes-runtimeBytes, 0)
 	// The runtime counts stacks, metadata and fragmentation against the limit too.
 	requiredBytes := runtimeBytes - heapBytes + liveBytes*(100+minGrowthPercent)/100
-	return max(residentLimit-storeBytes, minHeapLimit, requiredBytes)
+	return max(residentLimit-storeBytes, minHeapLimit*residentLimit/maxResidentLimit, requiredBytes)
 }

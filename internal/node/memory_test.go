@@ -6,17 +6,19 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 func TestHeapLimitLeavesRoomAboveLiveHeap(t *testing.T) {
-	const residentBytes = 2 * residentLimit // The stores leave nothing.
+	const residentBytes = 2 * maxResidentLimit // The stores leave nothing.
 	runtime.GC()
-	if limit := computeHeapLimit(residentBytes); limit != minHeapLimit {
+	if limit := computeHeapLimit(residentBytes, maxResidentLimit); limit != minHeapLimit {
 		t.Errorf("the limit for a small heap is %d MiB, expected %d", limit>>20, minHeapLimit>>20)
 	}
 	backlog := make([]byte, minHeapLimit) // Untouched pages cost no memory.
 	runtime.GC()
-	if limit, expected := computeHeapLimit(residentBytes), int64(len(backlog))*5/4; limit < expected {
+	if limit, expected := computeHeapLimit(residentBytes, maxResidentLimit), int64(len(backlog))*5/4; limit < expected {
 		t.Errorf("the limit for %d live MiB is %d MiB, expected at least %d", len(backlog)>>20, limit>>20, expected>>20)
 	}
 	runtime.KeepAlive(backlog)
@@ -31,8 +33,32 @@ func TestHeapLimitIsSetOnlyWithoutGOMEMLIMIT(t *testing.T) {
 		if err := limitMemory(ctx); err != nil {
 			t.Fatal(err)
 		}
-		if limit := debug.SetMemoryLimit(-1); (limit <= residentLimit) != (value == "") {
+		if limit := debug.SetMemoryLimit(-1); (limit <= maxResidentLimit) != (value == "") {
 			t.Errorf("the limit is %d bytes with GOMEMLIMIT=%q", limit, value)
 		}
+	}
+}
+
+func TestContainerLimitOnlyLowersResidentLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		provider memlimit.Provider
+		expected int64
+	}{
+		"no limit": {func() (uint64, error) { return 0, memlimit.ErrNoLimit }, maxResidentLimit},
+		"largest":  {memlimit.Limit(math.MaxUint64), maxResidentLimit},
+		"2 GiB":    {memlimit.Limit(2 << 30), maxResidentLimit},
+		"1000 MiB": {memlimit.Limit(1000 << 20), 930 << 20},
+	} {
+		if actual := getResidentLimit(test.provider); actual != test.expected {
+			t.Errorf("%s: the resident limit is %d bytes, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestHeapLimitFitsSmallContainer(t *testing.T) {
+	const residentLimit = minHeapLimit / 2
+	runtime.GC()
+	if limit := computeHeapLimit(0, residentLimit); limit != residentLimit {
+		t.Errorf("the limit without stores is %d MiB, expected %d", limit>>20, residentLimit>>20)
 	}
 }
