@@ -2,9 +2,7 @@ package order
 
 import (
 	"bytes"
-	"encoding/binary"
 
-	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/schema"
 	"heathmoor.example/checkoutdb/internal/state"
 )
@@ -15,30 +13,37 @@ func (t *Table) Read(encoded []byte) schema.Response {
 	if request.Decode(encoded) != nil {
 		return schema.Response{Code: schema.InvalidRequest}
 	}
-	var body []byte
-	codeIfAbsent := schema.InvalidRequest
 	switch request.Operation {
 	case schema.GetOutcome:
-		body, codeIfAbsent = t.FindOutcome(t.HashKey(t.HashName(request.Owner), request.Key), encoded), schema.NotFound
+		return newResponse(t.FindOutcome(t.HashKey(t.HashName(request.Owner), request.Key), encoded), schema.NotFound)
 	case schema.GetOrder:
-		if codeIfAbsent = schema.NotFound; t.FindOrder(request.Order) != nil {
-			body = t.encodeOrderView(t.GetRecord(request.Order.Attempt))
-		}
+		return newResponse(t.getOrderView(request.Order), schema.NotFound)
 	case schema.ListOrders:
-		body = t.listOrders(&request)
+		return newResponse(t.listOrders(&request), schema.InvalidRequest)
 	case schema.ListEvents:
-		body = t.listEvents(&request)
+		return newResponse(t.listEvents(&request), schema.InvalidRequest)
 	}
+	return schema.Response{Code: schema.InvalidRequest}
+}
+
+func newResponse(body []byte, codeIfNil schema.Code) schema.Response {
 	if body == nil {
-		return schema.Response{Code: codeIfAbsent}
+		return schema.Response{Code: codeIfNil}
 	}
 	return schema.Response{Body: body}
+}
+
+func (t *Table) getOrderView(id schema.OrderID) []byte {
+	if encoded := t.FindOrder(id); encoded != nil {
+		return t.encodeOrderView(encoded)
+	}
+	return nil
 }
 
 func (t *Table) encodeOrderView(encoded []byte) []byte {
 	record := mustDecodeRecord(encoded)
 	id := record.GetOrderID()
-	// The lookup invalidates encoded, so copy it first.
+	// IsRefunded invalidates encoded, so copy it first.
 	view := schema.AppendOrderView(make([]byte, 0, 1+len(encoded)), false, encoded)
 	if t.IsRefunded(id) {
 		return schema.AppendOrderView(nil, true, view[1:])
@@ -62,45 +67,4 @@ func (t *Table) listOrders(request *schema.Request) []byte {
 		page.Add(t.encodeOrderView(pair.Value))
 	}
 	return page.Finish(next, next != nil)
-}
-
-// maxEventEntryCount is the number of log entries whose events are copied out of the store at a time.
-const maxEventEntryCount = 16
-
-// listEvents uses the cursor (log index, number of that entry's events already returned).
-func (t *Table) listEvents(request *schema.Request) []byte {
-	var logIndex, returnedCount uint64
-	if reader := codec.NewReader(request.Cursor); reader.HasMore() {
-		if logIndex, returnedCount = reader.ReadUint(), reader.ReadUint(); reader.Err() != nil {
-			return nil
-		}
-	}
-	page := schema.PageBuilder{Limit: request.Limit}
-	finishPage := func(hasMore bool) []byte {
-		return page.Finish(codec.AppendUint(codec.AppendUint(nil, logIndex), returnedCount), hasMore)
-	}
-	var item []byte
-	for start := binary.BigEndian.AppendUint64(nil, logIndex); start != nil; {
-		var entries []state.Pair
-		entries, start = state.ScanPage(t.store, state.Events, start, maxEventEntryCount, nil)
-		for _, entry := range entries {
-			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != logIndex {
-				logIndex, returnedCount = entryIndex, 0
-			}
-			reader := codec.NewReader(entry.Value)
-			for eventIndex := uint64(0); reader.HasMore(); eventIndex++ {
-				isRefund, id := reader.ReadBool(), schema.ReadAttemptID(&reader)
-				if eventIndex < returnedCount {
-					continue
-				}
-				if page.IsFull() {
-					return finishPage(true)
-				}
-				item = schema.AppendOrderView(item[:0], isRefund, t.GetRecord(id))
-				page.Add(item)
-				returnedCount++
-			}
-		}
-	}
-	return finishPage(false)
 }

@@ -2,12 +2,8 @@
 package order
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
-	"math"
 
-	"heathmoor.example/checkoutdb/internal/codec"
 	"heathmoor.example/checkoutdb/internal/cpucache"
 	"heathmoor.example/checkoutdb/internal/index"
 	"heathmoor.example/checkoutdb/internal/schema"
@@ -62,22 +58,13 @@ func (t *Table) AddRecord(encoded []byte) {
 	case record.Code != schema.OK:
 	case operation == schema.Checkout:
 		t.Add(state.CustomerIndex, ownerHash, record.Attempt)
-		t.events = record.Attempt.Append(codec.AppendBool(t.events, false))
+		t.addEvent(false, record.Attempt)
 		t.updatePurchases(owner, record.Attempt, +1)
 	case operation == schema.Refund:
 		orderID := t.mustDecodeRequest(record.Request).Order
 		t.MarkRefunded(orderID)
-		t.events = orderID.Attempt.Append(codec.AppendBool(t.events, true))
+		t.addEvent(true, orderID.Attempt)
 		t.updatePurchases(owner, orderID.Attempt, -1)
-	}
-}
-
-// FinishEntry stores the events of the records that were added since the last call.
-func (t *Table) FinishEntry(logIndex uint64) {
-	if len(t.events) > 0 {
-		t.key = binary.BigEndian.AppendUint64(t.key[:0], logIndex)
-		t.store.Put(state.Events, t.key, t.events)
-		t.events = t.events[:0]
 	}
 }
 
@@ -94,23 +81,6 @@ func (t *Table) GetRecord(id schema.AttemptID) []byte {
 func (t *Table) IsCommitted(id schema.AttemptID) bool {
 	encoded := t.GetRecord(id)
 	return encoded != nil && mustDecodeRecord(encoded).Code == schema.OK
-}
-
-// HaveSameKey reports whether two encoded requests use the same key of the same customer or SKU.
-func HaveSameKey(a, b []byte) bool {
-	operationA, ownerA, keyA := schema.PeekKey(a)
-	operationB, ownerB, keyB := schema.PeekKey(b)
-	return (operationA == schema.Adjustment) == (operationB == schema.Adjustment) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
-}
-
-// FindOutcome returns the encoded record for the key of an encoded request, or nil.
-func (t *Table) FindOutcome(keyHash uint64, request []byte) []byte {
-	for _, id := range t.List(state.KeyIndex, keyHash, schema.AttemptID{}, math.MaxInt) {
-		if encoded := t.GetRecord(id); HaveSameKey(mustDecodeRecord(encoded).Request, request) {
-			return encoded
-		}
-	}
-	return nil
 }
 
 func isOrder(encoded []byte) bool {

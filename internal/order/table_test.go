@@ -88,6 +88,23 @@ func TestFindOrderNeedsCommittedCheckoutInItsSlot(t *testing.T) {
 	}
 }
 
+func TestReadOrderShowsItsRefund(t *testing.T) {
+	table := newTestTable()
+	request := schema.Request{Operation: schema.GetOrder, Order: table.addDecision(schema.OK, newRequest(schema.Checkout, "k", "a"))}
+	for _, isRefunded := range []bool{false, true} {
+		if isRefunded {
+			table.addDecision(schema.OK, newRefund(request.Order))
+		}
+		view, err := schema.DecodeOrderView(table.Read(request.Append(nil)).Body)
+		if err != nil || view.IsRefunded != isRefunded || view.Record.GetOrderID() != request.Order {
+			t.Errorf("expected order %v with refunded=%t, got %+v and error %v", request.Order, isRefunded, view, err)
+		}
+	}
+	if request.Order.Slot++; table.Read(request.Append(nil)).Code != schema.NotFound {
+		t.Errorf("expected NotFound for order %v", request.Order)
+	}
+}
+
 func TestPurchasesCountUnrefundedOrdersWithAndWithoutCache(t *testing.T) {
 	table := newTestTable()
 	for orderCount := range int64(2 * minCachedOrderCount) {

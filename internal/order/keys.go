@@ -3,10 +3,29 @@ package order
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/state"
 )
+
+// HaveSameKey reports whether two encoded requests use the same key of the same customer or SKU.
+func HaveSameKey(a, b []byte) bool {
+	operationA, ownerA, keyA := schema.PeekKey(a)
+	operationB, ownerB, keyB := schema.PeekKey(b)
+	return (operationA == schema.Adjustment) == (operationB == schema.Adjustment) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
+}
+
+// FindOutcome returns the encoded record for the key of an encoded request, or nil.
+func (t *Table) FindOutcome(keyHash uint64, request []byte) []byte {
+	for _, id := range t.List(state.KeyIndex, keyHash, schema.AttemptID{}, math.MaxInt) {
+		if encoded := t.GetRecord(id); HaveSameKey(mustDecodeRecord(encoded).Request, request) {
+			return encoded
+		}
+	}
+	return nil
+}
 
 // Replay answers an encoded keyed request from the encoded record that its key already has.
 func Replay(request, encoded []byte) schema.Response {
