@@ -10,7 +10,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/cpucache"
 )
 
-const minSlotCount = 64
+const (
+	minSlotCount = 64
+	// A map above maxRetainedSlotCount halves once it has more than maxSlotsPerValue. The wide margins keep the swings
+	// of normal batches from causing a resize.
+	maxRetainedSlotCount = 8192
+	maxSlotsPerValue     = 32
+)
 
 type slot[V any] struct {
 	hash  uint64
@@ -33,7 +39,7 @@ func (m *Map[V]) PrefetchSlot(hash uint64) {
 	}
 }
 
-// Find returns a value with the hash for which isMatch is true or nil, or nil if there is none.
+// Find returns a value with the hash that isMatch accepts, or nil. A nil isMatch accepts any.
 func (m *Map[V]) Find(hash uint64, isMatch func(*V) bool) *V {
 	if m.count == 0 {
 		return nil
@@ -88,8 +94,7 @@ func (m *Map[V]) Remove(hash uint64, value *V) bool {
 		}
 	}
 	m.slots[gap] = slot[V]{}
-	// The wide margin keeps the swings of normal batches from causing a resize.
-	if m.count--; len(m.slots) > 128*minSlotCount && 32*m.count < len(m.slots) {
+	if m.count--; len(m.slots) > maxRetainedSlotCount && maxSlotsPerValue*m.count < len(m.slots) {
 		m.resize(len(m.slots) / 2)
 	}
 	return true

@@ -22,8 +22,8 @@ func TestMapAgreesWithListThroughGrowthAndShrinking(t *testing.T) {
 			i := random.IntN(len(entries))
 			removed := entries[i]
 			entries[i], entries = entries[len(entries)-1], entries[:len(entries)-1]
-			if m.Remove(removed.hash, removed); m.Find(removed.hash, func(e *entry) bool { return e == removed }) != nil {
-				t.Fatalf("hash %d is present after Remove", removed.hash)
+			if !m.Remove(removed.hash, removed) || m.Find(removed.hash, func(e *entry) bool { return e == removed }) != nil {
+				t.Fatalf("Remove did not find or did not delete hash %d", removed.hash)
 			}
 		}
 		for _, expected := range entries {
@@ -35,7 +35,7 @@ func TestMapAgreesWithListThroughGrowthAndShrinking(t *testing.T) {
 			t.Fatalf("Len is %d and All yields %d, expected %d", m.Len(), listedCount, targetCount)
 		}
 	}
-	if len(m.slots) > 128*minSlotCount {
+	if len(m.slots) > maxRetainedSlotCount {
 		t.Errorf("%d slots remain for %d entries", len(m.slots), m.Len())
 	}
 }
@@ -46,7 +46,7 @@ func TestSwapReplacesAndRemoveIgnoresOtherValues(t *testing.T) {
 	if m.Swap(7, first) != nil || m.Swap(7, second) != first {
 		t.Fatal("Swap did not return the replaced value")
 	}
-	if m.Remove(7, first); m.Find(7, nil) != second || m.Len() != 1 {
+	if m.Remove(7, first) || m.Find(7, nil) != second || m.Len() != 1 {
 		t.Fatal("Remove of a replaced value changed the map")
 	}
 }

@@ -4,6 +4,7 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -89,7 +90,8 @@ func (x *Index) ListCustomerPage(request *schema.Request, readItem func(schema.A
 		return nil
 	}
 	page := schema.PageBuilder{Limit: request.Limit}
-	ids := append([]schema.AttemptID(nil), x.List(state.CustomerIndex, x.HashName(request.Owner), first, request.Limit+1)...)
+	// readItem may call List.
+	ids := slices.Clone(x.List(state.CustomerIndex, x.HashName(request.Owner), first, request.Limit+1))
 	for i, id := range ids {
 		if page.IsFull() || i == request.Limit {
 			return page.Finish(id.AppendKey(nil), true)
