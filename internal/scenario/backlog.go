@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/devcluster"
 	"heathmoor.example/checkoutdb/internal/gateway"
 	"heathmoor.example/checkoutdb/internal/layout"
@@ -53,15 +54,20 @@ func (b *backlog) run(crash func(*backlog) error) (err error) {
 		b.checkOutcomes, b.waitUntilSettled)
 }
 
+// newBulkClient returns a client whose attempts outlast the gateway's timeout.
+func (b *backlog) newBulkClient() *client.Client {
+	config := b.newClientConfig(b.ListNodes())
+	config.AttemptTimeout = 2 * gateway.DefaultTimeout
+	return b.openClient(config)
+}
+
 func (b *backlog) prepareBacklog() error {
 	decided, undecided := b.probes.checkouts[:b.expectedOrderCount], b.probes.checkouts[b.expectedOrderCount:]
 	b.narrate("committing %d checkouts, with the delivery of their decisions held", len(decided))
 	if err := b.HoldDelivery(b.ctx); err != nil {
 		return err
 	}
-	config := b.newClientConfig(b.ListNodes())
-	config.AttemptTimeout = 2 * gateway.DefaultTimeout
-	if _, err := b.probes.recordResults(b.openClient(config).CheckoutBatch(b.ctx, decided)); err != nil {
+	if _, err := b.probes.recordResults(b.newBulkClient().CheckoutBatch(b.ctx, decided)); err != nil {
 		return err
 	}
 	b.narrate("preparing %d more, with their decisions held, until the gateways stop resending them", len(undecided))
@@ -147,9 +153,7 @@ func (b *backlog) measureResolution() error {
 
 // checkOutcomes leaves the comparison of each order with its charge to the audit.
 func (b *backlog) checkOutcomes() error {
-	config := b.newClientConfig(b.ListNodes())
-	config.AttemptTimeout = 2 * gateway.DefaultTimeout
-	c := b.openClient(config)
+	c := b.newBulkClient()
 	// An election after the release can abort part of the undecided half, so only that case's lower bound is certain.
 	sku, err := c.GetSKU(b.ctx, b.probes.sku)
 	if err != nil {

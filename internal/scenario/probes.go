@@ -127,17 +127,27 @@ func collectIDs[T any](rows iter.Seq2[T, error], getID func(T) string) (ids []st
 	return ids, nil
 }
 
-// readRow reads, by index, the SKU or a checkout's account or outcome: one row of each kind of group.
-// It reports whether an answer arrived, which a 404 is too.
-func (p *probeSet) readRow(c *client.Client, index int) (isAnswered bool) {
-	ctx, checkout := p.runner.ctx, p.checkouts[index/3%len(p.checkouts)]
+// rowKind selects a row that a checkout changes. Each is in another kind of group.
+type rowKind string
+
+const (
+	skuRow     rowKind = "SKU"
+	accountRow rowKind = "account"
+	outcomeRow rowKind = "outcome"
+)
+
+var rowKinds = []rowKind{skuRow, accountRow, outcomeRow}
+
+// readRow reports whether the read of a checkout's row got an answer, which a 404 is too.
+func (p *probeSet) readRow(c *client.Client, kind rowKind, checkoutIndex int) (isAnswered bool) {
+	ctx, checkout := p.runner.ctx, p.checkouts[checkoutIndex]
 	var err error
-	switch index % 3 {
-	case 0:
+	switch kind {
+	case skuRow:
 		_, err = c.GetSKU(ctx, p.sku)
-	case 1:
+	case accountRow:
 		_, err = c.GetAccount(ctx, checkout.CustomerID)
-	default:
+	case outcomeRow:
 		_, err = c.GetOutcome(ctx, checkout.CustomerID, checkout.IdempotencyKey)
 	}
 	return err == nil || errors.Is(err, client.NotFound)

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/devcluster"
 	"heathmoor.example/checkoutdb/internal/layout"
 )
@@ -80,8 +79,10 @@ func (r *runner) padLog() error {
 	}
 	c := r.newClient(r.ListNodes()...)
 	for chunk := range slices.Chunk(probes.checkouts, paddingChunkSize) {
-		if i := slices.IndexFunc(c.CheckoutBatch(r.ctx, chunk), func(result client.CheckoutResult) bool { return result.Err != nil }); i >= 0 {
-			return fmt.Errorf("the padding checkout of customer %s did not commit", chunk[i].CustomerID)
+		for i, result := range c.CheckoutBatch(r.ctx, chunk) {
+			if result.Err != nil {
+				return fmt.Errorf("the padding checkout of customer %s did not commit: %w", chunk[i].CustomerID, result.Err)
+			}
 		}
 	}
 	return nil

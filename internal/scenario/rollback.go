@@ -102,9 +102,8 @@ func (b *rollback) checkGroupWaits() error {
 	}); err != nil {
 		return err
 	}
-	const outcomeRead = 2
 	if err := operator.RunInParallel(append([]string{b.restarted}, b.laggards...), func(name string) error {
-		if b.probes.readRow(b.newSingleAttemptClient(silenceTimeout, name), outcomeRead) {
+		if b.probes.readRow(b.newSingleAttemptClient(silenceTimeout, name), outcomeRow, 0) {
 			return fmt.Errorf("node %s answered a read of %s while the holders were unreachable", name, b.group.Name)
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -50,8 +51,10 @@ func runSteps(steps ...func() error) error {
 
 func convertToMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
 
+func (r *runner) getElapsed() time.Duration { return time.Since(r.startedAt) }
+
 func (r *runner) narrate(format string, arguments ...any) {
-	_, _ = fmt.Fprintf(r.options.Narration, "%6.1f s  %s\n", time.Since(r.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+	_, _ = fmt.Fprintf(r.options.Narration, "%6.1f s  %s\n", r.getElapsed().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 func (r *runner) sleep(duration time.Duration) {
@@ -129,6 +132,24 @@ func (r *runner) getZone(name string) string {
 
 func excludeNodes(names []string, excluded ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+}
+
+// describeNodes adds the groups that each node leads to its name.
+func describeNodes(report *operator.Report, names []string) string {
+	var descriptions []string
+	for _, name := range names {
+		var groupNames []string
+		for _, group := range report.Groups {
+			if group.Leader == name {
+				groupNames = append(groupNames, group.Name)
+			}
+		}
+		if len(groupNames) > 0 {
+			name += " (leads " + strings.Join(groupNames, ", ") + ")"
+		}
+		descriptions = append(descriptions, name)
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 // waitForLeaders returns the status once every group has a leader.

@@ -200,24 +200,26 @@ func (s *split) checkZoneSplit() error {
 // checkSilence sends reads, new checkouts and retries to a node of the minority. It may only replay a stored outcome.
 func (s *split) checkSilence(name string) error {
 	c := s.newSingleAttemptClient(silenceTimeout, name)
-	const readKindCount = 3
-	return operator.RunInParallel([]int{0, 1, 2, readKindCount, readKindCount + 1}, func(index int) (err error) {
-		answerCount := 0
-		switch {
-		case index == readKindCount:
-			answerCount, err = s.late.send(c)
-		case index > readKindCount:
-			if answerCount, err = s.prepared.send(c); s.stage == onMajority {
-				answerCount = 0
-			}
-		case s.late.readRow(c, index):
-			answerCount = 1
-		}
-		if answerCount > 0 {
-			return fmt.Errorf("node %s answered %d requests without a majority", name, answerCount)
+	checkCheckouts := func(probes *probeSet, mayAnswer bool) error {
+		answerCount, err := probes.send(c)
+		if answerCount > 0 && !mayAnswer {
+			return fmt.Errorf("node %s answered %d checkouts without a majority", name, answerCount)
 		}
 		return err
-	})
+	}
+	checks := []func() error{
+		func() error { return checkCheckouts(s.late, false) },
+		func() error { return checkCheckouts(s.prepared, s.stage == onMajority) },
+	}
+	for _, kind := range rowKinds {
+		checks = append(checks, func() error {
+			if s.late.readRow(c, kind, 0) {
+				return fmt.Errorf("node %s answered the %s read without a majority", name, kind)
+			}
+			return nil
+		})
+	}
+	return operator.RunInParallel(checks, func(check func() error) error { return check() })
 }
 
 // checkDatabaseSplit covers the split in which both sides have their quorums: the order database may commit what is
