@@ -37,6 +37,9 @@ func (m *Message) Open() (Type, codec.Reader) {
 	return Type(reader.ReadUint8()), reader
 }
 
+// MinStallDuration is the delay of an Actor that is logged. It is twice the target p99, and half of an election timeout.
+const MinStallDuration = 100 * time.Millisecond
+
 // Actor is a deterministic state machine: it has no goroutine, socket or clock of its own.
 // A driver calls Receive for each queued message and then Flush, so that work is batched under load.
 type Actor interface {

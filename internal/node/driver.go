@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"sync"
@@ -29,6 +30,8 @@ type driver struct {
 	router   *router
 	actor    message.Actor
 	isInline bool
+	// logger, if set, reports stalls.
+	logger *slog.Logger
 	// pacer, if set, makes a busy actor sleep between iterations, which saves wake-ups and lengthens its batches.
 	pacer *pacing.Pacer
 	wake  chan struct{}
@@ -144,7 +147,10 @@ func (d *driver) iterate() {
 		d.dispatches <- d.outgoing
 		d.outgoing = make([]message.Message, 0, len(d.outgoing))
 	}
-	d.busyNanoseconds.Add(int64(time.Since(start)))
+	elapsed := time.Since(start)
+	if d.busyNanoseconds.Add(int64(elapsed)); elapsed >= message.MinStallDuration && d.logger != nil {
+		d.logger.Warn("an actor stalled", "duration", elapsed)
+	}
 }
 
 func (d *driver) run(ctx context.Context) {

@@ -171,6 +171,10 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		d := n.router.getDriver(binding.Port)
 		d.actor, d.isInline = binding.Actor, binding.Port == message.GatewayPort || binding.Port == message.ReplicationPort
 	}
+	n.router.getDriver(message.LogPort).logger = n.Logger.With("actor", "log writer")
+	for _, replica := range n.engine.Replicas {
+		n.router.getDriver(message.GetGroupPort(replica.Group.ID)).logger = n.Logger.With("actor", "replica", "group", replica.Group.Name)
+	}
 	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
 	if n.hostsOnlyInventory() {
 		// The goroutine of a popular SKU's group limits a large cluster, so it leaves the socket writes to another.

@@ -15,6 +15,7 @@ func (g *raftGroup) abdicateIfUnheard() {
 	if g.hasHeardQuorum() || g.hasAbdicated() {
 		return
 	}
+	g.logger.Warn("abdicating because no quorum answers", "term", g.leaderTerm)
 	g.election.abdicatedTerm = g.leaderTerm
 	g.sendToOthers(newPayload(message.Abdication, g.ID, 0, g.leaderTerm))
 }

@@ -203,6 +203,7 @@ func (g *raftGroup) tickElection() {
 		g.tickLeader(status)
 	case status.Lead != raft.None:
 		if e.silentTicks++; e.silentTicks > leaderTimeoutTicks {
+			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.forgetLeader(status.Lead, 1)
 		} else if g.shouldReplace(status.Lead) {
 			g.requestLeadership()

@@ -186,12 +186,18 @@ func (h *Host) runSyncWaiters() {
 // countStalledTicks returns for how long the log has had an outstanding write without completing any.
 func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
 
+func (h *Host) observeTickDelay(delay time.Duration) {
+	if h.Delays.Observe(delay); delay >= message.MinStallDuration {
+		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
+	}
+}
+
 // Flush implements message.Actor.
 func (h *Host) Flush(now time.Time) time.Time {
 	isTick := !now.Before(h.tickAt)
 	if isTick {
 		if h.tickCount > 0 {
-			h.Delays.Observe(now.Sub(h.tickAt))
+			h.observeTickDelay(now.Sub(h.tickAt))
 		}
 		h.tickAt = now.Add(TickInterval)
 		if h.tickCount++; h.syncedSequence == h.sentSequence {
