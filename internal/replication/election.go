@@ -32,13 +32,6 @@ const (
 	longDiskStallTicks = 80
 	// replicaProbeTicks spaces a leader's probes. A blocked Replica proposes nothing, so its backlog can stay empty.
 	replicaProbeTicks = 8
-	// rebalanceTicks is the time for which a member must be a healthy follower before it takes over from a later rank.
-	rebalanceTicks           = 40
-	rebalanceTicksPerRank    = 8
-	maxRebalanceBackoffShift = 6
-	maxRebalanceLagEntries   = 64
-	// stableLeaderTicks is the length of a leadership that resets the backoff of rebalanceTicks.
-	stableLeaderTicks = 80
 )
 
 type election struct {
@@ -47,10 +40,8 @@ type election struct {
 	campaignTick int
 	failedCount  int // rounds of votes since a leader was last known
 	// hasYielded ends this replica's pre-vote in favor of another's. Two that pass together split the votes.
-	hasYielded   bool
-	healthyTicks int
-	// rebalanceCount counts the requests for leadership since this replica last kept it for long.
-	rebalanceCount    int
+	hasYielded        bool
+	rebalance         rebalance
 	lastAppliedIndex  uint64
 	applyProgressTick int
 	abdicatedTerm     uint64
@@ -88,7 +79,10 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
 			return false
 		}
 	case pb.MsgTransferLeader:
-		return g.mayReturnTo(int(m.GetFrom()) - 1)
+		if member := int(m.GetFrom()) - 1; g.mayReturnTo(member) {
+			g.scheduleTransfer(member)
+		}
+		return false
 	case pb.MsgTimeoutNow:
 		return !g.host.isDraining
 	}
@@ -198,33 +192,24 @@ func (g *raftGroup) tickElection() {
 	if appliedIndex != e.lastAppliedIndex || (appliedIndex >= g.deliveredIndex && !g.replica.isProbePending.Load()) {
 		e.lastAppliedIndex, e.applyProgressTick = appliedIndex, g.host.tickCount
 	}
-	switch status := g.node.BasicStatus(); {
+	status := g.node.BasicStatus()
+	g.tickRebalance(status)
+	switch {
 	case status.RaftState == raft.StateLeader:
 		g.tickLeader(status)
 	case status.Lead != raft.None:
 		if e.silentTicks++; e.silentTicks > leaderTimeoutTicks {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.forgetLeader(status.Lead, 1)
-		} else if g.shouldReplace(status.Lead) {
-			g.requestLeadership()
-		} else {
-			e.healthyTicks = 0
 		}
-	default:
-		e.healthyTicks = 0
-		if g.host.tickCount >= e.campaignTick {
-			g.campaign()
-		} else if status.RaftState == raft.StatePreCandidate && !e.hasYielded {
-			g.repeatPreVote(status.GetTerm())
-		}
+	case g.host.tickCount >= e.campaignTick:
+		g.campaign()
+	case status.RaftState == raft.StatePreCandidate && !e.hasYielded:
+		g.repeatPreVote(status.GetTerm())
 	}
 }
 
 func (g *raftGroup) tickLeader(status raft.BasicStatus) {
-	e := &g.election
-	if e.healthyTicks++; e.healthyTicks > stableLeaderTicks {
-		e.rebalanceCount = 0
-	}
 	if g.host.tickCount%replicaProbeTicks == 0 && !g.replica.isProbePending.Swap(true) {
 		g.postToReplica(replicaProbe{})
 	}
@@ -257,35 +242,5 @@ func (g *raftGroup) transferLeadership() {
 	if g.election.lastTransfereeID = bestID; bestID != raft.None {
 		g.logger.Info("transferring leadership", "to_member", bestID-1, "is_draining", g.host.isDraining, "stalled_ticks", g.host.countStalledTicks())
 		g.node.TransferLeader(bestID)
-	}
-}
-
-func (g *raftGroup) isFitToLead() bool {
-	return g.recovery == nil && !g.host.isDraining && g.host.countStalledTicks() < diskStallTicks && !g.isApplyStalled() &&
-		g.election.leaderCommit <= g.replica.GetAppliedIndex()+maxRebalanceLagEntries
-}
-
-// shouldReplace reports whether this follower outranks its leader. A set's groups share their logs' writes and links, so
-// the member with the longest log can win all of their elections. A scaled-out set has one group, and only its first rank matters.
-func (g *raftGroup) shouldReplace(leaderID uint64) bool {
-	return getRaftID(g.self) < leaderID && (g.self == 0 || !g.host.IsScaledOut)
-}
-
-// requestLeadership moves a group to its first-ranked healthy member, which keeps leaders balanced during and after failures.
-// The backoff limits the harm of a node that looks healthy as a follower and fails as a leader.
-func (g *raftGroup) requestLeadership() {
-	e := &g.election
-	if e.healthyTicks++; !g.isFitToLead() {
-		e.healthyTicks = 0
-	}
-	requiredTicks := rebalanceTicks<<min(e.rebalanceCount, maxRebalanceBackoffShift) + g.self*rebalanceTicksPerRank
-	if g.host.IsScaledOut {
-		// When a zone returns, its hosts are busy catching up for seconds, and not all groups should move at once.
-		requiredTicks += rebalanceTicks * (4 + int(g.ID)%5)
-	}
-	if e.healthyTicks >= requiredTicks {
-		e.healthyTicks = 0
-		e.rebalanceCount++
-		g.node.TransferLeader(getRaftID(g.self))
 	}
 }

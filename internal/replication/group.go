@@ -233,7 +233,7 @@ func (g *raftGroup) updateRole(now time.Time) {
 	} else if wasLeader {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
 		g.postToReplica(leadershipChanged{})
-		g.election.silentTicks, g.election.healthyTicks = 0, 0
+		g.election.silentTicks = 0
 		g.election.campaignTick = max(g.election.campaignTick, g.host.tickCount+preVoteTimeoutTicks)
 	}
 	if g.role == raft.StateCandidate {

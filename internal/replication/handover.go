@@ -32,7 +32,7 @@ func (g *raftGroup) tickHandover() {
 	switch h := g.host; {
 	case g.node == nil:
 	case g.role == raft.StateLeader:
-		if g.election.healthyTicks > stableLeaderTicks && h.pressurePercent >= minHandoverGain && h.Random.IntN(meanHandoverTicks) == 0 {
+		if g.election.rebalance.leaderTicks > stableLeaderTicks && h.pressurePercent >= minHandoverGain && h.Random.IntN(meanHandoverTicks) == 0 {
 			g.handOverToLeastContended()
 		}
 	case g.leaderID != raft.None && h.tickCount%pressureReportTicks == 0 && g.isFitToLead():
@@ -80,7 +80,7 @@ func (g *raftGroup) handOverToLeastContended() {
 	}
 	if gain := g.getHandoverGain(best); gain >= g.getMinHandoverGain() {
 		g.logger.Info("transferring leadership", "to_member", best, "pressure_percent", g.host.pressurePercent, "gain_percent", gain)
-		g.election.healthyTicks = 0 // A transfer that fails stops the group for quorumCheckTicks, so it is not repeated soon.
-		g.node.TransferLeader(getRaftID(best))
+		g.election.rebalance.leaderTicks = 0 // A transfer that fails stops the group for quorumCheckTicks, so it is not repeated soon.
+		g.scheduleTransfer(best)
 	}
 }

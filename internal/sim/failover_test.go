@@ -258,3 +258,41 @@ func TestLeadershipMovesToFirstRankedSurvivor(t *testing.T) {
 		}
 	}
 }
+
+// A group stops from the start of a transfer until the successor has the whole log.
+func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
+	const lag, maxWait = 140 * time.Millisecond, 100 * time.Millisecond
+	placement := newDefaultPlacement(t)
+	for seed := range uint64(5) {
+		f := newFailover(seed, placement)
+		result := f.runProtected(func() {
+			f.config.syncDelay = time.Millisecond
+			f.createRows()
+			group := f.layout.ListGroups(layout.Inventory)[0]
+			preferred := f.nodes[group.Members[0]]
+			f.victims, f.requestInterval = []*node{preferred}, 4*time.Millisecond
+			f.sendRequests()
+			preferred.blockActors(clientTimeout)
+			f.runFor(clientTimeout)
+
+			delayAcknowledgements, intercept := true, f.network.intercept
+			f.network.intercept = func(m message.Message) bool {
+				if !delayAcknowledgements || m.From.Node != preferred.id {
+					return intercept(m)
+				}
+				f.schedule(lag, func() { f.transmit(m) })
+				return true
+			}
+			f.phase = "lagging"
+			f.runFor(2 * time.Second)
+			if wait := f.longestWaits[f.phase]; wait == 0 || wait > maxWait {
+				failf("the longest wait was %v while the preferred leader lagged by %v, expected at most %v", wait, lag, maxWait)
+			}
+			delayAcknowledgements = false
+			f.runUntil("the preferred leader", func() bool { return f.getLeader(group.ID) == preferred })
+		})
+		if result.Err != nil {
+			t.Fatalf("seed %d failed %v", seed, result.Err)
+		}
+	}
+}
