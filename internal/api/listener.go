@@ -28,14 +28,6 @@ func listenTCP(address string) (*poller.Listener, error) {
 	return poller.Listen(net.JoinHostPort(host, port))
 }
 
-func getDescriptorLimit() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 1024
-	}
-	return int(min(limit.Cur, 1<<20))
-}
-
 // computeConnectionLimit returns the descriptors that remain after the reserve for storage and, for each node, two
 // peer connections and the status page's.
 func computeConnectionLimit(descriptorLimit, nodeCount int) int {

@@ -22,6 +22,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/gateway"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/poller"
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
@@ -104,7 +105,7 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on api_address %s: %w", address, err)
 	}
-	return s, s.serve(socket, computeConnectionLimit(getDescriptorLimit(), len(options.Config.Nodes)))
+	return s, s.serve(socket, computeConnectionLimit(rawsocket.GetDescriptorLimit(), len(options.Config.Nodes)))
 }
 
 func newServer(options Options) (*Server, error) {

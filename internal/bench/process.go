@@ -38,14 +38,6 @@ func tuneRuntime(o *Options) (restore func()) {
 	}
 }
 
-// growDescriptorTable makes room for count descriptors now. Each time Linux doubles the table of a threaded
-// process, every new socket waits for an RCU grace period, which would show as latency.
-func growDescriptorTable(count int) {
-	if descriptor, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, count); err == nil {
-		_ = unix.Close(descriptor)
-	}
-}
-
 func getCPUSeconds() float64 {
 	var usage unix.Rusage
 	if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {

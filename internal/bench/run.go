@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 )
 
 // maxResolvedKeys limits the unknown outcomes that each recorder keeps for resolution after the run.
@@ -30,7 +31,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 		return nil, err
 	}
 	defer g.closeClients()
-	growDescriptorTable(options.Connections)
+	rawsocket.GrowDescriptorTable()
 	if err := g.prepareData(ctx); err != nil {
 		return nil, err
 	}

@@ -26,6 +26,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 	"heathmoor.example/checkoutdb/internal/pacing"
+	"heathmoor.example/checkoutdb/internal/rawsocket"
 	"heathmoor.example/checkoutdb/internal/replication"
 	"heathmoor.example/checkoutdb/internal/storage"
 	"heathmoor.example/checkoutdb/internal/transport"
@@ -100,6 +101,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.generations = listGenerations(n.config)
 	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
 	n.coreCount = configureProcessors(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
+	rawsocket.GrowDescriptorTable()
 
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
 	actorContext, stopActors := context.WithCancel(context.Background())
