@@ -38,6 +38,8 @@ type driver struct {
 	// dispatches, if set, passes the outgoing messages to a goroutine of their own.
 	dispatches      chan []message.Message
 	busyNanoseconds atomic.Int64
+	// isStopped ends an iteration early, as a crash would. A replica's mailbox can hold many seconds of work.
+	isStopped atomic.Bool
 
 	// The owner uses these fields.
 	batch, outgoing, local []message.Message
@@ -128,6 +130,9 @@ func (d *driver) iterate() {
 	start := time.Now()
 	now := start
 	for i := range d.batch {
+		if d.isStopped.Load() {
+			return
+		}
 		d.actor.Receive(now, d.batch[i])
 		now = start.Add(time.Since(start)) // This reads one clock, where time.Now reads two.
 	}
@@ -156,6 +161,7 @@ func (d *driver) iterate() {
 func (d *driver) run(ctx context.Context) {
 	d.timer = time.AfterFunc(0, d.handleTimer)
 	defer d.timer.Stop()
+	context.AfterFunc(ctx, func() { d.isStopped.Store(true) })
 	if d.dispatches != nil {
 		var dispatcher sync.WaitGroup
 		dispatcher.Go(func() {

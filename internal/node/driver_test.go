@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -28,5 +30,26 @@ func TestInlinePanicEndsProcessAlthoughCallerRecovers(t *testing.T) {
 	output, err := child.CombinedOutput()
 	if exit, isExit := errors.AsType[*exec.ExitError](err); !isExit || exit.ExitCode() != panicExitCode || !strings.Contains(string(output), "invariant violated") {
 		t.Fatalf("the process ended with error %v and output %q, expected exit code %d and the panic value", err, output, panicExitCode)
+	}
+}
+
+// callbackActor calls itself for each message.
+type callbackActor func()
+
+func (a callbackActor) Receive(time.Time, message.Message) { a() }
+func (callbackActor) Flush(time.Time) time.Time            { return time.Time{} }
+
+func TestStoppedDriverDropsRestOfMailbox(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	d, receivedCount := newDriver(nil), 0
+	d.actor = callbackActor(func() {
+		receivedCount++
+		for stop(); !d.isStopped.Load(); {
+			runtime.Gosched()
+		}
+	})
+	d.enqueue(make([]message.Message, 3)...)
+	if d.run(ctx); receivedCount != 1 {
+		t.Fatalf("the actor received %d messages, expected 1", receivedCount)
 	}
 }
