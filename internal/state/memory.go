@@ -138,3 +138,9 @@ func (s *MemoryStore) PutRow(key []byte, _ *RowHint, value []byte) { s.Put(Rows,
 
 // PrefetchRows implements Store.
 func (*MemoryStore) PrefetchRows(_, _ []RowHint) {}
+
+// LoadRows implements Store.
+func (*MemoryStore) LoadRows([][]byte) {}
+
+// MayMissRows implements Store. It is true so that the simulator runs the callers of LoadRows.
+func (*MemoryStore) MayMissRows() bool { return true }

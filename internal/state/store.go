@@ -69,6 +69,10 @@ type Store interface {
 	GetRow(key []byte, hint *RowHint) (value []byte, isFound bool)
 	PutRow(key []byte, hint *RowHint, value []byte)
 	PrefetchRows(read, written []RowHint)
+	// LoadRows announces calls of GetRow further ahead, so that their disk reads can overlap. It changes no result.
+	// MayMissRows is false while every row is in memory, when LoadRows has no effect.
+	LoadRows(keys [][]byte)
+	MayMissRows() bool
 	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
 	Scan(table Table, start []byte, visit func(key, value []byte) bool)
 	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.

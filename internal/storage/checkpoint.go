@@ -73,6 +73,9 @@ func (s *Store) finishSaveIfDone() {
 		return
 	}
 	s.closeCursors() // They predate the ingestion.
+	if s.loader.files.runs != nil {
+		s.loader.files.listFiles()
+	}
 	s.frozen.reset(true)
 	s.checkpoint, s.save = s.save.checkpoint, nil
 }

@@ -51,6 +51,8 @@ type database struct {
 	// smallRuns is keyed by the end of a stream. ingestMutex guards it.
 	smallRuns     map[string]*smallRuns
 	preloadedRows atomic.Pointer[rowCache]
+	// hasRowBacklog is set by LoadRows and cleared by preloadRows.
+	hasRowBacklog atomic.Bool
 }
 
 // openDatabase opens or creates the database at path and reads its checkpoint.

@@ -87,6 +87,7 @@ func (s *Store) openGeneration() error {
 // detachContents returns a function that closes the current database and frees its buffers.
 func (s *Store) detachContents() (closeContents func() error) {
 	s.closeCursors()
+	s.loader.files.close()
 	db, rows, active, frozen := s.database, s.rows, s.active, s.frozen
 	s.rows, s.active, s.frozen = nil, nil, nil
 	return func() error {

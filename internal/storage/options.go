@@ -23,11 +23,15 @@ const (
 	maxOpenTables  = 1000
 	blockSize      = 4 << 10
 	filterPolicy   = bloom.FilterPolicy(10)
+
+	maxRowIndexDivisor = 4
 )
 
 // budget is one store's share of the node's memory, in bytes.
 type budget struct {
 	bufferSize, rowCacheSize, filterSize int
+	// rowIndexSize is the part of rowCacheSize that the filters and indexes of the sstables with Rows may take.
+	rowIndexSize int
 	// lastRoundSize is the size of a snapshot's round that needs no further one.
 	lastRoundSize int64
 }
@@ -37,6 +41,7 @@ func newBudget(groupCount int) budget {
 	return budget{
 		bufferSize:    min(112<<20/groupCount, 48<<20),
 		rowCacheSize:  1024 << 20 / groupCount,
+		rowIndexSize:  1024 << 20 / groupCount / maxRowIndexDivisor,
 		filterSize:    160 << 20 / groupCount,
 		lastRoundSize: 64 << 20,
 	}

@@ -69,6 +69,8 @@ func (s *rowShard) addSlot(hash uint64, offset int) {
 type rowCache struct {
 	shards        [rowShardCount]rowShard
 	size, maxSize int
+	// reservedSize is the part of maxSize that is used elsewhere.
+	reservedSize  int
 	evictionCount int
 	// referenceKey and valueSize are those of the first row. Identifiers tend to share a prefix.
 	referenceKey []byte
@@ -159,34 +161,45 @@ func (c *rowCache) prefetchRecord(records []byte) {
 	cpucache.PrefetchBytes(records[:min(len(records), rowPrefetchSize+c.valueSize)])
 }
 
-// put copies key and value, and locates hint.
-func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
+// checkRow panics for a row that a record cannot hold.
+func (c *rowCache) checkRow(key, value []byte) {
 	if c.referenceKey == nil {
 		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
 	}
 	if len(key) > math.MaxUint8 || len(value) != c.valueSize {
 		panic(fmt.Sprintf("storage: row %q has a value of %d bytes; expected %d, and a key of at most %d", key, len(value), c.valueSize, math.MaxUint8))
 	}
+}
+
+// encodeRecord returns a slice that is valid until its next call.
+func (c *rowCache) encodeRecord(key, value []byte) []byte {
+	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), rowDirtyFlag-1)
+	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
+	return c.newRecord
+}
+
+// put copies key and value, and locates hint.
+func (c *rowCache) put(key []byte, hint *state.RowHint, value []byte) {
+	c.checkRow(key, value)
 	if cached, isFound := c.find(key, hint); isFound {
 		copy(cached, value)
 		return
 	}
 	// key and value can refer to memory that the following steps free.
-	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), rowDirtyFlag-1)
-	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
+	record := c.encodeRecord(key, value)
 	shard := c.getShard(hint.Hash)
-	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
+	for c.size+c.reservedSize > c.maxSize || len(shard.records) >= rowOffsetMask {
 		c.flushDirtyRows()
 		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
 		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
 	}
 	c.size -= shard.getSize()
 	if shard.rowCount++; 6*shard.rowCount > 5*len(shard.slots) {
-		c.growSlots(shard)
+		c.rebuildSlots(shard, max(len(shard.slots)*3/2, 4))
 	}
 	shard.addSlot(hint.Hash, len(shard.records))
 	c.setLocation(hint, len(shard.records))
-	shard.records = append(growSlice(shard.records, len(c.newRecord)), c.newRecord...)
+	shard.records = append(growSlice(shard.records, len(record)), record...)
 	c.size += shard.getSize()
 }
 
@@ -221,9 +234,9 @@ func (c *rowCache) flushDirtyRows() {
 	c.dirtyRows = c.dirtyRows[:0]
 }
 
-func (c *rowCache) growSlots(shard *rowShard) {
+func (c *rowCache) rebuildSlots(shard *rowShard, slotCount int) {
 	freeSlice(shard.slots)
-	shard.slots = allocateTable[uint32](max(len(shard.slots)*3/2, 4))
+	shard.slots = allocateTable[uint32](slotCount)
 	c.visitRows(shard, func(offset int, key, _ []byte) { shard.addSlot(hashKey(key), offset) })
 }
 

@@ -50,61 +50,32 @@ func (s *Store) PrefetchRows(read, written []state.RowHint) {
 
 // GetRow implements state.Store.
 func (s *Store) GetRow(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
-	if value, isFound = s.rows.find(key, hint); isFound || s.rows.hasAllRows() {
+	if value, isFound = s.rows.find(key, hint); isFound || s.rows.hasAllRows() || s.loader.isAbsent(key, s.rows) {
 		return value, isFound
 	}
-	pebbleKey := s.startRead(state.Rows, key)
-	key = pebbleKey[1:]
-	// Until it evicts, the cache holds every buffered row. It writes its dirty rows back before it evicts.
-	if s.rows.evictionCount > 0 {
-		if value, isFound = s.active[state.Rows].getHashed(hint.Hash, key); !isFound {
-			value, isFound = s.frozen[state.Rows].getHashed(hint.Hash, key)
-		}
-	}
-	if !isFound {
-		value, isFound = s.cursors[state.Rows].get(pebbleKey)
+	key = s.startRead(state.Rows, key)[1:]
+	if value, isFound = s.findBufferedRow(key, hint.Hash); !isFound {
+		s.loader.files.listIfNeeded(s.database)
+		value, isFound = s.loader.readers[0].getRow(&s.loader.files, key)
 	}
 	if isFound {
 		// Writing dirty rows back can move the buffer that value refers to.
 		s.value = append(s.value[:0], value...)
 		value = s.value
-		s.rows.put(key, hint, value)
+		s.cacheRow(key, hint, value)
 	}
 	s.adoptPreloadedRows()
 	return value, isFound
 }
 
-// preloadRows fills a cache by one scan, which costs a small fraction of a lookup per row.
-func (d *database) preloadRows(maxSize int) {
-	cache := newRowCache(maxSize)
-	var err error
-	cache.isComplete, err = d.scanRange(getTableBounds(state.Rows), func(key, value []byte) bool {
-		cache.put(key[1:], new(state.NewRowHint(key[1:])), value)
-		return cache.size < maxSize
-	})
-	if err != nil {
-		cache.free()
-		d.logBackgroundError(err)
-		return
+// findBufferedRow looks for a row that is not cached. Until it evicts, the cache holds every buffered row. It writes
+// its dirty rows back before it evicts.
+func (s *Store) findBufferedRow(key []byte, hash uint64) (value []byte, isFound bool) {
+	if s.rows.evictionCount == 0 {
+		return nil, false
 	}
-	d.preloadedRows.Store(cache)
-}
-
-// adoptPreloadedRows switches to the preloaded cache once it is ready. Its rows are at least as new as the opened
-// database, and the current cache holds every row written since then, unless it has evicted.
-func (s *Store) adoptPreloadedRows() {
-	if s.database.preloadedRows.Load() == nil {
-		return
+	if value, isFound = s.active[state.Rows].getHashed(hash, key); isFound {
+		return value, true
 	}
-	preloaded := s.database.preloadedRows.Swap(nil)
-	if s.rows.evictionCount > 0 {
-		preloaded.free()
-		return
-	}
-	s.rows.flushDirtyRows()
-	for i := range s.rows.shards {
-		s.rows.visitRows(&s.rows.shards[i], func(_ int, key, value []byte) { preloaded.put(key, new(state.NewRowHint(key)), value) })
-	}
-	s.rows.free()
-	s.setRowCache(preloaded)
+	return s.frozen[state.Rows].getHashed(hash, key)
 }

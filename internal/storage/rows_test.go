@@ -35,6 +35,9 @@ func TestRowsMatchMap(t *testing.T) {
 			for round := range uint64(40) {
 				for range 1 << (8 + random.IntN(8)) {
 					number := random.IntN(1 + random.IntN(rowCount))
+					if random.IntN(50) == 0 {
+						store.LoadRows(keys[number:min(number+1<<random.IntN(10), rowCount)])
+					}
 					store.PrefetchRows(hints[number:number+1], hints[number:number+1])
 					if random.IntN(2) == 0 {
 						model[number] = binary.BigEndian.AppendUint64(nil, random.Uint64())

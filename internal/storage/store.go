@@ -30,6 +30,7 @@ type Store struct {
 	activeSize, bufferJitter int
 	save                     *pendingSave
 	rows                     *rowCache
+	loader                   rowLoader
 	recentWrites             recentWrites
 	cursors                  [tableCount]cursor
 	// key is the current call's table number and key.
@@ -43,6 +44,9 @@ var _ state.Store = (*Store)(nil)
 func (s *Store) closeCursors() {
 	for i := range s.cursors {
 		s.cursors[i].close()
+	}
+	for i := range s.loader.readers {
+		s.loader.readers[i].cursor.close()
 	}
 }
 

@@ -168,6 +168,9 @@ func (g *keyGenerator) compareRead(t *testing.T, actual, expected state.Store) {
 		key = key[:state.HashSize]
 	}
 	if table == state.Rows {
+		if g.IntN(2) == 0 {
+			actual.LoadRows([][]byte{key, g.generateKey(table), key})
+		}
 		actual.PrefetchRows([]state.RowHint{*g.getHint(actual, key)}, []state.RowHint{*g.getHint(actual, key)})
 	}
 	if !isIndexTable(table) {
