@@ -10,7 +10,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/schema"
 )
 
-const typicalReservationSize = 80
+const (
+	typicalReservationSize = 80
+	// restoredChunkSize is the number of reservations whose rows Restore loads together.
+	restoredChunkSize = 2048
+)
 
 // EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
 func (p *Participant) EncodeMetadata() []byte {
@@ -33,19 +37,40 @@ func (p *Participant) EncodeMetadata() []byte {
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	reader := codec.NewReader(slices.Clone(metadata))
-	var prepare decodedPrepare
 	for reader.HasMore() {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
-		for range reader.ReadCount() {
-			id, encoded := schema.ReadAttemptID(&reader), reader.ReadBytes()
-			if err := prepare.decode(encoded); err != nil {
+		for count := reader.ReadCount(); count > 0; count -= restoredChunkSize {
+			if err := p.restoreReservations(s, &reader, min(count, restoredChunkSize)); err != nil {
 				return err
 			}
-			r := p.openReservation(&prepare)
-			r.detail = reader.ReadBytes()
-			p.reserve(s, id, r)
 		}
 	}
 	return reader.Err()
+}
+
+func readReservation(reader *codec.Reader) (id schema.AttemptID, encoded, detail []byte) {
+	return schema.ReadAttemptID(reader), reader.ReadBytes(), reader.ReadBytes()
+}
+
+// restoreReservations loads the rows of the next count reservations together, and then reserves them.
+func (p *Participant) restoreReservations(s *source, reader *codec.Reader, count int) error {
+	var prepare decodedPrepare
+	lookahead := *reader
+	for range count {
+		if _, encoded, _ := readReservation(&lookahead); prepare.Decode(encoded) == nil {
+			p.queueRows(&prepare.Prepare)
+		}
+	}
+	p.loadQueuedRows()
+	for range count {
+		id, encoded, detail := readReservation(reader)
+		if err := prepare.decode(encoded); err != nil {
+			return err
+		}
+		r := p.openReservation(&prepare)
+		r.detail = detail
+		p.reserve(s, id, r)
+	}
+	return nil
 }

@@ -5,7 +5,7 @@
 // Only a decision from the coordinator's group releases a reservation; nothing here has a timer.
 //
 // A batch passes through streams.go (ordering and replies) and chunk.go (decoding and prefetching), then each item through
-// prepare.go or decision.go. escrow.go has the state in memory, and rows.go loads and stores the rows.
+// prepare.go or decision.go. escrow.go has the state in memory, and rows.go loads and stores the rows; prefetch.go reads them ahead.
 package participant
 
 import (
@@ -19,6 +19,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/replication"
 	"heathmoor.example/checkoutdb/internal/rpc"
 	"heathmoor.example/checkoutdb/internal/state"
+	"heathmoor.example/checkoutdb/internal/stream"
 )
 
 // Participant implements replication.StateMachine.
@@ -35,6 +36,9 @@ type Participant struct {
 	leader    *leadership // nil on a follower
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
 	buffer, votes []byte
+	// rowNames and prefetched are scratch space for the rows to load.
+	rowNames   [][]byte
+	prefetched stream.Prepare
 }
 
 // leadership is the state of one term as leader.

@@ -19,6 +19,12 @@ import (
 // maxDeferredCount bounds the messages that wait for a new leader's first entry; their senders retry.
 const maxDeferredCount = 8192
 
+// maxPrefetchBytes bounds the entries of one PrefetchCommands, during which the applied index does not advance.
+const maxPrefetchBytes = 128 << 10
+
+// firstCheckpointDivisor shortens the interval after a start, so that repeated restarts do not replay a growing log.
+const firstCheckpointDivisor = 10
+
 // StateMachine is the replicated logic of a group. Apply, FinishEntry and Restore must change the store and the
 // metadata in the same way on every replica.
 type StateMachine interface {
@@ -37,6 +43,12 @@ type StateMachine interface {
 	CountInDoubt() (count int, since time.Time)
 }
 
+// Prefetcher is a StateMachine that can read ahead for the commands that it will apply next.
+type Prefetcher interface {
+	// PrefetchCommands must not change the replicated state.
+	PrefetchCommands(commands [][]byte)
+}
+
 // ReplicaOptions configures a Replica.
 type ReplicaOptions struct {
 	Group  *layout.Group
@@ -53,7 +65,10 @@ type ReplicaOptions struct {
 type Replica struct {
 	ReplicaOptions
 	machine StateMachine
-	applied position
+	// prefetcher is machine or nil, and commands is scratch space for it.
+	prefetcher Prefetcher
+	commands   [][]byte
+	applied    position
 	// electedTerm is the term in which raft leads here, or 0. proposer is set once an entry of that term is applied.
 	electedTerm uint64
 	proposer    *Proposer
@@ -73,6 +88,7 @@ type Replica struct {
 // NewReplica restores machine from the store's checkpoint.
 func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) {
 	r := &Replica{ReplicaOptions: options, machine: machine}
+	r.prefetcher, _ = machine.(Prefetcher)
 	return r, r.restoreCheckpoint()
 }
 
@@ -90,9 +106,7 @@ func (r *Replica) restoreCheckpoint() error {
 func (r *Replica) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case EntriesCommitted:
-		for _, entry := range event.Entries {
-			r.applyEntry(now, entry)
-		}
+		r.applyEntries(now, event.Entries)
 	case leadershipChanged:
 		if event.term != r.electedTerm {
 			r.stopLeading(now)
@@ -118,6 +132,32 @@ func (r *Replica) getDurableCheckpoint() checkpointDurable {
 	return checkpointDurable{r.Group.ID, position{checkpoint.Term, checkpoint.Index}}
 }
 
+func (r *Replica) applyEntries(now time.Time, entries []wal.Entry) {
+	prefetchedCount := 0
+	for i, entry := range entries {
+		if r.prefetcher != nil && i == prefetchedCount {
+			prefetchedCount += r.prefetchEntries(entries[i:])
+		}
+		r.applyEntry(now, entry)
+	}
+}
+
+// prefetchEntries announces the commands of the first count entries, at least one.
+func (r *Replica) prefetchEntries(entries []wal.Entry) (count int) {
+	r.commands = r.commands[:0]
+	for size := 0; count < len(entries) && (count == 0 || size+len(entries[count].Data) <= maxPrefetchBytes); count++ {
+		size += len(entries[count].Data)
+		for reader := codec.NewReader(entries[count].Data); reader.HasMore(); {
+			if command := reader.ReadBytes(); len(command) > 0 {
+				r.commands = append(r.commands, command)
+			}
+		}
+	}
+	r.prefetcher.PrefetchCommands(r.commands)
+	clear(r.commands)
+	return count
+}
+
 func (r *Replica) applyEntry(now time.Time, entry wal.Entry) {
 	if entry.Index <= r.applied.index {
 		return // A snapshot included it.
@@ -135,7 +175,11 @@ func (r *Replica) applyEntry(now time.Time, entry wal.Entry) {
 	r.appliedIndex.Store(entry.Index)
 	if r.unsavedBytes == 0 {
 		// Jitter keeps the replicas of a group from writing their checkpoints at the same time.
-		r.checkpointAt = now.Add(r.CheckpointInterval/2 + time.Duration(r.Random.Int64N(int64(r.CheckpointInterval/2))))
+		delay := r.CheckpointInterval/2 + time.Duration(r.Random.Int64N(int64(r.CheckpointInterval/2)))
+		if r.checkpointAt.IsZero() {
+			delay /= firstCheckpointDivisor
+		}
+		r.checkpointAt = now.Add(delay)
 	}
 	if r.unsavedBytes += len(entry.Data) + entryOverheadBytes; r.unsavedBytes >= r.CheckpointLogBytes || r.Store.NeedsCheckpoint() {
 		r.saveCheckpoint()
