@@ -173,7 +173,9 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		d := n.router.getDriver(binding.Port)
 		d.actor, d.isInline = binding.Actor, binding.Port == message.GatewayPort || binding.Port == message.ReplicationPort
 	}
-	n.router.getDriver(message.LogPort).logger = n.Logger.With("actor", "log writer")
+	if d := n.router.drivers[message.LogPort]; d != nil { // A gateway node has none.
+		d.logger = n.Logger.With("actor", "log writer")
+	}
 	for _, replica := range n.engine.Replicas {
 		n.router.getDriver(message.GetGroupPort(replica.Group.ID)).logger = n.Logger.With("actor", "replica", "group", replica.Group.Name)
 	}
