@@ -49,12 +49,8 @@ func (x *Index) Add(table state.Table, hash uint64, id schema.AttemptID) {
 	x.store.Put(table, x.encodeKey(hash, id), nil)
 }
 
-// PrefetchHash announces a call of List, to a store that can use the hint.
-func (x *Index) PrefetchHash(table state.Table, hash uint64) {
-	if store, canPrefetch := x.store.(interface{ PrefetchHash(state.Table, uint64) }); canPrefetch {
-		store.PrefetchHash(table, hash)
-	}
-}
+// PrefetchHash announces a call of List.
+func (x *Index) PrefetchHash(table state.Table, hash uint64) { x.store.PrefetchHash(table, hash) }
 
 // List returns up to limit attempts under a hash, from first upward. The result is valid until the next List or IsRefunded.
 func (x *Index) List(table state.Table, hash uint64, first schema.AttemptID, limit int) []schema.AttemptID {

@@ -139,6 +139,9 @@ func (s *MemoryStore) PutRow(key []byte, _ *RowHint, value []byte) { s.Put(Rows,
 // PrefetchRows implements Store.
 func (*MemoryStore) PrefetchRows(_, _ []RowHint) {}
 
+// PrefetchHash implements Store.
+func (*MemoryStore) PrefetchHash(Table, uint64) {}
+
 // LoadRows implements Store.
 func (*MemoryStore) LoadRows([][]byte) {}
 

@@ -69,6 +69,8 @@ type Store interface {
 	GetRow(key []byte, hint *RowHint) (value []byte, isFound bool)
 	PutRow(key []byte, hint *RowHint, value []byte)
 	PrefetchRows(read, written []RowHint)
+	// PrefetchHash announces a lookup of a hash in an index table.
+	PrefetchHash(table Table, hash uint64)
 	// LoadRows announces calls of GetRow further ahead, so that their disk reads can overlap. It changes no result.
 	// MayMissRows is false while every row is in memory, when LoadRows has no effect.
 	LoadRows(keys [][]byte)
