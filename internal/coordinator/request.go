@@ -17,6 +17,10 @@ import (
 // maxLoad bounds a leader's waiting requests, and with them its memory and its queueing delay.
 const maxLoad = 100_000
 
+// maxComparedWaiterCount keeps a key with very many duplicates from costing quadratic time. A resent request beyond it
+// is answered twice, and its gateway ignores the second answer.
+const maxComparedWaiterCount = 64
+
 // requestChunkSize is the number of requests whose cache misses overlap.
 const requestChunkSize = 32
 
@@ -138,7 +142,7 @@ func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.R
 
 func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 	t.deadline = now.Add(transactionTimeout)
-	if slices.ContainsFunc(t.waiters, func(other waiter) bool { return other.caller == w.caller }) {
+	if slices.ContainsFunc(t.waiters[:min(len(t.waiters), maxComparedWaiterCount)], func(other waiter) bool { return other.caller == w.caller }) {
 		return
 	}
 	t.waiters = append(t.waiters, w)
