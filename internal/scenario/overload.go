@@ -113,6 +113,7 @@ func runOverload(r *runner) (err error) {
 	r.requireFigure("normal p99 after", recovery.Seconds(), "s", "<=", maxRecovery.Seconds())
 	r.requireFigure("elections", float64(r.sumTerms()-initialTerms), "", "<=", 0)
 	r.requireFigure("peak memory of a node", float64(residentBytes>>20), "MiB", "<=", maxResidentMebibytes)
+	r.requireFigure("probes answered with 429", refusals.count, "", ">=", 1)
 	r.requireFigure("median latency of a 429", refusals.p50, "ms", "<=", maxP99)
 	r.requireFigure("checkouts over the generator's limit", float64(result.NotSent), "", "<=", 0)
 	r.addFigure("capacity", capacity, "/s")
