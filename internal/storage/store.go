@@ -123,7 +123,7 @@ func (s *Store) ScanHash(table state.Table, start []byte, visit func(key []byte)
 	}, stored, func(key, _ []byte) bool { return visit(key) })
 }
 
-// PrefetchHash announces a call of ScanHash. The index package looks for this method.
+// PrefetchHash implements state.Store.
 func (s *Store) PrefetchHash(table state.Table, hash uint64) {
 	s.active[table].hashed.prefetchSlot(mixIndexHash(hash))
 	s.frozen[table].hashed.prefetchSlot(mixIndexHash(hash))
