@@ -266,7 +266,7 @@ func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 	for seed := range uint64(5) {
 		f := newFailover(seed, placement)
 		result := f.runProtected(func() {
-			f.config.syncDelay = time.Millisecond
+			f.syncDelay = time.Millisecond
 			f.createRows()
 			group := f.layout.ListGroups(layout.Inventory)[0]
 			preferred := f.nodes[group.Members[0]]
