@@ -134,7 +134,7 @@ cost of timeouts, so the workload stayed as it was. The rehearsals at 595 nodes,
 ## Still open
 
 - At 30 and 100 nodes, single order groups stall for 200 to 600 ms above about 30,000 checkouts/s each, without an election and on machines without steal.
-  That, not the CPU, sets the held rate. The cause is unknown; checkpoints and first touches of memory are the suspects.
+  That sets the held rate. See "Stalls of order groups" below.
 - An order group whose leader has just moved can lag for 1 to 4 s, mostly on a machine that has returned.
 - A batch is answered with its slowest checkout, so one slow inventory group delays all of them.
 - A batch endpoint for reads would remove about a quarter of all packets.
@@ -143,3 +143,64 @@ cost of timeouts, so the workload stayed as it was. The rehearsals at 595 nodes,
 
 In the 1,000-node run, the warm-up lost 11 of 32 generators, which checked for rows that others were still loading, and the first measurement
 missed its start time and sent nothing. The warm-up's orders are part of the audit.
+
+# Stalls of order groups
+
+100 nodes on 15 machines of 6 cores, and six generators that were not selected. Commits 577d151 and 571ca36, both without profile-guided
+optimization, alternated on the same machines, each time from empty disks: a warm-up of 20 s at 260,000/s, then runs of 10 s. Between
+the two commits, transfers wait for a successor that has caught up, the DelayPacer's maximum rises from 20 to 40 ms, and `overloadHorizon` from 150 to 200 ms.
+
+| Start, in order | Commit | p99 in ms: warm-up | 280,000/s | 310,000/s | 340,000/s |
+|---|---|---|---|---|---|
+| 1 | 577d151 | 53 | 57 | | 63 |
+| 2 | 571ca36 | 61 | 56 | | 162 |
+| 3 | 577d151 | 52 | 56 | | 176 |
+| 4 | 571ca36 | 54 | 55 | | 426 |
+| 5 | 571ca36 | 56 | | 73 | 71 |
+| 6 | 577d151 | 60 | | 85 | 836 |
+| 7 | 571ca36 | 475 | 76, run last | 105; 168 | 483 |
+
+No request failed. The commits cannot be told apart: equal at 280,000/s, and at 340,000/s each held once and varied more than they differ.
+So the held rate's rise from 260,000/s is not shown to come from the code. Only start 7 was audited: clean, with exactly the 33.3 million acknowledged orders.
+
+The DelayPacer's maximum plays no part in steady state: sampled every 100 ms on all nodes in eight runs at 260,000 to 380,000/s, its interval
+was at most 10.2 ms. It was not sampled during the zone loss, and the horizon was not measured by itself.
+
+## Cause
+
+In all three runs of 571ca36 that missed at 340,000/s, an order replica logged `an actor stalled` (100 to 170 ms, often several in a row) in the slow
+seconds, and its group had no election in that run. No node logged a paused process or a silent leader outside the zone loss.
+
+A temporary build read the thread's `schedstat` and `getrusage` around each iteration, and logged checkpoints. It locks the goroutine to its thread, which may add
+wake-ups. In three runs at 380,000/s (p99 74, 126 and 328 ms), 53 iterations of order replicas took over 30 ms, 2,568 ms in all:
+
+| | In these iterations | At all times |
+|---|---|---|
+| Waiting in the kernel's run queue | 1,614 ms | |
+| Running | 850 ms, of which 351 ms in the kernel, with 11,014 page faults | |
+| A checkpoint is being saved on the machine (median 290 ms each) | 60% | 23% |
+| Two or more are | 15% | 2% |
+| The machine's idle cores, median over 250 ms | 1.1 | 2.0 |
+| The machine's page faults per second, median | 13,000 | 6,000 |
+| Within 1.5 s of the replica's own election | 1 of 53 | |
+
+So the machine is briefly short of CPU, mostly during a checkpoint of one of its six or seven nodes. In the longer stalls, page faults rose to 25,000
+to 50,000/s and the leader often ran a collection of 25 to 120 ms, presumably because the backlog grows its heap, which prolongs the shortage. The link to
+checkpoints is a correlation: no run was made without them. The slow machines' leaders collect on the fast ones, which were up to 4.6 of 6 cores busy.
+
+Wrong guesses: handovers, which preceded a few stalls (one of three in another run at 380,000/s) but not most; page faults alone, which are at most a seventh of the time;
+and the log's syncs, which took up to 70 ms in those three runs, and rarely.
+
+Not tried: checkpoints on a thread of lower priority, and one checkpoint at a time per machine. The first is not obviously safe, because such a thread
+holds `ingestMutex` and the sorter and delays the collector's pauses, and `SaveCheckpoint` waits for the previous save.
+
+## Zone loss at 280,000/s
+
+One run of 571ca36, with a zone of 40 nodes cut off for 15 s. No request failed, but the longest wait was 11.3 s, against 5.0 s at 260,000/s (cdc8392) and
+5.8 s at 280,000/s (41cfc99) on other machines. A read took 18.6 s of its 20 s timeout. 577d151 was not run, so a regression is neither shown nor excluded.
+
+All 13 groups that the zone led had new leaders within 0.3 s. But one machine won three order groups and two payment groups, and another three order groups.
+Their pressure was 91 to 98%, and iterations took up to 1.1 s. Handovers moved five of those six order groups 3 to 11 s after the loss, and four of the new leaders
+stalled too. 10 to 13 s after the return, six order groups moved to two machines of the returned zone, and checkouts waited up to 2.9 s.
+
+Elections ignore pressure, and a pressure report does not include the groups that a machine is about to receive. Counting both is the next thing to try.
