@@ -148,3 +148,38 @@ leader, which was still a candidate and refused it. The first hint then named th
 100 ms probe. For coordinators it now counts: the p99 of those runs fell from 141 to 64 ms, and in the standard test from 122 to 82 ms.
 
 Counting it for gateways too was wrong. The extra copy was lost in the same fault and doubled the next delay, which gave waits of 575 to 1,220 ms in 1% of runs.
+
+## Transfers to a member that lags
+
+A black-box run once had a p99 of 151 ms two seconds after a zone's return, and kept no logs. Seven more runs with a trace of every
+slow request did not repeat it, but showed a 265 ms outage of all checkouts at the moment when a paused leader resumed.
+
+Wrong guesses: a blocked delay queue (the leader's other traffic flowed), a TCP retransmission timeout (no packet was dropped), and an
+abdication. The resumed node had stepped down and ticked in one iteration. One counter served as its time as leader and as its time as a
+healthy follower, and was reset only after the tick, so it asked for its groups back at once. Raft accepts no proposal from the start of a
+transfer until the successor has the whole log, which took 210 ms. A heartbeat's commit index is capped at what the follower has, so the
+follower's own check had seen no lag.
+
+| Option | Result |
+|---|---|
+| Reset the counter earlier | Fixes this race only. Any follower that lags when it asks has the same effect. |
+| Abort a transfer after two ticks | Not built. After `MsgTimeoutNow`, new entries make the successor depose the leader and then lose. |
+| **The leader starts a transfer only at a tick at which the successor has stored the previous tick's commits; a follower asks only when it has applied them** | Chosen. With a member that lags by 140 ms, the simulator's longest wait fell from 252 ms to under 100 ms. |
+
+Rejoining then took 27 to 82 ms in all 28 cases of one `scenario all`. The 151 ms stall stopped all traffic, as such a transfer does, but so
+would a stall of the one shared disk; a 24 ms one was seen, and cost 65 ms. Nodes now log stalls of 100 ms, silent leaders and abdications, so that
+the logs tell these apart.
+
+## The descriptor table
+
+Linux doubles a threaded process's descriptor table after an RCU grace period, 15 to 60 ms here, during which no thread gets a new descriptor.
+A node paid that at 256, 512, 1,024 and more connections, which is when clients reconnect: at a failover or a step in load. It now grows the table
+at its start. A load generator has the same stall, and the gain was not separated from it: a step to 150,000/s had a p99 of 64 ms before (one run),
+and 36, 58 and 73 ms after. With the generator's table grown too, it was 33, 36 and 44 ms.
+
+## Rejoining at 100,000/s on one machine
+
+A zone's return caused waits of 1.3 to 7.3 s in each of nine runs, before and after the changes above. The restarted nodes replay their logs into
+fresh memory. In a profile of one return, 42% of the whole machine's time was page faults, nearly all in the first touch of memory that the host
+had to supply, and the healthy leaders' ticks were up to 390 ms late. The client's retry budget then drains the shed checkouts at a quarter of the
+offered rate, which turns an outage of 2 s into a wait of 7 s.

@@ -64,3 +64,29 @@ requests to all ten nodes, and grow tenfold too; when they end, throughput doubl
 A batching client moves a group's traffic to any member, whose gateway has no history of it, and up to 54,000 checkouts got a 429. Telling only
 the new leader's gateway was not enough, nor was telling followers of a reset connection: most learn of the failure from a pre-vote. Every member's
 gateway now hears the group's rate twice a second, and at each change of leader.
+
+## Longer batches
+
+The share of fixed costs suggested longer intervals, with a horizon that covers them. Three scenarios ran at once on eight vCPUs each, at a
+fixed capacity of 30,000/s. Cells are the committed percentages of single runs.
+
+| Longest interval | Horizon | Committed | With the limit at least that of the last 1.2 s |
+|---|---|---|---|
+| 20 ms | 110 ms | 45, 51, 55 | |
+| 20 ms | 150 ms | 53, 57, 63, 68, 68, 78, 86 | 62, 71, 74 |
+| 35 ms | 150 ms | 64, 79, 79 | |
+| 35 ms | 200 ms | | 75, 78, 80, 82, 91, 95, 115 |
+| 50 ms | 200 ms | 76, 89, 100, 100 | 83, 83, 92, 94 |
+| 35 ms; 50 ms | 250 ms | | 62, 78, 81, 108; 71, 84, 86, 89 |
+
+**40 ms and 200 ms were adopted**, without the second history. At 50 ms, latency took up to 7 s to return to normal, so the interval now falls
+quickly after ten punctual ticks.
+
+The gain did not carry over to the whole scenario, whose ramp sets the load. Alone on the machine it committed 40, 46, 54, 71, 74 and 80% of
+28,000 to 45,000/s: the higher the ramp's best step, the lower the share, because the committed rate stayed at 17,000 to 26,000/s. The earlier
+values gave 49 and 97% on the same day. Fixed capacities of 38,000/s (with 300,000 accounts) and 44,000/s gave 83, 83 and 35%.
+In a profile, HTTP was 18% of the two cores, idle time 10%, checkpoints 9% and the Go scheduler 12%.
+Applying cost twice as much per checkout as after the overload. The generator, which shares the processor's cache, is the suspect; that was not tested.
+
+With three or four scenarios at once, 10 of 58 runs had elections, with old and new values. In the one whose logs were read, the generators were
+saturated too, ticks were up to 650 ms late, and nothing committed for 7 s. No run alone on the machine had an election.

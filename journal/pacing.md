@@ -14,3 +14,8 @@ An idle group or stream sends at once, so a single request never waits for an in
 
 Pacing by the size of the last batch was rejected on paper: a longer interval makes a larger batch, which feeds back.
 Go's timers round up to about 1.1 ms in an idle process, so intervals under 1 ms are not worth setting.
+
+## Shorter intervals
+
+With ten vCPUs idle at 150,000/s, entries every 3 ms, batches every 2 ms and polls every 2.5 ms (instead of 5, 3 and 4) lowered p50 by 3 to 5 ms for
+1.2 more cores. In three alternating runs of a step to 150,000/s, p99 was 57 to 64 ms against 43 to 58 ms, and with 2, 1.5 and 1.5 ms it was 55 to 75 ms. Not adopted.
