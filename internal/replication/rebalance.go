@@ -15,7 +15,7 @@ const (
 	maxRebalanceLagEntries   = 64
 	// stableLeaderTicks is the length of a leadership that resets the backoff of rebalanceTicks.
 	stableLeaderTicks = 80
-	// successorTimeoutTicks is how long a scheduled transfer waits for that moment.
+	// successorTimeoutTicks is how long a scheduled transfer waits for the successor to catch up.
 	successorTimeoutTicks = 20
 )
 
