@@ -4,12 +4,14 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// When a zone of a scaled-out cluster returns, every leader has two followers to catch up at once, which would fill
-// the hosts' networks (journal/scaling.md). Raft sends as fast as acknowledgements arrive, so a leader delays those of
+// When a zone returns, every leader has two followers to catch up at once, which would fill the hosts' networks and
+// delay its heartbeats (journal/scaling.md). Raft sends as fast as acknowledgements arrive, so a leader delays those of
 // a follower that is far behind. That is safe because the network may delay them too.
 const (
 	// minPacedLagBytes is how far behind the commit index a follower must be.
 	minPacedLagBytes = 4 << 20
+	// maxAcknowledgedBytes exceeds what one acknowledgement of a continuing catch-up can cover.
+	maxAcknowledgedBytes = 4 * maxInflightBytes
 	// Each tick allows catchUpBytesPerTick plus five quarters of what was committed since the last one.
 	catchUpBytesPerTick = 64 << 10
 	// minStalledTicks without a commit end the pacing. An overloaded leader has shorter pauses, which a burst would lengthen.
@@ -25,14 +27,14 @@ type catchUp struct {
 
 // delayAcknowledgement reports whether tickCatchUp will step m instead of the caller.
 func (g *raftGroup) delayAcknowledgement(m *pb.Message) bool {
-	if !g.host.IsScaledOut || m.GetType() != pb.MsgAppResp || m.GetReject() {
+	if m.GetType() != pb.MsgAppResp || m.GetReject() {
 		return false
 	}
 	c := &g.peers[m.GetFrom()-1].catchUp
 	if m.GetIndex() >= g.deliveredIndex || g.log.countBytes(m.GetIndex(), g.deliveredIndex) < minPacedLagBytes {
 		return false
 	}
-	if len(c.delayed) == 0 && (c.releasedIndex > m.GetIndex() || g.log.countBytes(c.releasedIndex, m.GetIndex()) > maxInflightBytes) {
+	if len(c.delayed) == 0 && (c.releasedIndex > m.GetIndex() || g.log.countBytes(c.releasedIndex, m.GetIndex()) > maxAcknowledgedBytes) {
 		c.releasedIndex = m.GetIndex() // This is the start of another catch-up.
 	}
 	c.delayed = append(c.delayed, m)

@@ -16,8 +16,9 @@ import (
 
 const (
 	maxAppendBytes = 512 << 10
-	// maxInflightBytes bounds what a heartbeat can queue behind, and what a follower with a stalled disk buffers.
-	maxInflightBytes = 8 << 20
+	// maxInflightBytes bounds what a heartbeat can queue behind, what the Host encodes at once for a follower that
+	// returns, and what a follower with a stalled disk buffers.
+	maxInflightBytes = 2 << 20
 	maxInflightCount = 512
 	// maxUnappliedBytes is the backlog at which a follower stops accepting entries.
 	maxUnappliedBytes = 128 << 20
@@ -139,16 +140,12 @@ func (g *raftGroup) writeRecord(record wal.Record) {
 func (g *raftGroup) scheduleRaftStart() { g.host.runAfterSync(g, nil) }
 
 func (g *raftGroup) startRaft() {
-	inflightBytes := uint64(maxInflightBytes)
-	if g.host.IsScaledOut {
-		inflightBytes /= 4 // Nodes share hosts, whose network queues delay the heartbeats of all of them.
-	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: getRaftID(g.self), Storage: &g.log, Applied: g.deliveredIndex, Logger: raftLogger{g.logger},
 		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
-		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: inflightBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("group %s: invalid raft configuration: %v", g.Name, err))
@@ -358,8 +355,8 @@ func (g *raftGroup) tick() {
 	}
 	g.postCommitted()
 	g.tickRecovery()
+	g.tickCatchUp()
 	if g.host.IsScaledOut {
-		g.tickCatchUp()
 		g.tickHandover()
 	}
 	if g.node != nil {
