@@ -19,7 +19,7 @@ const (
 	// overloadBaseCount and overloadHorizon apply.
 	overloadMemory    = time.Second
 	overloadBaseCount = 16
-	overloadHorizon   = 200 * time.Millisecond
+	overloadHorizon   = 150 * time.Millisecond
 	// groupShare is the part of a group's own throughput for which each member has room without any history.
 	groupShare = 1.0 / 3
 	// stallTimeout is the time without a completion from which a group counts as failing over.

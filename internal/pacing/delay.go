@@ -10,27 +10,20 @@ const (
 	lateDelay = 1500 * time.Microsecond
 	// The interval settles where one timer in five is late.
 	intervalIncrease, intervalDecrease = 600 * time.Microsecond, 150 * time.Microsecond
-	maxInterval                        = 40 * time.Millisecond
-	// After recoveryCount punctual timers in a row, each further one also removes 1/recoveryDivisor of the interval.
-	recoveryCount, recoveryDivisor = 10, 16
+	maxInterval                        = 20 * time.Millisecond
 )
 
 // DelayPacer lengthens an interval while a periodic timer fires late. The node then waits for CPU, even at a low rate
 // of requests, and fewer batches lower the latency (journal/overload.md).
-type DelayPacer struct {
-	interval      atomic.Int64
-	punctualCount int
-}
+type DelayPacer struct{ interval atomic.Int64 }
 
 // Observe takes the delay of one expiry. One goroutine calls it.
 func (p *DelayPacer) Observe(delay time.Duration) {
-	interval, change := time.Duration(p.interval.Load()), -intervalDecrease
-	if p.punctualCount++; delay > lateDelay {
-		p.punctualCount, change = 0, intervalIncrease
-	} else if p.punctualCount > recoveryCount {
-		change -= interval / recoveryDivisor
+	change := -intervalDecrease
+	if delay > lateDelay {
+		change = intervalIncrease
 	}
-	p.interval.Store(int64(min(max(interval+change, 0), maxInterval)))
+	p.interval.Store(int64(min(max(time.Duration(p.interval.Load())+change, 0), maxInterval)))
 }
 
 // GetInterval returns the least time to leave between two batches. Any goroutine may call it.

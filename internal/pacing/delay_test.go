@@ -16,8 +16,7 @@ func TestIntervalFollowsLateTimers(t *testing.T) {
 		{1, lateDelay + 1, intervalIncrease},
 		{4, 0, 0}, // Four punctual timers cancel a late one.
 		{1000, time.Second, maxInterval - 2*intervalIncrease},
-		{recoveryCount, 0, maxInterval - 2*intervalIncrease - recoveryCount*intervalDecrease},
-		{40, 0, 0}, // One second of ticks ends the longest interval.
+		{int(maxInterval / intervalDecrease), 0, 0},
 	} {
 		for range step.count {
 			pacer.Observe(step.delay)
