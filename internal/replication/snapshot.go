@@ -62,7 +62,8 @@ func (g *raftGroup) finishSnapshot(event SnapshotSent) {
 
 // adoptSnapshot tells raft about a snapshot that the Replica has made durable. A snapshot is committed state, so
 // installing it is safe even if raft then ignores the message; the Replica skips the entries that it covers.
-// A repeated snapshot counts too, because raft ignores the first copy if its sender was deposed.
+// A repeated snapshot counts too, because raft ignores the first copy if its sender was deposed. So does one that is older
+// than the checkpoint: after such an ignored copy, it is all that a leader that cannot commit has to offer.
 func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
 	isDurable := event.position == event.snapshot
 	if isDurable {
@@ -75,7 +76,7 @@ func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
 		}
 	// Raft acknowledges a snapshot below its commit index without comparing the terms.
 	case g.detectDivergence(&pb.Message{Term: &event.leaderTerm, LogTerm: &event.snapshot.term, Index: &event.snapshot.index}):
-	case isDurable:
+	case isDurable || event.position.index > event.snapshot.index:
 		g.step(&pb.Message{
 			Type: pb.MsgSnap.Enum(), From: new(getRaftID(g.FindMember(event.from))), To: new(getRaftID(g.self)),
 			Term: &event.leaderTerm, Snapshot: newSnapshot(event.snapshot),

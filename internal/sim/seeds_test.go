@@ -117,3 +117,6 @@ func TestSeedReplaysIdenticalTrace(t *testing.T) {
 		t.Errorf("%d seeds gave %d distinct trace hashes", count, len(hashes))
 	}
 }
+
+// A follower holds a deposed leader's snapshot, which is newer than any that the next leader can send.
+func TestOlderSnapshotRestoresProgress(t *testing.T) { runSeeds(t, 8084945, 1) }
