@@ -187,6 +187,7 @@ offered rate, which turns an outage of 2 s into a wait of 7 s.
 **Blaming the shared machine was wrong.** On separate machines at 15,000/s, one of nine returns made requests wait 1.8 s, and the leader logged a
 pause of 208 ms on a machine of its own. A leader answered each returning follower with up to 8 MiB of appends per group, which
 its Host encoded into fresh memory between two heartbeats. Scaled-out clusters already had a window of 2 MiB and [paced catch-up](scaling.md).
-With both in every cluster, the longest wait on rejoining at 100,000/s was 42 to 91 ms in all twelve cases of two runs, and no attempt failed.
+With both in every cluster, the longest wait on rejoining at 100,000/s was 42 to 91 ms in all twelve cases of two runs, and no attempt failed. Nine returns on separate
+machines waited at most 0.25 s. On a machine whose page faults are cheap, three alternating pairs showed no wait over 110 ms in either version.
 The two changes were not measured apart. The cost is that a member lags for longer: beyond 4 MiB of lag, it gains 2.5 MiB/s plus a quarter of the
 group's rate, unless the group stops committing.

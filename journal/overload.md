@@ -79,7 +79,7 @@ fixed capacity of 30,000/s. Cells are the committed percentages of single runs.
 | 50 ms | 200 ms | 76, 89, 100, 100 | 83, 83, 92, 94 |
 | 35 ms; 50 ms | 250 ms | | 62, 78, 81, 108; 71, 84, 86, 89 |
 
-**40 ms and 200 ms were adopted**, without the second history. At 50 ms, latency took up to 7 s to return to normal, so the interval now falls
+40 ms and 200 ms were committed (571ca36), without the second history. At 50 ms, latency took up to 7 s to return to normal, so that interval fell
 quickly after ten punctual ticks.
 
 The gain did not carry over to the whole scenario, whose ramp sets the load. Alone on the machine it committed 40, 46, 54, 71, 74 and 80% of
@@ -90,3 +90,7 @@ Applying cost twice as much per checkout as after the overload. The generator, w
 
 With three or four scenarios at once, 10 of 58 runs had elections, with old and new values. In the one whose logs were read, the generators were
 saturated too, ticks were up to 650 ms late, and nothing committed for 7 s. No run alone on the machine had an election.
+
+**The change was reverted.** Four alternating pairs of the whole scenario on another machine gave 60, 65, 283 and 176% with it, and 95, 77, 65 and 473%
+without. The three values above 170% come from a ramp that a busy host slowed down, which is a weakness of the scenario. The experiments at a fixed
+capacity had measured a machine that three scenarios oversubscribed.

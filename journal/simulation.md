@@ -51,3 +51,10 @@ reservation that stays in doubt.
 Two seeds waited for `trust-disk` with three empty disks, of which one or two had never joined because faults interrupted
 the founding. No peer can tell such a disk from an emptied one, so waiting is correct. The simulator now counts a replica as
 damaged until its first verification. This is the only failure that changed the simulator and not the system.
+
+## One seed in 262,000
+
+Seed 8084945 made no progress. A follower had installed snapshot 18 from a deposed leader, so Raft ignored the message and kept its old log. The next
+leader's checkpoint was 12. The follower discarded each copy of it without telling Raft, and with two members down the leader could not commit, so its
+checkpoint never advanced. The follower now acknowledges a snapshot that its checkpoint covers. Acknowledging its own checkpoint instead was rejected:
+that would claim an index that the sender has not offered.
