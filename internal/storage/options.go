@@ -38,10 +38,11 @@ type budget struct {
 
 func newBudget(groupCount int) budget {
 	groupCount = max(groupCount, 1)
+	rowCacheSize := 1024 << 20 / groupCount
 	return budget{
 		bufferSize:    min(112<<20/groupCount, 48<<20),
-		rowCacheSize:  1024 << 20 / groupCount,
-		rowIndexSize:  1024 << 20 / groupCount / maxRowIndexDivisor,
+		rowCacheSize:  rowCacheSize,
+		rowIndexSize:  rowCacheSize / maxRowIndexDivisor,
 		filterSize:    160 << 20 / groupCount,
 		lastRoundSize: 64 << 20,
 	}
