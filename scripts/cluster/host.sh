@@ -31,6 +31,14 @@ find_process() {
   pid=$(cat "$run_directory/$1.pid" 2>/dev/null) && grep -qszxF -- "$data_directory/$1" "/proc/$pid/cmdline" && echo "$pid"
 }
 
+# Succeeds once a process has released its ports and locks. It loses its command line before that, and its first thread
+# can be a zombie while another still holds the files.
+has_exited() {
+  local status
+  status=$(cat "/proc/$1/status" 2>/dev/null) || return 0
+  [[ $status == *$'State:\tZ'*$'\nThreads:\t1\n'* ]]
+}
+
 start_nodes() {
   for name in "${names[@]}"; do
     find_process "$name" >/dev/null && continue
@@ -46,11 +54,11 @@ signal_nodes() {
     if ((RANDOM % 100 < percent)) && pid=$(find_process "$name"); then
       kill "-$signal" "$pid"
       echo "sent SIG$signal to $name"
-      signalled+=("$name")
+      signalled+=("$pid")
     fi
   done
-  for name in "${signalled[@]}"; do
-    while find_process "$name" >/dev/null; do sleep 0.05; done
+  for pid in "${signalled[@]}"; do
+    until has_exited "$pid"; do sleep 0.05; done
   done
 }
 
