@@ -89,3 +89,16 @@ history and a largest node of 1,875 MiB after loading. With 30 million short IDs
 
 **What remains.** In that last run the longest wait was still 13 s, because the preload took about 27 s beside the load. It is useless until complete,
 and over half of its time is Pebble's merging iterator. Disks with a low limit of operations per second were not measured, and neither were more rows than the budget for filters and indexes covers.
+
+### Check against Pebble's source
+
+`sstreader` and `rowfiles.go` were compared with Pebble v2.1.7, and agree with its `Get` on sound files, virtual sstables included.
+
+Both readers trusted the footer's version, which has no checksum before `Pebblev6`. Flipping each of the footer's 424 bits showed two failures: 2 to 3 drops
+the first byte of each value without an error, and 4 to 5 makes `sstable.NewReader` panic at every start, before the store is marked as corrupt.
+
+| Option | Verdict |
+|---|---|
+| A check in `sstreader` | Not enough: the fallback to Pebble, compactions and snapshots read the same footer. |
+| `Pebblev6` | Not built: it changes the disk format, and its blocks are columnar. |
+| **The file system accepts only versions 2 and 4** | Chosen. It costs one `fstat` and one read per open. A 2 that becomes exactly 4, or the reverse, is not detected. |

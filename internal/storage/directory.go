@@ -116,7 +116,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	d := &Directory{
-		options: options, fileSystem: fileSystem, lock: lock, budget: newBudget(options.GroupCount),
+		options: options, fileSystem: footerCheckingFileSystem{fileSystem}, lock: lock, budget: newBudget(options.GroupCount),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
 		compactionSlots: make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4),
 	}

@@ -3,13 +3,16 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -21,6 +24,7 @@ import (
 type rowFixture struct {
 	*Store
 	t      *testing.T
+	disk   *vfs.MemFS
 	random *rand.Rand
 	keys   [][]byte
 	model  map[string][]byte
@@ -29,11 +33,11 @@ type rowFixture struct {
 }
 
 func newRowFixture(t *testing.T) *rowFixture {
-	f := &rowFixture{t: t, random: rand.New(rand.NewPCG(1, 2)), model: map[string][]byte{}}
+	f := &rowFixture{t: t, disk: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), model: map[string][]byte{}}
 	for number := range 5000 {
 		f.keys = append(f.keys, formatRowKey(number))
 	}
-	f.Store = openTestStore(t, injectErrors(vfs.NewMem(), func(operation errorfs.Op) error {
+	f.Store = openTestStore(t, injectErrors(f.disk, func(operation errorfs.Op) error {
 		if onRead := f.onRead.Load(); onRead != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, tableSuffix) {
 			(*onRead)()
 		}
@@ -184,5 +188,44 @@ func TestPreloadFillsCacheUpToItsSize(t *testing.T) {
 			}
 			f.requireAllRows()
 		})
+	}
+}
+
+// Late keys of Charges make compactions write sstables with both Charges and Rows, which a consolidation then excises.
+func TestRowFilesMatchPebbleWithVirtualTablesAndCompactions(t *testing.T) {
+	f := newRowFixture(t)
+	f.keys = f.keys[:500]
+	var buffers sstreader.Buffers
+	virtualCount, readCount := 0, 0
+	for round := range 4 * maxSmallRunCount {
+		f.Put(state.Charges, []byte{0, 0, byte(round / 2)}, nil)
+		f.Put(state.Charges, []byte{0, 0, byte(round + 1)}, nil)
+		if f.saveRandomRows(1); round == maxSmallRunCount-3 {
+			f.compactAll() // The later compactions run concurrently with the reads.
+		}
+		bounds := getTableBounds(state.Rows)
+		levels, err := f.database.pebble.SSTables(pebble.WithKeyRangeFilter(bounds.Start, bounds.End))
+		requireNoError(t, err)
+		if slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return table.Virtual }) {
+			virtualCount++
+		}
+		for _, key := range f.keys {
+			pebbleKey := append([]byte{byte(state.Rows)}, key...)
+			f.loader.files.listIfNeeded(f.database)
+			value, isFound, err := f.loader.files.getRow(pebbleKey, &buffers)
+			if errors.Is(err, fs.ErrNotExist) {
+				continue // A compaction has removed the file.
+			}
+			requireNoError(t, err)
+			readCount++
+			f.requireRow(key, value, isFound)
+			value, closer, err := f.database.pebble.Get(pebbleKey)
+			if f.requireRow(key, value, err == nil); err == nil {
+				requireNoError(t, closer.Close())
+			}
+		}
+	}
+	if virtualCount == 0 || readCount == 0 {
+		t.Fatalf("%d rounds had a virtual sstable with Rows and %d reads succeeded, expected at least 1 of each", virtualCount, readCount)
 	}
 }
