@@ -71,6 +71,17 @@ var comparer = func() *pebble.Comparer {
 		}
 		return len(key)
 	}
+	c.ImmediateSuccessor = func(destination, prefix []byte) []byte {
+		successor := append(append(destination, prefix...), 0)
+		if size := len(prefix); c.Split(successor[len(destination):]) == size { // A longer key has the same prefix.
+			for prefix[size-1] == 0xff {
+				size--
+			}
+			successor = successor[:len(destination)+size]
+			successor[len(successor)-1]++
+		}
+		return successor
+	}
 	return &c
 }()
 
