@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"heathmoor.example/checkoutdb/internal/engine"
 	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
@@ -28,6 +30,7 @@ func (n *node) openDisk(options *engine.Options) (err error) {
 	n.directory, err = storage.OpenDirectory(storage.Options{
 		Directory: n.DataDirectory, Identity: storage.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
 		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, OnCorruption: n.restartProcess,
+		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
 	})
 	if err != nil {
 		return err

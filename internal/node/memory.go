@@ -36,6 +36,11 @@ func getResidentLimit(getContainerLimit memlimit.Provider) int64 {
 	return int64(min(containerBytes/100*containerPercent, maxResidentLimit))
 }
 
+// getMemoryPercent returns the share of their default budgets that the stores get, from 1 to 100.
+func getMemoryPercent(getContainerLimit memlimit.Provider) int {
+	return int(max(100*getResidentLimit(getContainerLimit)/maxResidentLimit, 1))
+}
+
 // limitMemory gives the Go heap what the stores leave of the resident limit, until ctx ends, unless GOMEMLIMIT is set.
 func limitMemory(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") != "" {

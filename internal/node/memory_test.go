@@ -39,18 +39,23 @@ func TestHeapLimitIsSetOnlyWithoutGOMEMLIMIT(t *testing.T) {
 	}
 }
 
-func TestContainerLimitOnlyLowersResidentLimit(t *testing.T) {
+func TestContainerLimitOnlyLowersResidentLimitAndStoreBudgets(t *testing.T) {
 	for name, test := range map[string]struct {
-		provider memlimit.Provider
-		expected int64
+		provider        memlimit.Provider
+		expected        int64
+		expectedPercent int
 	}{
-		"no limit": {func() (uint64, error) { return 0, memlimit.ErrNoLimit }, maxResidentLimit},
-		"largest":  {memlimit.Limit(math.MaxUint64), maxResidentLimit},
-		"2 GiB":    {memlimit.Limit(2 << 30), maxResidentLimit},
-		"1000 MiB": {memlimit.Limit(1000 << 20), 930 << 20},
+		"no limit": {func() (uint64, error) { return 0, memlimit.ErrNoLimit }, maxResidentLimit, 100},
+		"largest":  {memlimit.Limit(math.MaxUint64), maxResidentLimit, 100},
+		"2 GiB":    {memlimit.Limit(2 << 30), maxResidentLimit, 100},
+		"1000 MiB": {memlimit.Limit(1000 << 20), 930 << 20, 48},
+		"1000 B":   {memlimit.Limit(1000), 930, 1},
 	} {
 		if actual := getResidentLimit(test.provider); actual != test.expected {
 			t.Errorf("%s: the resident limit is %d bytes, expected %d", name, actual, test.expected)
+		}
+		if actual := getMemoryPercent(test.provider); actual != test.expectedPercent {
+			t.Errorf("%s: the stores get %d%% of their budgets, expected %d%%", name, actual, test.expectedPercent)
 		}
 	}
 }

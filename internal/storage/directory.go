@@ -5,6 +5,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,7 +50,9 @@ type Options struct {
 	Identity  Identity
 	// GroupCount is the number of stores that share the node's memory budget.
 	GroupCount int
-	Logger     *slog.Logger
+	// MemoryPercent scales that budget down. 0 means 100.
+	MemoryPercent int
+	Logger        *slog.Logger
 	// OnError receives the error that currently blocks a store, or nil once none does. It must not block.
 	OnError func(error)
 	// OnCorruption receives an error from which only a restart recovers. It must not return.
@@ -115,8 +118,9 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.MemoryPercent = cmp.Or(options.MemoryPercent, 100)
 	d := &Directory{
-		options: options, fileSystem: footerCheckingFileSystem{fileSystem}, lock: lock, budget: newBudget(options.GroupCount),
+		options: options, fileSystem: footerCheckingFileSystem{fileSystem}, lock: lock, budget: newBudget(options.GroupCount, options.MemoryPercent),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
 		compactionSlots: make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4),
 	}
@@ -129,7 +133,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), lock.Close())
 	}
-	d.blockCache, d.fileCache = pebble.NewCache(blockCacheSize), pebble.NewFileCache(2, maxOpenTables)
+	d.blockCache, d.fileCache = pebble.NewCache(blockCacheSize*int64(options.MemoryPercent)/100), pebble.NewFileCache(2, maxOpenTables)
 	return d, nil
 }
 

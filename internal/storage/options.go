@@ -36,14 +36,15 @@ type budget struct {
 	lastRoundSize int64
 }
 
-func newBudget(groupCount int) budget {
+func newBudget(groupCount, memoryPercent int) budget {
 	groupCount = max(groupCount, 1)
-	rowCacheSize := 1024 << 20 / groupCount
+	scaleSize := func(size int) int { return size * memoryPercent / 100 }
+	rowCacheSize := scaleSize(1024 << 20 / groupCount)
 	return budget{
-		bufferSize:    min(112<<20/groupCount, 48<<20),
+		bufferSize:    scaleSize(min(112<<20/groupCount, 48<<20)),
 		rowCacheSize:  rowCacheSize,
 		rowIndexSize:  rowCacheSize / maxRowIndexDivisor,
-		filterSize:    160 << 20 / groupCount,
+		filterSize:    scaleSize(160 << 20 / groupCount),
 		lastRoundSize: 64 << 20,
 	}
 }

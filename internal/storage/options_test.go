@@ -7,6 +7,24 @@ import (
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
+func TestMemoryPercentScalesBudgets(t *testing.T) {
+	for _, groupCount := range []int{1, 4} {
+		listSizes := func(memoryPercent int) []int {
+			directory, err := OpenDirectory(Options{Directory: t.TempDir(), GroupCount: groupCount, MemoryPercent: memoryPercent})
+			requireNoError(t, err)
+			defer func() { requireNoError(t, directory.Close()) }()
+			b := directory.budget
+			return []int{b.bufferSize, b.rowCacheSize, b.rowIndexSize, b.filterSize, int(directory.blockCache.MaxSize())}
+		}
+		defaultSizes := listSizes(0)
+		for i, size := range listSizes(25) {
+			if size == 0 || size != defaultSizes[i]/4 {
+				t.Errorf("budget %d for %d groups is %d bytes at 25%%, expected a quarter of %d", i, groupCount, size, defaultSizes[i])
+			}
+		}
+	}
+}
+
 func TestImmediateSuccessorIsNextPrefix(t *testing.T) {
 	for _, test := range []struct {
 		table, expectedTable state.Table
