@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/wal"
 )
 
+const bootIDPath = "/proc/sys/kernel/random/boot_id"
+
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
 func (n *node) openDisk(options *engine.Options) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
@@ -36,10 +39,9 @@ func (n *node) openDisk(options *engine.Options) (err error) {
 		return err
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
-	var markDirectory string
-	if n.RunDirectory != "" {
-		// The mark of an earlier generation proves nothing: another disk may have been this member since.
-		markDirectory = filepath.Join(n.RunDirectory, fmt.Sprint("generation-", n.self.Generation))
+	markDirectory, err := n.getMarkDirectory(bootIDPath)
+	if err != nil {
+		return err
 	}
 	if err := n.mergeStoredGenerations(markDirectory); err != nil {
 		return err
@@ -64,6 +66,19 @@ func (n *node) openDisk(options *engine.Options) (err error) {
 	}
 	n.log.node, options.Log = n, &n.log
 	return nil
+}
+
+// getMarkDirectory returns "" without a run directory. The mark of an earlier generation proves nothing, because another disk may
+// have been this member since. Nor does that of an earlier boot, which a run directory on a restored disk would have.
+func (n *node) getMarkDirectory(bootIDPath string) (string, error) {
+	if n.RunDirectory == "" {
+		return "", nil
+	}
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return "", fmt.Errorf("identify this boot: %w", err)
+	}
+	return filepath.Join(n.RunDirectory, fmt.Sprintf("boot-%s-generation-%d", bytes.TrimSpace(bootID), n.self.Generation)), nil
 }
 
 func (n *node) closeDisk() (err error) {
