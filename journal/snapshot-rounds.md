@@ -21,3 +21,23 @@ one checkpoint old (ten runs). A single round would deliver the first.
 in an earlier form of the test the snapshot was then 31 of 115 checkpoints old. A limit of 16 rounds replaced the rule.
 
 Not measured: a transfer of several GiB between real nodes under load.
+
+## Pacing by round trips
+
+A replaced machine once made checkouts wait 1.3 s, and the snapshots were blamed. The logs do not support that: the transfers ran at 56 MB/s, against
+over 130 MB/s in two replacements without a wait. The one leader that fell silent had sent a snapshot of only 10 MB, but also 62,000 log entries of
+another group, without the later [pacing of catch-up](failover.md). Snapshots do have that effect on a slow link:
+
+| Ten nodes in network namespaces, 15,000 checkouts/s, a follower's disk erased | Longest wait at other nodes | p99 of the run | Longest transfer |
+|---|---|---|---|
+| 1 Gbit/s per node, a fixed 200 MiB/s per stream, three times | 30 to 43 ms | 17 ms | 3.2 s |
+| 300 Mbit/s, the same, twice | 189 and 544 ms | 168 ms | 9.8 s |
+| 300 Mbit/s, paced by round trips, twice | 53 and 63 ms | 29 ms | 11.0 s |
+
+The links had queues of 4 MiB, and TCP used BBR. A loss-based congestion control fills queues further, and was not measured.
+
+| Option | Verdict |
+|---|---|
+| A lower fixed rate | It is too high for some links, and makes every large store slow. Not built. |
+| A small send buffer | It bounds the queue, but allows only 6 MB/s at a round trip of 70 ms. Not built. |
+| **Slow down by a quarter whenever TCP's round trip exceeds 1.5 times its minimum plus 3 ms** | Chosen. The lower limit grows each minute, so that a transfer on a congested path still overtakes the store's writes. |

@@ -13,9 +13,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/replication"
 )
 
-// snapshotBytesPerSecond leaves disk bandwidth for the logs, whose syncs every checkout waits for.
-const snapshotBytesPerSecond = 200 << 20
-
 // snapshotHeader precedes the store's snapshot on a stream. The receiver replies with one byte once it has staged it.
 type snapshotHeader struct {
 	Group      layout.GroupID
@@ -54,12 +51,12 @@ func (n *node) sendSnapshot(ctx context.Context, request replication.SendSnapsho
 	if err := binary.Write(stream, binary.LittleEndian, snapshotHeader{request.Group, request.LeaderTerm}); err != nil {
 		return 0, err
 	}
-	paced := &pacedWriter{writer: stream, start: time.Now()}
-	if err := n.stores[request.Group].WriteSnapshot(ctx, paced); err != nil {
-		return paced.size, err
+	counter := &countingWriter{writer: stream}
+	if err := n.stores[request.Group].WriteSnapshot(ctx, counter); err != nil {
+		return counter.size, err
 	}
 	_, err = io.ReadFull(stream, make([]byte, 1))
-	return paced.size, err
+	return counter.size, err
 }
 
 func (n *node) receiveSnapshot(from layout.NodeID, stream io.ReadWriter) error {
@@ -80,14 +77,13 @@ func (n *node) receiveSnapshot(from layout.NodeID, stream io.ReadWriter) error {
 	return err
 }
 
-type pacedWriter struct {
+type countingWriter struct {
 	writer io.Writer
-	start  time.Time
 	size   int64
 }
 
-func (w *pacedWriter) Write(data []byte) (int, error) {
-	w.size += int64(len(data))
-	time.Sleep(time.Until(w.start.Add(time.Duration(float64(w.size) / snapshotBytesPerSecond * float64(time.Second)))))
-	return w.writer.Write(data)
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	w.size += int64(count)
+	return count, err
 }

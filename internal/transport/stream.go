@@ -27,7 +27,8 @@ var (
 // stream is a connection of its own, so bulk data does not delay messages.
 type stream struct {
 	*session
-	peer *peer
+	peer  *peer
+	pacer streamPacer
 }
 
 // OpenStream connects to the HandleStream callback of a node, through a relay if messages currently use one.
@@ -129,8 +130,10 @@ func (s *stream) Write(data []byte) (int, error) {
 		if err := s.checkUsable(); err != nil {
 			return written, err
 		}
+		record := data[written:min(written+maxRecordSize, len(data))]
+		time.Sleep(time.Until(s.pacer.scheduleWrite(time.Now(), len(record), s.socket.readRoundTrips)))
 		_ = s.socket.SetWriteDeadline(time.Now().Add(streamTimeout))
-		count, err := s.tls.Write(data[written:min(written+maxRecordSize, len(data))])
+		count, err := s.tls.Write(record)
 		written += count
 		if err != nil {
 			return written, err

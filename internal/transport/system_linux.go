@@ -19,6 +19,16 @@ func isRetransmitting(raw syscall.RawConn) (retransmitting bool) {
 	return retransmitting
 }
 
+// readRoundTrips returns TCP's moving average and minimum, or zeros if the socket is closed.
+func (s *socket) readRoundTrips() (recent, shortest time.Duration) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			recent, shortest = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
+		}
+	})
+	return recent, shortest
+}
+
 // preciseTimer is a timerfd in the runtime's poller. Go's own timers have millisecond resolution in an idle process.
 type preciseTimer struct {
 	file *os.File
