@@ -118,8 +118,7 @@ func (c *Client) refreshRoutes(table *routeTable, source *node, path string) {
 		case !slices.EqualFunc(members, route.APIAddresses, func(n *node, address string) bool { return n.address == address }):
 			c.adoptMembers(group, route, source)
 		case leaderIndex >= 0 && slices.Contains(members, source):
-			leader := members[leaderIndex]
-			if previous := group.leader.Swap(leader); previous != leader && !slices.Contains(deposed, previous) {
+			if previous := group.adoptLeader(time.Now(), members[leaderIndex], route.Term); previous != nil && !slices.Contains(deposed, previous) {
 				deposed = append(deposed, previous)
 				go c.watchDeposedLeader(previous)
 			}

@@ -5,13 +5,17 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// maxSingleSetNodeCount is the size of a cluster with one replica set per database.
 	maxSingleSetNodeCount    = 10
 	minFollowerReadNodeCount = 100
+	// termLifetime lets a client outlive its cluster, whose successor starts again at a low term.
+	termLifetime = 5 * time.Second
 )
 
 type groupKind int
@@ -40,6 +44,10 @@ type replicaGroup struct {
 	// members changes when a machine is replaced.
 	members atomic.Pointer[[]*node]
 	leader  atomic.Pointer[node]
+	// term is that of the last accepted hint, which arrived at termAt.
+	termMutex sync.Mutex
+	term      uint64
+	termAt    time.Time
 	// isUsed is set by a request, and cleared by the group's periodic refresh.
 	isUsed atomic.Bool
 	// isReadThroughFollowers marks a large cluster's inventory groups, whose followers combine the reads of popular SKUs.
@@ -122,6 +130,21 @@ func (c *Client) buildRouteTable(routing *Routing, source *node) *routeTable {
 }
 
 func (g *replicaGroup) listMembers() []*node { return *g.members.Load() }
+
+// adoptLeader returns the leader that the hint deposes, or nil. A member that is cut off keeps naming an earlier
+// leader, whose return would cancel the batches of the current one.
+func (g *replicaGroup) adoptLeader(now time.Time, leader *node, term uint64) (deposed *node) {
+	g.termMutex.Lock()
+	defer g.termMutex.Unlock()
+	if term < g.term && now.Sub(g.termAt) < termLifetime {
+		return nil
+	}
+	g.term, g.termAt = term, now
+	if previous := g.leader.Swap(leader); previous != leader {
+		return previous
+	}
+	return nil
+}
 
 // adoptMembers sets the members and the leader of group as source reports them. route has at least one address.
 func (c *Client) adoptMembers(group *replicaGroup, route GroupRoute, source *node) {

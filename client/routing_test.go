@@ -1,6 +1,12 @@
 package client
 
-import "testing"
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+)
 
 // The test builds the table only, and connects to nothing.
 func TestLoopbackEndpointImpliesNoPlainTextToOtherHosts(t *testing.T) {
@@ -22,4 +28,33 @@ func TestLoopbackEndpointImpliesNoPlainTextToOtherHosts(t *testing.T) {
 			t.Errorf("a client of %s uses %s for %s, expected %s", test.endpoint, actual, test.address, test.expected)
 		}
 	}
+}
+
+func TestHintOfEarlierTermDoesNotDeposeLeader(t *testing.T) {
+	var hint atomic.Value
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = fmt.Fprintf(w, `{"slot_count":1,"hash":"crc32-ieee","groups":[{"kind":"order","end_slot":1,"api_addresses":[%q,"old","new"],%s}]}`, r.Host, hint.Load())
+	}))
+	defer server.Close()
+	c, err := New(Config{Endpoints: []string{server.URL}, AttemptTimeout: 10 * termLifetime})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	hint.Store(`"leader_api_address":"old","term":2`)
+	table := c.buildRouteTable(c.fetchRouting(c.endpoints[0], fullRoutingPath), c.endpoints[0])
+	group := table.groups[0]
+	requireLeader := func(leader string, term int, expected string) {
+		t.Helper()
+		hint.Store(fmt.Sprintf(`"leader_api_address":%q,"term":%d`, leader, term))
+		if c.refreshRoutes(table, c.endpoints[0], hostedRoutingPath); group.leader.Load().address != expected {
+			t.Fatalf("after the hint %s, the leader is %s, expected %s", hint.Load(), group.leader.Load().address, expected)
+		}
+	}
+	requireLeader("new", 3, "new")
+	group.termAt = group.termAt.Add(100 * termLifetime) // A slow machine must not expire the term.
+	requireLeader("old", 2, "new")
+	requireLeader("old", 0, "new")
+	group.termAt = group.termAt.Add(-101 * termLifetime)
+	requireLeader("old", 1, "old")
 }

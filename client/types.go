@@ -165,6 +165,8 @@ type GroupRoute struct {
 	Leader           string   `json:"leader"`
 	LeaderAPIAddress string   `json:"leader_api_address"`
 	APIAddresses     []string `json:"api_addresses"`
+	// Term orders the hints of different nodes. It is 0 if the node only presumes the leader.
+	Term uint64 `json:"term"`
 }
 
 // NodeStatus is one node's own view.

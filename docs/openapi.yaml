@@ -705,7 +705,7 @@ components:
           type: array
           items:
             type: object
-            required: [group, kind, first_slot, end_slot, leader, leader_api_address, api_addresses]
+            required: [group, kind, first_slot, end_slot, leader, leader_api_address, term, api_addresses]
             properties:
               group: {type: string}
               kind: {$ref: "#/components/schemas/GroupKind"}
@@ -713,6 +713,7 @@ components:
               end_slot: {type: integer, description: Exclusive}
               leader: {type: string}
               leader_api_address: {type: string}
+              term: {type: integer, description: "The leader's term, or 0 if the node only presumes the leader"}
               api_addresses: {type: array, items: {type: string}}
     Status:
       type: object

@@ -60,13 +60,13 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 	b.respond = respond
 }
 
-func (b *fakeBackend) IsOverloaded() bool                   { return b.isOverloaded.Load() }
-func (*fakeBackend) GetMinPause() time.Duration             { return 0 }
-func (*fakeBackend) GetLeader(layout.GroupID) layout.NodeID { return 0 }
-func (*fakeBackend) CheckReady() error                      { return errors.New("order-0 has no quorum") }
-func (*fakeBackend) GetFaults() control.Faults              { return control.Faults{} }
-func (*fakeBackend) SetFaults(control.Faults) error         { return nil }
-func (*fakeBackend) TrustDisk(group string) error           { return errors.New(group + " is not waiting") }
+func (b *fakeBackend) IsOverloaded() bool                             { return b.isOverloaded.Load() }
+func (*fakeBackend) GetMinPause() time.Duration                       { return 0 }
+func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
+func (*fakeBackend) CheckReady() error                                { return errors.New("order-0 has no quorum") }
+func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }
+func (*fakeBackend) SetFaults(control.Faults) error                   { return nil }
+func (*fakeBackend) TrustDisk(group string) error                     { return errors.New(group + " is not waiting") }
 func (*fakeBackend) WriteMetrics(output io.Writer) {
 	_, _ = io.WriteString(output, "backend_metric 1\ncheckoutdb_group_l0_sublevels{group=\"order-1\"} 0\n")
 }

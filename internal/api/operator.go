@@ -28,6 +28,7 @@ type routingGroup struct {
 	EndSlot          layout.Slot                 `json:"end_slot"`
 	Leader           string                      `json:"leader"`
 	LeaderAPIAddress string                      `json:"leader_api_address"`
+	Term             uint64                      `json:"term"`
 	APIAddresses     [layout.ReplicaCount]string `json:"api_addresses"`
 }
 
@@ -39,10 +40,11 @@ func (e *exchange) handleRouting() {
 		if isHostedOnly && group.FindMember(e.server.node) < 0 {
 			continue
 		}
-		leader := &nodes[group.Members[max(group.FindMember(e.server.backend.GetLeader(group.ID)), 0)]]
+		leaderID, term := e.server.backend.GetLeader(group.ID)
+		leader := &nodes[group.Members[max(group.FindMember(leaderID), 0)]]
 		entry := routingGroup{
 			Group: group.Name, Kind: group.Kind.String(), FirstSlot: group.FirstSlot, EndSlot: group.EndSlot,
-			Leader: leader.Name, LeaderAPIAddress: leader.APIAddress,
+			Leader: leader.Name, LeaderAPIAddress: leader.APIAddress, Term: term,
 		}
 		for i, member := range group.Members {
 			entry.APIAddresses[i] = nodes[member].APIAddress

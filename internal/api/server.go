@@ -37,8 +37,8 @@ type Backend interface {
 	// GetMinPause returns the least time between two polls for requests, which is 0 unless the node lacks CPU.
 	GetMinPause() time.Duration
 	GetStatus() control.Status
-	// GetLeader returns a hint.
-	GetLeader(layout.GroupID) layout.NodeID
+	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
+	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
 	// CheckReady returns an error while the node cannot reach the quorums that a checkout needs.
 	CheckReady() error
 	GetFaults() control.Faults

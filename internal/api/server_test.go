@@ -56,7 +56,7 @@ func TestOperatorEndpoints(t *testing.T) {
 	f.send("GET /readyz", "", "Authorization", "").expectResponse(503, "order-0 has no quorum")
 	f.send("GET /status", "", "Authorization", "").expectResponse(200, "<title>checkoutdb status</title>")
 	f.send("GET /status/..%2Fassets.go", "").expectResponse(404)
-	f.send("GET /v1/routing", "").expectResponse(200, `{"slot_count":16384,"hash":"crc32-ieee","groups":[`, `"leader_api_address":"127.0.0.1:7200"`)
+	f.send("GET /v1/routing", "").expectResponse(200, `{"slot_count":16384,"hash":"crc32-ieee","groups":[`, `"leader_api_address":"127.0.0.1:7200","term":7`)
 	f.send("POST /v1/groups/order-0/trust-disk", "").expectResponse(409, "order-0 is not waiting")
 	f.send("GET /debug/pprof/", "").expectResponse(200, "goroutine")
 	f.send("GET /debug/pprof/goroutine?debug=1", "").expectResponse(200, "goroutine profile")

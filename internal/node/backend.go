@@ -35,15 +35,16 @@ func (n *node) IsOverloaded() bool { return n.engine.Gateway.IsSaturated() && !n
 
 func (n *node) GetMinPause() time.Duration { return n.engine.Delays.GetInterval() }
 
-func (n *node) GetLeader(group layout.GroupID) layout.NodeID {
+func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.ID == group {
-			if leader, err := n.config.FindNode(replica.GetStatus(time.Now()).Leader); err == nil {
-				return leader.ID
+			status := replica.GetStatus(time.Now())
+			if leader, err := n.config.FindNode(status.Leader); err == nil {
+				return leader.ID, status.Term
 			}
 		}
 	}
-	return n.engine.Gateway.GetLeader(group)
+	return n.engine.Gateway.GetLeader(group), 0
 }
 
 func (n *node) GetStatus() control.Status {
