@@ -191,3 +191,18 @@ With both in every cluster, the longest wait on rejoining at 100,000/s was 42 to
 machines waited at most 0.25 s. On a machine whose page faults are cheap, three alternating pairs showed no wait over 110 ms in either version.
 The two changes were not measured apart. The cost is that a member lags for longer: beyond 4 MiB of lag, it gains 2.5 MiB/s plus a quarter of the
 group's rate, unless the group stops committing.
+
+## A zone that sends but cannot receive
+
+On separate machines this fault made healthy nodes wait 0.56 s, against 0.27 s with the `fault` command. Network namespaces with a firewall
+rule reproduced it: 0.35 to 0.46 s in eight cuts. There were three causes, and the first fix exposed the other two.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Without acknowledgements, TCP stops sending after up to 200 ms. The followers heard heartbeats until then, but never the abdication, and only then started their 200 ms. | Each append and heartbeat states for how long the leader has heard no quorum, and the follower's timeout continues from there. The abdication message is gone. | In the simulator, with TCP's window modelled, the median fell from 335-361 to 274 ms and the maximum from 495 to 386 ms. A cut without that window takes 25 ms longer. |
+| The leader's neighbor in the zone campaigned too, with an equal log and a better rank. The others yielded to it for up to 550 ms. | A repeated pre-vote request says whether its sender has heard the receiver. After two unheard replies, the receiver stops yielding. | One in 2,500 runs had waited 551 ms. A directed test waited 466 to 699 ms, and now under 400 ms. |
+| The batching client took leader hints from any member. One in the cut zone named the old leader again, so the client cancelled its batches to the new one and resent them into the cut zone. | `/v1/routing` has the leader's term, and the client ignores lower ones for 5 s. | Three of eight cuts had waited 0.75 to 0.82 s at healthy nodes. Found by reading; the timeline of each node fitted it. |
+
+Wrong guess: that the new leaders had shed the backlog. No healthy node had answered 429 in a later run.
+
+Not built: a short first yield. A candidate that has passed its pre-vote is silent during its log write, and a slow disk would then split the votes.

@@ -27,7 +27,6 @@ const (
 	StreamBatch
 	StreamReply
 	// replication
-	Abdication
 	PressureReport
 )
 

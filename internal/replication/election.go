@@ -21,8 +21,10 @@ const (
 	maxBackoffShift  = 4
 	// preVoteTimeoutTicks is the time in which a pre-candidate that can win asks for votes.
 	preVoteTimeoutTicks = 2
+	// hasHeardReceiver, in the otherwise unused field RejectHint of a repeated pre-vote request, confirms the receiver's reply.
+	hasHeardReceiver = 1
 	// maxYieldCount bounds a member's consecutive pre-vote requests that postpone a campaign, because a member that
-	// cannot receive sends them forever. It outlasts leaderTimeoutTicks, for which another follower may ignore them.
+	// reaches no quorum sends them forever. It outlasts leaderTimeoutTicks, for which another follower may ignore them.
 	maxYieldCount = 12
 	// diskStallTicks and applyStallTicks are the stalls after which a leader hands over to a follower.
 	diskStallTicks  = 6
@@ -39,8 +41,8 @@ type election struct {
 	// campaignTick is when a replica without a leader next campaigns.
 	campaignTick int
 	failedCount  int // rounds of votes since a leader was last known
-	// hasYielded ends this replica's pre-vote in favor of another's. Two that pass together split the votes.
-	hasYielded        bool
+	// yieldedToID is the member in whose favor this replica has ended its pre-vote. Two that pass together split the votes.
+	yieldedToID       uint64
 	rebalance         rebalance
 	lastAppliedIndex  uint64
 	applyProgressTick int
@@ -73,7 +75,7 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
 		}
 	case pb.MsgPreVoteResp:
 		// Raft would count a late grant for the current term, and let a late rejection hide its sender's grant.
-		return m.GetTerm() > g.node.BasicStatus().GetTerm() && (m.GetReject() || !g.election.hasYielded)
+		return m.GetTerm() > g.node.BasicStatus().GetTerm() && (m.GetReject() || g.election.yieldedToID == raft.None)
 	case pb.MsgVoteResp:
 		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
 			return false
@@ -99,7 +101,7 @@ func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 	case pb.MsgVote:
 		// After a split vote, only the preferred candidate keeps its earlier timer.
 		if status := g.node.BasicStatus(); m.GetTerm() == status.GetTerm() && (status.RaftState != raft.StateCandidate || g.isPreferred(m)) {
-			g.yieldCampaign()
+			g.yieldCampaign(m.GetFrom())
 		}
 	}
 }
@@ -117,15 +119,23 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 	}
 	p := &g.peers[m.GetFrom()-1]
 	if g.host.tickCount-p.preVoteTick > voteTimeoutTicks {
-		p.preVoteCount = 0
+		p.preVoteCount, p.unheardReplyCount = 0, 0
+	}
+	if p.unheardReplyCount++; status.Lead != raft.None || m.GetRejectHint() == hasHeardReceiver {
+		p.unheardReplyCount = 0
 	}
 	switch p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.host.tickCount; {
 	case status.Lead != raft.None || p.preVoteCount > maxYieldCount:
+	case p.unheardReplyCount > preVoteTimeoutTicks:
+		// The sender cannot receive, or is so distant that its request for votes will still come first.
+		if e.yieldedToID == m.GetFrom() {
+			e.campaignTick = min(e.campaignTick, g.host.tickCount)
+		}
 	case g.isPreferred(m):
-		g.yieldCampaign()
-	case status.RaftState == raft.StatePreCandidate && !e.hasYielded:
+		g.yieldCampaign(m.GetFrom())
+	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
 	case g.log.getLast() == position{m.GetLogTerm(), m.GetIndex()}:
-		g.yieldCampaign()
+		g.yieldCampaign(m.GetFrom())
 	case p.preVoteCount == 1 || e.campaignTick > g.host.tickCount+preVoteTimeoutTicks:
 		// That shorter log may be unable to win without this replica's vote, so do not wait for the next rank.
 		e.campaignTick = g.host.tickCount + preVoteTimeoutTicks
@@ -134,7 +144,7 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 
 func (g *raftGroup) observeLeader(m *pb.Message) {
 	if m.GetTerm() >= g.leaderTerm {
-		g.election.silentTicks, g.election.failedCount = 0, 0
+		g.election.silentTicks, g.election.failedCount = int(min(m.GetRejectHint(), leaderTimeoutTicks)), 0
 		g.election.leaderCommit = max(g.election.leaderCommit, m.GetCommit())
 	}
 }
@@ -144,9 +154,9 @@ func (g *raftGroup) getVoteTimeoutTicks() int {
 }
 
 // yieldCampaign leaves another member the time to win, or else to start its next round first.
-func (g *raftGroup) yieldCampaign() {
+func (g *raftGroup) yieldCampaign(candidateID uint64) {
 	delay := g.getVoteTimeoutTicks()
-	g.election.campaignTick, g.election.hasYielded = g.host.tickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), true
+	g.election.campaignTick, g.election.yieldedToID = g.host.tickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), candidateID
 }
 
 func (g *raftGroup) campaign() {
@@ -157,14 +167,22 @@ func (g *raftGroup) campaign() {
 		g.election.failedCount++
 	}
 	delay := g.getVoteTimeoutTicks()
-	g.election.campaignTick, g.election.hasYielded = g.host.tickCount+delay+g.host.Random.IntN(delay), false
+	g.election.campaignTick, g.election.yieldedToID = g.host.tickCount+delay+g.host.Random.IntN(delay), raft.None
 	_ = g.node.Campaign() // It fails only for a node that is not a voter.
 }
 
 // repeatPreVote reaches the followers that had not yet forgotten the leader. A new campaign would discard the grants so far.
 func (g *raftGroup) repeatPreVote(term uint64) {
 	last := g.log.getLast()
-	g.sendToOthers(encodeRaftMessage(g.ID, &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.term, Index: &last.index}))
+	for member := range g.peers {
+		request := &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.term, Index: &last.index}
+		if g.host.tickCount-g.peers[member].heardTick <= voteTimeoutTicks {
+			request.RejectHint = new(uint64(hasHeardReceiver))
+		}
+		if member != g.self {
+			g.sendToMember(member, encodeRaftMessage(g.ID, request))
+		}
+	}
 }
 
 // forgetLeader schedules this replica's campaign by its rank among the other members.
@@ -204,7 +222,7 @@ func (g *raftGroup) tickElection() {
 		}
 	case g.host.tickCount >= e.campaignTick:
 		g.campaign()
-	case status.RaftState == raft.StatePreCandidate && !e.hasYielded:
+	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
 		g.repeatPreVote(status.GetTerm())
 	}
 }

@@ -58,9 +58,9 @@ type raftGroup struct {
 
 // appendKey identifies the contents of an append.
 type appendKey struct {
-	term, index, commit uint64
-	firstEntry          *pb.Entry
-	entryCount          int
+	term, index, commit, unheardTicks uint64
+	firstEntry                        *pb.Entry
+	entryCount                        int
 }
 
 // peer is the state for one other member.
@@ -79,6 +79,8 @@ type peer struct {
 	campaignID uint64
 	// preVoteCount counts its consecutive pre-vote requests, the last of which arrived at preVoteTick.
 	preVoteCount, preVoteTick int
+	// unheardReplyCount counts the replies to those requests since it last confirmed one.
+	unheardReplyCount int
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }
@@ -323,6 +325,11 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		}
 		p.canProbe = false
 	}
+	if m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat {
+		if unheardTicks := g.countUnheardTicks(); unheardTicks > 0 {
+			m.RejectHint = new(uint64(unheardTicks))
+		}
+	}
 	g.sendToMember(member, g.encodeMessage(m))
 }
 
@@ -331,7 +338,7 @@ func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
 	if len(m.Entries) == 0 {
 		return encodeRaftMessage(g.ID, m)
 	}
-	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
+	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
 		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m)
 	}
 	return g.lastAppendPayload

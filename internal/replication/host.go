@@ -144,8 +144,6 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 			}
 			g.receiveRaftMessage(raftMessage)
 		}
-	case message.Abdication:
-		g.receiveAbdication(member, &reader)
 	case message.PressureReport:
 		g.receivePressureReport(member, &reader)
 	case message.RecoveryRequest:

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"heathmoor.example/checkoutdb/internal/layout"
 	"heathmoor.example/checkoutdb/internal/message"
 )
 
@@ -26,15 +25,4 @@ func (h *Host) tickIsolation() {
 // hasQuorumContact trusts a follower's leader, which abdicates when it has not heard from a quorum.
 func (g *raftGroup) hasQuorumContact() bool {
 	return g.role == raft.StateFollower && g.leaderID != raft.None || g.hasHeardQuorum()
-}
-
-// hasHeardQuorum reports whether a majority of the members, counting this one, was heard within a follower's timeout.
-func (g *raftGroup) hasHeardQuorum() bool {
-	heardCount := 1
-	for member := range g.peers {
-		if member != g.self && g.host.tickCount-g.peers[member].heardTick <= leaderTimeoutTicks+1 {
-			heardCount++
-		}
-	}
-	return heardCount > layout.ReplicaCount/2
 }

@@ -22,7 +22,7 @@ import (
 
 var (
 	failoverSeedCount = flag.Uint64("failover-seed-count", 300, "the number of seeds of TestFailoverKeepsLatency, from -first-seed")
-	failoverLimit     = flag.Duration("failover-limit", clientTimeout, "the wait at which TestFailoverKeepsLatency fails")
+	failoverLimit     = flag.Duration("failover-limit", clientTimeout*4/5, "the wait at which TestFailoverKeepsLatency fails")
 )
 
 const (
@@ -34,6 +34,8 @@ const (
 	rejoinDuration = 1800 * time.Millisecond
 	// maxStall is the longest delay of a healthy node's disk or scheduler in a run with stalls.
 	maxStall = 30 * time.Millisecond
+	// maxWindowDuration is for how long a congestion window can last, which is TCP's least retransmission timeout.
+	maxWindowDuration = 200 * time.Millisecond
 )
 
 // failover is a run on the default ten nodes, in which one leader or one zone fails and returns under steady traffic.
@@ -132,7 +134,7 @@ func (f *failover) stallHealthyNodes() {
 func (f *failover) run() {
 	f.createRows()
 	leader := f.getLeader(drawElement(f.random, f.layout.Groups...).ID)
-	scope, faultName := drawElement(f.random, "leader", "zone"), drawElement(f.random, "kill", "reboot", "pause", "isolate", "cut-input", "cut-output", "stall-disk")
+	scope, faultName := drawElement(f.random, "leader", "zone"), drawElement(f.random, "kill", "reboot", "pause", "isolate", "cut-input", "cut-input-tcp", "cut-output", "stall-disk")
 	if f.victims = []*node{leader}; scope == "zone" {
 		zone := drawElement(f.random, f.zones[leader.id], drawElement(f.random, f.zones...))
 		f.victims = slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return f.zones[n.id] != zone })
@@ -157,6 +159,10 @@ func (f *failover) run() {
 			f.splitNetwork([]*node{n}, f.listOtherNodes(f.victims), duration)
 		case "cut-input":
 			f.cutLinks(f.listOtherNodes(f.victims), []*node{n}, duration)
+		case "cut-input-tcp": // Without acknowledgements, TCP stops sending when its window is full.
+			f.cutLinks(f.listOtherNodes(f.victims), []*node{n}, duration)
+			windowDuration := f.drawDuration(min(duration, maxWindowDuration))
+			f.schedule(windowDuration, func() { f.cutLinks([]*node{n}, f.listOtherNodes(f.victims), duration-windowDuration) })
 		case "cut-output":
 			f.cutLinks([]*node{n}, f.listOtherNodes(f.victims), duration)
 		case "stall-disk":
@@ -293,6 +299,29 @@ func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 		})
 		if result.Err != nil {
 			t.Fatalf("seed %d failed %v", seed, result.Err)
+		}
+	}
+}
+
+// The first in rank campaigns before the others, with an equal log, and never hears their grants.
+func TestFollowersDoNotWaitForCandidateThatCannotReceive(t *testing.T) {
+	placement := newDefaultPlacement(t)
+	for seed := range uint64(10) {
+		f := newFailover(seed, placement)
+		result := f.runProtected(func() {
+			f.createRows()
+			members := f.layout.Groups[0].Members
+			leader, candidate := f.nodes[members[0]], f.nodes[members[1]]
+			f.victims, f.requestInterval = []*node{leader, candidate}, sparseRequestInterval
+			f.splitNetwork([]*node{leader}, f.listOtherNodes([]*node{leader}), time.Second)
+			f.cutLinks(f.listOtherNodes(f.victims), []*node{candidate}, time.Second)
+			f.sendRequests()
+			f.runFor(time.Second)
+			f.requestInterval = 0
+			f.runUntil("an answer to every request", func() bool { return f.pendingCount == 0 })
+		})
+		if result.Err != nil {
+			t.Errorf("seed %d failed %v", seed, result.Err)
 		}
 	}
 }

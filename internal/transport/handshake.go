@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	protocolVersion uint16 = 2
+	protocolVersion uint16 = 3
 	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
 	handshakeTimeout = 15 * time.Second
 )
