@@ -4,12 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"heathmoor.example/checkoutdb/internal/cluster"
 )
 
 func TestMarkBelongsToOneBoot(t *testing.T) {
-	n := &node{Options: Options{RunDirectory: t.TempDir()}, self: &cluster.Node{}}
+	n := &node{Options: Options{RunDirectory: t.TempDir()}}
 	getDirectory := func(bootID string) string {
 		path := filepath.Join(t.TempDir(), "boot_id")
 		if err := os.WriteFile(path, []byte(bootID+"\n"), 0o600); err != nil {
