@@ -325,3 +325,24 @@ func TestFollowersDoNotWaitForCandidateThatCannotReceive(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderThatWaitsForCPUToleratesSlowLogWrite(t *testing.T) {
+	f := newFailover(1, newDefaultPlacement(t))
+	result := f.runProtected(func() {
+		f.createRows()
+		group := f.layout.ListGroups(layout.Inventory)[0].ID
+		leader := f.getLeader(group)
+		f.requestInterval = 4 * time.Millisecond
+		f.sendRequests()
+		for range 100 {
+			leader.blockActors(15*time.Millisecond, message.ReplicationPort)
+			f.runFor(20 * time.Millisecond)
+		}
+		leader.blockActors(250*time.Millisecond, message.LogPort)
+		f.runFor(300 * time.Millisecond)
+		requireEqual("the leader", f.getLeader(group).id, leader.id)
+	})
+	if result.Err != nil {
+		t.Fatalf("failed %v", result.Err)
+	}
+}
