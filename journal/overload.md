@@ -94,3 +94,28 @@ saturated too, ticks were up to 650 ms late, and nothing committed for 7 s. No r
 **The change was reverted.** Four alternating pairs of the whole scenario on another machine gave 60, 65, 283 and 176% with it, and 95, 77, 65 and 473%
 without. The three values above 170% come from a ramp that a busy host slowed down, which is a weakness of the scenario. The experiments at a fixed
 capacity had measured a machine that three scenarios oversubscribed.
+
+## Switching settings within a run
+
+Identical runs committed 36 to 86%, so comparisons of whole runs had mostly measured the host. A probe on the nodes' two cores showed why: when its memory
+latency rose by a quarter, the committed rate fell from 40,000 to 16,000/s. Applying and checkpoints were only a quarter of the CPU time, and the
+fixed costs take any slowdown first. The probe was no slower during the overload than before it, so the generator's cache use is not the cause.
+
+Instead, all processes switched each setting at random every 2 s, during overloads of 70 and 100 s. The figures are a regression over the differences between
+neighboring periods, with one standard error. A control that changed nothing measured -12 and -11%, so smaller effects than those mean nothing.
+
+| Setting | Committed rate: 270 periods | 155 periods |
+|---|--:|--:|
+| **Twice the interval between log entries** | +24 ± 5% | +27 ± 5% |
+| Twice the pause between polls | | -3 ± 5% |
+| Three times that pause, on nodes without large batches | +11 ± 5% | |
+| A third of it on the others | -4 ± 5% | |
+| A horizon of 230 ms; 190 ms | +12 ± 5%, and more answers after 450 ms | +1 ± 5% |
+| A limit of at least that of the last 1.2 s | 0 ± 5% | |
+
+Only the first was kept. It also lowered the mean latency by 15 ms. The interval reaches twice its length only near its limit, so a node that is briefly late is not affected.
+Three rounds of the whole scenario on a busy host committed 14,000, 28,000 and 15,000/s before, 29,000, 34,000 and 28,000/s with it, and 32,000, 32,000 and 22,000/s
+with three times the interval. The ramp's capacity rises too, so the share does not rise as much.
+
+Three of the six overloads of 100 s had elections. In two, a leader's log writer had waited 150 ms for CPU, which counted as a stalled disk. That allowance now grows
+with the `DelayPacer` interval, and five overloads of 70 s then had none. In the third, the leader's whole process was paused for 295 ms, which no follower can tell from a failure.

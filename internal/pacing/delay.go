@@ -31,3 +31,10 @@ func (p *DelayPacer) GetInterval() time.Duration {
 	// A single late timer changes nothing.
 	return max(time.Duration(p.interval.Load())-2*intervalIncrease, 0)
 }
+
+// GetEntryInterval returns the least time between two log entries. Their messages and syncs are most of a node's fixed
+// cost, so it grows to twice GetInterval.
+func (p *DelayPacer) GetEntryInterval() time.Duration {
+	interval := p.GetInterval()
+	return interval + interval*interval/maxInterval
+}

@@ -24,5 +24,8 @@ func TestIntervalFollowsLateTimers(t *testing.T) {
 		if actual := pacer.GetInterval(); actual != step.expected {
 			t.Fatalf("after %d delays of %v: expected the interval %v, got %v", step.count, step.delay, step.expected, actual)
 		}
+		if actual := pacer.GetEntryInterval(); actual < step.expected || actual > 2*step.expected || step.expected > maxInterval/2 && actual < maxInterval {
+			t.Fatalf("at the interval %v: got the entry interval %v", step.expected, actual)
+		}
 	}
 }

@@ -14,7 +14,7 @@ func (h *Host) submitEntries(now time.Time) time.Time {
 	if !slices.ContainsFunc(h.groups, func(g *raftGroup) bool { return len(g.proposals) > 0 }) {
 		return time.Time{}
 	}
-	if dueAt := h.submittedAt.Add(max(h.pacer.GetInterval(), h.Delays.GetInterval())); now.Before(dueAt) {
+	if dueAt := h.submittedAt.Add(max(h.pacer.GetInterval(), h.Delays.GetEntryInterval())); now.Before(dueAt) {
 		return dueAt
 	}
 	h.submittedAt = now
