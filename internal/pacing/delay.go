@@ -36,5 +36,5 @@ func (p *DelayPacer) GetInterval() time.Duration {
 // cost, so it grows to twice GetInterval.
 func (p *DelayPacer) GetEntryInterval() time.Duration {
 	interval := p.GetInterval()
-	return interval + interval*interval/maxInterval
+	return time.Duration(float64(interval) * (1 + float64(interval)/float64(maxInterval)))
 }
