@@ -33,8 +33,8 @@ func (p *DelayPacer) GetInterval() time.Duration {
 }
 
 // GetEntryInterval returns the least time between two log entries. Their messages and syncs are most of a node's fixed
-// cost, so it grows to twice GetInterval.
+// cost, so it grows to twice GetInterval in the upper half of its range.
 func (p *DelayPacer) GetEntryInterval() time.Duration {
 	interval := p.GetInterval()
-	return time.Duration(float64(interval) * (1 + float64(interval)/float64(maxInterval)))
+	return interval + 2*max(interval-maxInterval/2, 0)
 }
