@@ -41,3 +41,6 @@ The links had queues of 4 MiB, and TCP used BBR. A loss-based congestion control
 | A lower fixed rate | It is too high for some links, and makes every large store slow. Not built. |
 | A small send buffer | It bounds the queue, but allows only 6 MB/s at a round trip of 70 ms. Not built. |
 | **Slow down by a quarter whenever TCP's round trip exceeds 1.5 times its minimum plus 3 ms** | Chosen. The lower limit grows each minute, so that a transfer on a congested path still overtakes the store's writes. |
+
+An independent check found that the first version could stay at its lower limit on an idle path: six streams ran at 4 to 6 MB/s beside others that took a second.
+At 4 MiB/s, records are 3.9 ms apart, and the receiver's delayed acknowledgement waited for the next one, which looked like a queue. The receiver now acknowledges after each read.

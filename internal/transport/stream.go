@@ -117,6 +117,7 @@ func (s *stream) checkUsable() error {
 func (s *stream) Read(buffer []byte) (int, error) {
 	_ = s.socket.SetReadDeadline(time.Now().Add(streamTimeout))
 	count, err := s.tls.Read(buffer)
+	s.socket.acknowledgeNow()
 	if err := s.checkUsable(); err != nil {
 		_ = s.Close()
 		return 0, err

@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"io"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/layout"
 )
 
 // simulateStream writes for a duration through a link that carries linkRate bytes per second and has a queue without a
@@ -41,4 +44,25 @@ func TestLongStreamAcceleratesOnCongestedPath(t *testing.T) {
 	if shortRate > 1.05*minStreamRate || longRate < 9*minStreamRate {
 		t.Errorf("rate %.0f after 30 s and %.0f after 10 minutes, expected %d and ten times that", shortRate, longRate, minStreamRate)
 	}
+}
+
+func TestSlowStreamAcceleratesOnIdlePath(t *testing.T) {
+	nodes, _ := createNodes(t, "ab")
+	// An echo would carry the acknowledgements.
+	nodes[0].options.HandleStream = func(_ layout.NodeID, stream io.ReadWriteCloser) { _, _ = io.Copy(io.Discard, stream) }
+	startNodes(t, nodes...)
+	opened, err := nodes[1].dialStream(t.Context(), nodes[1].peers[0], 1, 0)
+	requireNoError(t, err)
+	defer func() { _ = opened.Close() }()
+	// TCP acknowledges a connection's first segments at once, so the rate stays at its limit for many more.
+	for range 256 {
+		opened.pacer.rate, opened.pacer.startedAt = minStreamRate, time.Now()
+		_, err := opened.Write(make([]byte, maxRecordSize))
+		requireNoError(t, err)
+	}
+	requireCondition(t, "the stream accelerates", func() bool {
+		_, err := opened.Write(make([]byte, 1<<20))
+		requireNoError(t, err)
+		return opened.pacer.rate > 4*minStreamRate
+	})
 }

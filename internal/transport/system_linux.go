@@ -29,6 +29,14 @@ func (s *socket) readRoundTrips() (recent, shortest time.Duration) {
 	return recent, shortest
 }
 
+// acknowledgeNow sends a delayed acknowledgement. One that waited for a slow stream's next record would look like a queue to
+// the sender, and keep the stream slow.
+func (s *socket) acknowledgeNow() {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // fails only after close
+	})
+}
+
 // preciseTimer is a timerfd in the runtime's poller. Go's own timers have millisecond resolution in an idle process.
 type preciseTimer struct {
 	file *os.File
