@@ -121,14 +121,14 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 	}
 	p := &g.peers[m.GetFrom()-1]
 	if g.host.tickCount-p.preVoteTick > voteTimeoutTicks {
-		p.preVoteCount, p.unheardReplyCount = 0, 0
+		p.preVoteCount, p.unconfirmedCount = 0, 0
 	}
-	if p.unheardReplyCount++; status.Lead != raft.None || m.GetRejectHint() == hasHeardReceiver {
-		p.unheardReplyCount = 0
+	if p.unconfirmedCount++; status.Lead != raft.None || m.GetRejectHint() == hasHeardReceiver {
+		p.unconfirmedCount = 0
 	}
 	switch p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.host.tickCount; {
 	case status.Lead != raft.None || p.preVoteCount > maxYieldCount:
-	case p.unheardReplyCount > preVoteTimeoutTicks:
+	case p.unconfirmedCount > preVoteTimeoutTicks:
 		// The sender cannot receive, or is so distant that its request for votes will still come first.
 		if e.yieldedToID == m.GetFrom() {
 			e.campaignTick = min(e.campaignTick, g.host.tickCount)

@@ -79,8 +79,8 @@ type peer struct {
 	campaignID uint64
 	// preVoteCount counts its consecutive pre-vote requests, the last of which arrived at preVoteTick.
 	preVoteCount, preVoteTick int
-	// unheardReplyCount counts the replies to those requests since it last confirmed one.
-	unheardReplyCount int
+	// unconfirmedCount counts the latest of those that this replica answered, and that confirmed no earlier answer.
+	unconfirmedCount int
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }

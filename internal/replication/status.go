@@ -29,7 +29,7 @@ func (g *raftGroup) publishStatus() {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status.State, r.status.Leader, r.status.WaitingFor = state, leader, waitingFor
-	r.status.Term, r.status.CommitIndex = g.log.hardState.Term, g.log.hardState.Commit
+	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
 }
 
 func (r *Replica) publishStatus() {
