@@ -203,6 +203,8 @@ rule reproduced it: 0.35 to 0.46 s in eight cuts. There were three causes, and t
 | The leader's neighbor in the zone campaigned too, with an equal log and a better rank. The others yielded to it for up to 550 ms. | A repeated pre-vote request says whether its sender has heard the receiver. After two unheard replies, the receiver stops yielding. | One in 2,500 runs had waited 551 ms. A directed test waited 466 to 699 ms, and now under 400 ms. |
 | The batching client took leader hints from any member. One in the cut zone named the old leader again, so the client cancelled its batches to the new one and resent them into the cut zone. | `/v1/routing` has the leader's term, and the client ignores lower ones for 5 s. | Three of eight cuts had waited 0.75 to 0.82 s at healthy nodes. Found by reading; the timeline of each node fitted it. |
 
+With all three, twelve cuts in namespaces waited 0.29 to 0.35 s, and nine on separate machines 0.30 to 0.44 s.
+
 Wrong guess: that the new leaders had shed the backlog. No healthy node had answered 429 in a later run.
 
 Not built: a short first yield. A candidate that has passed its pre-vote is silent during its log write, and a slow disk would then split the votes.

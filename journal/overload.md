@@ -113,9 +113,10 @@ neighboring periods, with one standard error. A control that changed nothing mea
 | A horizon of 230 ms; 190 ms | +12 ± 5%, and more answers after 450 ms | +1 ± 5% |
 | A limit of at least that of the last 1.2 s | 0 ± 5% | |
 
-Only the first was kept. It also lowered the mean latency by 15 ms. The interval reaches twice its length only near its limit, so a node that is briefly late is not affected.
+Only the first was kept. It also lowered the mean latency by 15 ms. The interval grows beyond that of the polls only in the upper half of its range, so a node that is briefly late is not affected.
 Three rounds of the whole scenario on a busy host committed 14,000, 28,000 and 15,000/s before, 29,000, 34,000 and 28,000/s with it, and 32,000, 32,000 and 22,000/s
-with three times the interval. The ramp's capacity rises too, so the share does not rise as much.
+with three times the interval. The ramp's capacity rises too, so the share does not rise as much. In five alternating pairs on a quiet machine, the median
+rose from 33,750/s (23,100 to 39,600) to 41,100/s (35,600 to 41,800), and the share from 64% (50 to 80) to 76% (63 to 88).
 
 Three of the six overloads of 100 s had elections. In two, a leader's log writer had waited 150 ms for CPU, which counted as a stalled disk. That allowance now grows
 with the `DelayPacer` interval, and five overloads of 70 s then had none. In the third, the leader's whole process was paused for 295 ms, which no follower can tell from a failure.

@@ -44,3 +44,4 @@ The links had queues of 4 MiB, and TCP used BBR. A loss-based congestion control
 
 An independent check found that the first version could stay at its lower limit on an idle path: six streams ran at 4 to 6 MB/s beside others that took a second.
 At 4 MiB/s, records are 3.9 ms apart, and the receiver's delayed acknowledgement waited for the next one, which looked like a queue. The receiver now acknowledges after each read.
+On separate machines a replacement had taken 30 s to catch up, and streams ran at 4 to 43 MB/s; with the change they ran at 20 to 47 MB/s. At 300 Mbit/s the longest waits stayed at 53 and 65 ms.
