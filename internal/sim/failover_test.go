@@ -121,6 +121,12 @@ func (f *failover) sendRequests() {
 	n.postEvent(message.GatewayPort, []*gateway.Submission{submission})
 }
 
+// finishRequests ends the traffic and waits for its answers.
+func (f *failover) finishRequests() {
+	f.requestInterval = 0
+	f.runUntil("an answer to every request", func() bool { return f.pendingCount == 0 })
+}
+
 // stallHealthyNodes keeps delaying the disk or all actors of random nodes, as a busy machine does.
 func (f *failover) stallHealthyNodes() {
 	f.schedule(f.drawDuration(2*maxStall), f.stallHealthyNodes)
@@ -182,8 +188,7 @@ func (f *failover) run() {
 	f.runFor(max(duration, clientTimeout))
 	f.phase = "rejoin"
 	f.runFor(rejoinDuration)
-	f.requestInterval = 0
-	f.runUntil("an answer to every request", func() bool { return f.pendingCount == 0 })
+	f.finishRequests()
 }
 
 func newDefaultPlacement(t *testing.T) *cluster.Config {
@@ -197,6 +202,18 @@ func newDefaultPlacement(t *testing.T) *cluster.Config {
 		t.Fatal(err)
 	}
 	return placement
+}
+
+// runFailoverSeeds runs script on the default placement with each seed below seedCount.
+func runFailoverSeeds(t *testing.T, seedCount uint64, script func(*failover)) {
+	t.Helper()
+	placement := newDefaultPlacement(t)
+	for seed := range seedCount {
+		f := newFailover(seed, placement)
+		if result := f.runProtected(func() { script(f) }); result.Err != nil {
+			t.Fatalf("seed %d failed %v", seed, result.Err)
+		}
+	}
 }
 
 func TestFailoverKeepsLatency(t *testing.T) {
@@ -245,90 +262,67 @@ func TestLeaderWithFullDiskAndTwoFollowersHandsOver(t *testing.T) {
 }
 
 func TestLeadershipMovesToFirstRankedSurvivor(t *testing.T) {
-	placement := newDefaultPlacement(t)
-	for seed := range uint64(10) {
-		f := newFailover(seed, placement)
-		result := f.runProtected(func() {
-			f.createRows()
-			group := drawElement(f.random, f.layout.Groups...)
-			successor := f.nodes[group.Members[1]]
-			successor.blockActors(clientTimeout)
-			f.nodes[group.Members[0]].stopProcess(false)
-			f.runFor(clientTimeout)
-			requireEqual("whether the blocked member won the election", f.getLeader(group.ID) == successor, false)
-			f.runFor(2 * time.Second)
-			requireEqual("the leader of "+group.Name, f.getLeader(group.ID).id, successor.id)
-		})
-		if result.Err != nil {
-			t.Fatalf("seed %d failed %v", seed, result.Err)
-		}
-	}
+	runFailoverSeeds(t, 10, func(f *failover) {
+		f.createRows()
+		group := drawElement(f.random, f.layout.Groups...)
+		successor := f.nodes[group.Members[1]]
+		successor.blockActors(clientTimeout)
+		f.nodes[group.Members[0]].stopProcess(false)
+		f.runFor(clientTimeout)
+		requireEqual("whether the blocked member won the election", f.getLeader(group.ID) == successor, false)
+		f.runFor(2 * time.Second)
+		requireEqual("the leader of "+group.Name, f.getLeader(group.ID).id, successor.id)
+	})
 }
 
 // A group stops from the start of a transfer until the successor has the whole log.
 func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 	const lag, maxWait = 140 * time.Millisecond, 100 * time.Millisecond
-	placement := newDefaultPlacement(t)
-	for seed := range uint64(5) {
-		f := newFailover(seed, placement)
-		result := f.runProtected(func() {
-			f.syncDelay = time.Millisecond
-			f.createRows()
-			group := f.layout.ListGroups(layout.Inventory)[0]
-			preferred := f.nodes[group.Members[0]]
-			f.victims, f.requestInterval = []*node{preferred}, 4*time.Millisecond
-			f.sendRequests()
-			preferred.blockActors(clientTimeout)
-			f.runFor(clientTimeout)
+	runFailoverSeeds(t, 5, func(f *failover) {
+		f.syncDelay = time.Millisecond
+		f.createRows()
+		group := f.layout.ListGroups(layout.Inventory)[0]
+		preferred := f.nodes[group.Members[0]]
+		f.victims, f.requestInterval = []*node{preferred}, 4*time.Millisecond
+		f.sendRequests()
+		preferred.blockActors(clientTimeout)
+		f.runFor(clientTimeout)
 
-			delayAcknowledgements, intercept := true, f.network.intercept
-			f.network.intercept = func(m message.Message) bool {
-				if !delayAcknowledgements || m.From.Node != preferred.id {
-					return intercept(m)
-				}
-				f.schedule(lag, func() { f.transmit(m) })
-				return true
+		delayAcknowledgements, intercept := true, f.network.intercept
+		f.network.intercept = func(m message.Message) bool {
+			if !delayAcknowledgements || m.From.Node != preferred.id {
+				return intercept(m)
 			}
-			f.phase = "lagging"
-			f.runFor(2 * time.Second)
-			if wait := f.longestWaits[f.phase]; wait == 0 || wait > maxWait {
-				failf("the longest wait was %v while the preferred leader lagged by %v, expected at most %v", wait, lag, maxWait)
-			}
-			delayAcknowledgements = false
-			f.runUntil("the preferred leader", func() bool { return f.getLeader(group.ID) == preferred })
-		})
-		if result.Err != nil {
-			t.Fatalf("seed %d failed %v", seed, result.Err)
+			f.schedule(lag, func() { f.transmit(m) })
+			return true
 		}
-	}
+		f.phase = "lagging"
+		f.runFor(2 * time.Second)
+		if wait := f.longestWaits[f.phase]; wait == 0 || wait > maxWait {
+			failf("the longest wait was %v while the preferred leader lagged by %v, expected at most %v", wait, lag, maxWait)
+		}
+		delayAcknowledgements = false
+		f.runUntil("the preferred leader", func() bool { return f.getLeader(group.ID) == preferred })
+	})
 }
 
 // The first in rank campaigns before the others, with an equal log, and never hears their grants.
 func TestFollowersDoNotWaitForCandidateThatCannotReceive(t *testing.T) {
-	placement := newDefaultPlacement(t)
-	for seed := range uint64(10) {
-		f := newFailover(seed, placement)
-		result := f.runProtected(func() {
-			f.createRows()
-			members := f.layout.Groups[0].Members
-			leader, candidate := f.nodes[members[0]], f.nodes[members[1]]
-			f.victims, f.requestInterval = []*node{leader, candidate}, sparseRequestInterval
-			f.splitNetwork([]*node{leader}, f.listOtherNodes([]*node{leader}), time.Second)
-			f.cutLinks(f.listOtherNodes(f.victims), []*node{candidate}, time.Second)
-			f.sendRequests()
-			f.runFor(time.Second)
-			f.requestInterval = 0
-			f.runUntil("an answer to every request", func() bool { return f.pendingCount == 0 })
-		})
-		if result.Err != nil {
-			t.Errorf("seed %d failed %v", seed, result.Err)
-		}
-	}
+	runFailoverSeeds(t, 10, func(f *failover) {
+		f.createRows()
+		members := f.layout.Groups[0].Members
+		leader, candidate := f.nodes[members[0]], f.nodes[members[1]]
+		f.victims, f.requestInterval = []*node{leader, candidate}, sparseRequestInterval
+		f.splitNetwork([]*node{leader}, f.listOtherNodes([]*node{leader}), time.Second)
+		f.cutLinks(f.listOtherNodes(f.victims), []*node{candidate}, time.Second)
+		f.sendRequests()
+		f.runFor(time.Second)
+		f.finishRequests()
+	})
 }
 
 func TestLeaderThatWaitsForCPUToleratesSlowLogWrite(t *testing.T) {
-	f := newFailover(1, newDefaultPlacement(t))
-	result := f.runProtected(func() {
+	runFailoverSeeds(t, 2, func(f *failover) {
 		f.createRows()
 		group := f.layout.ListGroups(layout.Inventory)[0].ID
 		leader := f.getLeader(group)
@@ -342,7 +336,4 @@ func TestLeaderThatWaitsForCPUToleratesSlowLogWrite(t *testing.T) {
 		f.runFor(300 * time.Millisecond)
 		requireEqual("the leader", f.getLeader(group).id, leader.id)
 	})
-	if result.Err != nil {
-		t.Fatalf("failed %v", result.Err)
-	}
 }
