@@ -36,7 +36,7 @@ func TestOpenDirectoryChecksOwnerAndFormat(t *testing.T) {
 }
 
 func TestReplacedFileSurvivesPowerLoss(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := newCrashableDisk()
 	directory := openTestDirectory(t, disk, Options{})
 	for _, expected := range []string{"first contents", "second"} {
 		requireNoError(t, directory.ReplaceFile("file", []byte(expected)))

@@ -49,7 +49,7 @@ func TestPowerLoss(t *testing.T) {
 		crashes      []crash
 		durableIndex atomic.Uint64
 	)
-	disk, g, model := vfs.NewCrashableMem(), newKeyGenerator(), state.NewMemoryStore()
+	disk, g, model := newCrashableDisk(), newKeyGenerator(), state.NewMemoryStore()
 	random := rand.New(rand.NewPCG(3, 4))
 	copyDisk := func(operation errorfs.Op) error {
 		mutex.Lock()
@@ -59,7 +59,7 @@ func TestPowerLoss(t *testing.T) {
 		}
 		return nil
 	}
-	store := openTestStore(t, injectErrors(lockedLinkFileSystem{disk, &mutex}, copyDisk), Options{})
+	store := openTestStore(t, injectErrors(disk, copyDisk), Options{})
 	models := map[uint64]*state.MemoryStore{0: model.Clone()}
 	for index := uint64(1); index <= maxSmallRunCount; index++ {
 		saveRows(g, index, store, model)
@@ -126,8 +126,8 @@ func TestCheckpointRetriesOnFullDisk(t *testing.T) {
 	}
 }
 
-func createSavedStore(t *testing.T) (*vfs.MemFS, *state.MemoryStore) {
-	disk, model := vfs.NewCrashableMem(), state.NewMemoryStore()
+func createSavedStore(t *testing.T) (*crashableDisk, *state.MemoryStore) {
+	disk, model := newCrashableDisk(), state.NewMemoryStore()
 	store := openTestStore(t, disk, Options{})
 	saveRows(newKeyGenerator(), 1, store, model)
 	requireNoError(t, store.directory.Close())
@@ -259,16 +259,4 @@ func TestWriteSnapshotSurvivesInstallAndClose(t *testing.T) {
 	requireNoError(t, err)
 	destination.InstallSnapshot(snapshot)
 	requireEqualStores(t, destination, model)
-}
-
-// lockedLinkFileSystem excludes a concurrent CrashClone, which takes the two locks of vfs.MemFS in the opposite order to Link.
-type lockedLinkFileSystem struct {
-	vfs.FS
-	mutex *sync.Mutex
-}
-
-func (f lockedLinkFileSystem) Link(oldName, newName string) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.FS.Link(oldName, newName)
 }

@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heathmoor.example/checkoutdb/internal/state"
@@ -24,7 +23,7 @@ import (
 type rowFixture struct {
 	*Store
 	t      *testing.T
-	disk   *vfs.MemFS
+	disk   *crashableDisk
 	random *rand.Rand
 	keys   [][]byte
 	model  map[string][]byte
@@ -33,7 +32,7 @@ type rowFixture struct {
 }
 
 func newRowFixture(t *testing.T) *rowFixture {
-	f := &rowFixture{t: t, disk: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 2)), model: map[string][]byte{}}
+	f := &rowFixture{t: t, disk: newCrashableDisk(), random: rand.New(rand.NewPCG(1, 2)), model: map[string][]byte{}}
 	for number := range 5000 {
 		f.keys = append(f.keys, formatRowKey(number))
 	}
