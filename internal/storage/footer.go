@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,12 +9,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heathmoor.example/checkoutdb/internal/storage/sstreader"
 )
 
 const (
 	// An sstable ends with its format's version (4 bytes) and a magic number (8 bytes).
 	footerSuffixSize = 12
-	// These are the versions that sstwriter and Pebble at pebbleFormat write. They differ in two bits.
+	// These are the versions that sstwriter and Pebble at pebbleFormat write.
 	ingestedTableVersion  = 2
 	compactedTableVersion = 4
 )
@@ -45,10 +48,28 @@ func checkTableVersion(file vfs.File) error {
 	if _, err := file.ReadAt(encoded[:], info.Size()-footerSuffixSize); err != nil {
 		return err
 	}
-	if version := binary.LittleEndian.Uint32(encoded[:]); version != ingestedTableVersion && version != compactedTableVersion {
+	version := binary.LittleEndian.Uint32(encoded[:])
+	if version != ingestedTableVersion && version != compactedTableVersion { // Pebble's reader can panic on another version.
 		return fmt.Errorf("%w: format version %d, expected %d or %d", pebble.ErrCorruption, version, ingestedTableVersion, compactedTableVersion)
 	}
-	return nil
+	expectedVersion, err := readWriterVersion(file)
+	if err == nil && version != expectedVersion {
+		return fmt.Errorf("%w: format version %d, expected %d from the table's properties", pebble.ErrCorruption, version, expectedVersion)
+	}
+	return err
+}
+
+// readWriterVersion derives the version from the properties block, which has a checksum: only Pebble names a merger there.
+func readWriterVersion(file vfs.File) (uint32, error) {
+	reader, err := sstreader.NewPebbleReader(file, comparer)
+	if err != nil {
+		return 0, err
+	}
+	properties, err := reader.ReadPropertiesBlock(context.Background(), nil)
+	if err = errors.Join(err, reader.Close()); properties.MergerName == "" {
+		return ingestedTableVersion, err
+	}
+	return compactedTableVersion, err
 }
 
 type corruptFile struct {

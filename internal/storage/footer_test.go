@@ -15,7 +15,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/state"
 )
 
-const testFooterSize = 53
+const (
+	testFooterSize  = 53
+	versionBitIndex = 8 * (testFooterSize - footerSuffixSize)
+)
 
 // saveRowTable returns the path of the only sstable with Rows. Pebble writes it if isCompacted, and sstwriter otherwise.
 func (f *rowFixture) saveRowTable(isCompacted bool) string {
@@ -41,15 +44,22 @@ func flipFooterBit(t *testing.T, disk vfs.FS, path string, bitIndex int) {
 	requireNoError(t, errors.Join(readErr, err, file.Close()))
 }
 
-func TestFlippedFooterBitKeepsRowsOrMovesStoreAside(t *testing.T) {
+func TestCorruptFooterKeepsRowsOrMovesStoreAside(t *testing.T) {
 	for _, isCompacted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isCompacted=", isCompacted), func(t *testing.T) {
 			f := newRowFixture(t)
 			path := f.saveRowTable(isCompacted)
 			requireNoError(t, f.directory.Close())
+			// Flipping both of these bits turns either valid version into the other.
+			corruptions := [][]int{{versionBitIndex + 1, versionBitIndex + 2}}
 			for bitIndex := range 8 * testFooterSize {
+				corruptions = append(corruptions, []int{bitIndex})
+			}
+			for _, bitIndexes := range corruptions {
 				disk := f.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random})
-				flipFooterBit(t, disk, path, bitIndex)
+				for _, bitIndex := range bitIndexes {
+					flipFooterBit(t, disk, path, bitIndex)
+				}
 				f.Store = openTestStore(t, disk, Options{})
 				if _, err := disk.Stat("/data/corrupt/group"); err != nil {
 					f.requireAllRows()
@@ -67,7 +77,7 @@ func TestFlippedVersionBitInOpenStoreIsNotServedOrSent(t *testing.T) {
 			path := f.saveRowTable(isCompacted)
 			_, err := f.database.isRangeEmpty(getTableBounds(state.Rows)) // Pebble keeps the table open.
 			requireNoError(t, err)
-			flipFooterBit(t, f.disk, path, 8*(testFooterSize-footerSuffixSize))
+			flipFooterBit(t, f.disk, path, versionBitIndex)
 			f.emptyCache(1 << 20)
 			f.requireAllRows()
 

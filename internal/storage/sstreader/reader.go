@@ -45,12 +45,17 @@ type borrowedFile struct{ sstable.ReadableFile }
 
 func (borrowedFile) Close() error { return nil }
 
-func readLayout(file sstable.ReadableFile, comparer *pebble.Comparer) (*sstable.Layout, error) {
+// NewPebbleReader returns Pebble's own reader of file, without a block cache. Closing it leaves file open.
+func NewPebbleReader(file sstable.ReadableFile, comparer *pebble.Comparer) (*sstable.Reader, error) {
 	readable, err := sstable.NewSimpleReadable(borrowedFile{file})
 	if err != nil {
 		return nil, err
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: comparer})
+	return sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{Comparer: comparer})
+}
+
+func readLayout(file sstable.ReadableFile, comparer *pebble.Comparer) (*sstable.Layout, error) {
+	reader, err := NewPebbleReader(file, comparer)
 	if err != nil {
 		return nil, err
 	}
