@@ -114,10 +114,10 @@ func (c *Client) refreshRoutes(table *routeTable, source *node, path string) {
 			continue
 		}
 		members, leaderIndex := group.listMembers(), slices.Index(route.APIAddresses, route.LeaderAPIAddress)
-		switch {
-		case !slices.EqualFunc(members, route.APIAddresses, func(n *node, address string) bool { return n.address == address }):
-			c.adoptMembers(group, route, source)
-		case leaderIndex >= 0 && slices.Contains(members, source):
+		if !slices.EqualFunc(members, route.APIAddresses, func(n *node, address string) bool { return n.address == address }) {
+			members = c.adoptMembers(group, route, source)
+		}
+		if leaderIndex >= 0 && slices.Contains(members, source) {
 			if previous := group.adoptLeader(time.Now(), members[leaderIndex], route.Term); previous != nil && !slices.Contains(deposed, previous) {
 				deposed = append(deposed, previous)
 				go c.watchDeposedLeader(previous)

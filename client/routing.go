@@ -146,14 +146,17 @@ func (g *replicaGroup) adoptLeader(now time.Time, leader *node, term uint64) (de
 	return nil
 }
 
-// adoptMembers sets the members and the leader of group as source reports them. route has at least one address.
-func (c *Client) adoptMembers(group *replicaGroup, route GroupRoute, source *node) {
-	var members []*node
+// adoptMembers sets the members of group as source reports them, and its leader unless that is still a member.
+// route has at least one address.
+func (c *Client) adoptMembers(group *replicaGroup, route GroupRoute, source *node) (members []*node) {
 	for _, address := range route.APIAddresses {
 		members = append(members, c.getReportedNode(address, source))
 	}
 	group.members.Store(&members)
-	group.leader.Store(members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))])
+	if !slices.Contains(members, group.leader.Load()) {
+		group.leader.Store(members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))])
+	}
+	return members
 }
 
 // getReportedNode returns the node at an address from source, which has no scheme. A node serves plain HTTP on

@@ -31,9 +31,11 @@ func TestLoopbackEndpointImpliesNoPlainTextToOtherHosts(t *testing.T) {
 }
 
 func TestHintOfEarlierTermDoesNotDeposeLeader(t *testing.T) {
-	var hint atomic.Value
+	var hint, lastMember atomic.Value
+	lastMember.Store("original")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = fmt.Fprintf(w, `{"slot_count":1,"hash":"crc32-ieee","groups":[{"kind":"order","end_slot":1,"api_addresses":[%q,"old","new"],%s}]}`, r.Host, hint.Load())
+		_, _ = fmt.Fprintf(w, `{"slot_count":1,"hash":"crc32-ieee","groups":[{"kind":"order","end_slot":1,"api_addresses":[%q,"old","new",%q],%s}]}`,
+			r.Host, lastMember.Load(), hint.Load())
 	}))
 	defer server.Close()
 	c, err := New(Config{Endpoints: []string{server.URL}, AttemptTimeout: 10 * termLifetime})
@@ -55,6 +57,11 @@ func TestHintOfEarlierTermDoesNotDeposeLeader(t *testing.T) {
 	group.termAt = group.termAt.Add(100 * termLifetime) // A slow machine must not expire the term.
 	requireLeader("old", 2, "new")
 	requireLeader("old", 0, "new")
+	lastMember.Store("replacement")
+	requireLeader("old", 2, "new")
+	requireLeader("replacement", 3, "replacement")
+	lastMember.Store("original")
+	requireLeader("new", 2, "new") // The known leader is no longer a member.
 	group.termAt = group.termAt.Add(-101 * termLifetime)
 	requireLeader("old", 1, "old")
 }
