@@ -348,14 +348,6 @@ func (g *raftGroup) sendToMember(member int, payload []byte) {
 	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
 }
 
-func (g *raftGroup) sendToOthers(payload []byte) {
-	for member := range g.Members {
-		if member != g.self {
-			g.sendToMember(member, payload)
-		}
-	}
-}
-
 func (g *raftGroup) tick() {
 	for i := range g.peers {
 		g.peers[i].canProbe = true

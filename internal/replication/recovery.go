@@ -89,7 +89,12 @@ func (g *raftGroup) tickRecovery() {
 }
 
 func (g *raftGroup) requestReports() {
-	g.sendToOthers(newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce))
+	payload := newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce)
+	for member := range g.Members {
+		if member != g.self {
+			g.sendToMember(member, payload)
+		}
+	}
 }
 
 // admitDuringRecovery reports whether raft may process m.

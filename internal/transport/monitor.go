@@ -256,7 +256,7 @@ func (p *peer) needsConnectionLocked(now time.Duration) bool {
 	}
 	silence := now - max(p.unansweredSince, time.Duration(c.lastReadTime.Load()))
 	return silence > silenceTimeout && !p.transport.monitor.isOverloaded(now) ||
-		silence > stallTimeout && isRetransmitting(c.socket.raw)
+		silence > stallTimeout && c.socket.isRetransmitting()
 }
 
 func (t *Transport) closeIdleConnections(now time.Duration) {

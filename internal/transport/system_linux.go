@@ -9,24 +9,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isRetransmitting distinguishes a lossy path from a slow process, whose kernel still acknowledges data.
-func isRetransmitting(raw syscall.RawConn) (retransmitting bool) {
-	_ = raw.Control(func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		// Probes counts retries of data that could not be sent at all, as when the local interface is down.
-		retransmitting = err != nil || info.Retransmits > 0 || info.Probes > 0
+// readTCPInfo returns nil if the socket is closed.
+func (s *socket) readTCPInfo() (info *unix.TCPInfo) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = result
+		}
 	})
-	return retransmitting
+	return info
+}
+
+// isRetransmitting distinguishes a lossy path from a slow process, whose kernel still acknowledges data.
+func (s *socket) isRetransmitting() bool {
+	info := s.readTCPInfo()
+	// Probes counts retries of data that could not be sent at all, as when the local interface is down.
+	return info != nil && (info.Retransmits > 0 || info.Probes > 0)
 }
 
 // readRoundTrips returns TCP's moving average and minimum, or zeros if the socket is closed.
 func (s *socket) readRoundTrips() (recent, shortest time.Duration) {
-	_ = s.raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			recent, shortest = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
-		}
-	})
-	return recent, shortest
+	info := s.readTCPInfo()
+	if info == nil {
+		return 0, 0
+	}
+	return time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond
 }
 
 // acknowledgeNow sends a delayed acknowledgement. One that waited for a slow stream's next record would look like a queue to
