@@ -69,6 +69,9 @@ A table with a wrong checksum therefore removes the mark too.
   higher one, so its disk kept the mark. The mark's directory is now named after the generation.
 - N became the leader of its group while the order nodes still had its old address, and checkouts stopped: a refused
   connection suppressed the search for a relay. A refusal at an address of an earlier generation no longer does.
+- A relayed stream first had no generation of its own: the receiver took the origin's from the relay's table. A relay that was informed
+  between its two handshakes thus vouched for O, which a transport test showed once in 15 runs on a busy machine. No data passed, because
+  the change of the table fails the first hop. The hello now has the origin's generation, as each frame does.
 
 ## Not covered
 

@@ -82,13 +82,13 @@ func (t *Transport) RaiseGenerations(generations []uint32) error {
 	return nil
 }
 
-// adoptGenerations processes a peer's announcement, and returns it decoded.
-func (t *Transport) adoptGenerations(encoded []byte) ([]uint32, error) {
+// adoptGenerations processes a peer's announcement.
+func (t *Transport) adoptGenerations(encoded []byte) error {
 	announced, err := decodeGenerations(encoded, len(t.peers))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return announced, t.RaiseGenerations(announced)
+	return t.RaiseGenerations(announced)
 }
 
 // checkGeneration returns an error if table shows that a generation of node id has been replaced.

@@ -125,11 +125,23 @@ func TestUninformedRelayCarriesNothingFromReplacedProcess(t *testing.T) {
 	}
 
 	receiver.SetFaults(nil, nil)
-	if opened, err := old.dialStream(t.Context(), old.peers[2], 0, 1); err == nil {
+	if opened, err := old.dialStream(t.Context(), old.peers[2], old.newHello(streamPurpose, 1, 0)); err == nil {
 		_, _ = io.ReadAll(opened) // The relay closes the stream.
 	}
 	if count := streamCount.Load(); count != 0 {
 		t.Fatalf("the receiver handled %d relayed streams, expected 0", count)
+	}
+}
+
+func TestRelayInformedBetweenHandshakesOpensNoStreamOfReplacedProcess(t *testing.T) {
+	nodes := startCluster(t, "abc")
+	old, relay := nodes[0], nodes[2]
+	accepted := old.newHello(streamPurpose, 1, 0)
+	_, err := relay.dialRelayedStream(accepted)
+	requireNoError(t, err)
+	requireNoError(t, relay.RaiseGenerations([]uint32{1, 0, 0}))
+	if _, err := relay.dialRelayedStream(accepted); err == nil {
+		t.Fatal("the receiver accepted a stream from generation 0, expected a rejection")
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	protocolVersion uint16 = 3
+	protocolVersion uint16 = 4
 	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
 	handshakeTimeout = 15 * time.Second
 )
@@ -34,9 +34,9 @@ type hello struct {
 	// Origin differs from Sender, or Destination from the acceptor, only for a relayed stream.
 	Sender, Origin, Destination layout.NodeID
 	Incarnation, Generation     uint64
-	// SenderGeneration is the sender's node generation, whereas Generation ranks connections.
-	SenderGeneration     uint32
-	GenerationEntryCount uint16
+	// SenderGeneration and OriginGeneration are node generations, whereas Generation ranks connections.
+	SenderGeneration, OriginGeneration uint32
+	GenerationEntryCount               uint16
 	// Rejected is set in the reply to an invalid hello.
 	Rejected bool
 }
@@ -50,16 +50,17 @@ type session struct {
 	announced *generationTable
 }
 
-func (t *Transport) newHello(purpose uint8, origin, destination layout.NodeID, generation uint64) hello {
+func (t *Transport) newHello(purpose uint8, destination layout.NodeID, generation uint64) hello {
 	return hello{
 		ClusterHash:      sha256.Sum256([]byte(t.options.ClusterID)),
 		Purpose:          purpose,
 		Sender:           t.options.Self,
-		Origin:           origin,
+		Origin:           t.options.Self,
 		Destination:      destination,
 		Incarnation:      t.incarnation,
 		Generation:       generation,
 		SenderGeneration: t.generation,
+		OriginGeneration: t.generation,
 	}
 }
 
@@ -135,7 +136,7 @@ func (t *Transport) performServerHandshake(s *socket) (*session, error) {
 	err = t.readHello(established)
 	// The reply is sent after a mismatch too, so that the dialer can report which field differs.
 	remote := established.remote
-	reply := t.newHello(remote.Purpose, t.options.Self, remote.Sender, 0)
+	reply := t.newHello(remote.Purpose, remote.Sender, 0)
 	reply.Rejected = err != nil
 	err = errors.Join(err, t.writeHello(established, reply))
 	_ = s.SetDeadline(time.Time{})
@@ -172,8 +173,7 @@ func (t *Transport) readHello(s *session) error {
 		return err
 	}
 	// A rejection has a table too. That is how a replaced process learns of its replacement.
-	announced, err := t.adoptGenerations(encoded)
-	if err != nil {
+	if err := t.adoptGenerations(encoded); err != nil {
 		return err
 	}
 	table := t.generations.Load()
@@ -184,8 +184,7 @@ func (t *Transport) readHello(s *session) error {
 		return fmt.Errorf("peer does not accept this node's certificate for node %d, %q, or cannot save the node generations",
 			t.options.Self, t.peers[t.options.Self].name)
 	}
-	// A relay accepts only the generation of the origin that it announces.
-	return t.checkGeneration(table, s.remote.Origin, announced[s.remote.Origin])
+	return t.checkGeneration(table, s.remote.Origin, s.remote.OriginGeneration)
 }
 
 func (t *Transport) validateHello(remote hello, commonName string) error {

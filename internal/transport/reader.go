@@ -104,7 +104,7 @@ func (c *connection) handleFrames(b *readBuffers) (closed bool) {
 		case f.kind == closeFrame:
 			closed = true
 		case f.kind == generationsFrame:
-			if _, err := t.adoptGenerations(f.Payload); err != nil {
+			if err := t.adoptGenerations(f.Payload); err != nil {
 				t.options.Logger.Warn("closing a peer connection", "peer", p.name, "error", err)
 				closed, discard = true, true
 			}

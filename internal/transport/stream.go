@@ -42,14 +42,14 @@ func (t *Transport) OpenStream(ctx context.Context, to layout.NodeID) (io.ReadWr
 	if relay := nextHop.relay.Load(); relay != nil {
 		nextHop = relay
 	}
-	opened, err := t.dialStream(ctx, nextHop, t.options.Self, to)
+	opened, err := t.dialStream(ctx, nextHop, t.newHello(streamPurpose, to, 0))
 	if err != nil {
 		return nil, fmt.Errorf("transport: open a stream to %q: %w", t.peers[to].name, err)
 	}
 	return opened, nil
 }
 
-func (t *Transport) dialStream(ctx context.Context, nextHop *peer, origin, destination layout.NodeID) (*stream, error) {
+func (t *Transport) dialStream(ctx context.Context, nextHop *peer, local hello) (*stream, error) {
 	if nextHop.hasInjectedFault() {
 		return nil, errInjectedFault
 	}
@@ -60,11 +60,18 @@ func (t *Transport) dialStream(ctx context.Context, nextHop *peer, origin, desti
 	if err != nil {
 		return nil, err
 	}
-	established, err := t.performClientHandshake(ctx, s, nextHop, t.newHello(streamPurpose, origin, destination, 0))
+	established, err := t.performClientHandshake(ctx, s, nextHop, local)
 	if err != nil {
 		return nil, err
 	}
 	return &stream{session: established, peer: nextHop}, nil
+}
+
+// dialRelayedStream opens the second hop of the stream that began with remote.
+func (t *Transport) dialRelayedStream(remote hello) (*stream, error) {
+	local := t.newHello(streamPurpose, remote.Destination, 0)
+	local.Origin, local.OriginGeneration = remote.Origin, remote.OriginGeneration
+	return t.dialStream(t.ctx, t.peers[remote.Destination], local)
 }
 
 func (t *Transport) serveStream(incoming *stream) {
@@ -72,7 +79,7 @@ func (t *Transport) serveStream(incoming *stream) {
 	switch {
 	case incoming.peer.hasInjectedFault():
 	case remote.Destination != t.options.Self:
-		if outgoing, err := t.dialStream(t.ctx, t.peers[remote.Destination], remote.Origin, remote.Destination); err == nil {
+		if outgoing, err := t.dialRelayedStream(remote); err == nil {
 			var lastProgressTime atomic.Int64
 			lastProgressTime.Store(int64(t.readClock()))
 			t.startGoroutine(func() { t.forwardStream(incoming, outgoing, &lastProgressTime) })
