@@ -249,9 +249,10 @@ func TestBatchLeavesPausedLeaderOf200Groups(t *testing.T) {
 	checkouts.Wait()
 }
 
-// The server sheds everything until the whole backlog has arrived, and then answers everything.
+// The server sheds everything until the whole backlog has arrived, and then answers everything. The newest checkouts are
+// submitted once retries have begun: a batch that is in flight or in its backoff is not waiting, so any other can precede it.
 func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
-	const checkoutCount = 5000
+	const checkoutCount, newestCount, phaseRetryCount = 5000, 100, 500
 	var shedCount atomic.Int64
 	var isShedding atomic.Bool
 	isShedding.Store(true)
@@ -262,25 +263,31 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 		}
 		return 201, orderBody
 	}))
+	waitForShedCount := func(expected int64) {
+		for shedCount.Load() < expected {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	c := newClient(t, client.Config{Endpoints: []string{url}, BatchSize: 1000, AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
 	var answers sync.WaitGroup
 	var retriedTwiceCount atomic.Int64
 	startedAt := time.Now()
 	for i := range checkoutCount {
+		if i == checkoutCount-newestCount {
+			waitForShedCount(int64(i) + phaseRetryCount)
+		}
 		answers.Add(1)
 		c.Submit(&client.Submission{Request: newCheckout(fmt.Sprint(i)), OnReply: func(reply client.Reply) {
 			if reply.StatusCode != http.StatusCreated {
 				t.Errorf("checkout %d got the reply %+v", i, reply)
 			}
-			if reply.AttemptCount > 2 && i >= checkoutCount-100 {
+			if reply.AttemptCount > 2 && i >= checkoutCount-newestCount {
 				retriedTwiceCount.Add(1)
 			}
 			answers.Done()
 		}})
 	}
-	for shedCount.Load() < checkoutCount+500 {
-		time.Sleep(time.Millisecond)
-	}
+	waitForShedCount(checkoutCount + 2*phaseRetryCount)
 	isShedding.Store(false)
 	// Without answers, the budget is 1,600 retries per second.
 	if retryCount, limit := shedCount.Load()-checkoutCount, 100+int64(1600*time.Since(startedAt).Seconds()); retryCount > limit {
@@ -288,7 +295,7 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 	}
 	answers.Wait()
 	if count := retriedTwiceCount.Load(); count > 0 {
-		t.Errorf("%d of the 100 newest checkouts were retried while older ones waited", count)
+		t.Errorf("%d of the %d newest checkouts were retried while older ones waited", count, newestCount)
 	}
 }
 
