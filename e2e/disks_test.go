@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -131,19 +132,18 @@ func (c *checkedCluster) listFiles(directory, suffix string) (paths []string) {
 	return paths
 }
 
-func (c *checkedCluster) waitForCheckpoints() {
+// waitForLogTruncation waits until each node has released all segments but the one that it writes.
+func (c *checkedCluster) waitForLogTruncation() {
 	c.t.Helper()
-	config := c.GetConfig()
-	clustertest.WaitUntil(c.t, "every replica has written a checkpoint", func() error {
-		for _, node := range config.Nodes {
-			for _, group := range config.Layout.ListHostedGroups(node.ID) {
-				if directory := filepath.Join(c.GetDataDirectory(node.Name), "state", group.Name); len(c.listFiles(directory, ".sst")) == 0 {
-					return fmt.Errorf("%s has no table", directory)
-				}
+	for _, name := range c.ListNodes() {
+		clustertest.WaitUntil(c.t, name+" has truncated its log", func() error {
+			const expected = "\ncheckoutdb_log_segments 1\n"
+			if _, text := sendAPIRequest(c.t, http.MethodGet, c.getURL(name)+"/metrics", c.Tokens.Admin[0], "", ""); !strings.Contains(text, expected) {
+				return fmt.Errorf("its metrics lack %q", expected)
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 }
 
 // corruptFiles inverts a byte in every KiB of the first half of each file.
@@ -169,10 +169,11 @@ func TestDamagedDisksAfterLogTruncation(t *testing.T) {
 	c := startLoadedCluster(t)
 	damaged := listNodesByNumber(1)
 	c.RequireNoError(c.SaveDisk(damaged...))
+	c.waitForProgress()
 	// The first restart ends a log segment, the checkpoints release it, and the second restart drops it from memory.
 	c.restartNodes(c.ListNodes()...)
-	c.waitForCheckpoints()
 	c.waitForProgress()
+	c.waitForLogTruncation()
 	c.restartNodes(c.ListNodes()...)
 	c.healAndWait()
 

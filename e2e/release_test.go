@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -165,4 +166,19 @@ func extractArchive(path, directory string) error {
 			return err
 		}
 	}
+}
+
+func (c *checkedCluster) waitForCheckpoints() {
+	c.t.Helper()
+	config := c.GetConfig()
+	clustertest.WaitUntil(c.t, "every replica has written a checkpoint", func() error {
+		for _, node := range config.Nodes {
+			for _, group := range config.Layout.ListHostedGroups(node.ID) {
+				if directory := filepath.Join(c.GetDataDirectory(node.Name), "state", group.Name); len(c.listFiles(directory, ".sst")) == 0 {
+					return fmt.Errorf("%s has no table", directory)
+				}
+			}
+		}
+		return nil
+	})
 }

@@ -110,6 +110,12 @@ type monitoredLog struct {
 	isStalled, isFull atomic.Bool
 	appendCount       atomic.Int64
 	appendNanoseconds atomic.Int64
+	segmentCount      atomic.Int64
+}
+
+func (l *monitoredLog) Release(group layout.GroupID, index uint64) {
+	l.Log.Release(group, index)
+	l.segmentCount.Store(int64(l.CountSegments()))
 }
 
 func (l *monitoredLog) Append(records []wal.Record) error {
@@ -122,6 +128,7 @@ func (l *monitoredLog) Append(records []wal.Record) error {
 		err = l.Log.Append(records)
 	}
 	l.appendCount.Add(1)
+	l.segmentCount.Store(int64(l.CountSegments()))
 	l.appendNanoseconds.Add(int64(time.Since(start)))
 	if hadError := l.lastError.Load() != nil; err != nil && !hadError {
 		wrapped := fmt.Errorf("write the log in %s: %w", l.node.DataDirectory, err)

@@ -18,6 +18,7 @@ func (n *node) WriteMetrics(w io.Writer) {
 		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.engine.Gateway.CountPending()},
 		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
 		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
+		{"log_segments", "gauge", "Log segments that checkpoints have not released.", n.log.segmentCount.Load()},
 		{"peer_connections", "gauge", "Open connections to other nodes.", peers.Connections},
 		{"peer_messages_sent_total", "counter", "Messages sent to other nodes.", peers.MessagesSent},
 		{"peer_messages_dropped_total", "counter", "Messages that expired or exceeded a queue limit.", peers.MessagesDropped},

@@ -114,6 +114,9 @@ func (l *Log) Release(group layout.GroupID, index uint64) {
 	l.releaseSegments()
 }
 
+// CountSegments returns the number of segments that are not released, including the one that is being written.
+func (l *Log) CountSegments() int { return len(l.segments) }
+
 // Close closes the files. It writes nothing, so it is equivalent to a process crash.
 func (l *Log) Close() error {
 	l.isClosed = true
