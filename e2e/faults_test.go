@@ -4,10 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/control"
 	"heathmoor.example/checkoutdb/internal/devcluster"
 )
 
@@ -112,6 +115,24 @@ func TestTwoZonesCutFromEachOther(t *testing.T) {
 		c.healAndWait()
 	}
 	c.checkHistory()
+}
+
+// The pause precedes the new process's listener, so the fault must wait for it after the resumption.
+func TestFaultReachesNodeThatWasPausedWhileStarting(t *testing.T) {
+	t.Parallel()
+	const name = "order-1"
+	c := clustertest.Start(t, clustertest.Options{})
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, name))
+	c.RequireNoError(c.Pause(name))
+	c.RequireNoError(c.FillDisk(t.Context(), name))
+	c.RequireNoError(c.Resume(name))
+	node, err := c.GetConfig().FindNode(name)
+	c.RequireNoError(err)
+	var faults control.Faults
+	c.RequireNoError(c.GetOperator().Call(t.Context(), node, http.MethodGet, "/v1/faults", nil, &faults))
+	if !faults.FullDisk {
+		t.Fatalf("%s has the faults %+v, expected a full disk", name, faults)
+	}
 }
 
 // Each round overlaps several faults, which may take quorums away. It damages at most two disks of each database.

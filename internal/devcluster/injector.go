@@ -219,17 +219,10 @@ func (j *Injector) updateFaults(ctx context.Context, names []string, update faul
 				node.deferredUpdates = append(node.deferredUpdates, update)
 				return nil
 			}
-			// A process that has just started is not listening yet.
-			var err error
-			_ = operator.WaitUntil(ctx, func() error {
-				if !node.isRunning() {
-					downCount.Add(1)
-					err = nil
-				} else if err = j.sendUpdates(ctx, node.name, update); errors.Is(err, syscall.ECONNREFUSED) {
-					return err
-				}
-				return nil
-			})
+			isRunning, err := node.sendUpdates(ctx, update)
+			if !isRunning {
+				downCount.Add(1)
+			}
 			return err
 		})
 	}
@@ -237,6 +230,20 @@ func (j *Injector) updateFaults(ctx context.Context, names []string, update faul
 		return fmt.Errorf("none of the %d selected nodes is running", len(names))
 	}
 	return err
+}
+
+// sendUpdates waits for a process that has just started to listen. It needs mutex.
+func (n *supervisedNode) sendUpdates(ctx context.Context, updates ...faultUpdate) (isRunning bool, err error) {
+	_ = operator.WaitUntil(ctx, func() error {
+		if isRunning, err = n.isRunning(), nil; isRunning {
+			err = n.cluster.sendUpdates(ctx, n.name, updates...)
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		}
+		return nil
+	})
+	return isRunning, err
 }
 
 func (j *Injector) sendUpdates(ctx context.Context, name string, updates ...faultUpdate) error {

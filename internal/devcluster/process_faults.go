@@ -78,7 +78,8 @@ func (c *Cluster) Resume(names ...string) error {
 		if err := node.resume(); err != nil || len(updates) == 0 {
 			return err
 		}
-		return c.sendUpdates(context.Background(), node.name, updates...)
+		_, err := node.sendUpdates(context.Background(), updates...)
+		return err
 	})
 }
 
