@@ -32,7 +32,7 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	}
 	defer g.closeClients()
 	rawsocket.GrowDescriptorTable()
-	if err := g.prepareData(ctx); err != nil {
+	if err := g.prepareData(ctx, target); err != nil {
 		return nil, err
 	}
 	restoreRuntime := tuneRuntime(&options)
@@ -64,12 +64,19 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	return result, nil
 }
 
-func (g *generator) prepareData(ctx context.Context) error {
+// prepareData has its own client, because a short Options.Timeout is meant for the measured requests only.
+func (g *generator) prepareData(ctx context.Context, target client.Config) error {
 	o := g.options
+	target.RetryTimeout, target.MaxConnections = max(target.RetryTimeout, o.Timeout), o.Connections
+	c, err := client.New(target)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
 	if o.SkipLoad {
-		_, err := g.taskClient.GetSKU(ctx, o.getSKUName(o.SKUs-1))
+		_, err := c.GetSKU(ctx, o.getSKUName(o.SKUs-1))
 		if err == nil {
-			_, err = g.taskClient.GetAccount(ctx, string(o.appendAccountName(nil, o.getAccountCount()-1)))
+			_, err = c.GetAccount(ctx, string(o.appendAccountName(nil, o.getAccountCount()-1)))
 		}
 		if err != nil {
 			return fmt.Errorf("--skip-load needs %d SKUs and %d accounts under prefix %s: %w", o.SKUs, o.Accounts, o.Prefix, err)
@@ -80,7 +87,7 @@ func (g *generator) prepareData(ctx context.Context) error {
 	rowCount := (o.SKUs + o.getAccountCount()) / o.Shard.getCount()
 	g.printProgress("loading %d SKUs and accounts under prefix %s\n", rowCount, o.Prefix)
 	defer repeatEverySecond(func() { g.printProgress("loaded %d of %d\n", loadedCount.Load(), rowCount) })()
-	return o.load(ctx, g.taskClient, o.Shard, &loadedCount)
+	return o.load(ctx, c, o.Shard, &loadedCount)
 }
 
 func (g *generator) waitForStart(ctx context.Context) error {
