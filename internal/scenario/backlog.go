@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,10 @@ const (
 	statusPollInterval        = 5 * time.Millisecond
 	// noQuorumDuration exceeds every attempt timeout.
 	noQuorumDuration = 3 * time.Second
+	maxRebuildCount  = 5
 )
+
+var errCoordinatorChanged = errors.New("the order group had an election while the backlog was prepared")
 
 func listBacklogCases() []testCase {
 	newCase := func(name string, crash func(*backlog) error) testCase {
@@ -40,10 +44,7 @@ type backlog struct {
 	expectedOrderCount int
 }
 
-func (b *backlog) run(crash func(*backlog) error) (err error) {
-	if b.probes, err = b.createProbes(b.options.Backlog, true); err != nil {
-		return err
-	}
+func (b *backlog) run(crash func(*backlog) error) error {
 	b.expectedOrderCount = b.options.Backlog / 2
 	return runSteps(
 		b.prepareBacklog,
@@ -61,7 +62,34 @@ func (b *backlog) newBulkClient() *client.Client {
 	return b.openClient(config)
 }
 
-func (b *backlog) prepareBacklog() error {
+// prepareBacklog starts again if the order group has an election, whose winner resolves what was held.
+func (b *backlog) prepareBacklog() (err error) {
+	for electionCount := 0; electionCount <= maxRebuildCount; electionCount++ {
+		if b.probes, err = b.createProbes(b.options.Backlog, true); err != nil {
+			return err
+		}
+		if err := b.holdProbes(); !errors.Is(err, errCoordinatorChanged) {
+			b.requireFigure("backlogs lost to an election", float64(electionCount), "", "<=", 0)
+			return err
+		}
+		b.narrate("%v; releasing the backlog", errCoordinatorChanged)
+		if err := runSteps(
+			func() error { return b.ReleaseDecisions(b.ctx) },
+			func() error { return b.probes.commit(b.newBulkClient()) },
+			b.waitUntilSettled); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w, %d times", errCoordinatorChanged, maxRebuildCount+1)
+}
+
+func (b *backlog) holdProbes() error {
+	orderGroup := b.getFirstGroup(layout.Order)
+	report, err := b.waitForLeaders()
+	if err != nil {
+		return err
+	}
+	initialTerm := report.Groups[orderGroup.ID].Term
 	decided, undecided := b.probes.checkouts[:b.expectedOrderCount], b.probes.checkouts[b.expectedOrderCount:]
 	b.narrate("committing %d checkouts, with the delivery of their decisions held", len(decided))
 	if err := b.HoldDelivery(b.ctx); err != nil {
@@ -75,11 +103,17 @@ func (b *backlog) prepareBacklog() error {
 		return err
 	}
 	// Only the order nodes suspend their admission limits during a hold.
-	c := b.newSingleAttemptClient(progressTimeout, b.listMembers(b.getFirstGroup(layout.Order))...)
-	return b.waitUntil("the backlog is prepared", func() error {
+	c := b.newSingleAttemptClient(progressTimeout, b.listMembers(orderGroup)...)
+	var electionErr error
+	err = b.waitUntil("the backlog is prepared", func() error {
 		c.CheckoutBatch(b.ctx, undecided)
-		return b.checkReserved()
+		err := b.checkReserved()
+		if err != nil && b.CollectStatus(b.ctx).Groups[orderGroup.ID].Term > initialTerm {
+			electionErr, err = errCoordinatorChanged, nil
+		}
+		return err
 	})
+	return errors.Join(err, electionErr)
 }
 
 // checkReserved requires the payment group to hold the whole backlog.
