@@ -120,3 +120,29 @@ rose from 33,750/s (23,100 to 39,600) to 41,100/s (35,600 to 41,800), and the sh
 
 Three of the six overloads of 100 s had elections. In two, a leader's log writer had waited 150 ms for CPU, which counted as a stalled disk. That allowance now grows
 with the `DelayPacer` interval, and five overloads of 70 s then had none. In the third, the leader's whole process was paused for 295 ms, which no follower can tell from a failure.
+
+## Fewer messages
+
+Under overload the ten nodes made 7,000 socket writes a second, at about 80 µs each with the wake-ups: for 5,000 Raft messages, 2,500 batches of
+forwarded calls and 1,300 of their answers, 1,500 stream messages, and up to 1,500 leader queries with as many hints. The queries are waste, because a group's normal
+latency then exceeds the 60 ms at which it is suspected.
+
+| Setting, switched within runs (155 periods) | Committed rate |
+|---|--:|
+| A later suspicion while the node waits for CPU | +24 ± 6% |
+| Three times the pause between polls, on nodes without large batches | +17 ± 6% |
+| No heartbeat after an acknowledged append | +14 ± 6% |
+| Stream batches at the `DelayPacer` interval | -7 ± 6% |
+| A horizon of 220 ms | +11 ± 5%, and 70 ms more latency |
+| **A control that changed nothing** | +17 ± 6% |
+
+The control shows that the standard errors are too small. One of the five runs had two elections, while the generator was 39 ms late too.
+
+Commit 1a9e817 has the first two, with a longer interval between queries in place of the later suspicion. It made 21% fewer writes. Five alternating pairs
+committed 30,200 to 52,400/s (median 40,400; 54 to 95% of the capacity) with it, and 23,500 to 42,900/s (median 35,800; 51 to 98%) without.
+Three pairs on another machine, at a fixed capacity, gave 63, 73 and 1% with it and 101, 75 and 54% without; in the last pair the generator was 50 and 840 ms late, and the second run had three elections.
+**It was reverted:** the gain is within the noise, and it adds latency on every starved node that leads no order group.
+
+The capacity itself is not sustained. Offered exactly that rate for 10 s, the cluster committed 36, 76, 97 and 99% of it; offered ten times as much, in alternating
+runs, 43, 78, 82 and 117%. The host withheld 1 to 32 s of CPU time per run. Two of those four overloads needed 5.5 and 6 s to return to a normal p99.
+The scenario keeps its definition, because a sustained capacity would be a lower bar.

@@ -25,8 +25,6 @@ const (
 	// overloadResendDelay exceeds the wait that admission allows.
 	overloadResendDelay = time.Second
 	refusalResendDelay  = 40 * time.Millisecond
-	// queryBackoffFactor spaces the leader queries of a node that waits for CPU, where every group seems silent.
-	queryBackoffFactor = 10
 )
 
 // Submission is a set of calls that complete together. The event that starts calls is a []*Submission.
@@ -315,7 +313,6 @@ func (g *Gateway) sweepCalls(now time.Time) {
 	}
 	// The tracker limits its queries, so the first group rotates.
 	g.sweepCount++
-	g.tracker.QueryBackoff = queryBackoffFactor * g.delays.GetEntryInterval()
 	for offset := range g.groups {
 		i := (g.sweepCount + offset) % len(g.groups)
 		traffic := &g.groups[i]

@@ -33,14 +33,7 @@ func (n *node) Submit(submissions ...*gateway.Submission) {
 
 func (n *node) IsOverloaded() bool { return n.engine.Gateway.IsSaturated() && !n.isHolding.Load() }
 
-func (n *node) GetMinPause() time.Duration {
-	for _, replica := range n.engine.Replicas {
-		if replica.Group.Kind == layout.Order && n.engine.Gateway.GetLeader(replica.Group.ID) == n.self.ID {
-			return n.engine.Delays.GetInterval()
-		}
-	}
-	return n.engine.Delays.GetForwardingInterval()
-}
+func (n *node) GetMinPause() time.Duration { return n.engine.Delays.GetInterval() }
 
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {

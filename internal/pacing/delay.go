@@ -34,13 +34,7 @@ func (p *DelayPacer) GetInterval() time.Duration {
 
 // GetEntryInterval returns the least time between two log entries. Their messages and syncs are most of a node's fixed
 // cost, so it grows to twice GetInterval in the upper half of its range.
-func (p *DelayPacer) GetEntryInterval() time.Duration { return p.getStretchedInterval(2) }
-
-// GetForwardingInterval returns the least time between two polls of a node that forwards every checkout. Each poll costs
-// a message to each leader, so it grows to three times GetInterval.
-func (p *DelayPacer) GetForwardingInterval() time.Duration { return p.getStretchedInterval(3) }
-
-func (p *DelayPacer) getStretchedInterval(maxFactor time.Duration) time.Duration {
+func (p *DelayPacer) GetEntryInterval() time.Duration {
 	interval := p.GetInterval()
-	return interval + 2*(maxFactor-1)*max(interval-maxInterval/2, 0)
+	return interval + 2*max(interval-maxInterval/2, 0)
 }

@@ -42,8 +42,6 @@ type Tracker struct {
 	// IsFirstHintChange reports a change also for a first hint that names the preferred leader, which may have refused
 	// messages just before its election. A sender that repeats refused messages by itself does not need that.
 	IsFirstHintChange bool
-	// QueryBackoff lengthens the interval between queries. Members still announce a change at once for watchDuration.
-	QueryBackoff time.Duration
 
 	layout  *layout.Layout
 	outbox  message.Outbox
@@ -76,7 +74,7 @@ func (t *Tracker) ObserveSilence(now time.Time, group layout.GroupID, silence ti
 // Query asks the members of a group for its leader, unless it did so recently.
 func (t *Tracker) Query(now time.Time, group layout.GroupID) {
 	view := &t.leaders[group]
-	if now.Sub(view.queriedAt) < queryInterval+t.QueryBackoff {
+	if now.Sub(view.queriedAt) < queryInterval {
 		return
 	}
 	if t.layout.IsScaledOut() && (now.Sub(view.queriedAt) < scaledOutQueryInterval || !t.spendBudget(now)) {
