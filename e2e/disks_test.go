@@ -172,7 +172,7 @@ func TestDamagedDisksAfterLogTruncation(t *testing.T) {
 	c.waitForProgress()
 	// The first restart ends a log segment, the checkpoints release it, and the second restart drops it from memory.
 	c.restartNodes(c.ListNodes()...)
-	c.waitForProgress()
+	c.healAndWait()
 	c.waitForLogTruncation()
 	c.restartNodes(c.ListNodes()...)
 	c.healAndWait()
