@@ -42,6 +42,7 @@ type backlog struct {
 	killedNodes []string
 	// expectedOrderCount includes the undecided half if its coordinator survives.
 	expectedOrderCount int
+	rebuildCount       int
 }
 
 func (b *backlog) run(crash func(*backlog) error) error {
@@ -64,19 +65,17 @@ func (b *backlog) newBulkClient() *client.Client {
 
 // prepareBacklog starts again if the order group has an election, whose winner resolves what was held.
 func (b *backlog) prepareBacklog() (err error) {
-	for electionCount := 0; electionCount <= maxRebuildCount; electionCount++ {
+	for ; b.rebuildCount <= maxRebuildCount; b.rebuildCount++ {
 		if b.probes, err = b.createProbes(b.options.Backlog, true); err != nil {
 			return err
 		}
 		if err := b.holdProbes(); !errors.Is(err, errCoordinatorChanged) {
-			b.requireFigure("backlogs lost to an election", float64(electionCount), "", "<=", 0)
 			return err
 		}
 		b.narrate("%v; releasing the backlog", errCoordinatorChanged)
 		if err := runSteps(
 			func() error { return b.ReleaseDecisions(b.ctx) },
-			func() error { return b.probes.commit(b.newBulkClient()) },
-			b.waitUntilSettled); err != nil {
+			b.retryProbes, b.waitUntilSettled); err != nil {
 			return err
 		}
 	}
@@ -176,6 +175,7 @@ func (b *backlog) measureResolution() error {
 		if inDoubtCount == 0 && report.CheckLeaders() == nil {
 			b.requireFigure("election to zero in doubt", convertToMilliseconds(time.Since(electedAt)), "ms", "<=", maxResolutionMilliseconds)
 			b.addFigure("transactions", float64(b.options.Backlog), "")
+			b.requireFigure("backlogs lost to an election", float64(b.rebuildCount), "", "<=", 0)
 			return nil
 		}
 		if time.Since(startedAt) > progressTimeout {
@@ -187,9 +187,8 @@ func (b *backlog) measureResolution() error {
 
 // checkOutcomes leaves the comparison of each order with its charge to the audit.
 func (b *backlog) checkOutcomes() error {
-	c := b.newBulkClient()
 	// An election after the release can abort part of the undecided half, so only that case's lower bound is certain.
-	sku, err := c.GetSKU(b.ctx, b.probes.sku)
+	sku, err := b.newBulkClient().GetSKU(b.ctx, b.probes.sku)
 	if err != nil {
 		return err
 	}
@@ -199,6 +198,12 @@ func (b *backlog) checkOutcomes() error {
 	}
 	b.addFigure("committed", float64(soldCount), "")
 	b.narrate("nothing is in doubt; retrying all %d keys", b.options.Backlog)
+	return b.retryProbes()
+}
+
+// retryProbes requires every checkout to commit, and to take one unit of stock.
+func (b *backlog) retryProbes() error {
+	c := b.newBulkClient()
 	if err := b.probes.commit(c); err != nil {
 		return err
 	}
