@@ -64,10 +64,12 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	return result, nil
 }
 
+const minPreparationTimeout = 30 * time.Second
+
 // prepareData has its own client, because a short Options.Timeout is meant for the measured requests only.
 func (g *generator) prepareData(ctx context.Context, target client.Config) error {
 	o := g.options
-	target.RetryTimeout, target.MaxConnections = max(target.RetryTimeout, o.Timeout), o.Connections
+	target.RetryTimeout, target.MaxConnections = max(target.RetryTimeout, o.Timeout, minPreparationTimeout), o.Connections
 	c, err := client.New(target)
 	if err != nil {
 		return err
