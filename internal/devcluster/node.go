@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	listenTimeout   = time.Minute
 	stopTimeout     = 15 * time.Second
 	maxExitLogBytes = 2048
 )

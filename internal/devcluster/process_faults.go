@@ -78,7 +78,9 @@ func (c *Cluster) Resume(names ...string) error {
 		if err := node.resume(); err != nil || len(updates) == 0 {
 			return err
 		}
-		_, err := node.sendUpdates(context.Background(), updates...)
+		ctx, cancel := context.WithTimeout(context.Background(), listenTimeout)
+		defer cancel()
+		_, err := node.sendUpdates(ctx, updates...)
 		return err
 	})
 }
