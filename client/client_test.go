@@ -34,6 +34,15 @@ func newClient(t *testing.T, config client.Config) *client.Client {
 	return c
 }
 
+func waitForCount(t *testing.T, count *atomic.Int64, expected int64) {
+	t.Helper()
+	for start := time.Now(); count.Load() < expected; time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatalf("the count is %d after a minute, expected %d", count.Load(), expected)
+		}
+	}
+}
+
 func newCheckout(key string) client.CheckoutRequest {
 	return client.CheckoutRequest{CustomerID: "alice", IdempotencyKey: key, Lines: []client.Line{{SKU: "tent", Quantity: 1, UnitPrice: 5}}}
 }
@@ -263,18 +272,13 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 		}
 		return 201, orderBody
 	}))
-	waitForShedCount := func(expected int64) {
-		for shedCount.Load() < expected {
-			time.Sleep(time.Millisecond)
-		}
-	}
 	c := newClient(t, client.Config{Endpoints: []string{url}, BatchSize: 1000, AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
 	var answers sync.WaitGroup
 	var retriedTwiceCount atomic.Int64
 	startedAt := time.Now()
 	for i := range checkoutCount {
 		if i == checkoutCount-newestCount {
-			waitForShedCount(int64(i) + phaseRetryCount)
+			waitForCount(t, &shedCount, int64(i)+phaseRetryCount)
 		}
 		answers.Add(1)
 		c.Submit(&client.Submission{Request: newCheckout(fmt.Sprint(i)), OnReply: func(reply client.Reply) {
@@ -287,7 +291,7 @@ func TestShedCheckoutsAreRetriedOldestFirstWithinBudget(t *testing.T) {
 			answers.Done()
 		}})
 	}
-	waitForShedCount(checkoutCount + 2*phaseRetryCount)
+	waitForCount(t, &shedCount, checkoutCount+2*phaseRetryCount)
 	isShedding.Store(false)
 	// Without answers, the budget is 1,600 retries per second.
 	if retryCount, limit := shedCount.Load()-checkoutCount, 100+int64(1600*time.Since(startedAt).Seconds()); retryCount > limit {
@@ -344,9 +348,7 @@ func TestAbandonedCheckoutsAreNotSentAndUseNoBudget(t *testing.T) {
 	for i := range abandonedCount {
 		callers.Go(func() { _, _ = c.Checkout(ctx, newCheckout(fmt.Sprint(i))) })
 	}
-	for shedCount.Load() < abandonedCount {
-		time.Sleep(time.Millisecond)
-	}
+	waitForCount(t, &shedCount, abandonedCount)
 	cancel()
 	callers.Wait()
 	isAbandoned.Store(true)
