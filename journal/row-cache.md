@@ -102,4 +102,4 @@ the first byte of each value without an error, and 4 to 5 makes `sstable.NewRead
 | A check in `sstreader` | Not enough: the fallback to Pebble, compactions and snapshots read the same footer. |
 | `Pebblev6` | Not built: it changes the disk format, and its blocks are columnar. |
 | The file system accepts only versions 2 and 4 | The first fix. A 2 that became exactly 4, or the reverse, still changed every value. |
-| **The same, and the version must match the writer that the properties block names** | Chosen. That block has a checksum. It costs four small reads per open. |
+| **The same, and the version must match the writer that the properties block names** | Chosen. That block has a checksum. It costs four small reads per open. Unreleased builds before 5237de6 wrote version 2 with Pebble's writer, so their tables count as corrupt. |
