@@ -146,3 +146,5 @@ Three pairs on another machine, at a fixed capacity, gave 63, 73 and 1% with it 
 The capacity itself is not sustained. Offered exactly that rate for 10 s, the cluster committed 36, 76, 97 and 99% of it; offered ten times as much, in alternating
 runs, 43, 78, 82 and 117%. The host withheld 1 to 32 s of CPU time per run. Two of those four overloads needed 5.5 and 6 s to return to a normal p99.
 The scenario keeps its definition, because a sustained capacity would be a lower bar.
+
+On that day the recovery was slower for every commit: 6, 7 and 7 s for 57fddc4, whose earlier runs needed at most 4 s, alternating with 3, 4 and 6 s for 6e74700. The cause was not found.
