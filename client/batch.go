@@ -11,7 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"heathmoor.example/checkoutdb/internal/jsonscan"
+	"heathmoor.example/checkoutdb/internal/base/jsonscan"
 )
 
 const maxBatchBytes = 1 << 20

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/audit"
-	"heathmoor.example/checkoutdb/internal/bench"
-	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/audit"
+	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
 type jsonRow = map[string]any

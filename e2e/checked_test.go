@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/devcluster"
-	"heathmoor.example/checkoutdb/internal/history"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/history"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 )
 
 // checkedGroupCounts makes one order group span both payment groups.
-var checkedGroupCounts = cluster.GroupCounts{OrderGroups: 3, InventoryGroups: 2, PaymentGroups: 2}
+var checkedGroupCounts = config.GroupCounts{OrderGroups: 3, InventoryGroups: 2, PaymentGroups: 2}
 
 // checkedCluster is a cluster whose clients' history is recorded.
 type checkedCluster struct {

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 func getAdminConfig(c *clustertest.Cluster) client.Config {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/history"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/history"
 )
 
 func TestConcurrentDuplicatesAtAllNodesHaveOneEffect(t *testing.T) {

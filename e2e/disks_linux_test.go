@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 func TestFullFileSystemLosesNothing(t *testing.T) {

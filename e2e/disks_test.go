@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/devcluster"
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 var diskDamages = []devcluster.RestartOptions{

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 func TestExamplesBuyAndCapture(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/devcluster"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 var (

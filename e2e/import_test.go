@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 func TestImportThenExplain(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/history"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/history"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 // prepareProbeCheckouts returns checkouts that hold reservations in both databases. If isDecided, their commits are

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 func requireProgram(t *testing.T, workingDirectory, program string, arguments ...string) string {

@@ -16,7 +16,7 @@ import (
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"go.yaml.in/yaml/v3"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 // sendAPIRequest returns the response, whose body is closed, and its content. An empty key sends no Idempotency-Key.

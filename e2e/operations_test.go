@@ -23,10 +23,10 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/devcluster"
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 // storefrontLoad sends checkouts, none of which may fail, until it is stopped.
@@ -257,7 +257,7 @@ func TestNodeRefusesForeignDataDirectory(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	c.RequireNoError(c.Stop("order-1", "order-2"))
-	otherConfig, err := cluster.Create(t.TempDir(), cluster.Topology{Nodes: c.GetConfig().Nodes})
+	otherConfig, err := config.Create(t.TempDir(), config.Topology{Nodes: c.GetConfig().Nodes})
 	c.RequireNoError(err)
 	for _, test := range []struct{ configDirectory, name, dataOwner, expectedText string }{
 		{otherConfig.Directory, "order-1", "order-1", c.GetConfig().ClusterID},
@@ -278,7 +278,7 @@ func TestNodeRefusesForeignDataDirectory(t *testing.T) {
 
 func TestTrustDiskRecoversGroupWithMissingMember(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{GroupCounts: cluster.GroupCounts{PaymentGroups: 1}})
+	c := clustertest.Start(t, clustertest.Options{GroupCounts: config.GroupCounts{PaymentGroups: 1}})
 	load := startStorefrontLoad(t, c)
 	load.stop()
 	c.RequireCommand("fault", "kill", "database:payment")

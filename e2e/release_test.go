@@ -16,10 +16,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/devcluster"
-	"heathmoor.example/checkoutdb/internal/history"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/history"
 )
 
 // A fixture is an archive of a killed cluster's data/, its cluster file and its clients' writes. It has no credentials.
@@ -64,7 +64,7 @@ func TestReleaseFixturesReplayTheirKeys(t *testing.T) {
 
 // createFixtureConfig combines the fixture's cluster file with new credentials and free ports.
 func createFixtureConfig(t *testing.T, directory string) error {
-	stored, err := cluster.Load(directory)
+	stored, err := config.Load(directory)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func createFixtureConfig(t *testing.T, directory string) error {
 		return err
 	}
 	stored.Directory = filepath.Join(directory, "config")
-	_, err = cluster.Create(stored.Directory, topology)
+	_, err = config.Create(stored.Directory, topology)
 	for _, node := range topology.Nodes {
 		if err == nil {
 			stored, err = stored.ReplaceNode(node.Name, node.PeerAddress, node.APIAddress)
@@ -111,7 +111,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 	c.RequireNoError(err)
 	staging := t.TempDir()
 	c.RequireNoError(os.WriteFile(filepath.Join(staging, historyFileName), encoded, 0o644))
-	c.RequireNoError(os.Link(filepath.Join(c.GetConfigDirectory(), cluster.FileName), filepath.Join(staging, cluster.FileName)))
+	c.RequireNoError(os.Link(filepath.Join(c.GetConfigDirectory(), config.FileName), filepath.Join(staging, config.FileName)))
 	c.RequireNoError(os.Rename(filepath.Join(c.Directory, "data"), filepath.Join(staging, "data")))
 	archive, err := createArchive(staging)
 	c.RequireNoError(err)

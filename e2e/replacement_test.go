@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/devcluster"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 // machine is a directory with one node's configuration, data and run directory, outside the cluster's supervision.
@@ -100,7 +100,7 @@ func TestReplacedMachineIsRefusedByRestartedNodesWithOldClusterFile(t *testing.T
 	requireReplacedExit(t, old.startNode())
 	c.waitForProgress()
 
-	c.RequireNoError(os.Rename(filepath.Join(editedDirectory, cluster.FileName), filepath.Join(c.GetConfigDirectory(), cluster.FileName)))
+	c.RequireNoError(os.Rename(filepath.Join(editedDirectory, config.FileName), filepath.Join(c.GetConfigDirectory(), config.FileName)))
 	c.RequireNoError(c.Reload())
 	replacement.startNode()
 	c.RequireCommand("status", "--wait", "2m")

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
-	"heathmoor.example/checkoutdb/internal/scenario"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/scenario"
 )
 
 // TestScenarios runs a case of each kind at a low rate. `checkoutdb scenario all` runs every case.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"heathmoor.example/checkoutdb/internal/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 func findChromium(t *testing.T) string {

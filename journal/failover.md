@@ -7,7 +7,7 @@ take less. Load alone must still cause no election.
 |---|---|
 | The Raft library's timers | Not built. A follower campaigns after a random time between one and two election timeouts, so a 200 ms timeout can cost 400 ms before the first vote, and a split vote as much again. The randomness is `crypto/rand`, which a simulator seed cannot replay. A killed leader takes as long as a paused one. |
 | `Campaign()` when the leader's connection resets | Not enough. With check-quorum, the other followers ignore votes for a whole timeout; two of them must call `ForgetLeader()` first. |
-| **Ranked timers** (`internal/replication/election.go`) | Chosen. |
+| **Ranked timers** (`internal/core/replication/election.go`) | Chosen. |
 
 Only leaders tick the library. A follower forgets its leader after 200 ms of silence, or at once when its connection
 resets. Followers then campaign in member order, one 25 ms tick apart, so votes rarely split. One that sees a candidate with

@@ -1,6 +1,6 @@
 # Intermittent test failures
 
-**Problem.** CI hung for ten minutes in `internal/storage`, on code that had passed many times. Its log kept only the end of the goroutine dump.
+**Problem.** CI hung for ten minutes in `internal/storage/store`, on code that had passed many times. Its log kept only the end of the goroutine dump.
 
 A rerun proves nothing about a failure of 2%. The package was instead run 600 times, 32 at once, and the whole suite three to five times at once on 32 vCPUs.
 Eight of the first 35 runs of the suite failed. After the fixes below, none of 28 did.

@@ -8,7 +8,7 @@ a slow peer for a failed one.
 
 ## CPU and latency
 
-`go test -run '^$' -bench Paced -benchtime 1000x ./internal/transport`, 6 cores, three alternating runs. One node
+`go test -run '^$' -bench Paced -benchtime 1000x ./internal/network/transport`, 6 cores, three alternating runs. One node
 sends 1,000 bytes to each of four peers per interval. CPU is per message, for both ends and the pacing timer.
 Latency is the mean from `Send` to `Deliver`, minus `ZoneDelay`. Each row changes one thing.
 
@@ -46,7 +46,7 @@ still acknowledges data, so it causes no handshake until 2 s of silence. TCP con
 one proceeds to TLS. Both ends rank connections by (generation, dialer), and the loser is drained with a close
 frame in each direction, so replacement loses nothing and is never mistaken for a crash.
 
-`go test -v -run '^$' -bench Recovery -benchtime 1x ./internal/transport`, 10 trials each, two runs:
+`go test -v -run '^$' -bench Recovery -benchtime 1x ./internal/network/transport`, 10 trials each, two runs:
 
 | Time to the first delivered message | Mean ms | Maximum ms |
 |---|---|---|

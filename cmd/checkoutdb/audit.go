@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"heathmoor.example/checkoutdb/internal/audit"
-	"heathmoor.example/checkoutdb/internal/bench"
+	"heathmoor.example/checkoutdb/internal/tools/audit"
+	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
 var errMismatches = errors.New("the audit found mismatches")

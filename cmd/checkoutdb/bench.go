@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"heathmoor.example/checkoutdb/internal/bench"
+	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
 type benchCommand struct {

@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/history"
+	"heathmoor.example/checkoutdb/internal/tools/history"
 )
 
 const maxCheckRate = 100_000

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/config"
 )
 
 const distributionStep = "Copy each node's export-node output to its machine, and send the node SIGHUP."
@@ -15,11 +15,11 @@ type exportNodeCommand struct {
 }
 
 func (c *exportNodeCommand) Run() error {
-	config, err := cluster.Load(c.Config)
+	clusterConfig, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
-	return config.ExportNode(c.Name, c.Out)
+	return clusterConfig.ExportNode(c.Name, c.Out)
 }
 
 type replaceNodeCommand struct {
@@ -34,11 +34,11 @@ func (*replaceNodeCommand) Help() string {
 }
 
 func (c *replaceNodeCommand) Run() error {
-	config, err := cluster.Load(c.Config)
+	clusterConfig, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
-	if _, err := config.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {
+	if _, err := clusterConfig.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {
 		return err
 	}
 	fmt.Printf("Node %[1]s has new addresses, a new generation and a new certificate. Next:\n  1. %[2]s\n  2. Start %[1]s on the new machine with an empty data directory.\n", c.Name, distributionStep)
@@ -47,23 +47,23 @@ func (c *replaceNodeCommand) Run() error {
 
 type rotateTokenCommand struct {
 	configFlag
-	Role   cluster.TokenRole `arg:"" enum:"admin,storefront" help:"The token to replace: admin or storefront."`
-	Finish bool              `help:"Revoke the old token, after all clients have switched."`
+	Role   config.TokenRole `arg:"" enum:"admin,storefront" help:"The token to replace: admin or storefront."`
+	Finish bool             `help:"Revoke the old token, after all clients have switched."`
 }
 
 func (c *rotateTokenCommand) Run() error {
-	config, err := cluster.Load(c.Config)
+	clusterConfig, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
 	if c.Finish {
-		if err := config.FinishTokenRotation(c.Role); err != nil {
+		if err := clusterConfig.FinishTokenRotation(c.Role); err != nil {
 			return err
 		}
 		fmt.Printf("Removed the old %s token. Each node accepts it until this step:\n  %s\n", c.Role, distributionStep)
 		return nil
 	}
-	if err := config.StartTokenRotation(c.Role); err != nil {
+	if err := clusterConfig.StartTokenRotation(c.Role); err != nil {
 		return err
 	}
 	fmt.Printf("%[1]s.token holds a new token, and the old one stays valid. Next:\n  1. %[2]s\n  2. Give clients the new token.\n  3. Run `checkoutdb rotate-token %[1]s --finish`.\n", c.Role, distributionStep)

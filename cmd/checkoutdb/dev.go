@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/devcluster"
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 const (
@@ -62,7 +62,7 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 		OrderNodeCount:   c.OrderNodes,
 		PaymentNodeCount: c.PaymentNodes,
 		GatewayNodeCount: c.GatewayNodes,
-		GroupCounts:      cluster.GroupCounts{OrderGroups: c.OrderGroups, InventoryGroups: c.InventoryGroups, PaymentGroups: c.PaymentGroups},
+		GroupCounts:      config.GroupCounts{OrderGroups: c.OrderGroups, InventoryGroups: c.InventoryGroups, PaymentGroups: c.PaymentGroups},
 		ZoneRoundTrip:    c.ZoneRTT,
 		OnUnexpectedExit: func(err error) { fmt.Fprintln(os.Stderr, err) },
 	})
@@ -117,7 +117,7 @@ func loadDemoData(ctx context.Context, client *operator.Client) error {
 	})
 }
 
-func (c *devCommand) printInstructions(config *cluster.Config) {
+func (c *devCommand) printInstructions(config *config.Config) {
 	apiURL := config.GetAPIURL(config.Nodes[0])
 	fmt.Printf("\nThe cluster is ready. Ctrl-C stops it.\n\n  API and status page  %s\n  Tokens               %s\n  Logs                 %s\n",
 		apiURL, filepath.Join(config.Directory, "{admin,storefront}.token"), filepath.Join(filepath.Dir(config.Directory), "logs"))

@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"heathmoor.example/checkoutdb/internal/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 type faultCommand struct {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/config"
 )
 
 // configFlag is embedded in every command that reads a configuration directory.
@@ -31,29 +31,29 @@ type apiClientFlags struct {
 }
 
 func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
-	config, err := cluster.Load(f.Config)
+	clusterConfig, err := config.Load(f.Config)
 	if err != nil {
 		return client.Config{}, err
 	}
-	tokens, err := config.LoadTokens()
+	tokens, err := clusterConfig.LoadTokens()
 	if err != nil {
 		return client.Config{}, err
 	}
-	isSelected := func(node cluster.Node, target string) bool {
+	isSelected := func(node config.Node, target string) bool {
 		return target == node.Name || target == node.Role || target == node.Zone
 	}
 	for _, target := range f.Targets {
-		if !slices.ContainsFunc(config.Nodes, func(node cluster.Node) bool { return isSelected(node, target) }) {
+		if !slices.ContainsFunc(clusterConfig.Nodes, func(node config.Node) bool { return isSelected(node, target) }) {
 			return client.Config{}, fmt.Errorf("--targets: %q is not a node, role or zone of this cluster", target)
 		}
 	}
 	clientConfig := client.Config{Token: tokens.Admin[0]}
-	for _, node := range config.Nodes {
+	for _, node := range clusterConfig.Nodes {
 		if len(f.Targets) == 0 || slices.ContainsFunc(f.Targets, func(target string) bool { return isSelected(node, target) }) {
-			clientConfig.Endpoints = append(clientConfig.Endpoints, config.GetAPIURL(node))
+			clientConfig.Endpoints = append(clientConfig.Endpoints, clusterConfig.GetAPIURL(node))
 		}
 	}
-	clientConfig.TLS, err = config.LoadAPIClientTLS()
+	clientConfig.TLS, err = clusterConfig.LoadAPIClientTLS()
 	return clientConfig, err
 }
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/csvimport"
+	"heathmoor.example/checkoutdb/internal/tools/csvimport"
 )
 
 const importPreviewRows = 5

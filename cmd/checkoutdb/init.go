@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/config"
 )
 
 type initCommand struct {
@@ -25,15 +25,15 @@ Optional keys above the tables: api_tls, order_groups, inventory_groups, payment
 }
 
 func (c *initCommand) Run() error {
-	topology, err := cluster.LoadTopology(c.Topology)
+	topology, err := config.LoadTopology(c.Topology)
 	if err != nil {
 		return err
 	}
-	config, err := cluster.Create(c.Out, topology)
+	clusterConfig, err := config.Create(c.Out, topology)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote the configuration of %d nodes and %d groups to %s.\n", len(config.Nodes), len(config.Layout.Groups), c.Out)
+	fmt.Printf("Wrote the configuration of %d nodes and %d groups to %s.\n", len(clusterConfig.Nodes), len(clusterConfig.Layout.Groups), c.Out)
 	fmt.Println("Give each machine the output of `checkoutdb export-node`, and run `checkoutdb node` there.")
 	return nil
 }

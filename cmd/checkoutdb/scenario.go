@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"heathmoor.example/checkoutdb/internal/scenario"
+	"heathmoor.example/checkoutdb/internal/tools/scenario"
 )
 
 type scenarioCommand struct {

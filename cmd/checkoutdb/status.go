@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 type statusCommand struct {

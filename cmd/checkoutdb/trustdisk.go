@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"heathmoor.example/checkoutdb/internal/operator"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 const trustDiskRisk = "If the disk is older than the replica's last acknowledgement, or is empty, the group can lose " +

@@ -2,9 +2,9 @@ package api
 
 import (
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func (e *exchange) startBatch() {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/poller"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 // committingBackend commits every call without allocating.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"heathmoor.example/checkoutdb/internal/poller"
+	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 const (

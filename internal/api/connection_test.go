@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // runWithAndWithoutTLS passes test a function that opens a connection.

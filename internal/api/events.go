@@ -2,8 +2,8 @@ package api
 
 import (
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // maxEventFanOut bounds the groups that are read at once, and so the memory and discarded work of one page.

@@ -16,11 +16,11 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 type respondFunc func(group layout.GroupID, request *schema.Request) schema.Response
@@ -87,26 +87,26 @@ func respondWithCommit(_ layout.GroupID, request *schema.Request) schema.Respons
 }
 
 // newConfig returns a cluster of 3 order, 2 inventory and 2 payment groups. No test dials its addresses.
-func newConfig(t testing.TB) *cluster.Config {
-	topology := cluster.Topology{GroupCounts: cluster.GroupCounts{OrderGroups: 3, InventoryGroups: 2, PaymentGroups: 2}}
+func newConfig(t testing.TB) *config.Config {
+	topology := config.Topology{GroupCounts: config.GroupCounts{OrderGroups: 3, InventoryGroups: 2, PaymentGroups: 2}}
 	for i := range 10 {
-		role := []string{cluster.RoleOrder, cluster.RolePayment}[i/5]
-		topology.Nodes = append(topology.Nodes, cluster.Node{
+		role := []string{config.RoleOrder, config.RolePayment}[i/5]
+		topology.Nodes = append(topology.Nodes, config.Node{
 			Name: fmt.Sprint(role, "-", i%5), Role: role, Zone: fmt.Sprint("zone-", i%3),
 			PeerAddress: fmt.Sprint("127.0.0.1:", 7100+i), APIAddress: fmt.Sprint("127.0.0.1:", 7200+i),
 		})
 	}
-	config, err := cluster.Create(t.TempDir(), topology)
+	clusterConfig, err := config.Create(t.TempDir(), topology)
 	requireNoError(t, err)
-	return config
+	return clusterConfig
 }
 
 type fixture struct {
 	t       *testing.T
 	server  *Server
 	backend *fakeBackend
-	config  *cluster.Config
-	tokens  cluster.Tokens
+	config  *config.Config
+	tokens  config.Tokens
 	address string
 	client  *http.Client
 }

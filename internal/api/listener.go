@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/poller"
+	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 const acceptBackoff = 50 * time.Millisecond

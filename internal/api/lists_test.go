@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/codec"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // newListFixture serves rowCounts[i] orders, whose keys are "i-0", "i-1" and so on, from the i-th order group.

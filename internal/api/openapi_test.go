@@ -8,7 +8,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // TestOpenAPIHasEveryEndpointAndCode complements e2e/openapi_test.go, which can only check what the file lists.

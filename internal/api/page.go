@@ -6,9 +6,9 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"heathmoor.example/checkoutdb/internal/api/statuspage"
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func (e *exchange) handlePageRedirect() {

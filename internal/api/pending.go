@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/gateway"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 )
 
 // pendingRequest is what a request keeps while the gateway has its calls.

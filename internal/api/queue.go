@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/pacing"
-	"heathmoor.example/checkoutdb/internal/poller"
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/cursor"
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (

@@ -17,13 +17,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/api/statuspage"
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/poller"
-	"heathmoor.example/checkoutdb/internal/rawsocket"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/network/poller"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 const shutdownPollInterval = 5 * time.Millisecond
@@ -51,7 +51,7 @@ type Backend interface {
 
 // Options configures a Server.
 type Options struct {
-	Config  *cluster.Config
+	Config  *config.Config
 	Node    layout.NodeID
 	Backend Backend
 	Logger  *slog.Logger
@@ -87,7 +87,7 @@ type Server struct {
 
 // settings is what Reload replaces.
 type settings struct {
-	config                        *cluster.Config
+	config                        *config.Config
 	adminTokens, storefrontTokens [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
@@ -162,7 +162,7 @@ func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
 
 // Reload applies new tokens, a new API certificate and new node addresses. Open connections stay open.
 // After an error, the previous settings remain.
-func (s *Server) Reload(config *cluster.Config) error {
+func (s *Server) Reload(config *config.Config) error {
 	if int(s.node) >= len(config.Nodes) {
 		return fmt.Errorf("node index %d is not among the configuration's %d nodes", s.node, len(config.Nodes))
 	}

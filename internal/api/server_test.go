@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func TestEveryEndpointChecksItsRole(t *testing.T) {
@@ -39,13 +39,13 @@ func TestEveryEndpointChecksItsRole(t *testing.T) {
 
 func TestReloadRotatesTokens(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
-	requireNoError(t, f.config.StartTokenRotation(cluster.AdminToken))
+	requireNoError(t, f.config.StartTokenRotation(config.AdminToken))
 	requireNoError(t, f.server.Reload(f.config))
 	tokens, err := f.config.LoadTokens()
 	requireNoError(t, err)
 	f.send("GET /v1/status", "").expectResponse(200)
 	f.send("GET /v1/status", "", "Authorization", "Bearer "+tokens.Admin[0]).expectResponse(200)
-	requireNoError(t, f.config.FinishTokenRotation(cluster.AdminToken))
+	requireNoError(t, f.config.FinishTokenRotation(config.AdminToken))
 	requireNoError(t, f.server.Reload(f.config))
 	f.send("GET /v1/status", "").expectResponse(401)
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/poller"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 const (

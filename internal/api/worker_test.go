@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/poller"
+	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 // generateRequest returns a valid request after up to three changes to its headers or bytes.

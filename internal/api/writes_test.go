@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/codec"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (

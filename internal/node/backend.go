@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/coordinator"
-	"heathmoor.example/checkoutdb/internal/gateway"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/replication"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // This file implements api.Backend.

@@ -13,25 +13,26 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"heathmoor.example/checkoutdb/internal/engine"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/replication"
-	"heathmoor.example/checkoutdb/internal/state"
-	"heathmoor.example/checkoutdb/internal/storage"
-	"heathmoor.example/checkoutdb/internal/wal"
+	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/store"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
-func (n *node) openDisk(options *engine.Options) (err error) {
+func (n *node) openDisk(options *core.Options) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
 	if len(groups) == 0 {
 		return nil
 	}
-	n.directory, err = storage.OpenDirectory(storage.Options{
-		Directory: n.DataDirectory, Identity: storage.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
+	n.directory, err = store.OpenDirectory(store.Options{
+		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
 		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, OnCorruption: n.restartProcess,
 		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
 	})
@@ -55,11 +56,11 @@ func (n *node) openDisk(options *engine.Options) (err error) {
 	options.Stores = map[layout.GroupID]state.Store{}
 	for _, group := range groups {
 		d := n.router.getDriver(message.GetGroupPort(group.ID))
-		store, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.CheckpointSaved{}}) })
+		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.CheckpointSaved{}}) })
 		if err != nil {
 			return fmt.Errorf("open the store of group %s: %w", group.Name, err)
 		}
-		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = store, store, append(logOptions.Groups, group.ID)
+		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = groupStore, groupStore, append(logOptions.Groups, group.ID)
 	}
 	if n.log.Log, options.StoredLogs, err = wal.Open(logOptions); err != nil {
 		return fmt.Errorf("open the log: %w", err)
@@ -118,7 +119,7 @@ func (l *monitoredLog) Release(group layout.GroupID, index uint64) {
 	l.segmentCount.Store(int64(l.CountSegments()))
 }
 
-func (l *monitoredLog) Append(records []wal.Record) error {
+func (l *monitoredLog) Append(records []raftlog.Record) error {
 	for l.isStalled.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}

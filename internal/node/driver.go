@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/pacing"
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // maxMailboxBytes bounds the payloads that wait for a stalled actor. Their senders retry.

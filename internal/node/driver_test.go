@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 type panickingActor struct{}

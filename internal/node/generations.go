@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
+	"heathmoor.example/checkoutdb/internal/config"
 )
 
 // generationsFileName is in the data directory. The file has the highest known generation of each node, which may exceed
@@ -19,7 +19,7 @@ const generationsFileName = "generations"
 
 var errCorruptGenerations = errors.New("wrong size or checksum")
 
-func listGenerations(config *cluster.Config) []uint32 {
+func listGenerations(config *config.Config) []uint32 {
 	generations := make([]uint32, len(config.Nodes))
 	for id, peer := range config.Nodes {
 		generations[id] = peer.Generation

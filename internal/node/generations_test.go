@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/storage"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
 func TestMergeStoredGenerations(t *testing.T) {
@@ -29,11 +29,11 @@ func TestMergeStoredGenerations(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			n := &node{
 				Options: Options{Name: "order-1", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
-				self:    cluster.Node{Generation: test.configured[0]}, generations: test.configured,
+				self:    config.Node{Generation: test.configured[0]}, generations: test.configured,
 			}
 			path, markDirectory := filepath.Join(n.DataDirectory, generationsFileName), t.TempDir()
 			var err error
-			if n.directory, err = storage.OpenDirectory(storage.Options{Directory: n.DataDirectory}); err != nil {
+			if n.directory, err = store.OpenDirectory(store.Options{Directory: n.DataDirectory}); err != nil {
 				t.Fatal(err)
 			}
 			defer n.directory.Close()

@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // WriteMetrics implements api.Backend.

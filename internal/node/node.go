@@ -20,16 +20,16 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api"
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/engine"
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/pacing"
-	"heathmoor.example/checkoutdb/internal/rawsocket"
-	"heathmoor.example/checkoutdb/internal/replication"
-	"heathmoor.example/checkoutdb/internal/storage"
-	"heathmoor.example/checkoutdb/internal/transport"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
+	"heathmoor.example/checkoutdb/internal/network/transport"
+	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
 const (
@@ -57,20 +57,20 @@ type Options struct {
 
 type node struct {
 	Options
-	config    *cluster.Config
+	config    *config.Config
 	layout    *layout.Layout
-	self      cluster.Node
+	self      config.Node
 	coreCount int
 	// generations holds the highest generation of each node that was known at the start.
 	generations []uint32
 
-	engine        *engine.Engine
+	engine        *core.Engine
 	router        *router
 	gatewayDriver *driver
 	goroutines    sync.WaitGroup
 
-	directory  *storage.Directory
-	stores     map[layout.GroupID]*storage.Store
+	directory  *store.Directory
+	stores     map[layout.GroupID]*store.Store
 	log        monitoredLog
 	storeError atomic.Pointer[error]
 
@@ -86,8 +86,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
-	n := &node{Options: options, stores: map[layout.GroupID]*storage.Store{}}
-	if n.config, err = cluster.Load(options.ConfigDirectory); err != nil {
+	n := &node{Options: options, stores: map[layout.GroupID]*store.Store{}}
+	if n.config, err = config.Load(options.ConfigDirectory); err != nil {
 		return err
 	}
 	if n.self, err = n.config.FindNode(options.Name); err != nil {
@@ -154,7 +154,7 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (n *node) createEngine(ctx context.Context) (err error) {
-	options := engine.Options{
+	options := core.Options{
 		Layout: n.layout, Node: n.self.ID, CoreCount: n.coreCount, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.getDriver(port) },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
@@ -166,10 +166,10 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 	if n.hostsOnlyInventory() {
 		options.RetainedLogBytes = inventoryRetainedLogBytes
 	}
-	if n.engine, err = engine.New(options); err != nil {
+	if n.engine, err = core.New(options); err != nil {
 		return err
 	}
-	for _, binding := range append(n.engine.Bindings, engine.Binding{Port: message.SnapshotPort, Actor: snapshotSender{ctx, n}}) {
+	for _, binding := range append(n.engine.Bindings, core.Binding{Port: message.SnapshotPort, Actor: snapshotSender{ctx, n}}) {
 		d := n.router.getDriver(binding.Port)
 		d.actor, d.isInline = binding.Actor, binding.Port == message.GatewayPort || binding.Port == message.ReplicationPort
 	}
@@ -231,25 +231,25 @@ func (n *node) formatNodes(nodes []layout.NodeID) string {
 
 // reloadConfig adopts new generations, tokens, API certificates and addresses. Placement cannot change.
 func (n *node) reloadConfig(server *api.Server) error {
-	config, err := cluster.Load(n.ConfigDirectory)
+	clusterConfig, err := config.Load(n.ConfigDirectory)
 	if err != nil {
 		return err
 	}
-	hasSameName := func(a, b cluster.Node) bool { return a.Name == b.Name }
-	if config.ClusterID != n.config.ClusterID || !slices.EqualFunc(config.Nodes, n.config.Nodes, hasSameName) || !slices.Equal(config.Layout.Groups, n.layout.Groups) {
+	hasSameName := func(a, b config.Node) bool { return a.Name == b.Name }
+	if clusterConfig.ClusterID != n.config.ClusterID || !slices.EqualFunc(clusterConfig.Nodes, n.config.Nodes, hasSameName) || !slices.Equal(clusterConfig.Layout.Groups, n.layout.Groups) {
 		return fmt.Errorf("the cluster ID, node names or groups in %s differ from those of the running node", n.ConfigDirectory)
 	}
-	if err := n.router.transport.RaiseGenerations(listGenerations(config)); err != nil {
+	if err := n.router.transport.RaiseGenerations(listGenerations(clusterConfig)); err != nil {
 		return err
 	}
-	if err := server.Reload(config); err != nil {
+	if err := server.Reload(clusterConfig); err != nil {
 		return err
 	}
-	addresses := make([]string, len(config.Nodes))
-	for i, peer := range config.Nodes {
+	addresses := make([]string, len(clusterConfig.Nodes))
+	for i, peer := range clusterConfig.Nodes {
 		addresses[i] = peer.PeerAddress
 	}
-	n.router.transport.UpdateAddresses(addresses, listGenerations(config))
+	n.router.transport.UpdateAddresses(addresses, listGenerations(clusterConfig))
 	n.Logger.Info("configuration reloaded")
 	return nil
 }

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 const (

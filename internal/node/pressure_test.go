@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/message"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 func TestStolenTimeCountsTwiceAndIsForgottenSlowly(t *testing.T) {

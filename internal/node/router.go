@@ -1,9 +1,9 @@
 package node
 
 import (
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/transport"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/transport"
 )
 
 // router carries messages between a node's drivers and the transport. Its fields do not change once messages flow.

@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/layout"
-	"heathmoor.example/checkoutdb/internal/message"
-	"heathmoor.example/checkoutdb/internal/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // snapshotHeader precedes the store's snapshot on a stream. The receiver replies with one byte once it has staged it.

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"heathmoor.example/checkoutdb/internal/codec"
+	"heathmoor.example/checkoutdb/internal/base/codec"
 )
 
 const version = 1

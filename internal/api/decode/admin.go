@@ -1,6 +1,6 @@
 package decode
 
-import "heathmoor.example/checkoutdb/internal/schema"
+import "heathmoor.example/checkoutdb/internal/model/schema"
 
 const maxRowCount = 10_000
 

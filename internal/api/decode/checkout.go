@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const validLine = `{"sku":"a","quantity":1,"unit_price":100}`

@@ -14,7 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // Decoder is a single-pass JSON scanner that does not allocate for valid input. It handles only the tokens that a

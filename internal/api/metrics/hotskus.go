@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (

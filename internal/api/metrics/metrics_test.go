@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func TestHotSKUSurvivesManyRareSKUs(t *testing.T) {

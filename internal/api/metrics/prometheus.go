@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // In each function of this file, prefix is the literal JSON text before the value, such as `,"total":`.

@@ -3,7 +3,7 @@ package render
 import (
 	"net/http"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // Outcome is a schema.Code, or a refusal that only the HTTP layer produces.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"heathmoor.example/checkoutdb/internal/schema"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // Renderer converts the bodies of the groups' responses. It reuses its scratch space, so it is not concurrent.

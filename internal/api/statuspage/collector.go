@@ -12,8 +12,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 
 // Options configures a Collector.
 type Options struct {
-	Config      *cluster.Config
+	Config      *config.Config
 	Node        layout.NodeID
 	AdminTokens []string
 	// GetReport returns the local node's report.
@@ -151,7 +151,7 @@ func (c *Collector) pollNode(index int, semaphore chan struct{}) {
 var errUnauthorized = errors.New("the node refused the admin token")
 
 // fetchReport tries each token, because the node may not have loaded the new one of a rotation yet.
-func (c *Collector) fetchReport(node cluster.Node) (*Report, error) {
+func (c *Collector) fetchReport(node config.Node) (*Report, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
 	for _, token := range c.options.AdminTokens {
@@ -162,7 +162,7 @@ func (c *Collector) fetchReport(node cluster.Node) (*Report, error) {
 	return nil, errUnauthorized
 }
 
-func (c *Collector) requestReport(ctx context.Context, node cluster.Node, token string) (*Report, error) {
+func (c *Collector) requestReport(ctx context.Context, node config.Node, token string) (*Report, error) {
 	client, err := c.getClient()
 	if err != nil {
 		return nil, err

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 func TestCollectorPollsLargeClusterWithUnresponsiveNodes(t *testing.T) {
@@ -30,15 +30,15 @@ func TestCollectorPollsLargeClusterWithUnresponsiveNodes(t *testing.T) {
 	}
 	defer unresponsive.Close()
 
-	config := &cluster.Config{Layout: layout.New(nil, 0)}
+	clusterConfig := &config.Config{Layout: layout.New(nil, 0)}
 	for i := range 1000 {
 		address := responsive.Listener.Addr()
 		if i%10 == 9 {
 			address = unresponsive.Addr()
 		}
-		config.Nodes = append(config.Nodes, cluster.Node{Name: fmt.Sprint("n", i), APIAddress: address.String()})
+		clusterConfig.Nodes = append(clusterConfig.Nodes, config.Node{Name: fmt.Sprint("n", i), APIAddress: address.String()})
 	}
-	collector := NewCollector(Options{Config: config, AdminTokens: []string{"current", "previous"}, GetReport: func() *Report { return &Report{} }})
+	collector := NewCollector(Options{Config: clusterConfig, AdminTokens: []string{"current", "previous"}, GetReport: func() *Report { return &Report{} }})
 	collector.getClient = func() (*http.Client, error) { return responsive.Client(), nil }
 
 	expected, actual := map[string]int{"up": 900, "unreachable": 100}, map[string]int{}

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const hotSKUCount = 10
@@ -63,7 +63,7 @@ type NodeOverview struct {
 	Problem string `json:"problem"`
 }
 
-func summarize(config *cluster.Config, self layout.NodeID, nodes []nodeState) *Overview {
+func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Overview {
 	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}}
 	for _, bound := range metrics.LatencyBounds {
 		overview.Latency = append(overview.Latency, LatencyBucket{MaxMilliseconds: new(float64(bound.Microseconds()) / 1000)})
@@ -107,7 +107,7 @@ func (o *Overview) addRates(previous, latest *Report) {
 	}
 }
 
-func summarizeNode(node cluster.Node, state *nodeState) NodeOverview {
+func summarizeNode(node config.Node, state *nodeState) NodeOverview {
 	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: "up"}
 	switch {
 	case state.err != nil:

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
-	"heathmoor.example/checkoutdb/internal/cluster"
-	"heathmoor.example/checkoutdb/internal/control"
-	"heathmoor.example/checkoutdb/internal/layout"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 func newReport(uptimeMilliseconds int64, committedCount uint64, replica control.GroupStatus) *Report {
@@ -21,14 +21,14 @@ func newReport(uptimeMilliseconds int64, committedCount uint64, replica control.
 }
 
 func TestOverviewDuringPartitionAndRestart(t *testing.T) {
-	config := &cluster.Config{Layout: layout.New([]layout.Group{{Name: "g", Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0)}
+	clusterConfig := &config.Config{Layout: layout.New([]layout.Group{{Name: "g", Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0)}
 	for i := range 5 {
-		config.Nodes = append(config.Nodes, cluster.Node{Name: fmt.Sprint("n", i)})
+		clusterConfig.Nodes = append(clusterConfig.Nodes, config.Node{Name: fmt.Sprint("n", i)})
 	}
 	deposedLeader := control.GroupStatus{State: "leader", Leader: "n0", Term: 1, InDoubt: 99}
 	follower := control.GroupStatus{State: "follower", Leader: "n3", Term: 2, InDoubt: 7}
 	restarted := control.GroupStatus{State: "recovering", Term: 2, WaitingFor: "n4"}
-	overview := summarize(config, 0, []nodeState{
+	overview := summarize(clusterConfig, 0, []nodeState{
 		{previous: newReport(1000, 100, deposedLeader), latest: newReport(3000, 120, deposedLeader)},
 		{previous: newReport(9000, 900, follower), latest: newReport(500, 5, restarted)},
 		{latest: newReport(1000, 1_000_000, follower)},

@@ -5,7 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/control"
+	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
 // reportedSKUCount exceeds hotSKUCount, because the nodes' rankings differ.

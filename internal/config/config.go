@@ -1,0 +1,127 @@
+// Package config creates, reads and edits a configuration directory: the cluster file, certificates and tokens.
+package config
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Config is the validated content of a cluster file.
+type Config struct {
+	Directory string
+	ClusterID string
+	// Nodes is indexed by NodeID.
+	Nodes  []Node
+	Layout *layout.Layout
+
+	isAPITLSDisabled bool
+}
+
+// Create validates topology, places the groups and writes the configuration of a new cluster into directory.
+func Create(directory string, topology Topology) (*Config, error) {
+	nodes := slices.Clone(topology.Nodes)
+	if _, err := indexNodes(nodes); err != nil {
+		return nil, err
+	}
+	groups, err := placeGroups(nodes, topology.GroupCounts)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkNoCluster(directory); err != nil {
+		return nil, err
+	}
+	config := &Config{
+		Directory:        directory,
+		ClusterID:        hex.EncodeToString(generateRandomBytes(16)),
+		Nodes:            nodes,
+		Layout:           layout.New(groups, binary.LittleEndian.Uint64(generateRandomBytes(8))),
+		isAPITLSDisabled: topology.APITLS != nil && !*topology.APITLS,
+	}
+	authority, err := createAuthority(directory, config.ClusterID)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		if err := authority.issueNodeCertificate(directory, node); err != nil {
+			return nil, err
+		}
+	}
+	for _, role := range tokenRoles {
+		if err := writeToken(config.getTokenPath(role), generateToken()); err != nil {
+			return nil, err
+		}
+	}
+	// The cluster file is last, so its presence means that the directory is complete.
+	return config, config.writeClusterFile(directory)
+}
+
+func checkNoCluster(directory string) error {
+	for _, name := range []string{FileName, authorityKeyFile} {
+		path := filepath.Join(directory, name)
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s already exists; refusing to overwrite a cluster's configuration", path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func generateRandomBytes(length int) []byte {
+	result := make([]byte, length)
+	_, _ = rand.Read(result) // crypto/rand.Read never returns an error.
+	return result
+}
+
+// FindNode returns the node with a name.
+func (c *Config) FindNode(name string) (Node, error) {
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			return node, nil
+		}
+	}
+	return Node{}, fmt.Errorf("%s has no node named %q", filepath.Join(c.Directory, FileName), name)
+}
+
+// FindGroup returns the group with a name.
+func (c *Config) FindGroup(name string) (*layout.Group, error) {
+	for i := range c.Layout.Groups {
+		if c.Layout.Groups[i].Name == name {
+			return &c.Layout.Groups[i], nil
+		}
+	}
+	return nil, fmt.Errorf("%s has no group named %q", filepath.Join(c.Directory, FileName), name)
+}
+
+// CountColocated returns the number of nodes on the host of node, including itself.
+func (c *Config) CountColocated(node Node) (count int) {
+	for _, other := range c.Nodes {
+		if other.getPeerHost() == node.getPeerHost() {
+			count++
+		}
+	}
+	return count
+}
+
+// GetAPIURL returns the base URL of a node's API, without a trailing slash.
+func (c *Config) GetAPIURL(node Node) string {
+	if c.usesAPITLS(node) {
+		return "https://" + node.APIAddress
+	}
+	return "http://" + node.APIAddress
+}
+
+func (c *Config) usesAPITLS(node Node) bool {
+	host := getHost(node.APIAddress)
+	return !c.isAPITLSDisabled && host != "localhost" && !net.ParseIP(host).IsLoopback()
+}

@@ -1,0 +1,147 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+const (
+	// maxReplicasPerZone leaves a majority of each group after the loss of any zone.
+	maxReplicasPerZone = layout.ReplicaCount / 2
+	maxGroupsPerKind   = 4096
+	// maxDefaultInventoryGroups bounds the streams of each order group.
+	maxDefaultInventoryGroups = 16
+	// minSetsToDedicate is the number of order replica sets from which inventory groups have sets of their own.
+	minSetsToDedicate = 10
+)
+
+type replicaSet [layout.ReplicaCount]layout.NodeID
+
+// getDefaultGroupCounts returns the group counts for the given numbers of replica sets.
+func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount int) GroupCounts {
+	if orderSetCount > 1 || paymentSetCount > 1 {
+		// Every group and every stream has a fixed cost in messages, which dominates a large cluster's CPU time.
+		counts := GroupCounts{orderSetCount, cmp.Or(inventoryGroupCount, min((orderSetCount+5)/6, maxDefaultInventoryGroups)), paymentSetCount}
+		if orderSetCount >= minSetsToDedicate && 2*counts.InventoryGroups <= orderSetCount {
+			counts.OrderGroups -= counts.InventoryGroups
+		}
+		return counts
+	}
+	// Each group runs on one core, and each payment group then hears from one coordinator (journal/group-counts.md).
+	return GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 3}
+}
+
+// placeGroups assigns slot ranges and replica sets to groups. The nodes must have their IDs.
+func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
+	orderSets, err := buildReplicaSets(nodes, RoleOrder)
+	if err != nil {
+		return nil, err
+	}
+	paymentSets, err := buildReplicaSets(nodes, RolePayment)
+	if err != nil {
+		return nil, err
+	}
+	defaults := getDefaultGroupCounts(len(orderSets), len(paymentSets), counts.InventoryGroups)
+	orderCount, inventoryCount := cmp.Or(counts.OrderGroups, defaults.OrderGroups), cmp.Or(counts.InventoryGroups, defaults.InventoryGroups)
+	coordinatorSets := selectCoordinatorSets(orderSets, orderCount, inventoryCount)
+	var groups []layout.Group
+	for _, plan := range []struct {
+		kind            layout.Kind
+		sets            []replicaSet
+		count, minCount int
+	}{
+		{layout.Order, coordinatorSets, orderCount, len(coordinatorSets)},
+		{layout.Inventory, orderSets, inventoryCount, 1},
+		{layout.Payment, paymentSets, cmp.Or(counts.PaymentGroups, defaults.PaymentGroups), len(paymentSets)},
+	} {
+		if plan.count < plan.minCount || plan.count > maxGroupsPerKind {
+			return nil, fmt.Errorf("%s_groups is %d; with %d replica sets it must be from %d to %d",
+				plan.kind, plan.count, len(plan.sets), plan.minCount, maxGroupsPerKind)
+		}
+		// Equal ranges give an order group at most two payment groups, unless there are more payment groups than order groups.
+		for i := range plan.count {
+			groups = append(groups, layout.Group{
+				ID:        layout.GroupID(len(groups)),
+				Name:      fmt.Sprintf("%s-%d", plan.kind, i),
+				Kind:      plan.kind,
+				Members:   plan.sets[i*len(plan.sets)/plan.count],
+				FirstSlot: layout.Slot(i * layout.SlotCount / plan.count),
+				EndSlot:   layout.Slot((i + 1) * layout.SlotCount / plan.count),
+			})
+		}
+	}
+	var leaderZone string
+	if len(orderSets) == 1 && len(paymentSets) == 1 {
+		leaderZone = findLargestZone(nodes)
+	}
+	sortMembersByPreference(nodes, groups, leaderZone)
+	return groups, nil
+}
+
+// selectCoordinatorSets returns the sets that host order groups. With as many groups as sets in the order database,
+// each set hosts one, so those of the inventory groups are left out.
+func selectCoordinatorSets(sets []replicaSet, orderCount, inventoryCount int) []replicaSet {
+	selected := slices.Clone(sets)
+	if orderCount > 0 && orderCount+inventoryCount == len(sets) {
+		for i := inventoryCount - 1; i >= 0; i-- {
+			index := i * len(sets) / inventoryCount
+			selected = slices.Delete(selected, index, index+1)
+		}
+	}
+	return selected
+}
+
+// buildReplicaSets sorts the nodes of a role by zone and host, and assigns them to sets round-robin. With k sets, any
+// contiguous range of k nodes (a host) then has at most one node in each set, and a range of 2k (a zone) at most two.
+func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
+	var members []Node
+	nodeCountsByZone, hostRanks := map[string]int{}, map[string]int{}
+	for _, node := range nodes {
+		if host := node.getPeerHost(); hostRanks[host] == 0 {
+			hostRanks[host] = len(hostRanks) + 1
+		}
+		if node.Role == role {
+			members = append(members, node)
+			nodeCountsByZone[node.Zone]++
+		}
+	}
+	if len(members) == 0 || len(members)%layout.ReplicaCount != 0 {
+		return nil, fmt.Errorf("%d nodes have role %q; expected a positive multiple of %d", len(members), role, layout.ReplicaCount)
+	}
+	sets := make([]replicaSet, len(members)/layout.ReplicaCount)
+	slices.SortStableFunc(members, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(hostRanks[a.getPeerHost()], hostRanks[b.getPeerHost()]))
+	})
+	for i, node := range members {
+		if count, limit := nodeCountsByZone[node.Zone], maxReplicasPerZone*len(sets); count > limit {
+			return nil, fmt.Errorf("zone %q has %d of the %d %s nodes, so its loss would leave a group without a majority; use 3 or more zones with at most %d %s nodes in each",
+				node.Zone, count, len(members), role, limit, role)
+		}
+		sets[i%len(sets)][i/len(sets)] = node.ID
+	}
+	scatterSets(nodes, sets)
+	return sets, nil
+}
+
+// scatterSets exchanges nodes of one zone between sets. Otherwise the same five hosts would share all their sets, and the
+// leaderships of a lost or slow host could move only to those (journal/scaling.md).
+func scatterSets(nodes []Node, sets []replicaSet) {
+	random := rand.New(rand.NewPCG(1, 1))
+	canJoin := func(set *replicaSet, id layout.NodeID) bool {
+		return !slices.ContainsFunc(set[:], func(member layout.NodeID) bool {
+			return nodes[member].getPeerHost() == nodes[id].getPeerHost()
+		})
+	}
+	for i := range sets {
+		for column := range layout.ReplicaCount {
+			first, second := &sets[i], &sets[random.IntN(len(sets))]
+			if a, b := first[column], second[column]; nodes[a].Zone == nodes[b].Zone && canJoin(first, b) && canJoin(second, a) {
+				first[column], second[column] = b, a
+			}
+		}
+	}
+}

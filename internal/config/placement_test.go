@@ -1,0 +1,124 @@
+package config
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// buildTestTopology assigns zones round-robin, and puts nodesPerHost nodes of a zone on each host.
+func buildTestTopology(orderNodeCount, paymentNodeCount, nodesPerHost int) Topology {
+	var topology Topology
+	for _, role := range []string{RoleOrder, RolePayment} {
+		for i := range map[string]int{RoleOrder: orderNodeCount, RolePayment: paymentNodeCount}[role] {
+			zone := string(rune('a' + i%3))
+			host := fmt.Sprintf("%s-%s-%d.example", role, zone, i/3/nodesPerHost)
+			topology.Nodes = append(topology.Nodes, Node{
+				ID: layout.NodeID(len(topology.Nodes)), Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Zone: zone,
+				PeerAddress: fmt.Sprintf("%s:%d", host, 7000+2*i), APIAddress: fmt.Sprintf("%s:%d", host, 7001+2*i),
+			})
+		}
+	}
+	return topology
+}
+
+func TestSmallestClusterLeadsFromOneZone(t *testing.T) {
+	nodes := buildTestTopology(5, 5, 1).Nodes
+	groups, err := placeGroups(nodes, GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaderZone, groupCountsByLeader := nodes[groups[0].Members[0]].Zone, map[layout.NodeID]int{}
+	for _, group := range groups {
+		if leader, successor := nodes[group.Members[0]], nodes[group.Members[1]]; leader.Zone != leaderZone || successor.Zone == leaderZone {
+			t.Errorf("group %s has its leader in zone %s and its successor in %s; expected only the leader in %s", group.Name, leader.Zone, successor.Zone, leaderZone)
+		}
+		groupCountsByLeader[group.Members[0]]++
+	}
+	if counts := slices.Sorted(maps.Values(groupCountsByLeader)); !slices.Equal(counts, []int{1, 1, 2, 2}) {
+		t.Errorf("the leading nodes have %v groups, expected [1 1 2 2]", counts)
+	}
+}
+
+func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
+	for _, size := range [][3]int{{10, 5, 1}, {10, 10, 2}, {25, 25, 5}, {35, 15, 3}, {500, 500, 8}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			nodes := buildTestTopology(size[0], size[1], size[2]).Nodes
+			groups, err := placeGroups(nodes, GroupCounts{OrderGroups: 2 * size[0] / 5, InventoryGroups: 1, PaymentGroups: 2 * size[1] / 5})
+			if err != nil {
+				t.Fatal(err)
+			}
+			placement := layout.New(groups, 0)
+			leaders, leaderCountsByZone := map[layout.NodeID]bool{}, map[string]int{"a": 0, "b": 0, "c": 0}
+			for _, group := range groups {
+				replicaCountsByZone, hosts := map[string]int{}, map[string]bool{}
+				for _, member := range group.Members {
+					replicaCountsByZone[nodes[member].Zone]++
+					hosts[getHost(nodes[member].PeerAddress)] = true
+				}
+				if slices.Max(slices.Collect(maps.Values(replicaCountsByZone))) > 2 || len(hosts) != layout.ReplicaCount {
+					t.Errorf("group %s has zones %v and %d hosts", group.Name, replicaCountsByZone, len(hosts))
+				}
+				leader := nodes[group.Members[0]]
+				if leaders[leader.ID] || nodes[group.Members[1]].Zone == leader.Zone {
+					t.Errorf("group %s: node %s leads another group, or its successor is in the same zone", group.Name, leader.Name)
+				}
+				leaders[leader.ID] = true
+				if leader.Role == RoleOrder {
+					leaderCountsByZone[leader.Zone]++
+				}
+				if group.Kind == layout.Order && len(placement.ListParticipants(group.ID)) > 3 {
+					t.Errorf("group %s uses more than 2 payment groups: %v", group.Name, placement.ListParticipants(group.ID))
+				}
+			}
+			if counts := slices.Collect(maps.Values(leaderCountsByZone)); slices.Max(counts)-slices.Min(counts) > size[2] {
+				t.Errorf("order database leaders by zone: %v; expected a difference of at most %d, the nodes of a host", leaderCountsByZone, size[2])
+			}
+			for _, node := range nodes {
+				if len(placement.ListHostedGroups(node.ID)) == 0 {
+					t.Errorf("node %s hosts no group", node.Name)
+				}
+			}
+		})
+	}
+}
+
+func TestInventoryGroupsUseDifferentReplicaSets(t *testing.T) {
+	groups, err := placeGroups(buildTestTopology(100, 5, 1).Nodes, GroupCounts{InventoryGroups: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	members := map[layout.NodeID]bool{}
+	for _, group := range layout.New(groups, 0).ListGroups(layout.Inventory) {
+		for _, member := range group.Members {
+			members[member] = true
+		}
+	}
+	if len(members) != 25 {
+		t.Errorf("5 inventory groups use %d nodes; expected 25", len(members))
+	}
+}
+
+func TestLargeClusterDedicatesSetsToInventoryAndSpreadsLeadersOverHosts(t *testing.T) {
+	nodes := buildTestTopology(520, 480, 5).Nodes
+	groups, err := placeGroups(nodes, GroupCounts{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	placement := layout.New(groups, 0)
+	for _, node := range nodes {
+		if count := len(placement.ListHostedGroups(node.ID)); count != 1 {
+			t.Errorf("node %s hosts %d groups; expected 1", node.Name, count)
+		}
+	}
+	leaderCountsByHost := map[string]int{}
+	for _, group := range groups {
+		leaderCountsByHost[getHost(nodes[group.Members[0]].PeerAddress)]++
+	}
+	if count := slices.Max(slices.Collect(maps.Values(leaderCountsByHost))); count > 2 {
+		t.Errorf("a host of 5 nodes leads %d groups; expected at most 2", count)
+	}
+}

@@ -1,0 +1,108 @@
+package config
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// TokenRole selects a bearer token.
+type TokenRole string
+
+// The admin token may call every endpoint; the storefront token may not call the administrative ones.
+const (
+	AdminToken      TokenRole = "admin"
+	StorefrontToken TokenRole = "storefront"
+)
+
+// previousTokenSuffix marks the file of a token that stays valid until its rotation finishes.
+const previousTokenSuffix = ".previous"
+
+var (
+	tokenRoles   = []TokenRole{AdminToken, StorefrontToken}
+	tokenPattern = regexp.MustCompile(`^[!-~]{16,256}$`)
+)
+
+// Tokens holds the accepted tokens of each role. The first is the current one, which clients send.
+type Tokens struct {
+	Admin, Storefront []string
+}
+
+func (c *Config) getTokenPath(role TokenRole) string {
+	return filepath.Join(c.Directory, string(role)+".token")
+}
+
+func generateToken() string { return rand.Text() }
+
+func writeToken(path, token string) error { return writeFile(path, []byte(token+"\n"), secretFileMode) }
+
+func readToken(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(string(content))
+	if !tokenPattern.MatchString(token) {
+		return "", fmt.Errorf("%s must contain one token of 16 to 256 printable ASCII characters without spaces", path)
+	}
+	return token, nil
+}
+
+// LoadTokens reads the accepted tokens of both roles.
+func (c *Config) LoadTokens() (Tokens, error) {
+	admin, err := c.loadRoleTokens(AdminToken)
+	if err != nil {
+		return Tokens{}, err
+	}
+	storefront, err := c.loadRoleTokens(StorefrontToken)
+	if err != nil {
+		return Tokens{}, err
+	}
+	if admin[0] == storefront[0] {
+		return Tokens{}, fmt.Errorf("%s and %s must contain different tokens", c.getTokenPath(AdminToken), c.getTokenPath(StorefrontToken))
+	}
+	return Tokens{Admin: admin, Storefront: storefront}, nil
+}
+
+func (c *Config) loadRoleTokens(role TokenRole) ([]string, error) {
+	// A rotation writes the previous token first, so this order never misses it.
+	current, err := readToken(c.getTokenPath(role))
+	if err != nil {
+		return nil, err
+	}
+	previous, err := readToken(c.getTokenPath(role) + previousTokenSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return []string{current}, nil
+	}
+	return []string{current, previous}, err
+}
+
+// StartTokenRotation generates a new token for role and keeps the old one valid.
+func (c *Config) StartTokenRotation(role TokenRole) error {
+	tokens, err := c.loadRoleTokens(role)
+	if err != nil {
+		return err
+	}
+	path := c.getTokenPath(role)
+	if len(tokens) > 1 {
+		return fmt.Errorf("a rotation of the %s token is in progress (%s exists); finish it first", role, path+previousTokenSuffix)
+	}
+	if err := writeToken(path+previousTokenSuffix, tokens[0]); err != nil {
+		return err
+	}
+	return writeToken(path, generateToken())
+}
+
+// FinishTokenRotation deletes the old token of role.
+func (c *Config) FinishTokenRotation(role TokenRole) error {
+	err := os.Remove(c.getTokenPath(role) + previousTokenSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("no rotation of the %s token is in progress", role)
+	}
+	return err
+}

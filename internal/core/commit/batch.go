@@ -1,0 +1,110 @@
+// Package commit defines the messages between a coordinator and a participant.
+//
+// Each coordinator term has one ordered stream of batches to each participant, numbered from 1. The participant's
+// replicated state records its position: a duplicate changes nothing and a gap is refused, so a prepare can never follow
+// its own decision. Batch 1 is empty. It fences older terms, and its reply lists their unresolved attempts.
+package commit
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// OpeningNumber is the number of a stream's first batch.
+const OpeningNumber = 1
+
+// Header starts a batch, where Group is the coordinator, and a reply, where Group is the participant.
+type Header struct {
+	Group        layout.GroupID
+	Term, Number uint64
+}
+
+// NewPayload returns a payload that starts with h and has room for bodySize more bytes.
+func (h Header) NewPayload(messageType message.Type, bodySize int) []byte {
+	payload := append(make([]byte, 0, 20+bodySize), byte(messageType))
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(payload, uint64(h.Group)), h.Term), h.Number)
+}
+
+// ReadHeader reads the Header after a payload's type.
+func ReadHeader(reader *codec.Reader) Header {
+	return Header{Group: layout.GroupID(reader.ReadUint()), Term: reader.ReadUint(), Number: reader.ReadUint()}
+}
+
+// ItemType is the first byte of each item of a batch. Batches are stored in participants' logs.
+type ItemType uint8
+
+// A PrepareItem continues with a length-prefixed Prepare, and the others with a schema.AttemptID.
+const (
+	PrepareItem ItemType = iota + 1
+	CommitItem
+	AbortItem
+)
+
+// AppendDecision appends a CommitItem or an AbortItem.
+func AppendDecision(items []byte, id schema.AttemptID, isCommit bool) []byte {
+	if isCommit {
+		return id.Append(append(items, byte(CommitItem)))
+	}
+	return id.Append(append(items, byte(AbortItem)))
+}
+
+// ChangeKind says what a Change does to an account or a SKU.
+type ChangeKind uint8
+
+// The values are stored on disk.
+const (
+	Purchase ChangeKind = iota + 1 // debit; checks a SKU's price and sale status; creates an account's charge
+	Withdraw                       // debit
+	Return                         // credit for a refund; marks an account's charge as refunded
+	Supply                         // credit; opens an absent account
+	Create                         // opens an absent account with a balance, and ignores an existing one
+	WriteOff                       // counts the units of a refund without restock
+)
+
+// Change is one row's part of a transaction. A Prepare names each row at most once.
+type Change struct {
+	Kind          ChangeKind
+	Name          []byte
+	Amount, Price int64
+}
+
+// Prepare asks a participant to reserve Changes for the attempt with a Sequence in the stream's term.
+type Prepare struct {
+	Sequence uint64
+	// CreatedAt completes the charge of a Purchase, and Order identifies the charge of a Return.
+	CreatedAt int64
+	Order     schema.AttemptID
+	Changes   []Change
+}
+
+// Append appends the encoding of p.
+func (p *Prepare) Append(buffer []byte) []byte {
+	buffer = p.Order.Append(codec.AppendInt(codec.AppendUint(buffer, p.Sequence), p.CreatedAt))
+	for _, change := range p.Changes {
+		buffer = codec.AppendInt(codec.AppendInt(codec.AppendBytes(append(buffer, byte(change.Kind)), change.Name), change.Amount), change.Price)
+	}
+	return buffer
+}
+
+// Decode replaces p, reusing the capacity of Changes.
+func (p *Prepare) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	*p = Prepare{Sequence: reader.ReadUint(), CreatedAt: reader.ReadInt(), Order: schema.ReadAttemptID(&reader), Changes: p.Changes[:0]}
+	for reader.HasMore() {
+		p.Changes = append(p.Changes, Change{Kind: ChangeKind(reader.ReadUint8()), Name: reader.ReadBytes(), Amount: reader.ReadInt(), Price: reader.ReadInt()})
+	}
+	return reader.Err()
+}
+
+// DecodeNext skips to the next prepare among a batch's items and decodes it. It returns false if there is none.
+func (p *Prepare) DecodeNext(items *codec.Reader) bool {
+	for items.HasMore() {
+		if ItemType(items.ReadUint8()) == PrepareItem {
+			return p.Decode(items.ReadBytes()) == nil
+		}
+		schema.ReadAttemptID(items)
+	}
+	return false
+}

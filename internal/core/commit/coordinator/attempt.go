@@ -1,0 +1,215 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+type phase uint8
+
+const (
+	voting    phase = iota
+	concluded       // the decision is known; a commit may wait for earlier attempts of its customer
+	proposed
+	applied
+)
+
+// abortAttempt is the code of a decision that stores no outcome.
+const abortAttempt = schema.Unavailable
+
+// leg is one participant's part of an attempt.
+type leg struct {
+	stream  *outgoingStream
+	changes []plannedChange
+	// A leg is sent once all legs of lower stages have voted Yes. isHinted means that it is expected to vote No.
+	stage            int
+	isSent, isHinted bool
+	verdict          commit.Verdict
+}
+
+// attempt is one run of two-phase commit.
+type attempt struct {
+	transaction *transaction
+	sequence    uint64
+	// createdAt is the time of both the order and the charge. startedAt starts the timeout, and a Hold moves it.
+	createdAt int64
+	startedAt time.Time
+	phase     phase
+	// code and sku are the decision, from the phase concluded on.
+	code schema.Code
+	sku  []byte
+	legs []leg
+	// purchaseLimits joins the details of inventory's Yes votes.
+	purchaseLimits []byte
+	createdCount   uint64
+
+	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
+	predecessorCount int
+	successors       []*attempt
+	isCleared        bool
+	// previousCommit links the proposed, unapplied commits with one customer hash, newest first.
+	previousCommit *attempt
+
+	firstLegs [2]leg
+}
+
+// isExpired spares an attempt whose participants are working through a backlog, to which its abort and retry would add.
+func (a *attempt) isExpired(now time.Time) bool {
+	age := now.Sub(a.startedAt)
+	return age >= transactionTimeout || age >= attemptTimeout && slices.ContainsFunc(a.legs, func(leg leg) bool {
+		return leg.isSent && leg.verdict == 0 && now.Sub(leg.stream.progressAt) >= attemptTimeout/2
+	})
+}
+
+func (l *leader) getNextSequence() uint64 { return l.firstSequence + uint64(len(l.attempts)) }
+
+func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
+	a := &t.firstAttempt
+	if a.transaction != nil {
+		a = new(attempt)
+	}
+	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.getNextSequence(), now.UnixMilli(), now
+	t.attempt, l.attempts = a, append(l.attempts, a)
+	l.attemptCount++
+	return a
+}
+
+// startAttempt sends the first prepares, unless a participant is unreachable: reservations at the others would only block stock.
+func (l *leader) startAttempt(now time.Time, t *transaction) {
+	if l.expireTransaction(now, t) {
+		return
+	}
+	if l.mustDelayCredit(t) {
+		l.delayedCredits = append(l.delayedCredits, t)
+		return
+	}
+	for i := range t.changes {
+		if s := t.changes[i].stream; !s.isReachable(now) {
+			s.parked = append(s.parked, t)
+			return
+		}
+	}
+	a := l.newAttempt(now, t)
+	a.legs = a.firstLegs[:0]
+	for start, end := 0, 1; start < len(t.changes); end++ {
+		if end == len(t.changes) || t.changes[end].stream != t.changes[start].stream {
+			a.legs = append(a.legs, leg{stream: t.changes[start].stream, changes: t.changes[start:end]})
+			start = end
+		}
+	}
+	l.assignStages(now, a)
+	l.sendPrepares(now, a, 0)
+}
+
+func (l *leader) sendPrepares(now time.Time, a *attempt, stage int) {
+	t := a.transaction
+	for i := range a.legs {
+		leg := &a.legs[i]
+		if leg.stage != stage {
+			continue
+		}
+		leg.isSent = true
+		l.prepare = commit.Prepare{Sequence: a.sequence, Changes: l.prepare.Changes[:0]}
+		for _, change := range leg.changes {
+			l.prepare.Changes = append(l.prepare.Changes, change.Change)
+		}
+		if leg.stream.isPayment {
+			l.prepare.CreatedAt, l.prepare.Order = a.createdAt, t.refundedOrder.Attempt
+			for _, change := range leg.changes {
+				l.enqueueBehindCustomer(a, l.table.HashName(change.Name))
+			}
+		}
+		l.buffer = l.prepare.Append(l.buffer[:0])
+		leg.stream.addPrepare(now, l.buffer)
+	}
+}
+
+// enqueueBehindCustomer fixes an attempt's position among its customer's, in the order that the payment group sees.
+func (l *leader) enqueueBehindCustomer(a *attempt, customerHash uint64) {
+	if previous := l.lastByCustomer.Swap(customerHash, a); previous != nil && previous != a {
+		previous.successors = append(previous.successors, a)
+		a.predecessorCount++
+	}
+}
+
+// prefetchAttempts overlaps the cache misses of the attempts that follow queue[0], one level of pointers per distance.
+func (l *leader) prefetchAttempts(queue []*attempt) {
+	const distance = 3
+	if len(queue) <= 3*distance {
+		return
+	}
+	cpucache.PrefetchValue(queue[3*distance])
+	if a := queue[2*distance]; a != nil {
+		cpucache.PrefetchValue(a.transaction)
+	}
+	if a := queue[distance]; a != nil {
+		t := a.transaction
+		cpucache.PrefetchBytes(t.request[:min(len(t.request), 128)])
+		l.lastCommitByCustomer.PrefetchSlot(t.ownerHash)
+		if a.phase == voting {
+			l.lastByCustomer.PrefetchSlot(t.ownerHash)
+		} else {
+			l.transactions.PrefetchSlot(t.keyHash)
+		}
+	}
+}
+
+func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.Vote) {
+	index := vote.Sequence - l.firstSequence
+	if index >= uint64(len(l.attempts)) || l.attempts[index] == nil || l.attempts[index].phase != voting {
+		return
+	}
+	l.prefetchAttempts(l.attempts[index:])
+	a := l.attempts[index]
+	isAwaitingVote, hasUnsentLeg, isContended, stage := false, false, false, 0
+	for i := range a.legs {
+		leg := &a.legs[i]
+		if leg.stream == from {
+			leg.verdict, stage = vote.Verdict, leg.stage
+			if l.updateHints(now, leg, vote); vote.IsShortage {
+				l.observeShortage(now, a, leg, vote)
+			}
+		}
+		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.isSent && leg.verdict == 0), hasUnsentLeg || !leg.isSent
+		isContended = isContended || leg.verdict == commit.Contended
+	}
+	switch vote.Verdict {
+	case commit.No:
+		if !from.isPayment {
+			a.sku = vote.Detail
+		}
+		l.concludeAttempt(a, vote.Code)
+		return
+	case commit.Yes:
+		if reader := codec.NewReader(vote.Detail); a.transaction.operation == schema.CreateAccounts {
+			a.createdCount += reader.ReadUint()
+		} else {
+			a.purchaseLimits = append(a.purchaseLimits, vote.Detail...)
+		}
+	}
+	switch {
+	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
+	case isContended:
+		l.concludeAttempt(a, abortAttempt)
+	case hasUnsentLeg:
+		l.sendPrepares(now, a, stage+1)
+	default:
+		l.concludeAttempt(a, schema.OK)
+	}
+}
+
+// declineTransaction decides a transaction that has no proposed outcome, without asking any participant.
+func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.Code, sku []byte) {
+	a := t.attempt
+	if a == nil {
+		a = l.newAttempt(now, t)
+	}
+	// A Hold can delay the proposal, and a parked or retrying transaction must not start another attempt meanwhile.
+	a.sku, t.isDecided = sku, true
+	l.concludeAttempt(a, code)
+}

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
+	a.phase, a.code = concluded, code
+	l.advanceAttempts(a)
+}
+
+// advanceAttempts proposes first if it may be proposed, and then the attempts that waited for it.
+func (l *leader) advanceAttempts(first *attempt) {
+	l.ready = append(l.ready[:0], first)
+	for i := 0; i < len(l.ready); i++ {
+		a := l.ready[i]
+		if a.phase == concluded && (a.code != schema.OK || a.predecessorCount == 0) {
+			l.proposeDecision(a)
+		}
+		if a.phase >= proposed && a.predecessorCount == 0 && !a.isCleared {
+			l.clearAttempt(a)
+		}
+	}
+	clear(l.ready)
+}
+
+func (l *leader) clearAttempt(a *attempt) {
+	a.isCleared = true
+	for _, successor := range a.successors {
+		if successor.predecessorCount--; successor.predecessorCount == 0 {
+			l.ready = append(l.ready, successor)
+		}
+	}
+	a.successors = nil
+	for i := 0; i < len(a.legs) && a.legs[i].stream.isPayment; i++ {
+		for _, change := range a.legs[i].changes {
+			l.lastByCustomer.Remove(l.table.HashName(change.Name), a)
+		}
+	}
+}
+
+func (l *leader) proposeDecision(a *attempt) {
+	if l.hold.Decisions {
+		l.heldAttempts = append(l.heldAttempts, a)
+		return
+	}
+	t := a.transaction
+	if a.code == schema.OK {
+		a.code, a.sku = l.checkEarlierOrders(a)
+	}
+	if a.code == abortAttempt {
+		l.buffer = codec.AppendUint(append(l.buffer[:0], abortCommand), a.sequence)
+	} else {
+		record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.createdAt, SKU: a.sku, Request: t.request}
+		l.buffer, t.isDecided = record.Append(append(l.buffer[:0], recordCommand)), true
+	}
+	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
+		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
+	}
+	l.proposer.Propose(l.buffer)
+	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)
+}
+
+func (l *leader) getAttemptID(a *attempt) schema.AttemptID {
+	return schema.AttemptID{Term: l.term, Sequence: a.sequence}
+}
+
+// finishAttempt runs when a command of this term is applied. The commands are those of l.proposed, in order.
+func (l *leader) finishAttempt(now time.Time, command []byte) {
+	l.prefetchAttempts(l.proposed)
+	a := l.proposed[0]
+	t := a.transaction
+	l.proposed[0], l.proposed = nil, l.proposed[1:]
+	a.phase, a.previousCommit, l.attempts[a.sequence-l.firstSequence] = applied, nil, nil
+	l.attemptCount--
+	for len(l.attempts) > 0 && l.attempts[0] == nil {
+		l.attempts, l.firstSequence = l.attempts[1:], l.firstSequence+1
+	}
+	wasLastCommit := l.lastCommitByCustomer.Remove(t.ownerHash, a)
+	if l.hold.Delivery {
+		l.heldDeliveries = append(l.heldDeliveries, a)
+	} else {
+		l.deliverDecision(now, a)
+	}
+	switch {
+	case a.code == abortAttempt:
+		l.scheduleRetry(now, t)
+	case t.operation == schema.CreateAccounts:
+		l.responder.Respond(t.waiters[0].caller, schema.Response{Body: codec.AppendUint(nil, a.createdCount)})
+		l.removeTransaction(t)
+	default:
+		l.answerWaiters(t, command[1:])
+	}
+	// A first attempt that committed has left every queue, and a customer's last commit is no attempt's previousCommit.
+	if wasLastCommit && a == &t.firstAttempt && !l.hold.Delivery {
+		l.freeTransaction(t)
+	}
+}
+
+// deliverDecision tells each participant that has, or may yet take, a reservation.
+func (l *leader) deliverDecision(now time.Time, a *attempt) {
+	for _, leg := range a.legs {
+		if leg.isSent && (leg.verdict == 0 || leg.verdict == commit.Yes) {
+			leg.stream.addDecision(now, l.getAttemptID(a), a.code == schema.OK)
+		}
+	}
+}

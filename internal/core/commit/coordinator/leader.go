@@ -1,0 +1,157 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/hashmap"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// attemptTimeout bounds how long an unreachable participant keeps reservations at the others.
+	attemptTimeout = time.Second
+	// transactionTimeout is the time after its last request at which a transaction stops making attempts.
+	transactionTimeout = 5 * time.Second
+	sweepInterval      = 10 * time.Millisecond
+)
+
+// leader is the state of one term as coordinator. None of it survives the term: the log and the participants have what matters.
+type leader struct {
+	*Coordinator
+	proposer  *replication.Proposer
+	term      uint64
+	electedAt time.Time
+
+	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
+	transactions     hashmap.Map[transaction]
+	creations        []*transaction
+	load             int
+	freeTransactions []*transaction
+	// retries wait for their backoff, in no order.
+	retries        []*transaction
+	retryAt        time.Time
+	contendedRows  hashmap.Map[contendedRow]
+	delayedCredits []*transaction
+
+	// attempts[i] has the sequence firstSequence+i, or is nil if its decision is applied. attempts[0] is not nil.
+	attempts      []*attempt
+	firstSequence uint64
+	attemptCount  int
+	// expirySequence is the first attempt whose timeout has not been checked.
+	expirySequence uint64
+	// proposed has the attempts whose decisions are not yet applied, in log order.
+	proposed []*attempt
+	// lastByCustomer and lastCommitByCustomer are keyed by the customer's hash; a collision only delays a commit.
+	lastByCustomer       hashmap.Map[attempt]
+	lastCommitByCustomer hashmap.Map[attempt]
+	// ready is the work list of advanceAttempts.
+	ready []*attempt
+	// heldAttempts and heldDeliveries are stopped by a Hold.
+	heldAttempts, heldDeliveries []*attempt
+
+	streams        []*outgoingStream
+	streamsByGroup map[layout.GroupID]*outgoingStream
+	hints          stockHints
+	sweepAt        time.Time
+
+	// Scratch space.
+	received []waiter
+	request  schema.Request
+	prepare  commit.Prepare
+	buffer   []byte
+}
+
+func newLeader(now time.Time, c *Coordinator, proposer *replication.Proposer) *leader {
+	l := &leader{
+		Coordinator: c, proposer: proposer, term: proposer.GetTerm(), electedAt: now, firstSequence: 1,
+		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
+	}
+	for _, participant := range c.layout.ListParticipants(c.group.ID) {
+		s := newOutgoingStream(now, l, participant)
+		l.streams, l.streamsByGroup[participant] = append(l.streams, s), s
+	}
+	return l
+}
+
+func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
+	return l.streamsByGroup[l.layout.FindGroup(kind, layout.HashSlot(name))]
+}
+
+func (l *leader) flush(now time.Time) (wakeAt time.Time) {
+	if len(l.retries) > 0 && !now.Before(l.retryAt) {
+		l.startRetries(now)
+	}
+	if !now.Before(l.sweepAt) {
+		l.sweepAt = now.Add(sweepInterval)
+		l.abortExpiredAttempts(now)
+		l.removeUncontendedRows()
+		for _, s := range l.streams {
+			s.sweep(now)
+		}
+	}
+	l.startDelayedCredits(now)
+	isBusy := l.attemptCount > 0 || len(l.delayedCredits) > 0
+	for _, s := range l.streams {
+		s.startParked(now)
+	}
+	for _, s := range l.streams {
+		wakeAt = message.GetEarlier(wakeAt, s.flush(now))
+		isBusy = isBusy || len(s.unanswered) > 0 || len(s.parked) > 0
+	}
+	if len(l.retries) > 0 {
+		wakeAt = message.GetEarlier(wakeAt, l.retryAt)
+	}
+	if isBusy {
+		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)
+	}
+	return wakeAt
+}
+
+func (l *leader) abortExpiredAttempts(now time.Time) {
+	for l.expirySequence = max(l.expirySequence, l.firstSequence); !l.hold.isActive(); l.expirySequence++ {
+		index := l.expirySequence - l.firstSequence
+		if index == uint64(len(l.attempts)) {
+			return
+		}
+		if a := l.attempts[index]; a != nil && a.phase == voting {
+			if !a.isExpired(now) {
+				return
+			}
+			l.concludeAttempt(a, abortAttempt)
+		}
+	}
+}
+
+// releaseHeld continues what the current Hold no longer stops.
+func (l *leader) releaseHeld(now time.Time) {
+	for _, a := range l.attempts {
+		if a != nil && a.phase == voting {
+			a.startedAt = now
+		}
+	}
+	if !l.hold.Delivery {
+		for _, a := range l.heldDeliveries {
+			l.deliverDecision(now, a)
+		}
+		l.heldDeliveries = nil
+	}
+	held := l.heldAttempts
+	l.heldAttempts = nil
+	for _, a := range held {
+		l.advanceAttempts(a)
+	}
+}
+
+// refuseWaiters sends every waiting request back to its gateway, which asks the next leader for the outcome.
+func (l *leader) refuseWaiters() {
+	for _, t := range slices.AppendSeq(l.creations, l.transactions.All()) {
+		for _, w := range t.waiters {
+			l.responder.RespondCode(w.caller, schema.NotLeader)
+		}
+	}
+}

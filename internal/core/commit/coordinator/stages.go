@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"bytes"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	hintLifetime = time.Second
+	maxHintCount = 1 << 16
+	// serialRetryCount is the retry from which a cart also prepares its inventory groups one at a time.
+	serialRetryCount = 3
+)
+
+// stockHint has a SKU's recent refusals. Hints only order the prepares; every decline needs a fresh vote.
+type stockHint struct {
+	// refusedAmount is the smallest quantity that was out of stock or not on sale, or 0.
+	refusedAmount  int64
+	contendedUntil time.Time
+}
+
+// stockHints is keyed by the hash of the SKU.
+type stockHints map[uint64]stockHint
+
+func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
+	isRefusal := vote.Verdict == commit.No && (vote.Code == schema.OutOfStock || vote.Code == schema.NotOnSale)
+	if leg.stream.isPayment || (vote.Verdict == commit.Yes && !leg.isHinted) || (vote.Verdict == commit.No && !isRefusal) {
+		return
+	}
+	if len(l.hints) >= maxHintCount {
+		clear(l.hints)
+	}
+	for _, change := range leg.changes {
+		hash := l.table.HashName(change.Name)
+		hint, isFound := l.hints[hash]
+		switch isCause := bytes.Equal(change.Name, vote.Detail); {
+		case isCause && isRefusal:
+			if hint.refusedAmount == 0 || change.Amount < hint.refusedAmount {
+				hint.refusedAmount = change.Amount
+			}
+		case isRefusal || (!isFound && !isCause):
+			continue
+		default:
+			// No line of this leg was refused, so a hint that said otherwise is out of date.
+			if change.Amount >= hint.refusedAmount {
+				hint.refusedAmount = 0
+			}
+			if isCause && vote.Verdict == commit.Contended {
+				hint.contendedUntil = now.Add(hintLifetime)
+			}
+		}
+		l.hints[hash] = hint
+	}
+}
+
+// assignStages orders an attempt's prepares; by default they are all in stage 0.
+//
+// A SKU that is probably sold out goes first, so that the decline reserves nothing. Otherwise retries, and carts with a
+// contended SKU, all take one order: payment, then inventory. An attempt that reserves the stock then has the funds and
+// commits. With any other order, retries can livelock on each other's reservations (journal/reservations.md).
+func (l *leader) assignStages(now time.Time, a *attempt) {
+	t := a.transaction
+	if len(a.legs) < 2 || (len(l.hints) == 0 && t.retryCount == 0) {
+		return
+	}
+	isContended, isSoldOut := t.retryCount > 0, false
+	for i := 1; i < len(a.legs) && t.operation == schema.Checkout; i++ {
+		for _, change := range a.legs[i].changes {
+			hash := l.table.HashName(change.Name)
+			switch hint, isFound := l.hints[hash]; {
+			case !isFound:
+			case hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
+				a.legs[i].isHinted, isSoldOut = true, true
+			case now.Before(hint.contendedUntil):
+				isContended = true
+			case hint.refusedAmount == 0:
+				delete(l.hints, hash)
+			}
+		}
+	}
+	for i := range a.legs {
+		switch leg := &a.legs[i]; {
+		case isSoldOut && !leg.isHinted:
+			leg.stage = 1
+		case isSoldOut:
+		case t.retryCount >= serialRetryCount:
+			leg.stage = i
+		case isContended:
+			leg.stage = min(i, 1)
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package coordinator
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	maxBatchBytes = 128 << 10
+	// decisionDelay is how long decisions wait for a prepare to travel with.
+	decisionDelay = time.Millisecond
+	// unreachableTimeout is the silence after which no new attempt uses the participant.
+	unreachableTimeout = 100 * time.Millisecond
+	probeInterval      = 100 * time.Millisecond
+	maxProbeShift      = 2
+	minResendInterval  = 20 * time.Millisecond
+	// lostBatchTimeout is how long a participant may ask for an answered batch before it is presumed to have lost it.
+	// A delayed reply or a deposed leader asks only briefly.
+	lostBatchTimeout = 2 * time.Second
+	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
+	maxStartCount = 2048
+)
+
+// outgoingStream is this term's stream to one participant.
+type outgoingStream struct {
+	leader    *leader
+	group     layout.GroupID
+	isPayment bool
+	pacer     *pacing.Pacer
+	// isOpen is set once the decisions for earlier terms are in the stream, ahead of every prepare of this term.
+	isOpen bool
+
+	// items will form the next batch, at flushAt.
+	items           []byte
+	flushAt, sentAt time.Time
+	// unanswered[i] is the payload of batch firstNumber+i, or nil if it is answered. unanswered[0] is not nil.
+	unanswered      [][]byte
+	firstNumber     uint64
+	unansweredBytes int
+	window          window
+	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
+	progressAt, resentAt, probedAt time.Time
+	probeCount                     int
+	// lostSince is when the participant began to ask for an answered batch, or zero.
+	lostSince time.Time
+	// parked has the transactions that wait for the participant to be reachable.
+	parked []*transaction
+}
+
+func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
+	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
+	if s.pacer = pacing.NewStreamPacer(1); !s.isPayment {
+		s.pacer = pacing.NewStreamPacer(len(l.layout.ListGroups(layout.Order)))
+	}
+	s.window = newWindow(l.layout, s.isPayment)
+	s.sendBatch(now)
+	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
+	l.tracker.Query(now, group)
+	return s
+}
+
+func (s *outgoingStream) isReachable(now time.Time) bool {
+	return s.isOpen && !s.isWindowFull() && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < unreachableTimeout)
+}
+
+func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
+	s.items = codec.AppendBytes(append(s.items, byte(commit.PrepareItem)), prepare)
+	s.scheduleBatch(now, now)
+}
+
+func (s *outgoingStream) addDecision(now time.Time, id schema.AttemptID, isCommit bool) {
+	s.items = commit.AppendDecision(s.items, id, isCommit)
+	s.scheduleBatch(now, now.Add(decisionDelay))
+}
+
+func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
+	if s.flushAt = message.GetEarlier(s.flushAt, flushAt); len(s.items) >= maxBatchBytes {
+		s.sendBatch(now)
+	}
+}
+
+func (s *outgoingStream) flush(now time.Time) time.Time {
+	if len(s.items) == 0 || s.hasMaxBatchCount() {
+		return time.Time{}
+	}
+	dueAt := s.flushAt
+	if earliest := s.sentAt.Add(s.pacer.GetInterval()); len(s.unanswered) > 0 && earliest.After(dueAt) {
+		dueAt = earliest
+	}
+	// Streams share the slots of one grid, so that a leader wakes once for all of them.
+	if floor := pacing.GetStreamFloor(s.leader.layout); floor > 0 {
+		dueAt = s.leader.electedAt.Add(s.sentAt.Sub(s.leader.electedAt).Truncate(floor) + floor)
+	}
+	if now.Before(dueAt) {
+		return dueAt
+	}
+	s.sendBatch(now)
+	return time.Time{}
+}
+
+func (s *outgoingStream) sendBatch(now time.Time) {
+	l := s.leader
+	header := commit.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
+	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
+	s.pacer.Count(now, len(payload))
+	s.unansweredBytes += len(payload)
+	if len(s.unanswered) == 0 {
+		s.progressAt = now
+	}
+	s.unanswered, s.items, s.flushAt, s.sentAt = append(s.unanswered, payload), s.items[:0], time.Time{}, now
+	l.outbox.Send(l.tracker.GetLeader(s.group), payload)
+}
+
+// resendBatches sends the unanswered batches again, from firstNumber upward.
+func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
+	s.resentAt, s.probedAt = now, now
+	s.sendPayloads(s.unanswered[min(max(firstNumber, s.firstNumber)-s.firstNumber, uint64(len(s.unanswered))):])
+}
+
+func (s *outgoingStream) sendPayloads(payloads [][]byte) {
+	for _, payload := range payloads {
+		if payload != nil {
+			s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), payload)
+		}
+	}
+}
+
+// mayResend limits the rate of resends, because each later batch reports the same loss.
+func (s *outgoingStream) mayResend(now time.Time) bool {
+	elapsed := now.Sub(s.resentAt)
+	return elapsed >= minResendInterval && (!s.hasWindow() || elapsed >= scaledOutResendInterval)
+}
+
+// sendProbe resends only the newest unanswered batch, whose reply shows what was lost. Usually the participant is only slow,
+// and the whole backlog would slow it further (journal/overload.md).
+func (s *outgoingStream) sendProbe(now time.Time) {
+	s.probeCount, s.probedAt, s.resentAt = s.probeCount+1, now, time.Time{}
+	end := len(s.unanswered)
+	for s.unanswered[end-1] == nil {
+		end--
+	}
+	s.sendPayloads(s.unanswered[end-1 : end])
+}
+
+func (s *outgoingStream) sweep(now time.Time) {
+	for len(s.parked) > 0 && s.leader.expireTransaction(now, s.parked[0]) {
+		s.parked[0], s.parked = nil, s.parked[1:]
+	}
+	if len(s.unanswered) == 0 {
+		return
+	}
+	silence := now.Sub(s.progressAt)
+	s.leader.tracker.ObserveSilence(now, s.group, silence)
+	if silence >= probeInterval && now.Sub(s.probedAt) >= probeInterval<<min(s.probeCount/2, maxProbeShift)/2 {
+		s.sendProbe(now)
+	}
+}
+
+func (s *outgoingStream) startParked(now time.Time) {
+	for count := 0; count < maxStartCount && len(s.parked) > 0 && s.isReachable(now); count++ {
+		t := s.parked[0]
+		s.parked[0], s.parked = nil, s.parked[1:]
+		s.leader.startAttempt(now, t)
+	}
+}
+
+func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
+	header, status := commit.ReadHeader(reader), commit.Status(reader.ReadUint8())
+	s := l.streamsByGroup[header.Group]
+	if s == nil || header.Term != l.term || reader.Err() != nil {
+		return
+	}
+	switch index := header.Number - s.firstNumber; {
+	case status == commit.NotLeader:
+		l.tracker.Query(now, s.group)
+	case status == commit.Gap:
+		if header.Number < s.firstNumber {
+			s.observeLostBatch(now)
+		}
+		if s.mayResend(now) {
+			s.resendBatches(now, header.Number)
+		}
+	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
+		s.unansweredBytes -= len(s.unanswered[index])
+		s.unanswered[index], s.lostSince = nil, time.Time{}
+		// A participant replies in order, so the earlier replies are lost.
+		if index > 0 && s.mayResend(now) {
+			s.resentAt = now
+			s.sendPayloads(s.unanswered[:index])
+		}
+		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
+			s.unanswered, s.firstNumber, s.progressAt, s.probeCount = s.unanswered[1:], s.firstNumber+1, now, 0
+		}
+		if header.Number == commit.OpeningNumber {
+			s.resolveEarlierTerms(now, reader)
+		}
+		for reader.HasMore() {
+			if vote := commit.ReadVote(reader); reader.Err() == nil {
+				l.receiveVote(now, s, &vote)
+			}
+		}
+	}
+}
+
+// observeLostBatch handles a participant that trust-disk has moved back. Only the stream of a new term can continue.
+func (s *outgoingStream) observeLostBatch(now time.Time) {
+	switch {
+	case len(s.unanswered) == 0:
+	case s.lostSince.IsZero():
+		s.lostSince = now
+	case now.Sub(s.lostSince) >= lostBatchTimeout:
+		s.lostSince = now
+		s.leader.proposer.Resign()
+	}
+}
+
+// resolveEarlierTerms answers a participant's list of unresolved attempts. It looks up the attempt, not its key:
+// the key may have committed in a later attempt, and would then be charged twice.
+func (s *outgoingStream) resolveEarlierTerms(now time.Time, attempts *codec.Reader) {
+	for attempts.HasMore() {
+		if id := schema.ReadAttemptID(attempts); attempts.Err() == nil {
+			s.addDecision(now, id, s.leader.table.IsCommitted(id))
+		}
+	}
+	s.isOpen = true
+}

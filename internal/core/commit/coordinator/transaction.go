@@ -1,0 +1,133 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	firstRetryBackoff    = 2 * time.Millisecond
+	maxRetryBackoffShift = 2
+	// backoffPerRetry bounds the rate of retries, however many transactions wait.
+	backoffPerRetry         = 50 * time.Microsecond
+	maxFreeTransactionCount = 8192
+)
+
+type waiter struct {
+	caller  rpc.Caller
+	request []byte
+}
+
+// transaction is a request that has no outcome yet, with its duplicates. It has at most one undecided attempt.
+type transaction struct {
+	operation           schema.Operation
+	request             []byte
+	ownerHash, keyHash  uint64
+	waiters             []waiter
+	arrivedAt, deadline time.Time
+	// arrivalSequence is that of the first attempt, of any transaction, to start after this one arrived.
+	arrivalSequence uint64
+	// changes has each participant's changes together, payment first.
+	changes       []plannedChange
+	refundedOrder schema.OrderID
+	attempt       *attempt
+	// isDecided is set once the outcome is fixed, at the latest when it is proposed.
+	isDecided    bool
+	retryCount   int
+	retryAt      time.Time
+	contendedRow *contendedRow
+	// isReleased marks a credit that has waited for maxCreditDelay.
+	isReleased bool
+
+	// These arrays back the slices above, so that a typical checkout is one allocation.
+	firstWaiter  [1]waiter
+	firstChanges [3]plannedChange
+	firstAttempt attempt
+}
+
+func (l *leader) newTransaction(now time.Time, w waiter, operation schema.Operation) *transaction {
+	t := l.allocateTransaction()
+	t.operation, t.request, t.arrivedAt, t.deadline, t.arrivalSequence = operation, w.request, now, now.Add(transactionTimeout), l.getNextSequence()
+	t.waiters, t.changes = append(t.firstWaiter[:0], w), t.firstChanges[:0]
+	l.load++
+	return t
+}
+
+func (l *leader) allocateTransaction() *transaction {
+	last := len(l.freeTransactions) - 1
+	if last < 0 {
+		return new(transaction)
+	}
+	t := l.freeTransactions[last]
+	cpucache.PrefetchValue(l.freeTransactions[max(last-2, 0)])
+	l.freeTransactions = l.freeTransactions[:last]
+	return t
+}
+
+// freeTransaction requires that nothing refers to t. Transactions are half of what a leader would otherwise allocate.
+func (l *leader) freeTransaction(t *transaction) {
+	if len(l.freeTransactions) < maxFreeTransactionCount {
+		*t = transaction{}
+		l.freeTransactions = append(l.freeTransactions, t)
+	}
+}
+
+// scheduleRetry follows an applied abort. The random backoff separates carts that keep contending with each other.
+func (l *leader) scheduleRetry(now time.Time, t *transaction) {
+	backoff := max(firstRetryBackoff<<min(t.retryCount, maxRetryBackoffShift), time.Duration(len(l.retries))*backoffPerRetry)
+	t.retryCount++
+	if t.retryAt = now.Add(time.Duration(l.random.Int64N(int64(backoff)))); len(l.retries) == 0 || t.retryAt.Before(l.retryAt) {
+		l.retryAt = t.retryAt
+	}
+	l.retries = append(l.retries, t)
+}
+
+func (l *leader) startRetries(now time.Time) {
+	l.retryAt = now.Add(firstRetryBackoff / 2)
+	l.retries = slices.DeleteFunc(l.retries, func(t *transaction) bool {
+		isDue := !now.Before(t.retryAt)
+		if isDue {
+			l.startAttempt(now, t)
+		}
+		return isDue
+	})
+}
+
+// answerWaiters ends a transaction whose record is applied.
+func (l *leader) answerWaiters(t *transaction, record []byte) {
+	for i, w := range t.waiters {
+		if i == 0 && schema.PeekOperation(w.request) == t.operation {
+			l.responder.Respond(w.caller, schema.Response{Body: record})
+		} else {
+			l.responder.Respond(w.caller, orders.Replay(w.request, record))
+		}
+	}
+	l.removeTransaction(t)
+}
+
+// expireTransaction ends a transaction that has no attempt, if its deadline has passed. It reports whether t has ended.
+func (l *leader) expireTransaction(now time.Time, t *transaction) bool {
+	if !t.isDecided && now.After(t.deadline) && !l.hold.isActive() {
+		for _, w := range t.waiters {
+			l.responder.RespondCode(w.caller, schema.Unavailable)
+		}
+		t.isDecided = true
+		l.removeTransaction(t)
+	}
+	return t.isDecided
+}
+
+func (l *leader) removeTransaction(t *transaction) {
+	l.load -= len(t.waiters)
+	if t.operation == schema.CreateAccounts {
+		l.load -= len(t.changes)
+		l.creations = slices.DeleteFunc(l.creations, func(other *transaction) bool { return other == t })
+		return
+	}
+	l.transactions.Remove(t.keyHash, t)
+}

@@ -1,0 +1,55 @@
+package orders
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// HaveSameKey reports whether two encoded requests use the same key of the same customer or SKU.
+func HaveSameKey(a, b []byte) bool {
+	operationA, ownerA, keyA := schema.PeekKey(a)
+	operationB, ownerB, keyB := schema.PeekKey(b)
+	return (operationA == schema.Adjustment) == (operationB == schema.Adjustment) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
+}
+
+// FindOutcome returns the encoded record for the key of an encoded request, or nil.
+func (t *Table) FindOutcome(keyHash uint64, request []byte) []byte {
+	for _, id := range t.List(state.KeyIndex, keyHash, schema.AttemptID{}, math.MaxInt) {
+		if encoded := t.GetRecord(id); HaveSameKey(mustDecodeRecord(encoded).Request, request) {
+			return encoded
+		}
+	}
+	return nil
+}
+
+// Replay answers an encoded keyed request from the encoded record that its key already has.
+func Replay(request, encoded []byte) schema.Response {
+	original := mustDecodeRecord(encoded).Request
+	operation := schema.PeekOperation(request)
+	isCancelledCheckout := operation == schema.Checkout && schema.PeekOperation(original) == schema.Cancel
+	if operation == schema.Cancel || isCancelledCheckout || isSameRequest(request, original) {
+		return schema.Response{IsReplayed: true, Body: encoded}
+	}
+	return schema.Response{Code: schema.KeyReused}
+}
+
+// isSameRequest ignores the order of a cart's lines, the only freedom that the encoding leaves.
+func isSameRequest(a, b []byte) bool {
+	return bytes.Equal(a, b) || (len(a) == len(b) && bytes.Equal(sortLines(a), sortLines(b)))
+}
+
+func sortLines(encoded []byte) []byte {
+	var request schema.Request
+	if request.Decode(encoded) != nil {
+		return encoded
+	}
+	slices.SortFunc(request.Cart.Lines, func(a, b schema.Line) int {
+		return cmp.Or(bytes.Compare(a.SKU, b.SKU), cmp.Compare(a.Quantity, b.Quantity), cmp.Compare(a.UnitPrice, b.UnitPrice))
+	})
+	return request.Append(nil)
+}

@@ -1,0 +1,167 @@
+package orders
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+type testTable struct {
+	*Table
+	sequence uint64
+}
+
+func newTestTable() *testTable { return &testTable{Table: NewTable(state.NewMemoryStore(), 1)} }
+
+func (t *testTable) addDecision(code schema.Code, request *schema.Request) schema.OrderID {
+	t.sequence++
+	record := schema.Record{Attempt: schema.AttemptID{Term: 1, Sequence: t.sequence}, Code: code, Request: request.Append(nil)}
+	t.AddRecord(record.Append(nil))
+	return record.GetOrderID()
+}
+
+func newRequest(operation schema.Operation, key string, skus ...string) *schema.Request {
+	request := &schema.Request{Operation: operation, Owner: []byte("ann"), Key: []byte(key)}
+	for _, sku := range skus {
+		request.Cart.Lines = append(request.Cart.Lines, schema.Line{SKU: []byte(sku), Quantity: 2, UnitPrice: 5})
+	}
+	return request
+}
+
+func newRefund(id schema.OrderID) *schema.Request {
+	request := newRequest(schema.Refund, "refund-"+id.String())
+	request.Order = id
+	return request
+}
+
+func TestReplayRefusesOnlyDifferentRequests(t *testing.T) {
+	checkout, cancel, deposit := newRequest(schema.Checkout, "k", "a", "b"), newRequest(schema.Cancel, "k"), newRequest(schema.Deposit, "k")
+	for name, test := range map[string]struct {
+		original, retry *schema.Request
+		expected        schema.Code
+	}{
+		"same cart":             {checkout, checkout, schema.OK},
+		"other line order":      {checkout, newRequest(schema.Checkout, "k", "b", "a"), schema.OK},
+		"other cart":            {checkout, newRequest(schema.Checkout, "k", "a", "c"), schema.KeyReused},
+		"other operation":       {checkout, deposit, schema.KeyReused},
+		"cancel after checkout": {checkout, cancel, schema.OK},
+		"checkout after cancel": {cancel, checkout, schema.OK},
+		"deposit after cancel":  {cancel, deposit, schema.KeyReused},
+	} {
+		record := (&schema.Record{Request: test.original.Append(nil)}).Append(nil)
+		response := Replay(test.retry.Append(nil), record)
+		if isReplay := response.IsReplayed && slices.Equal(response.Body, record); response.Code != test.expected || isReplay != (test.expected == schema.OK) {
+			t.Errorf("%s: expected %v, got %+v", name, test.expected, response)
+		}
+	}
+}
+
+func TestCustomerAndSKUWithOneNameHaveSeparateKeys(t *testing.T) {
+	table := newTestTable()
+	requests := []*schema.Request{newRequest(schema.Deposit, "k"), newRequest(schema.Adjustment, "k")}
+	keyHash := table.HashKey(table.HashName(requests[0].Owner), requests[0].Key)
+	for _, request := range requests {
+		if stored := table.FindOutcome(keyHash, request.Append(nil)); stored != nil {
+			t.Fatalf("operation %d: expected no outcome, got %x", request.Operation, stored)
+		}
+		expected := table.addDecision(schema.OK, request).Attempt
+		if actual := mustDecodeRecord(table.FindOutcome(keyHash, request.Append(nil))).Attempt; actual != expected {
+			t.Errorf("operation %d: expected attempt %v, got %v", request.Operation, expected, actual)
+		}
+	}
+}
+
+func TestFindOrderNeedsCommittedCheckoutInItsSlot(t *testing.T) {
+	table := newTestTable()
+	order := table.addDecision(schema.OK, newRequest(schema.Checkout, "committed", "a"))
+	for _, id := range []schema.OrderID{
+		order, {Slot: order.Slot + 1, Attempt: order.Attempt}, {Slot: order.Slot},
+		table.addDecision(schema.OutOfStock, newRequest(schema.Checkout, "declined", "a")),
+		table.addDecision(schema.OK, newRequest(schema.Deposit, "deposit")),
+	} {
+		if isFound := table.FindOrder(id) != nil; isFound != (id == order) {
+			t.Errorf("FindOrder(%v) has found=%t; the only order is %v", id, isFound, order)
+		}
+	}
+}
+
+func TestReadOrderShowsItsRefund(t *testing.T) {
+	table := newTestTable()
+	request := schema.Request{Operation: schema.GetOrder, Order: table.addDecision(schema.OK, newRequest(schema.Checkout, "k", "a"))}
+	for _, isRefunded := range []bool{false, true} {
+		if isRefunded {
+			table.addDecision(schema.OK, newRefund(request.Order))
+		}
+		view, err := schema.DecodeOrderView(table.Read(request.Append(nil)).Body)
+		if err != nil || view.IsRefunded != isRefunded || view.Record.GetOrderID() != request.Order {
+			t.Errorf("expected order %v with refunded=%t, got %+v and error %v", request.Order, isRefunded, view, err)
+		}
+	}
+	if request.Order.Slot++; table.Read(request.Append(nil)).Code != schema.NotFound {
+		t.Errorf("expected NotFound for order %v", request.Order)
+	}
+}
+
+func TestPurchasesCountUnrefundedOrdersWithAndWithoutCache(t *testing.T) {
+	table := newTestTable()
+	for orderCount := range int64(2 * minCachedOrderCount) {
+		table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint("kept", orderCount), "a", "b", "a"))
+		table.addDecision(schema.OutOfStock, newRequest(schema.Checkout, fmt.Sprint("declined", orderCount), "a"))
+		table.addDecision(schema.OK, newRefund(table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint("refunded", orderCount), "a"))))
+		if actual, expected := table.GetPurchases([]byte("ann"))["a"], (Count{}).Add(4*(orderCount+1)); actual != expected {
+			t.Fatalf("after %d orders: expected %v units, got %v", orderCount+1, expected, actual)
+		}
+	}
+	if len(table.purchases.byCustomer) != 1 {
+		t.Errorf("expected 1 cached customer, got %d", len(table.purchases.byCustomer))
+	}
+}
+
+func TestCountDoesNotOverflow(t *testing.T) {
+	const additionCount = 2048 // The sum is about 2^64.
+	count := Count{}.Add(3)
+	for range additionCount {
+		count = count.Add(schema.MaxAmount)
+	}
+	if !count.Exceeds(schema.MaxAmount) {
+		t.Errorf("expected %v to exceed MaxAmount", count)
+	}
+	for range additionCount {
+		count = count.Add(-schema.MaxAmount)
+	}
+	if !count.Exceeds(2) || count.Exceeds(3) {
+		t.Errorf("expected 3, got %v", count)
+	}
+}
+
+func TestEventCursorResumesWithinAndAfterAnEntry(t *testing.T) {
+	table := newTestTable()
+	request := schema.Request{Operation: schema.ListEvents, Limit: 2}
+	expectPage := func(expected ...string) {
+		t.Helper()
+		page, err := schema.DecodePage(table.Read(request.Append(nil)).Body)
+		var actual []string
+		for _, item := range page.Items {
+			event, _ := schema.DecodeOrderView(item)
+			actual = append(actual, fmt.Sprintf("%d refunded=%t", event.Record.Attempt.Sequence, event.IsRefunded))
+		}
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("expected the events %q, got %q and error %v", expected, actual, err)
+		}
+		request.Cursor = page.Cursor
+	}
+	first := table.addDecision(schema.OK, newRequest(schema.Checkout, "1", "a"))
+	table.addDecision(schema.OutOfStock, newRequest(schema.Checkout, "2", "a"))
+	table.addDecision(schema.OK, newRequest(schema.Checkout, "3", "a"))
+	table.addDecision(schema.OK, newRequest(schema.Checkout, "4", "a"))
+	table.FinishEntry(10)
+	expectPage("1 refunded=false", "3 refunded=false")
+	expectPage("4 refunded=false")
+	expectPage()
+	table.addDecision(schema.OK, newRefund(first))
+	table.FinishEntry(12)
+	expectPage("1 refunded=true")
+}

@@ -1,0 +1,86 @@
+package participant
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/store"
+)
+
+// BenchmarkApply measures one prepare and its commit on a follower, with the production store.
+func BenchmarkApply(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	zipf := rand.NewZipf(random, 1.001, 1, 119_999)
+	b.Run("payment", func(b *testing.B) {
+		runApply(b, layout.Payment, 500_000, func() uint64 { return random.Uint64N(500_000) })
+	})
+	b.Run("inventory", func(b *testing.B) { runApply(b, layout.Inventory, 120_000, zipf.Uint64) })
+}
+
+func getCPUTime(b *testing.B, clock int32) (nanoseconds float64) {
+	var elapsed unix.Timespec
+	if err := unix.ClockGettime(clock, &elapsed); err != nil {
+		b.Fatal(err)
+	}
+	return float64(elapsed.Nano())
+}
+
+func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() uint64) {
+	const batchSize, decisionLag = 500, 2000
+	directory, err := store.OpenDirectory(store.Options{Directory: b.TempDir(), GroupCount: 3, Logger: slog.New(slog.DiscardHandler), OnError: func(error) {}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = directory.Close() })
+	groupStore, err := directory.OpenStore("group", nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	l := layout.New([]layout.Group{{Kind: kind, EndSlot: layout.SlotCount}}, 1)
+	p := New(l, &l.Groups[0], groupStore, message.Outbox{})
+	formatName := func(i uint64) []byte { return fmt.Appendf(nil, "benchmark-row-%d", i) }
+	for i := range rowCount {
+		p.storeRow(&schema.Row{Name: formatName(i), Quantity: 1 << 50, Price: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}, new(state.NewRowHint(formatName(i))))
+	}
+	var batches [][]byte
+	for first := uint64(0); first < uint64(b.N); first += batchSize {
+		batch := commit.Header{Term: 1, Number: uint64(len(batches)) + 1}.NewPayload(message.StreamBatch, 0)
+		for sequence := first; sequence < first+batchSize; sequence++ {
+			prepare := commit.Prepare{Sequence: sequence, Changes: []commit.Change{{Kind: commit.Purchase, Name: formatName(drawRow()), Amount: 1, Price: 1}}}
+			batch = codec.AppendBytes(append(batch, byte(commit.PrepareItem)), prepare.Append(nil))
+		}
+		for sequence := first; sequence < first+batchSize; sequence++ {
+			batch = commit.AppendDecision(batch, schema.AttemptID{Term: 1, Sequence: sequence - decisionLag}, true)
+		}
+		batches = append(batches, batch)
+	}
+	if err := p.Restore(nil); err != nil {
+		b.Fatal(err)
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	applyStart, totalStart := getCPUTime(b, unix.CLOCK_THREAD_CPUTIME_ID), getCPUTime(b, unix.CLOCK_PROCESS_CPUTIME_ID)
+	b.ResetTimer()
+	for i, batch := range batches {
+		if p.Apply(time.Time{}, batch); groupStore.NeedsCheckpoint() {
+			groupStore.SaveCheckpoint(state.Checkpoint{Index: uint64(i + 1), Term: 1, Metadata: p.EncodeMetadata()})
+		}
+	}
+	b.ReportMetric((getCPUTime(b, unix.CLOCK_THREAD_CPUTIME_ID)-applyStart)/float64(b.N), "apply-cpu-ns/op")
+	b.ReportMetric((getCPUTime(b, unix.CLOCK_PROCESS_CPUTIME_ID)-totalStart)/float64(b.N), "total-cpu-ns/op")
+	if count, _ := p.CountInDoubt(); count != min(decisionLag, len(batches)*batchSize) {
+		b.Fatalf("%d reservations remain", count)
+	}
+}

@@ -1,0 +1,114 @@
+package participant
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// maxChunkItemCount keeps what is prefetched in the first-level cache until it is used.
+const maxChunkItemCount = 64
+
+// chunk is the decoded part of a batch that is being applied. Its memory is reused.
+type chunk struct {
+	items []chunkItem
+	// The items point to the first prepareCount prepares.
+	prepares     [maxChunkItemCount]decodedPrepare
+	prepareCount int
+
+	// The remaining fields are the work lists of prefetchChunk.
+	decided               []*reservation
+	readRows, writtenRows []state.RowHint
+}
+
+// chunkItem is a prepare, or else the decision of an attempt.
+type chunkItem struct {
+	prepare  *decodedPrepare
+	id       schema.AttemptID
+	isCommit bool
+}
+
+type decodedPrepare struct {
+	commit.Prepare
+	encoded []byte
+	// hints has one element per change.
+	hints []state.RowHint
+}
+
+func (d *decodedPrepare) decode(encoded []byte) error {
+	err := d.Decode(encoded)
+	d.encoded, d.hints = encoded, d.hints[:0]
+	for i := range d.Changes {
+		d.hints = append(d.hints, state.NewRowHint(d.Changes[i].Name))
+	}
+	return err
+}
+
+func (c *chunk) decodeItems(items *codec.Reader) error {
+	c.items, c.prepareCount = c.items[:0], 0
+	for items.HasMore() && len(c.items) < maxChunkItemCount {
+		if itemType := commit.ItemType(items.ReadUint8()); itemType != commit.PrepareItem {
+			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == commit.CommitItem})
+			continue
+		}
+		prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
+		cpucache.PrefetchAhead(encoded)
+		if err := prepare.decode(encoded); err != nil {
+			return err
+		}
+		c.items, c.prepareCount = append(c.items, chunkItem{prepare: prepare}), c.prepareCount+1
+	}
+	return items.Err()
+}
+
+// prefetchChunk overlaps the cache misses of p.chunk, which otherwise take most of the time to apply it.
+// Each loop follows one more level of pointers.
+func (p *Participant) prefetchChunk(s *source) {
+	c, rows := &p.chunk, &p.escrow.rows
+	c.decided, c.readRows, c.writtenRows = c.decided[:0], c.readRows[:0], c.writtenRows[:0]
+	for _, item := range c.items {
+		if item.prepare != nil {
+			for _, hint := range item.prepare.hints {
+				rows.PrefetchSlot(hint.Hash)
+			}
+		} else if r := s.reservations.peek(item.id); r != nil {
+			cpucache.PrefetchValue(r)
+			c.decided = append(c.decided, r)
+		}
+	}
+	for i := range c.prepareCount {
+		for _, hint := range c.prepares[i].hints {
+			if row := rows.Find(hint.Hash, nil); row != nil {
+				cpucache.PrefetchValue(row)
+			} else {
+				c.readRows = append(c.readRows, hint)
+			}
+		}
+	}
+	for _, r := range c.decided {
+		for _, h := range r.holds {
+			cpucache.PrefetchValue(h.row)
+		}
+	}
+	for _, r := range c.decided {
+		for _, h := range r.holds {
+			cpucache.PrefetchBytes(h.row.Name)
+			rows.PrefetchSlot(h.row.hint.Hash)
+			c.writtenRows = append(c.writtenRows, h.row.hint)
+		}
+	}
+	p.store.PrefetchRows(c.readRows, c.writtenRows)
+}
+
+func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
+	for _, item := range p.chunk.items {
+		if item.prepare == nil {
+			p.applyDecision(coordinator, s, item.id, item.isCommit)
+		} else if vote := p.applyPrepare(s, item.prepare); p.leader != nil {
+			p.votes = vote.Append(p.votes)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package participant
+
+import (
+	"maps"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	typicalReservationSize = 80
+	// restoredChunkSize is the number of reservations whose rows Restore loads together.
+	restoredChunkSize = 2048
+)
+
+// EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
+func (p *Participant) EncodeMetadata() []byte {
+	buffer := make([]byte, 0, typicalReservationSize*p.escrow.all.reservationCount)
+	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
+		s := p.escrow.sources[group]
+		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(s.reservations.count)} {
+			buffer = codec.AppendUint(buffer, field)
+		}
+		reservations := s.listReservations()
+		for i, r := range reservations {
+			cpucache.PrefetchBytes(reservations[min(i+prefetchDistance, len(reservations)-1)].encoded)
+			buffer = codec.AppendBytes(codec.AppendBytes(r.id.Append(buffer), r.encoded), r.detail)
+		}
+	}
+	return buffer
+}
+
+// Restore implements replication.StateMachine. Waiting reads are dropped; their gateways send them again.
+func (p *Participant) Restore(metadata []byte) error {
+	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
+	reader := codec.NewReader(slices.Clone(metadata))
+	for reader.HasMore() {
+		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
+		s.term, s.position = reader.ReadUint(), reader.ReadUint()
+		for count := reader.ReadCount(); count > 0; count -= restoredChunkSize {
+			if err := p.restoreReservations(s, &reader, min(count, restoredChunkSize)); err != nil {
+				return err
+			}
+		}
+	}
+	return reader.Err()
+}
+
+func readReservation(reader *codec.Reader) (id schema.AttemptID, encoded, detail []byte) {
+	return schema.ReadAttemptID(reader), reader.ReadBytes(), reader.ReadBytes()
+}
+
+// restoreReservations loads the rows of the next count reservations together, and then reserves them.
+func (p *Participant) restoreReservations(s *source, reader *codec.Reader, count int) error {
+	var prepare decodedPrepare
+	lookahead := *reader
+	for range count {
+		if _, encoded, _ := readReservation(&lookahead); prepare.Decode(encoded) == nil {
+			p.queueRows(&prepare.Prepare)
+		}
+	}
+	p.loadQueuedRows()
+	for range count {
+		id, encoded, detail := readReservation(reader)
+		if err := prepare.decode(encoded); err != nil {
+			return err
+		}
+		r := p.openReservation(&prepare)
+		r.detail = detail
+		p.reserve(s, id, r)
+	}
+	return nil
+}

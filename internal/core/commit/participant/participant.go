@@ -1,0 +1,112 @@
+// Package participant is the state machine of payment and inventory groups: rows with a quantity, on which
+// transactions hold reservations instead of locks.
+//
+// Every replica evaluates each prepare when it applies it, so a vote is durable on a quorum before the leader sends it.
+// Only a decision from the coordinator's group releases a reservation; nothing here has a timer.
+//
+// A batch passes through streams.go (ordering and replies) and chunk.go (decoding and prefetching), then each item through
+// prepare.go or decision.go. escrow.go has the state in memory, and rows.go loads and stores the rows; prefetch.go reads them ahead.
+package participant
+
+import (
+	"fmt"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// Participant implements replication.StateMachine.
+type Participant struct {
+	layout    *layout.Layout
+	group     *layout.Group
+	isPayment bool
+	store     state.Store
+	index     *index.Index
+	outbox    message.Outbox
+	responder *rpc.Responder
+	escrow    escrow
+	chunk     chunk
+	leader    *leadership // nil on a follower
+	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
+	buffer, votes []byte
+	// rowNames and prefetched are scratch space for the rows to load.
+	rowNames   [][]byte
+	prefetched commit.Prepare
+}
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	proposer *replication.Proposer
+	streams  map[layout.GroupID]*streamView
+	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
+	writers []rpc.Caller
+}
+
+// New returns the state machine of a payment or inventory group.
+func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox) *Participant {
+	return &Participant{
+		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.New(store, l.HashSeed),
+		outbox: outbox, responder: rpc.NewResponder(outbox),
+	}
+}
+
+// StartLeading implements replication.StateMachine.
+func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) {
+	p.leader = &leadership{proposer: proposer, streams: map[layout.GroupID]*streamView{}}
+}
+
+// StopLeading implements replication.StateMachine.
+func (p *Participant) StopLeading() {
+	p.abandonWrites()
+	p.leader = nil
+}
+
+// Receive implements message.Actor.
+func (p *Participant) Receive(_ time.Time, m message.Message) {
+	switch messageType, reader := m.Open(); messageType {
+	case message.StreamBatch:
+		p.receiveBatch(m, &reader)
+	case message.Requests:
+		for caller, request := range rpc.ReadRequests(m.From.Node, &reader) {
+			p.receiveRequest(caller, request)
+		}
+	}
+}
+
+// Apply implements replication.StateMachine. A command is a StreamBatch payload, or message.Requests and one request.
+func (p *Participant) Apply(_ time.Time, command []byte) {
+	var err error
+	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
+	case message.StreamBatch:
+		err = p.applyBatch(&reader)
+	case message.Requests:
+		err = p.applyCatalogWrite(reader.PeekRest())
+	default:
+		err = codec.ErrMalformed
+	}
+	if err != nil {
+		panic(fmt.Sprintf("group %s: committed command of type %d: %v", p.group.Name, command[0], err))
+	}
+}
+
+// FinishEntry implements replication.StateMachine.
+func (*Participant) FinishEntry(uint64) {}
+
+// Flush implements message.Actor.
+func (p *Participant) Flush(now time.Time) time.Time {
+	p.responder.Flush()
+	p.escrow.trackAge(now)
+	return time.Time{}
+}
+
+// CountInDoubt implements replication.StateMachine.
+func (p *Participant) CountInDoubt() (int, time.Time) {
+	return p.escrow.all.reservationCount, p.escrow.heldSince
+}

@@ -1,0 +1,103 @@
+package participant
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// streamView is what a leader has proposed from one coordinator, so that it does not log duplicates and gaps.
+type streamView struct {
+	term, position uint64
+	coordinator    message.Address
+}
+
+func (p *Participant) sendReply(to message.Address, term, number uint64, status commit.Status, body []byte) {
+	payload := commit.Header{Group: p.group.ID, Term: term, Number: number}.NewPayload(message.StreamReply, 1+len(body))
+	p.outbox.Send(to, append(append(payload, byte(status)), body...))
+}
+
+func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
+	header := commit.ReadHeader(reader)
+	if reader.Err() != nil || m.From.Port != message.GetGroupPort(header.Group) {
+		return
+	}
+	if p.leader == nil {
+		p.sendReply(m.From, header.Term, header.Number, commit.NotLeader, nil)
+		return
+	}
+	var applied source
+	if s := p.escrow.sources[header.Group]; s != nil {
+		applied = *s
+	}
+	view := p.leader.streams[header.Group]
+	if view == nil {
+		view = &streamView{term: applied.term, position: applied.position}
+		p.leader.streams[header.Group] = view
+	}
+	if header.Term < view.term {
+		return
+	}
+	if header.Term > view.term {
+		view.term, view.position = header.Term, 0
+	}
+	switch view.coordinator = m.From; {
+	case header.Term == applied.term && header.Number <= applied.position:
+		p.answerDuplicate(m.From, header, &applied, reader)
+	case header.Number == view.position+1:
+		view.position++
+		p.leader.proposer.Propose(m.Payload)
+	case header.Number > view.position:
+		p.sendReply(m.From, header.Term, view.position+1, commit.Gap, nil)
+	}
+}
+
+// answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.
+func (p *Participant) answerDuplicate(to message.Address, header commit.Header, s *source, items *codec.Reader) {
+	votes := s.appendOlderAttempts(header, nil)
+	for prepare := new(commit.Prepare); prepare.DecodeNext(items); {
+		vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Contended}
+		if r := s.reservations.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
+			vote.Verdict, vote.Detail = commit.Yes, r.detail
+		}
+		votes = vote.Append(votes)
+	}
+	p.sendReply(to, header.Term, header.Number, commit.Applied, votes)
+}
+
+// appendOlderAttempts appends the reply to an opening batch: the unresolved attempts of earlier terms, in order.
+func (s *source) appendOlderAttempts(header commit.Header, reply []byte) []byte {
+	if header.Number == commit.OpeningNumber {
+		for _, r := range s.listReservations() {
+			if r.id.Term < header.Term {
+				reply = r.id.Append(reply)
+			}
+		}
+	}
+	return reply
+}
+
+func (p *Participant) applyBatch(items *codec.Reader) error {
+	header := commit.ReadHeader(items)
+	s := p.escrow.getSource(header.Group)
+	if header.Term > s.term && header.Number == commit.OpeningNumber {
+		s.term, s.position = header.Term, 0
+	}
+	if header.Term != s.term || header.Number != s.position+1 {
+		return items.Err()
+	}
+	s.position++
+	p.votes = p.votes[:0]
+	for items.HasMore() {
+		if err := p.chunk.decodeItems(items); err != nil {
+			return err
+		}
+		p.prefetchChunk(s)
+		p.applyChunk(header.Group, s)
+	}
+	if p.leader != nil && p.leader.streams[header.Group].term == header.Term {
+		p.sendReply(p.leader.streams[header.Group].coordinator, header.Term, header.Number, commit.Applied, s.appendOlderAttempts(header, p.votes))
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package participant
+
+import "heathmoor.example/checkoutdb/internal/model/schema"
+
+// waitList has the reads that wait for the reservations that existed at their read points.
+type waitList struct {
+	reservationCount int
+	waiters          []*waiter
+}
+
+type waiter struct {
+	maxSerial      uint64
+	remainingCount int
+	// row starts as the committed value at the read point, and gains the awaited reservations that commit.
+	row    schema.Row
+	exists bool
+	// callbacks are the reads that share the read point.
+	callbacks []func(row *schema.Row, exists bool)
+}
+
+// wait runs callback when the list's current reservations are resolved. There must be at least one.
+func (l *waitList) wait(serial uint64, row *schema.Row, exists bool, callback func(*schema.Row, bool)) {
+	if n := len(l.waiters); n > 0 && l.waiters[n-1].maxSerial == serial {
+		l.waiters[n-1].callbacks = append(l.waiters[n-1].callbacks, callback)
+		return
+	}
+	w := &waiter{maxSerial: serial, remainingCount: l.reservationCount, row: *row, exists: exists}
+	w.callbacks = append(w.callbacks, callback)
+	l.waiters = append(l.waiters, w)
+}
+
+// notify records the end of a reservation, with its hold if it committed. It appends the waiters that are complete.
+// A later waiter awaits all that an earlier one still does, so they complete in order.
+func (l *waitList) notify(serial uint64, committed *hold, complete []*waiter) []*waiter {
+	for i := len(l.waiters) - 1; i >= 0 && l.waiters[i].maxSerial >= serial; i-- {
+		w := l.waiters[i]
+		if w.remainingCount--; committed != nil {
+			commitHold(&w.row, committed)
+			w.exists = true
+		}
+	}
+	for len(l.waiters) > 0 && l.waiters[0].remainingCount == 0 {
+		complete = append(complete, l.waiters[0])
+		l.waiters[0], l.waiters = nil, l.waiters[1:]
+	}
+	return complete
+}

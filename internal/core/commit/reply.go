@@ -1,0 +1,67 @@
+package commit
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// Status follows the Header of a reply.
+type Status uint8
+
+// An Applied reply continues with one Vote for each prepare or, for the opening batch, with schema.AttemptID values.
+const (
+	Applied Status = iota + 1
+	// Gap has the number of the expected batch in its Header.
+	Gap
+	NotLeader
+)
+
+// Verdict is a participant's answer to a prepare.
+type Verdict uint8
+
+const (
+	// Yes means that the changes are reserved, and fit however the other reservations end.
+	Yes Verdict = iota + 1
+	// No means that the changes fail however the other reservations end.
+	No
+	// Contended means neither. It is never stored or reported as an outcome.
+	Contended
+)
+
+// Vote is the verdict on one prepare.
+type Vote struct {
+	Sequence uint64
+	Verdict  Verdict
+	// Code is the decline of a No.
+	Code schema.Code
+	// Detail is the name of the row that caused a No or a Contended. For a Yes it is the number of accounts created,
+	// as a varint, or a series of AppendPurchaseLimit.
+	Detail []byte
+	// IsShortage marks a No or Contended on a debit. The row then has at most MaxQuantity, however its reservations end.
+	IsShortage  bool
+	MaxQuantity int64
+}
+
+// Append appends the encoding of v.
+func (v *Vote) Append(buffer []byte) []byte {
+	buffer = codec.AppendBytes(append(codec.AppendUint(buffer, v.Sequence), byte(v.Verdict), byte(v.Code)), v.Detail)
+	return codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
+}
+
+// ReadVote reads a value written by Vote.Append.
+func ReadVote(reader *codec.Reader) Vote {
+	return Vote{
+		Sequence: reader.ReadUint(), Verdict: Verdict(reader.ReadUint8()), Code: schema.Code(reader.ReadUint8()), Detail: reader.ReadBytes(),
+		IsShortage: reader.ReadBool(), MaxQuantity: reader.ReadInt(),
+	}
+}
+
+// AppendPurchaseLimit appends the number of units of a SKU that the customer may already have bought.
+func AppendPurchaseLimit(detail, sku []byte, maxEarlierCount int64) []byte {
+	return codec.AppendInt(codec.AppendBytes(detail, sku), maxEarlierCount)
+}
+
+// ReadPurchaseLimit reads a value written by AppendPurchaseLimit.
+func ReadPurchaseLimit(reader *codec.Reader) (sku []byte, maxEarlierCount int64) {
+	return reader.ReadBytes(), reader.ReadInt()
+}

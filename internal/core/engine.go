@@ -1,0 +1,99 @@
+// Package core assembles the state machines of one node. The real node and the simulator both drive an Engine.
+package core
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// Options is everything that an Engine needs from its environment.
+type Options struct {
+	Layout *layout.Layout
+	Node   layout.NodeID
+	// CoreCount is the number of cores that the node may use.
+	CoreCount int
+	// MinRelayNodeCount, if not 0, replaces gateway.MinRelayNodeCount, which a simulated cluster does not reach.
+	MinRelayNodeCount int
+	// Log, StoredLogs and Stores cover the groups that the node hosts, if any.
+	Log        replication.Log
+	StoredLogs map[layout.GroupID]raftlog.GroupLog
+	Stores     map[layout.GroupID]state.Store
+	// GetSender returns the Sender of the actor at a port. Only that actor calls it.
+	GetSender func(message.Port) message.Sender
+	// Random seeds the actors. It must differ between the processes of one node.
+	Random      *rand.Rand
+	Logger      *slog.Logger
+	FormatNodes replication.NodeFormatter
+	// See replication.HostOptions and replication.ReplicaOptions.
+	RetainedLogBytes, CheckpointLogBytes int
+	CheckpointInterval                   time.Duration
+}
+
+// Binding is an actor with its port.
+type Binding struct {
+	Port  message.Port
+	Actor message.Actor
+}
+
+// Engine is one node's actors. Its driver flushes each of them once at the start, and serves message.SnapshotPort.
+type Engine struct {
+	Bindings []Binding
+	Gateway  *gateway.Gateway
+	Replicas []*replication.Replica
+	Delays   pacing.DelayPacer
+}
+
+// New restores the node's replicas and connects the actors.
+func New(o Options) (*Engine, error) {
+	newOutbox := func(port message.Port) message.Outbox {
+		return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port)}
+	}
+	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
+	e := new(Engine)
+	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount, &e.Delays)
+	if o.Layout.CountStorageNodes() >= cmp.Or(o.MinRelayNodeCount, gateway.MinRelayNodeCount) {
+		e.Gateway.EnableRelays()
+	}
+	e.Bindings = []Binding{{message.GatewayPort, e.Gateway}}
+	groups := o.Layout.ListHostedGroups(o.Node)
+	if len(groups) == 0 {
+		return e, nil
+	}
+	host := replication.NewHost(replication.HostOptions{
+		Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
+		Delays: &e.Delays, IsScaledOut: o.Layout.IsScaledOut(),
+	})
+	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
+	for _, group := range groups {
+		port := message.GetGroupPort(group.ID)
+		outbox, store := newOutbox(port), o.Stores[group.ID]
+		var machine replication.StateMachine
+		if group.Kind == layout.Order {
+			machine = coordinator.New(o.Layout, group, store, outbox, newRandom())
+		} else {
+			machine = participant.New(o.Layout, group, store, outbox)
+		}
+		replica, err := replication.NewReplica(replication.ReplicaOptions{
+			Group: group, Store: store, Outbox: outbox, Random: newRandom(),
+			CheckpointLogBytes: o.CheckpointLogBytes, CheckpointInterval: o.CheckpointInterval, EntryFloors: pacing.GetEntryFloors(o.Layout),
+		}, machine)
+		if err != nil {
+			return nil, err
+		}
+		host.AddGroup(replica, o.StoredLogs[group.ID])
+		e.Replicas, e.Bindings = append(e.Replicas, replica), append(e.Bindings, Binding{port, replica})
+	}
+	return e, nil
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// Events that a driver sends to the Host.
+type (
+	// Drain hands every leadership to another node before a shutdown.
+	Drain struct{}
+	// TrustDisk lets a recovering replica continue with the reports that it has.
+	TrustDisk struct{ Group layout.GroupID }
+	// SnapshotSent ends the transfer that a SendSnapshot began.
+	SnapshotSent struct {
+		SendSnapshot
+		IsDelivered bool
+	}
+)
+
+// SendSnapshot asks the driver, at message.SnapshotPort, to copy the group's last durable checkpoint to another node.
+// The driver sends SnapshotReceived there and SnapshotSent here.
+type SendSnapshot struct {
+	Group      layout.GroupID
+	To         layout.NodeID
+	LeaderTerm uint64
+}
+
+// Events that a driver sends to a Replica.
+type (
+	// SnapshotReceived delivers a staged snapshot.
+	SnapshotReceived struct {
+		From       layout.NodeID
+		LeaderTerm uint64
+		Snapshot   state.Snapshot
+	}
+	// CheckpointSaved reports that the store has a new durable checkpoint.
+	CheckpointSaved struct{}
+)
+
+// EntriesCommitted passes entries from the Host to a Replica. The simulator compares them across replicas.
+type EntriesCommitted struct{ Entries []raftlog.Entry }
+
+// LeaderChanged tells a StateMachine that its group has lost or found a leader.
+type LeaderChanged struct{}
+
+// position is a log position. Positions are ordered as Raft orders logs in an election.
+type position struct{ term, index uint64 }
+
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || (p.term == other.term && p.index < other.index)
+}
+
+// Events between the actors of this package.
+type (
+	proposal struct {
+		group layout.GroupID
+		term  uint64
+		data  []byte
+	}
+	resignation struct {
+		group layout.GroupID
+		term  uint64
+	}
+	checkpointDurable struct {
+		group    layout.GroupID
+		position position
+	}
+	// snapshotProcessed has the Replica's checkpoint after it has installed or discarded a snapshot.
+	snapshotProcessed struct {
+		checkpointDurable
+		snapshot   position
+		from       layout.NodeID
+		leaderTerm uint64
+	}
+	// leadershipChanged has the term in which this node leads, or 0.
+	leadershipChanged struct{ term uint64 }
+	logWrite          struct {
+		sequence uint64
+		records  []raftlog.Record
+	}
+	logRelease struct {
+		group layout.GroupID
+		index uint64
+	}
+	logSynced struct{ sequence uint64 }
+	// replicaProbe shows whether a Replica without entries to apply is idle or blocked.
+	replicaProbe struct{}
+)

@@ -1,0 +1,365 @@
+package replication
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/leaders"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+const (
+	maxAppendBytes = 512 << 10
+	// maxInflightBytes bounds what a heartbeat can queue behind, what the Host encodes at once for a follower that
+	// returns, and what a follower with a stalled disk buffers.
+	maxInflightBytes = 2 << 20
+	maxInflightCount = 512
+	// maxUnappliedBytes is the backlog at which a follower stops accepting entries.
+	maxUnappliedBytes = 128 << 20
+	// maxStalledTicks is the disk stall at which a follower does the same. Each reply waits in memory for the disk.
+	maxStalledTicks = 200
+	// followerApplyCount is the number of committed entries that a follower applies without waiting for a tick.
+	followerApplyCount = 16
+)
+
+// raftGroup is the Host's state for one group.
+type raftGroup struct {
+	*layout.Group
+	host      *Host
+	replica   *Replica
+	logger    *slog.Logger
+	announcer *leaders.Announcer
+	self      int // index in Members
+	log       memoryLog
+	// node is nil until the replica may take part in Raft. generation counts how often it was discarded.
+	node       *raft.RawNode
+	generation int
+	// role, leaderID and leaderTerm are as of the last Ready.
+	role                 raft.StateType
+	leaderID, leaderTerm uint64
+	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
+	deliveredIndex         uint64
+	lastTickDeliveredIndex uint64
+	commitTick             int
+	committed              []raftlog.Entry
+	proposals              []proposal
+	peers                  [layout.ReplicaCount]peer
+	election               election
+	recovery               *recovery // nil once the disk is verified
+	lastAppend             appendKey
+	lastAppendPayload      []byte
+}
+
+// appendKey identifies the contents of an append.
+type appendKey struct {
+	term, index, commit, unheardTicks uint64
+	firstEntry                        *pb.Entry
+	entryCount                        int
+}
+
+// peer is the state for one other member.
+type peer struct {
+	// canProbe allows one append without entries; see routeRaftMessage.
+	canProbe          bool
+	hasAcknowledged   bool
+	isSendingSnapshot bool
+	snapshotRetryTick int
+	// heardTick is when its last Raft message arrived, or when this replica was elected.
+	heardTick int
+	catchUp   catchUp
+	pressure  pressureReport
+	fence     fence
+	// campaignID is that of the member's last vote request.
+	campaignID uint64
+	// preVoteCount counts its consecutive pre-vote requests, the last of which arrived at preVoteTick.
+	preVoteCount, preVoteTick int
+	// unconfirmedCount counts the latest of those that this replica answered, and that confirmed no earlier answer.
+	unconfirmedCount int
+}
+
+func getRaftID(member int) uint64 { return uint64(member) + 1 }
+
+func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup {
+	checkpoint := replica.applied
+	g := &raftGroup{
+		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
+		announcer: leaders.NewAnnouncer(replica.Group.ID, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
+		log: memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
+	}
+	entries := stored.Entries
+	switch {
+	case stored.BaseIndex > checkpoint.index:
+		g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", checkpoint.index, "log_base_index", stored.BaseIndex)
+		g.log.hardState.IsVerified, entries = false, nil
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.index})
+	case stored.BaseIndex < checkpoint.index && len(entries) > 0:
+		g.log.base, entries = position{entries[0].Term, entries[0].Index}, entries[1:]
+	case stored.BaseIndex < checkpoint.index:
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.index})
+	}
+	for _, entry := range entries {
+		g.log.appendEntry(newEntry(entry.Term, entry.Index, entry.Data))
+	}
+	g.alignLogWithCheckpoint()
+	if g.log.hardState.IsVerified {
+		g.scheduleRaftStart()
+	} else {
+		g.startRecovery()
+	}
+	g.publishStatus()
+	return g
+}
+
+// alignLogWithCheckpoint runs while there is no RawNode. The checkpoint is ahead of the log if a snapshot was installed
+// that raft did not record, and ahead of the stored commit index because a change of that index alone is not written.
+func (g *raftGroup) alignLogWithCheckpoint() {
+	l := &g.log
+	if l.checkpoint.term > l.hardState.Term {
+		l.hardState.Term, l.hardState.Vote = l.checkpoint.term, 0
+	}
+	if !l.contains(l.checkpoint) {
+		l.reset(l.checkpoint)
+		l.hardState.Commit = l.checkpoint.index
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.index})
+	}
+	l.hardState.Commit = max(l.checkpoint.index, min(l.hardState.Commit, l.getLast().index))
+	g.deliveredIndex = max(g.deliveredIndex, l.checkpoint.index)
+}
+
+func (g *raftGroup) writeRecord(record raftlog.Record) {
+	g.log.hardState.Commit = min(g.log.hardState.Commit, g.log.getLast().index)
+	record.Group, record.HardState = g.ID, g.log.hardState
+	g.host.records = append(g.host.records, record)
+}
+
+// scheduleRaftStart waits for the log writer, because a new RawNode treats all of its storage as durable.
+func (g *raftGroup) scheduleRaftStart() { g.host.runAfterSync(g, nil) }
+
+func (g *raftGroup) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: getRaftID(g.self), Storage: &g.log, Applied: g.deliveredIndex, Logger: raftLogger{g.logger},
+		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("group %s: invalid raft configuration: %v", g.Name, err))
+	}
+	g.node = node
+	g.resetElection()
+}
+
+// step ignores errors, which only report a message that raft discarded.
+func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
+
+func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
+	if g.node == nil || !g.admitDuringRecovery(m) || !g.admitElectionMessage(m) {
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		if g.detectDivergence(m) {
+			return
+		}
+		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes || g.host.countStalledTicks() > maxStalledTicks {
+			g.observeLeader(m)
+			return
+		}
+	case pb.MsgAppResp:
+		g.peers[m.GetFrom()-1].hasAcknowledged = !m.GetReject()
+		if m.GetReject() {
+			g.peers[m.GetFrom()-1].canProbe = true
+			g.discardForgottenMatch(m)
+		}
+	}
+	g.step(m)
+	g.observeElectionMessage(m)
+}
+
+func (g *raftGroup) isLeaderInTerm(term uint64) bool {
+	if g.node == nil {
+		return false
+	}
+	status := g.node.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == term
+}
+
+func (g *raftGroup) processReady(now time.Time) {
+	for g.node != nil && g.node.HasReady() {
+		ready := g.node.Ready()
+		if ready.SoftState != nil || (ready.HardState != nil && ready.GetTerm() != g.leaderTerm) {
+			g.updateRole(now)
+		}
+		var voteRequests []*pb.Message
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case pb.MsgStorageAppend:
+				g.appendToLog(m)
+			case pb.MsgStorageApply:
+				g.deliverEntries(m)
+			case pb.MsgVote:
+				// Recovery relies on a candidate remembering every term in which it asked for votes.
+				voteRequests = append(voteRequests, m)
+			default:
+				g.routeRaftMessage(m)
+			}
+		}
+		if voteRequests != nil {
+			g.host.runAfterSync(g, voteRequests)
+		}
+		g.confirmFences()
+	}
+	g.finishRecovery()
+}
+
+func (g *raftGroup) updateRole(now time.Time) {
+	status := g.node.BasicStatus()
+	wasLeader := g.role == raft.StateLeader
+	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
+	if g.role == raft.StateLeader {
+		g.logger.Info("elected leader", "term", g.leaderTerm)
+		for i := range g.peers {
+			g.peers[i].heardTick = g.host.tickCount
+		}
+		g.postToReplica(leadershipChanged{g.leaderTerm})
+	} else if wasLeader {
+		g.logger.Info("stepped down", "term", g.leaderTerm)
+		g.postToReplica(leadershipChanged{})
+		g.election.silentTicks = 0
+		g.election.campaignTick = max(g.election.campaignTick, g.host.tickCount+preVoteTimeoutTicks)
+	}
+	if g.role == raft.StateCandidate {
+		g.election.campaignTick = g.host.tickCount + g.getVoteTimeoutTicks()
+	}
+	g.postToReplica(LeaderChanged{})
+	g.announcer.SetLeader(now, g.leaderTerm, int(g.leaderID)-1)
+	g.publishStatus()
+}
+
+func (g *raftGroup) postToReplica(event any) {
+	g.postCommitted()
+	g.host.Outbox.Post(message.GetGroupPort(g.ID), event)
+}
+
+func (g *raftGroup) postCommitted() {
+	if len(g.committed) > 0 {
+		g.host.Outbox.Post(message.GetGroupPort(g.ID), EntriesCommitted{g.committed})
+		g.committed = nil
+	}
+}
+
+func appendEntries(converted []raftlog.Entry, entries []*pb.Entry) []raftlog.Entry {
+	for _, entry := range entries {
+		converted = append(converted, raftlog.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+	}
+	return converted
+}
+
+func (g *raftGroup) appendToLog(m *pb.Message) {
+	hardState := &g.log.hardState
+	record := raftlog.Record{Entries: appendEntries(nil, m.Entries)}
+	mustWrite := len(m.Entries) > 0
+	if m.Term != nil {
+		mustWrite = mustWrite || m.GetTerm() != hardState.Term || m.GetVote() != hardState.Vote
+		hardState.Term, hardState.Vote, hardState.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	if metadata := m.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {
+		g.log.reset(position{metadata.GetTerm(), metadata.GetIndex()})
+		g.deliveredIndex = metadata.GetIndex()
+		record.IsReset, record.ResetIndex, mustWrite = true, metadata.GetIndex(), true
+	}
+	for _, entry := range m.Entries {
+		g.log.appendEntry(entry)
+	}
+	if mustWrite {
+		g.writeRecord(record)
+	}
+	if len(m.Responses) > 0 {
+		g.host.runAfterSync(g, m.Responses)
+	}
+}
+
+// deliverEntries tells raft at once that the entries are applied. Only configuration changes would depend on that.
+func (g *raftGroup) deliverEntries(m *pb.Message) {
+	g.deliveredIndex = m.Entries[len(m.Entries)-1].GetIndex()
+	// Nobody waits for a follower's state, so it saves wake-ups by applying many entries at once.
+	if g.committed = appendEntries(g.committed, m.Entries); g.role == raft.StateLeader || len(g.committed) >= followerApplyCount {
+		g.postCommitted()
+	}
+	for _, response := range m.Responses {
+		g.step(response)
+	}
+}
+
+func (g *raftGroup) routeRaftMessage(m *pb.Message) {
+	member := int(m.GetTo()) - 1
+	switch p := &g.peers[member]; {
+	case member == g.self:
+		g.step(m)
+		return
+	case m.GetType() == pb.MsgVote:
+		m.Commit = new(g.getCampaignID(m.GetTerm()))
+	case m.GetType() == pb.MsgVoteResp:
+		m.Commit = new(p.campaignID)
+	case m.GetType() == pb.MsgHeartbeat && g.host.IsScaledOut && p.hasAcknowledged:
+		// An append since the last tick did this heartbeat's job. With entries far apart, that saves a quarter of the messages.
+		p.hasAcknowledged = false
+		return
+	case g.hasAbdicated() && m.GetTerm() == g.leaderTerm:
+		return
+	case m.GetType() == pb.MsgSnap:
+		g.startSnapshot(member, m.GetTerm())
+		return
+	case m.GetType() == pb.MsgApp && len(m.Entries) == 0:
+		// Raft announces each new commit index with an empty append, which doubles its traffic. Followers learn
+		// the index from the next append or heartbeat anyway, so only the probes for lost messages are sent.
+		if !p.canProbe {
+			return
+		}
+		p.canProbe = false
+	}
+	if m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat {
+		if unheardTicks := g.countUnheardTicks(); unheardTicks > 0 {
+			m.RejectHint = new(uint64(unheardTicks))
+		}
+	}
+	g.sendToMember(member, g.encodeMessage(m))
+}
+
+// encodeMessage shares one payload among the followers that get the same append.
+func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
+	if len(m.Entries) == 0 {
+		return encodeRaftMessage(g.ID, m)
+	}
+	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
+		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m)
+	}
+	return g.lastAppendPayload
+}
+
+func (g *raftGroup) sendToMember(member int, payload []byte) {
+	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
+}
+
+func (g *raftGroup) tick() {
+	for i := range g.peers {
+		g.peers[i].canProbe = true
+	}
+	g.postCommitted()
+	g.tickRecovery()
+	g.tickCatchUp()
+	if g.host.IsScaledOut {
+		g.tickHandover()
+	}
+	if g.node != nil {
+		g.tickElection()
+		g.truncateLog()
+	}
+}

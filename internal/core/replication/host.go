@@ -1,0 +1,223 @@
+package replication
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// TickInterval is the heartbeat interval and the unit of all Raft timeouts.
+// A late tick counts once, so a node that was paused does not suspect its peers.
+const TickInterval = 25 * time.Millisecond
+
+// HostOptions configures a Host.
+type HostOptions struct {
+	Outbox      message.Outbox
+	Random      *rand.Rand
+	Logger      *slog.Logger
+	FormatNodes NodeFormatter
+	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
+	RetainedLogBytes int
+	// Delays receives the delay of each tick.
+	Delays *pacing.DelayPacer
+	// IsScaledOut selects fewer heartbeats and later rebalancing (journal/scaling.md).
+	IsScaledOut bool
+}
+
+// Host is the actor at message.ReplicationPort.
+type Host struct {
+	HostOptions
+	// incarnation identifies this process. A disk can only be damaged between two processes.
+	incarnation uint64
+	groups      []*raftGroup
+	tickCount   int
+	tickAt      time.Time
+	isDraining  bool
+	pacer       *pacing.Pacer
+	submittedAt time.Time
+	// pressurePercent is that of the last Pressure.
+	pressurePercent int
+	// quorumContactTick is the last tick at which a group had contact with its quorum.
+	quorumContactTick int
+	isIsolated        bool
+
+	// records will form the write with the sequence number sentSequence+1.
+	records                      []raftlog.Record
+	sentSequence, syncedSequence uint64
+	// syncProgressTick is the last tick at which a write completed or none was outstanding.
+	syncProgressTick int
+	waitingForSync   []syncWaiter
+}
+
+// syncWaiter is what a group does once the write with a sequence number is durable.
+type syncWaiter struct {
+	sequence   uint64
+	group      *raftGroup
+	generation int
+	// messages is nil for the record that starts a RawNode.
+	messages []*pb.Message
+}
+
+// NewHost returns a Host without groups.
+func NewHost(options HostOptions) *Host {
+	return &Host{HostOptions: options, incarnation: options.Random.Uint64(), pacer: pacing.NewEntryPacer()}
+}
+
+// AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
+func (h *Host) AddGroup(replica *Replica, stored raftlog.GroupLog) {
+	h.groups = append(h.groups, newRaftGroup(h, replica, stored))
+}
+
+func (h *Host) findGroup(id layout.GroupID) *raftGroup {
+	for _, g := range h.groups {
+		if g.ID == id {
+			return g
+		}
+	}
+	return nil
+}
+
+// Receive implements message.Actor.
+func (h *Host) Receive(now time.Time, m message.Message) {
+	switch event := m.Event.(type) {
+	case nil:
+		h.receivePayload(now, m)
+	case proposal:
+		g := h.findGroup(event.group)
+		g.proposals = append(g.proposals, event)
+	case resignation:
+		if g := h.findGroup(event.group); g.isLeaderInTerm(event.term) {
+			g.transferLeadership()
+		}
+	case logSynced:
+		h.syncedSequence, h.syncProgressTick = event.sequence, h.tickCount
+		h.runSyncWaiters()
+	case checkpointDurable:
+		h.findGroup(event.group).setCheckpoint(event.position)
+	case snapshotProcessed:
+		h.findGroup(event.group).adoptSnapshot(event)
+	case SnapshotSent:
+		h.findGroup(event.Group).finishSnapshot(event)
+	case TrustDisk:
+		h.findGroup(event.Group).trustDisk()
+	case Drain:
+		h.isDraining = true
+		for _, g := range h.groups {
+			g.transferLeadership()
+		}
+	case Pressure:
+		h.pressurePercent = event.Percent
+	case message.PeerDown:
+		for _, g := range h.groups {
+			g.handlePeerDown(event.Node)
+		}
+	}
+}
+
+func (h *Host) receivePayload(now time.Time, m message.Message) {
+	messageType, reader := m.Open()
+	g := h.findGroup(layout.GroupID(reader.ReadUint()))
+	if g == nil || reader.Err() != nil {
+		return
+	}
+	if messageType == message.LeaderQuery {
+		g.announcer.AnswerQuery(now, m.From)
+		return
+	}
+	member := g.FindMember(m.From.Node)
+	if member < 0 || member == g.self {
+		return
+	}
+	switch messageType {
+	case message.Raft:
+		g.peers[member].heardTick = h.tickCount
+		if raftMessage := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self)); raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
+			if raftMessage.GetType() == pb.MsgPreVote {
+				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
+			}
+			g.receiveRaftMessage(raftMessage)
+		}
+	case message.PressureReport:
+		g.receivePressureReport(member, &reader)
+	case message.RecoveryRequest:
+		g.answerRecoveryRequest(now, member, &reader)
+	case message.RecoveryReport:
+		g.receiveRecoveryReport(member, &reader)
+	case message.RecoveryFence:
+		g.receiveRecoveryFence(&reader)
+	}
+}
+
+// runAfterSync delivers messages once all records added so far are durable.
+func (h *Host) runAfterSync(g *raftGroup, messages []*pb.Message) {
+	sequence := h.sentSequence
+	if len(h.records) > 0 {
+		sequence++
+	}
+	h.waitingForSync = append(h.waitingForSync, syncWaiter{sequence, g, g.generation, messages})
+	h.runSyncWaiters()
+}
+
+func (h *Host) runSyncWaiters() {
+	for len(h.waitingForSync) > 0 && h.waitingForSync[0].sequence <= h.syncedSequence {
+		waiter := h.waitingForSync[0]
+		h.waitingForSync[0], h.waitingForSync = syncWaiter{}, h.waitingForSync[1:]
+		switch g := waiter.group; {
+		case waiter.generation != g.generation:
+		case waiter.messages == nil:
+			g.startRaft()
+		default:
+			for _, m := range waiter.messages {
+				g.routeRaftMessage(m)
+			}
+		}
+	}
+}
+
+// countStalledTicks returns for how long the log has had an outstanding write without completing any.
+func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
+
+func (h *Host) observeTickDelay(delay time.Duration) {
+	if h.Delays.Observe(delay); delay >= message.MinStallDuration {
+		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
+	}
+}
+
+// Flush implements message.Actor.
+func (h *Host) Flush(now time.Time) time.Time {
+	isTick := !now.Before(h.tickAt)
+	if isTick {
+		if h.tickCount > 0 {
+			h.observeTickDelay(now.Sub(h.tickAt))
+		}
+		h.tickAt = now.Add(TickInterval)
+		if h.tickCount++; h.syncedSequence == h.sentSequence {
+			h.syncProgressTick = h.tickCount
+		}
+	}
+	if isTick {
+		for _, g := range h.groups {
+			g.tick()
+		}
+		h.tickIsolation()
+	}
+	submitAt := h.submitEntries(now)
+	for _, g := range h.groups {
+		if g.processReady(now); isTick {
+			g.publishStatus()
+		}
+	}
+	if len(h.records) > 0 {
+		h.sentSequence++
+		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
+		h.records = nil
+	}
+	return message.GetEarlier(h.tickAt, submitAt)
+}

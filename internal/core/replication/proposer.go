@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/pacing"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+const maxEntryBytes = 256 << 10
+
+// ReadCallback runs when a read may proceed, or with isConfirmed false when the leadership has ended.
+type ReadCallback func(now time.Time, isConfirmed bool)
+
+// Proposer passes one term's commands to the Host, which joins consecutive proposals into log entries.
+type Proposer struct {
+	group  layout.GroupID
+	term   uint64
+	outbox message.Outbox
+	data   []byte
+	reads  []ReadCallback
+	// unapplied has the proposals that the Host has, oldest first.
+	unapplied  []unappliedProposal
+	proposedAt time.Time
+	floors     pacing.EntryFloors
+}
+
+type unappliedProposal struct {
+	size  int
+	reads []ReadCallback
+}
+
+func newProposer(group layout.GroupID, term uint64, outbox message.Outbox, floors pacing.EntryFloors) *Proposer {
+	return &Proposer{group: group, term: term, outbox: outbox, floors: floors}
+}
+
+// GetTerm returns the term under which all commands are proposed.
+func (p *Proposer) GetTerm() uint64 { return p.term }
+
+// Propose copies a non-empty command into the next entry. If a command commits, so do all earlier ones of the term.
+func (p *Proposer) Propose(command []byte) {
+	if p.data = codec.AppendBytes(p.data, command); len(p.data) >= maxEntryBytes {
+		p.postProposal()
+	}
+}
+
+// ConfirmRead runs callback once the applied state includes every write that was acknowledged before this call.
+// The proof is the commit of the next entry in this term, which under load costs no extra message and needs no lease.
+func (p *Proposer) ConfirmRead(callback ReadCallback) {
+	if p.reads = append(p.reads, callback); len(p.data) == 0 {
+		p.data = codec.AppendBytes(p.data, nil)
+	}
+}
+
+// Resign asks Raft to transfer the leadership, which ends this term. The transfer can fail.
+func (p *Proposer) Resign() { p.outbox.Post(message.ReplicationPort, resignation{p.group, p.term}) }
+
+func (p *Proposer) postProposal() {
+	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, append([]byte(nil), p.data...)})
+	p.unapplied = append(p.unapplied, unappliedProposal{len(p.data), p.reads})
+	p.data, p.reads = p.data[:0], nil
+}
+
+func (p *Proposer) flush(now time.Time) time.Time {
+	if len(p.data) == 0 {
+		return time.Time{}
+	}
+	floor := p.floors.Commands
+	if len(p.data) == 1 { // ConfirmRead's empty command
+		floor = p.floors.Reads
+	}
+	if dueAt := p.proposedAt.Add(floor); now.Before(dueAt) {
+		return dueAt
+	}
+	p.proposedAt = now
+	p.postProposal()
+	return time.Time{}
+}
+
+// finishEntry follows the apply of an entry of this term with size bytes.
+func (p *Proposer) finishEntry(now time.Time, size int) {
+	for size > 0 {
+		finished := p.unapplied[0]
+		p.unapplied[0], p.unapplied, size = unappliedProposal{}, p.unapplied[1:], size-finished.size
+		for _, callback := range finished.reads {
+			callback(now, true)
+		}
+	}
+}
+
+func (p *Proposer) cancelReads(now time.Time) {
+	for _, cancelled := range append(p.unapplied, unappliedProposal{reads: p.reads}) {
+		for _, callback := range cancelled.reads {
+			callback(now, false)
+		}
+	}
+}

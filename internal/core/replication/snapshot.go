@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+const (
+	// catchUpRetentionFactor multiplies the retained log while a responsive follower still needs its oldest part.
+	catchUpRetentionFactor = 4
+	// snapshotRetryTicks separates transfers, and gives the receiver time to install one and reply.
+	snapshotRetryTicks = 40
+)
+
+func (g *raftGroup) setCheckpoint(checkpoint position) {
+	g.log.checkpoint = checkpoint
+	g.host.Outbox.Post(message.LogPort, logRelease{g.ID, checkpoint.index})
+}
+
+func (g *raftGroup) truncateLog() {
+	maxIndex, retainedBytes := min(g.log.checkpoint.index, g.deliveredIndex), g.host.RetainedLogBytes
+	if g.log.countBytes(0, g.log.getLast().index) <= retainedBytes {
+		return
+	}
+	if g.role == raft.StateLeader {
+		g.log.truncate(maxIndex, catchUpRetentionFactor*retainedBytes)
+		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if p := &g.peers[id-1]; p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick || progress.State == tracker.StateReplicate && progress.RecentActive {
+				maxIndex = min(maxIndex, max(progress.Match, progress.PendingSnapshot))
+			}
+		})
+	}
+	g.log.truncate(maxIndex, retainedBytes)
+}
+
+func (g *raftGroup) startSnapshot(member int, term uint64) {
+	switch p := &g.peers[member]; {
+	case p.isSendingSnapshot:
+	case g.host.tickCount < p.snapshotRetryTick:
+		g.node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure)
+	default:
+		p.isSendingSnapshot = true
+		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{g.ID, g.Members[member], term})
+	}
+}
+
+func (g *raftGroup) finishSnapshot(event SnapshotSent) {
+	member := g.FindMember(event.To)
+	g.peers[member].isSendingSnapshot, g.peers[member].snapshotRetryTick = false, g.host.tickCount+snapshotRetryTicks
+	if g.node == nil {
+		return
+	}
+	status := raft.SnapshotFailure
+	if event.IsDelivered {
+		status = raft.SnapshotFinish
+	}
+	g.node.ReportSnapshot(getRaftID(member), status)
+}
+
+// adoptSnapshot tells raft about a snapshot that the Replica has made durable. A snapshot is committed state, so
+// installing it is safe even if raft then ignores the message; the Replica skips the entries that it covers.
+// A repeated snapshot counts too, because raft ignores the first copy if its sender was deposed. So does one that is older
+// than the checkpoint: after such an ignored copy, it is all that a leader that cannot commit has to offer.
+func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
+	isDurable := event.position == event.snapshot
+	if isDurable {
+		g.setCheckpoint(event.position)
+	}
+	switch {
+	case g.node == nil:
+		if isDurable {
+			g.alignLogWithCheckpoint()
+		}
+	// Raft acknowledges a snapshot below its commit index without comparing the terms.
+	case g.detectDivergence(&pb.Message{Term: &event.leaderTerm, LogTerm: &event.snapshot.term, Index: &event.snapshot.index}):
+	case isDurable || event.position.index > event.snapshot.index:
+		g.step(&pb.Message{
+			Type: pb.MsgSnap.Enum(), From: new(getRaftID(g.FindMember(event.from))), To: new(getRaftID(g.self)),
+			Term: &event.leaderTerm, Snapshot: newSnapshot(event.snapshot),
+		})
+	}
+}

@@ -1,0 +1,76 @@
+package replication
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// publishStatus copies the group's state to where Replica.GetStatus can read it while this actor is busy.
+func (g *raftGroup) publishStatus() {
+	state, leader, waitingFor := "follower", "", ""
+	switch {
+	case g.recovery != nil:
+		state, waitingFor = "recovering", g.describeRecovery()
+	case g.role == raft.StateLeader:
+		state = "leader"
+	case g.role != raft.StateFollower:
+		state = "candidate"
+	}
+	if g.leaderID != raft.None {
+		leader = g.host.FormatNodes(g.Members[g.leaderID-1 : g.leaderID])
+	}
+	r := g.replica
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	r.status.State, r.status.Leader, r.status.WaitingFor = state, leader, waitingFor
+	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
+}
+
+func (r *Replica) publishStatus() {
+	r.appliedIndex.Store(r.applied.index)
+	count, since := r.machine.CountInDoubt()
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	r.status.InDoubt, r.status.SnapshotCount, r.inDoubtSince = count, r.snapshotCount, since
+}
+
+// GetAppliedIndex returns the index of the last applied entry. Any goroutine may call it.
+func (r *Replica) GetAppliedIndex() uint64 { return r.appliedIndex.Load() }
+
+// GetStatus returns the replica's recent state. Any goroutine may call it.
+func (r *Replica) GetStatus(now time.Time) control.GroupStatus {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	status := r.status
+	status.Group, status.Kind, status.AppliedIndex = r.Group.Name, r.Group.Kind.String(), r.GetAppliedIndex()
+	status.CommitIndex = max(status.CommitIndex, status.AppliedIndex)
+	if status.InDoubt > 0 && !r.inDoubtSince.IsZero() {
+		status.OldestInDoubtMilliseconds = now.Sub(r.inDoubtSince).Milliseconds()
+	}
+	return status
+}
+
+// NodeFormatter returns the names of nodes, for operators.
+type NodeFormatter func(nodes []layout.NodeID) string
+
+// raftLogger keeps the library's warnings and drops its routine messages, which it would format on every election.
+type raftLogger struct{ logger *slog.Logger }
+
+func (raftLogger) Debug(...any)                       {}
+func (raftLogger) Debugf(string, ...any)              {}
+func (raftLogger) Info(...any)                        {}
+func (raftLogger) Infof(string, ...any)               {}
+func (l raftLogger) Warning(v ...any)                 { l.logger.Warn(fmt.Sprint(v...)) }
+func (l raftLogger) Warningf(format string, v ...any) { l.logger.Warn(fmt.Sprintf(format, v...)) }
+func (l raftLogger) Error(v ...any)                   { l.logger.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(format string, v ...any)   { l.logger.Error(fmt.Sprintf(format, v...)) }
+func (raftLogger) Fatal(v ...any)                     { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(format string, v ...any)     { panic(fmt.Sprintf(format, v...)) }
+func (raftLogger) Panic(v ...any)                     { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(format string, v ...any)     { panic(fmt.Sprintf(format, v...)) }

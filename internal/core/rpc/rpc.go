@@ -1,0 +1,125 @@
+// Package rpc frames the requests from gateways to groups, and their responses, many to a message.
+package rpc
+
+import (
+	"iter"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// maxMessageBytes is the size at which a message is sent without waiting for Flush.
+const maxMessageBytes = 256 << 10
+
+// Caller identifies a request. A gateway that sends a request again keeps its ID.
+type Caller struct {
+	Node layout.NodeID
+	ID   uint64
+}
+
+// batcher accumulates one message for each destination.
+type batcher struct {
+	outbox      message.Outbox
+	messageType message.Type
+	batches     []batch
+	indexes     map[message.Address]int
+}
+
+type batch struct {
+	to      message.Address
+	payload []byte
+}
+
+// getPayload returns the buffer for a destination. Buffers are reused, and Flush sends copies of the exact size.
+func (b *batcher) getPayload(to message.Address) *[]byte {
+	index, isFound := b.indexes[to]
+	if !isFound || len(b.batches[index].payload) >= maxMessageBytes {
+		if b.indexes == nil {
+			b.indexes = map[message.Address]int{}
+		}
+		if index = len(b.batches); index < cap(b.batches) {
+			b.batches = b.batches[:index+1]
+		} else {
+			b.batches = append(b.batches, batch{})
+		}
+		b.indexes[to] = index
+		b.batches[index] = batch{to, append(b.batches[index].payload[:0], byte(b.messageType))}
+	}
+	return &b.batches[index].payload
+}
+
+// Flush sends the accumulated messages.
+func (b *batcher) Flush() {
+	for i := range b.batches {
+		batch := &b.batches[i]
+		if len(batch.payload) >= maxMessageBytes/4 {
+			b.outbox.Send(batch.to, batch.payload)
+			batch.payload = nil
+		} else {
+			b.outbox.Send(batch.to, append([]byte(nil), batch.payload...))
+		}
+	}
+	b.batches = b.batches[:0]
+	clear(b.indexes)
+}
+
+// Requester batches a gateway's requests.
+type Requester struct{ batcher }
+
+// NewRequester returns a Requester that sends through outbox.
+func NewRequester(outbox message.Outbox) *Requester {
+	return &Requester{batcher{outbox: outbox, messageType: message.Requests}}
+}
+
+// Request queues an encoded schema.Request.
+func (r *Requester) Request(to message.Address, id uint64, request []byte) {
+	payload := r.getPayload(to)
+	*payload = codec.AppendBytes(codec.AppendUint(*payload, id), request)
+}
+
+// ReadRequests yields the requests of a Requests message, up to the first malformed one.
+func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq2[Caller, []byte] {
+	return func(yield func(Caller, []byte) bool) {
+		for reader.HasMore() {
+			id, request := reader.ReadUint(), reader.ReadBytes()
+			if reader.Err() != nil || !yield(Caller{from, id}, request) {
+				return
+			}
+		}
+	}
+}
+
+// Responder batches a group's responses.
+type Responder struct{ batcher }
+
+// NewResponder returns a Responder that sends through outbox.
+func NewResponder(outbox message.Outbox) *Responder {
+	return &Responder{batcher{outbox: outbox, messageType: message.Responses}}
+}
+
+// Respond queues a copy of response.
+func (r *Responder) Respond(caller Caller, response schema.Response) {
+	payload := r.getPayload(message.Address{Node: caller.Node, Port: message.GatewayPort})
+	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
+	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
+}
+
+// RespondCode queues a response without a body.
+func (r *Responder) RespondCode(caller Caller, code schema.Code) {
+	r.Respond(caller, schema.Response{Code: code})
+}
+
+// ReadResponses yields the request IDs and responses of a Responses message, up to the first malformed one.
+func ReadResponses(reader *codec.Reader) iter.Seq2[uint64, schema.Response] {
+	return func(yield func(uint64, schema.Response) bool) {
+		for reader.HasMore() {
+			id := reader.ReadUint()
+			response := schema.Response{Code: schema.Code(reader.ReadUint8()), IsReplayed: reader.ReadBool(), Body: reader.ReadBytes()}
+			if reader.Err() != nil || !yield(id, response) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,37 @@
+// Package raftlog defines the records in which a node's groups store their Raft logs.
+package raftlog
+
+import "heathmoor.example/checkoutdb/internal/model/layout"
+
+// Entry is a Raft log entry.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// HardState is the Raft state that a replica must remember across restarts.
+type HardState struct {
+	Term, Vote, Commit uint64
+	// IsVerified is false while the replica may have lost writes that it acknowledged.
+	IsVerified bool
+}
+
+// Record is one change to one group's log. Its parts take effect in the order of the fields.
+type Record struct {
+	Group layout.GroupID
+	// IsReset discards all entries; the next entry has the index ResetIndex+1.
+	IsReset    bool
+	ResetIndex uint64
+	// Entries are consecutive. They replace all stored entries from their first index upward.
+	Entries []Entry
+	// HardState replaces the stored value.
+	HardState HardState
+}
+
+// GroupLog is the recovered log of one group. A group without any record has the zero value.
+type GroupLog struct {
+	HardState HardState
+	// BaseIndex is the index before Entries[0]; without entries, it is the last index that the log had.
+	BaseIndex uint64
+	Entries   []Entry
+}

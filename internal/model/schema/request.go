@@ -1,0 +1,197 @@
+// Package schema defines the requests, responses and stored rows that the HTTP layer and the groups exchange.
+// Decoded byte slices alias their input. All encodings here are part of the disk and wire formats.
+package schema
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+)
+
+// MaxAmount is the largest amount, balance or stock.
+const MaxAmount = 1<<53 - 1
+
+// Operation is the type of a request.
+type Operation uint8
+
+// Each comment gives the serving group, the Request fields that are used, and the Body of a response with code OK.
+const (
+	// Keyed writes go to the order group of Owner's slot (for Refund, of Order.Slot). The Body is a Record,
+	// whose Code is the outcome. Other response codes: KeyReused, and NotFound for Refund.
+	Checkout   Operation = iota + 1 // Owner (customer), Key, Cart
+	Deposit                         // Owner (customer), Key, Amount
+	Withdrawal                      // Owner (customer), Key, Amount
+	Adjustment                      // Owner (SKU), Key, Amount (signed)
+	Refund                          // Order, Key, Restock; the coordinator sets Owner
+	Cancel                          // Owner (customer), Key; the Record is that of whichever request used the key
+
+	// Rows must have distinct names. The Body is a varint, the number of rows created.
+	CreateAccounts // order group: Rows, all of which belong to that order group and to one payment group
+	CreateSKUs     // inventory group: Rows
+	PatchSKU       // inventory group: Owner, Patch; Row. It is never sent twice.
+
+	GetOutcome      // order group: Owner (customer), Key; Record of any operation
+	GetOrder        // order group: Order; OrderView
+	GetCharge       // payment group: Order; Charge
+	GetRow          // payment or inventory group: Owner; Row
+	GetAvailability // inventory group: Owner; Availability
+
+	// Lists use Cursor and Limit, and the Body is a Page. A Page can have fewer than Limit items and still continue.
+	ListOrders  // order group: Owner (customer), or empty for the whole group; items are OrderView
+	ListCharges // payment group: Owner (customer), or empty for the whole group; items are Charge
+	ListRows    // payment or inventory group; items are Row
+	ListEvents  // order group; items are Event; Page.Cursor is always set
+
+	Ping // any group: OK from a leader that can serve
+	operationEnd
+)
+
+// IsKeyed reports whether the operation stores an outcome under an idempotency key.
+func (o Operation) IsKeyed() bool { return o >= Checkout && o <= Cancel }
+
+// Request is the union of all operations' parameters.
+type Request struct {
+	Operation Operation
+	Owner     []byte
+	Key       []byte
+	Cart      Cart
+	Amount    int64
+	Order     OrderID
+	Restock   bool
+	Rows      []Row
+	Patch     Patch
+	// Cursor is empty for the first page, and otherwise a Page.Cursor from the same group.
+	Cursor []byte
+	Limit  int
+}
+
+// Line is one line of a cart.
+type Line struct {
+	SKU                 []byte
+	Quantity, UnitPrice int64
+}
+
+// MetadataEntry is one pair of a cart's metadata.
+type MetadataEntry struct{ Name, Value []byte }
+
+// Cart is a validated checkout body: its total, and the summed quantity of each SKU, are within [0, MaxAmount].
+type Cart struct {
+	Lines                   []Line
+	Tax, Shipping, Discount int64
+	// Metadata is sorted by name, so that equal metadata has one encoding.
+	Metadata []MetadataEntry
+}
+
+// GetTotal returns the amount to charge.
+func (c *Cart) GetTotal() int64 {
+	total := c.Tax + c.Shipping - c.Discount
+	for _, line := range c.Lines {
+		total += line.Quantity * line.UnitPrice
+	}
+	return total
+}
+
+// Patch changes those attributes of a SKU whose Has field is set.
+type Patch struct {
+	HasPrice, HasPurchaseLimit, HasOnSale bool
+	Price, PurchaseLimit                  int64
+	OnSale                                bool
+}
+
+// PeekOperation returns the operation of an encoded request, or 0.
+func PeekOperation(request []byte) Operation {
+	if len(request) == 0 {
+		return 0
+	}
+	return Operation(request[0])
+}
+
+// PeekKey returns the leading fields of an encoded request without decoding the rest.
+func PeekKey(request []byte) (operation Operation, owner, key []byte) {
+	reader := codec.NewReader(request)
+	return Operation(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
+}
+
+// Append appends the encoding of r.
+func (r *Request) Append(buffer []byte) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(r.Operation)), r.Owner), r.Key)
+	switch r.Operation {
+	case Checkout:
+		buffer = r.Cart.append(buffer)
+	case Deposit, Withdrawal, Adjustment:
+		buffer = codec.AppendInt(buffer, r.Amount)
+	case Refund, GetOrder, GetCharge:
+		buffer = codec.AppendBool(r.Order.append(buffer), r.Restock)
+	case CreateAccounts, CreateSKUs:
+		buffer = codec.AppendUint(buffer, uint64(len(r.Rows)))
+		for i := range r.Rows {
+			buffer = r.Rows[i].Append(buffer)
+		}
+	case PatchSKU:
+		p := &r.Patch
+		buffer = codec.AppendInt(codec.AppendBool(buffer, p.HasPrice), p.Price)
+		buffer = codec.AppendInt(codec.AppendBool(buffer, p.HasPurchaseLimit), p.PurchaseLimit)
+		buffer = codec.AppendBool(codec.AppendBool(buffer, p.HasOnSale), p.OnSale)
+	case ListOrders, ListCharges, ListRows, ListEvents:
+		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
+	}
+	return buffer
+}
+
+// MaxPageSize is the largest Request.Limit.
+const MaxPageSize = 10_000
+
+// Decode replaces r, reusing the capacity of its slices.
+func (r *Request) Decode(data []byte) error {
+	reader := codec.NewReader(data)
+	*r = Request{
+		Operation: Operation(reader.ReadUint8()), Owner: reader.ReadBytes(), Key: reader.ReadBytes(),
+		Cart: Cart{Lines: r.Cart.Lines[:0], Metadata: r.Cart.Metadata[:0]}, Rows: r.Rows[:0],
+	}
+	switch r.Operation {
+	case Checkout:
+		r.Cart.read(&reader)
+	case Deposit, Withdrawal, Adjustment:
+		r.Amount = reader.ReadInt()
+	case Refund, GetOrder, GetCharge:
+		r.Order, r.Restock = readOrderID(&reader), reader.ReadBool()
+	case CreateAccounts, CreateSKUs:
+		for range reader.ReadCount() {
+			r.Rows = append(r.Rows, readRow(&reader))
+		}
+	case PatchSKU:
+		r.Patch = Patch{
+			HasPrice: reader.ReadBool(), Price: reader.ReadInt(),
+			HasPurchaseLimit: reader.ReadBool(), PurchaseLimit: reader.ReadInt(),
+			HasOnSale: reader.ReadBool(), OnSale: reader.ReadBool(),
+		}
+	case ListOrders, ListCharges, ListRows, ListEvents:
+		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
+	default:
+		if r.Operation == 0 || r.Operation >= operationEnd {
+			reader.Fail()
+		}
+	}
+	return reader.Err()
+}
+
+func (c *Cart) append(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(c.Lines)))
+	for _, line := range c.Lines {
+		buffer = codec.AppendInt(codec.AppendInt(codec.AppendBytes(buffer, line.SKU), line.Quantity), line.UnitPrice)
+	}
+	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, c.Tax), c.Shipping), c.Discount)
+	buffer = codec.AppendUint(buffer, uint64(len(c.Metadata)))
+	for _, entry := range c.Metadata {
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, entry.Name), entry.Value)
+	}
+	return buffer
+}
+
+func (c *Cart) read(reader *codec.Reader) {
+	for range reader.ReadCount() {
+		c.Lines = append(c.Lines, Line{SKU: reader.ReadBytes(), Quantity: reader.ReadInt(), UnitPrice: reader.ReadInt()})
+	}
+	c.Tax, c.Shipping, c.Discount = reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
+	for range reader.ReadCount() {
+		c.Metadata = append(c.Metadata, MetadataEntry{Name: reader.ReadBytes(), Value: reader.ReadBytes()})
+	}
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+// MaxPayloadSize is the size limit of a message's payload. Send drops larger messages.
+const MaxPayloadSize = 32 << 20
+
+// A frame header is little-endian: payload size (4 bytes), kind (1), then origin, From.Node, From.Port, To.Node
+// and To.Port (2 each), then originGeneration (4).
+const frameHeaderSize = 19
+
+type frameKind uint8
+
+const (
+	// These kinds are addressed to To.Node and may pass through one relay.
+	messageFrame frameKind = iota
+	probeFrame
+	probeReplyFrame
+
+	// These kinds concern only the direct link.
+	pingFrame       // answered with the next write or monitor tick
+	urgentPingFrame // answered immediately
+	pongFrame
+	generationsFrame // the sender's generationTable
+	closeFrame       // the last frame of a connection that is closed deliberately
+	frameKindCount
+)
+
+type frame struct {
+	message.Message
+	// origin is the node that created the frame. It differs from the connection's peer after a relay.
+	origin           layout.NodeID
+	kind             frameKind
+	originGeneration uint32
+}
+
+func (f *frame) getSize() int { return frameHeaderSize + len(f.Payload) }
+
+func appendFrameHeader(buffer []byte, f *frame) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.Payload)))
+	buffer = append(buffer, byte(f.kind))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.origin))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Node))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Port))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Node))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Port))
+	return binary.LittleEndian.AppendUint32(buffer, f.originGeneration)
+}
+
+// frameParser decodes a byte stream that is split at arbitrary offsets. Each payload gets its own allocation,
+// so a retained payload pins no other memory.
+type frameParser struct {
+	nodeCount    int
+	header       [frameHeaderSize]byte
+	headerLength int
+	current      frame
+	payloadSize  int
+}
+
+// parseFrames appends the frames that data completes. The parser is unusable after an error.
+func (p *frameParser) parseFrames(frames []frame, data []byte) ([]frame, error) {
+	for len(data) > 0 {
+		if p.headerLength < frameHeaderSize {
+			count := copy(p.header[p.headerLength:], data)
+			data = data[count:]
+			if p.headerLength += count; p.headerLength < frameHeaderSize {
+				break
+			}
+			if err := p.decodeHeader(); err != nil {
+				return frames, err
+			}
+		}
+		count := min(len(data), p.payloadSize-len(p.current.Payload))
+		if p.current.Payload == nil && count < p.payloadSize {
+			p.current.Payload = make([]byte, 0, p.payloadSize)
+		}
+		p.current.Payload = append(p.current.Payload, data[:count]...)
+		data = data[count:]
+		if len(p.current.Payload) == p.payloadSize {
+			frames = append(frames, p.current)
+			p.current.Payload, p.headerLength = nil, 0
+		}
+	}
+	return frames, nil
+}
+
+func (p *frameParser) decodeHeader() error {
+	f := &p.current
+	size := binary.LittleEndian.Uint32(p.header[0:])
+	f.kind = frameKind(p.header[4])
+	f.origin = layout.NodeID(binary.LittleEndian.Uint16(p.header[5:]))
+	f.From.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[7:]))
+	f.From.Port = message.Port(binary.LittleEndian.Uint16(p.header[9:]))
+	f.To.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[11:]))
+	f.To.Port = message.Port(binary.LittleEndian.Uint16(p.header[13:]))
+	f.originGeneration = binary.LittleEndian.Uint32(p.header[15:])
+	if size > MaxPayloadSize {
+		return fmt.Errorf("frame payload size %d exceeds the limit of %d", size, MaxPayloadSize)
+	}
+	if f.kind >= frameKindCount {
+		return fmt.Errorf("frame kind %d is unknown", f.kind)
+	}
+	if node := max(f.origin, f.From.Node, f.To.Node); int(node) >= p.nodeCount {
+		return fmt.Errorf("frame names node %d, but the cluster has %d nodes", node, p.nodeCount)
+	}
+	p.payloadSize = int(size)
+	return nil
+}

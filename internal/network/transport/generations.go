@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Replacing a node's machine raises the node's generation. Three rules keep the old machine out of every quorum that
+// could conflict with one of the new machine's, whichever nodes have been told (journal/node-replacement.md):
+//
+//   - A node neither sends to nor accepts from a generation below the highest that it knows.
+//   - It announces its table on each connection ahead of all data that was produced after a change. Relays do the same.
+//   - It saves an announced table before it processes the data that follows.
+
+// generationEntrySize is that of a node ID (2 bytes) and its generation (4), both little-endian.
+const generationEntrySize = 6
+
+// generationTable holds the highest known generation of each node. It is immutable, so its address identifies it.
+type generationTable struct {
+	byNode []uint32
+	// encoded omits the nodes of generation 0.
+	encoded []byte
+}
+
+func newGenerationTable(byNode []uint32) *generationTable {
+	table := &generationTable{byNode: byNode}
+	for id, generation := range byNode {
+		if generation > 0 {
+			table.encoded = binary.LittleEndian.AppendUint16(table.encoded, uint16(id))
+			table.encoded = binary.LittleEndian.AppendUint32(table.encoded, generation)
+		}
+	}
+	return table
+}
+
+func decodeGenerations(encoded []byte, nodeCount int) ([]uint32, error) {
+	if len(encoded)%generationEntrySize != 0 {
+		return nil, fmt.Errorf("generation table size %d is not a multiple of %d", len(encoded), generationEntrySize)
+	}
+	byNode := make([]uint32, nodeCount)
+	for entry := range slices.Chunk(encoded, generationEntrySize) {
+		id := int(binary.LittleEndian.Uint16(entry))
+		if id >= nodeCount {
+			return nil, fmt.Errorf("generation table names node %d, but the cluster has %d nodes", id, nodeCount)
+		}
+		byNode[id] = binary.LittleEndian.Uint32(entry[2:])
+	}
+	return byNode, nil
+}
+
+// RaiseGenerations adopts each of generations, indexed by NodeID, that exceeds the known one. It adopts none if
+// SaveGenerations fails.
+func (t *Transport) RaiseGenerations(generations []uint32) error {
+	t.generationMutex.Lock()
+	defer t.generationMutex.Unlock()
+	known := t.generations.Load().byNode
+	raised := slices.Clone(known)
+	for id, generation := range generations[:min(len(generations), len(raised))] {
+		raised[id] = max(raised[id], generation)
+	}
+	if slices.Equal(raised, known) {
+		return nil
+	}
+	if save := t.options.SaveGenerations; save != nil {
+		if err := save(raised); err != nil {
+			return fmt.Errorf("save the node generations: %w", err)
+		}
+	}
+	table := newGenerationTable(raised)
+	t.generations.Store(table)
+	for id, p := range t.peers {
+		if raised[id] != known[id] {
+			t.options.Logger.Info("a node was replaced; its earlier machines are refused", "peer", p.name, "generation", raised[id])
+		}
+	}
+	if self := t.options.Self; raised[self] != known[self] && t.options.OnReplaced != nil {
+		t.options.OnReplaced(t.checkGeneration(table, self, t.generation))
+	}
+	return nil
+}
+
+// adoptGenerations processes a peer's announcement.
+func (t *Transport) adoptGenerations(encoded []byte) error {
+	announced, err := decodeGenerations(encoded, len(t.peers))
+	if err != nil {
+		return err
+	}
+	return t.RaiseGenerations(announced)
+}
+
+// checkGeneration returns an error if table shows that a generation of node id has been replaced.
+func (t *Transport) checkGeneration(table *generationTable, id layout.NodeID, generation uint32) error {
+	if current := table.byNode[id]; generation < current {
+		return fmt.Errorf("generation %d of node %s was replaced by generation %d", generation, t.peers[id].name, current)
+	}
+	return nil
+}
+
+// checkBothGenerations is checkGeneration for a peer and for this process.
+func (t *Transport) checkBothGenerations(table *generationTable, id layout.NodeID, generation uint32) error {
+	if err := t.checkGeneration(table, t.options.Self, t.generation); err != nil {
+		return err
+	}
+	return t.checkGeneration(table, id, generation)
+}

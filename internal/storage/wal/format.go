@@ -1,0 +1,220 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// docs/storage.md describes the format.
+const (
+	formatVersion = 1
+	segmentMagic  = "CKDB-WAL"
+	// preambleSize covers the magic, the version and their checksum. Every version keeps this layout.
+	preambleSize    = 16
+	frameHeaderSize = 20
+	maxPayloadSize  = 1 << 31
+)
+
+// ErrNewerFormat reports a log that a later release wrote.
+var ErrNewerFormat = errors.New("the write-ahead log has a newer format")
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	byteOrder  = binary.LittleEndian
+)
+
+// position identifies a frame. Its checksum also covers the checksum of the previous frame in the segment.
+type position struct {
+	Sequence uint64
+	Checksum uint32
+}
+
+type lineageID [16]byte
+
+// segmentHeader is the payload of a segment's first frame, followed by one groupSummary per group.
+type segmentHeader struct {
+	Lineage lineageID
+	// Salt makes the frames left by the file's previous use fail their checksums.
+	Salt   [8]byte
+	Number uint64
+	// FirstNeeded is the number of the oldest segment that was needed when this one started.
+	FirstNeeded uint64
+	// Previous is the last frame of the previous segment. Any frame after it in that segment is void.
+	Previous position
+}
+
+// groupSummary is what remains of a group's records once all earlier segments are released.
+type groupSummary struct {
+	Group     layout.GroupID
+	HardState raftlog.HardState
+	LastIndex uint64
+}
+
+// mark is the contents of the mark file, followed by a checksum.
+type mark struct {
+	Lineage     lineageID
+	Last        position
+	FirstNeeded uint64
+}
+
+const markSize = 16 + 12 + 8 + 4
+
+func (m mark) append(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, m.Lineage[:]...)
+	buffer = byteOrder.AppendUint64(buffer, m.Last.Sequence)
+	buffer = byteOrder.AppendUint32(buffer, m.Last.Checksum)
+	buffer = byteOrder.AppendUint64(buffer, m.FirstNeeded)
+	return byteOrder.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+}
+
+func parseMark(data []byte) (m mark, isValid bool) {
+	_, err := binary.Decode(data, byteOrder, &m)
+	return m, err == nil && bytes.Equal(m.append(nil), data)
+}
+
+func appendPreamble(buffer []byte, version uint32) []byte {
+	start := len(buffer)
+	buffer = byteOrder.AppendUint32(append(buffer, segmentMagic...), version)
+	return byteOrder.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+}
+
+// sealFrame fills in the header at the start of frame, whose payload is payloadSize bytes and whose rest is padding.
+func sealFrame(frame []byte, payloadSize int, previous position) position {
+	byteOrder.PutUint32(frame[4:], uint32(payloadSize))
+	byteOrder.PutUint32(frame[8:], uint32(len(frame)-frameHeaderSize-payloadSize))
+	byteOrder.PutUint64(frame[12:], previous.Sequence+1)
+	checksum := crc32.Update(previous.Checksum, castagnoli, frame[4:frameHeaderSize+payloadSize])
+	byteOrder.PutUint32(frame, checksum)
+	return position{previous.Sequence + 1, checksum}
+}
+
+type frame struct {
+	position position
+	payload  []byte
+	// rest is the data after the frame's padding.
+	rest []byte
+}
+
+func parseFrame(data []byte, previousChecksum uint32) (result frame, isValid bool) {
+	if len(data) < frameHeaderSize {
+		return frame{}, false
+	}
+	payloadEnd := frameHeaderSize + uint64(byteOrder.Uint32(data[4:]))
+	if payloadEnd > uint64(len(data)) || byteOrder.Uint32(data) != crc32.Update(previousChecksum, castagnoli, data[4:payloadEnd]) {
+		return frame{}, false
+	}
+	return frame{
+		position: position{byteOrder.Uint64(data[12:]), byteOrder.Uint32(data)},
+		payload:  data[frameHeaderSize:payloadEnd],
+		rest:     data[min(payloadEnd+uint64(byteOrder.Uint32(data[8:])), uint64(len(data))):],
+	}, true
+}
+
+// segmentStart is a segment's decoded first frame.
+type segmentStart struct {
+	segmentHeader
+	groups []groupSummary
+	frame  frame
+}
+
+// parseSegmentStart returns nil, and no error, if data does not start with an intact header.
+func parseSegmentStart(data []byte) (*segmentStart, error) {
+	if len(data) < preambleSize {
+		return nil, nil
+	}
+	version := byteOrder.Uint32(data[len(segmentMagic):])
+	if !bytes.HasPrefix(data, appendPreamble(nil, version)) {
+		return nil, nil
+	}
+	if version > formatVersion {
+		return nil, fmt.Errorf("%w: version %d, but this release reads up to %d", ErrNewerFormat, version, formatVersion)
+	}
+	first, isValid := parseFrame(data[preambleSize:], 0)
+	if !isValid {
+		return nil, nil
+	}
+	start := &segmentStart{frame: first}
+	size, err := binary.Decode(first.payload, byteOrder, &start.segmentHeader)
+	if err == nil {
+		start.groups = make([]groupSummary, (len(first.payload)-size)/binary.Size(groupSummary{}))
+		_, err = binary.Decode(first.payload[size:], byteOrder, start.groups)
+	}
+	if err != nil {
+		start = nil
+	}
+	return start, nil
+}
+
+const (
+	flagVerified = 1 << iota
+	flagReset
+)
+
+// The fixed fields of a record and of an entry are at most this long.
+const (
+	maxRecordOverhead = 8 * binary.MaxVarintLen64
+	maxEntryOverhead  = 2 * binary.MaxVarintLen64
+)
+
+func appendRecord(buffer []byte, record *raftlog.Record) []byte {
+	var flags, firstIndex uint64
+	if record.HardState.IsVerified {
+		flags |= flagVerified
+	}
+	if record.IsReset {
+		flags |= flagReset
+	}
+	if len(record.Entries) > 0 {
+		firstIndex = record.Entries[0].Index
+	}
+	for _, field := range [...]uint64{
+		uint64(record.Group), flags, record.ResetIndex, record.HardState.Term, record.HardState.Vote,
+		record.HardState.Commit, firstIndex, uint64(len(record.Entries)),
+	} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	for i := range record.Entries {
+		entry := &record.Entries[i]
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, entry.Term), uint64(len(entry.Data)))
+		buffer = append(buffer, entry.Data...)
+	}
+	return buffer
+}
+
+// parseRecords decodes a frame's payload. The entries refer to payload.
+func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
+	isValid = true
+	readField := func() uint64 {
+		value, size := binary.Uvarint(payload)
+		isValid = isValid && size > 0
+		payload = payload[max(size, 0):]
+		return value
+	}
+	for isValid && len(payload) > 0 {
+		record := raftlog.Record{Group: layout.GroupID(readField())}
+		flags := readField()
+		record.IsReset, record.ResetIndex = flags&flagReset != 0, readField()
+		record.HardState = raftlog.HardState{Term: readField(), Vote: readField(), Commit: readField(), IsVerified: flags&flagVerified != 0}
+		firstIndex, entryCount := readField(), readField()
+		for i := uint64(0); isValid && i < entryCount; i++ {
+			entry := raftlog.Entry{Index: firstIndex + i, Term: readField()}
+			size := readField()
+			if size > uint64(len(payload)) {
+				return nil, false
+			}
+			if size > 0 {
+				entry.Data, payload = payload[:size:size], payload[size:]
+			}
+			record.Entries = append(record.Entries, entry)
+		}
+		records = append(records, record)
+	}
+	return records, isValid
+}

@@ -1,0 +1,243 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// storedSegment is a file with an intact header.
+type storedSegment struct {
+	name string
+	*segmentStart
+}
+
+// recovery rebuilds a Log from its files.
+type recovery struct {
+	*Log
+	// entries holds each group's entries, which end at the group's LastIndex.
+	entries [][]raftlog.Entry
+	// firstNeeded is the number of the oldest needed segment, according to the newest header and the mark.
+	firstNeeded uint64
+	mark        mark
+	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
+	isMarkConsistent bool
+}
+
+// Open recovers the valid prefix of the log. Unless the mark proves that no acknowledged write is missing, it durably
+// starts a new lineage in which every group is unverified. Corruption is not an error.
+func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
+	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
+	if options.Random == nil {
+		options.Random = rand.Reader
+	}
+	l := &Log{options: options, groupIndexes: map[layout.GroupID]int{}}
+	for i, group := range options.Groups {
+		l.groups = append(l.groups, groupSummary{Group: group})
+		l.groupIndexes[group] = i
+	}
+	r := recovery{Log: l, entries: make([][]raftlog.Entry, len(l.groups))}
+	if err := r.recoverLog(); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open the write-ahead log: %w", err), l.Close())
+	}
+	logs := make(map[layout.GroupID]raftlog.GroupLog, len(l.groups))
+	for i, group := range l.groups {
+		logs[group.Group] = raftlog.GroupLog{HardState: group.HardState, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
+	}
+	return l, logs, nil
+}
+
+func (r *recovery) recoverLog() error {
+	if err := r.readMark(); err != nil {
+		return err
+	}
+	if err := r.replayFiles(); err != nil {
+		return err
+	}
+	isProven := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage &&
+		r.mark.Last.Sequence <= r.last.Sequence && !r.isStartMissing()
+	if !isProven {
+		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
+			return err
+		}
+		for i := range r.groups {
+			r.groups[i].HardState.IsVerified = false
+		}
+	}
+	// The new header voids whatever follows the valid prefix. A proven log can start without it on a full disk, because
+	// Append retries.
+	if err := r.startSegment(); err != nil && !isProven {
+		return err
+	}
+	if r.options.RunFiles == nil {
+		return nil
+	}
+	var err error
+	if r.markFile, err = r.options.RunFiles.OpenFile(markFileName, false); err != nil {
+		return err
+	}
+	return r.writeMark(r.segments[0].number)
+}
+
+func (r *recovery) readMark() error {
+	if r.options.RunFiles == nil {
+		return nil
+	}
+	data, err := r.options.RunFiles.ReadFile(markFileName, markSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	r.mark, r.isMarkConsistent = parseMark(data)
+	return err
+}
+
+// replayFiles replays the chain of segments that starts at the oldest needed one, and removes the files beyond it.
+func (r *recovery) replayFiles() error {
+	stored, voidNames, err := r.readHeaders()
+	if err != nil {
+		return err
+	}
+	if len(stored) > 0 {
+		newest := stored[len(stored)-1]
+		r.firstNeeded = newest.FirstNeeded
+		if r.isMarkConsistent && r.mark.Lineage == newest.Lineage && r.mark.FirstNeeded <= newest.Number {
+			r.firstNeeded = max(r.firstNeeded, r.mark.FirstNeeded)
+		}
+	}
+	for len(stored) > 1 && stored[0].Number < r.firstNeeded {
+		r.spares, stored = append(r.spares, &segment{name: stored[0].name, number: stored[0].Number}), stored[1:]
+	}
+	for len(stored) > 0 && (len(r.segments) == 0 || stored[0].Previous == r.last && stored[0].Number == r.getLastSegment().number+1) {
+		var end position
+		if len(stored) > 1 {
+			end = stored[1].Previous
+		}
+		if err := r.replaySegment(stored[0], end); err != nil {
+			return err
+		}
+		stored = stored[1:]
+	}
+	for _, s := range slices.Backward(stored) {
+		voidNames = append(voidNames, s.name)
+	}
+	for _, name := range voidNames {
+		if err := r.removeFile(name); err != nil {
+			return err
+		}
+	}
+	if len(r.segments) == 0 {
+		return nil
+	}
+	// A killed process can leave its last frame, or its last file, readable but not durable.
+	file, err := r.options.Files.OpenFile(r.getLastSegment().name, false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), r.options.Files.SyncDirectory())
+}
+
+// isStartMissing reports whether the oldest needed segment is absent.
+func (r *recovery) isStartMissing() bool { return r.segments[0].number > r.firstNeeded }
+
+// readHeaders returns the segments in ascending order, and the names of the files that have no intact header.
+func (r *recovery) readHeaders() (stored []storedSegment, voidNames []string, err error) {
+	names, err := r.options.Files.ListFiles()
+	if err != nil {
+		return nil, nil, err
+	}
+	maxHeaderSize := 64<<10 + 64*len(r.groups)
+	for _, name := range names {
+		if !strings.HasSuffix(name, segmentSuffix) {
+			continue
+		}
+		data, err := r.options.Files.ReadFile(name, maxHeaderSize)
+		if err != nil {
+			return nil, nil, err
+		}
+		start, err := parseSegmentStart(data)
+		if err != nil {
+			return nil, nil, fmt.Errorf("segment %s: %w", name, err)
+		}
+		if start == nil {
+			voidNames = append(voidNames, name)
+		} else {
+			stored = append(stored, storedSegment{name, start})
+		}
+	}
+	slices.SortStableFunc(stored, func(a, b storedSegment) int { return cmp.Compare(a.Number, b.Number) })
+	return stored, voidNames, nil
+}
+
+// replaySegment applies a segment's frames up to end, or up to the first invalid one.
+func (r *recovery) replaySegment(stored storedSegment, end position) error {
+	data, err := r.options.Files.ReadFile(stored.name, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	current, isValid := parseFrame(data[min(preambleSize, len(data)):], 0)
+	if !isValid {
+		return fmt.Errorf("segment %s changed during recovery", stored.name)
+	}
+	r.segments = append(r.segments, &segment{
+		name: stored.name, number: stored.Number, fileSize: len(data), maxIndexes: make([]uint64, len(r.groups)),
+	})
+	r.lineage = stored.Lineage
+	for _, summary := range stored.groups {
+		if i, isKnown := r.groupIndexes[summary.Group]; isKnown {
+			if summary.LastIndex != r.groups[i].LastIndex {
+				r.entries[i] = nil
+			}
+			r.groups[i] = summary
+		}
+	}
+	for r.advance(current.position); r.last != end; r.advance(current.position) {
+		current, isValid = parseFrame(current.rest, r.last.Checksum)
+		if !isValid || current.position.Sequence != r.last.Sequence+1 || !r.replayFrame(current.payload) {
+			break
+		}
+	}
+	return nil
+}
+
+func (r *recovery) advance(next position) {
+	r.last = next
+	if next.Sequence == r.mark.Last.Sequence && next != r.mark.Last {
+		r.isMarkConsistent = false
+	}
+}
+
+// replayFrame applies all of a frame's records or none.
+func (r *recovery) replayFrame(payload []byte) (isValid bool) {
+	records, isValid := parseRecords(payload)
+	records = slices.DeleteFunc(records, func(record raftlog.Record) bool {
+		_, isKnown := r.groupIndexes[record.Group]
+		return !isKnown
+	})
+	if _, err := r.validateRecords(records); err != nil || !isValid {
+		return false
+	}
+	for i := range records {
+		record := &records[i]
+		groupIndex := r.groupIndexes[record.Group]
+		entries := r.entries[groupIndex]
+		if record.IsReset {
+			entries = nil
+		} else if len(record.Entries) > 0 {
+			// The overwritten suffix can reach back into a released segment.
+			overwrittenCount := r.groups[groupIndex].LastIndex - (record.Entries[0].Index - 1)
+			entries = entries[:uint64(len(entries))-min(overwrittenCount, uint64(len(entries)))]
+		}
+		r.entries[groupIndex] = append(entries, record.Entries...)
+		r.trackRecord(record)
+	}
+	return true
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// auditListings checks the lists that were read after the last write had its outcome.
+func (c *checker) auditListings(final []*listing) {
+	for _, l := range final {
+		switch l.Operation {
+		case schema.ListRows:
+			for _, encoded := range l.items {
+				c.checkConservation(c.layout.Groups[l.group].Kind, mustDecode(schema.DecodeRow(encoded)))
+			}
+		case schema.ListEvents:
+			c.checkFeed(l)
+		}
+	}
+}
+
+// checkConservation checks that all money or stock that was supplied is still there, in an order, or written off.
+func (c *checker) checkConservation(kind layout.Kind, row schema.Row) {
+	total := row.Quantity + row.WrittenOff
+	for _, order := range c.orders {
+		if order.refund == nil && kind == layout.Inventory {
+			total += order.sumQuantity(row.Name)
+		} else if order.refund == nil && bytes.Equal(order.request.Owner, row.Name) {
+			total += order.request.Cart.GetTotal()
+		}
+	}
+	if row.Quantity < 0 || total&schema.MaxAmount != row.Supplied {
+		failf("not conserved: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)
+	}
+}
+
+// checkFeed checks that each customer's events are in real-time order, and that every consumer saw a prefix of the feed.
+func (c *checker) checkFeed(feed *listing) {
+	lastCallTimes := map[string]int64{}
+	for _, item := range c.decodeItems(feed) {
+		o := item.order
+		if item.isRefunded {
+			o = o.refund
+		}
+		customer := string(o.request.Owner)
+		if o.returnTime < lastCallTimes[customer] {
+			failf("wrong answer: the event of %v follows one that was requested after it had finished", o)
+		}
+		lastCallTimes[customer] = max(lastCallTimes[customer], o.callTime)
+	}
+	for _, l := range c.history.listings {
+		if l.Operation == schema.ListEvents && l.group == feed.group && !slices.EqualFunc(l.items, feed.items[:min(len(l.items), len(feed.items))], bytes.Equal) {
+			failf("wrong answer: the events that a consumer of group %d had at %d are not a prefix of the final feed", l.group, l.returnTime)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// Counters says how often a run reached each situation, so that a test can assert that it did.
+type Counters map[string]int
+
+// raftHeader is the start of a message.Raft payload.
+type raftHeader struct {
+	group                        layout.GroupID
+	messageType                  pb.MessageType
+	term, logTerm, index, commit uint64
+}
+
+func parseRaftHeader(m message.Message) (header raftHeader, isRaft bool) {
+	messageType, r := m.Open()
+	if messageType != message.Raft {
+		return header, false
+	}
+	return raftHeader{layout.GroupID(r.ReadUint()), pb.MessageType(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint(), r.ReadUint()}, true
+}
+
+// batchItem is a prepare or a decision.
+type batchItem struct {
+	itemType commit.ItemType
+	attempt  schema.AttemptID
+}
+
+// parseBatch returns no items for other messages than a message.StreamBatch.
+func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
+	messageType, reader := m.Open()
+	if messageType != message.StreamBatch {
+		return header, nil
+	}
+	for header = commit.ReadHeader(&reader); reader.HasMore(); {
+		item := batchItem{itemType: commit.ItemType(reader.ReadUint8())}
+		if item.itemType != commit.PrepareItem {
+			item.attempt = schema.ReadAttemptID(&reader)
+		} else if prepare := new(commit.Prepare); prepare.Decode(reader.ReadBytes()) == nil {
+			item.attempt = schema.AttemptID{Term: header.Term, Sequence: prepare.Sequence}
+		}
+		items = append(items, item)
+	}
+	return header, items
+}
+
+// parseVotes returns nil for other messages than a message.StreamReply.
+func parseVotes(m message.Message) (votes []commit.Vote) {
+	messageType, reader := m.Open()
+	if messageType != message.StreamReply || commit.ReadHeader(&reader).Number == commit.OpeningNumber || commit.Status(reader.ReadUint8()) != commit.Applied {
+		return nil
+	}
+	for reader.HasMore() {
+		votes = append(votes, commit.ReadVote(&reader))
+	}
+	return votes
+}
+
+func isRelayedRequest(m message.Message) bool {
+	messageType, _ := m.Open()
+	return messageType == message.Requests && m.To.Port == message.GatewayPort
+}
+
+// observeMessage sees every payload when it is sent.
+func (s *simulation) observeMessage(m message.Message) {
+	route := uint64(m.From.Node)<<48 | uint64(m.To.Node)<<32 | uint64(m.To.Port)
+	s.traceHash = xxh3.HashSeed(m.Payload, s.traceHash^route+uint64(s.now))
+	if header, isRaft := parseRaftHeader(m); isRaft {
+		if header.messageType == pb.MsgApp || header.messageType == pb.MsgHeartbeat {
+			s.observeLeader(header.group, header.term, m.From.Node)
+		}
+		return
+	}
+	if isRelayedRequest(m) {
+		s.counters["relayed requests"]++
+	}
+	header, items := parseBatch(m)
+	for _, item := range items {
+		if item.attempt.Term < header.Term && item.itemType == commit.CommitItem {
+			s.counters["recovered commits"]++
+		} else if item.attempt.Term < header.Term {
+			s.counters["recovered aborts"]++
+		}
+	}
+	for _, vote := range parseVotes(m) {
+		if vote.Verdict == commit.Contended && len(vote.Detail) > 0 {
+			s.counters["contended votes"]++
+		}
+	}
+}
+
+// canDuplicate excludes a PatchSKU, and the refusal that makes a gateway send one again. Only these rely on the
+// transport never duplicating.
+func canDuplicate(m message.Message) bool {
+	switch messageType, reader := m.Open(); messageType {
+	case message.Requests:
+		for _, request := range rpc.ReadRequests(m.From.Node, &reader) {
+			if schema.PeekOperation(request) == schema.PatchSKU {
+				return false
+			}
+		}
+	case message.Responses:
+		for _, response := range rpc.ReadResponses(&reader) {
+			if response.Code == schema.NotLeader {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func describeMessage(m message.Message) string {
+	route := fmt.Sprintf("n%d>n%d", m.From.Node, m.To.Node)
+	switch messageType, r := m.Open(); messageType {
+	case message.Raft:
+		h, _ := parseRaftHeader(m)
+		return fmt.Sprintf("%s g%d %v term %d position %d/%d commit %d size %d", route, h.group, h.messageType, h.term, h.logTerm, h.index, h.commit, len(m.Payload))
+	case message.StreamBatch:
+		header, items := parseBatch(m)
+		return fmt.Sprintf("%s batch for g%d %+v %v", route, m.To.Port-message.GetGroupPort(0), header, items)
+	case message.StreamReply:
+		return fmt.Sprintf("%s reply %+v status %d %v", route, commit.ReadHeader(&r), r.ReadUint8(), parseVotes(m))
+	case message.Requests:
+		if isRelayedRequest(m) {
+			return route + " requests for a relay"
+		}
+		return fmt.Sprintf("%s requests for g%d", route, m.To.Port-message.GetGroupPort(0))
+	case message.Responses:
+		return route + " responses"
+	default:
+		name := map[message.Type]string{
+			message.RecoveryRequest: "RecoveryRequest", message.RecoveryReport: "RecoveryReport", message.RecoveryFence: "RecoveryFence",
+			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint", message.PressureReport: "PressureReport",
+		}[messageType]
+		group, fields := r.ReadUint(), []uint64{}
+		for r.HasMore() {
+			fields = append(fields, r.ReadUint())
+		}
+		return fmt.Sprintf("%s g%d %s %v", route, group, name, fields)
+	}
+}
+
+func (n *node) String() string { return fmt.Sprintf("n%d", n.id) }

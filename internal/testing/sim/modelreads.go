@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// This file is the sequential specification of reads.
+
+func decodeRowState(response schema.Response) rowState {
+	if response.Code == schema.NotFound {
+		return rowState{}
+	}
+	return newRowState(mustDecode(schema.DecodeRow(response.Body)))
+}
+
+func (c *checker) addPointRead(call *call) {
+	isFound, body := call.response.Code == schema.OK, call.response.Body
+	switch call.Operation {
+	case schema.GetRow:
+		c.addRowRead(call.request, call.Owner, decodeRowState(call.response), call.callTime, call.returnTime)
+	case schema.GetAvailability:
+		var a schema.Availability
+		if isFound {
+			a = mustDecode(schema.DecodeAvailability(body))
+		}
+		c.getObject(layout.Inventory, call.Owner).addOperation(call.callTime, call.returnTime, func(s *objectState) bool {
+			return s.exists == isFound && s.price == a.Row.Price && s.onSale == a.Row.OnSale && a.MinStock <= s.quantity && s.quantity <= a.MaxStock &&
+				a.MinStock >= 0 && a.MaxStock <= schema.MaxAmount
+		}, call.request, a)
+	case schema.GetOutcome:
+		o := c.byKey[getScopedKey(&call.Request)]
+		if isFound && (o == nil || !bytes.Equal(body, o.encoded)) {
+			failf("changed outcome: %v returned %x, and its key has %v", call.request, body, o)
+		}
+		if isFound {
+			o.observeAt(call.returnTime)
+		}
+		if o != nil {
+			c.getObject(layout.Payment, call.Owner).addOperation(call.callTime, call.returnTime,
+				func(s *objectState) bool { return s.keys.contains(o) == isFound }, call.request, isFound)
+		}
+	case schema.GetOrder, schema.GetCharge:
+		order, seen := c.orders[call.Order], orderItem{}
+		if isFound {
+			if seen = c.observeItem(call.request, body, call.returnTime); seen.order != order {
+				failf("wrong answer: %v returned %v", call.request, seen.order)
+			}
+		}
+		if order != nil {
+			c.getObject(layout.Payment, order.request.Owner).addOperation(call.callTime, call.returnTime, func(s *objectState) bool {
+				return s.orders.contains(order) == isFound && s.refundedOrders.contains(order) == seen.isRefunded
+			}, call.request, isFound, seen.isRefunded)
+		}
+	}
+}
+
+func (c *checker) addRowRead(r *request, name []byte, row rowState, callTime, returnTime int64) {
+	c.getObject(c.layout.Groups[r.group].Kind, name).addOperation(callTime, returnTime, func(s *objectState) bool { return s.rowState == row }, r, row)
+	if string(name) == markerSKU && row.exists {
+		for _, o := range c.outcomes {
+			if o.Code == schema.OK && o.request.Operation == schema.Checkout && o.sumQuantity(name)&^row.quantity != 0 {
+				o.observeAt(returnTime)
+			}
+		}
+	}
+}
+
+// orderItem is an order, a charge or an event.
+type orderItem struct {
+	order      *outcome
+	isRefunded bool
+}
+
+// observeItem checks that an item belongs to a committed order, and records that a client has seen it.
+func (c *checker) observeItem(r *request, encoded []byte, returnTime int64) orderItem {
+	var item orderItem
+	if r.Operation == schema.GetCharge || r.Operation == schema.ListCharges {
+		charge := mustDecode(schema.DecodeCharge(encoded))
+		item = orderItem{c.orders[charge.GetOrderID()], charge.IsRefunded}
+		if o := item.order; o == nil || charge.Amount != o.request.Cart.GetTotal() || charge.CreatedAt != o.CreatedAt || !bytes.Equal(charge.Customer, o.request.Owner) {
+			failf("charge without an order: %v returned %+v, and the order is %v", r, charge, o)
+		}
+	} else {
+		view := mustDecode(schema.DecodeOrderView(encoded))
+		if item = (orderItem{c.orders[view.Record.GetOrderID()], view.IsRefunded}); item.order == nil || !bytes.Equal(encoded[1:], item.order.encoded) {
+			failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
+		}
+	}
+	if item.order.observeAt(returnTime); item.isRefunded {
+		if item.order.refund == nil {
+			failf("wrong answer: %v shows %v as refunded, and it has no refund", r, item.order)
+		}
+		item.order.refund.observeAt(returnTime)
+	}
+	return item
+}
+
+// isInScope reports whether a list covers a customer or a SKU.
+func (c *checker) isInScope(l *listing, name []byte) bool {
+	return c.layout.FindGroup(c.layout.Groups[l.group].Kind, layout.HashSlot(name)) == l.group && (len(l.Owner) == 0 || bytes.Equal(l.Owner, name))
+}
+
+func (c *checker) decodeItems(l *listing) (items []orderItem) {
+	for _, encoded := range l.items {
+		items = append(items, c.observeItem(l.request, encoded, l.returnTime))
+	}
+	return items
+}
+
+// addListing adds a list as one read of each object that it covers.
+func (c *checker) addListing(l *listing) {
+	if l.Operation == schema.ListRows {
+		c.addRowListing(l)
+		return
+	}
+	items := c.decodeItems(l)
+	for _, customer := range c.objects {
+		if !l.isAtomic || customer.kind != layout.Payment || !c.isInScope(l, []byte(customer.name)) {
+			continue
+		}
+		var orders, refundedOrders outcomeSet
+		var attempts []any
+		for _, item := range items {
+			if string(item.order.request.Owner) != customer.name {
+				continue
+			}
+			if orders.add(item.order); item.isRefunded {
+				refundedOrders.add(item.order)
+			}
+			attempts = append(attempts, item.order.Attempt, item.isRefunded)
+		}
+		customer.addOperation(l.callTime, l.returnTime,
+			func(s *objectState) bool { return s.orders == orders && s.refundedOrders == refundedOrders }, l.request, attempts)
+	}
+}
+
+// addRowListing treats a row that no page has as absent at some moment during the listing.
+func (c *checker) addRowListing(l *listing) {
+	var names []string
+	for _, encoded := range l.items {
+		row := mustDecode(schema.DecodeRow(encoded))
+		if slices.Contains(names, string(row.Name)) || !c.isInScope(l, row.Name) {
+			failf("wrong answer: %v returned the repeated or foreign row %s", l.request, row.Name)
+		}
+		names = append(names, string(row.Name))
+		c.addRowRead(l.request, row.Name, newRowState(row), l.callTime, l.returnTime)
+	}
+	for _, o := range c.objects {
+		if name := []byte(o.name); o.kind == c.layout.Groups[l.group].Kind && c.isInScope(l, name) && !slices.Contains(names, o.name) {
+			c.addRowRead(l.request, name, rowState{}, l.callTime, l.returnTime)
+		}
+	}
+}
+
+// checkListingIsComplete checks that the pages have, exactly once, each order and refund that preceded the first one.
+func (c *checker) checkListingIsComplete(l *listing) {
+	if l.Operation == schema.ListRows {
+		return
+	}
+	isListed := map[*outcome]bool{}
+	for _, item := range c.decodeItems(l) {
+		isRefundEvent := item.isRefunded && l.Operation == schema.ListEvents
+		if isListed[item.order] != isRefundEvent || (isRefundEvent && isListed[item.order.refund]) || !c.isInScope(l, item.order.request.Owner) {
+			failf("wrong answer: %v returned %v twice, out of order or out of its scope", l.request, item.order)
+		}
+		if isListed[item.order] = true; item.isRefunded {
+			isListed[item.order.refund] = true
+		}
+	}
+	for _, o := range c.outcomes {
+		isItem := o.Code == schema.OK && (o.request.Operation == schema.Checkout || o.request.Operation == schema.Refund)
+		if isItem && o.returnTime < l.callTime && c.isInScope(l, o.request.Owner) && !isListed[o] {
+			failf("missing effect: %v, called at %d, lacks %v, which was seen at %d", l.request, l.callTime, o, o.returnTime)
+		}
+	}
+}

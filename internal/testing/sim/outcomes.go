@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// never is the return time of an operation that no client saw finish.
+const never = math.MaxInt64
+
+// outcome is the one stored result of an idempotency key. It took effect between the first call of its request
+// and the first response that showed it, whichever request or read that response belonged to.
+type outcome struct {
+	schema.Record
+	encoded              []byte
+	request              *request
+	callTime, returnTime int64
+	// index is its position in its customer's outcomes.
+	index int
+	// order is set for a refund, and refund for a refunded order.
+	order, refund *outcome
+}
+
+type scopedKey struct {
+	isSKU      bool
+	owner, key string
+}
+
+// checker compares the history with the outcomes that the order groups have at the end.
+type checker struct {
+	*simulation
+	outcomes []*outcome
+	byKey    map[scopedKey]*outcome
+	orders   map[schema.OrderID]*outcome
+	// objects has the customers and SKUs in the order of first use.
+	objects       []*object
+	objectsByName map[objectName]*object
+}
+
+func getScopedKey(r *schema.Request) scopedKey {
+	return scopedKey{r.Operation == schema.Adjustment, string(r.Owner), string(r.Key)}
+}
+
+// encodeCanonical is equal for the requests that count as the same one.
+func encodeCanonical(r schema.Request) string {
+	lines := make([]string, len(r.Cart.Lines))
+	for i, line := range r.Cart.Lines {
+		lines[i] = fmt.Sprint(line)
+	}
+	slices.Sort(lines)
+	r.Cart.Lines = nil
+	return fmt.Sprintf("%x %v", r.Append(nil), lines)
+}
+
+func (o *outcome) String() string {
+	return fmt.Sprintf("%v: %v %s as %v", o.request, o.Code, o.SKU, o.Attempt)
+}
+
+func (o *outcome) observeAt(returnTime int64) { o.returnTime = min(o.returnTime, returnTime) }
+
+func newChecker(s *simulation) *checker {
+	c := &checker{simulation: s, byKey: map[scopedKey]*outcome{}, orders: map[schema.OrderID]*outcome{}, objectsByName: map[objectName]*object{}}
+	for _, group := range s.layout.ListGroups(layout.Order) {
+		s.getLeader(group.ID).process.stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(_, encoded []byte) bool {
+			c.addOutcome(group.ID, encoded)
+			return true
+		})
+	}
+	for _, o := range c.outcomes {
+		if o.request.Operation != schema.Refund {
+			continue
+		}
+		if o.order = c.orders[o.request.Order]; o.order == nil || (o.Code == schema.OK && o.order.refund != nil) {
+			failf("repeated effect: %v refunds an absent or refunded order", o)
+		}
+		if o.Code == schema.OK {
+			o.order.refund = o
+		}
+	}
+	return c
+}
+
+func (c *checker) addOutcome(group layout.GroupID, encoded []byte) {
+	o := &outcome{Record: mustDecode(schema.DecodeRecord(encoded)), encoded: encoded, request: &request{group: group}, callTime: never, returnTime: never}
+	if err := o.request.Decode(o.Request); err != nil || !o.request.Operation.IsKeyed() {
+		return
+	}
+	key := getScopedKey(&o.request.Request)
+	if c.byKey[key] != nil {
+		failf("repeated effect: one key has the outcomes %v and %v", c.byKey[key], o)
+	}
+	c.outcomes, c.byKey[key] = append(c.outcomes, o), o
+	c.counters["outcome "+o.Code.String()]++
+	if o.request.Operation == schema.Checkout && o.Code == schema.OK {
+		c.orders[o.GetOrderID()] = o
+		c.countTopologyCoverage(o)
+	}
+	if !key.isSKU {
+		customer := c.getObject(layout.Payment, o.request.Owner)
+		o.index, customer.outcomes = len(customer.outcomes), append(customer.outcomes, o)
+	}
+}
+
+func (c *checker) countTopologyCoverage(order *outcome) {
+	findInventory := func(line schema.Line) layout.GroupID {
+		return c.layout.FindGroup(layout.Inventory, layout.HashSlot(line.SKU))
+	}
+	lines := order.request.Cart.Lines
+	if slices.ContainsFunc(lines, func(line schema.Line) bool { return findInventory(line) != findInventory(lines[0]) }) {
+		c.counters["orders across inventory groups"]++
+	}
+	if len(c.layout.ListParticipants(order.request.group)) > 1+c.groupCounts[layout.Inventory] {
+		c.counters["orders in groups that span payment groups"]++
+	}
+}
+
+// checkKeyedResponses checks that every response agrees with its key's outcome, and sets the outcomes' call times.
+func (c *checker) checkKeyedResponses() {
+	isOriginal := map[*request]bool{}
+	for _, r := range c.history.requests {
+		if o := c.byKey[getScopedKey(&r.Request)]; o != nil && r.firstCallTime != 0 && r.Operation == o.request.Operation &&
+			encodeCanonical(r.Request) == encodeCanonical(o.request.Request) {
+			isOriginal[r], o.callTime = true, min(o.callTime, r.firstCallTime)
+		}
+	}
+	hasFirstResponse := map[*outcome]bool{}
+	for _, call := range c.history.calls {
+		if !call.Operation.IsKeyed() {
+			continue
+		}
+		o, response := c.byKey[getScopedKey(&call.Request)], call.response
+		if o == nil {
+			failf("lost outcome: %v returned %v, and its key has no outcome", call.request, response.Code)
+		}
+		o.observeAt(call.returnTime)
+		expected := schema.Response{Code: schema.KeyReused}
+		if isOriginal[call.request] || call.Operation == schema.Cancel || (call.Operation == schema.Checkout && o.request.Operation == schema.Cancel) {
+			expected = schema.Response{Body: o.encoded}
+		}
+		if response.Code != expected.Code || !bytes.Equal(response.Body, expected.Body) {
+			failf("changed outcome: %v returned %v %x, and its key has %v", call.request, response.Code, response.Body, o)
+		}
+		if response.Code == schema.OK && !response.IsReplayed {
+			if hasFirstResponse[o] || !isOriginal[call.request] {
+				failf("repeated effect: %v was not marked as replayed", call.request)
+			}
+			hasFirstResponse[o] = true
+		}
+	}
+}
+
+// sumQuantity returns the units of a SKU in the cart of a checkout, or in that of a refund's order.
+func (o *outcome) sumQuantity(sku []byte) (quantity int64) {
+	for _, line := range o.getCart().Lines {
+		if bytes.Equal(line.SKU, sku) {
+			quantity += line.Quantity
+		}
+	}
+	return quantity
+}
+
+func (o *outcome) getCart() *schema.Cart {
+	if o.order != nil {
+		return &o.order.request.Cart
+	}
+	return &o.request.Cart
+}
+
+// listSKUs returns the distinct SKUs that the request uses.
+func (o *outcome) listSKUs() (skus [][]byte) {
+	if o.request.Operation == schema.Adjustment {
+		return [][]byte{o.request.Owner}
+	}
+	for _, line := range o.getCart().Lines {
+		skus = append(skus, line.SKU)
+	}
+	slices.SortFunc(skus, bytes.Compare)
+	return slices.CompactFunc(skus, bytes.Equal)
+}

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// observedStore keeps a running hash of a store's rows, and completes its checkpoints after a delay.
+// It also overwrites each result when the contract of state.Store ends its validity, as a real store may.
+type observedStore struct {
+	*state.MemoryStore
+	process    *process
+	group      layout.GroupID
+	hash       uint64
+	saveCount  int
+	result     []byte
+	isScanning bool
+}
+
+func openObservedStore(p *process, group layout.GroupID, store *state.MemoryStore) *observedStore {
+	store.Crash()
+	s := &observedStore{MemoryStore: store, process: p, group: group}
+	s.computeHash()
+	return s
+}
+
+func hashRow(table state.Table, key, value []byte) uint64 {
+	return xxh3.HashSeed(value, xxh3.HashSeed(key, uint64(table)))
+}
+
+func (s *observedStore) computeHash() {
+	s.hash = 0
+	for table := state.Outcomes; table <= state.Rows; table++ {
+		s.MemoryStore.Scan(table, nil, func(key, value []byte) bool {
+			s.hash += hashRow(table, key, value)
+			return true
+		})
+	}
+}
+
+// replaceResult invalidates the previous result and returns a copy of key and value as the new one.
+func (s *observedStore) replaceResult(key, value []byte) []byte {
+	if s.isScanning {
+		failf("group %d: a visit function called the store", s.group)
+	}
+	for i := range s.result {
+		s.result[i] = 0xff
+	}
+	s.result = append(append(s.result[:0], key...), value...)
+	return s.result[:len(s.result):len(s.result)]
+}
+
+func (s *observedStore) Get(table state.Table, key []byte) ([]byte, bool) {
+	value, isFound := s.MemoryStore.Get(table, key)
+	if value = s.replaceResult(nil, value); !isFound {
+		return nil, false
+	}
+	return value, true
+}
+
+func (s *observedStore) Put(table state.Table, key, value []byte) {
+	if previous, isFound := s.MemoryStore.Get(table, key); isFound {
+		s.hash -= hashRow(table, key, previous)
+	}
+	s.hash += hashRow(table, key, value)
+	s.MemoryStore.Put(table, key, value)
+	s.replaceResult(nil, nil)
+}
+
+func requireHint(key []byte, hint *state.RowHint) {
+	if hint.Hash != state.NewRowHint(key).Hash {
+		failf("row %q was accessed with the hint of another key", key)
+	}
+}
+
+func (s *observedStore) GetRow(key []byte, hint *state.RowHint) ([]byte, bool) {
+	requireHint(key, hint)
+	return s.Get(state.Rows, key)
+}
+
+func (s *observedStore) PutRow(key []byte, hint *state.RowHint, value []byte) {
+	requireHint(key, hint)
+	s.Put(state.Rows, key, value)
+}
+
+func (s *observedStore) visitCopy(key, value []byte, visit func(key, value []byte) bool) bool {
+	pair := s.replaceResult(key, value)
+	s.isScanning = true
+	defer func() { s.isScanning = false }()
+	return visit(pair[:len(key):len(key)], pair[len(key):])
+}
+
+func (s *observedStore) Scan(table state.Table, start []byte, visit func(key, value []byte) bool) {
+	s.MemoryStore.Scan(table, start, func(key, value []byte) bool { return s.visitCopy(key, value, visit) })
+	s.replaceResult(nil, nil)
+}
+
+func (s *observedStore) ScanHash(table state.Table, start []byte, visit func(key []byte) bool) {
+	s.MemoryStore.ScanHash(table, start, func(key []byte) bool {
+		return s.visitCopy(key, nil, func(key, _ []byte) bool { return visit(key) })
+	})
+	s.replaceResult(nil, nil)
+}
+
+func (s *observedStore) SaveCheckpoint(checkpoint state.Checkpoint) {
+	s.finishSaving()
+	s.MemoryStore.SaveCheckpoint(checkpoint)
+	s.saveCount++
+	s.scheduleCompletion(s.saveCount)
+}
+
+func (s *observedStore) scheduleCompletion(saveCount int) {
+	p := s.process
+	p.schedule(p.drawDuration(drawElement(p.random, 5*time.Millisecond, 100*time.Millisecond)), func() {
+		switch {
+		case !p.isRunning() || saveCount != s.saveCount:
+		case p.disk.isFull:
+			s.scheduleCompletion(saveCount)
+		default:
+			s.finishSaving()
+		}
+	})
+}
+
+func (s *observedStore) finishSaving() {
+	if s.IsSaving() {
+		s.CompleteCheckpoint()
+		s.process.postEvent(message.GetGroupPort(s.group), replication.CheckpointSaved{})
+	}
+}
+
+func (s *observedStore) InstallSnapshot(snapshot state.Snapshot) {
+	s.process.tracef("n%d g%d installs the snapshot at index %d", s.process.id, s.group, snapshot.GetIndex())
+	s.finishSaving()
+	s.MemoryStore.InstallSnapshot(snapshot)
+	s.computeHash()
+	s.process.counters["installed snapshots"]++
+}

@@ -1,0 +1,290 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// markerSKU starts with every bit of its stock set, and each checkout buys another power of two.
+	// A read of its stock therefore names the checkouts that it has seen.
+	markerSKU      = "marker"
+	markerBitCount = 53
+	// maxKeyCount leaves room in an outcomeSet for the probes.
+	maxKeyCount = 250
+	// These limits keep the number of concurrent operations on an object within reach of the linearizability search.
+	maxPatchCount, maxAbandonedCount = 5, 2
+)
+
+// workload generates requests on few rows with little stock and money, so that nearly all of them conflict.
+type workload struct {
+	*simulation
+	customers [][]byte
+	// skus has the initial rows, with the prices of the latest patches.
+	skus []schema.Row
+	// idleWriterCount and idleReaderCount are the clients without a request in flight.
+	idleWriterCount, idleReaderCount int
+	// extremePercent is the share of amounts near schema.MaxAmount.
+	extremePercent int
+	// isReadHeavy adds readers, and aims them at the first customer, to expose the order of that customer's commits.
+	isReadHeavy bool
+
+	keyed  []*request
+	orders []knownOrder
+	feeds  []feed // by order group
+
+	markerCount, patchCount, abandonedCount int
+}
+
+type knownOrder struct {
+	customer []byte
+	id       schema.OrderID
+}
+
+// feed is the state of one consumer of events.
+type feed struct {
+	items  [][]byte
+	cursor []byte
+	isBusy bool
+}
+
+func newWorkload(s *simulation) *workload {
+	w := &workload{
+		simulation: s, idleWriterCount: 2 + s.random.IntN(5), idleReaderCount: 1 + s.random.IntN(3),
+		extremePercent: drawElement(s.random, 0, 0, 0, 30), feeds: make([]feed, s.groupCounts[layout.Order]),
+	}
+	if w.isReadHeavy = s.drawChance(20); w.isReadHeavy {
+		w.idleReaderCount += 3
+	}
+	for count := drawElement(s.random, 1, 2, 3, 5); len(w.customers) < count; {
+		// Distinct slots let an order ID identify its customer.
+		name := fmt.Appendf(nil, "customer-%d", s.random.IntN(1000))
+		if !slices.ContainsFunc(w.customers, func(other []byte) bool { return layout.HashSlot(other) == layout.HashSlot(name) }) {
+			w.customers = append(w.customers, name)
+		}
+	}
+	for i := range 1 + s.random.IntN(4) {
+		w.skus = append(w.skus, schema.Row{
+			Name: fmt.Appendf(nil, "sku-%d-%d", i, s.random.IntN(1000)), Quantity: w.drawAmount(drawElement[int64](s.random, 3, 10, 30, 200)),
+			Price: s.random.Int64N(3), PurchaseLimit: drawElement[int64](s.random, schema.NoPurchaseLimit, schema.NoPurchaseLimit, 2, 5), OnSale: true,
+		})
+	}
+	return w
+}
+
+// drawAmount returns an amount from 1 to limit or, in some runs, one near the maximum.
+func (w *workload) drawAmount(limit int64) int64 {
+	if w.drawChance(w.extremePercent) {
+		return schema.MaxAmount - w.random.Int64N(limit)
+	}
+	return 1 + w.random.Int64N(limit)
+}
+
+// drawCustomer and drawSKU prefer the first rows.
+func (w *workload) drawCustomer() []byte {
+	return w.customers[w.random.IntN(1+w.random.IntN(len(w.customers)))]
+}
+
+func (w *workload) drawSKU() *schema.Row { return &w.skus[w.random.IntN(1+w.random.IntN(len(w.skus)))] }
+
+// createRows leaves some rows absent, for later creations and deposits.
+func (w *workload) createRows() {
+	w.sendUntilAnswered(w.newSKUCreation(schema.Row{Name: []byte(markerSKU), Quantity: schema.MaxAmount, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
+	for _, sku := range w.skus {
+		if w.drawChance(95) {
+			w.sendUntilAnswered(w.newSKUCreation(sku))
+		}
+	}
+	for _, customer := range w.customers {
+		if w.drawChance(85) {
+			w.sendUntilAnswered(w.newAccountCreation(customer))
+		}
+	}
+}
+
+func (s *simulation) newSKUCreation(row schema.Row) *request {
+	return s.newRequest(layout.Inventory, layout.HashSlot(row.Name), schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{row}})
+}
+
+// newAccountCreation creates the account of first, and some others of the same groups.
+func (w *workload) newAccountCreation(first []byte) *request {
+	body, firstSlot := schema.Request{Operation: schema.CreateAccounts}, layout.HashSlot(first)
+	for _, customer := range w.customers {
+		slot := layout.HashSlot(customer)
+		isInSameGroup := func(kind layout.Kind) bool {
+			return w.layout.FindGroup(kind, slot) == w.layout.FindGroup(kind, firstSlot)
+		}
+		if slot == firstSlot || (isInSameGroup(layout.Order) && isInSameGroup(layout.Payment) && w.drawChance(25)) {
+			body.Rows = append(body.Rows, schema.Row{Name: customer, Quantity: w.drawAmount(drawElement[int64](w.random, 6, 20, 60, 400))})
+		}
+	}
+	return w.newRequest(layout.Order, firstSlot, body)
+}
+
+// startRound makes each idle client send a few requests, one after the other.
+func (w *workload) startRound() {
+	for range w.idleWriterCount {
+		w.runClient(&w.idleWriterCount, w.startWrite, 50)
+	}
+	for range w.idleReaderCount {
+		if w.isReadHeavy {
+			w.runClient(&w.idleReaderCount, w.startCustomerRead, 75)
+		} else {
+			w.runClient(&w.idleReaderCount, w.startRead, 50)
+		}
+	}
+}
+
+func (w *workload) runClient(idleCount *int, start func(onDone func()), continuePercent int) {
+	*idleCount--
+	w.schedule(w.drawDuration(2*w.getCommitTime()), func() {
+		if w.history.areClientsStopped {
+			return
+		}
+		start(func() {
+			if *idleCount++; w.drawChance(continuePercent) {
+				w.runClient(idleCount, start, continuePercent)
+			}
+		})
+	})
+}
+
+// startProbes uses every stream, to show that each one makes progress after the faults.
+func (w *workload) startProbes() {
+	for _, customer := range w.customers {
+		body := schema.Request{Operation: schema.Checkout, Owner: customer, Key: []byte("probe")}
+		for _, sku := range w.skus {
+			body.Cart.Lines = append(body.Cart.Lines, schema.Line{SKU: sku.Name, Quantity: 1, UnitPrice: sku.Price})
+		}
+		w.newOwnedRequest(layout.Order, body)
+	}
+}
+
+func (w *workload) startWrite(onDone func()) {
+	switch percentile := w.random.IntN(100); {
+	case percentile < 3:
+		w.sendWrite(w.newAccountCreation(w.drawCustomer()), onDone)
+	case percentile < 5:
+		w.sendWrite(w.newSKUCreation(*w.drawSKU()), onDone)
+	case percentile < 11 && w.patchCount < maxPatchCount:
+		w.patchCount++
+		w.sendOnce(w.newPatch(), onDone)
+	case len(w.keyed) >= maxKeyCount || (percentile < 17 && len(w.keyed) > 0):
+		w.sendWrite(w.newVariant(drawElement(w.random, w.keyed...)), onDone)
+	default:
+		r := w.newKeyedRequest()
+		w.keyed = append(w.keyed, r)
+		w.sendWrite(r, onDone)
+		if w.drawChance(25) {
+			w.schedule(w.drawDuration(w.getCommitTime()), func() {
+				if !w.history.areClientsStopped {
+					w.sendToRandomNode(w.newVariant(r))
+				}
+			})
+		}
+	}
+}
+
+func (w *workload) sendWrite(r *request, onDone func()) {
+	if w.abandonedCount < maxAbandonedCount && w.drawChance(5) {
+		w.abandonedCount++
+		w.sendOnce(r, onDone)
+		return
+	}
+	r.onAnswer = func(c *call) {
+		if c.Operation == schema.Checkout && c.response.Code == schema.OK {
+			if record := mustDecode(schema.DecodeRecord(c.response.Body)); record.Code == schema.OK {
+				w.orders = append(w.orders, knownOrder{c.Owner, record.GetOrderID()})
+			}
+		}
+		onDone()
+	}
+	w.sendUntilAnswered(r)
+}
+
+// sendOnce continues after the answer or after clientTimeout.
+func (w *workload) sendOnce(r *request, onDone func()) {
+	isDone := false
+	finish := func() {
+		if !isDone {
+			isDone, r.lastCallTime = true, 0
+			onDone()
+		}
+	}
+	r.onAnswer = func(*call) { finish() }
+	w.sendToRandomNode(r)
+	w.schedule(clientTimeout, finish)
+}
+
+func (w *workload) newKeyedRequest() *request {
+	body := schema.Request{Owner: w.drawCustomer(), Key: fmt.Appendf(nil, "key-%d", len(w.keyed))}
+	switch percentile := w.random.IntN(100); {
+	case percentile < 12:
+		body.Operation, body.Amount = schema.Deposit, w.drawAmount(10)
+	case percentile < 19:
+		body.Operation, body.Amount = schema.Withdrawal, w.drawAmount(10)
+	case percentile < 30:
+		body.Operation, body.Owner, body.Amount = schema.Adjustment, w.drawSKU().Name, w.drawAmount(5)*drawElement[int64](w.random, 1, 1, -1)
+	case percentile < 45 && len(w.orders) > 0:
+		order := w.orders[max(0, len(w.orders)-1-w.random.IntN(3))]
+		body.Operation, body.Owner, body.Order, body.Restock = schema.Refund, order.customer, order.id, w.drawChance(70)
+	default:
+		body.Operation, body.Cart = schema.Checkout, w.drawCart()
+	}
+	return w.newOwnedRequest(layout.Order, body)
+}
+
+// drawCart can repeat a SKU and can have a wrong price. Its sums stay within the limits that the API enforces.
+func (w *workload) drawCart() schema.Cart {
+	if sku := w.drawSKU(); sku.Price <= 1 && w.drawChance(w.extremePercent) {
+		return schema.Cart{Lines: []schema.Line{{SKU: sku.Name, Quantity: w.drawAmount(5), UnitPrice: sku.Price}}}
+	}
+	cart := schema.Cart{Tax: w.random.Int64N(2)}
+	for range drawElement(w.random, 1, 1, 2, 3) {
+		sku := w.drawSKU()
+		line := schema.Line{SKU: sku.Name, Quantity: drawElement[int64](w.random, 1, 1, 2), UnitPrice: sku.Price}
+		if w.drawChance(3) {
+			line.UnitPrice++
+		}
+		cart.Lines = append(cart.Lines, line)
+	}
+	if w.markerCount < markerBitCount && w.drawChance(50) {
+		cart.Lines = append(cart.Lines, schema.Line{SKU: []byte(markerSKU), Quantity: 1 << w.markerCount})
+		w.markerCount++
+	}
+	return cart
+}
+
+// newVariant uses the key of original again: for a duplicate, a cancel or another body.
+func (w *workload) newVariant(original *request) *request {
+	body := original.Request
+	switch percentile := w.random.IntN(100); {
+	case percentile < 55:
+		body.Cart.Lines = slices.Clone(body.Cart.Lines)
+		slices.Reverse(body.Cart.Lines)
+	case body.Operation == schema.Adjustment:
+		body.Amount = 7
+	case percentile < 80:
+		body = schema.Request{Operation: schema.Cancel, Owner: body.Owner, Key: body.Key}
+	case percentile < 90:
+		body = schema.Request{Operation: schema.Deposit, Owner: body.Owner, Key: body.Key, Amount: 7}
+	default:
+		body = schema.Request{Operation: schema.Checkout, Owner: body.Owner, Key: body.Key, Cart: w.drawCart()}
+	}
+	return w.newOwnedRequest(layout.Order, body)
+}
+
+func (w *workload) newPatch() *request {
+	sku := w.drawSKU()
+	patch := schema.Patch{
+		HasPrice: w.drawChance(50), Price: w.random.Int64N(3), HasOnSale: w.drawChance(50), OnSale: w.drawChance(70),
+		HasPurchaseLimit: w.drawChance(50), PurchaseLimit: drawElement[int64](w.random, schema.NoPurchaseLimit, 1, 3, 6),
+	}
+	if patch.HasPrice {
+		sku.Price = patch.Price
+	}
+	return w.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: sku.Name, Patch: patch})
+}

@@ -1,0 +1,118 @@
+// Package operator calls the administrative endpoints of individual nodes and merges their status documents.
+package operator
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/config"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	maxErrorBytes  = 4096
+)
+
+// Client sends requests with the admin token to the nodes of one cluster.
+type Client struct {
+	Config     *config.Config
+	adminToken string
+	httpClient *http.Client
+}
+
+// ResponseError is a response with a status code other than 2xx.
+type ResponseError struct {
+	StatusCode int
+	Detail     string `json:"detail"`
+}
+
+func (e *ResponseError) Error() string {
+	return fmt.Sprintf("status %d %s: %q", e.StatusCode, http.StatusText(e.StatusCode), e.Detail)
+}
+
+// NewClient reads a configuration directory.
+func NewClient(configDirectory string) (*Client, error) {
+	clusterConfig, err := config.Load(configDirectory)
+	if err != nil {
+		return nil, err
+	}
+	tokens, err := clusterConfig.LoadTokens()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := clusterConfig.LoadAPIClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	// Without keep-alive, no request fails on an idle connection to a node that has restarted since.
+	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
+	return &Client{Config: clusterConfig, adminToken: tokens.Admin[0], httpClient: &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+}
+
+// Call sends body as JSON to one node and decodes the response into result. Either may be nil.
+func (c *Client) Call(ctx context.Context, node config.Node, method, path string, body, result any) error {
+	if err := c.sendRequest(ctx, node, method, path, body, result); err != nil {
+		return fmt.Errorf("%s %s at node %s: %w", method, path, node.Name, err)
+	}
+	return nil
+}
+
+func (c *Client) sendRequest(ctx context.Context, node config.Node, method, path string, body, result any) error {
+	var content bytes.Buffer
+	if body != nil {
+		if err := json.NewEncoder(&content).Encode(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.Config.GetAPIURL(node)+path, &content)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.adminToken)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // The *url.Error only repeats the method and path.
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		responseErr := &ResponseError{StatusCode: response.StatusCode}
+		// A proxy's error body may not be JSON; the status code is enough then.
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(responseErr)
+		return responseErr
+	}
+	if result == nil {
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(result)
+}
+
+// CheckReady returns nil if the node can serve checkouts.
+func (c *Client) CheckReady(ctx context.Context, node config.Node) error {
+	return c.Call(ctx, node, http.MethodGet, "/readyz", nil, nil)
+}
+
+// TrustDisk declares that a recovering replica's disk holds every write that the replica acknowledged.
+func (c *Client) TrustDisk(ctx context.Context, nodeName, groupName string) error {
+	node, err := c.Config.FindNode(nodeName)
+	if err != nil {
+		return err
+	}
+	group, err := c.Config.FindGroup(groupName)
+	if err != nil {
+		return err
+	}
+	if group.FindMember(node.ID) < 0 {
+		return fmt.Errorf("node %s is not a member of group %s", nodeName, groupName)
+	}
+	return c.Call(ctx, node, http.MethodPost, "/v1/groups/"+url.PathEscape(groupName)+"/trust-disk", nil, nil)
+}

@@ -1,0 +1,156 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Replica states that this package interprets. StateUnreachable is its own addition to those that nodes report.
+const (
+	StateLeader      = "leader"
+	StateFollower    = "follower"
+	StateRecovering  = "recovering"
+	StateUnreachable = "unreachable"
+)
+
+// Report is the merged status of a cluster. Its slices are in the order of the cluster file.
+type Report struct {
+	ClusterID string        `json:"cluster_id"`
+	Nodes     []NodeReport  `json:"nodes"`
+	Groups    []GroupReport `json:"groups"`
+}
+
+// NodeReport describes one node.
+type NodeReport struct {
+	Name        string `json:"name"`
+	Role        string `json:"role"`
+	Zone        string `json:"zone"`
+	APIAddress  string `json:"api_address"`
+	Version     string `json:"version,omitempty"`
+	LeaderCount int    `json:"leader_count"`
+	// Error says why the node's status is unavailable.
+	Error        string `json:"error,omitempty"`
+	StorageError string `json:"storage_error,omitempty"`
+}
+
+// GroupReport describes one group.
+type GroupReport struct {
+	Name string `json:"name"`
+	Kind string `json:"kind"`
+	// Leader is the name of the leader's node, or empty if the group has none.
+	Leader string `json:"leader"`
+	Term   uint64 `json:"term"`
+	// MaxLag is the largest Lag of the replicas.
+	MaxLag uint64 `json:"max_lag"`
+	// InDoubt and its age come from the replica with the highest applied index, the leader if there is one.
+	InDoubt                   int             `json:"in_doubt"`
+	OldestInDoubtMilliseconds int64           `json:"oldest_in_doubt_ms"`
+	Replicas                  []ReplicaReport `json:"replicas"`
+}
+
+// ReplicaReport is one member's view of its group.
+type ReplicaReport struct {
+	Node string `json:"node"`
+	control.GroupStatus
+	// Lag counts committed entries that the replica has not applied. Nodes are not sampled at the same instant, so
+	// it is rarely zero under load.
+	Lag uint64 `json:"lag"`
+}
+
+// IsHealthy reports whether the replica votes and knows a leader.
+func (r ReplicaReport) IsHealthy() bool {
+	return r.State == StateLeader || r.State == StateFollower && r.Leader != ""
+}
+
+// summarizeReplicas sets the fields that derive from Replicas.
+func (g *GroupReport) summarizeReplicas() {
+	// A leader counts if a majority names it, which excludes a deposed one and includes one whose API is unreachable.
+	votesByLeader := map[string]int{}
+	var commitIndex uint64
+	for _, replica := range g.Replicas {
+		g.Term, commitIndex = max(g.Term, replica.Term), max(commitIndex, replica.CommitIndex)
+		leader := replica.Leader
+		if replica.State == StateLeader {
+			leader = replica.Node
+		}
+		if votesByLeader[leader]++; leader != "" && votesByLeader[leader] > layout.ReplicaCount/2 {
+			g.Leader = leader
+		}
+	}
+	var source ReplicaReport
+	for i := range g.Replicas {
+		replica := &g.Replicas[i]
+		if replica.State == StateUnreachable {
+			continue
+		}
+		replica.Lag = commitIndex - min(commitIndex, replica.AppliedIndex)
+		g.MaxLag = max(g.MaxLag, replica.Lag)
+		if replica.Node == g.Leader || source.Node == "" || source.Node != g.Leader && replica.AppliedIndex > source.AppliedIndex {
+			source = *replica
+		}
+	}
+	g.InDoubt, g.OldestInDoubtMilliseconds = source.InDoubt, source.OldestInDoubtMilliseconds
+}
+
+// CheckLeaders returns an error if a group has no leader.
+func (r *Report) CheckLeaders() error {
+	var names []string
+	for _, group := range r.Groups {
+		if group.Leader == "" {
+			names = append(names, group.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%d of %d groups have no leader: %s", len(names), len(r.Groups), joinNames(names))
+	}
+	return nil
+}
+
+// CheckHealthy returns an error unless every group has a leader and, apart from ignoredNodes, every node and replica
+// is in service. It is then safe to stop another node.
+func (r *Report) CheckHealthy(ignoredNodes ...string) error {
+	if err := r.CheckLeaders(); err != nil {
+		return err
+	}
+	if problems := r.listProblems(ignoredNodes); len(problems) > 0 {
+		return errors.New(problems[0])
+	}
+	return nil
+}
+
+// listProblems describes each node and replica that is out of service.
+func (r *Report) listProblems(ignoredNodes []string) []string {
+	var problems []string
+	reportedNodes := map[string]bool{}
+	for _, name := range ignoredNodes {
+		reportedNodes[name] = true
+	}
+	for _, node := range r.Nodes {
+		switch {
+		case reportedNodes[node.Name]:
+		case node.Error != "":
+			reportedNodes[node.Name] = true
+			problems = append(problems, fmt.Sprintf("node %s (zone %s) is unreachable: %s", node.Name, node.Zone, node.Error))
+		case node.StorageError != "":
+			problems = append(problems, fmt.Sprintf("node %s cannot write: %s", node.Name, node.StorageError))
+		}
+	}
+	for _, group := range r.Groups {
+		for _, replica := range group.Replicas {
+			if replica.IsHealthy() || reportedNodes[replica.Node] {
+				continue
+			}
+			problem := fmt.Sprintf("group %s on node %s is in state %s", group.Name, replica.Node, replica.State)
+			if replica.WaitingFor != "" {
+				problem += ", waiting for: " + replica.WaitingFor
+			} else if replica.Leader == "" {
+				problem += " and knows no leader"
+			}
+			problems = append(problems, problem)
+		}
+	}
+	return problems
+}

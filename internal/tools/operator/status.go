@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+)
+
+const statusTimeout = 3 * time.Second
+
+// GetStatus returns one node's own view.
+func (c *Client) GetStatus(ctx context.Context, node config.Node) (control.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var status control.Status
+	if err := c.sendRequest(ctx, node, http.MethodGet, "/v1/status", nil, &status); err != nil {
+		return control.Status{}, err
+	}
+	if status.Node != node.Name {
+		return control.Status{}, fmt.Errorf("%s is node %q; expected %q", node.APIAddress, status.Node, node.Name)
+	}
+	return status, nil
+}
+
+// CollectStatus queries every node. An unreachable node is part of the report, not an error.
+func (c *Client) CollectStatus(ctx context.Context) *Report {
+	return c.CollectStatusFrom(ctx, c.Config.Nodes)
+}
+
+// CollectStatusFrom queries only the given nodes, and reports the others as unreachable.
+func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Report {
+	report := &Report{ClusterID: c.Config.ClusterID}
+	for _, node := range c.Config.Nodes {
+		report.Nodes = append(report.Nodes, NodeReport{Name: node.Name, Role: node.Role, Zone: node.Zone, APIAddress: node.APIAddress, Error: "not queried"})
+	}
+	statuses := make([]control.Status, len(c.Config.Nodes))
+	_ = RunInParallel(nodes, func(node config.Node) error {
+		status, err := c.GetStatus(ctx, node)
+		entry := &report.Nodes[node.ID]
+		statuses[node.ID], entry.Version, entry.StorageError, entry.Error = status, status.Version, status.StorageError, ""
+		if err != nil {
+			entry.Error = err.Error()
+		}
+		return nil
+	})
+	for _, group := range c.Config.Layout.Groups {
+		groupReport := GroupReport{Name: group.Name, Kind: group.Kind.String()}
+		for _, member := range group.Members {
+			view := control.GroupStatus{Group: group.Name, Kind: groupReport.Kind, State: StateUnreachable}
+			views := statuses[member].Groups
+			if i := slices.IndexFunc(views, func(other control.GroupStatus) bool { return other.Group == group.Name }); i >= 0 {
+				view = views[i]
+			}
+			groupReport.Replicas = append(groupReport.Replicas, ReplicaReport{Node: report.Nodes[member].Name, GroupStatus: view})
+		}
+		groupReport.summarizeReplicas()
+		for _, member := range group.Members {
+			if report.Nodes[member].Name == groupReport.Leader {
+				report.Nodes[member].LeaderCount++
+			}
+		}
+		report.Groups = append(report.Groups, groupReport)
+	}
+	return report
+}
+
+// FindLeader returns the name of the node that leads a group now.
+func (c *Client) FindLeader(ctx context.Context, groupName string) (string, error) {
+	group, err := c.Config.FindGroup(groupName)
+	if err != nil {
+		return "", err
+	}
+	var members []config.Node
+	for _, member := range group.Members {
+		members = append(members, c.Config.Nodes[member])
+	}
+	if leader := c.CollectStatusFrom(ctx, members).Groups[group.ID].Leader; leader != "" {
+		return leader, nil
+	}
+	return "", fmt.Errorf("group %s has no leader", groupName)
+}
