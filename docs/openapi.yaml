@@ -724,6 +724,7 @@ components:
         zone: {type: string}
         version: {type: string}
         storage_error: {type: string}
+        problems: {$ref: "#/components/schemas/NodeProblems"}
         groups:
           type: array
           items:
@@ -741,6 +742,17 @@ components:
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}
               waiting_for: {type: string}
+              problems: {$ref: "#/components/schemas/NodeProblems"}
+    NodeProblems:
+      type: array
+      description: Conditions that need an operator's attention. A node's list includes those of its replicas.
+      items:
+        type: object
+        required: [kind, detail]
+        properties:
+          kind: {type: string, description: "A stable name, listed in monitoring.md"}
+          group: {type: string, description: Absent if the problem concerns the whole node}
+          detail: {type: string, description: What is wrong and what an operator can do}
     PageData: {type: object, description: The fields follow the status page and can change in any release.}
     Faults:
       type: object

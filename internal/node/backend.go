@@ -49,8 +49,9 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 
 func (n *node) GetStatus() control.Status {
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Groups: []control.GroupStatus{}}
+	status.Problems = n.problems.List()
 	for _, replica := range n.engine.Replicas {
-		status.Groups = append(status.Groups, replica.GetStatus(time.Now()))
+		status.AddGroup(replica.GetStatus(time.Now()))
 	}
 	for _, err := range []*error{n.storeError.Load(), n.log.lastError.Load()} {
 		if err != nil && *err != nil {

@@ -74,6 +74,7 @@ type node struct {
 	log        monitoredLog
 	storeError atomic.Pointer[error]
 
+	problems   control.ProblemSet
 	readiness  readiness
 	isHolding  atomic.Bool
 	faultMutex sync.Mutex

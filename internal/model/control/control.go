@@ -10,6 +10,8 @@ type Status struct {
 	Groups  []GroupStatus `json:"groups"`
 	// StorageError is the error that currently blocks this node's writes, such as a full disk.
 	StorageError string `json:"storage_error,omitempty"`
+	// Problems holds all problems of the node, including those in Groups.
+	Problems []Problem `json:"problems,omitempty"`
 }
 
 // GroupStatus is one replica's view of its group.
@@ -31,6 +33,8 @@ type GroupStatus struct {
 	SnapshotCount int `json:"snapshot_count"`
 	// WaitingFor says what a recovering replica needs.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	// Problems holds the problems of this replica.
+	Problems []Problem `json:"problems,omitempty"`
 }
 
 // Faults is the body of GET and PUT /v1/faults. PUT replaces all faults of the node.

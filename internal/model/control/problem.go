@@ -1,0 +1,65 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// ProblemKind is a stable snake_case name, which labels the metric checkoutdb_problems. The package that reports a
+// kind declares its constant, and docs/monitoring.md lists it.
+type ProblemKind string
+
+// Problem is a lasting condition that needs an operator's attention.
+type Problem struct {
+	Kind ProblemKind `json:"kind"`
+	// Group is the name of the affected group, or empty if the problem concerns the whole node.
+	Group string `json:"group,omitempty"`
+	// Detail says what is wrong and what an operator can do.
+	Detail string `json:"detail"`
+}
+
+// ProblemSet holds at most one problem per kind and group. Its zero value is empty, and any goroutine may use it.
+type ProblemSet struct {
+	mutex sync.Mutex
+	// problems is sorted by compareProblems.
+	problems []Problem
+}
+
+func compareProblems(a, b Problem) int {
+	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Kind, b.Kind))
+}
+
+// Set adds problem, or replaces the detail of the problem with its kind and group.
+func (s *ProblemSet) Set(problem Problem) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index, exists := slices.BinarySearchFunc(s.problems, problem, compareProblems); exists {
+		s.problems[index] = problem
+	} else {
+		s.problems = slices.Insert(s.problems, index, problem)
+	}
+}
+
+// Clear removes the problem with kind and group, if there is one.
+func (s *ProblemSet) Clear(kind ProblemKind, group string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index, exists := slices.BinarySearchFunc(s.problems, Problem{Kind: kind, Group: group}, compareProblems); exists {
+		s.problems = slices.Delete(s.problems, index, index+1)
+	}
+}
+
+// List returns a copy of the problems, sorted by group and kind.
+func (s *ProblemSet) List() []Problem {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.problems)
+}
+
+// AddGroup appends a replica's status, and lists each problem of its group both there and in s.Problems.
+func (s *Status) AddGroup(group GroupStatus) {
+	s.Problems = append(s.Problems, group.Problems...)
+	group.Problems = slices.DeleteFunc(slices.Clone(s.Problems), func(problem Problem) bool { return problem.Group != group.Group })
+	s.Groups = append(s.Groups, group)
+}
