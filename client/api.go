@@ -126,25 +126,6 @@ func (c *Client) postKeyed(ctx context.Context, path []byte, key string, body []
 	return receipt, nil
 }
 
-// PatchSKU changes a SKU's attributes. It has no key, so it is not resent. After ErrOutcomeUnknown it can still apply later.
-func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
-	fields := map[string]any{}
-	if patch.Price != nil {
-		fields["price"] = patch.Price
-	}
-	if patch.OnSale != nil {
-		fields["on_sale"] = patch.OnSale
-	}
-	if patch.ClearPurchaseLimit {
-		fields["purchase_limit"] = nil
-	} else if patch.PurchaseLimit != nil {
-		fields["purchase_limit"] = patch.PurchaseLimit
-	}
-	body, err := json.Marshal(fields)
-	r := &request{method: http.MethodPatch, path: buildPath("skus", sku), body: body, isBulk: true, isSentOnce: true}
-	return fetch[SKU](ctx, c, r, validateName("sku", sku), err)
-}
-
 // CreateSKUs creates any number of SKUs. It never changes an existing row, so it is safe to repeat.
 func (c *Client) CreateSKUs(ctx context.Context, skus []NewSKU) (CreateCounts, error) {
 	return createRows(ctx, c, "skus", skus)

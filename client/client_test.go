@@ -97,6 +97,7 @@ func TestCheckoutClassifiesAttemptSequences(t *testing.T) {
 		{"reused key after 503", []int{503, 422}, client.IdempotencyKeyReused},
 		{"401 at once", []int{401}, client.Code("unauthorized")},
 		{"401 after a lost response", []int{0, 401}, client.ErrOutcomeUnknown},
+		{"401 after 429", []int{429, 401}, client.ErrOutcomeUnknown},
 		{"429 forever after a lost response", []int{0, 429}, client.ErrOutcomeUnknown},
 	} {
 		for _, batchSize := range []int{0, 10} {
@@ -160,17 +161,13 @@ func TestFailedNodeIsAvoided(t *testing.T) {
 	}
 }
 
-func TestPatchIsNotResent(t *testing.T) {
-	var patchCount atomic.Int64
-	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPatch {
-			patchCount.Add(1)
-		}
-		w.WriteHeader(http.StatusServiceUnavailable)
+func TestInvalidatedCursorIsATypedError(t *testing.T) {
+	url := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, formatProblem("cursor_invalidated"), http.StatusGone)
 	})
-	_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1))})
-	if !errors.Is(err, client.ErrOutcomeUnknown) || patchCount.Load() != 1 {
-		t.Fatalf("got %v after %d requests, expected an unknown outcome after 1", err, patchCount.Load())
+	_, err := newClient(t, client.Config{Endpoints: []string{url}}).GetEvents(t.Context(), client.ListOptions{Cursor: "old"})
+	if !errors.Is(err, client.CursorInvalidated) {
+		t.Fatalf("got %v, expected %v", err, client.CursorInvalidated)
 	}
 }
 

@@ -58,6 +58,9 @@ func (c *connection) roundTrip(ctx context.Context, n *node, r *request, deadlin
 	if r.key != "" {
 		buffer = append(appendKeyHeader(append(buffer, "Idempotency-Key: "...), r.key), "\r\n"...)
 	}
+	if r.ifMatch != "" {
+		buffer = append(buffer, "If-Match: "+r.ifMatch+"\r\n"...)
+	}
 	if r.method != http.MethodGet {
 		buffer = append(buffer, "Content-Type: application/json\r\nContent-Length: "...)
 		buffer = append(strconv.AppendInt(buffer, int64(len(r.body)), 10), "\r\n"...)

@@ -35,6 +35,10 @@ const (
 	RequestTooLarge      Code = "request_too_large"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"
+	// PreconditionFailed means that the SKU no longer has the ETag in SKUPatch.IfMatch.
+	PreconditionFailed Code = "precondition_failed"
+	// CursorInvalidated means that the history behind an event cursor was rolled back. Read the feed again from its start.
+	CursorInvalidated Code = "cursor_invalidated"
 )
 
 // ErrOutcomeUnknown matches, with errors.Is, the error of a write that may or may not take effect.

@@ -14,10 +14,10 @@ import (
 )
 
 type request struct {
-	method     string
-	path, body []byte
-	key        string
-	isBulk     bool
+	method       string
+	path, body   []byte
+	key, ifMatch string
+	isBulk       bool
 	// isSentOnce marks a write that is not idempotent.
 	isSentOnce bool
 	// group, if set, gets the attempts of a read.
@@ -51,6 +51,8 @@ func (s *retryState) recordAttempt(err error, statusCode int, body []byte) attem
 	case errors.Is(err, errNotSent):
 		return resultFailed
 	case err == nil && statusCode == http.StatusTooManyRequests:
+		// A node resends internally, and the copy that is shed can follow one that commits.
+		s.mayHaveExecuted = true
 		return resultShed
 	case err != nil || isRetryable(statusCode):
 		s.mayHaveExecuted = true
@@ -179,6 +181,9 @@ func (c *Client) call(ctx context.Context, target *node, r *request, result any)
 	}
 	if err := json.Unmarshal(response.Body(), result); err != nil {
 		return false, r.wrapFailure(fmt.Errorf("decode the response to %s %s: %w", r.method, r.path, err))
+	}
+	if sku, isSKU := result.(*SKU); isSKU {
+		sku.ETag = string(response.Header.Peek("ETag"))
 	}
 	return isReplayed, nil
 }

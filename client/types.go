@@ -102,6 +102,8 @@ type SKU struct {
 	// both modulo 2^53. Only lists set them.
 	Supplied   int64 `json:"supplied,omitzero"`
 	WrittenOff int64 `json:"written_off,omitzero"`
+	// ETag changes with every patch. Only GetSKU and PatchSKU set it.
+	ETag string `json:"-"`
 }
 
 // NewSKU is the input of CreateSKUs.
@@ -110,14 +112,6 @@ type NewSKU struct {
 	Price         int64  `json:"price"`
 	Stock         int64  `json:"stock"`
 	PurchaseLimit *int64 `json:"purchase_limit,omitzero"`
-}
-
-// SKUPatch changes the attributes that are not nil.
-type SKUPatch struct {
-	Price, PurchaseLimit *int64
-	OnSale               *bool
-	// ClearPurchaseLimit removes the limit, and overrides PurchaseLimit.
-	ClearPurchaseLimit bool
 }
 
 // CreateCounts is the result of a bulk creation. Rows created by an attempt whose response was lost count as Existing.

@@ -408,7 +408,7 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Error:
       description: >-
-        400, 401, 403, 408 and 413 store nothing. 429 stores nothing and says nothing about earlier requests.
+        400, 401, 403, 408 and 413 store nothing. After 429 the outcome is unknown.
         After 500 and 503 the outcome is unknown.
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -17,7 +17,7 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := clustertest.Start(t, clustertest.Options{})
-	store := createShop(t, c, 2, 1000)
+	store := createShop(t, c, 2, 0)
 	runExample := func(name, token string, arguments ...string) string {
 		t.Helper()
 		command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, name), append(arguments, "-endpoints", strings.Join(c.ListAPIURLs(), ","))...)
@@ -29,7 +29,7 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 		return string(output)
 	}
 	buyTent := func(cartID string) string {
-		return runExample("checkout", c.Tokens.Storefront[0], "-customer", "alice", "-sku", "tent", "-cart", cartID)
+		return runExample("checkout", c.Tokens.Admin[0], "-card", "-customer", "alice", "-sku", "tent", "-cart", cartID)
 	}
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
 	requireSettlements := func(expected ...string) {
@@ -60,4 +60,12 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	c.RequireNoError(err)
 	requireSettlements("capture 100 for order "+secondID, "refund 100 for order "+firstID)
 	requireSettlements()
+	// A consumer that has lost its cursor repeats every event, and a shopper repeats a declined cart.
+	c.RequireNoError(os.Remove(cursorPath))
+	requireSettlements("capture", "capture", "refund 100 for order "+firstID)
+	buyTent("cart-3")
+	account, err := store.GetAccount(t.Context(), "alice")
+	if err != nil || account.Balance != 0 {
+		t.Fatalf("got the account %+v and error %v after a decline and a refund, expected the balance 0", account, err)
+	}
 }

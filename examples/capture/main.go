@@ -1,7 +1,8 @@
 // Command capture follows the event feed and captures or refunds a card payment for each event.
 //
 // A checkoutdb charge debits a stored balance and calls no card network. A storefront that takes cards deposits
-// the authorized amount before checkout, and a consumer like this one settles with the processor afterwards.
+// the authorized amount before checkout, and withdraws it again after a decline (see examples/checkout).
+// A consumer like this one settles with the processor afterwards.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/admin.token)
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
@@ -48,7 +49,7 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 			return err
 		}
 		for _, event := range page.Data {
-			if err := settlePayment(event); err != nil {
+			if err := settlePayment(store, event); err != nil {
 				return err
 			}
 		}
@@ -68,10 +69,19 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 
 // settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
 // so that a repeated event moves no money.
-func settlePayment(event client.Event) error {
+func settlePayment(store *client.Client, event client.Event) error {
 	action := "capture"
 	if event.Type == client.EventOrderRefunded {
 		action = "refund"
+		// The refund credited the stored balance. The money goes back to the card only once it has left that balance.
+		if event.Order.Total > 0 {
+			_, err := store.Withdraw(context.Background(), event.Order.CustomerID, "refund-"+event.EventID, event.Order.Total)
+			if errors.Is(err, client.InsufficientFunds) {
+				action = "already spent:"
+			} else if err != nil {
+				return err
+			}
+		}
 	}
 	_, err := fmt.Printf("%s %d for order %s of customer %q (key %s)\n", action, event.Order.Total, event.OrderID, event.Order.CustomerID, event.EventID)
 	return err

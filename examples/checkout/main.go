@@ -23,14 +23,15 @@ func main() {
 	customerID := flag.String("customer", "", "customer ID")
 	skuName := flag.String("sku", "", "SKU to buy")
 	cartID := flag.String("cart", "cart-1", "cart ID, which is the idempotency key")
+	isCardPayment := flag.Bool("card", false, "deposit the price first, as for a card authorization; needs the admin token")
 	flag.Parse()
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("CHECKOUTDB_TOKEN")}
-	if err := buySKU(config, *customerID, *skuName, *cartID); err != nil {
+	if err := buySKU(config, *customerID, *skuName, *cartID, *isCardPayment); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func buySKU(config client.Config, customerID, skuName, cartID string) error {
+func buySKU(config client.Config, customerID, skuName, cartID string, isCardPayment bool) error {
 	store, err := client.New(config)
 	if err != nil {
 		return err
@@ -42,6 +43,11 @@ func buySKU(config client.Config, customerID, skuName, cartID string) error {
 	sku, err := store.GetAvailability(ctx, skuName)
 	if err != nil {
 		return err
+	}
+	if isCardPayment {
+		if _, err := store.Deposit(ctx, customerID, "deposit-"+cartID, sku.Price); err != nil {
+			return err
+		}
 	}
 	order, err := store.Checkout(ctx, client.CheckoutRequest{
 		CustomerID: customerID,
@@ -56,6 +62,11 @@ func buySKU(config client.Config, customerID, skuName, cartID string) error {
 	case errors.As(err, &decline):
 		// A decline is final for this key. Another try needs a new cart ID.
 		fmt.Printf("declined: %s\n", decline.Code)
+		if isCardPayment {
+			// The card will not be captured, so its deposit must not stay spendable.
+			_, err := store.Withdraw(ctx, customerID, "release-"+cartID, sku.Price)
+			return err
+		}
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return fmt.Errorf("the order may have been placed; retry with the same cart ID: %w", err)
 	default:

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// SKUPatch changes the attributes that are not nil.
+type SKUPatch struct {
+	Price, PurchaseLimit *int64
+	OnSale               *bool
+	// ClearPurchaseLimit removes the limit, and overrides PurchaseLimit.
+	ClearPurchaseLimit bool
+	// IfMatch, if set, is the ETag of an earlier read. The result is PreconditionFailed if the SKU was patched since.
+	IfMatch string
+}
+
+// PatchSKU changes a SKU's attributes. Every request is conditional on the SKU's ETag, which PatchSKU reads first unless
+// patch.IfMatch is set. After ErrOutcomeUnknown the patch can still apply, but never after a later patch has.
+func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
+	if patch.IfMatch != "" {
+		return c.sendPatch(ctx, sku, patch)
+	}
+	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
+		current, err := c.GetSKU(ctx, sku)
+		if err != nil {
+			return nil, err
+		}
+		patch.IfMatch = current.ETag
+		patched, err := c.sendPatch(ctx, sku, patch)
+		hasLostRace := errors.Is(err, PreconditionFailed) && !errors.Is(err, ErrOutcomeUnknown)
+		if !hasLostRace || time.Now().After(deadline) {
+			return patched, err
+		}
+	}
+}
+
+func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
+	if !isPrintableASCII(patch.IfMatch) {
+		return nil, newInvalidRequestError("IfMatch %.200q must be printable ASCII", patch.IfMatch)
+	}
+	body, err := patch.encode()
+	r := &request{method: http.MethodPatch, path: buildPath("skus", sku), body: body, ifMatch: patch.IfMatch, isBulk: true, isSentOnce: patch.IfMatch == ""}
+	patched, err := fetch[SKU](ctx, c, r, validateName("sku", sku), err)
+	if errors.Is(err, ErrOutcomeUnknown) && errors.Is(err, PreconditionFailed) {
+		// The ETag may have been changed by an earlier attempt whose response was lost.
+		current, readErr := c.GetSKU(ctx, sku)
+		if readErr == nil && patch.isAppliedTo(current) {
+			return current, nil
+		}
+	}
+	return patched, err
+}
+
+func (p *SKUPatch) encode() ([]byte, error) {
+	fields := map[string]any{}
+	if p.Price != nil {
+		fields["price"] = p.Price
+	}
+	if p.OnSale != nil {
+		fields["on_sale"] = p.OnSale
+	}
+	if p.ClearPurchaseLimit {
+		fields["purchase_limit"] = nil
+	} else if p.PurchaseLimit != nil {
+		fields["purchase_limit"] = p.PurchaseLimit
+	}
+	return json.Marshal(fields)
+}
+
+func (p *SKUPatch) isAppliedTo(sku *SKU) bool {
+	switch {
+	case p.Price != nil && *p.Price != sku.Price, p.OnSale != nil && *p.OnSale != sku.OnSale:
+		return false
+	case p.ClearPurchaseLimit:
+		return sku.PurchaseLimit == nil
+	}
+	return p.PurchaseLimit == nil || sku.PurchaseLimit != nil && *p.PurchaseLimit == *sku.PurchaseLimit
+}
