@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type exchange struct {
 	server *Server
 	ctx    *fasthttp.RequestCtx
 
+	query        url.Values
 	segments     [][]byte
 	segmentArray [maxSegmentCount][]byte
 	// slot is that of the path's customer, SKU or order.
@@ -116,16 +118,21 @@ func (e *exchange) runStep(step func(*exchange)) {
 }
 
 func (e *exchange) startRequest() {
+	if !e.isBodyRead && hasAmbiguousFraming(&e.ctx.Request.Header) {
+		e.failInvalid("Transfer-Encoding must be chunked, and must not accompany Content-Length")
+		e.ctx.SetConnectionClose()
+		return
+	}
 	if e.route.role > anonymous {
 		if !e.authorize() {
 			return
 		}
 		// The node can become overloaded while a body arrives.
-		if e.shedIfOverloaded() || !e.isBodyRead && (!e.readBody() || e.shedIfOverloaded()) {
+		if e.shedIfOverloaded() || !e.isBodyRead && (!e.readBodyWithoutTrailers() || e.shedIfOverloaded()) {
 			return
 		}
 	}
-	if e.bindParameters() {
+	if (e.isQueued || e.bindQuery(e.ctx.URI().QueryString())) && e.bindParameters() {
 		e.route.start(e)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp/pprofhandler"
 
+	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -35,7 +36,12 @@ type routingGroup struct {
 func (e *exchange) handleRouting() {
 	nodes := e.server.settings.Load().config.Nodes
 	document := routingDocument{SlotCount: layout.SlotCount, Hash: "crc32-ieee"}
-	isHostedOnly := string(e.ctx.QueryArgs().Peek("hosted")) == "true"
+	hosted := e.query.Get("hosted")
+	if e.query.Has("hosted") && hosted != "true" && hosted != "false" {
+		e.failInvalid("hosted must be true or false, got " + decode.Quote([]byte(hosted)))
+		return
+	}
+	isHostedOnly := hosted == "true"
 	for _, group := range e.server.layout.Groups {
 		if isHostedOnly && group.FindMember(e.server.node) < 0 {
 			continue
@@ -99,6 +105,9 @@ func (e *exchange) handleMetrics() {
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)
 	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors.", s.listener.refusedCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_buffered_bytes", "gauge", "Request bodies and list pages in memory.", s.bufferedBytes.Load())
+	if settings := s.settings.Load(); settings.serverTLS != nil {
+		metrics.WriteCertificateExpiry(output, "api", settings.validity.notAfter)
+	}
 	metrics.WriteRuntime(output)
 	s.backend.WriteMetrics(output)
 	e.output, e.contentType = output.Bytes(), "text/plain; version=0.0.4; charset=utf-8"

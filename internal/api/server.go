@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -55,6 +56,8 @@ type Options struct {
 	Node    layout.NodeID
 	Backend Backend
 	Logger  *slog.Logger
+	// Problems receives the problems of the API. It may be nil.
+	Problems *control.ProblemSet
 	// CoreCount is the number of cores that the node may use.
 	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
@@ -69,6 +72,7 @@ type Server struct {
 	layout    *layout.Layout
 	settings  atomic.Pointer[settings]
 	startedAt time.Time
+	problems  *control.ProblemSet
 
 	routes   []route
 	unrouted route
@@ -91,6 +95,7 @@ type settings struct {
 	adminTokens, storefrontTokens [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
+	validity  validity
 	collector *statuspage.Collector
 }
 
@@ -112,6 +117,7 @@ func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
+		problems: cmp.Or(options.Problems, new(control.ProblemSet)),
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()
@@ -143,6 +149,7 @@ func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
 		SecureErrorLogMessage: true,
 	}
 	go s.queue.pollConnections(p)
+	go s.monitorCertificate()
 	go func() {
 		defer close(s.stopped)
 		s.listener.acceptConnections()
@@ -174,13 +181,23 @@ func (s *Server) Reload(config *config.Config) error {
 	if err != nil {
 		return fmt.Errorf("load API certificate: %w", err)
 	}
-	s.settings.Store(&settings{
+	loaded := &settings{
 		config: config, serverTLS: serverTLS,
 		adminTokens: convertTokens(tokens.Admin), storefrontTokens: convertTokens(tokens.Storefront),
 		collector: statuspage.NewCollector(statuspage.Options{
 			Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock,
 		}),
-	})
+	}
+	if serverTLS != nil {
+		loaded.validity, err = getValidity(serverTLS)
+		if err != nil {
+			return fmt.Errorf("load API certificate: %w", err)
+		}
+	}
+	if err := loaded.checkReplacement(s.settings.Load(), time.Now()); err != nil {
+		return err
+	}
+	s.settings.Store(loaded)
 	return nil
 }
 

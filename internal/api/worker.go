@@ -87,7 +87,7 @@ func (w *worker) parseRequest(c *connection, input []byte, now time.Time) bool {
 	w.source.Reset(input)
 	w.reader.Reset(&w.source)
 	if header.Read(w.reader) != nil || !header.IsHTTP11() || header.ConnectionClose() || header.IsHead() || !w.isValidHost(header.Host()) ||
-		w.context.Request.MayContinue() || bytes.ContainsAny(header.RequestURI(), "?#") || !bytes.HasPrefix(header.RequestURI(), []byte("/")) {
+		w.context.Request.MayContinue() || hasAmbiguousFraming(header) || bytes.ContainsAny(header.RequestURI(), "?#") || !bytes.HasPrefix(header.RequestURI(), []byte("/")) {
 		return false
 	}
 	body := input[len(input)-w.source.Len()-w.reader.Buffered():]

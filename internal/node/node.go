@@ -131,7 +131,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = errors.Join(err, n.router.transport.Close())
 	}()
 	server, err := api.Listen(api.Options{
-		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
+		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 	})
 	if err != nil {
 		return err

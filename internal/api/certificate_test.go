@@ -1,0 +1,58 @@
+package api
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (f *fixture) installCertificate(notBefore, notAfter time.Time) {
+	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+	requireNoError(f.t, err)
+	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotBefore: notBefore, NotAfter: notAfter}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	requireNoError(f.t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	requireNoError(f.t, err)
+	for name, block := range map[string]*pem.Block{"api.pem": {Type: "CERTIFICATE", Bytes: certificate}, "api.key": {Type: "PRIVATE KEY", Bytes: key}} {
+		requireNoError(f.t, os.WriteFile(filepath.Join(f.config.Directory, name), pem.EncodeToMemory(block), 0o600))
+	}
+	f.config.Nodes[0].APIAddress = "node.example:7200" // Loopback has no TLS. Nothing dials this address.
+}
+
+func TestInvalidCertificateIsRefusedAtReloadAndReportedAtExpiry(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	f.send("GET /healthz", "").expectResponse(200) // This connection stays without TLS.
+	now := time.Now()
+	expiry := now.Add(time.Hour)
+	f.installCertificate(now.Add(-time.Hour), expiry)
+	requireNoError(t, f.server.Reload(f.config))
+	for expected, start := range map[string]time.Time{"expired at": now.Add(-2 * time.Hour), "not valid before": now.Add(time.Hour)} {
+		f.installCertificate(start, start.Add(time.Hour))
+		if err := f.server.Reload(f.config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error with %q, got %v", expected, err)
+		}
+	}
+	f.send("GET /metrics", "").expectResponse(200, fmt.Sprintf("checkoutdb_certificate_expiry_timestamp_seconds{certificate=\"api\"} %d\n", expiry.Unix()))
+
+	// A node that restarts after the expiry serves its peers, reports the problem and still reloads.
+	f.installCertificate(now.Add(-2*time.Hour), now.Add(-time.Hour))
+	server, err := newServer(Options{Config: f.config, Backend: f.backend})
+	requireNoError(t, err)
+	requireNoError(t, server.Reload(f.config))
+	server.updateCertificateProblem(now)
+	if problems := server.problems.List(); len(problems) != 1 || problems[0].Kind != invalidCertificate {
+		t.Errorf("expected one problem of kind %s, got %v", invalidCertificate, problems)
+	}
+	f.installCertificate(now.Add(-time.Hour), expiry)
+	requireNoError(t, server.Reload(f.config))
+	server.updateCertificateProblem(now)
+	expectEqual(t, "problems after the renewal", 0, len(server.problems.List()))
+}
