@@ -112,6 +112,8 @@ type NewSKU struct {
 	Price         int64  `json:"price"`
 	Stock         int64  `json:"stock"`
 	PurchaseLimit *int64 `json:"purchase_limit,omitzero"`
+	// OnSale defaults to true.
+	OnSale *bool `json:"on_sale,omitzero"`
 }
 
 // CreateCounts is the result of a bulk creation. Rows created by an attempt whose response was lost count as Existing.

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,15 +13,19 @@ import (
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
+func writeCSV(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "input.csv")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
 func TestImportThenExplain(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	store, ctx := openGoClient(t, getAdminConfig(c)), t.Context()
-	writeCSV := func(content string) string {
-		path := filepath.Join(t.TempDir(), "input.csv")
-		c.RequireNoError(os.WriteFile(path, []byte(content), 0o600))
-		return path
-	}
 	requireOutput := func(expected string, arguments ...string) {
 		t.Helper()
 		if output := c.RequireCommand(arguments...); !strings.Contains(output, expected) {
@@ -27,7 +33,7 @@ func TestImportThenExplain(t *testing.T) {
 		}
 	}
 
-	skus := writeCSV("\ufeffAutumn sale;;\r\nSKU;Price;Stock\r\ntent;1;5\r\nstove;12,90;3\r\n;;\r\n")
+	skus := writeCSV(t, "\ufeffAutumn sale;;\r\nSKU;Price;Stock\r\ntent;1;5\r\nstove;12,90;3\r\n;;\r\n")
 	if _, err := c.RunCommand("import", "skus", skus); err == nil || !strings.Contains(err.Error(), `row 4, column price: "12,90"`) {
 		t.Fatalf("a decimal price without --decimals gave %v", err)
 	}
@@ -45,7 +51,7 @@ func TestImportThenExplain(t *testing.T) {
 	for i := range 12_000 {
 		fmt.Fprintf(&content, "customer-%d,%d\n", i, i)
 	}
-	accounts := writeCSV(content.String())
+	accounts := writeCSV(t, content.String())
 	requireOutput("12001 rows: ", "import", "accounts", accounts)
 	order, err := store.Checkout(ctx, newTentCheckout("bought", 2))
 	c.RequireNoError(err)
@@ -62,4 +68,54 @@ func TestImportThenExplain(t *testing.T) {
 	c.RequireNoError(err)
 	requireOutput("Order:    "+order.OrderID+", refunded", "explain", "alice", "returned")
 	requireOutput(`"operation":"refund"`, "explain", "alice", "returned", "--json")
+}
+
+func TestImportOverExistingRows(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	store, ctx := openGoClient(t, getAdminConfig(c)), t.Context()
+	_, err := store.CreateSKUs(ctx, []client.NewSKU{{SKU: "tent ", Price: 100, Stock: 5}, {SKU: "caf\u00e9", Price: 30, Stock: 7, PurchaseLimit: new(int64(2))}})
+	c.RequireNoError(err)
+	_, err = store.CreateAccounts(ctx, []client.NewAccount{{CustomerID: "alice", Balance: 10}})
+	c.RequireNoError(err)
+	describeCatalog := func() string {
+		var rows []string
+		for sku, err := range store.ListSKUs(ctx, client.ListOptions{}) {
+			c.RequireNoError(err)
+			rows = append(rows, fmt.Sprintf("%q %d %d %d %t", sku.SKU, sku.Price, sku.Stock, *cmp.Or(sku.PurchaseLimit, new(int64(-1))), sku.OnSale))
+		}
+		slices.Sort(rows)
+		return strings.Join(rows, "; ")
+	}
+	expectedCatalog := describeCatalog()
+	const header = "sku,price,stock\n"
+	for _, step := range []struct{ arguments, content, expectedError, expectedOutput, newCatalog string }{
+		{arguments: "skus", content: header + "new,1,1\ncaf\u00e9,25,7", expectedError: `row 3, "café": price is 30 in the cluster and 25 in the file`},
+		{arguments: "skus --dry-run", content: header + "caf\u00e9,30,70", expectedError: "stock is 7 in the cluster and 70 in the file"},
+		{arguments: "accounts", content: "customer,balance\nalice,20", expectedError: "balance is 10 in the cluster and 20 in the file"},
+		{arguments: "accounts --update", content: "customer,balance\nalice,20", expectedError: "--update applies only to skus"},
+		{arguments: "skus", content: header + `"tent ",100,5`, expectedOutput: "0 created, 1 already existed"},
+		{arguments: "skus", content: header + "tent,100,5", expectedError: `the cluster has "tent "`},
+		{arguments: "skus", content: header + "cafe\u0301,30,7", expectedError: `the cluster has "caf\u00e9"`},
+		{arguments: "skus --update", content: "sku,price\ncaf\u00e9,1\ntypo,1", expectedError: `row 3, "typo": the SKU does not exist`},
+		{arguments: "skus --update", content: "sku,stock\ncaf\u00e9,1", expectedError: "never changes stock"},
+		{arguments: "skus --update --dry-run", content: "sku,price\ncaf\u00e9,1", expectedOutput: "price from 30 to 1"},
+		{
+			arguments: "skus --update --column price=sale", content: "sku,price,sale,stock\ncaf\u00e9,30,25,70\nnew,2,1,3",
+			expectedOutput: "although the file has another: 1", newCatalog: `"café" 25 7 2 true; "new" 1 3 -1 true; "tent " 100 5 -1 true`,
+		},
+		{
+			arguments: "skus --update", content: "sku,limit,on sale\ncaf\u00e9,,yes\n\"tent \",4,FALSE\nnew,,1",
+			expectedOutput: "2 updated", newCatalog: `"café" 25 7 -1 true; "new" 1 3 -1 true; "tent " 100 5 4 false`,
+		},
+	} {
+		output, err := c.RunCommand(append(strings.Fields("import "+step.arguments), writeCSV(t, step.content))...)
+		if (err != nil) != (step.expectedError != "") || !strings.Contains(fmt.Sprint(err), step.expectedError) || !strings.Contains(output, step.expectedOutput) {
+			t.Errorf("%+v printed %q with the error %v", step, output, err)
+		}
+		expectedCatalog = cmp.Or(step.newCatalog, expectedCatalog)
+		if catalog := describeCatalog(); catalog != expectedCatalog {
+			t.Fatalf("%+v left the catalog %s, expected %s", step, catalog, expectedCatalog)
+		}
+	}
 }

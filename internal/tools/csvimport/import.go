@@ -2,8 +2,10 @@ package csvimport
 
 import (
 	"context"
-	"io"
+	"fmt"
+	"iter"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -11,83 +13,155 @@ import (
 	"heathmoor.example/checkoutdb/client"
 )
 
-const uploadConcurrency = 8
+const (
+	creationConcurrency = 8
+	updateConcurrency   = 128
+	previewRowCount     = 5
+	maxListedUpdates    = 20
+)
 
-// File is a completely checked input file.
-type File[T any] struct {
-	Rows []T
-	// IgnoredColumns lists the headings that match no field.
-	IgnoredColumns []string
+// Result describes an import or, after a dry run, what the import would do.
+type Result struct {
+	RowCount int `json:"rows"`
+	// Existing counts the rows that were neither created nor updated.
+	client.CreateCounts
+	UpdatedCount      int      `json:"updated"`
+	IgnoredStockCount int      `json:"ignored_stock,omitempty"`
+	SkippedRowCount   int      `json:"skipped_rows,omitempty"`
+	IgnoredColumns    []string `json:"ignored_columns,omitempty"`
+	// Preview shows how the first rows were understood.
+	Preview []string `json:"preview"`
+	// Updates has the old and new values of every updated SKU.
+	Updates  []string `json:"updates,omitempty"`
+	IsDryRun bool     `json:"dry_run"`
 }
 
-// ReadSKUs reads the columns sku, price, stock and, optionally, purchase_limit.
-func ReadSKUs(input io.Reader, format NumberFormat) (*File[client.NewSKU], error) {
-	columns := []column{
-		{name: "sku"}, {name: "price", aliases: []string{"unit_price"}}, {name: "stock", aliases: []string{"quantity", "qty"}},
-		{name: "purchase_limit", aliases: []string{"limit"}, isOptional: true},
+// FormatText renders the result for a terminal.
+func (r *Result) FormatText() string {
+	output := new(strings.Builder)
+	fmt.Fprintf(output, "First rows, with money in minor units:\n  %s\n", strings.Join(r.Preview, "\n  "))
+	if len(r.IgnoredColumns) > 0 {
+		fmt.Fprintf(output, "Ignored columns: %q\n", r.IgnoredColumns)
 	}
-	return readFile(input, format, columns, func(t *table, numbers *numberParser, name string) client.NewSKU {
-		price, err := numbers.parseMoney(t.getCell(1))
-		t.checkCell(1, err)
-		stock, err := numbers.parseCount(t.getCell(2))
-		t.checkCell(2, err)
-		sku := client.NewSKU{SKU: name, Price: price, Stock: stock}
-		if text := t.getCell(3); text != "" {
-			limit, err := numbers.parseCount(text)
-			t.checkCell(3, err)
-			sku.PurchaseLimit = &limit
-		}
-		return sku
-	})
-}
-
-// ReadAccounts reads the columns customer_id and balance.
-func ReadAccounts(input io.Reader, format NumberFormat) (*File[client.NewAccount], error) {
-	columns := []column{{name: "customer_id", aliases: []string{"customer"}}, {name: "balance"}}
-	return readFile(input, format, columns, func(t *table, numbers *numberParser, name string) client.NewAccount {
-		balance, err := numbers.parseMoney(t.getCell(1))
-		t.checkCell(1, err)
-		return client.NewAccount{CustomerID: name, Balance: balance}
-	})
-}
-
-func readFile[T any](input io.Reader, format NumberFormat, columns []column, parseRow func(*table, *numberParser, string) T) (*File[T], error) {
-	if err := format.validate(); err != nil {
-		return nil, err
+	if r.SkippedRowCount > 0 {
+		fmt.Fprintf(output, "Skipped rows of images, notes or parent products: %d\n", r.SkippedRowCount)
 	}
-	t, err := openTable(input, columns)
+	if len(r.Updates) > 0 {
+		fmt.Fprintf(output, "Updates:\n  %s\n", strings.Join(r.Updates[:min(len(r.Updates), maxListedUpdates)], "\n  "))
+	}
+	if len(r.Updates) > maxListedUpdates {
+		fmt.Fprintf(output, "  and %d more, which --json lists\n", len(r.Updates)-maxListedUpdates)
+	}
+	if r.IgnoredStockCount > 0 {
+		fmt.Fprintf(output, "Existing SKUs that keep their stock although the file has another: %d\n", r.IgnoredStockCount)
+	}
+	if r.IsDryRun {
+		fmt.Fprintf(output, "%d rows are valid: %d to create, %d to update. Nothing was written.\n", r.RowCount, r.Created, r.UpdatedCount)
+	} else {
+		fmt.Fprintf(output, "%d rows: %d created, %d already existed and were not changed, %d updated.\n", r.RowCount, r.Created, r.Existing, r.UpdatedCount)
+	}
+	return output.String()
+}
+
+// ProgressFunc receives the number of rows written so far and the number to write. Its calls do not overlap.
+type ProgressFunc func(doneCount, totalCount int)
+
+// Import compares f with the stored rows and, unless they conflict or isDryRun is set, writes the difference.
+func (f *File) Import(ctx context.Context, store Store, isDryRun bool, onProgress ProgressFunc) (*Result, error) {
+	p, err := f.buildPlan(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	file, numbers := &File[T]{IgnoredColumns: t.listIgnoredColumns()}, &numberParser{NumberFormat: format}
-	if err := t.readRows(func(name string) { file.Rows = append(file.Rows, parseRow(t, numbers, name)) }); err != nil {
+	if err := p.conflicts.join("the file differs from the stored rows, so nothing was imported"); err != nil {
 		return nil, err
 	}
-	return file, nil
+	result := f.describePlan(p)
+	result.IsDryRun = isDryRun
+	if isDryRun {
+		return result, nil
+	}
+	createdCount, err := f.executePlan(ctx, store, p, onProgress)
+	if err != nil {
+		return nil, err
+	}
+	result.Existing += result.Created - createdCount
+	result.Created = createdCount
+	// Such rows come from an attempt whose response was lost, or from another client and then perhaps with other values.
+	if createdCount < len(p.creations) {
+		if err := f.verifyRows(ctx, store); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
 }
 
-// Upload passes rows to create in parallel requests, and reports the running counts to onProgress, one call at a time.
-func Upload[T any](
-	ctx context.Context, rows []T, create func(context.Context, []T) (client.CreateCounts, error), onProgress func(client.CreateCounts),
-) (client.CreateCounts, error) {
-	var total client.CreateCounts
+func (f *File) verifyRows(ctx context.Context, store Store) error {
+	p, err := f.buildPlan(ctx, store)
+	if err != nil {
+		return err
+	}
+	for _, update := range p.updates {
+		p.conflicts.add("%s; run the same command again", update.describe(conflictFormat))
+	}
+	return p.conflicts.join("another client wrote some rows during the import; all other rows were imported")
+}
+
+func (f *File) describePlan(p *plan) *Result {
+	result := &Result{
+		RowCount: len(f.rows), UpdatedCount: len(p.updates), IgnoredStockCount: p.ignoredStockCount,
+		CreateCounts:    client.CreateCounts{Created: len(p.creations), Existing: len(f.rows) - len(p.creations) - len(p.updates)},
+		SkippedRowCount: f.skippedRowCount, IgnoredColumns: f.ignoredColumns,
+	}
+	for _, r := range f.rows[:min(len(f.rows), previewRowCount)] {
+		result.Preview = append(result.Preview, f.describeRow(r))
+	}
+	for _, update := range p.updates {
+		result.Updates = append(result.Updates, update.describe("%s from %s to %s"))
+	}
+	return result
+}
+
+func (f *File) executePlan(ctx context.Context, store Store, p *plan, onProgress ProgressFunc) (createdCount int, err error) {
 	var mutex sync.Mutex
-	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(uploadConcurrency)
-	for chunk := range slices.Chunk(rows, client.MaxBulkRows) {
-		writers.Go(func() error {
+	doneCount, totalCount := 0, len(p.creations)+len(p.updates)
+	recordProgress := func(counts client.CreateCounts) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		createdCount += counts.Created
+		doneCount += counts.Created + counts.Existing
+		onProgress(doneCount, totalCount)
+	}
+	err = runConcurrently(ctx, slices.Chunk(p.creations, client.MaxBulkRows), creationConcurrency, func(ctx context.Context, rows []*row) error {
+		counts, err := createRows(ctx, store, f.options.Kind, rows)
+		recordProgress(counts)
+		return err
+	})
+	if err == nil {
+		err = runConcurrently(ctx, slices.Values(p.updates), updateConcurrency, func(ctx context.Context, update change) error {
+			if err := updateRow(ctx, store, update); err != nil {
+				return fmt.Errorf("update SKU %q of row %d: %w", update.stored.name, update.row.number, err)
+			}
+			recordProgress(client.CreateCounts{Existing: 1})
+			return nil
+		})
+	}
+	if err != nil {
+		return 0, fmt.Errorf("stopped after writing %d of %d rows; run the same command again to continue: %w", doneCount, totalCount, err)
+	}
+	return createdCount, nil
+}
+
+// runConcurrently calls run for each item, and starts no call after the first error.
+func runConcurrently[T any](ctx context.Context, items iter.Seq[T], concurrency int, run func(context.Context, T) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(concurrency)
+	for item := range items {
+		calls.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			counts, err := create(ctx, chunk)
-			mutex.Lock()
-			defer mutex.Unlock()
-			total.Created += counts.Created
-			total.Existing += counts.Existing
-			onProgress(total)
-			return err
+			return run(ctx, item)
 		})
 	}
-	err := writers.Wait()
-	return total, err
+	return calls.Wait()
 }

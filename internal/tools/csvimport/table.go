@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -20,32 +19,22 @@ import (
 const (
 	maxFileBytes     = 2 << 30
 	maxTitleRows     = 50
-	maxListedErrors  = 50
-	maxNameBytes     = 128
 	encodingAdvice   = `save the file as "CSV UTF-8"`
 	separatorChoices = ",;\t|"
 )
 
-// scientificPattern matches what a spreadsheet makes of a long numeric ID, such as a barcode.
-var scientificPattern = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
-
-// column is a field of the API. The first column of a table identifies the row.
-type column struct {
-	name       string
-	aliases    []string
-	isOptional bool
-}
-
-// table reads the rows below the header and collects their errors.
+// table reads the records below the header and collects their errors.
 type table struct {
 	reader  *csv.Reader
 	columns []column
 	header  []string
-	// indexes maps each column to its position in a record, or -1.
-	indexes    []int
-	record     []string
-	problems   []string
-	errorCount int
+	// indexes maps each field to its index in a record, or -1. typeIndex is that of a shop's product type.
+	indexes   [nameField + 1]int
+	typeIndex int
+	record    []string
+	// rowNumber is that of record in a spreadsheet, which does not count the line breaks within cells.
+	rowNumber, cellLineBreakCount int
+	errors                        errorList
 }
 
 // readText returns input without its byte order mark, as UTF-8 with line endings that package csv accepts.
@@ -62,6 +51,15 @@ func readText(input io.Reader, maxBytes int64) ([]byte, error) {
 	return data, err
 }
 
+// trimAroundQuotes removes the spaces around quoted cells, which package csv refuses.
+func trimAroundQuotes(data []byte, separator rune) []byte {
+	if !bytes.Contains(data, []byte(`" `)) && !bytes.Contains(data, []byte(` "`)) {
+		return data
+	}
+	quotedCell := regexp.MustCompile(`(?m)(^|` + regexp.QuoteMeta(string(separator)) + `) *("(?:[^"]|"")*") *`)
+	return quotedCell.ReplaceAll(data, []byte("$1$2"))
+}
+
 func openTable(input io.Reader, columns []column) (*table, error) {
 	data, err := readText(input, maxFileBytes)
 	if err != nil {
@@ -69,7 +67,7 @@ func openTable(input io.Reader, columns []column) (*table, error) {
 	}
 	var closest *table
 	for _, separator := range separatorChoices {
-		reader := csv.NewReader(bytes.NewReader(data))
+		reader := csv.NewReader(bytes.NewReader(trimAroundQuotes(data, separator)))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 		for range maxTitleRows {
 			header, err := reader.Read()
@@ -97,7 +95,7 @@ func openTable(input io.Reader, columns []column) (*table, error) {
 	case closest == nil:
 		return nil, errors.New("the file has no CSV rows")
 	}
-	return nil, fmt.Errorf("no header row: the closest, %.100q, lacks the columns %s",
+	return nil, fmt.Errorf("no header row: the closest, %.100q, lacks the columns %s; name other headings with --column",
 		strings.Join(closest.header, ","), strings.Join(closest.listMissingColumns(), ", "))
 }
 
@@ -113,9 +111,13 @@ func normalizeHeading(heading string) string {
 
 func (t *table) matchHeader() error {
 	var ambiguity error
+	for i := range t.indexes {
+		t.indexes[i] = -1
+	}
+	t.typeIndex = slices.IndexFunc(t.header, func(heading string) bool { return normalizeHeading(heading) == "type" })
 	for _, c := range t.columns {
 		index := -1
-		for _, name := range append([]string{c.name}, c.aliases...) {
+		for _, name := range c.aliases {
 			isMatch := func(heading string) bool { return normalizeHeading(heading) == normalizeHeading(name) }
 			if index = slices.IndexFunc(t.header, isMatch); index >= 0 {
 				if slices.ContainsFunc(t.header[index+1:], isMatch) {
@@ -124,7 +126,10 @@ func (t *table) matchHeader() error {
 				break
 			}
 		}
-		t.indexes = append(t.indexes, index)
+		if index >= 0 && slices.Contains(t.indexes[:], index) {
+			ambiguity = fmt.Errorf("the heading %q would be read as two columns; check --column", t.header[index])
+		}
+		t.indexes[c.field] = index
 	}
 	if len(t.listMissingColumns()) > 0 {
 		return nil
@@ -133,8 +138,8 @@ func (t *table) matchHeader() error {
 }
 
 func (t *table) listMissingColumns() (names []string) {
-	for i, c := range t.columns {
-		if t.indexes[i] < 0 && !c.isOptional {
+	for _, c := range t.columns {
+		if t.indexes[c.field] < 0 && !c.isOptional {
 			names = append(names, c.name)
 		}
 	}
@@ -143,99 +148,62 @@ func (t *table) listMissingColumns() (names []string) {
 
 func (t *table) listIgnoredColumns() (headings []string) {
 	for index, heading := range t.header {
-		if !slices.Contains(t.indexes, index) && strings.TrimSpace(heading) != "" {
+		if !slices.Contains(t.indexes[:], index) && strings.TrimSpace(heading) != "" {
 			headings = append(headings, heading)
 		}
 	}
 	return headings
 }
 
-func (t *table) getRowNumber() int {
-	line, _ := t.reader.FieldPos(0)
-	return line
-}
-
-func (t *table) getCell(columnIndex int) string {
-	if index := t.indexes[columnIndex]; index >= 0 && index < len(t.record) {
-		return strings.TrimSpace(t.record[index])
+func (t *table) getRawCell(index int) string {
+	if index >= 0 && index < len(t.record) {
+		return t.record[index]
 	}
 	return ""
 }
 
-func (t *table) addProblem(format string, arguments ...any) {
-	if t.errorCount++; t.errorCount <= maxListedErrors {
-		t.problems = append(t.problems, fmt.Sprintf(format, arguments...))
-	}
-}
+func (t *table) getCell(c column) string { return strings.TrimSpace(t.getRawCell(t.indexes[c.field])) }
 
-// checkCell records err, if it is not nil, as a problem of a cell in the current row.
-func (t *table) checkCell(columnIndex int, err error) {
+// checkCell records err, if it is not nil, as an error of a cell in the current record.
+func (t *table) checkCell(c column, err error) {
 	if err != nil {
-		t.addProblem("row %d, column %s: %.150q %v", t.getRowNumber(), t.columns[columnIndex].name, t.getCell(columnIndex), err)
+		t.errors.add("row %d, column %s: %.150q %v", t.rowNumber, c.name, t.getCell(c), err)
 	}
 }
 
-// readRows calls parseRow with the name in each row that is not empty, and returns all problems as one error.
-func (t *table) readRows(parseRow func(name string)) error {
-	firstRows := map[string]int{}
-	var lastName string
+// readRecord advances to the next well-formed record that is not empty, and returns false at the end of the file.
+func (t *table) readRecord() bool {
 	for {
-		var err error
-		if t.record, err = t.reader.Read(); errors.Is(err, io.EOF) {
-			break
-		} else if syntaxError, isSyntaxError := errors.AsType[*csv.ParseError](err); isSyntaxError {
-			t.addProblem("row %d, character %d: %v", syntaxError.StartLine, syntaxError.Column, syntaxError.Err)
-			continue
-		} else if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(t.record, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+		record, err := t.reader.Read()
+		if syntaxError, isSyntaxError := errors.AsType[*csv.ParseError](err); isSyntaxError {
+			t.errors.add("row %d, character %d: %v", syntaxError.StartLine-t.cellLineBreakCount, syntaxError.Column, syntaxError.Err)
 			continue
 		}
-		// Even an empty extra cell is refused: an unquoted 12,90 before an empty last column looks like that.
-		if len(t.record) > len(t.header) {
-			t.addProblem("row %d has %d cells, but the header has %d; quote values that contain %q",
-				t.getRowNumber(), len(t.record), len(t.header), t.reader.Comma)
-			continue
+		if err != nil { // The input is in memory, so this is io.EOF.
+			return false
 		}
-		lastName = t.getCell(0)
-		if err := validateName(lastName); err != nil {
-			t.checkCell(0, err)
-		} else if firstRow, exists := firstRows[lastName]; exists {
-			t.checkCell(0, fmt.Errorf("is also in row %d", firstRow))
-		} else {
-			firstRows[lastName] = t.getRowNumber()
+		line, _ := t.reader.FieldPos(0)
+		t.record, t.rowNumber = record, line-t.cellLineBreakCount
+		for _, cell := range record {
+			t.cellLineBreakCount += strings.Count(cell, "\n")
 		}
-		parseRow(lastName)
+		switch {
+		case !slices.ContainsFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
+		case len(record) > len(t.header):
+			// Even an empty extra cell is refused: an unquoted 12,90 before an empty last column looks like that.
+			t.errors.add("row %d has %d cells, but the header has %d; quote values that contain %q", t.rowNumber, len(record), len(t.header), t.reader.Comma)
+		default:
+			return true
+		}
 	}
-	if slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, normalizeHeading(lastName)) {
-		t.addProblem("row %d, column %s: %q looks like a totals row; delete it, or move it up if it is data", firstRows[lastName], t.columns[0].name, lastName)
-	}
-	switch {
-	case t.errorCount > maxListedErrors:
-		t.problems = append(t.problems, fmt.Sprintf("and %d more", t.errorCount-maxListedErrors))
-	case t.errorCount == 0 && len(firstRows) == 0:
-		return errors.New("the file has no rows below its header")
-	case t.errorCount == 0:
-		return nil
-	}
-	return fmt.Errorf("nothing was imported; errors: %d\n%s", t.errorCount, strings.Join(t.problems, "\n"))
 }
 
-func validateName(name string) error {
-	switch {
-	case name == "":
-		return errors.New("is empty")
-	case !utf8.ValidString(name):
-		return errors.New("is not UTF-8; " + encodingAdvice)
-	case len(name) > maxNameBytes:
-		return fmt.Errorf("is longer than %d bytes", maxNameBytes)
-	case name == "." || name == "..":
-		return errors.New("is not allowed as a name")
-	case strings.ContainsFunc(name, unicode.IsControl):
-		return errors.New("contains a control character")
-	case strings.Contains(name, "E+") && scientificPattern.MatchString(name):
-		return errors.New("is a number that the spreadsheet has rounded; format the column as text")
+// isSkipped reports whether the record describes nothing that is sold: it has none of the columns' cells, as a
+// Shopify image row, or it is a WooCommerce parent product, whose variations have rows of their own.
+func (t *table) isSkipped() bool {
+	productType := strings.ToLower(strings.TrimSpace(t.getRawCell(t.typeIndex)))
+	if productType == "variable" || productType == "grouped" {
+		return t.indexes[priceField] >= 0 && strings.TrimSpace(t.getRawCell(t.indexes[priceField])) == ""
 	}
-	return nil
+	return !slices.ContainsFunc(t.columns, func(c column) bool { return t.getCell(c) != "" })
 }

@@ -1,0 +1,223 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// field is a value of a SKU or an account.
+type field int
+
+const (
+	priceField field = iota
+	// quantityField is a SKU's stock or an account's balance.
+	quantityField
+	limitField
+	onSaleField
+	// nameField identifies a row, and is not among its values.
+	nameField
+)
+
+// values holds a row's fields. on_sale is 0 or 1.
+type values [nameField]int64
+
+var defaultValues = values{limitField: schema.NoPurchaseLimit, onSaleField: 1}
+
+// column describes how a file holds a field.
+type column struct {
+	field      field
+	name       string
+	aliases    []string
+	isOptional bool
+	parse      func(*numberParser, string) (int64, error)
+}
+
+// Kind is "skus" or "accounts".
+type Kind string
+
+// The kinds of row that a file can hold.
+const (
+	SKUs     Kind = "skus"
+	Accounts Kind = "accounts"
+)
+
+// listColumns returns the name's column first. The aliases include the headings of Shopify and WooCommerce exports.
+func (k Kind) listColumns() []column {
+	if k == Accounts {
+		return []column{
+			{field: nameField, name: "customer_id", aliases: []string{"customer"}},
+			{field: quantityField, name: "balance", parse: (*numberParser).parseMoney},
+		}
+	}
+	return []column{
+		{field: nameField, name: "sku", aliases: []string{"variant_sku"}},
+		{field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"}, parse: (*numberParser).parseMoney},
+		{field: quantityField, name: "stock", aliases: []string{"quantity", "qty", "variant_inventory_qty", "inventory_quantity"}, parse: (*numberParser).parseCount},
+		{field: limitField, name: "purchase_limit", aliases: []string{"limit"}, isOptional: true, parse: parseLimit},
+		{field: onSaleField, name: "on_sale", isOptional: true, parse: parseOnSale},
+	}
+}
+
+func parseLimit(numbers *numberParser, text string) (int64, error) {
+	if text == "" {
+		return schema.NoPurchaseLimit, nil
+	}
+	return numbers.parseCount(text)
+}
+
+// parseOnSale refuses an empty cell, which can mean either false or the default, true.
+func parseOnSale(_ *numberParser, text string) (int64, error) {
+	switch strings.ToLower(text) {
+	case "true", "yes", "y", "1":
+		return 1, nil
+	case "false", "no", "n", "0":
+		return 0, nil
+	}
+	return 0, errors.New("must be true, false, yes, no, 1 or 0")
+}
+
+func (c column) formatValue(value int64) string {
+	switch {
+	case c.field == onSaleField:
+		return strconv.FormatBool(value != 0)
+	case c.field == limitField && value == schema.NoPurchaseLimit:
+		return "none"
+	}
+	return strconv.FormatInt(value, 10)
+}
+
+// Options says how to read a file and what to do with its rows.
+type Options struct {
+	Kind Kind
+	NumberFormat
+	// Headings maps a column's name to its heading in the file, in place of the default headings.
+	Headings map[string]string
+	// IsUpdate changes the price, purchase limit and sale state of existing SKUs. The file then needs only one of them.
+	IsUpdate bool
+}
+
+func (o Options) listColumns() ([]column, error) {
+	if o.IsUpdate && o.Kind != SKUs {
+		return nil, errors.New("--update applies only to skus; change a balance with a deposit or a withdrawal")
+	}
+	columns := o.Kind.listColumns()
+	var names []string
+	for i := range columns {
+		c := &columns[i]
+		names = append(names, c.name)
+		if heading, isMapped := o.Headings[c.name]; isMapped {
+			c.aliases, c.isOptional = []string{heading}, false
+		} else {
+			c.aliases = append([]string{c.name}, c.aliases...)
+			c.isOptional = c.isOptional || o.IsUpdate && c.field != nameField
+		}
+	}
+	for name := range o.Headings {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("--column names %q, expected one of %s", name, strings.Join(names, ", "))
+		}
+	}
+	return columns, nil
+}
+
+// row is a valid row of a file.
+type row struct {
+	number int
+	// cell is the text from which cleanName made name.
+	name, cell string
+	values     values
+}
+
+// File is a completely checked input file.
+type File struct {
+	options Options
+	// nameColumn and valueColumns are the columns that the file has.
+	nameColumn   column
+	valueColumns []column
+	rows         []row
+	// rowIndexes maps normalizeName of each row's name to its index in rows.
+	rowIndexes      map[string]int
+	ignoredColumns  []string
+	skippedRowCount int
+}
+
+// Read parses and checks a whole file.
+func Read(input io.Reader, options Options) (*File, error) {
+	columns, err := options.listColumns()
+	if err := errors.Join(err, options.validate()); err != nil {
+		return nil, err
+	}
+	t, err := openTable(input, columns)
+	if err != nil {
+		return nil, err
+	}
+	file := &File{options: options, nameColumn: columns[0], rowIndexes: map[string]int{}, ignoredColumns: t.listIgnoredColumns()}
+	file.valueColumns = slices.DeleteFunc(slices.Clone(columns[1:]), func(c column) bool { return t.indexes[c.field] < 0 })
+	if options.IsUpdate && !file.hasField(priceField) && !file.hasField(limitField) && !file.hasField(onSaleField) {
+		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
+	}
+	numbers := &numberParser{NumberFormat: options.NumberFormat}
+	for t.readRecord() {
+		if t.isSkipped() {
+			file.skippedRowCount++
+		} else {
+			file.addRow(t, numbers)
+		}
+	}
+	if len(file.rows) == 0 && t.errors.count == 0 {
+		return nil, errors.New("the file has no rows below its header")
+	}
+	file.checkTotalsRow(&t.errors)
+	if err := t.errors.join("nothing was imported"); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f *File) hasField(field field) bool {
+	return slices.ContainsFunc(f.valueColumns, func(c column) bool { return c.field == field })
+}
+
+func (f *File) addRow(t *table, numbers *numberParser) {
+	// The clone releases the rest of the record, which can hold long descriptions.
+	cell := strings.Clone(t.getRawCell(t.indexes[nameField]))
+	r := row{number: t.rowNumber, name: cleanName(cell), cell: cell, values: defaultValues}
+	key := normalizeName(cell)
+	if err := validateName(r.name); err != nil {
+		t.checkCell(f.nameColumn, err)
+	} else if index, exists := f.rowIndexes[key]; exists {
+		t.checkCell(f.nameColumn, fmt.Errorf("is also in row %d", f.rows[index].number))
+	} else {
+		f.rowIndexes[key] = len(f.rows)
+	}
+	for _, c := range f.valueColumns {
+		value, err := c.parse(numbers, t.getCell(c))
+		t.checkCell(c, err)
+		r.values[c.field] = value
+	}
+	f.rows = append(f.rows, r)
+}
+
+func (f *File) checkTotalsRow(errs *errorList) {
+	if len(f.rows) == 0 {
+		return
+	}
+	last := f.rows[len(f.rows)-1]
+	if slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, normalizeHeading(last.name)) {
+		errs.add("row %d, column %s: %q looks like a totals row; delete it, or move it up if it is data", last.number, f.nameColumn.name, last.name)
+	}
+}
+
+func (f *File) describeRow(r row) string {
+	var parts []string
+	for _, c := range f.valueColumns {
+		parts = append(parts, c.name+" "+c.formatValue(r.values[c.field]))
+	}
+	return fmt.Sprintf("%q: %s", r.name, strings.Join(parts, ", "))
+}

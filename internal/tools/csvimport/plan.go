@@ -1,0 +1,114 @@
+package csvimport
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// match is the stored row, if any, that a file's row names.
+type match struct {
+	storedRow
+	exists bool
+	// similarName is a stored name that looks like the row's, and is neither its cell nor its name.
+	similarName string
+}
+
+// change is an existing row whose values differ from the file's.
+type change struct {
+	row     *row
+	stored  storedRow
+	columns []column
+}
+
+const conflictFormat = "%s is %s in the cluster and %s in the file"
+
+// describe applies format to the name, the stored value and the file's value of each column.
+func (c change) describe(format string) string {
+	var parts []string
+	for _, column := range c.columns {
+		parts = append(parts, fmt.Sprintf(format, column.name, column.formatValue(c.stored.values[column.field]), column.formatValue(c.row.values[column.field])))
+	}
+	return fmt.Sprintf("row %d, %q: %s", c.row.number, c.stored.name, strings.Join(parts, ", "))
+}
+
+// plan holds the writes that make the cluster agree with a file.
+type plan struct {
+	creations []*row
+	updates   []change
+	// ignoredStockCount is the number of existing SKUs whose stock an update leaves different from the file's.
+	ignoredStockCount int
+	// conflicts holds the differences that the import may not resolve.
+	conflicts errorList
+}
+
+// matchRows returns the match of each row of f. It scans, because only a list has similar names and supplied quantities.
+func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
+	matches := make([]match, len(f.rows))
+	err := scanRows(ctx, store, f.options.Kind, func(stored storedRow) {
+		index, isInFile := f.rowIndexes[normalizeName(stored.name)]
+		if !isInFile {
+			return
+		}
+		r, m := &f.rows[index], &matches[index]
+		switch {
+		case stored.name == r.cell, stored.name == r.name && !m.exists:
+			m.storedRow, m.exists = stored, true
+		case stored.name != r.name:
+			m.similarName = stored.name
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the stored %s: %w", f.options.Kind, err)
+	}
+	return matches, nil
+}
+
+func (f *File) buildPlan(ctx context.Context, store Store) (*plan, error) {
+	matches, err := f.matchRows(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	p := new(plan)
+	canCreate := !f.options.IsUpdate || f.hasField(priceField) && f.hasField(quantityField)
+	for i, m := range matches {
+		r := &f.rows[i]
+		switch {
+		case m.exists:
+			f.compareRow(r, m.storedRow, p)
+		case m.similarName != "":
+			p.conflicts.add("row %d, %+q: the cluster has %+q, which looks the same; write the name exactly so, in quotes", r.number, r.name, m.similarName)
+		case canCreate:
+			p.creations = append(p.creations, r)
+		default:
+			p.conflicts.add("row %d, %q: the SKU does not exist, and creating it needs the columns price and stock", r.number, r.name)
+		}
+	}
+	return p, nil
+}
+
+func (f *File) compareRow(r *row, stored storedRow, p *plan) {
+	update := change{row: r, stored: stored}
+	for _, c := range f.valueColumns {
+		value := r.values[c.field]
+		switch {
+		case value == stored.values[c.field]:
+		case c.field != quantityField:
+			update.columns = append(update.columns, c)
+		case value == stored.supplied: // Only sales have changed the row since this file was imported.
+		case f.options.IsUpdate:
+			p.ignoredStockCount++
+		case f.options.Kind == Accounts:
+			p.conflicts.add("%s; change it with a deposit or a withdrawal", change{r, stored, []column{c}}.describe(conflictFormat))
+		default:
+			p.conflicts.add("%s; change it with an adjustment, or pass --update to keep it", change{r, stored, []column{c}}.describe(conflictFormat))
+		}
+	}
+	switch {
+	case len(update.columns) == 0:
+	case f.options.IsUpdate:
+		p.updates = append(p.updates, update)
+	default:
+		p.conflicts.add("%s; pass --update to change it", update.describe(conflictFormat))
+	}
+}

@@ -1,0 +1,97 @@
+package csvimport
+
+import (
+	"context"
+	"iter"
+
+	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// Store is the part of client.Client that an import uses.
+type Store interface {
+	ListSKUs(context.Context, client.ListOptions) iter.Seq2[client.SKU, error]
+	ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error]
+	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
+	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
+	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKU, error)
+}
+
+// storedRow is a SKU or an account in the cluster.
+type storedRow struct {
+	name   string
+	values values
+	// supplied is the stock or balance that the row would have without orders.
+	supplied int64
+}
+
+func scanRows(ctx context.Context, store Store, kind Kind, visit func(storedRow)) error {
+	options := client.ListOptions{PageSize: client.MaxBulkRows}
+	if kind == Accounts {
+		for account, err := range store.ListAccounts(ctx, options) {
+			if err != nil {
+				return err
+			}
+			visit(storedRow{account.CustomerID, values{quantityField: account.Balance}, account.Supplied})
+		}
+		return nil
+	}
+	for sku, err := range store.ListSKUs(ctx, options) {
+		if err != nil {
+			return err
+		}
+		stored := storedRow{sku.SKU, values{priceField: sku.Price, quantityField: sku.Stock, limitField: schema.NoPurchaseLimit}, sku.Supplied}
+		if sku.PurchaseLimit != nil {
+			stored.values[limitField] = *sku.PurchaseLimit
+		}
+		if sku.OnSale {
+			stored.values[onSaleField] = 1
+		}
+		visit(stored)
+	}
+	return nil
+}
+
+func (v *values) getPurchaseLimit() *int64 {
+	if v[limitField] == schema.NoPurchaseLimit {
+		return nil
+	}
+	return &v[limitField]
+}
+
+func createRows(ctx context.Context, store Store, kind Kind, rows []*row) (client.CreateCounts, error) {
+	if kind == Accounts {
+		accounts := make([]client.NewAccount, len(rows))
+		for i, r := range rows {
+			accounts[i] = client.NewAccount{CustomerID: r.name, Balance: r.values[quantityField]}
+		}
+		return store.CreateAccounts(ctx, accounts)
+	}
+	skus := make([]client.NewSKU, len(rows))
+	for i, r := range rows {
+		skus[i] = client.NewSKU{SKU: r.name, Price: r.values[priceField], Stock: r.values[quantityField], PurchaseLimit: r.values.getPurchaseLimit()}
+		if r.values[onSaleField] == 0 {
+			skus[i].OnSale = new(false)
+		}
+	}
+	return store.CreateSKUs(ctx, skus)
+}
+
+// updateRow relies on PatchSKU's If-Match, so that a request that was given up cannot overwrite a later change.
+func updateRow(ctx context.Context, store Store, update change) error {
+	var patch client.SKUPatch
+	values := &update.row.values
+	for _, c := range update.columns {
+		switch c.field {
+		case priceField:
+			patch.Price = &values[priceField]
+		case limitField:
+			patch.PurchaseLimit = values.getPurchaseLimit()
+			patch.ClearPurchaseLimit = patch.PurchaseLimit == nil
+		case onSaleField:
+			patch.OnSale = new(values[onSaleField] != 0)
+		}
+	}
+	_, err := store.PatchSKU(ctx, update.stored.name, patch)
+	return err
+}
