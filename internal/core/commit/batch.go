@@ -6,6 +6,8 @@
 package commit
 
 import (
+	"fmt"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -61,6 +63,7 @@ const (
 	Supply                         // credit; opens an absent account
 	Create                         // opens an absent account with a balance, and ignores an existing one
 	WriteOff                       // counts the units of a refund without restock
+	changeKindEnd
 )
 
 // Change is one row's part of a transaction. A Prepare names each row at most once.
@@ -93,7 +96,11 @@ func (p *Prepare) Decode(data []byte) error {
 	reader := codec.NewReader(data)
 	*p = Prepare{Sequence: reader.ReadUint(), CreatedAt: reader.ReadInt(), Order: schema.ReadAttemptID(&reader), Changes: p.Changes[:0]}
 	for reader.HasMore() {
-		p.Changes = append(p.Changes, Change{Kind: ChangeKind(reader.ReadUint8()), Name: reader.ReadBytes(), Amount: reader.ReadInt(), Price: reader.ReadInt()})
+		kind := ChangeKind(reader.ReadUint8())
+		if kind == 0 || kind >= changeKindEnd {
+			return fmt.Errorf("unknown change kind %d", kind)
+		}
+		p.Changes = append(p.Changes, Change{Kind: kind, Name: reader.ReadBytes(), Amount: reader.ReadInt(), Price: reader.ReadInt()})
 	}
 	return reader.Err()
 }

@@ -3,6 +3,8 @@
 package schema
 
 import (
+	"fmt"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
 
@@ -167,8 +169,11 @@ func (r *Request) Decode(data []byte) error {
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
 	default:
 		if r.Operation == 0 || r.Operation >= operationEnd {
-			reader.Fail()
+			return fmt.Errorf("unknown operation %d", r.Operation)
 		}
+	}
+	if reader.HasMore() {
+		return fmt.Errorf("operation %d has %d bytes of unknown fields", r.Operation, len(reader.PeekRest()))
 	}
 	return reader.Err()
 }

@@ -35,6 +35,9 @@ var codeNames = [codeEnd]string{
 	"not_found", "idempotency_key_reused", "invalid_request", "overloaded", "unavailable", "not_leader",
 }
 
+// IsOutcome reports whether a Record may have the code.
+func (c Code) IsOutcome() bool { return c < NotFound }
+
 // String returns the code's name in the HTTP API.
 func (c Code) String() string {
 	if c >= codeEnd {

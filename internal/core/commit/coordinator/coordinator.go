@@ -12,6 +12,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -66,8 +67,12 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 	if c.rate.countDecision(now) {
 		c.announceTraffic(now, false)
 	}
-	if command[0] == recordCommand {
+	switch command[0] {
+	case recordCommand:
 		c.table.AddRecord(command[1:])
+	case abortCommand:
+	default:
+		panic(fmt.Sprintf("group %s: committed command of type %d: unknown command type", c.group.Name, command[0]))
 	}
 	if c.leader != nil {
 		c.leader.finishAttempt(now, command)

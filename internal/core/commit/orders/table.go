@@ -46,9 +46,12 @@ func (t *Table) mustDecodeRequest(encoded []byte) *schema.Request {
 func (t *Table) AddRecord(encoded []byte) {
 	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)
+	operation, owner, key := schema.PeekKey(record.Request)
+	if !record.Code.IsOutcome() || !operation.IsKeyed() && operation != schema.CreateAccounts {
+		panic(fmt.Sprintf("committed record of attempt %v: unknown outcome %d or operation %d", record.Attempt, record.Code, operation))
+	}
 	t.key = record.Attempt.AppendKey(t.key[:0])
 	t.store.Put(state.Outcomes, t.key, encoded)
-	operation, owner, key := schema.PeekKey(record.Request)
 	if !operation.IsKeyed() {
 		return
 	}

@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"fmt"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -9,6 +11,10 @@ import (
 )
 
 // Creating or patching SKUs changes one group and no reserved quantity, so it is a single log command.
+
+func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
+	return !p.isPayment && (operation == schema.CreateSKUs || operation == schema.PatchSKU)
+}
 
 func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
 	p.leader.proposer.Propose(append([]byte{byte(message.Requests)}, request...))
@@ -19,6 +25,9 @@ func (p *Participant) applyCatalogWrite(encoded []byte) error {
 	var request schema.Request
 	if err := request.Decode(encoded); err != nil {
 		return err
+	}
+	if !p.isCatalogWrite(request.Operation) {
+		return fmt.Errorf("operation %d is not a write of this group", request.Operation)
 	}
 	createdCount := p.createSKUs(request.Rows)
 	if request.Operation == schema.PatchSKU {

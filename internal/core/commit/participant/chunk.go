@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"fmt"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -50,16 +52,20 @@ func (d *decodedPrepare) decode(encoded []byte) error {
 func (c *chunk) decodeItems(items *codec.Reader) error {
 	c.items, c.prepareCount = c.items[:0], 0
 	for items.HasMore() && len(c.items) < maxChunkItemCount {
-		if itemType := commit.ItemType(items.ReadUint8()); itemType != commit.PrepareItem {
+		itemType := commit.ItemType(items.ReadUint8())
+		switch itemType {
+		case commit.CommitItem, commit.AbortItem:
 			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == commit.CommitItem})
-			continue
+		case commit.PrepareItem:
+			prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
+			cpucache.PrefetchAhead(encoded)
+			if err := prepare.decode(encoded); err != nil {
+				return err
+			}
+			c.items, c.prepareCount = append(c.items, chunkItem{prepare: prepare}), c.prepareCount+1
+		default:
+			return fmt.Errorf("unknown item type %d", itemType)
 		}
-		prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
-		cpucache.PrefetchAhead(encoded)
-		if err := prepare.decode(encoded); err != nil {
-			return err
-		}
-		c.items, c.prepareCount = append(c.items, chunkItem{prepare: prepare}), c.prepareCount+1
 	}
 	return items.Err()
 }

@@ -9,6 +9,7 @@
 package participant
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -89,7 +90,7 @@ func (p *Participant) Apply(_ time.Time, command []byte) {
 	case message.Requests:
 		err = p.applyCatalogWrite(reader.PeekRest())
 	default:
-		err = codec.ErrMalformed
+		err = errors.New("unknown command type")
 	}
 	if err != nil {
 		panic(fmt.Sprintf("group %s: committed command of type %d: %v", p.group.Name, command[0], err))

@@ -20,7 +20,7 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case request.Operation == schema.Ping:
 		p.responder.RespondCode(caller, schema.OK)
-	case !p.isPayment && (request.Operation == schema.CreateSKUs || request.Operation == schema.PatchSKU):
+	case p.isCatalogWrite(request.Operation):
 		p.proposeCatalogWrite(caller, encoded)
 	case p.escrow.waitingReadCount >= maxWaitingReadCount:
 		p.responder.RespondCode(caller, schema.Overloaded)
