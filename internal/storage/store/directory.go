@@ -222,7 +222,7 @@ func (d *Directory) OpenStore(groupName string, onCheckpoint func()) (*Store, er
 	s := &Store{directory: d, path: d.getPath(stateDirectoryName, groupName), onCheckpoint: onCheckpoint}
 	err := s.open()
 	if err != nil && isCorruptAtOpen(err) {
-		d.options.Logger.Error("replacing a corrupt store with an empty one", "group", groupName, "error", err)
+		d.options.Logger.Error("setting a damaged store aside until a peer supplies a replacement", "group", groupName, "error", err)
 		if err = d.moveAside(groupName); err == nil {
 			err = s.open()
 		}
@@ -238,10 +238,18 @@ func isPlainFileName(name string) bool {
 	return filepath.IsLocal(name) && filepath.Base(name) == name && name != "."
 }
 
+// moveAside keeps earlier damaged stores too, since any of them can hold the last copy of a row.
 func (d *Directory) moveAside(groupName string) error {
 	destination := d.getPath(corruptDirectoryName, groupName)
-	if err := errors.Join(createDirectory(d.fileSystem, filepath.Dir(destination)), d.fileSystem.RemoveAll(destination)); err != nil {
+	if err := createDirectory(d.fileSystem, filepath.Dir(destination)); err != nil {
 		return err
+	}
+	names, err := d.fileSystem.List(filepath.Dir(destination))
+	if err != nil {
+		return err
+	}
+	for number := 2; slices.Contains(names, filepath.Base(destination)); number++ {
+		destination = d.getPath(corruptDirectoryName, fmt.Sprintf("%s.%d", groupName, number))
 	}
 	if err := d.fileSystem.Rename(d.getPath(stateDirectoryName, groupName), destination); err != nil {
 		return err
