@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -10,7 +11,7 @@ const defaultMemoryBufferSize = 1 << 20
 type memoryRow struct{ key, value []byte }
 
 // memoryTables holds each table's rows in key order. Keys and values are immutable, so copies share them.
-type memoryTables [Rows + 1][]memoryRow
+type memoryTables [TableCount][]memoryRow
 
 func (t memoryTables) clone() memoryTables {
 	for i := range t {
@@ -33,7 +34,11 @@ func (*memoryImage) Discard()           {}
 type MemoryStore struct {
 	// BufferSize is the number of unsaved key and value bytes at which NeedsCheckpoint becomes true.
 	BufferSize int
+	// ShouldDefer, if set, decides for each read or load whether it finishes only in the next Poll.
+	ShouldDefer func() bool
 
+	deferred         []func()
+	isLoading        bool
 	tables           memoryTables
 	unsavedSize      int
 	durable, pending *memoryImage
@@ -115,16 +120,24 @@ func (s *MemoryStore) CreateSnapshot() Snapshot { return s.durable }
 // InstallSnapshot implements Store for a result of CreateSnapshot.
 func (s *MemoryStore) InstallSnapshot(snapshot Snapshot) {
 	s.durable = snapshot.(*memoryImage)
-	s.Crash()
+	s.revertToCheckpoint()
 }
 
 // Crash reverts the store to its durable checkpoint.
-func (s *MemoryStore) Crash() { s.tables, s.pending, s.unsavedSize = s.durable.tables.clone(), nil, 0 }
+func (s *MemoryStore) Crash() {
+	s.revertToCheckpoint()
+	s.deferred, s.isLoading = nil, false
+}
+
+func (s *MemoryStore) revertToCheckpoint() {
+	s.tables, s.pending, s.unsavedSize = s.durable.tables.clone(), nil, 0
+}
 
 // Clone returns an independent copy, including the unsaved writes and the pending checkpoint.
 func (s *MemoryStore) Clone() *MemoryStore {
 	clone := *s
 	clone.tables = s.tables.clone()
+	clone.ShouldDefer, clone.deferred, clone.isLoading = nil, nil, false
 	return &clone
 }
 
@@ -142,8 +155,46 @@ func (*MemoryStore) PrefetchRows(_, _ []RowHint) {}
 // PrefetchHash implements Store.
 func (*MemoryStore) PrefetchHash(Table, uint64) {}
 
+// MayContainHash implements Store. Like a filter, it is true for some absent hashes.
+func (s *MemoryStore) MayContainHash(table Table, hash uint64) bool {
+	prefix := binary.BigEndian.AppendUint64(nil, hash)
+	index, _ := s.findRow(table, prefix)
+	return hash%16 == 0 || index < len(s.tables[table]) && bytes.HasPrefix(s.tables[table][index].key, prefix)
+}
+
+// StartRead implements Store. It calls a deferred read twice, as a store does that abandons the first call.
+func (s *MemoryStore) StartRead(read func(Reader), done func(isComplete bool)) {
+	read(s)
+	if s.ShouldDefer == nil || !s.ShouldDefer() {
+		done(true)
+		return
+	}
+	read(s)
+	s.deferred = append(s.deferred, func() { done(true) })
+}
+
+// Preload implements Store.
+func (s *MemoryStore) Preload(read func(Reader)) {
+	read(s)
+	s.LoadRows(nil)
+}
+
 // LoadRows implements Store.
-func (*MemoryStore) LoadRows([][]byte) {}
+func (s *MemoryStore) LoadRows([][]byte) {
+	s.isLoading = s.isLoading || s.ShouldDefer != nil && s.ShouldDefer()
+}
+
+// IsLoading implements Store.
+func (s *MemoryStore) IsLoading() bool { return s.isLoading }
+
+// Poll implements Store.
+func (s *MemoryStore) Poll() {
+	deferred := s.deferred
+	s.deferred, s.isLoading = nil, false
+	for _, finish := range deferred {
+		finish()
+	}
+}
 
 // MayMissRows implements Store. It is true so that the simulator runs the callers of LoadRows.
 func (*MemoryStore) MayMissRows() bool { return true }

@@ -14,10 +14,10 @@ type Pair struct{ Key, Value []byte }
 
 // ScanPage copies up to limit rows of a table, from the key start upward, for which isListed is true.
 // next is the key at which to continue, or nil at the end of the table.
-func ScanPage(store Store, table Table, start []byte, limit int, isListed func(value []byte) bool) (pairs []Pair, next []byte) {
+func ScanPage(reader Reader, table Table, start []byte, limit int, isListed func(value []byte) bool) (pairs []Pair, next []byte) {
 	var buffer []byte
 	size, scannedCount := 0, 0
-	store.Scan(table, start, func(key, value []byte) bool {
+	reader.Scan(table, start, func(key, value []byte) bool {
 		if scannedCount++; len(pairs) == limit || size >= schema.MaxPageBytes || scannedCount > maxScannedCount {
 			next = bytes.Clone(key)
 			return false

@@ -8,22 +8,53 @@ import "hash/maphash"
 // Table is a separate key space. The values are stored on disk.
 type Table uint8
 
-// Each table has one access pattern, for which an implementation can specialize.
+// The tables.
 const (
-	// Sequential tables: each key is written once, in nearly ascending order. Read by Get and Scan.
 	Outcomes Table = iota + 1 // attempt key -> schema.Record
 	Events                    // 8-byte log index -> the entry's events
-	Charges                   // 2-byte order group, attempt key -> schema.Charge; each prefix ascends separately
-
-	// Index tables: a key is a uniform hash of HashSize bytes and an attempt key, and the value is empty. Read by ScanHash.
-	KeyIndex      // nearly all lookups find nothing
+	Charges                   // 2-byte order group, attempt key -> schema.Charge
+	KeyIndex
 	CustomerIndex // one hash can have millions of keys
-	RefundIndex   // nearly all lookups find nothing
-
+	RefundIndex
 	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
-	// overwrites. All values of one store have the same size. Read by Get and Scan.
+	// overwrites. All values of one store have the same size.
 	Rows
+
+	// TableCount is one more than the last table.
+	TableCount
 )
+
+// Kind is a table's access pattern, for which an implementation can specialize.
+type Kind uint8
+
+const (
+	// RecordKind is for keys that are written once, in a few nearly ascending sequences, and read by Get and Scan.
+	RecordKind Kind = iota + 1
+	// IndexKind is for keys without values that are read by ScanHash. A key is a hash of HashSize bytes and a suffix of
+	// at least 4 bytes. A table's suffixes have one size, and few of them differ before their last 4 bytes.
+	IndexKind
+	// MutableKind is for values that are overwritten, and read by Get and Scan.
+	MutableKind
+)
+
+var tableSpecs = [TableCount]struct {
+	kind       Kind
+	isFiltered bool
+}{
+	Outcomes:      {kind: RecordKind},
+	Events:        {kind: RecordKind},
+	Charges:       {kind: RecordKind},
+	KeyIndex:      {kind: IndexKind, isFiltered: true},
+	CustomerIndex: {kind: IndexKind},
+	RefundIndex:   {kind: IndexKind, isFiltered: true},
+	Rows:          {kind: MutableKind, isFiltered: true},
+}
+
+// GetKind returns the table's access pattern.
+func (t Table) GetKind() Kind { return tableSpecs[t].kind }
+
+// IsFiltered reports whether lookups of absent keys are frequent enough to pay for a filter in memory.
+func (t Table) IsFiltered() bool { return tableSpecs[t].isFiltered }
 
 // HashSize is the length of the hash that starts each key of an index table.
 const HashSize = 8
@@ -57,38 +88,56 @@ type Snapshot interface {
 	Discard()
 }
 
-// Store is one replica's rows. One goroutine calls it. Reads see all earlier calls of Put.
-//
-// Methods return no error, because a replica cannot skip a committed entry: an implementation retries, or ends the process.
-// Arguments are copied. Slices that the store returns, or passes to visit, are valid only until the next call of the
-// store, or until visit returns; visit must not call the store.
-type Store interface {
+// Reader reads rows. Slices that it returns, or passes to visit, are valid only until its next call, or until visit
+// returns; visit must not call the Reader.
+type Reader interface {
 	Get(table Table, key []byte) (value []byte, isFound bool)
+	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
+	Scan(table Table, start []byte, visit func(key, value []byte) bool)
+	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.
+	ScanHash(table Table, start []byte, visit func(key []byte) bool)
+}
+
+// PutFunc writes one row, and copies its arguments.
+type PutFunc func(table Table, key, value []byte)
+
+// Store is one replica's rows. One goroutine at a time calls it. Reads see all earlier calls of Put. Arguments are copied.
+//
+// Only GetRow and the methods of Reader can wait for the disk. They return no error, because a replica cannot skip a
+// committed entry: they wait until damaged data is repaired.
+type Store interface {
+	Reader
 	Put(table Table, key, value []byte)
 	// GetRow and PutRow are Get and Put for Rows. PrefetchRows announces their next calls.
 	GetRow(key []byte, hint *RowHint) (value []byte, isFound bool)
 	PutRow(key []byte, hint *RowHint, value []byte)
 	PrefetchRows(read, written []RowHint)
-	// PrefetchHash announces a lookup of a hash in an index table.
+	// MayContainHash is false only if an index table has no key with hash. PrefetchHash announces its call.
+	MayContainHash(table Table, hash uint64) bool
 	PrefetchHash(table Table, hash uint64)
-	// LoadRows announces calls of GetRow further ahead, so that their disk reads can overlap. It changes no result.
-	// MayMissRows is false while every row is in memory, when LoadRows has no effect.
+
+	// StartRead calls read with the contents as of this call. A call of read that needs the disk, or visits many rows, is
+	// abandoned by a panic and repeated on another goroutine, so read must use only variables of its own.
+	// StartRead or a later Poll then calls done. isComplete is false if read needed damaged data.
+	StartRead(read func(Reader), done func(isComplete bool))
+	// Preload brings the data that read uses into memory, and LoadRows the rows with keys. read is as for StartRead.
+	// IsLoading is true until both have finished. MayMissRows is false while LoadRows would have no effect.
+	Preload(read func(Reader))
 	LoadRows(keys [][]byte)
+	IsLoading() bool
 	MayMissRows() bool
-	// Scan visits the keys that are at least start, in ascending order, until visit returns false.
-	Scan(table Table, start []byte, visit func(key, value []byte) bool)
-	// ScanHash is Scan for an index table, limited to the keys that share the first HashSize bytes of start.
-	ScanHash(table Table, start []byte, visit func(key []byte) bool)
 
 	// NeedsCheckpoint reports whether the unsaved writes have reached the store's buffer size.
 	NeedsCheckpoint() bool
-	// IsSaving reports whether a checkpoint is being written.
+	// IsSaving reports whether SaveCheckpoint or InstallSnapshot has yet to finish. Neither may be called until then.
 	IsSaving() bool
-	// SaveCheckpoint starts to persist checkpoint, atomically with all earlier calls of Put, in the background.
-	// It first waits for the previous checkpoint, which bounds memory.
+	// SaveCheckpoint starts to persist checkpoint, atomically with all earlier calls of Put.
 	SaveCheckpoint(checkpoint Checkpoint)
+	// InstallSnapshot starts to replace all contents, including unsaved writes, durably and atomically.
+	InstallSnapshot(snapshot Snapshot)
 	// GetCheckpoint returns the last durable checkpoint, or the zero value for an empty store.
 	GetCheckpoint() Checkpoint
-	// InstallSnapshot durably and atomically replaces all contents, including unsaved writes.
-	InstallSnapshot(snapshot Snapshot)
+
+	// Poll takes the results of the background work that has finished. The store's driver announces them by an event.
+	Poll()
 }

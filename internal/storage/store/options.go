@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	tableCount = int(state.Rows) + 1
+	tableCount = int(state.TableCount)
 	// checkpointTable holds the state.Checkpoint. Every Pebble key starts with its table's number.
 	checkpointTable state.Table = 0
 
@@ -50,7 +50,7 @@ func newBudget(groupCount, memoryPercent int) budget {
 }
 
 func isIndexTable(table state.Table) bool {
-	return table >= state.KeyIndex && table <= state.RefundIndex
+	return table < state.TableCount && table.GetKind() == state.IndexKind
 }
 
 func isSequentialTable(table state.Table) bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -129,3 +130,29 @@ func (s *Store) PrefetchHash(table state.Table, hash uint64) {
 	s.frozen[table].hashed.prefetchSlot(mixIndexHash(hash))
 	s.database.filters[table].current.Load().prefetchHash(hash)
 }
+
+// MayContainHash implements state.Store.
+func (s *Store) MayContainHash(table state.Table, hash uint64) (isFound bool) {
+	var start [state.HashSize]byte
+	binary.BigEndian.PutUint64(start[:], hash)
+	s.ScanHash(table, start[:], func([]byte) bool {
+		isFound = true
+		return false
+	})
+	return isFound
+}
+
+// StartRead implements state.Store.
+func (s *Store) StartRead(read func(state.Reader), done func(isComplete bool)) {
+	read(s)
+	done(true)
+}
+
+// Preload implements state.Store.
+func (*Store) Preload(func(state.Reader)) {}
+
+// IsLoading implements state.Store.
+func (*Store) IsLoading() bool { return false }
+
+// Poll implements state.Store.
+func (s *Store) Poll() { s.finishSaveIfDone() }
