@@ -29,11 +29,38 @@ make the leader ignore a healthy follower. The leader instead resets the progres
 Adopting the newest log matters only for the votes that the replica then grants. Refusing every candidate below that
 log's last position has the same effect, and ordinary replication does the copying.
 
-## Founding
+## Bootstrap
 
-Five empty disks all report position zero, so each is verified at once; no founding record is needed. One or two wiped
-nodes cannot found the group again, because they need all four replies, and the others report their logs. With three or
-more empty disks and any data, the group waits for `trust-disk`, since that exceeds the two damaged disks that it tolerates.
+At first five empty disks all reported position zero and were verified at once. Five nodes without their volumes therefore
+became a new, empty database. Only the other database can know better.
+
+| Option | Result |
+|---|---|
+| Ask the other database's state machines whether they have a stream or an order of this group | Not built. No payment group knows an inventory group, and an order group stores a cancellation without any participant. |
+| Log a record of each bootstrapped group in the other database | Not built. It needs a leader there, a new command, and a migration, without which existing data has no records. |
+| Bootstrap only while the other database's logs are empty | The first database to elect a leader blocks the second forever. |
+| **Three steps, recorded in the term** (`replication/bootstrap.go`) | Chosen. No new stored state, and every existing log already counts as evidence. |
+
+Pairing groups by slot range would miss the loss of both groups of a pair. Pairing the first group of each database with
+all groups of the other one misses only the loss of everything, and most nodes ask five others.
+
+## More than two damaged disks
+
+Only empty disks were counted, by their term of 0. Three corrupt logs looked like three reboots, and a replica whose store
+was older than its log discarded that log. Both lost acknowledged orders without a warning.
+
+- The log now stores its evidence of damage until the replica is verified, and reports carry it.
+- A log after a gap is kept, and any member's checkpoint closes the gap. Letting such a replica vote meanwhile would be safe, but
+  the term of its last entry is unknown once all its entries are released.
+- The first version reported such a replica as undamaged, with its empty store's position. The simulator showed an early
+  verification at seed 0. The second refused although the two lagging members had the missing entries: an unverified replica
+  applied nothing, so it had no checkpoint to offer. It now applies its committed entries on request.
+- A mark of another lineage is no evidence. A start without the volume writes one, and the returning volumes must serve.
+- Five logs that end cleanly before their marks are served, as they would be after a reboot.
+- Not built: joining the frames before and after a corrupt one from different replicas. A running node repairs its log from
+  memory within seconds, so this needs corruption of three logs while their nodes are down. The group then refuses.
+- A corrupt last frame cannot be told from a torn write without the mark. Counting torn writes as damage would stop a group
+  after an ordinary power loss.
 
 ## Two holes found on paper
 

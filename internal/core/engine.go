@@ -72,7 +72,7 @@ func New(o Options) (*Engine, error) {
 		return e, nil
 	}
 	host := replication.NewHost(replication.HostOptions{
-		Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
+		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
 		Delays: &e.Delays, IsScaledOut: o.Layout.IsScaledOut(),
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})

@@ -47,6 +47,9 @@ func (n *node) openDisk(options *core.Options) (err error) {
 	if err := n.mergeStoredGenerations(markDirectory); err != nil {
 		return err
 	}
+	if err := n.switchMarkDirectory(markDirectory); err != nil {
+		return err
+	}
 	if markDirectory != "" {
 		if err := os.MkdirAll(markDirectory, 0o700); err != nil {
 			return fmt.Errorf("create the run directory: %w", err)
@@ -79,7 +82,7 @@ func (n *node) getMarkDirectory(bootIDPath string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("identify this boot: %w", err)
 	}
-	return filepath.Join(n.RunDirectory, fmt.Sprintf("boot-%s-generation-%d", bytes.TrimSpace(bootID), n.self.Generation)), nil
+	return filepath.Abs(filepath.Join(n.RunDirectory, fmt.Sprintf("boot-%s-generation-%d", bytes.TrimSpace(bootID), n.self.Generation)))
 }
 
 func (n *node) closeDisk() (err error) {

@@ -162,7 +162,7 @@ func (g *raftGroup) yieldCampaign(candidateID uint64) {
 }
 
 func (g *raftGroup) campaign() {
-	if g.recovery != nil || g.host.isDraining || g.host.countStalledTicks() >= diskStallTicks {
+	if g.recovery != nil || g.host.isDraining || g.host.countStalledTicks() >= diskStallTicks || g.isBootstrapPending() {
 		return
 	}
 	if g.node.BasicStatus().RaftState == raft.StateCandidate {

@@ -10,6 +10,8 @@ import (
 type (
 	// Drain hands every leadership to another node before a shutdown.
 	Drain struct{}
+	// RewriteLog stores all needed entries again from memory, after damage to the log's files.
+	RewriteLog struct{}
 	// TrustDisk lets a recovering replica continue with the reports that it has.
 	TrustDisk struct{ Group layout.GroupID }
 	// SnapshotSent ends the transfer that a SendSnapshot began.
@@ -22,8 +24,9 @@ type (
 // SendSnapshot asks the driver, at message.SnapshotPort, to copy the group's last durable checkpoint to another node.
 // The driver sends SnapshotReceived there and SnapshotSent here.
 type SendSnapshot struct {
-	Group      layout.GroupID
-	To         layout.NodeID
+	Group layout.GroupID
+	To    layout.NodeID
+	// LeaderTerm is 0 if the receiver has asked for the checkpoint, which then says nothing about the leader.
 	LeaderTerm uint64
 }
 
@@ -85,6 +88,8 @@ type (
 		index uint64
 	}
 	logSynced struct{ sequence uint64 }
+	// checkpointRequested makes a Replica save its next checkpoint now.
+	checkpointRequested struct{}
 	// replicaProbe shows whether a Replica without entries to apply is idle or blocked.
 	replicaProbe struct{}
 )

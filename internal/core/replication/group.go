@@ -52,8 +52,12 @@ type raftGroup struct {
 	peers                  [layout.ReplicaCount]peer
 	election               election
 	recovery               *recovery // nil once the disk is verified
-	lastAppend             appendKey
-	lastAppendPayload      []byte
+	detached               *detachedLog
+	bootstrap              bootstrap
+	// restoredTerm is the term of the floor that this replica took from five restored disks, or 0.
+	restoredTerm      uint64
+	lastAppend        appendKey
+	lastAppendPayload []byte
 }
 
 // appendKey identifies the contents of an append.
@@ -90,14 +94,26 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	g := &raftGroup{
 		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
 		announcer: leaders.NewAnnouncer(replica.Group.ID, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
-		log: memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
+		log:       memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
+		bootstrap: bootstrap{witnesses: listWitnesses(h.Layout, replica.Group)},
 	}
-	entries := stored.Entries
+	if stored.HardState.Term == 0 {
+		g.log.hardState.Damage = max(stored.HardState.Damage, raftlog.Empty)
+	}
+	if stored.BaseIndex > checkpoint.index {
+		g.detachLog(stored)
+	} else {
+		g.attachLog(stored)
+	}
+	g.publishStatus()
+	return g
+}
+
+// attachLog loads the entries of a stored log that starts at or before the checkpoint, and joins the group.
+func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
+	checkpoint, entries := g.log.checkpoint, stored.Entries
+	g.log.reset(checkpoint)
 	switch {
-	case stored.BaseIndex > checkpoint.index:
-		g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", checkpoint.index, "log_base_index", stored.BaseIndex)
-		g.log.hardState.IsVerified, entries = false, nil
-		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.index})
 	case stored.BaseIndex < checkpoint.index && len(entries) > 0:
 		g.log.base, entries = position{entries[0].Term, entries[0].Index}, entries[1:]
 	case stored.BaseIndex < checkpoint.index:
@@ -112,13 +128,26 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	} else {
 		g.startRecovery()
 	}
-	g.publishStatus()
-	return g
+}
+
+// rewriteLog stores the entries after the checkpoint again, which releases all earlier records.
+func (g *raftGroup) rewriteLog() {
+	if g.detached != nil {
+		return
+	}
+	l, start := &g.log, g.log.base
+	if l.contains(l.checkpoint) {
+		start = l.checkpoint
+	}
+	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: start.index, Entries: appendEntries(nil, l.entries[start.index-l.base.index:])})
 }
 
 // alignLogWithCheckpoint runs while there is no RawNode. The checkpoint is ahead of the log if a snapshot was installed
 // that raft did not record, and ahead of the stored commit index because a change of that index alone is not written.
 func (g *raftGroup) alignLogWithCheckpoint() {
+	if g.detached != nil {
+		return
+	}
 	l := &g.log
 	if l.checkpoint.term > l.hardState.Term {
 		l.hardState.Term, l.hardState.Vote = l.checkpoint.term, 0
@@ -353,6 +382,8 @@ func (g *raftGroup) tick() {
 		g.peers[i].canProbe = true
 	}
 	g.postCommitted()
+	g.tickDetachedLog()
+	g.tickBootstrap()
 	g.tickRecovery()
 	g.tickCatchUp()
 	if g.host.IsScaledOut {

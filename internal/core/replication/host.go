@@ -19,6 +19,7 @@ const TickInterval = 25 * time.Millisecond
 
 // HostOptions configures a Host.
 type HostOptions struct {
+	Layout      *layout.Layout
 	Outbox      message.Outbox
 	Random      *rand.Rand
 	Logger      *slog.Logger
@@ -107,6 +108,10 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		h.findGroup(event.Group).finishSnapshot(event)
 	case TrustDisk:
 		h.findGroup(event.Group).trustDisk()
+	case RewriteLog:
+		for _, g := range h.groups {
+			g.rewriteLog()
+		}
 	case Drain:
 		h.isDraining = true
 		for _, g := range h.groups {
@@ -127,9 +132,13 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	if g == nil || reader.Err() != nil {
 		return
 	}
-	if messageType == message.LeaderQuery {
+	switch messageType {
+	case message.LeaderQuery:
 		g.announcer.AnswerQuery(now, m.From)
-		return
+	case message.BootstrapQuery:
+		g.answerBootstrapQuery(m.From, &reader)
+	case message.BootstrapReply:
+		g.receiveBootstrapReply(m.From.Node, &reader)
 	}
 	member := g.FindMember(m.From.Node)
 	if member < 0 || member == g.self {
@@ -152,6 +161,10 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 		g.receiveRecoveryReport(member, &reader)
 	case message.RecoveryFence:
 		g.receiveRecoveryFence(&reader)
+	case message.CheckpointRequest:
+		g.answerCheckpointRequest(member, &reader)
+	case message.CheckpointReply:
+		g.receiveCheckpointReply(member, &reader)
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 //     that holds a forgotten vote can still win, because its candidate lacks the fence. The floor is the fence.
 //   - No member leads, and all four report their term and last position, twice in a row from the same processes, so that
 //     the reports cover one moment's disks. The floor is the highest position.
-//     This tolerates two damaged disks. Five empty disks found the group in the same way.
+//     This tolerates two damaged disks, so the group waits if more are known to be damaged. bootstrap.go covers a new group.
 const (
 	recoveryRequestTicks = 2
 	// recoveryRestartTicks is the time without progress after which the floor is requested again.
@@ -55,6 +55,9 @@ type recoveryReport struct {
 	term     uint64
 	last     position
 	isLeader bool
+	// commit exceeds last.index if the log is detached.
+	commit uint64
+	damage raftlog.Damage
 }
 
 // fence is a leader's record of one member's recovery.
@@ -126,20 +129,32 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 		return
 	}
 	g.processReady(now) // The report must include what raft has accepted but not yet handed over.
-	last, isLeader := g.log.getLast(), g.role == raft.StateLeader
-	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8, nonce, g.log.hardState.Term, last.term, last.index, encodeBool(isLeader), g.host.incarnation))
+	report := g.createReport()
+	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
+		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage), g.host.incarnation))
 	switch f := &g.peers[member].fence; {
 	case g.isWaitingForLogOf(member):
 		// Only that member can lead, so the operator's trust must cover it too.
 		g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, g.recovery.floor.term, g.recovery.floor.index))
-	case !isLeader:
+	case !report.isLeader:
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
 		if g.node.Propose(nil) == nil {
-			*f = fence{nonce: nonce, position: position{g.leaderTerm, last.index + 1}}
+			*f = fence{nonce: nonce, position: position{g.leaderTerm, report.last.index + 1}}
 		}
 	case f.isCommitted:
 		g.sendFence(member)
 	}
+}
+
+func (g *raftGroup) createReport() *recoveryReport {
+	state := g.log.hardState
+	if state.Term > 0 && state.Term == g.restoredTerm {
+		state.Damage = raftlog.RolledBack // The other members must still be able to count five restored disks.
+	}
+	if g.detached != nil {
+		state.Damage = raftlog.Corrupt
+	}
+	return &recoveryReport{term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage}
 }
 
 // isWaitingForLogOf reports whether this replica is trusted, and has long lacked a floor that it took from member's report.
@@ -209,13 +224,18 @@ func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
 	nonce := reader.ReadUint()
 	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, isLeader: reader.ReadBool()}
-	if incarnation := reader.ReadUint(); g.isAwaitingFloor(nonce, reader) {
+	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
+	incarnation := reader.ReadUint()
+	if g.isAwaitingFloor(nonce, reader) {
 		g.recovery.reports[member], g.recovery.incarnations[member] = report, incarnation
 		g.adoptReports()
 	}
 }
 
 func (g *raftGroup) trustDisk() {
+	if g.detached != nil {
+		g.discardDetachedLog()
+	}
 	if g.recovery != nil {
 		g.logger.Warn("an operator has trusted this disk; data that only the missing disks held is lost")
 		if g.recovery.hasFloor {
@@ -225,48 +245,78 @@ func (g *raftGroup) trustDisk() {
 	}
 }
 
-// evaluateReports returns the highest term and position among the reports and this replica's own log.
-// It also returns the reason for which they do not yet suffice, if any.
-func (g *raftGroup) evaluateReports() (term uint64, floor position, waitingFor string) {
-	r := g.recovery
-	r.reports[g.self] = &recoveryReport{term: g.log.hardState.Term, last: g.log.getLast()}
-	var silentMembers []layout.NodeID
-	emptyCount := 0
-	for member, report := range r.reports {
+// reportSummary combines the reports with this replica's own.
+type reportSummary struct {
+	// term, floor and commit are the highest values.
+	term, commit  uint64
+	floor         position
+	hasLeader     bool
+	silentMembers []layout.NodeID
+	damageCounts  map[raftlog.Damage]int
+}
+
+func (g *raftGroup) summarizeReports() reportSummary {
+	g.recovery.reports[g.self] = g.createReport()
+	s := reportSummary{damageCounts: map[raftlog.Damage]int{}}
+	for member, report := range g.recovery.reports {
 		if report == nil {
-			silentMembers = append(silentMembers, g.Members[member])
+			s.silentMembers = append(s.silentMembers, g.Members[member])
 			continue
 		}
-		if report.isLeader {
-			waitingFor = "the leader to commit an entry without this replica"
-		}
-		if term = max(term, report.term); report.term == 0 {
-			emptyCount++
-		}
-		if floor.isBefore(report.last) {
-			floor = report.last
+		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
+		s.damageCounts[report.damage]++
+		if s.floor.isBefore(report.last) {
+			s.floor = report.last
 		}
 	}
+	return s
+}
+
+// isRestoredCopy reports whether an operator has restored all disks, which must have the same result with and without a reboot.
+func (s *reportSummary) isRestoredCopy() bool {
+	return s.damageCounts[raftlog.RolledBack] == layout.ReplicaCount
+}
+
+// describeReportWait returns the reason for which the reports give no floor, or "".
+func (g *raftGroup) describeReportWait(s *reportSummary) string {
+	damagedCount, emptyCount := layout.ReplicaCount-len(s.silentMembers)-s.damageCounts[raftlog.Undamaged], s.damageCounts[raftlog.Empty]
 	switch {
-	case waitingFor != "" || r.isTrusted:
-	case silentMembers != nil:
-		waitingFor = fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(silentMembers))
-	case emptyCount > maxDamagedDiskCount && floor.index > 0:
-		waitingFor = fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
+	case s.hasLeader:
+		return "the leader to commit an entry without this replica"
+	case g.recovery.isTrusted:
+		return ""
+	case s.silentMembers != nil:
+		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
+	case s.term == 0:
+		return g.describeBootstrapWait(0)
+	case emptyCount > maxDamagedDiskCount && s.term == preparedTerm && s.floor.index == 0:
+		return "the other members to learn from the other database that the cluster is new"
+	case emptyCount > maxDamagedDiskCount:
+		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
+	case damagedCount > maxDamagedDiskCount && !s.isRestoredCopy():
+		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
+	case s.commit > s.floor.index:
+		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
+	case s.floor.index == 0:
+		return g.describeBootstrapWait(preparedTerm)
 	}
-	return term, floor, waitingFor
+	return ""
 }
 
 func (g *raftGroup) adoptReports() {
-	r := g.recovery
-	switch term, floor, waitingFor := g.evaluateReports(); {
-	case waitingFor != "":
+	r, summary := g.recovery, g.summarizeReports()
+	switch {
+	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
 		if g.host.tickCount-r.startTick >= trustedReportTicks {
-			g.adoptFloor(term+trustedTermGap, floor)
+			g.adoptFloor(summary.term+trustedTermGap, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations:
-		g.adoptFloor(max(term, 1), floor)
+		g.adoptFloor(max(summary.term, bootstrappedTerm), summary.floor)
+		if summary.isRestoredCopy() {
+			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
+			g.restoredTerm = g.log.hardState.Term
+		}
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
 		*r = recovery{nonce: g.host.Random.Uint64(), previousIncarnations: r.incarnations}
@@ -280,14 +330,14 @@ func (g *raftGroup) adoptFloor(term uint64, floor position) {
 	if hardState := &g.log.hardState; term >= hardState.Term {
 		hardState.Term, hardState.Vote = term, getRaftID(g.self)
 	}
-	g.writeRecord(raftlog.Record{})
+	g.writeTerm()
 	g.scheduleRaftStart()
 }
 
 func (g *raftGroup) finishRecovery() {
 	if r := g.recovery; r != nil && g.node != nil && !g.log.getLast().isBefore(r.floor) {
 		g.logger.Info("disk verified", "floor_term", r.floor.term, "floor_index", r.floor.index)
-		g.recovery, g.log.hardState.IsVerified = nil, true
+		g.recovery, g.log.hardState.IsVerified, g.log.hardState.Damage = nil, true, raftlog.Undamaged
 		g.writeRecord(raftlog.Record{})
 	}
 }
@@ -299,6 +349,6 @@ func (g *raftGroup) describeRecovery() string {
 	if r := g.recovery; r.hasFloor {
 		return fmt.Sprintf("log entry %d of term %d; it has entry %d", r.floor.index, r.floor.term, g.log.getLast().index)
 	}
-	_, _, waitingFor := g.evaluateReports()
-	return waitingFor
+	summary := g.summarizeReports()
+	return g.describeReportWait(&summary)
 }

@@ -114,6 +114,8 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 		}
 	case replicaProbe:
 		r.isProbePending.Store(false)
+	case checkpointRequested:
+		r.checkpointAt = now
 	case CheckpointSaved:
 		r.Outbox.Post(message.ReplicationPort, r.getDurableCheckpoint())
 	case SnapshotReceived:
@@ -231,7 +233,9 @@ func (r *Replica) installSnapshot(event SnapshotReceived) {
 			panic(err) // The transfer was checksummed, so the sender's state is invalid.
 		}
 	}
-	if snapshot.term <= event.LeaderTerm {
+	if event.LeaderTerm == 0 {
+		r.Outbox.Post(message.ReplicationPort, r.getDurableCheckpoint())
+	} else if snapshot.term <= event.LeaderTerm {
 		r.Outbox.Post(message.ReplicationPort, snapshotProcessed{r.getDurableCheckpoint(), snapshot, event.From, event.LeaderTerm})
 	}
 }

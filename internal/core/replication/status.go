@@ -15,8 +15,12 @@ import (
 func (g *raftGroup) publishStatus() {
 	state, leader, waitingFor := "follower", "", ""
 	switch {
+	case g.detached != nil:
+		state, waitingFor = "recovering", g.detached.describeWait()
 	case g.recovery != nil:
 		state, waitingFor = "recovering", g.describeRecovery()
+	case g.isBootstrapPending():
+		state, waitingFor = "recovering", g.describeBootstrapWait(bootstrappedTerm)
 	case g.role == raft.StateLeader:
 		state = "leader"
 	case g.role != raft.StateFollower:

@@ -28,6 +28,10 @@ const (
 	StreamReply
 	// replication
 	PressureReport
+	BootstrapQuery
+	BootstrapReply
+	CheckpointRequest
+	CheckpointReply
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -14,7 +14,21 @@ type HardState struct {
 	Term, Vote, Commit uint64
 	// IsVerified is false while the replica may have lost writes that it acknowledged.
 	IsVerified bool
+	// Damage is the evidence that an unverified replica has lost writes. It lasts until the replica is verified.
+	Damage Damage
 }
+
+// Damage says how a log is known to have lost writes. The values are stored on disk, in ascending order of severity.
+type Damage uint8
+
+// A log without evidence of a loss is Undamaged, although it may be an old copy.
+const (
+	Undamaged Damage = iota
+	// RolledBack is a log without corruption that ends before a write which is known to have completed.
+	RolledBack
+	Empty
+	Corrupt
+)
 
 // Record is one change to one group's log. Its parts take effect in the order of the fields.
 type Record struct {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // FileSystem is one flat directory.
@@ -64,6 +66,8 @@ func (f osFileSystem) ReadFile(name string, maxSize int) ([]byte, error) {
 	}
 	data := make([]byte, min(info.Size(), int64(maxSize)))
 	_, err = io.ReadFull(file, data)
+	// Cached pages would hide later corruption from the next read, and slow down direct writes.
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	return data, err
 }
 

@@ -13,7 +13,7 @@ import (
 
 // docs/storage.md describes the format.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	segmentMagic  = "CKDB-WAL"
 	// preambleSize covers the magic, the version and their checksum. Every version keeps this layout.
 	preambleSize    = 16
@@ -54,6 +54,32 @@ type groupSummary struct {
 	Group     layout.GroupID
 	HardState raftlog.HardState
 	LastIndex uint64
+}
+
+// storedSummary is the encoding of a groupSummary. Version 1 has only flagVerified.
+type storedSummary struct {
+	Group              layout.GroupID
+	Term, Vote, Commit uint64
+	Flags              uint8
+	LastIndex          uint64
+}
+
+func appendSummaries(buffer []byte, groups []groupSummary) ([]byte, error) {
+	stored := make([]storedSummary, len(groups))
+	for i, group := range groups {
+		state := group.HardState
+		stored[i] = storedSummary{group.Group, state.Term, state.Vote, state.Commit, uint8(encodeFlags(state)), group.LastIndex}
+	}
+	return binary.Append(buffer, byteOrder, stored)
+}
+
+func parseSummaries(data []byte) (groups []groupSummary, err error) {
+	stored := make([]storedSummary, len(data)/binary.Size(storedSummary{}))
+	_, err = binary.Decode(data, byteOrder, stored)
+	for _, s := range stored {
+		groups = append(groups, groupSummary{s.Group, decodeHardState(s.Term, s.Vote, s.Commit, uint64(s.Flags)), s.LastIndex})
+	}
+	return groups, err
 }
 
 // mark is the contents of the mark file, followed by a checksum.
@@ -143,8 +169,7 @@ func parseSegmentStart(data []byte) (*segmentStart, error) {
 	start := &segmentStart{frame: first}
 	size, err := binary.Decode(first.payload, byteOrder, &start.segmentHeader)
 	if err == nil {
-		start.groups = make([]groupSummary, (len(first.payload)-size)/binary.Size(groupSummary{}))
-		_, err = binary.Decode(first.payload[size:], byteOrder, start.groups)
+		start.groups, err = parseSummaries(first.payload[size:])
 	}
 	if err != nil {
 		start = nil
@@ -155,7 +180,21 @@ func parseSegmentStart(data []byte) (*segmentStart, error) {
 const (
 	flagVerified = 1 << iota
 	flagReset
+	// damageShift is the position of the raftlog.Damage among the flags.
+	damageShift = iota
 )
+
+func encodeFlags(state raftlog.HardState) uint64 {
+	flags := uint64(state.Damage) << damageShift
+	if state.IsVerified {
+		flags |= flagVerified
+	}
+	return flags
+}
+
+func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
+	return raftlog.HardState{Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, Damage: raftlog.Damage(flags >> damageShift)}
+}
 
 // The fixed fields of a record and of an entry are at most this long.
 const (
@@ -164,10 +203,7 @@ const (
 )
 
 func appendRecord(buffer []byte, record *raftlog.Record) []byte {
-	var flags, firstIndex uint64
-	if record.HardState.IsVerified {
-		flags |= flagVerified
-	}
+	flags, firstIndex := encodeFlags(record.HardState), uint64(0)
 	if record.IsReset {
 		flags |= flagReset
 	}
@@ -201,7 +237,7 @@ func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
 		record := raftlog.Record{Group: layout.GroupID(readField())}
 		flags := readField()
 		record.IsReset, record.ResetIndex = flags&flagReset != 0, readField()
-		record.HardState = raftlog.HardState{Term: readField(), Vote: readField(), Commit: readField(), IsVerified: flags&flagVerified != 0}
+		record.HardState = decodeHardState(readField(), readField(), readField(), flags)
 		firstIndex, entryCount := readField(), readField()
 		for i := uint64(0); isValid && i < entryCount; i++ {
 			entry := raftlog.Entry{Index: firstIndex + i, Term: readField()}

@@ -1,6 +1,6 @@
 // Package wal is the write-ahead log that all Raft groups of a node share.
 //
-// It is synchronous and deterministic: it has no goroutine or clock, and one goroutine calls it.
+// It is synchronous and deterministic: it has no goroutine or clock, and one goroutine calls it. Another may use a Verifier.
 package wal
 
 import (
@@ -40,6 +40,11 @@ type Log struct {
 	options Options
 	lineage lineageID
 	last    position
+	// voidSequence is the highest sequence among the frames that corruption has made void. New frames exceed it.
+	voidSequence uint64
+	// damage is what Open found, if anything.
+	damage  error
+	extents extentList
 	// groups is the durable state, in the order of options.Groups.
 	groups       []groupSummary
 	groupIndexes map[layout.GroupID]int
@@ -73,7 +78,7 @@ func (l *Log) Append(records []raftlog.Record) error {
 	if err != nil {
 		return err
 	}
-	if l.file == nil || l.offset >= l.options.SegmentSize {
+	if l.file == nil || l.offset >= l.options.SegmentSize || l.getLastSegment().number <= l.extents.getDamagedNumber() {
 		if err := l.startSegment(); err != nil {
 			return fmt.Errorf("start a log segment: %w", err)
 		}
@@ -98,6 +103,8 @@ func (l *Log) Append(records []raftlog.Record) error {
 	if cap(l.buffer) > maxRetainedBufferSize {
 		l.buffer = nil
 	}
+	l.publishExtent()
+	l.releaseSegments()
 	return l.writeMark(l.segments[0].number)
 }
 

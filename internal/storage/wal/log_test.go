@@ -47,11 +47,11 @@ func (m logModel) withRecords(records []raftlog.Record) logModel {
 	return m
 }
 
-// isSuffix reports whether actual equals m, apart from IsVerified and from missing entries at the start.
+// isSuffix reports whether actual equals m, apart from IsVerified, from Damage and from missing entries at the start.
 func (m logModel) isSuffix(actual logModel) bool {
 	for _, group := range testGroups {
 		a, e := actual[group], m[group]
-		a.HardState.IsVerified = e.HardState.IsVerified
+		a.HardState.IsVerified, a.HardState.Damage = e.HardState.IsVerified, e.HardState.Damage
 		if a.HardState != e.HardState || getLastIndex(a) != getLastIndex(e) || len(a.Entries) > len(e.Entries) ||
 			len(a.Entries) > 0 && !reflect.DeepEqual(a.Entries, e.Entries[len(e.Entries)-len(a.Entries):]) {
 			return false
@@ -305,11 +305,17 @@ func TestDamageYieldsUnverifiedEarlierState(t *testing.T) {
 		if !h.isComplete(actual) {
 			unverifiedCount++
 			requireUnverified(t, actual)
+			if h.log.GetDamage() == nil {
+				t.Fatalf("seed %d: entries are missing, but GetDamage returned nil", seed)
+			}
+		}
+		if isEndLost, damage := !h.model.isSuffix(actual), actual[testGroups[0]].HardState.Damage; isEndLost != (damage != raftlog.Undamaged) {
+			t.Fatalf("seed %d: Damage is %d, but isEndLost is %t", seed, damage, isEndLost)
 		}
 		if !slices.ContainsFunc(history, func(m logModel) bool { return m.isSuffix(actual) }) {
 			t.Fatalf("seed %d: recovered %v, which is not an earlier state", seed, actual)
 		}
-		// A repaired byte, as after a transient read error, must not revive the frames behind it.
+		// A repaired byte, as after a transient read error, can restore earlier entries but must not change the end of the log.
 		for name, contents := range damaged.files {
 			for i, value := range contents.data {
 				if current := files.files[name]; value != intact.files[name].data[i] && current != nil && bytes.Equal(current.data, contents.data) {
@@ -317,7 +323,7 @@ func TestDamageYieldsUnverifiedEarlierState(t *testing.T) {
 				}
 			}
 		}
-		if again := h.reopen(); !actual.isSuffix(again) {
+		if again := h.reopen(); !again.isSuffix(actual) && !actual.isSuffix(again) {
 			t.Fatalf("seed %d: the second Open recovered %v, expected %v", seed, again, actual)
 		}
 	}

@@ -31,10 +31,12 @@ type recovery struct {
 	mark        mark
 	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
 	isMarkConsistent bool
+	// tail is the data that follows the last valid frame.
+	tail []byte
 }
 
-// Open recovers the valid prefix of the log. Unless the mark proves that no acknowledged write is missing, it durably
-// starts a new lineage in which every group is unverified. Corruption is not an error.
+// Open recovers each group's last consecutive entries. Unless the mark proves that no acknowledged write is missing, it
+// durably starts a new lineage in which every group is unverified. Corruption is not an error; see GetDamage.
 func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	if options.Random == nil {
@@ -60,11 +62,15 @@ func (r *recovery) recoverLog() error {
 	if err := r.readMark(); err != nil {
 		return err
 	}
-	if err := r.replayFiles(); err != nil {
+	voidNames, err := r.replayFiles()
+	if err != nil {
+		return err
+	}
+	if err := r.assessDamage(voidNames); err != nil {
 		return err
 	}
 	isProven := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage &&
-		r.mark.Last.Sequence <= r.last.Sequence && !r.isStartMissing()
+		r.mark.Last.Sequence <= r.last.Sequence && !r.isStartMissing() && r.damage == nil
 	if !isProven {
 		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
 			return err
@@ -81,7 +87,6 @@ func (r *recovery) recoverLog() error {
 	if r.options.RunFiles == nil {
 		return nil
 	}
-	var err error
 	if r.markFile, err = r.options.RunFiles.OpenFile(markFileName, false); err != nil {
 		return err
 	}
@@ -100,11 +105,11 @@ func (r *recovery) readMark() error {
 	return err
 }
 
-// replayFiles replays the chain of segments that starts at the oldest needed one, and removes the files beyond it.
-func (r *recovery) replayFiles() error {
+// replayFiles replays the segments from the oldest needed one, and returns the names of the files without an intact header.
+func (r *recovery) replayFiles() (voidNames []string, err error) {
 	stored, voidNames, err := r.readHeaders()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(stored) > 0 {
 		newest := stored[len(stored)-1]
@@ -116,33 +121,29 @@ func (r *recovery) replayFiles() error {
 	for len(stored) > 1 && stored[0].Number < r.firstNeeded {
 		r.spares, stored = append(r.spares, &segment{name: stored[0].name, number: stored[0].Number}), stored[1:]
 	}
-	for len(stored) > 0 && (len(r.segments) == 0 || stored[0].Previous == r.last && stored[0].Number == r.getLastSegment().number+1) {
+	for i, current := range stored {
+		if i > 0 && (current.Previous != r.last || current.Number != stored[i-1].Number+1) {
+			// The header restores everything but the entries. The earlier files stay until checkpoints cover them.
+			r.damage = fmt.Errorf("frames are corrupt or missing between frame %d of %s and the start of %s", r.last.Sequence, stored[i-1].name, current.name)
+			clear(r.entries)
+		}
 		var end position
-		if len(stored) > 1 {
-			end = stored[1].Previous
+		if i+1 < len(stored) {
+			end = stored[i+1].Previous
 		}
-		if err := r.replaySegment(stored[0], end); err != nil {
-			return err
-		}
-		stored = stored[1:]
-	}
-	for _, s := range slices.Backward(stored) {
-		voidNames = append(voidNames, s.name)
-	}
-	for _, name := range voidNames {
-		if err := r.removeFile(name); err != nil {
-			return err
+		if err := r.replaySegment(current, end); err != nil {
+			return nil, err
 		}
 	}
 	if len(r.segments) == 0 {
-		return nil
+		return voidNames, nil
 	}
 	// A killed process can leave its last frame, or its last file, readable but not durable.
 	file, err := r.options.Files.OpenFile(r.getLastSegment().name, false)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(file.Sync(), file.Close(), r.options.Files.SyncDirectory())
+	return voidNames, errors.Join(file.Sync(), file.Close(), r.options.Files.SyncDirectory())
 }
 
 // isStartMissing reports whether the oldest needed segment is absent.
@@ -199,18 +200,20 @@ func (r *recovery) replaySegment(stored storedSegment, end position) error {
 			r.groups[i] = summary
 		}
 	}
-	for r.advance(current.position); r.last != end; r.advance(current.position) {
+	for r.advance(current); r.last != end; r.advance(current) {
 		current, isValid = parseFrame(current.rest, r.last.Checksum)
 		if !isValid || current.position.Sequence != r.last.Sequence+1 || !r.replayFrame(current.payload) {
 			break
 		}
 	}
+	r.offset = len(data) - len(r.tail)
+	r.publishExtent()
 	return nil
 }
 
-func (r *recovery) advance(next position) {
-	r.last = next
-	if next.Sequence == r.mark.Last.Sequence && next != r.mark.Last {
+func (r *recovery) advance(next frame) {
+	r.last, r.tail = next.position, next.rest
+	if r.last.Sequence == r.mark.Last.Sequence && r.last != r.mark.Last {
 		r.isMarkConsistent = false
 	}
 }

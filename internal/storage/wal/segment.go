@@ -52,13 +52,13 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	payload, headerErr := binary.Append(nil, byteOrder, header)
-	payload, groupsErr := binary.Append(payload, byteOrder, l.groups)
+	payload, groupsErr := appendSummaries(payload, l.groups)
 	if err := errors.Join(headerErr, groupsErr); err != nil {
 		return err
 	}
 	buffer := appendPreamble(l.reserveBuffer(preambleSize+frameHeaderSize+len(payload)), formatVersion)
 	buffer = l.padToBlock(append(buffer[:preambleSize+frameHeaderSize], payload...))
-	first := sealFrame(buffer[preambleSize:], len(payload), position{Sequence: l.last.Sequence})
+	first := sealFrame(buffer[preambleSize:], len(payload), position{Sequence: max(l.last.Sequence, l.voidSequence)})
 
 	file, err := l.options.Files.OpenFile(next.name, true)
 	if err != nil {
@@ -72,6 +72,7 @@ func (l *Log) startSegment() error {
 	}
 	l.segments, l.starting = append(l.segments, next), nil
 	l.file, l.offset, l.last = file, len(buffer), first
+	l.publishExtent()
 	return nil
 }
 
@@ -90,7 +91,10 @@ func (l *Log) selectStartingSegment() error {
 		next.number = l.getLastSegment().number + 1
 	}
 	if len(l.spares) > 0 {
-		next.name, next.fileSize, next.isRecycled = l.spares[0].name, l.spares[0].fileSize, true
+		next.name = l.spares[0].name
+		if l.spares[0].number > l.extents.getDamagedNumber() { // Otherwise the file may have been deleted.
+			next.fileSize, next.isRecycled = l.spares[0].fileSize, true
+		}
 		l.spares = l.spares[1:]
 	}
 	for i := 1; next.name == ""; i++ {
@@ -115,6 +119,7 @@ func (l *Log) releaseSegments() {
 	}
 	l.spares = append(l.spares, l.segments[:count]...)
 	l.segments = l.segments[count:]
+	l.extents.removeBefore(l.segments[0].number)
 	if l.starting != nil && l.starting.isRecycled {
 		return // An older segment may still be intact.
 	}

@@ -27,7 +27,9 @@ type disk struct {
 	diskImage
 	runFiles *wal.MemoryFileSystem
 	backups  []diskImage
-	isFull   bool
+	// logVerifier belongs to the last process.
+	logVerifier *wal.Verifier
+	isFull      bool
 	// isDamaged has the groups whose replicas were damaged and are not yet durably verified again. A disk starts that
 	// way, because no peer can tell one that has never joined from one that was emptied.
 	isDamaged map[layout.GroupID]bool
@@ -138,6 +140,7 @@ func (p *process) openDisk(options *core.Options) error {
 		}
 		p.observeDurableEntries(group.ID, stored.Entries)
 	}
+	p.disk.logVerifier = log.NewVerifier()
 	options.Log, options.StoredLogs = observedLog{log, p}, storedLogs
 	return nil
 }

@@ -85,7 +85,7 @@ var mutations = []mutation{
 	},
 	{
 		"a floor from two reports", "replication/recovery.go",
-		`case silentMembers != nil:`, `case len(silentMembers) > 2:`, `early verification`,
+		`case s.silentMembers != nil:`, `case len(s.silentMembers) > 2:`, `early verification`,
 	},
 	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations`, `true`, `early verification`},
 	{"a vote for another campaign", "replication/election.go", `m.GetCommit\(\) != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},

@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// detachedLog is a stored log that starts after the store's checkpoint, because the store is damaged or old, or because
+// the log's first part is. It may hold the last copy of acknowledged entries, so the replica leaves it unchanged and takes
+// no part in Raft. It asks the other members in turn for a checkpoint that closes the gap. A checkpoint is committed
+// state, so its source need not lead.
+type detachedLog struct {
+	stored raftlog.GroupLog
+	// minCheckpointIndex is the index of the oldest checkpoint that closes the gap.
+	minCheckpointIndex uint64
+	// source is the member that is asked until sourceExpiryTick.
+	source, sourceExpiryTick int
+	hasSourceAccepted        bool
+}
+
+func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
+	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.index, "log_base_index", stored.BaseIndex)
+	g.detached = &detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, source: g.self}
+	if len(stored.Entries) > 0 && stored.BaseIndex > stored.HardState.Commit {
+		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
+		g.detached.minCheckpointIndex++
+	}
+}
+
+func (g *raftGroup) tickDetachedLog() {
+	d := g.detached
+	switch {
+	case d == nil:
+	case g.log.checkpoint.index >= d.minCheckpointIndex:
+		g.logger.Info("a checkpoint has closed the gap before the log", "checkpoint_index", g.log.checkpoint.index)
+		g.detached = nil
+		g.attachLog(d.stored)
+	case g.host.tickCount%recoveryRequestTicks == 0:
+		for d.source == g.self || g.host.tickCount >= d.sourceExpiryTick {
+			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
+			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
+		}
+		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0, d.minCheckpointIndex, g.log.hardState.Term))
+	}
+}
+
+func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
+	minIndex, term := reader.ReadUint(), reader.ReadUint()
+	if reader.Err() != nil {
+		return
+	}
+	p, last := &g.peers[member], g.log.getLast()
+	switch {
+	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
+	case last.term+trustedTermGap/2 < term: // This replica may have writes that the group has given up by trust-disk.
+	case g.log.checkpoint.index >= minIndex:
+		p.isSendingSnapshot = true
+		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})
+	case g.deliveredIndex >= minIndex:
+		g.postToReplica(checkpointRequested{})
+	case g.node == nil && g.detached == nil:
+		g.deliverStoredEntries()
+	}
+	isObsolete := g.role == raft.StateLeader && g.leaderTerm >= term && last.index < minIndex
+	g.sendToMember(member, newPayload(message.CheckpointReply, g.ID, 0, minIndex, encodeBool(p.isSendingSnapshot), encodeBool(isObsolete)))
+}
+
+// deliverStoredEntries applies the entries that are known to be committed, which a replica without a RawNode otherwise postpones.
+func (g *raftGroup) deliverStoredEntries() {
+	if l := &g.log; g.deliveredIndex < l.hardState.Commit {
+		g.committed = appendEntries(g.committed, l.entries[g.deliveredIndex-l.base.index:l.hardState.Commit-l.base.index])
+		g.deliveredIndex = l.hardState.Commit
+	}
+}
+
+func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
+	minIndex, isSending, isObsolete := reader.ReadUint(), reader.ReadBool(), reader.ReadBool()
+	d := g.detached
+	switch {
+	case reader.Err() != nil || d == nil || member != d.source || minIndex != d.minCheckpointIndex:
+	case isObsolete: // A leader lacks the first entry, so none of the entries is committed.
+		g.discardDetachedLog()
+	case isSending:
+		d.hasSourceAccepted, d.sourceExpiryTick = true, g.host.tickCount+snapshotRetryTicks/2
+	case !d.hasSourceAccepted: // Otherwise the Replica may be installing the checkpoint.
+		d.sourceExpiryTick = 0
+	}
+}
+
+func (g *raftGroup) discardDetachedLog() {
+	g.detached = nil
+	g.log.reset(g.log.checkpoint)
+	g.log.hardState.IsVerified, g.log.hardState.Damage = false, raftlog.Corrupt
+	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: g.log.checkpoint.index})
+	g.startRecovery()
+}
+
+func (d *detachedLog) describeWait() string {
+	return fmt.Sprintf("another member's checkpoint at index %d or later, where its log starts; if no member has one, trust-disk", d.minCheckpointIndex)
+}

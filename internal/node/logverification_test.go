@@ -1,0 +1,54 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/store"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
+)
+
+// appendToDisk opens the log as a node does, writes a verified record, and reports whether the disk was verified before.
+func appendToDisk(t *testing.T, dataDirectory, markDirectory string) (wasVerified bool) {
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	directory, err := store.OpenDirectory(store.Options{Directory: dataDirectory, GroupCount: 1, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(err)
+	n := &node{Options: Options{DataDirectory: dataDirectory}, directory: directory}
+	requireNoError(n.switchMarkDirectory(markDirectory))
+	options := wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), Groups: []layout.GroupID{0}}
+	if markDirectory != "" {
+		options.RunFiles = wal.NewOSFileSystem(markDirectory)
+	}
+	log, stored, err := wal.Open(options)
+	requireNoError(err)
+	requireNoError(log.Append([]raftlog.Record{{HardState: raftlog.HardState{Term: 1, IsVerified: true}}}))
+	requireNoError(log.Close())
+	requireNoError(directory.Close())
+	return stored[0].HardState.IsVerified
+}
+
+func TestCopyFromBeforeRunWithAnotherRunDirectoryIsUnverified(t *testing.T) {
+	for _, otherMarkDirectory := range []string{"", t.TempDir()} {
+		dataDirectory, copyDirectory, markDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy"), t.TempDir()
+		appendToDisk(t, dataDirectory, markDirectory)
+		if !appendToDisk(t, dataDirectory, markDirectory) {
+			t.Fatal("the disk is unverified after a normal restart")
+		}
+		if err := os.CopyFS(copyDirectory, os.DirFS(dataDirectory)); err != nil {
+			t.Fatal(err)
+		}
+		appendToDisk(t, dataDirectory, otherMarkDirectory)
+		if appendToDisk(t, copyDirectory, markDirectory) {
+			t.Errorf("the old copy is verified after a run with the mark directory %q", otherMarkDirectory)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"syscall"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// GetDamage describes the corruption or loss that Open found, or returns nil. A torn last write is not damage.
+func (l *Log) GetDamage() error { return l.damage }
+
+// assessDamage looks for evidence that completed writes follow the last valid frame, and records it in every group.
+func (r *recovery) assessDamage(voidNames []string) error {
+	r.voidSequence = r.findLaterSequence(r.tail)
+	for _, name := range voidNames {
+		data, err := r.options.Files.ReadFile(name, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		if sequence := r.findLaterSequence(data); sequence > 0 {
+			// The file is the evidence until the next header overwrites it.
+			r.voidSequence, r.spares = max(r.voidSequence, sequence), slices.Insert(r.spares, 0, &segment{name: name})
+		} else if err := r.removeFile(name); err != nil {
+			return err
+		}
+	}
+	hasMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage
+	isShort := hasMark && r.last.Sequence < r.mark.Last.Sequence
+	damage := raftlog.Undamaged
+	switch {
+	case r.voidSequence > 0 || isShort && (len(voidNames) > 0 || r.hasNextFrame()):
+		damage, r.damage = raftlog.Corrupt, fmt.Errorf("frame %d is corrupt", r.last.Sequence+1)
+	case isShort:
+		damage, r.damage = raftlog.RolledBack, fmt.Errorf("the log ends at frame %d, but frame %d was written", r.last.Sequence, r.mark.Last.Sequence)
+	case hasMark && r.isStartMissing():
+		r.damage = fmt.Errorf("segment %d is missing or has a corrupt header", r.firstNeeded)
+	}
+	for i := range r.groups {
+		state := &r.groups[i].HardState
+		state.Damage = max(state.Damage, damage)
+	}
+	return nil
+}
+
+// findLaterSequence returns the highest sequence among the frames in data that were written after the first invalid
+// one, or 0. A write starts only when the previous one is durable, so such a frame rules out a torn write.
+// The checksums continue that of the invalid frame, so only the other header fields identify a frame.
+func (r *recovery) findLaterSequence(data []byte) (highest uint64) {
+	blockSize := uint64(r.options.Files.GetBlockSize())
+	invalidSequence := r.last.Sequence + 1
+	for offset := blockSize; offset+frameHeaderSize <= uint64(len(data)); offset += blockSize {
+		header := data[offset:]
+		payloadSize, paddingSize, sequence := uint64(byteOrder.Uint32(header[4:])), uint64(byteOrder.Uint32(header[8:])), byteOrder.Uint64(header[12:])
+		isPadded := paddingSize < blockSize && (frameHeaderSize+payloadSize+paddingSize)%blockSize == 0
+		if isPadded && invalidSequence < sequence && sequence <= invalidSequence+offset/blockSize {
+			highest = max(highest, sequence)
+		}
+	}
+	return highest
+}
+
+// hasNextFrame reports whether the tail starts with a corrupt copy of the next frame, rather than with unused space.
+func (r *recovery) hasNextFrame() bool {
+	if len(r.tail) < frameHeaderSize {
+		return false
+	}
+	if byteOrder.Uint64(r.tail[12:]) == r.last.Sequence+1 {
+		return true
+	}
+	corrected := slices.Clone(r.tail)
+	byteOrder.PutUint64(corrected[12:], r.last.Sequence+1)
+	_, isValid := parseFrame(corrected, r.last.Checksum)
+	return isValid
+}
+
+// RemoveMark makes the next Open with runFiles return unverified groups.
+func RemoveMark(runFiles FileSystem) error {
+	// A corrupt path can be invalid, and names no mark either.
+	if err := runFiles.RemoveFile(markFileName); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package wal
+
+import (
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+func TestCorruptionBeforeLastFrameIsFoundWithoutMark(t *testing.T) {
+	h, intact := newMemoryHarness(t, 1)
+	h.appendRecords(20)
+	h.segmentSize = 1 << 20
+	h.reopen()
+	h.appendRecords(5)
+	name, size := h.log.getLastSegment().name, h.log.offset
+	h.appendRecords(1)
+	for offset := range size {
+		files := intact.Clone()
+		files.files[name].data[offset] ^= 4
+		h.files, h.runFiles = files, nil
+		for range 2 { // The evidence must survive a restart.
+			if actual := h.reopen(); !h.isComplete(actual) && actual[testGroups[0]].HardState.Damage != raftlog.Corrupt {
+				t.Fatalf("a flipped bit at offset %d lost entries without evidence", offset)
+			}
+		}
+	}
+}
+
+func TestVerifierFindsDamageAndRewriteRepairsIt(t *testing.T) {
+	foundCount := 0
+	for seed := range 300 {
+		h, files := newMemoryHarness(t, seed)
+		h.appendRecords(20)
+		h.releaseEntries()
+		h.reopen()
+		h.appendRecords(10)
+		verifier := h.log.NewVerifier()
+		verifyAll := func() error {
+			err := verifier.VerifyNames()
+			for i := 0; err == nil && i < h.log.CountSegments(); i++ {
+				err = verifier.VerifyNextSegment()
+			}
+			return err
+		}
+		requireNoError(t, verifyAll())
+		if names, _ := files.ListFiles(); seed%4 == 0 {
+			requireNoError(t, files.RemoveFile(names[h.random.IntN(len(names))]))
+		} else {
+			files.CorruptByte(h.random)
+		}
+		if verifyAll() != nil {
+			foundCount++
+			for _, group := range testGroups {
+				log := h.model[group]
+				requireNoError(t, h.log.Append([]raftlog.Record{{Group: group, IsReset: true, ResetIndex: log.BaseIndex, Entries: log.Entries, HardState: log.HardState}}))
+			}
+			h.appendRecords(30) // These reuse the damaged files.
+		}
+		requireNoError(t, verifyAll())
+		files.Crash(h.random)
+		h.checkRecovered(h.reopen(), true)
+	}
+	if foundCount < 100 {
+		t.Fatalf("only %d faults were found, expected at least 100", foundCount)
+	}
+}

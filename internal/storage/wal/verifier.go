@@ -1,0 +1,128 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// extent is the durable part of a needed segment.
+type extent struct {
+	name   string
+	number uint64
+	size   int
+	last   position
+}
+
+// extentList is the state that a Log shares with its Verifier.
+type extentList struct {
+	mutex sync.Mutex
+	// extents is in ascending order of number.
+	extents []extent
+	// damagedNumber is the number of the last segment that existed when damage was last found.
+	damagedNumber atomic.Uint64
+}
+
+// publishExtent records that the last segment is durable up to l.offset.
+func (l *Log) publishExtent() {
+	current, list := l.getLastSegment(), &l.extents
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if count := len(list.extents); count > 0 && list.extents[count-1].number == current.number {
+		list.extents = list.extents[:count-1]
+	}
+	list.extents = append(list.extents, extent{current.name, current.number, l.offset, l.last})
+}
+
+func (l *extentList) removeBefore(number uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.extents = slices.DeleteFunc(l.extents, func(e extent) bool { return e.number < number })
+}
+
+// listAfter returns a copy of the extents whose numbers exceed number.
+func (l *extentList) listAfter(number uint64) []extent {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.extents), func(e extent) bool { return e.number <= number })
+}
+
+func (l *extentList) getDamagedNumber() uint64 { return l.damagedNumber.Load() }
+
+// Verifier checks the files of an open Log, concurrently with its writes. One goroutine calls it.
+//
+// After a method has returned an error, the Log continues in a new segment, and the earlier ones are not checked again.
+// The caller must append every needed entry again, in records that reset the groups' logs.
+type Verifier struct {
+	files   FileSystem
+	extents *extentList
+	// verifiedNumber is the number of the segment that VerifyNextSegment read last.
+	verifiedNumber uint64
+}
+
+// NewVerifier returns a Verifier of the log's files.
+func (l *Log) NewVerifier() *Verifier { return &Verifier{files: l.options.Files, extents: &l.extents} }
+
+// VerifyNames returns an error if the file of a needed segment was deleted.
+func (v *Verifier) VerifyNames() error {
+	for _, e := range v.extents.listAfter(v.extents.getDamagedNumber()) {
+		if _, err := v.files.ReadFile(e.name, 0); isDamageError(err) && v.markDamaged(e) {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyNextSegment returns an error if a segment is corrupt. Successive calls cycle through the needed segments.
+func (v *Verifier) VerifyNextSegment() error {
+	extents := v.extents.listAfter(v.extents.getDamagedNumber())
+	if len(extents) == 0 {
+		return nil
+	}
+	next := extents[max(slices.IndexFunc(extents, func(e extent) bool { return e.number > v.verifiedNumber }), 0)]
+	v.verifiedNumber = next.number
+	data, err := v.files.ReadFile(next.name, next.size)
+	if err == nil {
+		err = verifyFrames(data, next)
+	} else if !isDamageError(err) {
+		return nil
+	}
+	if err != nil && v.markDamaged(next) {
+		return err
+	}
+	return nil
+}
+
+// isDamageError is false for errors that say nothing about the file, such as a shortage of descriptors.
+func isDamageError(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// markDamaged returns false if the segment was released meanwhile, because its file may have been reused or removed.
+func (v *Verifier) markDamaged(damaged extent) bool {
+	extents := v.extents.listAfter(0)
+	if damaged.number < extents[0].number {
+		return false
+	}
+	v.extents.damagedNumber.Store(extents[len(extents)-1].number)
+	return true
+}
+
+func verifyFrames(data []byte, expected extent) error {
+	current := frame{rest: data[min(preambleSize, len(data)):]}
+	if start, _ := parseSegmentStart(data); start == nil {
+		return fmt.Errorf("%s has a corrupt header", expected.name)
+	}
+	for current.position != expected.last {
+		next, isValid := parseFrame(current.rest, current.position.Checksum)
+		if !isValid {
+			return fmt.Errorf("%s has a corrupt frame at offset %d", expected.name, len(data)-len(current.rest))
+		}
+		current = next
+	}
+	return nil
+}
