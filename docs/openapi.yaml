@@ -9,6 +9,7 @@ info:
 tags:
   - {name: storefront, description: Needs the storefront token or the admin token.}
   - {name: admin, description: Needs the admin token.}
+  - {name: metrics, description: Needs the metrics token or the admin token.}
   - {name: open, description: Needs no token.}
 security: [{bearerToken: []}]
 
@@ -338,7 +339,7 @@ paths:
   /metrics:
     get:
       operationId: getMetrics
-      tags: [admin]
+      tags: [metrics]
       summary: Read Prometheus metrics
       responses:
         "200": {description: OK, content: {text/plain: {schema: {type: string}}}}
@@ -349,7 +350,10 @@ paths:
       tags: [open]
       summary: Check that the process is up
       security: []
+      parameters:
+        - {name: leader_of, in: query, description: A group's name. The response is 503 unless this node leads it., schema: {type: string}}
       responses:
+        "503": {$ref: "#/components/responses/Retryable"}
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         default: {$ref: "#/components/responses/Error"}
   /readyz:
@@ -724,6 +728,11 @@ components:
         zone: {type: string}
         version: {type: string}
         storage_error: {type: string}
+        disk:
+          type: object
+          description: The file system of the data directory
+          required: [free_bytes, size_bytes]
+          properties: {free_bytes: {type: integer}, size_bytes: {type: integer}}
         problems: {$ref: "#/components/schemas/NodeProblems"}
         groups:
           type: array
@@ -753,6 +762,7 @@ components:
           kind: {type: string, description: "A stable name, listed in monitoring.md"}
           group: {type: string, description: Absent if the problem concerns the whole node}
           detail: {type: string, description: What is wrong and what an operator can do}
+          repaired: {type: boolean, description: "The node works again, but the cause may remain"}
     PageData: {type: object, description: The fields follow the status page and can change in any release.}
     Faults:
       type: object

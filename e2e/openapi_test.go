@@ -110,7 +110,7 @@ func (c *openAPIChecker) check(expectedStatus int, target, key, body string) map
 		c.validateContent(pointer+"/requestBody", "application/json", body)
 	}
 	path = regexp.MustCompile(`{\w+}`).ReplaceAllStringFunc(path, func(name string) string { return url.PathEscape(c.parameters[name]) })
-	token := map[string]string{"[admin]": c.cluster.Tokens.Admin[0], "[storefront]": c.cluster.Tokens.Storefront[0]}[fmt.Sprint(operation["tags"])]
+	token := map[string]string{"[admin]": c.cluster.Tokens.Admin[0], "[storefront]": c.cluster.Tokens.Storefront[0], "[metrics]": c.cluster.Tokens.Metrics[0]}[fmt.Sprint(operation["tags"])]
 	var response http.Response
 	var content string
 	clustertest.WaitUntil(c.t, target+" has an outcome", func() error {

@@ -47,7 +47,7 @@ func (c *replaceNodeCommand) Run() error {
 
 type rotateTokenCommand struct {
 	configFlag
-	Role   config.TokenRole `arg:"" enum:"admin,storefront" help:"The token to replace: admin or storefront."`
+	Role   config.TokenRole `arg:"" enum:"admin,storefront,metrics" help:"The token to replace: admin, storefront or metrics. A missing metrics token is created."`
 	Finish bool             `help:"Revoke the old token, after all clients have switched."`
 }
 
@@ -63,8 +63,16 @@ func (c *rotateTokenCommand) Run() error {
 		fmt.Printf("Removed the old %s token. Each node accepts it until this step:\n  %s\n", c.Role, distributionStep)
 		return nil
 	}
+	oldTokens, err := clusterConfig.LoadTokens()
+	if err != nil {
+		return err
+	}
 	if err := clusterConfig.StartTokenRotation(c.Role); err != nil {
 		return err
+	}
+	if c.Role == config.MetricsToken && len(oldTokens.Metrics) == 0 {
+		fmt.Printf("Created metrics.token. Next:\n  %s\n", distributionStep)
+		return nil
 	}
 	fmt.Printf("%[1]s.token holds a new token, and the old one stays valid. Next:\n  1. %[2]s\n  2. Give clients the new token.\n  3. Run `checkoutdb rotate-token %[1]s --finish`.\n", c.Role, distributionStep)
 	return nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,10 +13,12 @@ type statusCommand struct {
 	configFlag
 	JSON bool          `help:"Print every node, group and replica as JSON."`
 	All  bool          `help:"List every node and group of a large cluster instead of a summary."`
-	Wait time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up and every replica votes, and fail after this time. Use it between the steps of a rolling restart."`
+	Wait time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up without a problem and every replica votes, and fail after this time. Use it between the steps of a rolling restart."`
 }
 
-func (*statusCommand) Help() string { return "The exit status is non-zero if a group has no leader." }
+func (*statusCommand) Help() string {
+	return "The exit status is non-zero if a group has no leader, or if a node reports a problem that it has not repaired."
+}
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	client, err := operator.NewClient(c.Config)
@@ -32,7 +35,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		})
 	} else {
 		report = client.CollectStatus(ctx)
-		err = report.CheckLeaders()
+		err = errors.Join(report.CheckLeaders(), report.CheckProblems())
 	}
 	if !c.JSON {
 		fmt.Print(report.FormatTable(c.All))

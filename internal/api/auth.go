@@ -5,14 +5,17 @@ import (
 	"crypto/subtle"
 )
 
-// role is a level of access. Each includes the lower ones.
+// role is the access that a token gives, or that an endpoint needs.
 type role uint8
 
 const (
 	anonymous role = iota
 	storefront
 	admin
+	metricsReader
 )
+
+func (r role) includes(required role) bool { return r == required || r == admin }
 
 func convertTokens(tokens []string) [][]byte {
 	var converted [][]byte
@@ -36,6 +39,8 @@ func (s *settings) authenticate(header []byte) role {
 		return storefront
 	case containsToken(s.adminTokens, token):
 		return admin
+	case containsToken(s.metricsTokens, token):
+		return metricsReader
 	}
 	return anonymous
 }

@@ -11,7 +11,10 @@ func (e *exchange) startBatch() {
 	e.request.Operation = schema.Checkout
 	if err := e.decoder.DecodeBatch(e.body, &e.request, e.addBatchItem); err != nil {
 		e.failInvalid(err.Error())
-	} else if len(e.Calls) == 0 {
+		return
+	}
+	e.server.metrics.CheckoutArrivals.Add(uint64(len(e.itemErrors)))
+	if len(e.Calls) == 0 {
 		e.finishBatch()
 	}
 }

@@ -127,6 +127,9 @@ func (e *exchange) startRequest() {
 		if !e.authorize() {
 			return
 		}
+		if e.route.operation == "checkout" {
+			e.server.metrics.CheckoutArrivals.Add(1)
+		}
 		// The node can become overloaded while a body arrives.
 		if e.shedIfOverloaded() || !e.isBodyRead && (!e.readBodyWithoutTrailers() || e.shedIfOverloaded()) {
 			return
@@ -158,7 +161,7 @@ func (e *exchange) authorize() bool {
 		return false
 	}
 	e.connection.markAuthenticated()
-	if actual < e.route.role {
+	if !actual.includes(e.route.role) {
 		e.fail(render.Forbidden, "")
 		return false
 	}
@@ -191,7 +194,7 @@ func (e *exchange) observeRequest(latency time.Duration) {
 	if e.isReplayed {
 		e.route.metrics.Replays.Add(1)
 	}
-	if e.route.operation == "checkout" && e.outcome != render.Unauthorized {
+	if e.route.operation == "checkout" && e.outcome != render.Unauthorized && e.outcome != render.Forbidden {
 		e.checkouts.Add(e.outcome, e.isReplayed)
 	}
 	e.server.metrics.ObserveCheckouts(&e.checkouts, latency)

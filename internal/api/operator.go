@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/valyala/fasthttp/pprofhandler"
@@ -62,7 +63,24 @@ func (e *exchange) handleRouting() {
 
 func (e *exchange) handleStatus() { e.setJSON(e.server.backend.GetStatus()) }
 
-func (e *exchange) handleHealth() { e.output = append(e.output, okBody...) }
+// handleHealth with the parameter leader_of lets a proxy find a group's leader with its health checks.
+func (e *exchange) handleHealth() {
+	if !e.query.Has("leader_of") {
+		e.output = append(e.output, okBody...)
+		return
+	}
+	name := e.query.Get("leader_of")
+	index := slices.IndexFunc(e.server.layout.Groups, func(group layout.Group) bool { return group.Name == name })
+	if index < 0 {
+		e.failInvalid("leader_of must name a group, got " + decode.Quote([]byte(name)))
+		return
+	}
+	if leader, term := e.server.backend.GetLeader(layout.GroupID(index)); leader != e.server.node || term == 0 {
+		e.fail(render.Outcome(schema.Unavailable), "this node does not lead group "+name)
+		return
+	}
+	e.output = append(e.output, okBody...)
+}
 
 func (e *exchange) handleReady() {
 	e.reportResult(e.server.backend.CheckReady(), render.Outcome(schema.Unavailable))
@@ -101,6 +119,8 @@ func (e *exchange) handleMetrics() {
 	status := s.backend.GetStatus()
 	s.metrics.WriteRequests(output)
 	metrics.WriteStatus(output, &status)
+	metrics.WriteLayout(output, s.layout)
+	metrics.WriteReadiness(output, s.backend.CheckReady() == nil)
 	metrics.WriteScalar(output, "checkoutdb_http_connections", "gauge", "Open client connections.", s.listener.openCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)
 	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors.", s.listener.refusedCount.Load())

@@ -25,6 +25,7 @@ var queryParameters = map[string][]string{
 	"list_skus":             groupPageParameters,
 	"list_accounts":         groupPageParameters,
 	"get_routing":           {"hosted"},
+	"check_health":          {"leader_of"},
 	"get_profile":           {"debug", "gc", "seconds"},
 }
 

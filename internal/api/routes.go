@@ -74,7 +74,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/stats", "get_stats", admin, unshed, handler{start: (*exchange).handleStats}},
 		{"GET /v1/overview", "get_overview", admin, unshed, handler{start: (*exchange).handleOverview}},
 		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, handler{start: (*exchange).handleTrustDisk}},
-		{"GET /metrics", "get_metrics", admin, unshed, handler{start: (*exchange).handleMetrics}},
+		{"GET /metrics", "get_metrics", metricsReader, unshed, handler{start: (*exchange).handleMetrics}},
 		{"GET /debug/pprof/{profile}", "get_profile", admin, unshed, handler{start: (*exchange).handleProfile}},
 		{"GET /healthz", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},
 		{"GET /readyz", "check_ready", anonymous, unshed, handler{start: (*exchange).handleReady}},

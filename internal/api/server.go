@@ -91,8 +91,8 @@ type Server struct {
 
 // settings is what Reload replaces.
 type settings struct {
-	config                        *config.Config
-	adminTokens, storefrontTokens [][]byte
+	config                                       *config.Config
+	adminTokens, storefrontTokens, metricsTokens [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
 	validity  validity
@@ -183,7 +183,7 @@ func (s *Server) Reload(config *config.Config) error {
 	}
 	loaded := &settings{
 		config: config, serverTLS: serverTLS,
-		adminTokens: convertTokens(tokens.Admin), storefrontTokens: convertTokens(tokens.Storefront),
+		adminTokens: convertTokens(tokens.Admin), storefrontTokens: convertTokens(tokens.Storefront), metricsTokens: convertTokens(tokens.Metrics),
 		collector: statuspage.NewCollector(statuspage.Options{
 			Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock,
 		}),

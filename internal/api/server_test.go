@@ -30,9 +30,14 @@ func TestEveryEndpointChecksItsRole(t *testing.T) {
 		for _, header := range []string{"", "Bearer ", token, "Bearer " + token + "x", "Bearer " + token[1:]} {
 			f.send(target, "", "Authorization", header).expectResponse(401)
 		}
-		if endpoint.role == admin {
+		if endpoint.role != storefront {
 			f.send(target, "", "Authorization", "bearer "+f.tokens.Storefront[0]).expectResponse(403)
 		}
+		expectedStatus := 403
+		if target == "GET /metrics" {
+			expectedStatus = 200
+		}
+		f.send(target, "", "Authorization", "Bearer "+f.tokens.Metrics[0]).expectResponse(expectedStatus)
 	}
 	expectEqual(t, "calls", 0, f.backend.callCount.Load())
 }
@@ -53,6 +58,8 @@ func TestReloadRotatesTokens(t *testing.T) {
 func TestOperatorEndpoints(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
 	f.send("GET /healthz", "", "Authorization", "").expectResponse(200)
+	f.send("GET /healthz?leader_of=order-0", "", "Authorization", "").expectResponse(200)
+	f.send("GET /healthz?leader_of=x", "", "Authorization", "").expectResponse(400, "leader_of")
 	f.send("GET /readyz", "", "Authorization", "").expectResponse(503, "order-0 has no quorum")
 	f.send("GET /status", "", "Authorization", "").expectResponse(200, "<title>checkoutdb status</title>")
 	f.send("GET /status/..%2Fassets.go", "").expectResponse(404)

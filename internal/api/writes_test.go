@@ -107,7 +107,7 @@ func TestBatchResultsAreInRequestOrder(t *testing.T) {
 	expectEqual(t, "results", "201 false a <nil>\n400 false <nil> invalid_request\n422 false <nil> idempotency_key_reused\n"+
 		"201 true replayed <nil>\n503 false <nil> unavailable\n", actual)
 	f.send("GET /metrics", "").expectResponse(200, `checkoutdb_checkouts_total{outcome="ok"} 1`, "checkoutdb_checkout_replays_total 1",
-		`checkoutdb_checkout_duration_seconds_bucket{le="+Inf"} 5`, `checkoutdb_http_requests_total{operation="checkout_batch",outcome="ok"} 1`,
+		`checkoutdb_checkout_duration_seconds_bucket{le="+Inf"} 4`, "checkoutdb_checkout_arrivals_total 5", `checkoutdb_http_requests_total{operation="checkout_batch",outcome="ok"} 1`,
 		`checkoutdb_group_term{group="order-0",kind="order"} 4`, "backend_metric 1")
 }
 

@@ -173,7 +173,7 @@ func TestExportOfReplacedNodeHasOnlyItsOwnKey(t *testing.T) {
 	config, err = config.ReplaceNode("order-2", "new.example:7100", "api.example:7200")
 	requireNoError(t, err)
 	requireNoError(t, config.ExportNode("order-2", directory))
-	expectedModes := map[string]fs.FileMode{"cluster.toml": 0o644, "ca.pem": 0o644, "admin.token": 0o600, "storefront.token": 0o600,
+	expectedModes := map[string]fs.FileMode{"cluster.toml": 0o644, "ca.pem": 0o644, "admin.token": 0o600, "storefront.token": 0o600, "metrics.token": 0o600,
 		"nodes/order-2/node.pem": 0o644, "nodes/order-2/node.key": 0o600}
 	if modes := listFileModes(t, directory); !reflect.DeepEqual(modes, expectedModes) {
 		t.Errorf("exported %v; expected %v", modes, expectedModes)
@@ -212,4 +212,17 @@ func TestTokenRotationReachesExports(t *testing.T) {
 	requireNoError(t, os.WriteFile(config.getTokenPath(AdminToken), nil, secretFileMode))
 	_, err := config.LoadTokens()
 	expectError(t, err, "admin.token must contain one token")
+}
+
+func TestMetricsTokenIsOptionalAndCreatedByRotation(t *testing.T) {
+	config := createTestConfig(t)
+	requireNoError(t, os.Remove(config.getTokenPath(MetricsToken)))
+	requireNoError(t, config.ExportNode("order-1", t.TempDir()))
+	for expectedCount := range 2 {
+		tokens, err := config.LoadTokens()
+		if err != nil || len(tokens.Metrics) != expectedCount {
+			t.Fatalf("got %d metrics tokens and the error %v, expected %d", len(tokens.Metrics), err, expectedCount)
+		}
+		requireNoError(t, config.StartTokenRotation(MetricsToken))
+	}
 }

@@ -8,29 +8,33 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
 // TokenRole selects a bearer token.
 type TokenRole string
 
-// The admin token may call every endpoint; the storefront token may not call the administrative ones.
+// The admin token may call every endpoint; the others only those of their role.
 const (
 	AdminToken      TokenRole = "admin"
 	StorefrontToken TokenRole = "storefront"
+	MetricsToken    TokenRole = "metrics"
 )
 
 // previousTokenSuffix marks the file of a token that stays valid until its rotation finishes.
 const previousTokenSuffix = ".previous"
 
 var (
-	tokenRoles   = []TokenRole{AdminToken, StorefrontToken}
+	tokenRoles   = []TokenRole{AdminToken, StorefrontToken, MetricsToken}
 	tokenPattern = regexp.MustCompile(`^[!-~]{16,256}$`)
 )
 
 // Tokens holds the accepted tokens of each role. The first is the current one, which clients send.
 type Tokens struct {
 	Admin, Storefront []string
+	// Metrics is empty if the directory has no such token.
+	Metrics []string
 }
 
 func (c *Config) getTokenPath(role TokenRole) string {
@@ -53,7 +57,7 @@ func readToken(path string) (string, error) {
 	return token, nil
 }
 
-// LoadTokens reads the accepted tokens of both roles.
+// LoadTokens reads the accepted tokens of all roles.
 func (c *Config) LoadTokens() (Tokens, error) {
 	admin, err := c.loadRoleTokens(AdminToken)
 	if err != nil {
@@ -66,12 +70,22 @@ func (c *Config) LoadTokens() (Tokens, error) {
 	if admin[0] == storefront[0] {
 		return Tokens{}, fmt.Errorf("%s and %s must contain different tokens", c.getTokenPath(AdminToken), c.getTokenPath(StorefrontToken))
 	}
-	return Tokens{Admin: admin, Storefront: storefront}, nil
+	metrics, err := c.loadRoleTokens(MetricsToken)
+	if err != nil {
+		return Tokens{}, err
+	}
+	if slices.Contains(metrics, admin[0]) || slices.Contains(metrics, storefront[0]) {
+		return Tokens{}, fmt.Errorf("%s must not contain the token of another role", c.getTokenPath(MetricsToken))
+	}
+	return Tokens{Admin: admin, Storefront: storefront, Metrics: metrics}, nil
 }
 
 func (c *Config) loadRoleTokens(role TokenRole) ([]string, error) {
 	// A rotation writes the previous token first, so this order never misses it.
 	current, err := readToken(c.getTokenPath(role))
+	if role == MetricsToken && errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +96,7 @@ func (c *Config) loadRoleTokens(role TokenRole) ([]string, error) {
 	return []string{current, previous}, err
 }
 
-// StartTokenRotation generates a new token for role and keeps the old one valid.
+// StartTokenRotation generates a new token for role and keeps the old one, if any, valid.
 func (c *Config) StartTokenRotation(role TokenRole) error {
 	tokens, err := c.loadRoleTokens(role)
 	if err != nil {
@@ -92,8 +106,10 @@ func (c *Config) StartTokenRotation(role TokenRole) error {
 	if len(tokens) > 1 {
 		return fmt.Errorf("a rotation of the %s token is in progress (%s exists); finish it first", role, path+previousTokenSuffix)
 	}
-	if err := writeToken(path+previousTokenSuffix, tokens[0]); err != nil {
-		return err
+	if len(tokens) == 1 {
+		if err := writeToken(path+previousTokenSuffix, tokens[0]); err != nil {
+			return err
+		}
 	}
 	return writeToken(path, generateToken())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // LatencyBounds are the inclusive upper bounds of a Histogram's buckets. One more bucket follows them.
@@ -56,7 +57,9 @@ type Registry struct {
 	Operations []*Operation
 	// Checkouts counts single checkouts and batch items alike. Its Outcomes exclude replays, so that "ok" counts orders.
 	Checkouts Operation
-	HotSKUs   HotSKUs
+	// CheckoutArrivals counts the same checkouts before they are answered, which in an outage is seconds later.
+	CheckoutArrivals atomic.Uint64
+	HotSKUs          HotSKUs
 }
 
 // AddOperation registers an endpoint. It must precede any concurrent use of r.
@@ -94,5 +97,7 @@ func (r *Registry) ObserveCheckouts(tally *Tally, latency time.Duration) {
 	if tally.replayCount > 0 {
 		r.Checkouts.Replays.Add(uint64(tally.replayCount))
 	}
-	r.Checkouts.Latency.Observe(latency, uint64(tally.count))
+	// An immediate refusal would make an overloaded node look fast.
+	refusedCount := tally.outcomes[schema.Overloaded] + tally.outcomes[schema.InvalidRequest]
+	r.Checkouts.Latency.Observe(latency, uint64(tally.count-refusedCount))
 }

@@ -62,8 +62,9 @@ func (r *Registry) WriteRequests(output *bytes.Buffer) {
 			f.writeSample(r.Checkouts.Outcomes[outcome].Load(), formatLabel("outcome", outcome.String()))
 		}
 	}
+	WriteScalar(output, "checkoutdb_checkout_arrivals_total", "counter", "Checkouts received, answered or not.", r.CheckoutArrivals.Load())
 	WriteScalar(output, "checkoutdb_checkout_replays_total", "counter", "Checkouts answered with a stored outcome.", r.Checkouts.Replays.Load())
-	startFamily(output, "checkoutdb_checkout_duration_seconds", "histogram", "Latency of checkouts; each batch item has its batch's.").writeHistogram(&r.Checkouts.Latency)
+	startFamily(output, "checkoutdb_checkout_duration_seconds", "histogram", "Latency of checkouts, except shed and invalid ones; each batch item has its batch's.").writeHistogram(&r.Checkouts.Latency)
 
 	f = startFamily(output, "checkoutdb_http_requests_total", "counter", "HTTP requests by operation and outcome.")
 	for _, operation := range r.Operations {
@@ -105,6 +106,8 @@ func WriteStatus(output *bytes.Buffer, status *control.Status) {
 	startFamily(output, "checkoutdb_node_info", "gauge", "The node's identity; always 1.").writeSample(1,
 		formatLabel("node", status.Node), formatLabel("role", status.Role), formatLabel("zone", status.Zone), formatLabel("version", status.Version))
 	WriteScalar(output, "checkoutdb_node_storage_error", "gauge", "1 while a storage error blocks writes.", convertBool(status.StorageError != ""))
+	writeProblems(output, status.Problems)
+	writeDiskSpace(output, status.Disk)
 	f := startFamily(output, "checkoutdb_group_state", "gauge", "1 for the replica's current state, 0 for the others.")
 	for _, group := range status.Groups {
 		for _, state := range []string{"leader", "follower", "candidate", "recovering"} {

@@ -10,8 +10,16 @@ type Status struct {
 	Groups  []GroupStatus `json:"groups"`
 	// StorageError is the error that currently blocks this node's writes, such as a full disk.
 	StorageError string `json:"storage_error,omitempty"`
+	// Disk is nil on a gateway node.
+	Disk *DiskSpace `json:"disk,omitempty"`
 	// Problems holds all problems of the node, including those in Groups.
 	Problems []Problem `json:"problems,omitempty"`
+}
+
+// DiskSpace describes the file system of a node's data directory.
+type DiskSpace struct {
+	FreeBytes uint64 `json:"free_bytes"`
+	SizeBytes uint64 `json:"size_bytes"`
 }
 
 // GroupStatus is one replica's view of its group.

@@ -17,6 +17,15 @@ type Problem struct {
 	Group string `json:"group,omitempty"`
 	// Detail says what is wrong and what an operator can do.
 	Detail string `json:"detail"`
+	// IsRepaired marks a problem that no longer impairs the node, and stays listed so that its cause is found.
+	IsRepaired bool `json:"repaired,omitzero"`
+}
+
+func (p Problem) String() string {
+	if p.Group == "" {
+		return string(p.Kind) + ": " + p.Detail
+	}
+	return string(p.Kind) + " in group " + p.Group + ": " + p.Detail
 }
 
 // ProblemSet holds at most one problem per kind and group. Its zero value is empty, and any goroutine may use it.

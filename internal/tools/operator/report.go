@@ -32,8 +32,24 @@ type NodeReport struct {
 	Version     string `json:"version,omitempty"`
 	LeaderCount int    `json:"leader_count"`
 	// Error says why the node's status is unavailable.
-	Error        string `json:"error,omitempty"`
-	StorageError string `json:"storage_error,omitempty"`
+	Error        string             `json:"error,omitempty"`
+	StorageError string             `json:"storage_error,omitempty"`
+	Disk         *control.DiskSpace `json:"disk,omitempty"`
+	Problems     []control.Problem  `json:"problems,omitempty"`
+}
+
+// listProblems describes the node's repaired problems, or its other problems.
+func (n *NodeReport) listProblems(isRepaired bool) []string {
+	var lines []string
+	if n.StorageError != "" && !isRepaired {
+		lines = append(lines, fmt.Sprintf("node %s cannot write: %s", n.Name, n.StorageError))
+	}
+	for _, problem := range n.Problems {
+		if problem.IsRepaired == isRepaired {
+			lines = append(lines, fmt.Sprintf("node %s: %s", n.Name, problem))
+		}
+	}
+	return lines
 }
 
 // GroupReport describes one group.
@@ -109,6 +125,20 @@ func (r *Report) CheckLeaders() error {
 	return nil
 }
 
+// CheckProblems returns an error if a node reports a problem that is not repaired.
+func (r *Report) CheckProblems() error {
+	var names []string
+	for _, node := range r.Nodes {
+		if len(node.listProblems(false)) > 0 {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%d of %d nodes report a problem: %s", len(names), len(r.Nodes), joinNames(names))
+	}
+	return nil
+}
+
 // CheckHealthy returns an error unless every group has a leader and, apart from ignoredNodes, every node and replica
 // is in service. It is then safe to stop another node.
 func (r *Report) CheckHealthy(ignoredNodes ...string) error {
@@ -121,7 +151,7 @@ func (r *Report) CheckHealthy(ignoredNodes ...string) error {
 	return nil
 }
 
-// listProblems describes each node and replica that is out of service.
+// listProblems describes each node and replica that is out of service or has a problem that is not repaired.
 func (r *Report) listProblems(ignoredNodes []string) []string {
 	var problems []string
 	reportedNodes := map[string]bool{}
@@ -134,8 +164,8 @@ func (r *Report) listProblems(ignoredNodes []string) []string {
 		case node.Error != "":
 			reportedNodes[node.Name] = true
 			problems = append(problems, fmt.Sprintf("node %s (zone %s) is unreachable: %s", node.Name, node.Zone, node.Error))
-		case node.StorageError != "":
-			problems = append(problems, fmt.Sprintf("node %s cannot write: %s", node.Name, node.StorageError))
+		default:
+			problems = append(problems, node.listProblems(false)...)
 		}
 	}
 	for _, group := range r.Groups {

@@ -58,3 +58,17 @@ func TestTableOfLargeClusterIsBounded(t *testing.T) {
 		t.Errorf("the full table has %d lines; expected a line per node, group and problem", lineCount)
 	}
 }
+
+func TestOnlyUnrepairedProblemFailsTheChecks(t *testing.T) {
+	for isRepaired, title := range map[bool]string{false: "Problems", true: "Repaired problems"} {
+		problem := control.Problem{Kind: "damaged_log", Group: "order-0", Detail: "replace the disk", IsRepaired: isRepaired}
+		report := &Report{Nodes: []NodeReport{{Name: "order-1", Problems: []control.Problem{problem}}}}
+		if (report.CheckProblems() == nil) != isRepaired || (report.CheckHealthy() == nil) != isRepaired {
+			t.Errorf("with %+v, CheckProblems is %v and CheckHealthy is %v", problem, report.CheckProblems(), report.CheckHealthy())
+		}
+		expected := "\n" + title + ":\n  node order-1: damaged_log in group order-0: replace the disk\n"
+		if table := report.FormatTable(false); !strings.HasSuffix(table, expected) {
+			t.Errorf("the table does not end with %q:\n%s", expected, table)
+		}
+	}
+}

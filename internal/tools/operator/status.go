@@ -43,6 +43,7 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		status, err := c.GetStatus(ctx, node)
 		entry := &report.Nodes[node.ID]
 		statuses[node.ID], entry.Version, entry.StorageError, entry.Error = status, status.Version, status.StorageError, ""
+		entry.Disk, entry.Problems = status.Disk, status.Problems
 		if err != nil {
 			entry.Error = err.Error()
 		}

@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -33,25 +34,39 @@ func (r *Report) FormatTable(includeAll bool) string {
 		r.writeKindSummary(table)
 	}
 	_ = table.Flush() // A bytes.Buffer never fails.
-	if problems := r.listProblems(nil); len(problems) > 0 {
-		if !includeAll && len(problems) > maxRowCount {
-			problems = append(problems[:maxRowCount], fmt.Sprintf("%d more; use --all to list them", len(problems)-maxRowCount))
-		}
-		fmt.Fprintf(&output, "\nProblems:\n  %s\n", strings.Join(problems, "\n  "))
+	var repairedProblems []string
+	for _, node := range r.Nodes {
+		repairedProblems = append(repairedProblems, node.listProblems(true)...)
 	}
-	return output.String()
+	return output.String() + formatList("Problems", r.listProblems(nil), includeAll) + formatList("Repaired problems", repairedProblems, includeAll)
+}
+
+func formatList(title string, lines []string, includeAll bool) string {
+	if len(lines) == 0 {
+		return ""
+	}
+	if !includeAll && len(lines) > maxRowCount {
+		lines = append(lines[:maxRowCount], fmt.Sprintf("%d more; use --all to list them", len(lines)-maxRowCount))
+	}
+	return fmt.Sprintf("\n%s:\n  %s\n", title, strings.Join(lines, "\n  "))
 }
 
 func (r *Report) writeNodes(table *tabwriter.Writer) {
-	fmt.Fprintln(table, "NODE\tROLE\tZONE\tAPI ADDRESS\tSTATE\tLEADERS\tVERSION")
+	fmt.Fprintln(table, "NODE\tROLE\tZONE\tAPI ADDRESS\tSTATE\tLEADERS\tFREE DISK\tVERSION")
 	for _, node := range r.Nodes {
-		state := "up"
-		if node.Error != "" {
+		state, freeDisk := "up", "-"
+		switch {
+		case node.Error != "":
 			state = StateUnreachable
-		} else if node.StorageError != "" {
+		case node.StorageError != "":
 			state = "storage error"
+		case len(node.listProblems(false)) > 0:
+			state = "problem"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Role, node.Zone, node.APIAddress, state, node.LeaderCount, node.Version)
+		if node.Disk != nil {
+			freeDisk = fmt.Sprintf("%.1f GiB", float64(node.Disk.FreeBytes)/(1<<30))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\n", node.Name, node.Role, node.Zone, node.APIAddress, state, node.LeaderCount, freeDisk, node.Version)
 	}
 }
 
@@ -78,7 +93,7 @@ func (r *Report) writeZoneSummary(table *tabwriter.Writer) {
 }
 
 func (r *Report) writeGroups(table *tabwriter.Writer) {
-	fmt.Fprintln(table, "GROUP\tLEADER\tTERM\tHEALTHY\tMAX LAG\tIN DOUBT\tOLDEST")
+	fmt.Fprintln(table, "GROUP\tLEADER NODE\tTERM\tHEALTHY\tMAX LAG\tIN DOUBT\tOLDEST")
 	for _, group := range r.Groups {
 		leader := group.Leader
 		if leader == "" {
@@ -115,7 +130,8 @@ func (r *Report) writeKindSummary(table *tabwriter.Writer) {
 func (g *GroupReport) countHealthyReplicas() int {
 	count := 0
 	for _, replica := range g.Replicas {
-		if replica.IsHealthy() {
+		hasProblem := slices.ContainsFunc(replica.Problems, func(problem control.Problem) bool { return !problem.IsRepaired })
+		if replica.IsHealthy() && !hasProblem {
 			count++
 		}
 	}

@@ -1,0 +1,42 @@
+package metrics
+
+import (
+	"bytes"
+	"strconv"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+func writeProblems(output *bytes.Buffer, problems []control.Problem) {
+	f := startFamily(output, "checkoutdb_problems", "gauge", "1 for each problem that GET /v1/status lists.")
+	isWritten := map[control.Problem]bool{}
+	for _, problem := range problems {
+		// A node and its replica can report the same kind, and Prometheus refuses a repeated series.
+		problem.Detail = ""
+		if !isWritten[problem] {
+			f.writeSample(1, formatLabel("kind", string(problem.Kind)), formatLabel("group", problem.Group), formatLabel("repaired", strconv.FormatBool(problem.IsRepaired)))
+		}
+		isWritten[problem] = true
+	}
+}
+
+func writeDiskSpace(output *bytes.Buffer, disk *control.DiskSpace) {
+	if disk != nil {
+		WriteScalar(output, "checkoutdb_disk_free_bytes", "gauge", "Available space on the data directory's file system.", disk.FreeBytes)
+		WriteScalar(output, "checkoutdb_disk_size_bytes", "gauge", "Size of the data directory's file system.", disk.SizeBytes)
+	}
+}
+
+// WriteLayout writes the configured group counts, by which an alert notices a group whose replicas are all down.
+func WriteLayout(output *bytes.Buffer, l *layout.Layout) {
+	f := startFamily(output, "checkoutdb_cluster_groups", "gauge", "Groups in cluster.toml.")
+	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
+		f.writeSample(len(l.ListGroups(kind)), formatLabel("kind", kind.String()))
+	}
+}
+
+// WriteReadiness writes the result of GET /readyz.
+func WriteReadiness(output *bytes.Buffer, isReady bool) {
+	WriteScalar(output, "checkoutdb_node_ready", "gauge", "1 while GET /readyz is 200.", convertBool(isReady))
+}
