@@ -2,6 +2,27 @@
 groups:
   - name: checkoutdb
     rules:
+      # A node that is down has no series, so these two rules look for missing ones.
+      - alert: CheckoutdbClusterDown
+        expr: absent(checkoutdb_node_info)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No node answers scrapes"}
+
+      - alert: CheckoutdbGroupsDown
+        expr: >-
+          max by (kind) (checkoutdb_cluster_groups) - count by (kind) (count by (kind, group) (checkoutdb_group_state)) > 0
+          or max by (kind) (checkoutdb_cluster_groups) unless on (kind) checkoutdb_group_state
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} {{ $labels.kind }} groups have no replica that answers scrapes"}
+
+      - alert: CheckoutdbClusterNotReady
+        expr: avg(checkoutdb_node_ready) < 0.5
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Checkouts can commit through only {{ $value | humanizePercentage }} of the nodes"}
+
       - alert: CheckoutdbGroupHasNoLeader
         expr: max by (group) (checkoutdb_group_state{state="leader"}) == 0
         for: 15s
@@ -31,6 +52,53 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write to its disk"}
+
+      - alert: CheckoutdbDataDamaged
+        expr: checkoutdb_problems{kind=~"damaged_.*",repaired="false"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has damage that it has not repaired: {{ $labels.kind }}"}
+
+      - alert: CheckoutdbRecoveryStalled
+        expr: checkoutdb_problems{kind="recovery_stalled"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The recovery of {{ $labels.group }} on {{ $labels.instance }} makes no progress"}
+
+      - alert: CheckoutdbNodeProblem
+        expr: checkoutdb_problems{kind!~"damaged_.*|recovery_stalled",repaired="false"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reports {{ $labels.kind }}"}
+
+      - alert: CheckoutdbProblemRepaired
+        expr: checkoutdb_problems{repaired="true"} == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has repaired {{ $labels.kind }}"}
+
+      - alert: CheckoutdbCertificateExpiresToday
+        expr: checkoutdb_certificate_expiry_timestamp_seconds - time() < 86400
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has expired or expires within a day"}
+
+      - alert: CheckoutdbCertificateExpiresSoon
+        expr: checkoutdb_certificate_expiry_timestamp_seconds - time() < 21 * 86400 >= 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 21 days"}
+
+      - alert: CheckoutdbDiskFilling
+        expr: >-
+          checkoutdb_disk_free_bytes < 0.15 * checkoutdb_disk_size_bytes
+          or checkoutdb_disk_free_bytes and predict_linear(checkoutdb_disk_free_bytes[15m], 2 * 3600) < 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left"}
+
+      - alert: CheckoutdbNodeNotReady
+        expr: checkoutdb_node_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Checkouts cannot commit through {{ $labels.instance }}"}
 
       - alert: CheckoutdbGroupHasNoSpareReplica
         expr: sum by (group) (checkoutdb_group_state{state=~"leader|follower"}) <= 3
