@@ -76,3 +76,9 @@ A table with a wrong checksum therefore removes the mark too.
 ## Not covered
 
 Two processes with the same generation, that is, one export running on two data directories. Nothing ranks them.
+
+## The certificate states the generation
+
+Trusting the hello was wrong: the holder of a rotated key could claim the new generation, or announce a later one and so evict
+the real machine. Peers now read the generation from the certificate's subject, where every issued certificate already had
+it, so no certificate is reissued. They check it before they adopt the sender's table, and again before each frame.

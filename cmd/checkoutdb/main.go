@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"heathmoor.example/checkoutdb/internal/base/sighup"
 )
 
 // version is set by the release script.
@@ -66,5 +68,8 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	if command.Command() != "node" {
+		sighup.RestoreDefault()
+	}
 	command.FatalIfErrorf(command.Run())
 }

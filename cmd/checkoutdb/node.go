@@ -30,7 +30,7 @@ func (*nodeCommand) Help() string {
 func (c *nodeCommand) Validate() error { return validateZoneRoundTrip(c.ZoneRTT) }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
-	// A reload request must not end the process before node.Run has installed its handler.
+	// Package sighup has ignored it so far, without the runtime knowing. node.Run installs the handler.
 	signal.Ignore(syscall.SIGHUP)
 	handlerOptions := &slog.HandlerOptions{Level: c.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, handlerOptions)

@@ -49,7 +49,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 
 func (n *node) GetStatus() control.Status {
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Groups: []control.GroupStatus{}}
-	status.Problems = n.problems.List()
+	status.Problems = append(n.problems.List(), n.listPeerProblems()...)
 	for _, replica := range n.engine.Replicas {
 		status.AddGroup(replica.GetStatus(time.Now()))
 	}

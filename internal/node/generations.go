@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,8 +15,6 @@ import (
 // generationsFileName is in the data directory. The file has the highest known generation of each node, which may exceed
 // that in the cluster file, and then a CRC-32, all as little-endian 32-bit numbers. Without it, all generations are 0.
 const generationsFileName = "generations"
-
-var errCorruptGenerations = errors.New("wrong size or checksum")
 
 func listGenerations(config *config.Config) []uint32 {
 	generations := make([]uint32, len(config.Nodes))
@@ -32,7 +29,7 @@ func listGenerations(config *config.Config) []uint32 {
 func (n *node) mergeStoredGenerations(markDirectory string) error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	stored, err := readGenerations(path, len(n.generations))
-	isCorrupt := errors.Is(err, errCorruptGenerations)
+	isCorrupt := errors.Is(err, errCorruptFile)
 	if isCorrupt {
 		n.Logger.Error("replacing a corrupt file", "path", path, "error", err)
 	} else if err != nil {
@@ -58,16 +55,15 @@ func (n *node) mergeStoredGenerations(markDirectory string) error {
 // readGenerations returns nodeCount values, which are 0 after an error.
 func readGenerations(path string, nodeCount int) ([]uint32, error) {
 	generations := make([]uint32, nodeCount)
-	content, err := os.ReadFile(path)
+	content, err := readChecksummedFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return generations, nil
 	}
 	if err != nil {
 		return generations, err
 	}
-	size := binary.Size(generations)
-	if len(content) != size+crc32.Size || binary.LittleEndian.Uint32(content[size:]) != crc32.ChecksumIEEE(content[:size]) {
-		return generations, errCorruptGenerations
+	if len(content) != binary.Size(generations) {
+		return generations, errCorruptFile
 	}
 	_, err = binary.Decode(content, binary.LittleEndian, generations)
 	return generations, err
@@ -82,5 +78,5 @@ func (n *node) saveGenerations(generations []uint32) error {
 	if err != nil {
 		return err
 	}
-	return n.directory.ReplaceFile(generationsFileName, binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+	return n.directory.ReplaceFile(generationsFileName, appendChecksum(content))
 }

@@ -3,11 +3,8 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -28,7 +25,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
-	"heathmoor.example/checkoutdb/internal/network/transport"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
@@ -160,7 +156,13 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		GetSender:          func(port message.Port) message.Sender { return n.router.getDriver(port) },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
 	}
+	if err := n.checkStoredSettings(); err != nil {
+		return err
+	}
 	if err := n.openDisk(&options); err != nil {
+		return err
+	}
+	if err := n.saveSettings(); err != nil {
 		return err
 	}
 	options.RetainedLogBytes = retainedLogBytes / max(len(n.stores), 1)
@@ -194,34 +196,6 @@ func (n *node) hostsOnlyInventory() bool {
 	return len(groups) == 1 && groups[0].Kind == layout.Inventory
 }
 
-func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
-	peers := make([]transport.Peer, len(n.config.Nodes))
-	for i, peer := range n.config.Nodes {
-		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, Generation: n.generations[i], AddressGeneration: peer.Generation}
-	}
-	for _, group := range n.layout.Groups {
-		for _, member := range group.Members {
-			for _, other := range group.Members {
-				if other != member && !slices.Contains(peers[member].Neighbors, other) {
-					peers[member].Neighbors = append(peers[member].Neighbors, other)
-				}
-			}
-		}
-	}
-	n.router.transport, err = transport.Listen(transport.Options{
-		ClusterID: n.config.ClusterID, Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
-		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver, SaveGenerations: n.saveGenerations, OnReplaced: onReplaced,
-		// The Host would run inside this callback, and call the transport.
-		OnPeerDown: func(peer layout.NodeID) { go n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
-		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
-			if err := errors.Join(n.receiveSnapshot(from, stream), stream.Close()); err != nil {
-				n.Logger.Warn("snapshot not received", "from", peers[from].Name, "error", err)
-			}
-		},
-	})
-	return err
-}
-
 func (n *node) formatNodes(nodes []layout.NodeID) string {
 	names := make([]string, len(nodes))
 	for i, id := range nodes {
@@ -236,9 +210,11 @@ func (n *node) reloadConfig(server *api.Server) error {
 	if err != nil {
 		return err
 	}
-	hasSameName := func(a, b config.Node) bool { return a.Name == b.Name }
-	if clusterConfig.ClusterID != n.config.ClusterID || !slices.EqualFunc(clusterConfig.Nodes, n.config.Nodes, hasSameName) || !slices.Equal(clusterConfig.Layout.Groups, n.layout.Groups) {
-		return fmt.Errorf("the cluster ID, node names or groups in %s differ from those of the running node", n.ConfigDirectory)
+	if differences := clusterConfig.ComputeFingerprint().ListDifferences(n.config.ComputeFingerprint()); len(differences) > 0 {
+		return fmt.Errorf("%s differs in %s from the running node's", config.FileName, strings.Join(differences, ", "))
+	}
+	if !slices.EqualFunc(clusterConfig.Nodes, n.config.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }) {
+		return fmt.Errorf("%s differs in its gateway nodes from the running node's", config.FileName)
 	}
 	if err := n.router.transport.RaiseGenerations(listGenerations(clusterConfig)); err != nil {
 		return err

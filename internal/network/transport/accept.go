@@ -65,10 +65,10 @@ func (t *Transport) serveSocket(s *socket) {
 		_ = s.Close()
 		return
 	}
-	p := t.peers[established.remote.Sender]
-	if established.remote.Purpose == streamPurpose {
+	p := t.peers[established.remote.Node]
+	if established.received.IsStream {
 		t.serveStream(&stream{session: established, peer: p})
 		return
 	}
-	p.addConnection(p.newConnection(established, established.remote.Generation, false))
+	p.addConnection(p.newConnection(established, established.received.Sequence, false))
 }

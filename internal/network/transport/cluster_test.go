@@ -38,11 +38,11 @@ func requireCondition(t testing.TB, description string, condition func() bool) {
 
 // createCertificate returns a self-signed authority if issuer is nil. Every certificate has expired, so all tests
 // verify that the wall clock is ignored.
-func createCertificate(t testing.TB, name string, issuer *tls.Certificate) tls.Certificate {
+func createCertificate(t testing.TB, subject pkix.Name, issuer *tls.Certificate) tls.Certificate {
 	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
 	requireNoError(t, err)
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name},
+		SerialNumber: big.NewInt(1), Subject: subject,
 		NotBefore: time.Unix(1e9, 0), NotAfter: time.Unix(1e9+3600, 0),
 		IsCA: issuer == nil, BasicConstraintsValid: true,
 	}
@@ -59,6 +59,7 @@ func createCertificate(t testing.TB, name string, issuer *tls.Certificate) tls.C
 type testNode struct {
 	*Transport
 	options   Options
+	authority *tls.Certificate
 	listener  net.Listener
 	downCount atomic.Int64
 	mutex     sync.Mutex
@@ -74,13 +75,13 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 // createNodes configures one replica set with a node for each letter of zones, without starting it.
 func createNodes(t testing.TB, zones string) ([]*testNode, *tls.Certificate) {
-	authority := createCertificate(t, "authority", nil)
+	authority := createCertificate(t, pkix.Name{CommonName: "authority"}, nil)
 	pool := x509.NewCertPool()
 	pool.AddCert(authority.Leaf)
 	peers := make([]Peer, len(zones))
 	nodes := make([]*testNode, len(zones))
 	for i := range nodes {
-		node := &testNode{listener: listenOnLoopback(t)}
+		node := &testNode{authority: &authority, listener: listenOnLoopback(t)}
 		peers[i] = Peer{Name: fmt.Sprint("node", i), Zone: zones[i : i+1], Address: node.listener.Addr().String()}
 		for neighbor := range nodes {
 			if neighbor != i {
@@ -88,8 +89,8 @@ func createNodes(t testing.TB, zones string) ([]*testNode, *tls.Certificate) {
 			}
 		}
 		node.options = Options{
-			ClusterID: "test", Self: layout.NodeID(i), Peers: peers,
-			Certificate: createCertificate(t, peers[i].Name, &authority), Authority: pool,
+			Fingerprint: layout.Fingerprint{"cluster_id": "test", "hash_seed": "1"}, Self: layout.NodeID(i), Peers: peers,
+			Certificate: createCertificate(t, pkix.Name{CommonName: peers[i].Name}, &authority), Authority: pool,
 			Deliver:    node.recordMessages,
 			OnPeerDown: func(layout.NodeID) { node.downCount.Add(1) },
 			// The handler writes the origin and then echoes.

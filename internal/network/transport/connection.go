@@ -15,8 +15,7 @@ type connection struct {
 	// peerIncarnation, generation and dialedByLowerID rank the connections of one pair of nodes.
 	peerIncarnation, generation uint64
 	dialedByLowerID             bool
-	// peerNodeGeneration is the node generation of the peer's process.
-	peerNodeGeneration uint32
+	remote                      machine
 	// announced is the last table sent to the peer. Only the writer uses it.
 	announced *generationTable
 	// confirmed is true once the peer is known to have completed the handshake. Before that, EOF may only mean
@@ -34,14 +33,14 @@ type connection struct {
 func (p *peer) newConnection(s *session, generation uint64, dialed bool) *connection {
 	s.socket.buffered = true
 	c := &connection{
-		peer:               p,
-		socket:             s.socket,
-		tls:                s.tls,
-		peerIncarnation:    s.remote.Incarnation,
-		generation:         generation,
-		peerNodeGeneration: s.remote.SenderGeneration,
-		announced:          s.announced,
-		dialedByLowerID:    dialed == (p.transport.options.Self < p.id),
+		peer:            p,
+		socket:          s.socket,
+		tls:             s.tls,
+		peerIncarnation: s.received.Incarnation,
+		generation:      generation,
+		remote:          s.remote,
+		announced:       s.announced,
+		dialedByLowerID: dialed == (p.transport.options.Self < p.id),
 	}
 	c.confirmed.Store(dialed)
 	return c

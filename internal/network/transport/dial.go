@@ -76,7 +76,7 @@ func (p *peer) dialConnection(address string, timeout time.Duration, previous *c
 		_ = s.Close()
 		return
 	}
-	established, err := t.performClientHandshake(t.ctx, s, p, t.newHello(messagePurpose, p.id, generation))
+	established, err := t.performClientHandshake(t.ctx, s, p.id, hello{Destination: p.id, Sequence: generation})
 	if err == nil {
 		p.addConnection(p.newConnection(established, generation, true))
 	} else if t.ctx.Err() == nil {

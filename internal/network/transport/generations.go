@@ -4,14 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // Replacing a node's machine raises the node's generation. Three rules keep the old machine out of every quorum that
 // could conflict with one of the new machine's, whichever nodes have been told (journal/node-replacement.md):
 //
-//   - A node neither sends to nor accepts from a generation below the highest that it knows.
+//   - A node neither sends to nor accepts from a generation below the highest that it knows. A peer's generation is that
+//     of its certificate.
 //   - It announces its table on each connection ahead of all data that was produced after a change. Relays do the same.
 //   - It saves an announced table before it processes the data that follows.
 
@@ -77,7 +76,7 @@ func (t *Transport) RaiseGenerations(generations []uint32) error {
 		}
 	}
 	if self := t.options.Self; raised[self] != known[self] && t.options.OnReplaced != nil {
-		t.options.OnReplaced(t.checkGeneration(table, self, t.generation))
+		t.options.OnReplaced(t.checkGeneration(table, t.self))
 	}
 	return nil
 }
@@ -91,18 +90,12 @@ func (t *Transport) adoptGenerations(encoded []byte) error {
 	return t.RaiseGenerations(announced)
 }
 
-// checkGeneration returns an error if table shows that a generation of node id has been replaced.
-func (t *Transport) checkGeneration(table *generationTable, id layout.NodeID, generation uint32) error {
-	if current := table.byNode[id]; generation < current {
-		return fmt.Errorf("generation %d of node %s was replaced by generation %d", generation, t.peers[id].name, current)
+// checkGeneration returns an error if table shows that one of machines has been replaced.
+func (t *Transport) checkGeneration(table *generationTable, machines ...machine) error {
+	for _, m := range machines {
+		if current := table.byNode[m.Node]; m.Generation < current {
+			return fmt.Errorf("generation %d of node %s was replaced by generation %d", m.Generation, t.options.Peers[m.Node].Name, current)
+		}
 	}
 	return nil
-}
-
-// checkBothGenerations is checkGeneration for a peer and for this process.
-func (t *Transport) checkBothGenerations(table *generationTable, id layout.NodeID, generation uint32) error {
-	if err := t.checkGeneration(table, t.options.Self, t.generation); err != nil {
-		return err
-	}
-	return t.checkGeneration(table, id, generation)
 }

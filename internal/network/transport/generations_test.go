@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/x509/pkix"
 	"errors"
 	"io"
 	"slices"
@@ -22,6 +23,7 @@ func createReplacement(t *testing.T, old *testNode) *testNode {
 	options := &replacement.options
 	options.Peers, options.Deliver, options.OnPeerDown, options.OnReplaced = slices.Clone(options.Peers), replacement.recordMessages, nil, nil
 	options.Peers[options.Self].Generation, options.Peers[options.Self].Address = 1, replacement.listener.Addr().String()
+	options.Certificate = createCertificate(t, pkix.Name{CommonName: options.Peers[options.Self].Name, SerialNumber: "1"}, old.authority)
 	return replacement
 }
 
@@ -69,6 +71,22 @@ func TestReplacedProcessDoesNotDisplaceItsReplacement(t *testing.T) {
 	sendUntilDelivered(t, other, replacement)
 	if count := other.GetStatistics().Handshakes; count != 1 {
 		t.Fatalf("the peer established %d connections, expected 1", count)
+	}
+}
+
+func TestReplacedKeyCannotClaimLaterGeneration(t *testing.T) {
+	for _, claimedGeneration := range []uint32{1, 2} {
+		nodes, _ := createNodes(t, "aa")
+		old, other, replacement := nodes[0], nodes[1], createReplacement(t, nodes[0])
+		old.options.Peers = slices.Clone(old.options.Peers)
+		old.options.Peers[0].Generation = claimedGeneration
+		startNodes(t, old, other, replacement)
+		requireNoError(t, other.RaiseGenerations([]uint32{1, 0}))
+		requireNoDelivery(t, old, other)
+		if _, err := old.OpenStream(t.Context(), 1); err == nil {
+			t.Fatalf("the certificate of generation 0 opened a stream as generation %d", claimedGeneration)
+		}
+		sendUntilDelivered(t, replacement, other)
 	}
 }
 
@@ -125,7 +143,7 @@ func TestUninformedRelayCarriesNothingFromReplacedProcess(t *testing.T) {
 	}
 
 	receiver.SetFaults(nil, nil)
-	if opened, err := old.dialStream(t.Context(), old.peers[2], old.newHello(streamPurpose, 1, 0)); err == nil {
+	if opened, err := old.dialStream(t.Context(), old.peers[2], hello{IsStream: true, Destination: 1}); err == nil {
 		_, _ = io.ReadAll(opened) // The relay closes the stream.
 	}
 	if count := streamCount.Load(); count != 0 {
@@ -136,11 +154,10 @@ func TestUninformedRelayCarriesNothingFromReplacedProcess(t *testing.T) {
 func TestRelayInformedBetweenHandshakesOpensNoStreamOfReplacedProcess(t *testing.T) {
 	nodes := startCluster(t, "abc")
 	old, relay := nodes[0], nodes[2]
-	accepted := old.newHello(streamPurpose, 1, 0)
-	_, err := relay.dialRelayedStream(accepted)
+	_, err := relay.dialRelayedStream(old.self, 1)
 	requireNoError(t, err)
 	requireNoError(t, relay.RaiseGenerations([]uint32{1, 0, 0}))
-	if _, err := relay.dialRelayedStream(accepted); err == nil {
+	if _, err := relay.dialRelayedStream(old.self, 1); err == nil {
 		t.Fatal("the receiver accepted a stream from generation 0, expected a rejection")
 	}
 }

@@ -2,115 +2,82 @@ package transport
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const (
-	protocolVersion uint16 = 4
+	// protocolVersion covers the hello, the frames and every message's payload. Nodes must have the same one.
+	protocolVersion uint16 = 5
 	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
 	handshakeTimeout = 15 * time.Second
+	// maxHelloSize exceeds the size with a generation for every possible node.
+	maxHelloSize = 1 << 20
 )
 
-const (
-	messagePurpose uint8 = iota
-	streamPurpose
-)
-
-// hello follows the TLS handshake and the protocol version, first from the dialer and then from the acceptor.
-// The sender's encoded generationTable follows it.
+// hello follows the TLS handshake, first from the dialer and then from the acceptor. Its encoding is the protocol
+// version (2 bytes) and the size (4), both little-endian, and then JSON. Only the certificate states
+// the sender's generation.
 type hello struct {
-	ClusterHash [sha256.Size]byte
-	Purpose     uint8
-	// Origin differs from Sender, or Destination from the acceptor, only for a relayed stream.
-	Sender, Origin, Destination layout.NodeID
-	Incarnation, Generation     uint64
-	// SenderGeneration and OriginGeneration are node generations, whereas Generation ranks connections.
-	SenderGeneration, OriginGeneration uint32
-	GenerationEntryCount               uint16
-	// Rejected is set in the reply to an invalid hello.
-	Rejected bool
+	Fingerprint layout.Fingerprint
+	Sender      layout.NodeID
+	IsStream    bool
+	// Destination differs from the receiver only on the first hop of a relayed stream.
+	Destination layout.NodeID
+	// RelayedFrom is set only on the second hop.
+	RelayedFrom *machine
+	// Incarnation and Sequence rank the message connections of a pair of nodes.
+	Incarnation, Sequence uint64
+	// Generations is the sender's encoded generationTable.
+	Generations []byte
+	// Rejection is the acceptor's reason for refusing the connection.
+	Rejection string
+}
+
+// machine is one generation of a node.
+type machine struct {
+	Node       layout.NodeID
+	Generation uint32
 }
 
 // session is a socket that has completed both handshakes.
 type session struct {
 	socket *socket
 	tls    *tls.Conn
-	remote hello
-	// announced is the table that followed this side's hello.
+	// remote is the subject of the other side's certificate.
+	remote machine
+	// received is the other side's hello.
+	received hello
+	// announced is the table in this side's hello.
 	announced *generationTable
 }
 
-func (t *Transport) newHello(purpose uint8, destination layout.NodeID, generation uint64) hello {
-	return hello{
-		ClusterHash:      sha256.Sum256([]byte(t.options.ClusterID)),
-		Purpose:          purpose,
-		Sender:           t.options.Self,
-		Origin:           t.options.Self,
-		Destination:      destination,
-		Incarnation:      t.incarnation,
-		Generation:       generation,
-		SenderGeneration: t.generation,
-		OriginGeneration: t.generation,
+// getOrigin returns the machine that opened the session, or for which a relay opened it.
+func (s *session) getOrigin() machine {
+	if s.received.RelayedFrom != nil {
+		return *s.received.RelayedFrom
 	}
-}
-
-// newTLSConfig accepts a certificate for expectedName or, if that is empty, for any name.
-func (t *Transport) newTLSConfig(expectedName string) *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{t.options.Certificate},
-		ClientAuth:   tls.RequireAnyClientCert,
-		// VerifyConnection replaces the default verification, which depends on SANs and the wall clock.
-		InsecureSkipVerify: true, //nolint:gosec // See VerifyConnection.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyCertificates(state.PeerCertificates, t.options.Authority, expectedName)
-		},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-	}
-}
-
-func verifyCertificates(chain []*x509.Certificate, authority *x509.CertPool, expectedName string) error {
-	if len(chain) == 0 {
-		return errors.New("peer presented no certificate")
-	}
-	intermediates := x509.NewCertPool()
-	for _, certificate := range chain[1:] {
-		intermediates.AddCert(certificate)
-	}
-	_, err := chain[0].Verify(x509.VerifyOptions{
-		Roots:         authority,
-		Intermediates: intermediates,
-		CurrentTime:   chain[0].NotBefore,
-		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
-	})
-	if name := chain[0].Subject.CommonName; err == nil && expectedName != "" && name != expectedName {
-		return fmt.Errorf("peer certificate has CommonName %q, expected %q", name, expectedName)
-	}
-	return err
+	return s.remote
 }
 
 // performClientHandshake closes s on failure.
-func (t *Transport) performClientHandshake(ctx context.Context, s *socket, p *peer, local hello) (*session, error) {
+func (t *Transport) performClientHandshake(ctx context.Context, s *socket, to layout.NodeID, local hello) (*session, error) {
 	stop := context.AfterFunc(ctx, func() { _ = s.Close() })
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
-	established := &session{socket: s, tls: tls.Client(s, t.newTLSConfig(p.name))}
+	established := &session{socket: s, tls: tls.Client(s, t.newTLSConfig(t.options.Peers[to].Name))}
 	err := t.writeHello(established, local)
 	if err == nil {
-		err = t.readHello(established)
-	}
-	if err == nil && established.remote.Sender != p.id {
-		err = fmt.Errorf("peer has node ID %d, expected %d", established.remote.Sender, p.id)
+		err = t.acceptHello(established)
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -133,76 +100,111 @@ func (t *Transport) performServerHandshake(s *socket) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = t.readHello(established)
-	// The reply is sent after a mismatch too, so that the dialer can report which field differs.
-	remote := established.remote
-	reply := t.newHello(remote.Purpose, remote.Sender, 0)
-	reply.Rejected = err != nil
+	err = t.acceptHello(established)
+	// The reply is sent after a mismatch too, so that the dialer can report it.
+	reply := hello{IsStream: established.received.IsStream, Destination: established.remote.Node}
+	if err != nil {
+		reply.Rejection = err.Error()
+	}
 	err = errors.Join(err, t.writeHello(established, reply))
 	_ = s.SetDeadline(time.Time{})
 	return established, err
 }
 
+// writeHello completes local with the fields that describe this process, and sends it.
 func (t *Transport) writeHello(s *session, local hello) error {
 	s.announced = t.generations.Load()
-	local.GenerationEntryCount = uint16(len(s.announced.encoded) / generationEntrySize)
-	data, err := binary.Append(binary.LittleEndian.AppendUint16(nil, protocolVersion), binary.LittleEndian, local)
-	if err == nil {
-		_, err = s.tls.Write(append(data, s.announced.encoded...))
+	local.Fingerprint, local.Incarnation, local.Generations = t.options.Fingerprint, t.incarnation, s.announced.encoded
+	local.Sender = t.self.Node
+	body, err := json.Marshal(local)
+	if err != nil {
+		return err
 	}
+	header := binary.LittleEndian.AppendUint16(nil, protocolVersion)
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(body)))
+	_, err = s.tls.Write(append(header, body...))
 	return err
 }
 
-// readHello reads and validates s.remote, and adopts the generations that follow it.
-func (t *Transport) readHello(s *session) error {
-	var version uint16
-	if err := binary.Read(s.tls, binary.LittleEndian, &version); err != nil {
+// readHello returns an incompatibilityError if the sender has another protocol version or fingerprint.
+func readHello(reader io.Reader, fingerprint layout.Fingerprint) (received hello, err error) {
+	var header struct {
+		Version uint16
+		Size    uint32
+	}
+	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+		return received, err
+	}
+	if header.Version != protocolVersion {
+		return received, incompatibilityError(fmt.Sprintf("peer protocol version %d differs from this node's version %d", header.Version, protocolVersion))
+	}
+	if header.Size > maxHelloSize {
+		return received, fmt.Errorf("hello size %d exceeds the limit of %d", header.Size, maxHelloSize)
+	}
+	body := make([]byte, header.Size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return received, err
+	}
+	if err := json.Unmarshal(body, &received); err != nil {
+		return received, err
+	}
+	if differences := fingerprint.ListDifferences(received.Fingerprint); len(differences) > 0 {
+		return received, incompatibilityError("cluster.toml differs from this node's in " + strings.Join(differences, ", "))
+	}
+	return received, nil
+}
+
+// acceptHello identifies the other side, reads and validates its hello, and adopts its generations.
+func (t *Transport) acceptHello(s *session) (err error) {
+	s.remote, err = t.identifyMachine(s.tls)
+	if err != nil {
 		return err
 	}
-	if version != protocolVersion {
-		return fmt.Errorf("peer has protocol version %d, expected %d", version, protocolVersion)
-	}
-	if err := binary.Read(s.tls, binary.LittleEndian, &s.remote); err != nil {
+	s.received, err = readHello(s.tls, t.options.Fingerprint)
+	t.refusals.recordResult(s.remote.Node, err)
+	if err != nil {
 		return err
 	}
-	encoded := make([]byte, int(s.remote.GenerationEntryCount)*generationEntrySize)
-	if _, err := io.ReadFull(s.tls, encoded); err != nil {
-		return err
+	if s.received.Sender != s.remote.Node {
+		return fmt.Errorf("node %d has the certificate of node %d", s.received.Sender, s.remote.Node)
 	}
-	if err := t.validateHello(s.remote, s.tls.ConnectionState().PeerCertificates[0].Subject.CommonName); err != nil {
+	// The key of a replaced machine must not even announce generations, with which it could replace any node.
+	if err := t.checkGeneration(t.generations.Load(), s.remote); err != nil {
 		return err
 	}
 	// A rejection has a table too. That is how a replaced process learns of its replacement.
-	if err := t.adoptGenerations(encoded); err != nil {
+	if err := t.adoptGenerations(s.received.Generations); err != nil {
 		return err
 	}
-	table := t.generations.Load()
-	if err := t.checkBothGenerations(table, s.remote.Sender, s.remote.SenderGeneration); err != nil {
+	if s.received.Rejection != "" {
+		return fmt.Errorf("the peer refused the connection: %q", s.received.Rejection)
+	}
+	if err := t.validateRoute(s); err != nil {
 		return err
 	}
-	if s.remote.Rejected {
-		return fmt.Errorf("peer does not accept this node's certificate for node %d, %q, or cannot save the node generations",
-			t.options.Self, t.peers[t.options.Self].name)
-	}
-	return t.checkGeneration(table, s.remote.Origin, s.remote.OriginGeneration)
+	return t.checkGeneration(t.generations.Load(), t.self, s.remote, s.getOrigin())
 }
 
-func (t *Transport) validateHello(remote hello, commonName string) error {
-	self := t.options.Self
-	highestID := max(remote.Sender, remote.Origin, remote.Destination)
-	fromRelay, toRelay := remote.Origin != remote.Sender, remote.Destination != self
-	switch {
-	case remote.ClusterHash != sha256.Sum256([]byte(t.options.ClusterID)):
-		return fmt.Errorf("peer's cluster ID is not %q", t.options.ClusterID)
-	case int(highestID) >= len(t.peers):
-		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, len(t.peers))
-	case commonName != t.peers[remote.Sender].name:
-		return fmt.Errorf("peer certificate has CommonName %q, expected %q", commonName, t.peers[remote.Sender].name)
-	case remote.Purpose > streamPurpose:
-		return fmt.Errorf("connection purpose %d is unknown", remote.Purpose)
-	case remote.Sender == self, remote.Origin == self, fromRelay && toRelay, (fromRelay || toRelay) && remote.Purpose != streamPurpose:
-		return fmt.Errorf("route from node %d through node %d to node %d is invalid at node %d",
-			remote.Origin, remote.Sender, remote.Destination, self)
+func (t *Transport) identifyMachine(conn *tls.Conn) (machine, error) {
+	certificate := conn.ConnectionState().PeerCertificates[0]
+	name := certificate.Subject.CommonName
+	id := slices.IndexFunc(t.options.Peers, func(p Peer) bool { return p.Name == name })
+	if id < 0 || id == int(t.self.Node) {
+		return machine{}, fmt.Errorf("peer certificate has CommonName %q, expected the name of another node", name)
+	}
+	generation, err := parseGeneration(certificate)
+	return machine{layout.NodeID(id), generation}, err
+}
+
+// validateRoute allows one relay for a stream, and none for a message connection.
+func (t *Transport) validateRoute(s *session) error {
+	origin, destination := s.getOrigin().Node, s.received.Destination
+	if highestID := max(origin, destination); int(highestID) >= len(t.options.Peers) {
+		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, len(t.options.Peers))
+	}
+	isFromRelay, isToRelay := s.received.RelayedFrom != nil, destination != t.self.Node
+	if origin == t.self.Node || isFromRelay && isToRelay || (isFromRelay || isToRelay) && !s.received.IsStream {
+		return fmt.Errorf("route from node %d through node %d to node %d is invalid at node %d", origin, s.remote.Node, destination, t.self.Node)
 	}
 	return nil
 }

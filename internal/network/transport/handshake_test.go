@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"crypto/tls"
+	"crypto/x509/pkix"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,12 +23,12 @@ func TestHandshakeRejectsWrongIdentity(t *testing.T) {
 			}
 			switch options := &nodes[1].options; defect {
 			case "authority":
-				other := createCertificate(t, "authority", nil)
-				options.Certificate = createCertificate(t, "node1", &other)
+				other := createCertificate(t, pkix.Name{CommonName: "authority"}, nil)
+				options.Certificate = createCertificate(t, pkix.Name{CommonName: "node1"}, &other)
 			case "name":
-				options.Certificate = createCertificate(t, "node2", authority)
+				options.Certificate = createCertificate(t, pkix.Name{CommonName: "node2"}, authority)
 			case "cluster":
-				options.ClusterID = "other"
+				options.Fingerprint = layout.Fingerprint{"cluster_id": "other", "hash_seed": "1"}
 			}
 			startNodes(t, nodes...)
 			for i, node := range nodes[:2] {
@@ -46,6 +49,37 @@ func TestHandshakeRejectsWrongIdentity(t *testing.T) {
 			requireNoDuplicatesOrFailures(t, nodes...)
 		})
 	}
+}
+
+func TestBothNodesNameTheSettingThatDiffers(t *testing.T) {
+	nodes, _ := createNodes(t, "aa")
+	corrected := &testNode{options: nodes[1].options, listener: listenOnLoopback(t)}
+	nodes[1].options.Fingerprint = layout.Fingerprint{"cluster_id": "test", "hash_seed": "2"}
+	startNodes(t, nodes...)
+	nodes[0].sendSequence(nodes[1], 8)
+	for i, node := range nodes {
+		requireCondition(t, "the node names the setting", func() bool {
+			return node.ListRefusedPeers()[layout.NodeID(1-i)] == "cluster.toml differs from this node's in hash_seed"
+		})
+	}
+	requireNoError(t, nodes[1].Close())
+	startNodes(t, corrected)
+	sendUntilDelivered(t, corrected, nodes[0])
+	if refused := nodes[0].ListRefusedPeers(); len(refused) > 0 {
+		t.Fatalf("refused peers after the correction = %v, expected none", refused)
+	}
+}
+
+func TestEarlierProtocolVersionIsReported(t *testing.T) {
+	nodes := startCluster(t, "aa")
+	conn, err := tls.Dial("tcp", nodes[0].listener.Addr().String(), nodes[1].newTLSConfig("node0"))
+	requireNoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(append([]byte{4, 0}, make([]byte, 66)...))
+	requireNoError(t, err)
+	requireCondition(t, "the node names the version", func() bool {
+		return strings.HasPrefix(nodes[0].ListRefusedPeers()[1], "peer protocol version 4 differs")
+	})
 }
 
 func TestSilentClientsAreEvicted(t *testing.T) {

@@ -100,8 +100,14 @@ func (c *connection) handleFrames(b *readBuffers) (closed bool) {
 	c.confirmed.Store(true)
 	discard, mustFlush := p.dropFrom.Load(), false
 	for _, f := range b.frames {
+		if f.origin == p.id {
+			f.originGeneration = c.remote.Generation
+		}
 		switch {
 		case f.kind == closeFrame:
+			closed = true
+		case t.checkGeneration(t.generations.Load(), t.self, c.remote) != nil:
+			t.counters.countDrop(&f)
 			closed = true
 		case f.kind == generationsFrame:
 			if err := t.adoptGenerations(f.Payload); err != nil {
@@ -115,7 +121,7 @@ func (c *connection) handleFrames(b *readBuffers) (closed bool) {
 			mustFlush = mustFlush || f.kind == urgentPingFrame
 		case f.kind == pongFrame:
 			p.handlePong(now)
-		case t.checkBothGenerations(t.generations.Load(), f.origin, f.originGeneration) != nil:
+		case t.checkGeneration(t.generations.Load(), machine{f.origin, f.originGeneration}) != nil:
 			t.counters.countDrop(&f)
 		case f.To.Node != t.options.Self:
 			p.forwardFrame(f, &b.outgoing)

@@ -48,7 +48,7 @@ func (p *peer) clearRelayLocked() {
 
 func (p *peer) newControlFrame(kind frameKind) frame {
 	t := p.transport
-	return frame{kind: kind, origin: t.options.Self, originGeneration: t.generation, Message: message.Message{To: message.Address{Node: p.id}}}
+	return frame{kind: kind, origin: t.options.Self, originGeneration: t.self.Generation, Message: message.Message{To: message.Address{Node: p.id}}}
 }
 
 func (p *peer) probeRelaysLocked(now time.Duration, batch *sendBatch) {

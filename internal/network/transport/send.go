@@ -44,7 +44,7 @@ func (t *Transport) Send(messages []message.Message) {
 				"from", m.From.Node, "to", m.To.Node, "size", len(m.Payload), "limit", MaxPayloadSize)
 			continue
 		}
-		batch.addFrame(t.peers[m.To.Node].selectNextHop(), frame{Message: m, origin: t.options.Self, originGeneration: t.generation})
+		batch.addFrame(t.peers[m.To.Node].selectNextHop(), frame{Message: m, origin: t.options.Self, originGeneration: t.self.Generation})
 	}
 	t.sendBatch(batch)
 	sendBatchPool.Put(batch)

@@ -42,7 +42,7 @@ func (t *Transport) OpenStream(ctx context.Context, to layout.NodeID) (io.ReadWr
 	if relay := nextHop.relay.Load(); relay != nil {
 		nextHop = relay
 	}
-	opened, err := t.dialStream(ctx, nextHop, t.newHello(streamPurpose, to, 0))
+	opened, err := t.dialStream(ctx, nextHop, hello{IsStream: true, Destination: to})
 	if err != nil {
 		return nil, fmt.Errorf("transport: open a stream to %q: %w", t.peers[to].name, err)
 	}
@@ -60,33 +60,31 @@ func (t *Transport) dialStream(ctx context.Context, nextHop *peer, local hello) 
 	if err != nil {
 		return nil, err
 	}
-	established, err := t.performClientHandshake(ctx, s, nextHop, local)
+	established, err := t.performClientHandshake(ctx, s, nextHop.id, local)
 	if err != nil {
 		return nil, err
 	}
 	return &stream{session: established, peer: nextHop}, nil
 }
 
-// dialRelayedStream opens the second hop of the stream that began with remote.
-func (t *Transport) dialRelayedStream(remote hello) (*stream, error) {
-	local := t.newHello(streamPurpose, remote.Destination, 0)
-	local.Origin, local.OriginGeneration = remote.Origin, remote.OriginGeneration
-	return t.dialStream(t.ctx, t.peers[remote.Destination], local)
+// dialRelayedStream opens the second hop of a stream.
+func (t *Transport) dialRelayedStream(origin machine, destination layout.NodeID) (*stream, error) {
+	return t.dialStream(t.ctx, t.peers[destination], hello{IsStream: true, Destination: destination, RelayedFrom: &origin})
 }
 
 func (t *Transport) serveStream(incoming *stream) {
-	remote := incoming.remote
+	origin, destination := incoming.getOrigin(), incoming.received.Destination
 	switch {
 	case incoming.peer.hasInjectedFault():
-	case remote.Destination != t.options.Self:
-		if outgoing, err := t.dialRelayedStream(remote); err == nil {
+	case destination != t.options.Self:
+		if outgoing, err := t.dialRelayedStream(origin, destination); err == nil {
 			var lastProgressTime atomic.Int64
 			lastProgressTime.Store(int64(t.readClock()))
 			t.startGoroutine(func() { t.forwardStream(incoming, outgoing, &lastProgressTime) })
 			t.forwardStream(outgoing, incoming, &lastProgressTime)
 		}
 	case t.options.HandleStream != nil:
-		go t.options.HandleStream(remote.Origin, incoming)
+		go t.options.HandleStream(origin.Node, incoming)
 		return
 	}
 	_ = incoming.Close()

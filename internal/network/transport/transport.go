@@ -40,11 +40,13 @@ type Peer struct {
 
 // Options configures a Transport.
 type Options struct {
-	ClusterID string
-	Self      layout.NodeID
+	// Fingerprint must be the same on all nodes.
+	Fingerprint layout.Fingerprint
+	Self        layout.NodeID
 	// Peers is indexed by NodeID and includes Self.
 	Peers []Peer
-	// Certificate has the node's name as its CommonName and is signed by Authority.
+	// Certificate has the node's name as its CommonName and its generation as its subject's serialNumber.
+	// It is signed by Authority.
 	Certificate tls.Certificate
 	Authority   *x509.CertPool
 	// ZoneDelay is added to each message sent to another zone, to emulate distance. Streams are not delayed.
@@ -82,8 +84,9 @@ type Transport struct {
 	closeOnce   sync.Once
 	goroutines  sync.WaitGroup
 
-	// generation is that of this process. generationMutex serializes the writers of generations.
-	generation      uint32
+	self     machine
+	refusals refusalTable
+	// generationMutex serializes the writers of generations.
 	generations     atomic.Pointer[generationTable]
 	generationMutex sync.Mutex
 
@@ -143,6 +146,7 @@ func startTransport(options Options, listener net.Listener) (*Transport, error) 
 		epoch:       time.Now().Add(-time.Hour),
 		listener:    listener,
 		monitor:     monitor{wake: make(chan struct{}, 1)},
+		refusals:    refusalTable{byNode: map[layout.NodeID]refusal{}},
 		sockets:     map[*socket]struct{}{},
 	}
 	generations := make([]uint32, len(options.Peers))
@@ -150,7 +154,7 @@ func startTransport(options Options, listener net.Listener) (*Transport, error) 
 		t.peers = append(t.peers, newPeer(t, layout.NodeID(id)))
 		generations[id] = description.Generation
 	}
-	t.generation = generations[options.Self]
+	t.self = machine{options.Self, generations[options.Self]}
 	t.generations.Store(newGenerationTable(generations))
 	if options.ZoneDelay > 0 {
 		timer, err := newPreciseTimer()

@@ -47,7 +47,7 @@ func (c *connection) encryptFrames(b *writeBuffers) error {
 	// The table is loaded after the frames were produced, so it is at least as new as their content.
 	t := c.peer.transport
 	table := t.generations.Load()
-	if err := t.checkBothGenerations(table, c.peer.id, c.peerNodeGeneration); err != nil {
+	if err := t.checkGeneration(table, t.self, c.remote); err != nil {
 		b.frames = removePrefix(b.frames, len(b.frames))
 		return err
 	}

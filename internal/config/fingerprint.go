@@ -1,0 +1,43 @@
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// ClusterIDSetting is the key of the cluster ID in a Fingerprint.
+const ClusterIDSetting = "cluster_id"
+
+// ComputeFingerprint covers every setting of the cluster file that decides where data is stored or how it is encoded.
+// Data directories store the result, so the encoding of a setting must not change.
+func (c *Config) ComputeFingerprint() layout.Fingerprint {
+	values := map[string][]byte{}
+	add := func(setting string, fields ...any) { values[setting] = fmt.Appendln(values[setting], fields...) }
+	add(ClusterIDSetting, c.ClusterID)
+	add("hash_seed", c.Layout.HashSeed)
+	isMember := make([]bool, len(c.Nodes))
+	for _, group := range c.Layout.Groups {
+		add("groups.name", group.Name)
+		add("groups.kind", group.Kind)
+		add("groups.first_slot", group.FirstSlot)
+		add("groups.end_slot", group.EndSlot)
+		for _, member := range group.Members {
+			add("groups.members", c.Nodes[member].Name)
+			isMember[member] = true
+		}
+	}
+	for _, node := range c.Nodes {
+		if isMember[node.ID] {
+			add("nodes.name", node.ID, node.Name)
+		}
+	}
+	fingerprint := layout.Fingerprint{}
+	for setting, value := range values {
+		digest := sha256.Sum256(value)
+		fingerprint[setting] = hex.EncodeToString(digest[:12])
+	}
+	return fingerprint
+}

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+)
+
+var errCorruptFile = errors.New("wrong size or checksum")
+
+// appendChecksum appends the little-endian CRC-32 of content.
+func appendChecksum(content []byte) []byte {
+	return binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+}
+
+// readChecksummedFile returns the content that was passed to appendChecksum.
+func readChecksummedFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	size := len(content) - crc32.Size
+	if size < 0 || binary.LittleEndian.Uint32(content[size:]) != crc32.ChecksumIEEE(content[:size]) {
+		return nil, errCorruptFile
+	}
+	return content[:size], nil
+}

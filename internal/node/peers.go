@@ -1,0 +1,62 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/transport"
+)
+
+const refusedPeerProblem control.ProblemKind = "refused_peer"
+
+// listPeerProblems returns one problem for each reason for which peers are refused.
+func (n *node) listPeerProblems() (problems []control.Problem) {
+	peersByReason := map[string][]layout.NodeID{}
+	for peer, reason := range n.router.transport.ListRefusedPeers() {
+		peersByReason[reason] = append(peersByReason[reason], peer)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(peersByReason)) {
+		slices.Sort(peersByReason[reason])
+		problems = append(problems, control.Problem{
+			Kind:   refusedPeerProblem,
+			Detail: fmt.Sprintf("refuses %s, whose %s; give all nodes the same release and cluster.toml", n.formatNodes(peersByReason[reason]), reason),
+		})
+	}
+	return problems
+}
+
+func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
+	peers := make([]transport.Peer, len(n.config.Nodes))
+	for i, peer := range n.config.Nodes {
+		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, Generation: n.generations[i], AddressGeneration: peer.Generation}
+	}
+	for _, group := range n.layout.Groups {
+		for _, member := range group.Members {
+			for _, other := range group.Members {
+				if other != member && !slices.Contains(peers[member].Neighbors, other) {
+					peers[member].Neighbors = append(peers[member].Neighbors, other)
+				}
+			}
+		}
+	}
+	n.router.transport, err = transport.Listen(transport.Options{
+		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
+		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver, SaveGenerations: n.saveGenerations, OnReplaced: onReplaced,
+		// The Host would run inside this callback, and call the transport.
+		OnPeerDown: func(peer layout.NodeID) { go n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
+		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
+			if err := errors.Join(n.receiveSnapshot(from, stream), stream.Close()); err != nil {
+				n.Logger.Warn("snapshot not received", "from", peers[from].Name, "error", err)
+			}
+		},
+	})
+	return err
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// settingsFileName is a checksummed file in the data directory, with the layout.Fingerprint of the data as JSON.
+const settingsFileName = "settings"
+
+// checkStoredSettings returns an error if the data directory was written with other settings than the cluster file has.
+func (n *node) checkStoredSettings() error {
+	path := filepath.Join(n.DataDirectory, settingsFileName)
+	content, err := readChecksummedFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, errCorruptFile):
+		n.Logger.Error("replacing a corrupt file; only the peers verify this node's settings", "path", path, "error", err)
+		return nil
+	case err != nil:
+		return err
+	}
+	var stored layout.Fingerprint
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	differences := n.config.ComputeFingerprint().ListDifferences(stored)
+	// The directory's identity check refuses another cluster's data, and names both clusters.
+	if len(differences) == 0 || slices.Contains(differences, config.ClusterIDSetting) {
+		return nil
+	}
+	return fmt.Errorf("%s differs in %s from the settings with which %s was written; restore the original values, "+
+		"or, if the other nodes have this file's values, empty the directory",
+		filepath.Join(n.ConfigDirectory, config.FileName), strings.Join(differences, ", "), n.DataDirectory)
+}
+
+// saveSettings writes a missing or corrupt settings file. The stores must be open: data that has no settings file is
+// compared with the settings when it is migrated.
+func (n *node) saveSettings() error {
+	_, err := readChecksummedFile(filepath.Join(n.DataDirectory, settingsFileName))
+	if err == nil || n.directory == nil {
+		return nil
+	}
+	content, err := json.Marshal(n.config.ComputeFingerprint())
+	if err != nil {
+		return err
+	}
+	return n.directory.ReplaceFile(settingsFileName, appendChecksum(content))
+}
