@@ -117,16 +117,19 @@ paths:
       tags: [storefront]
       summary: Read a SKU
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: patchSKU
       tags: [admin]
       summary: Change a SKU's price, purchase limit or sale status
+      parameters:
+        - {name: If-Match, in: header, description: "The patch applies only if the SKU still has one of these ETags.", schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SKUPatch"}}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
+        "412": {$ref: "#/components/responses/Error"}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
   /v1/skus/{sku}/availability:
@@ -388,6 +391,7 @@ components:
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
 
   headers:
+    ETag: {description: "The version of the price, purchase limit and sale status. It does not cover the stock.", schema: {type: string}}
     Replayed: {description: Present if an earlier request stored this outcome, schema: {const: "true"}}
     RetryAfter: {description: Seconds; present with 429 and 503, schema: {type: integer}}
 
@@ -783,7 +787,7 @@ components:
       type: string
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
-        cancelled, already_refunded, limit_exceeded, not_found, idempotency_key_reused, invalid_request, overloaded,
+        cancelled, already_refunded, limit_exceeded, not_found, idempotency_key_reused, invalid_request, precondition_failed, overloaded,
         unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, internal_error]
     Problem:
       type: object

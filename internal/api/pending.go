@@ -29,9 +29,9 @@ func newPendingRequest(c *connection, now time.Time) *pendingRequest {
 	r, isPooled := pendingRequestPool.Get().(*pendingRequest)
 	if !isPooled {
 		r = &pendingRequest{done: make(chan struct{}, 1)}
-		r.Timeout, r.OnDone = gateway.DefaultTimeout, r.resume
+		r.OnDone = r.resume
 	}
-	r.connection, r.startedAt = c, now
+	r.connection, r.startedAt, r.Timeout = c, now, gateway.DefaultTimeout
 	return r
 }
 

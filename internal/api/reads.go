@@ -27,6 +27,18 @@ func newRowHandler(operation schema.Operation, kind layout.Kind, appendRow rende
 func (e *exchange) finishRow(appendRow render.AppendFunc) {
 	if response := e.getResponse(); response != nil {
 		e.setOutput(appendRow(&e.renderer, e.output, response.Body))
+		e.setETag(response.Body)
+	}
+}
+
+// setETag also forbids caching, because the ETag does not cover the stock.
+func (e *exchange) setETag(body []byte) {
+	if operation := schema.PeekOperation(e.Calls[0].Request); operation != schema.GetRow && operation != schema.PatchSKU {
+		return
+	}
+	if row, err := schema.DecodeRow(body); err == nil && row.Version != schema.NoVersion {
+		e.ctx.Response.Header.Set("ETag", formatETag(row.Version))
+		e.ctx.Response.Header.Set("Cache-Control", "no-store")
 	}
 }
 

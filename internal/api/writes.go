@@ -87,9 +87,24 @@ func newOutcomeHandler(operation schema.Operation, mismatchCode schema.Code) han
 
 // startPatch is exempt from shedding, so that an operator can take a SKU off sale during the overload that it causes.
 func (e *exchange) startPatch() {
-	if e.IsUrgent = true; e.decodeBody((*decode.Decoder).DecodePatch) {
-		e.addSlotCall(schema.PatchSKU, layout.Inventory)
+	e.IsUrgent = true
+	if !e.decodeBody((*decode.Decoder).DecodePatch) {
+		return
 	}
+	versions, err := parseIfMatch(e.ctx.Request.Header.PeekAll("If-Match"))
+	if err != nil {
+		e.failInvalid(err.Error())
+		return
+	}
+	// The request may have waited in the socket of a paused process.
+	state, err := e.connection.socket.GetReceiveState()
+	if err != nil || state.IsClosed || state.InputAge >= e.Timeout {
+		e.fail(render.Outcome(schema.Unavailable), "the patch was dropped, because its connection closed or its deadline passed before it started")
+		return
+	}
+	e.Timeout -= state.InputAge
+	e.request.Patch.ExpectedVersions = versions
+	e.addSlotCall(schema.PatchSKU, layout.Inventory)
 }
 
 func (e *exchange) finishPatch() { e.finishRow((*render.Renderer).AppendSKU) }

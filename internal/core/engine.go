@@ -83,7 +83,7 @@ func New(o Options) (*Engine, error) {
 		if group.Kind == layout.Order {
 			machine = coordinator.New(o.Layout, group, store, outbox, newRandom())
 		} else {
-			machine = participant.New(o.Layout, group, store, outbox)
+			machine = participant.New(o.Layout, group, store, outbox, newRandom())
 		}
 		replica, err := replication.NewReplica(replication.ReplicaOptions{
 			Group: group, Store: store, Outbox: outbox, Random: newRandom(),

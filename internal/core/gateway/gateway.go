@@ -35,10 +35,20 @@ type Submission struct {
 	OnDone func()
 	// IsUrgent exempts the calls from load shedding.
 	IsUrgent bool
+	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
+	// sent again, and complete as Unavailable.
+	IsCancelled atomic.Bool
+	// parent is the patch of which this is a step, or nil.
+	parent *Submission
 	// isRelayed marks the call of another gateway.
 	isRelayed      bool
 	remainingCount int
 	startedAt      time.Time
+}
+
+// isAbandoned reports whether the client has stopped waiting.
+func (s *Submission) isAbandoned(now time.Time) bool {
+	return now.Sub(s.startedAt) > s.Timeout || s.IsCancelled.Load() || s.parent != nil && s.parent.IsCancelled.Load()
 }
 
 type pendingCall struct {
@@ -86,6 +96,10 @@ type Gateway struct {
 	requester *rpc.Requester
 	relay     relay
 	delays    *pacing.DelayPacer
+	// now is the time of the current Receive or Flush.
+	now time.Time
+	// clockOffsets has each peer's clock minus this node's, less the delay of the peer's last response.
+	clockOffsets map[layout.NodeID]rpc.Timestamp
 	// pending[i] has the request ID firstID+i.
 	pending, pendingArray []pendingCall
 	firstID               uint64
@@ -111,6 +125,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount i
 		tracker: leaders.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
 		// A response to an earlier process of this node must not match a request of this one.
 		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox), delays: delays,
+		clockOffsets: map[layout.NodeID]rpc.Timestamp{},
 	}
 	for i := range g.groups {
 		g.groups[i].baseCount = baseCountPerCore * max(coreCount, 1)
@@ -125,10 +140,15 @@ func (g *Gateway) GetLeader(group layout.GroupID) layout.NodeID {
 
 // Receive implements message.Actor.
 func (g *Gateway) Receive(now time.Time, m message.Message) {
+	g.now = now
 	switch event := m.Event.(type) {
 	case []*Submission:
 		for _, submission := range event {
-			g.startCalls(now, submission)
+			if len(submission.Calls) == 1 && schema.PeekOperation(submission.Calls[0].Request) == schema.PatchSKU {
+				g.startPatch(submission)
+			} else {
+				g.startCalls(now, submission)
+			}
 		}
 	case message.TrafficExpected:
 		g.groups[event.Group].expectTraffic(now, event)
@@ -137,6 +157,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	}
 	switch messageType, reader := m.Open(); messageType {
 	case message.Responses:
+		g.clockOffsets[m.From.Node] = rpc.ReadClock(&reader) - rpc.NewTimestamp(now)
 		for id, response := range rpc.ReadResponses(&reader) {
 			g.receiveResponse(now, id, response)
 		}
@@ -150,7 +171,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 }
 
 func (g *Gateway) startCalls(now time.Time, submission *Submission) {
-	submission.remainingCount, submission.startedAt = len(submission.Calls), now
+	// The extra count keeps OnDone from running before this function has finished with the submission.
+	submission.remainingCount, submission.startedAt = len(submission.Calls)+1, now
 	g.submissionCount++
 	if len(g.pending) == 0 {
 		g.sweepAt = now.Add(sweepInterval)
@@ -188,8 +210,13 @@ func (g *Gateway) startCalls(now time.Time, submission *Submission) {
 		g.pending = append(g.pending, pendingCall{call: call, submission: submission})
 		g.sendCall(now, len(g.pending)-1)
 	}
-	if submission.remainingCount == 0 {
-		submission.OnDone()
+	submission.finishCall()
+}
+
+func (s *Submission) finishCall() {
+	s.remainingCount--
+	if s.remainingCount == 0 {
+		s.OnDone()
 	}
 }
 
@@ -205,6 +232,10 @@ func (g *Gateway) compactPending() {
 
 func (g *Gateway) sendCall(now time.Time, index int) {
 	p := &g.pending[index]
+	if p.submission.isAbandoned(now) {
+		g.completeCall(p, schema.Response{Code: schema.Unavailable})
+		return
+	}
 	delay := firstResendDelay << min(p.sendCount, 2)
 	switch schema.PeekOperation(p.call.Request) {
 	case schema.PatchSKU:
@@ -224,15 +255,26 @@ func (g *Gateway) sendCall(now time.Time, index int) {
 	if id := g.firstID + uint64(index); mayRelay && g.relay.canCombine(p) {
 		g.relayCall(now, p, id)
 	} else {
-		g.requester.Request(g.tracker.GetLeader(p.call.Group), id, p.call.Request)
+		leader := g.tracker.GetLeader(p.call.Group)
+		g.requester.Request(leader, id, g.convertDeadline(p, leader.Node), p.call.Request)
 	}
+}
+
+// convertDeadline returns the deadline of a call in a node's clock.
+func (g *Gateway) convertDeadline(p *pendingCall, node layout.NodeID) rpc.Timestamp {
+	offset, isKnown := g.clockOffsets[node]
+	if !isKnown {
+		return rpc.NoDeadline
+	}
+	return rpc.NewTimestamp(p.submission.startedAt.Add(p.submission.Timeout)) + offset
 }
 
 func (g *Gateway) resendCalls(now time.Time, group layout.GroupID) {
 	for i := range g.pending {
 		if p := &g.pending[i]; p.call != nil && p.getDestination() == group {
 			// The failover has used half of the client's timeout, so a lost copy cannot wait for the doubled delay.
-			if g.sendCall(now, i); p.relayGroup == nil && schema.PeekOperation(p.call.Request).IsKeyed() {
+			g.sendCall(now, i)
+			if p.call != nil && p.relayGroup == nil && schema.PeekOperation(p.call.Request).IsKeyed() {
 				p.resendAt = now.Add(firstResendDelay / 2)
 			}
 		}
@@ -245,7 +287,8 @@ func (g *Gateway) receiveResponse(now time.Time, id uint64, response schema.Resp
 		return
 	}
 	p := &g.pending[index]
-	if response.Code != schema.NotLeader {
+	// A call that is still pending expired only by an outdated clock offset, which this response has corrected.
+	if response.Code != schema.NotLeader && response.Code != schema.Expired {
 		traffic := &g.groups[p.call.Group]
 		traffic.answeredAt = now
 		isNewWrite := response.Code == schema.OK && !response.IsReplayed && schema.PeekOperation(p.call.Request).IsKeyed()
@@ -268,13 +311,12 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 		traffic.pendingWriteCount--
 	}
 	*p = pendingCall{}
-	if submission.remainingCount--; submission.remainingCount == 0 {
-		submission.OnDone()
-	}
+	submission.finishCall()
 }
 
 // Flush implements message.Actor.
 func (g *Gateway) Flush(now time.Time) time.Time {
+	g.now = now
 	if (len(g.pending) > 0 || g.hasShed) && !now.Before(g.sweepAt) {
 		g.sweepAt = now.Add(sweepInterval)
 		g.sweepCalls(now)
@@ -299,7 +341,7 @@ func (g *Gateway) sweepCalls(now time.Time) {
 	for i := range g.pending {
 		switch p := &g.pending[i]; {
 		case p.call == nil:
-		case now.Sub(p.submission.startedAt) > p.submission.Timeout:
+		case p.submission.isAbandoned(now):
 			g.completeCall(p, schema.Response{Code: schema.Unavailable})
 		case now.After(p.resendAt):
 			g.relay.abandon(p.relayGroup)

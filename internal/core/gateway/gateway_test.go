@@ -40,7 +40,8 @@ func newQueueModel() *queueModel {
 	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount}}, 0)
 	m.gateway = New(l, message.Outbox{Sender: senderFunc(func(sent message.Message) {
 		if messageType, reader := sent.Open(); messageType == message.Requests {
-			for caller := range rpc.ReadRequests(0, &reader) {
+			for request := range rpc.ReadRequests(0, &reader) {
+				caller := request.Caller
 				if !m.isQueued[caller] {
 					m.isQueued[caller], m.queue = true, append(m.queue, queuedRequest{caller, m.now})
 				}
@@ -74,7 +75,7 @@ func (m *queueModel) run(duration time.Duration, offeredRate, capacity int) {
 			m.responder.RespondCode(m.queue[0].caller, schema.OK)
 			m.queue = m.queue[1:]
 		}
-		m.responder.Flush()
+		m.responder.Flush(m.now)
 		m.gateway.Flush(m.now)
 	}
 }

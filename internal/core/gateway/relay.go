@@ -72,7 +72,7 @@ func (g *Gateway) relayCall(now time.Time, p *pendingCall, id uint64) {
 			to, p.relayGroup, p.resendAt = message.Address{Node: g.GetLeader(group.ID), Port: message.GatewayPort}, group, now.Add(relayTimeout)
 		}
 	}
-	r.requester.Request(to, id, p.call.Request)
+	r.requester.Request(to, id, g.convertDeadline(p, to.Node), p.call.Request)
 	r.hasOutput = true
 }
 
@@ -86,11 +86,11 @@ func (r *relay) abandon(group *layout.Group) {
 // startRelayedCalls gives each request its own Submission, so that a slow group does not delay the answers of the others.
 func (g *Gateway) startRelayedCalls(now time.Time, from layout.NodeID, reader *codec.Reader) {
 	r := &g.relay
-	for caller, request := range rpc.ReadRequests(from, reader) {
-		if operation, customer, _ := schema.PeekKey(request); operation == schema.Checkout {
-			calls := []Call{{Group: r.layout.FindGroup(layout.Order, layout.HashSlot(customer)), Request: request}}
+	for request := range r.responder.AcceptRequests(now, from, reader) {
+		if operation, customer, _ := schema.PeekKey(request.Body); operation == schema.Checkout {
+			calls := []Call{{Group: r.layout.FindGroup(layout.Order, layout.HashSlot(customer)), Request: request.Body}}
 			g.startCalls(now, &Submission{Calls: calls, Timeout: DefaultTimeout, isRelayed: true, OnDone: func() {
-				r.responder.Respond(caller, calls[0].Response)
+				r.responder.Respond(request.Caller, calls[0].Response)
 				r.hasOutput = true
 			}})
 		}
@@ -104,7 +104,7 @@ func (r *relay) flush(now time.Time) (wakeAt time.Time) {
 	if r.hasOutput {
 		r.flushAt, r.hasOutput = now.Add(relayInterval), false
 		r.requester.Flush()
-		r.responder.Flush()
+		r.responder.Flush(now)
 	}
 	return time.Time{}
 }

@@ -4,15 +4,22 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// bodyRecorder joins the payloads of the sent messages, without their types.
+// bodyRecorder joins the payloads of the sent messages, without their headers.
 type bodyRecorder struct{ body []byte }
 
-func (r *bodyRecorder) Send(m message.Message) { r.body = append(r.body, m.Payload[1:]...) }
+func (r *bodyRecorder) Send(m message.Message) {
+	messageType, reader := m.Open()
+	if messageType == message.Responses {
+		ReadClock(&reader)
+	}
+	r.body = append(r.body, reader.PeekRest()...)
+}
 
 // checkRoundTrip requires that the items of a body survive being sent again. forward decodes a body, sends each item
 // to the outbox, and returns their descriptions.
@@ -33,11 +40,11 @@ func checkRoundTrip(f *testing.F, example []byte, forward func(*codec.Reader, me
 }
 
 func FuzzReadRequests(f *testing.F) {
-	checkRoundTrip(f, []byte{0xac, 0x02, 3, 'a', 'b', 'c', 7, 0}, func(reader *codec.Reader, outbox message.Outbox) (items []string) {
+	checkRoundTrip(f, []byte{0xac, 0x02, 9, 3, 'a', 'b', 'c', 7, 0, 0}, func(reader *codec.Reader, outbox message.Outbox) (items []string) {
 		requester := NewRequester(outbox)
-		for caller, request := range ReadRequests(0, reader) {
-			requester.Request(message.Address{}, caller.ID, request)
-			items = append(items, fmt.Sprintf("%v %x", caller, request))
+		for request := range ReadRequests(0, reader) {
+			requester.Request(message.Address{}, request.Caller.ID, request.Deadline, request.Body)
+			items = append(items, fmt.Sprint(request))
 		}
 		requester.Flush()
 		return items
@@ -51,7 +58,7 @@ func FuzzReadResponses(f *testing.F) {
 			responder.Respond(Caller{ID: id}, response)
 			items = append(items, fmt.Sprint(id, response))
 		}
-		responder.Flush()
+		responder.Flush(time.Time{})
 		return items
 	})
 }

@@ -1,8 +1,13 @@
 // Package rpc frames the requests from gateways to groups, and their responses, many to a message.
+//
+// A request carries its deadline in the receiver's clock, so time in a socket or a queue counts, and clocks need not be
+// synchronized. The sender learns that clock from the start of each Responses message.
 package rpc
 
 import (
+	"encoding/binary"
 	"iter"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -19,12 +24,30 @@ type Caller struct {
 	ID   uint64
 }
 
+// Timestamp is a reading of one node's clock, in milliseconds.
+type Timestamp uint64
+
+// NoDeadline is the deadline of a request whose sender does not know the receiver's clock yet.
+const NoDeadline Timestamp = 0
+
+// NewTimestamp converts a time of the local clock.
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) }
+
+// Request is one item of a Requests message.
+type Request struct {
+	Caller   Caller
+	Deadline Timestamp
+	// Body is an encoded schema.Request.
+	Body []byte
+}
+
 // batcher accumulates one message for each destination.
 type batcher struct {
-	outbox      message.Outbox
-	messageType message.Type
-	batches     []batch
-	indexes     map[message.Address]int
+	outbox message.Outbox
+	// header starts each message.
+	header  []byte
+	batches []batch
+	indexes map[message.Address]int
 }
 
 type batch struct {
@@ -45,7 +68,7 @@ func (b *batcher) getPayload(to message.Address) *[]byte {
 			b.batches = append(b.batches, batch{})
 		}
 		b.indexes[to] = index
-		b.batches[index] = batch{to, append(b.batches[index].payload[:0], byte(b.messageType))}
+		b.batches[index] = batch{to, append(b.batches[index].payload[:0], b.header...)}
 	}
 	return &b.batches[index].payload
 }
@@ -70,21 +93,21 @@ type Requester struct{ batcher }
 
 // NewRequester returns a Requester that sends through outbox.
 func NewRequester(outbox message.Outbox) *Requester {
-	return &Requester{batcher{outbox: outbox, messageType: message.Requests}}
+	return &Requester{batcher{outbox: outbox, header: []byte{byte(message.Requests)}}}
 }
 
 // Request queues an encoded schema.Request.
-func (r *Requester) Request(to message.Address, id uint64, request []byte) {
+func (r *Requester) Request(to message.Address, id uint64, deadline Timestamp, request []byte) {
 	payload := r.getPayload(to)
-	*payload = codec.AppendBytes(codec.AppendUint(*payload, id), request)
+	*payload = codec.AppendBytes(codec.AppendUint(codec.AppendUint(*payload, id), uint64(deadline)), request)
 }
 
 // ReadRequests yields the requests of a Requests message, up to the first malformed one.
-func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq2[Caller, []byte] {
-	return func(yield func(Caller, []byte) bool) {
+func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
+	return func(yield func(Request) bool) {
 		for reader.HasMore() {
-			id, request := reader.ReadUint(), reader.ReadBytes()
-			if reader.Err() != nil || !yield(Caller{from, id}, request) {
+			request := Request{Caller{from, reader.ReadUint()}, Timestamp(reader.ReadUint()), reader.ReadBytes()}
+			if reader.Err() != nil || !yield(request) {
 				return
 			}
 		}
@@ -96,7 +119,30 @@ type Responder struct{ batcher }
 
 // NewResponder returns a Responder that sends through outbox.
 func NewResponder(outbox message.Outbox) *Responder {
-	return &Responder{batcher{outbox: outbox, messageType: message.Responses}}
+	header := binary.LittleEndian.AppendUint64([]byte{byte(message.Responses)}, 0)
+	return &Responder{batcher{outbox: outbox, header: header}}
+}
+
+// AcceptRequests is ReadRequests without the requests whose deadline has passed, which it answers.
+func (r *Responder) AcceptRequests(now time.Time, from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
+	return func(yield func(Request) bool) {
+		clock := NewTimestamp(now)
+		for request := range ReadRequests(from, reader) {
+			if request.Deadline != NoDeadline && clock > request.Deadline {
+				r.RespondCode(request.Caller, schema.Expired)
+			} else if !yield(request) {
+				return
+			}
+		}
+	}
+}
+
+// Flush sends the accumulated messages.
+func (r *Responder) Flush(now time.Time) {
+	for i := range r.batches {
+		binary.LittleEndian.PutUint64(r.batches[i].payload[1:], uint64(NewTimestamp(now)))
+	}
+	r.batcher.Flush()
 }
 
 // Respond queues a copy of response.
@@ -111,7 +157,16 @@ func (r *Responder) RespondCode(caller Caller, code schema.Code) {
 	r.Respond(caller, schema.Response{Code: code})
 }
 
-// ReadResponses yields the request IDs and responses of a Responses message, up to the first malformed one.
+// ReadClock reads the sender's clock, with which a Responses message starts.
+func ReadClock(reader *codec.Reader) Timestamp {
+	var encoded [8]byte
+	for i := range encoded {
+		encoded[i] = reader.ReadUint8()
+	}
+	return Timestamp(binary.LittleEndian.Uint64(encoded[:]))
+}
+
+// ReadResponses yields the request IDs and responses that follow the clock, up to the first malformed one.
 func ReadResponses(reader *codec.Reader) iter.Seq2[uint64, schema.Response] {
 	return func(yield func(uint64, schema.Response) bool) {
 		for reader.HasMore() {

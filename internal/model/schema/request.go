@@ -96,6 +96,8 @@ type Patch struct {
 	HasPrice, HasPurchaseLimit, HasOnSale bool
 	Price, PurchaseLimit                  int64
 	OnSale                                bool
+	// ExpectedVersions, unless it is empty, must contain the row's Version. Otherwise the code is PreconditionFailed.
+	ExpectedVersions []Version
 }
 
 // PeekOperation returns the operation of an encoded request, or 0.
@@ -125,13 +127,19 @@ func (r *Request) Append(buffer []byte) []byte {
 	case CreateAccounts, CreateSKUs:
 		buffer = codec.AppendUint(buffer, uint64(len(r.Rows)))
 		for i := range r.Rows {
-			buffer = r.Rows[i].Append(buffer)
+			buffer = r.Rows[i].appendAttributes(buffer)
 		}
 	case PatchSKU:
 		p := &r.Patch
 		buffer = codec.AppendInt(codec.AppendBool(buffer, p.HasPrice), p.Price)
 		buffer = codec.AppendInt(codec.AppendBool(buffer, p.HasPurchaseLimit), p.PurchaseLimit)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, p.HasOnSale), p.OnSale)
+		if len(p.ExpectedVersions) > 0 { // The first release's commands end before the count.
+			buffer = codec.AppendUint(buffer, uint64(len(p.ExpectedVersions)))
+		}
+		for _, version := range p.ExpectedVersions {
+			buffer = codec.AppendUint(buffer, uint64(version))
+		}
 	case ListOrders, ListCharges, ListRows, ListEvents:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
 	}
@@ -157,13 +165,18 @@ func (r *Request) Decode(data []byte) error {
 		r.Order, r.Restock = readOrderID(&reader), reader.ReadBool()
 	case CreateAccounts, CreateSKUs:
 		for range reader.ReadCount() {
-			r.Rows = append(r.Rows, readRow(&reader))
+			r.Rows = append(r.Rows, readRowAttributes(&reader))
 		}
 	case PatchSKU:
 		r.Patch = Patch{
 			HasPrice: reader.ReadBool(), Price: reader.ReadInt(),
 			HasPurchaseLimit: reader.ReadBool(), PurchaseLimit: reader.ReadInt(),
 			HasOnSale: reader.ReadBool(), OnSale: reader.ReadBool(),
+		}
+		if reader.HasMore() {
+			for range reader.ReadCount() {
+				r.Patch.ExpectedVersions = append(r.Patch.ExpectedVersions, Version(reader.ReadUint()))
+			}
 		}
 	case ListOrders, ListCharges, ListRows, ListEvents:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))

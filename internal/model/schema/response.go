@@ -23,16 +23,18 @@ const (
 	NotFound
 	KeyReused
 	InvalidRequest // includes a cursor that the group did not issue
+	PreconditionFailed
 	Overloaded
 	Unavailable // the outcome is unknown
 	NotLeader   // consumed by the gateway
+	Expired     // the request arrived after its deadline and was not started; consumed by the gateway
 	codeEnd
 )
 
 var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded",
-	"not_found", "idempotency_key_reused", "invalid_request", "overloaded", "unavailable", "not_leader",
+	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "overloaded", "unavailable", "not_leader", "expired",
 }
 
 // IsOutcome reports whether a Record may have the code.

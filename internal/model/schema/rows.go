@@ -105,16 +105,28 @@ type Row struct {
 	// of refunds without restock, both modulo 2^53. Groups set them for audits. The whole-database lists (which take
 	// the parameter group=NAME, to read one group) show them as "supplied" and, for SKUs, "written_off".
 	Supplied, WrittenOff int64
+	Version              Version
 }
 
 // Append appends the encoding of r.
 func (r *Row) Append(buffer []byte) []byte {
+	return codec.AppendUint(r.appendAttributes(buffer), uint64(r.Version))
+}
+
+// appendAttributes omits Version, which a request cannot set.
+func (r *Row) appendAttributes(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendBytes(buffer, r.Name), r.Quantity)
 	buffer = codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, r.Price), r.PurchaseLimit), r.OnSale)
 	return codec.AppendInt(codec.AppendInt(buffer, r.Supplied), r.WrittenOff)
 }
 
 func readRow(reader *codec.Reader) Row {
+	row := readRowAttributes(reader)
+	row.Version = Version(reader.ReadUint())
+	return row
+}
+
+func readRowAttributes(reader *codec.Reader) Row {
 	return Row{
 		Name: reader.ReadBytes(), Quantity: reader.ReadInt(),
 		Price: reader.ReadInt(), PurchaseLimit: reader.ReadInt(), OnSale: reader.ReadBool(),

@@ -167,6 +167,16 @@ func (s *Socket) Flush() error {
 	return err
 }
 
+// GetReceiveState asks the kernel about the input of s.
+func (s *Socket) GetReceiveState() (rawsocket.ReceiveState, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return rawsocket.ReceiveState{}, net.ErrClosed
+	}
+	return rawsocket.GetReceiveState(s.descriptor)
+}
+
 // CloseWrite sends the end of the output.
 func (s *Socket) CloseWrite() error {
 	s.mutex.Lock()

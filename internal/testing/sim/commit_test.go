@@ -10,6 +10,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -159,6 +160,7 @@ func TestRefusalAfterLostAnswerIsNotADecline(t *testing.T) {
 		isRefused := false
 		s.network.intercept = func(m message.Message) bool {
 			messageType, reader := m.Open()
+			rpc.ReadClock(&reader)
 			if reader.ReadUint(); messageType == message.Responses && schema.Code(reader.ReadUint8()) == schema.NotLeader {
 				isRefused = true
 			}

@@ -103,21 +103,26 @@ func (s *simulation) observeMessage(m message.Message) {
 // canDuplicate excludes a PatchSKU, and the refusal that makes a gateway send one again. Only these rely on the
 // transport never duplicating.
 func canDuplicate(m message.Message) bool {
-	switch messageType, reader := m.Open(); messageType {
-	case message.Requests:
-		for _, request := range rpc.ReadRequests(m.From.Node, &reader) {
-			if schema.PeekOperation(request) == schema.PatchSKU {
-				return false
-			}
-		}
-	case message.Responses:
+	if messageType, reader := m.Open(); messageType == message.Responses {
+		rpc.ReadClock(&reader)
 		for _, response := range rpc.ReadResponses(&reader) {
 			if response.Code == schema.NotLeader {
 				return false
 			}
 		}
 	}
-	return true
+	return !containsOperation(m, schema.PatchSKU)
+}
+
+func containsOperation(m message.Message, operation schema.Operation) bool {
+	if messageType, reader := m.Open(); messageType == message.Requests {
+		for request := range rpc.ReadRequests(m.From.Node, &reader) {
+			if schema.PeekOperation(request.Body) == operation {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func describeMessage(m message.Message) string {

@@ -129,8 +129,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 	case messageType == message.Requests && c.leader != nil:
 		c.leader.receiveRequests(now, m.From.Node, &reader)
 	case messageType == message.Requests:
-		for caller := range rpc.ReadRequests(m.From.Node, &reader) {
-			c.responder.RespondCode(caller, schema.NotLeader)
+		for request := range rpc.ReadRequests(m.From.Node, &reader) {
+			c.responder.RespondCode(request.Caller, schema.NotLeader)
 		}
 	case messageType == message.LeaderHint:
 		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil && c.leader.streamsByGroup[group] != nil {
@@ -146,6 +146,6 @@ func (c *Coordinator) Flush(now time.Time) (wakeAt time.Time) {
 	if c.leader != nil {
 		wakeAt = c.leader.flush(now)
 	}
-	c.responder.Flush()
+	c.responder.Flush(now)
 	return wakeAt
 }

@@ -27,9 +27,10 @@ const requestChunkSize = 32
 func (l *leader) receiveRequests(now time.Time, from layout.NodeID, reader *codec.Reader) {
 	for reader.HasMore() {
 		l.received = l.received[:0]
-		for caller, encoded := range rpc.ReadRequests(from, reader) {
-			l.prefetchKey(encoded)
-			if l.received = append(l.received, waiter{caller, encoded}); len(l.received) == requestChunkSize {
+		for request := range l.responder.AcceptRequests(now, from, reader) {
+			l.prefetchKey(request.Body)
+			l.received = append(l.received, waiter{request.Caller, request.Body})
+			if len(l.received) == requestChunkSize {
 				break
 			}
 		}

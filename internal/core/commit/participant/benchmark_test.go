@@ -49,7 +49,7 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 		b.Fatal(err)
 	}
 	l := layout.New([]layout.Group{{Kind: kind, EndSlot: layout.SlotCount}}, 1)
-	p := New(l, &l.Groups[0], groupStore, message.Outbox{})
+	p := New(l, &l.Groups[0], groupStore, message.Outbox{}, nil)
 	formatName := func(i uint64) []byte { return fmt.Appendf(nil, "benchmark-row-%d", i) }
 	for i := range rowCount {
 		p.storeRow(&schema.Row{Name: formatName(i), Quantity: 1 << 50, Price: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}, new(state.NewRowHint(formatName(i))))

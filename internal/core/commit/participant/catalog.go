@@ -2,6 +2,7 @@ package participant
 
 import (
 	"fmt"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -12,16 +13,24 @@ import (
 
 // Creating or patching SKUs changes one group and no reserved quantity, so it is a single log command.
 
+// The first byte of a log command. A catalogCommand continues with the new schema.Version and the request. The first
+// release's unversionedCatalogCommand has only the request.
+const (
+	unversionedCatalogCommand              = message.Requests
+	catalogCommand            message.Type = 128
+)
+
 func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
 	return !p.isPayment && (operation == schema.CreateSKUs || operation == schema.PatchSKU)
 }
 
 func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
-	p.leader.proposer.Propose(append([]byte{byte(message.Requests)}, request...))
+	command := codec.AppendUint([]byte{byte(catalogCommand)}, uint64(schema.NewVersion(p.random)))
+	p.leader.proposer.Propose(append(command, request...))
 	p.leader.writers = append(p.leader.writers, caller)
 }
 
-func (p *Participant) applyCatalogWrite(encoded []byte) error {
+func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) error {
 	var request schema.Request
 	if err := request.Decode(encoded); err != nil {
 		return err
@@ -29,28 +38,41 @@ func (p *Participant) applyCatalogWrite(encoded []byte) error {
 	if !p.isCatalogWrite(request.Operation) {
 		return fmt.Errorf("operation %d is not a write of this group", request.Operation)
 	}
-	createdCount := p.createSKUs(request.Rows)
+	createdCount := p.createSKUs(request.Rows, version)
+	code := schema.OK
 	if request.Operation == schema.PatchSKU {
-		p.patchSKU(request.Owner, &request.Patch)
+		code = p.patchSKU(request.Owner, &request.Patch, version)
 	}
 	if p.leader == nil {
 		return nil
 	}
 	caller := p.leader.writers[0]
 	p.leader.writers = p.leader.writers[1:]
-	if request.Operation == schema.PatchSKU {
+	switch {
+	case code != schema.OK:
+		p.responder.RespondCode(caller, code)
+	case request.Operation == schema.PatchSKU:
 		p.respondWithRow(caller, request.Owner)
-	} else {
+	default:
 		p.respond(caller, codec.AppendUint(nil, createdCount), true)
 	}
 	return nil
 }
 
-func (p *Participant) createSKUs(rows []schema.Row) (createdCount uint64) {
+// setVersion takes schema.NoVersion for an unversionedCatalogCommand.
+func setVersion(row *schema.Row, version schema.Version) {
+	if version == schema.NoVersion {
+		version = row.DeriveVersion()
+	}
+	row.Version = version
+}
+
+func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (createdCount uint64) {
 	for i := range rows {
 		hint := new(state.NewRowHint(rows[i].Name))
 		if !p.loadRow(&schema.Row{Name: rows[i].Name}, hint) {
 			rows[i].Supplied, rows[i].WrittenOff = rows[i].Quantity, 0
+			setVersion(&rows[i], version)
 			p.storeRow(&rows[i], hint)
 			createdCount++
 		}
@@ -58,11 +80,14 @@ func (p *Participant) createSKUs(rows []schema.Row) (createdCount uint64) {
 	return createdCount
 }
 
-func (p *Participant) patchSKU(sku []byte, patch *schema.Patch) {
+func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) schema.Code {
 	row := p.openRow(sku, state.NewRowHint(sku))
 	defer p.closeRow(row)
 	if !row.exists {
-		return
+		return schema.NotFound
+	}
+	if len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version) {
+		return schema.PreconditionFailed
 	}
 	if patch.HasPrice {
 		row.Price = patch.Price
@@ -73,9 +98,11 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch) {
 	if patch.HasOnSale {
 		row.OnSale = patch.OnSale
 	}
+	setVersion(&row.Row, version)
 	p.storeRow(&row.Row, &row.hint)
 	// Later reads must not share the result of a read point that precedes the patch.
 	p.escrow.serial++
+	return schema.OK
 }
 
 // abandonWrites reports the proposed writes as unknown: the next leader may still commit them.

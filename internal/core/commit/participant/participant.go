@@ -11,6 +11,7 @@ package participant
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -20,6 +21,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
@@ -32,6 +34,7 @@ type Participant struct {
 	index     *index.Index
 	outbox    message.Outbox
 	responder *rpc.Responder
+	random    *rand.Rand
 	escrow    escrow
 	chunk     chunk
 	leader    *leadership // nil on a follower
@@ -51,10 +54,10 @@ type leadership struct {
 }
 
 // New returns the state machine of a payment or inventory group.
-func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox) *Participant {
+func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox, random *rand.Rand) *Participant {
 	return &Participant{
 		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.New(store, l.HashSeed),
-		outbox: outbox, responder: rpc.NewResponder(outbox),
+		outbox: outbox, responder: rpc.NewResponder(outbox), random: random,
 	}
 }
 
@@ -70,25 +73,28 @@ func (p *Participant) StopLeading() {
 }
 
 // Receive implements message.Actor.
-func (p *Participant) Receive(_ time.Time, m message.Message) {
+func (p *Participant) Receive(now time.Time, m message.Message) {
 	switch messageType, reader := m.Open(); messageType {
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:
-		for caller, request := range rpc.ReadRequests(m.From.Node, &reader) {
-			p.receiveRequest(caller, request)
+		for request := range p.responder.AcceptRequests(now, m.From.Node, &reader) {
+			p.receiveRequest(request.Caller, request.Body)
 		}
 	}
 }
 
-// Apply implements replication.StateMachine. A command is a StreamBatch payload, or message.Requests and one request.
+// Apply implements replication.StateMachine. A command is a StreamBatch payload, or a catalog write.
 func (p *Participant) Apply(_ time.Time, command []byte) {
 	var err error
 	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
 	case message.StreamBatch:
 		err = p.applyBatch(&reader)
-	case message.Requests:
-		err = p.applyCatalogWrite(reader.PeekRest())
+	case catalogCommand:
+		version := schema.Version(reader.ReadUint())
+		err = p.applyCatalogWrite(version, reader.PeekRest())
+	case unversionedCatalogCommand:
+		err = p.applyCatalogWrite(schema.NoVersion, reader.PeekRest())
 	default:
 		err = errors.New("unknown command type")
 	}
@@ -102,7 +108,7 @@ func (*Participant) FinishEntry(uint64) {}
 
 // Flush implements message.Actor.
 func (p *Participant) Flush(now time.Time) time.Time {
-	p.responder.Flush()
+	p.responder.Flush(now)
 	p.escrow.trackAge(now)
 	return time.Time{}
 }

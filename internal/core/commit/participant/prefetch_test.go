@@ -36,7 +36,7 @@ func (s *loadCheckingStore) GetRow(key []byte, hint *state.RowHint) (value []byt
 
 func newLoadCheckingParticipant(t *testing.T, metadata []byte) *Participant {
 	l := layout.New([]layout.Group{{Kind: layout.Payment, EndSlot: layout.SlotCount}}, 1)
-	p := New(l, &l.Groups[0], &loadCheckingStore{state.NewMemoryStore(), t, map[string]bool{}}, message.Outbox{})
+	p := New(l, &l.Groups[0], &loadCheckingStore{state.NewMemoryStore(), t, map[string]bool{}}, message.Outbox{}, nil)
 	if err := p.Restore(metadata); err != nil {
 		t.Fatal(err)
 	}

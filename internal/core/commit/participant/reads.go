@@ -22,7 +22,7 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.OK)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeCatalogWrite(caller, encoded)
-	case p.escrow.waitingReadCount >= maxWaitingReadCount:
+	case p.escrow.waitingReadCount >= maxWaitingReadCount && request.Operation != schema.GetAvailability:
 		p.responder.RespondCode(caller, schema.Overloaded)
 	default:
 		p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {

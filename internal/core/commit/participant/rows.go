@@ -10,14 +10,23 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// accountValueSize is the size of a stored account. Values have a fixed size, so the store overwrites them in place.
-const accountValueSize = 16
+// Values have a fixed size, so the store overwrites them in place.
+const (
+	accountValueSize = 16
+	// unversionedSKUValueSize is the size of a SKU of the first release. Today its version follows.
+	unversionedSKUValueSize = 41
+)
 
 func decodeRow(row *schema.Row, value []byte) {
 	readField := func(i int) int64 { return int64(binary.LittleEndian.Uint64(value[8*i:])) }
 	row.Quantity, row.Supplied = readField(0), readField(1)
 	if len(value) > accountValueSize {
 		row.Price, row.PurchaseLimit, row.WrittenOff, row.OnSale = readField(2), readField(3), readField(4), value[40] != 0
+	}
+	if len(value) == unversionedSKUValueSize {
+		row.Version = row.DeriveVersion()
+	} else if len(value) > unversionedSKUValueSize {
+		row.Version = schema.Version(binary.LittleEndian.Uint64(value[unversionedSKUValueSize:]))
 	}
 }
 
@@ -40,6 +49,7 @@ func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
 	p.buffer = appendField(appendField(p.buffer[:0], row.Quantity), row.Supplied)
 	if !p.isPayment {
 		p.buffer = codec.AppendBool(appendField(appendField(appendField(p.buffer, row.Price), row.PurchaseLimit), row.WrittenOff), row.OnSale)
+		p.buffer = binary.LittleEndian.AppendUint64(p.buffer, uint64(row.Version))
 	}
 	p.store.PutRow(row.Name, hint, p.buffer)
 }

@@ -1,0 +1,33 @@
+package participant
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// At an upgrade, one replica has a SKU in its checkpoint, and another still has the commands in its log.
+func TestFirstReleaseRowsAndCommandsGiveSameVersion(t *testing.T) {
+	l := layout.New([]layout.Group{{Kind: layout.Inventory, EndSlot: layout.SlotCount}}, 1)
+	p := New(l, &l.Groups[0], state.NewMemoryStore(), message.Outbox{}, nil)
+	var versions []schema.Version
+	for i, command := range [][]byte{
+		{7, 8, 0, 0, 1, 1, 'a', 10, 2, 1, 1, 0, 0}, // Create the SKU "a" with the stock 5 and the price 1.
+		{7, 9, 1, 'a', 0, 1, 4, 0, 0, 0, 0},        // Set its price to 2.
+	} {
+		p.Apply(time.Time{}, command)
+		value, _ := p.store.GetRow([]byte("a"), new(state.NewRowHint([]byte("a"))))
+		var replayed, stored schema.Row
+		decodeRow(&replayed, value)
+		decodeRow(&stored, value[:unversionedSKUValueSize])
+		if stored.Price != int64(i+1) || stored.Quantity != 5 || stored.Version != replayed.Version || slices.Contains(versions, stored.Version) {
+			t.Fatalf("command %d gives %+v, and the stored row is %+v after the versions %v", i, replayed, stored, versions)
+		}
+		versions = append(versions, stored.Version, schema.NoVersion)
+	}
+}

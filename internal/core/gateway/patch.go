@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"cmp"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// patchOperation is a PatchSKU in progress. It reads the SKU's version, and then writes on the condition that the version
+// is unchanged. However long the write is delayed, it cannot overwrite a patch that began after its client gave up.
+// The read also gives the HTTP layer time to notice a disconnect, and tells the leader's clock for the write's deadline.
+type patchOperation struct {
+	gateway    *Gateway
+	submission *Submission
+	request    schema.Request
+	// hasClientCondition means that the client has named the versions, and gets PreconditionFailed instead of a retry.
+	hasClientCondition bool
+}
+
+func (g *Gateway) startPatch(submission *Submission) {
+	submission.startedAt = g.now
+	o := &patchOperation{gateway: g, submission: submission}
+	if o.request.Decode(submission.Calls[0].Request) != nil {
+		o.finish(schema.Response{Code: schema.InvalidRequest})
+		return
+	}
+	o.hasClientCondition = len(o.request.Patch.ExpectedVersions) > 0
+	o.readVersion()
+}
+
+// readVersion uses GetAvailability, which does not wait for transactions in doubt.
+func (o *patchOperation) readVersion() {
+	o.startStep(&schema.Request{Operation: schema.GetAvailability, Owner: o.request.Owner}, o.writePatch)
+}
+
+func (o *patchOperation) writePatch(read schema.Response) {
+	availability, err := schema.DecodeAvailability(read.Body)
+	if err != nil {
+		o.finish(schema.Response{Code: cmp.Or(read.Code, schema.Unavailable)})
+		return
+	}
+	if !o.hasClientCondition {
+		o.request.Patch.ExpectedVersions = []schema.Version{availability.Row.Version}
+	}
+	o.startStep(&o.request, func(written schema.Response) {
+		if written.Code == schema.PreconditionFailed && !o.hasClientCondition {
+			o.readVersion()
+		} else {
+			o.finish(written)
+		}
+	})
+}
+
+func (o *patchOperation) startStep(request *schema.Request, onResponse func(schema.Response)) {
+	parent, now := o.submission, o.gateway.now
+	calls := []Call{{Group: parent.Calls[0].Group, Request: request.Append(nil)}}
+	o.gateway.startCalls(now, &Submission{
+		Calls: calls, Timeout: parent.Timeout - now.Sub(parent.startedAt), IsUrgent: parent.IsUrgent, parent: parent,
+		OnDone: func() { onResponse(calls[0].Response) },
+	})
+}
+
+func (o *patchOperation) finish(response schema.Response) {
+	o.submission.Calls[0].Response = response
+	o.submission.OnDone()
+}
