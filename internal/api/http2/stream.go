@@ -1,0 +1,174 @@
+package http2
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api/protocol"
+)
+
+// maxFreeStreamCount exceeds the requests that a thread has in progress, except during a failover.
+const maxFreeStreamCount = 16 << 10
+
+// stream implements protocol.Stream. It returns to the Pool once it is closed and the Handler has responded.
+type stream struct {
+	session *Session
+	// receiver is nil during StartRequest, and once the Handler has responded.
+	receiver protocol.Receiver
+	id       uint32
+	// isReceiving lasts until the client's END_STREAM.
+	isReceiving, isClosed, hasResponse, isHead, isContinueDue bool
+	// remainingSize is the rest of the request's Content-Length, or protocol.UnknownLength.
+	remainingSize      int64
+	unacknowledgedSize int
+	// windowOffset is the send window less Session.initialSendWindow.
+	windowOffset int64
+	// deadline is zero unless the stream waits for the client.
+	deadline   time.Time
+	unsentBody protocol.UnsentBody
+}
+
+func (s *Session) openStream(id uint32) *stream {
+	var st *stream
+	if last := len(s.pool.freeStreams) - 1; last >= 0 {
+		st, s.pool.freeStreams = s.pool.freeStreams[last], s.pool.freeStreams[:last]
+	} else {
+		st = new(stream)
+	}
+	*st = stream{session: s, id: id}
+	if s.streams == nil {
+		s.streams = map[uint32]*stream{}
+	}
+	s.streams[id], s.newest = st, st
+	return st
+}
+
+// findStream returns nil for a closed stream, and an error for one that the client has never opened.
+func (s *Session) findStream(f *frame) (*stream, *connectionError) {
+	switch {
+	case s.newest != nil && s.newest.id == f.streamID:
+		return s.newest, nil
+	case f.streamID > s.lastStreamID || f.streamID%2 == 0:
+		return nil, newError(protocolError, "a frame of type %d is on the idle stream %d", f.frameType, f.streamID)
+	}
+	return s.streams[f.streamID], nil
+}
+
+func (s *Session) sendReset(id uint32, code errorCode) {
+	s.lastResetID = max(s.lastResetID, id)
+	s.sendInteger(resetStreamFrame, id, uint32(code))
+}
+
+func (s *Session) receiveReset(f *frame) *connectionError {
+	st, err := s.findStream(f)
+	if st != nil {
+		st.abandon()
+	}
+	return err
+}
+
+func (s *Session) receiveData(f *frame) *connectionError {
+	st, err := s.findStream(f)
+	if err != nil {
+		return err
+	}
+	paddedSize := len(f.payload)
+	if err := f.removePadding(); err != nil {
+		return err
+	}
+	s.acknowledgeData(0, &s.unacknowledgedSize, paddedSize, connectionWindowSize)
+	switch {
+	case st == nil && f.streamID <= s.lastResetID: // The client may have sent the frame before it saw RST_STREAM.
+	case st == nil:
+		s.sendReset(f.streamID, streamClosed)
+	case !st.isReceiving:
+		st.reset(streamClosed)
+	case f.flags&endStreamFlag != 0:
+		st.receiveContent(f.payload, true)
+	default:
+		s.acknowledgeData(st.id, &st.unacknowledgedSize, paddedSize, streamWindowSize)
+		st.receiveContent(f.payload, false)
+	}
+	return nil
+}
+
+func (st *stream) receiveContent(part []byte, isLast bool) {
+	if st.remainingSize != protocol.UnknownLength {
+		st.remainingSize -= int64(len(part))
+		if st.remainingSize < 0 || isLast && st.remainingSize > 0 {
+			st.reset(protocolError)
+			return
+		}
+	}
+	if len(part) > 0 {
+		st.session.flood.creditFrames(framesPerTransfer)
+	}
+	if isLast {
+		st.stopReceiving()
+	}
+	if st.receiver != nil {
+		st.receiver.ReceiveBody(part, isLast)
+	} else if isLast && len(st.unsentBody.Data) == 0 {
+		st.close()
+	}
+}
+
+func (st *stream) stopReceiving() {
+	if st.isReceiving {
+		st.isReceiving, st.deadline = false, time.Time{}
+		st.session.receivingCount--
+	}
+}
+
+func (st *stream) checkTimeout(now time.Time) {
+	switch {
+	case st.deadline.IsZero() && len(st.unsentBody.Data) > 0:
+		st.deadline = now.Add(st.session.pool.limits.TransferTimeout)
+	case st.deadline.IsZero() || now.Before(st.deadline):
+	case st.receiver != nil:
+		st.remainingSize = protocol.UnknownLength // RST_STREAM then follows the response.
+		st.receiver.Abort(protocol.Timeout)
+	default:
+		st.reset(cancel)
+	}
+}
+
+func (st *stream) reset(code errorCode) {
+	st.session.sendReset(st.id, code)
+	st.abandon()
+}
+
+// abandon closes the stream before its end.
+func (st *stream) abandon() {
+	receiver, wasReceiving := st.receiver, st.isReceiving
+	st.close()
+	switch {
+	case receiver == nil:
+	case wasReceiving:
+		receiver.Abort(protocol.Truncated)
+	default:
+		receiver.Cancel()
+	}
+}
+
+func (st *stream) close() {
+	s := st.session
+	st.stopReceiving()
+	st.isClosed = true
+	delete(s.streams, st.id)
+	if s.newest == st {
+		s.newest = nil
+	}
+	if st.hasResponse {
+		st.release()
+	}
+}
+
+func (st *stream) release() {
+	pool := st.session.pool
+	st.session.copiedSize -= st.unsentBody.CopiedSize
+	st.unsentBody.Release()
+	st.session = nil
+	if len(pool.freeStreams) < maxFreeStreamCount {
+		pool.freeStreams = append(pool.freeStreams, st)
+	}
+}
