@@ -63,6 +63,7 @@ func TestUnknownContentOfCommittedEntryStopsReplica(t *testing.T) {
 		data          []byte
 		expectedCause string
 	}{
+		"truncated entry":         {layout.Order, []byte{9, 1}, "malformed"},
 		"coordinator command":     {layout.Order, newEntry(unknown), "type 200"},
 		"record operation":        {layout.Order, newRecord(unknown, schema.OK), "operation 200"},
 		"record of a read":        {layout.Order, newRecord(schema.GetRow, schema.OK), fmt.Sprint("operation ", schema.GetRow)},

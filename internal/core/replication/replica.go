@@ -168,7 +168,11 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		panic(fmt.Sprintf("group %s: committed entry %d follows applied index %d", r.Group.Name, entry.Index, r.applied.index))
 	}
 	for reader := codec.NewReader(entry.Data); reader.HasMore(); {
-		if command := reader.ReadBytes(); len(command) > 0 {
+		command := reader.ReadBytes()
+		if err := reader.Err(); err != nil {
+			panic(fmt.Sprintf("group %s: committed entry %d: %v", r.Group.Name, entry.Index, err))
+		}
+		if len(command) > 0 {
 			r.machine.Apply(now, command)
 		}
 	}
