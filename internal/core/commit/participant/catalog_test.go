@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"encoding/binary"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -24,10 +26,30 @@ func TestFirstReleaseRowsAndCommandsGiveSameVersion(t *testing.T) {
 		value, _ := p.store.GetRow([]byte("a"), new(state.NewRowHint([]byte("a"))))
 		var replayed, stored schema.Row
 		decodeRow(&replayed, value)
-		decodeRow(&stored, value[:unversionedSKUValueSize])
-		if stored.Price != int64(i+1) || stored.Quantity != 5 || stored.Version != replayed.Version || slices.Contains(versions, stored.Version) {
+		firstReleaseValue, _ := binary.Append(nil, binary.LittleEndian, []int64{5, 5, int64(i + 1), schema.NoPurchaseLimit, 0})
+		firstReleaseValue = append(firstReleaseValue, 1)
+		decodeRow(&stored, firstReleaseValue)
+		if len(value) != len(firstReleaseValue) {
+			t.Fatalf("a SKU has %d bytes, but a store's values must all have the first release's %d", len(value), len(firstReleaseValue))
+		}
+		if stored.Price != int64(i+1) || stored.Quantity != 5 || !reflect.DeepEqual(stored, replayed) || slices.Contains(versions, stored.Version) {
 			t.Fatalf("command %d gives %+v, and the stored row is %+v after the versions %v", i, replayed, stored, versions)
 		}
 		versions = append(versions, stored.Version, schema.NoVersion)
+	}
+}
+
+func TestStoredSKUKeepsExtremeValues(t *testing.T) {
+	const largest = schema.MaxAmount
+	for _, expected := range []schema.Row{
+		{PurchaseLimit: schema.NoPurchaseLimit, Version: 1},
+		{Version: 1<<schema.VersionBitCount - 1},
+		{Quantity: largest, Supplied: largest, Price: largest, PurchaseLimit: largest, WrittenOff: largest, OnSale: true, Version: 0x2345678abcdef},
+	} {
+		var actual schema.Row
+		decodeRow(&actual, appendSKUValue(nil, &expected))
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the decoded row is %+v, expected %+v", actual, expected)
+		}
 	}
 }

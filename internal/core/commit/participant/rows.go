@@ -5,29 +5,54 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// Values have a fixed size, so the store overwrites them in place.
+// accountValueSize is the size of a stored account. Values have a fixed size, so the store overwrites them in place.
+const accountValueSize = 16
+
+// A stored SKU is five 64-bit words and a byte of flags. Each word has a signed field in its low bits and, with
+// versionedFlag, a part of the version above them. That keeps the size of the first release's values.
 const (
-	accountValueSize = 16
-	// unversionedSKUValueSize is the size of a SKU of the first release. Today its version follows.
-	unversionedSKUValueSize = 41
+	skuFieldCount       = 5
+	versionBitsPerField = schema.VersionBitCount / skuFieldCount
+	fieldBitCount       = 64 - versionBitsPerField
+
+	onSaleFlag, versionedFlag = 1, 2
 )
 
+func listSKUFields(row *schema.Row) [skuFieldCount]*int64 {
+	return [...]*int64{&row.Quantity, &row.Supplied, &row.Price, &row.PurchaseLimit, &row.WrittenOff}
+}
+
 func decodeRow(row *schema.Row, value []byte) {
-	readField := func(i int) int64 { return int64(binary.LittleEndian.Uint64(value[8*i:])) }
-	row.Quantity, row.Supplied = readField(0), readField(1)
-	if len(value) > accountValueSize {
-		row.Price, row.PurchaseLimit, row.WrittenOff, row.OnSale = readField(2), readField(3), readField(4), value[40] != 0
+	if len(value) == accountValueSize {
+		row.Quantity, row.Supplied = int64(binary.LittleEndian.Uint64(value)), int64(binary.LittleEndian.Uint64(value[8:]))
+		return
 	}
-	if len(value) == unversionedSKUValueSize {
+	row.Version = 0
+	for i, field := range listSKUFields(row) {
+		word := binary.LittleEndian.Uint64(value[8*i:])
+		*field = int64(word<<versionBitsPerField) >> versionBitsPerField
+		row.Version |= schema.Version(word>>fieldBitCount) << (i * versionBitsPerField)
+	}
+	flags := value[8*skuFieldCount]
+	row.OnSale = flags&onSaleFlag != 0
+	if flags&versionedFlag == 0 {
 		row.Version = row.DeriveVersion()
-	} else if len(value) > unversionedSKUValueSize {
-		row.Version = schema.Version(binary.LittleEndian.Uint64(value[unversionedSKUValueSize:]))
 	}
+}
+
+func appendSKUValue(buffer []byte, row *schema.Row) []byte {
+	for i, field := range listSKUFields(row) {
+		versionPart := uint64(row.Version) >> (i * versionBitsPerField)
+		buffer = binary.LittleEndian.AppendUint64(buffer, versionPart<<fieldBitCount|uint64(*field)&(1<<fieldBitCount-1))
+	}
+	if row.OnSale {
+		return append(buffer, versionedFlag|onSaleFlag)
+	}
+	return append(buffer, versionedFlag)
 }
 
 // loadRow reads the row with the Name of row, whose other fields are zero.
@@ -43,13 +68,11 @@ func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
 	if row.Quantity < 0 || row.Quantity > schema.MaxAmount {
 		panic(fmt.Sprintf("group %s: row %q has the quantity %d", p.group.Name, row.Name, row.Quantity))
 	}
-	appendField := func(buffer []byte, field int64) []byte {
-		return binary.LittleEndian.AppendUint64(buffer, uint64(field))
-	}
-	p.buffer = appendField(appendField(p.buffer[:0], row.Quantity), row.Supplied)
-	if !p.isPayment {
-		p.buffer = codec.AppendBool(appendField(appendField(appendField(p.buffer, row.Price), row.PurchaseLimit), row.WrittenOff), row.OnSale)
-		p.buffer = binary.LittleEndian.AppendUint64(p.buffer, uint64(row.Version))
+	if p.isPayment {
+		p.buffer = binary.LittleEndian.AppendUint64(p.buffer[:0], uint64(row.Quantity))
+		p.buffer = binary.LittleEndian.AppendUint64(p.buffer, uint64(row.Supplied))
+	} else {
+		p.buffer = appendSKUValue(p.buffer[:0], row)
 	}
 	p.store.PutRow(row.Name, hint, p.buffer)
 }
