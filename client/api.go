@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 // fetch performs a request unless one of validationErrors is set.
@@ -15,115 +17,135 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 	if err := cmp.Or(validationErrors...); err != nil {
 		return nil, err
 	}
-	result := new(T)
-	if _, err := c.call(ctx, nil, r, result); err != nil {
+	finished, err := c.perform(ctx, r)
+	if err != nil {
 		return nil, err
+	}
+	result, err := decodeResponse[T](r, finished.response.Body)
+	if err != nil {
+		return nil, err
+	}
+	switch result := any(result).(type) {
+	case *SKU:
+		result.ETag = finished.response.ETag
+	case *Receipt:
+		result.IsReplayed = finished.response.IsReplayed
+	case *Routing:
+		if !c.config.DisableRouting {
+			c.adoptRouting(result, finished.node, true)
+		}
 	}
 	return result, nil
 }
 
-func newGetRequest(path []byte) *request { return &request{method: http.MethodGet, path: path} }
+func decodeResponse[T any](r *request, body []byte) (*T, error) {
+	result := new(T)
+	if err := json.Unmarshal(body, result); err != nil {
+		return nil, wrapFailure(r.Method, fmt.Errorf("decode the response to %s %s: %w", r.Method, r.Path, err))
+	}
+	return result, nil
+}
 
-func (c *Client) newPointRead(kind groupKind, hash uint32, path []byte) *request {
-	return &request{method: http.MethodGet, path: path, group: c.findReadGroup(kind, hash)}
+func newGetRequest(group *replicaGroup, path []byte) *request {
+	return &request{Request: httpclient.Request{Method: http.MethodGet, Path: path}, group: group}
+}
+
+func newPostRequest(group *replicaGroup, path, body []byte) *request {
+	return &request{Request: httpclient.Request{Method: http.MethodPost, Path: path, Body: body}, group: group}
 }
 
 // GetOutcome returns the outcome of a checkout key. NotFound means none is stored yet; the checkout may still commit.
 func (c *Client) GetOutcome(ctx context.Context, customerID, key string) (*Outcome, error) {
-	r := c.newPointRead(orderKind, hashName(customerID), buildPath("customers", customerID, "checkouts", key))
+	r := newGetRequest(c.findGroup(orderKind, hashName(customerID)), buildPath("customers", customerID, "checkouts", key))
 	return fetch[Outcome](ctx, c, r, validateName("customer_id", customerID), validateKey(key))
 }
 
 // CancelCheckout stores the decline Cancelled unless the key has an outcome, and returns the key's final outcome.
 func (c *Client) CancelCheckout(ctx context.Context, customerID, key string) (*Outcome, error) {
-	r := &request{method: http.MethodPost, path: buildPath("customers", customerID, "checkouts", key, "cancel")}
+	r := newPostRequest(c.findGroup(orderKind, hashName(customerID)), buildPath("customers", customerID, "checkouts", key, "cancel"), nil)
 	return fetch[Outcome](ctx, c, r, validateName("customer_id", customerID), validateKey(key))
 }
 
 // GetKeyRecord returns the stored response to a customer's key of any operation. It needs the admin token.
 func (c *Client) GetKeyRecord(ctx context.Context, customerID, key string) (*KeyRecord, error) {
-	r := newGetRequest(buildPath("customers", customerID, "keys", key))
+	r := newGetRequest(c.findGroup(orderKind, hashName(customerID)), buildPath("customers", customerID, "keys", key))
 	return fetch[KeyRecord](ctx, c, r, validateName("customer_id", customerID), validateKey(key))
 }
 
 // GetOrder reads an order from the order database.
 func (c *Client) GetOrder(ctx context.Context, orderID string) (*Order, error) {
-	r := c.newPointRead(orderKind, hashOrderID(orderID), buildPath("orders", orderID))
+	r := newGetRequest(c.findGroup(orderKind, hashOrderID(orderID)), buildPath("orders", orderID))
 	return fetch[Order](ctx, c, r, validateName("order_id", orderID))
 }
 
 // GetCharge reads an order's charge from the payment database.
 func (c *Client) GetCharge(ctx context.Context, orderID string) (*Charge, error) {
-	r := c.newPointRead(paymentKind, hashOrderID(orderID), buildPath("charges", orderID))
+	r := newGetRequest(c.findGroup(paymentKind, hashOrderID(orderID)), buildPath("charges", orderID))
 	return fetch[Charge](ctx, c, r, validateName("order_id", orderID))
 }
 
 // GetAccount reads a customer's balance.
 func (c *Client) GetAccount(ctx context.Context, customerID string) (*Account, error) {
-	r := c.newPointRead(paymentKind, hashName(customerID), buildPath("customers", customerID, "account"))
+	r := newGetRequest(c.findGroup(paymentKind, hashName(customerID)), buildPath("customers", customerID, "account"))
 	return fetch[Account](ctx, c, r, validateName("customer_id", customerID))
 }
 
 // GetSKU reads a SKU, waiting for in-doubt transactions on it.
 func (c *Client) GetSKU(ctx context.Context, sku string) (*SKU, error) {
-	r := c.newPointRead(inventoryKind, hashName(sku), buildPath("skus", sku))
-	if r.group == nil {
-		return fetch[SKU](ctx, c, r, validateName("sku", sku))
-	}
-	return c.skuReads.readSKU(ctx, sku, func() (*SKU, error) { return fetch[SKU](context.Background(), c, r, validateName("sku", sku)) })
+	r := newGetRequest(c.findGroup(inventoryKind, hashName(sku)), buildPath("skus", sku))
+	return fetch[SKU](ctx, c, r, validateName("sku", sku))
 }
 
 // GetAvailability reads the bounds on a SKU's stock without waiting for in-doubt transactions.
 func (c *Client) GetAvailability(ctx context.Context, sku string) (*Availability, error) {
-	r := c.newPointRead(inventoryKind, hashName(sku), buildPath("skus", sku, "availability"))
+	r := newGetRequest(c.findGroup(inventoryKind, hashName(sku)), buildPath("skus", sku, "availability"))
 	return fetch[Availability](ctx, c, r, validateName("sku", sku))
 }
 
 // GetRouting returns one node's view of the slot map and leaders.
 func (c *Client) GetRouting(ctx context.Context) (*Routing, error) {
-	return fetch[Routing](ctx, c, newGetRequest([]byte(fullRoutingPath)))
+	return fetch[Routing](ctx, c, newGetRequest(nil, []byte(fullRoutingPath)))
 }
 
 // GetStatus returns the view of whichever endpoint answers. It needs the admin token.
 func (c *Client) GetStatus(ctx context.Context) (*NodeStatus, error) {
-	return fetch[NodeStatus](ctx, c, newGetRequest([]byte("/v1/status")))
+	return fetch[NodeStatus](ctx, c, newGetRequest(nil, []byte("/v1/status")))
 }
 
 // Deposit adds to a balance, and opens the account if needed. It and all writes below need the admin token.
 func (c *Client) Deposit(ctx context.Context, customerID, key string, amount int64) (*Receipt, error) {
 	body := fmt.Appendf(nil, `{"amount":%d}`, amount)
-	return c.postKeyed(ctx, buildPath("customers", customerID, "deposits"), key, body, validateName("customer_id", customerID))
+	r := newPostRequest(c.findGroup(orderKind, hashName(customerID)), buildPath("customers", customerID, "deposits"), body)
+	return c.postKeyed(ctx, r, key, validateName("customer_id", customerID))
 }
 
 // Withdraw subtracts from a balance.
 func (c *Client) Withdraw(ctx context.Context, customerID, key string, amount int64) (*Receipt, error) {
 	body := fmt.Appendf(nil, `{"amount":%d}`, amount)
-	return c.postKeyed(ctx, buildPath("customers", customerID, "withdrawals"), key, body, validateName("customer_id", customerID))
+	r := newPostRequest(c.findGroup(orderKind, hashName(customerID)), buildPath("customers", customerID, "withdrawals"), body)
+	return c.postKeyed(ctx, r, key, validateName("customer_id", customerID))
 }
 
 // AdjustStock adds delta, which may be negative, to a SKU's stock. The key is scoped to the SKU.
 func (c *Client) AdjustStock(ctx context.Context, sku, key string, delta int64) (*Receipt, error) {
 	body := fmt.Appendf(nil, `{"delta":%d}`, delta)
-	return c.postKeyed(ctx, buildPath("skus", sku, "adjustments"), key, body, validateName("sku", sku))
+	r := newPostRequest(c.findGroup(orderKind, hashName(sku)), buildPath("skus", sku, "adjustments"), body)
+	return c.postKeyed(ctx, r, key, validateName("sku", sku))
 }
 
 // RefundOrder refunds a whole order in both databases. The key is scoped to the order's customer.
 func (c *Client) RefundOrder(ctx context.Context, orderID, key string, restock bool) (*Receipt, error) {
 	body := fmt.Appendf(nil, `{"restock":%t}`, restock)
-	return c.postKeyed(ctx, buildPath("orders", orderID, "refunds"), key, body, validateName("order_id", orderID))
+	r := newPostRequest(c.findGroup(orderKind, hashOrderID(orderID)), buildPath("orders", orderID, "refunds"), body)
+	return c.postKeyed(ctx, r, key, validateName("order_id", orderID))
 }
 
-func (c *Client) postKeyed(ctx context.Context, path []byte, key string, body []byte, nameErr error) (*Receipt, error) {
+func (c *Client) postKeyed(ctx context.Context, r *request, key string, nameErr error) (*Receipt, error) {
 	if err := cmp.Or(nameErr, validateKey(key)); err != nil {
 		return nil, err
 	}
-	receipt := new(Receipt)
-	isReplayed, err := c.call(ctx, nil, &request{method: http.MethodPost, path: path, key: key, body: body}, receipt)
-	if err != nil {
-		return nil, err
-	}
-	receipt.IsReplayed = isReplayed
-	return receipt, nil
+	r.IdempotencyKey = formatKeyHeader(key)
+	return fetch[Receipt](ctx, c, r)
 }
 
 // CreateSKUs creates any number of SKUs. It never changes an existing row, so it is safe to repeat.
@@ -143,7 +165,9 @@ func createRows[T any](ctx context.Context, c *Client, collection string, rows [
 		if err != nil {
 			return total, newInvalidRequestError("%v", err)
 		}
-		counts, err := fetch[CreateCounts](ctx, c, &request{method: http.MethodPost, path: []byte("/v1/" + collection), body: body, isBulk: true})
+		r := newPostRequest(nil, []byte("/v1/"+collection), body)
+		r.isBulk = true
+		counts, err := fetch[CreateCounts](ctx, c, r)
 		if err != nil {
 			return total, err
 		}

@@ -1,16 +1,12 @@
 package client
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 	"heathmoor.example/checkoutdb/internal/base/jsonscan"
 )
 
@@ -18,117 +14,109 @@ const maxBatchBytes = 1 << 20
 
 var (
 	batchPath          = []byte("/v1/checkouts/batch")
-	batchBufferPool    = sync.Pool{New: func() any { return new(batchBuffers) }}
+	batchPool          = sync.Pool{New: func() any { return new(batch) }}
 	errMalformedResult = errors.New("the batch response does not have one result per checkout")
 )
 
-// batchBuffers has its own response, so that large bodies do not end up in fasthttp's pool of small ones.
-type batchBuffers struct {
-	body     []byte
-	response fasthttp.Response
-	replies  []Reply
+// batch is one attempt of each of its items.
+type batch struct {
+	exchange httpclient.Exchange
+	items    []*call
+	replies  []httpclient.Response
 }
 
-// CheckoutBatch sends any number of independent checkouts through the batch endpoint, retries those without
-// a final answer, and returns the results in request order.
-func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest) []CheckoutResult {
-	results := make([]CheckoutResult, len(checkouts))
-	var senders sync.WaitGroup
-	sendItems := func(target *node, items []*Submission) {
-		senders.Go(func() {
-			for len(items) > 0 {
-				var isShed bool
-				if items, isShed = c.sendBatch(ctx, target, items); len(items) > 0 {
-					_ = c.sleep(ctx, getBackoff(items[0].attemptCount, isShed)) // The next attempt reports a cancellation.
-				}
-				target = c.selectEndpoint(target)
-			}
-		})
-	}
-	var items []*Submission
-	target, size := c.selectEndpoint(nil), 0
-	for i := range checkouts {
-		s := &Submission{Request: checkouts[i], ctx: ctx, OnReply: func(reply Reply) { results[i].Order, results[i].Err = reply.Decode() }}
-		if !c.prepareSubmission(s, target, true) {
-			continue
-		}
-		if items, size = append(items, s), size+len(s.body); len(items) == MaxBatchSize || size >= maxBatchBytes {
-			sendItems(target, items)
-			target, items, size = c.selectEndpoint(nil), nil, 0
-		}
-	}
-	sendItems(target, items)
-	senders.Wait()
-	return results
+// batchQueue collects the checkouts for one node, whichever of its groups they belong to.
+type batchQueue struct {
+	mutex sync.Mutex
+	// open is the batch that is filling, or nil.
+	open  *batch
+	timer *time.Timer
 }
 
-// sendBatch makes one attempt and finishes the items that need no other. It returns the rest.
-func (c *Client) sendBatch(ctx context.Context, target *node, items []*Submission) (retries []*Submission, isShed bool) {
-	if items = slices.DeleteFunc(items, (*Submission).finishIfAbandoned); len(items) == 0 {
-		return nil, false
-	}
-	buffers := batchBufferPool.Get().(*batchBuffers) //nolint:errcheck // The pool holds one type.
-	defer batchBufferPool.Put(buffers)
-	batchErr := c.exchangeBatch(ctx, target, items, buffers)
-	now := time.Now()
-	for i, s := range items {
-		var reply Reply
-		if batchErr == nil {
-			reply = buffers.replies[i]
+func (n *node) addBatchItem(item *call) {
+	q, config := &n.batch, &n.client.config
+	q.mutex.Lock()
+	b, separator := q.open, ","
+	if b == nil {
+		b, separator = batchPool.Get().(*batch), `{"checkouts":[` //nolint:errcheck // The pool holds one type.
+		b.exchange.Timeout = item.exchange.Timeout
+		q.open = b
+		if q.timer == nil {
+			q.timer = time.AfterFunc(config.BatchDelay, n.flushBatch)
 		}
-		switch result := s.recordAttempt(batchErr, reply.StatusCode, reply.Body); {
-		case result == resultAnswered:
-			c.findBudget(s).countAnswer(now, s)
-			s.finish(reply)
-		case s.finishIfAbandoned():
-		case c.lifetime.Err() != nil:
-			s.finishAsUnknown(ErrClosed)
-		case result != resultUnsettled && !now.After(s.deadline):
-			retries, isShed = append(retries, s), isShed || result == resultShed
-		case batchErr != nil:
-			s.finishAsUnknown(batchErr)
-		default:
-			s.finishAsUnknown(decodeProblem(reply.StatusCode, false, reply.Body))
-		}
+		q.timer.Reset(config.BatchDelay)
 	}
-	return retries, isShed
+	b.items = append(b.items, item)
+	b.exchange.Body = append(append(b.exchange.Body, separator...), item.exchange.Body...)
+	b.exchange.Timeout = min(b.exchange.Timeout, item.exchange.Timeout)
+	isFull := len(b.items) == n.client.getBatchLimit() || len(b.exchange.Body) >= maxBatchBytes
+	if isFull {
+		q.open = nil
+	}
+	q.mutex.Unlock()
+	if isFull {
+		n.sendBatch(b)
+	}
 }
 
-// exchangeBatch sets buffers.replies to one reply per item, or returns an error.
-func (c *Client) exchangeBatch(ctx context.Context, target *node, items []*Submission, buffers *batchBuffers) error {
-	body, fewestAttempts := append(buffers.body[:0], `{"checkouts":[`...), items[0].attemptCount
-	for _, s := range items {
-		body, fewestAttempts = append(append(body, s.body...), ','), min(fewestAttempts, s.attemptCount)
+func (n *node) flushBatch() {
+	n.batch.mutex.Lock()
+	b := n.batch.open
+	n.batch.open = nil
+	n.batch.mutex.Unlock()
+	if b != nil {
+		n.sendBatch(b)
 	}
-	buffers.body, buffers.replies = append(body[:len(body)-1], "]}"...), buffers.replies[:0]
-	ctx, stop := target.queue.trackBatch(ctx)
-	defer stop()
-	r, response := request{method: http.MethodPost, path: batchPath, body: buffers.body}, &buffers.response
-	if err := c.sendAttempt(ctx, target, &r, c.getAttemptTimeout(fewestAttempts), response); err != nil {
-		return err
-	}
-	if statusCode := response.StatusCode(); statusCode != http.StatusOK {
-		if !isRetryable(statusCode) && settlesWrite(statusCode, response.Body()) {
-			// A refusal of the whole batch does not settle earlier attempts, which were in other batches.
-			for _, s := range items {
-				if s.mayHaveExecuted {
-					return decodeProblem(statusCode, false, response.Body())
-				}
-			}
+}
+
+func (n *node) sendBatch(b *batch) {
+	e := &b.exchange
+	e.Request = httpclient.Request{Method: http.MethodPost, Path: batchPath, Body: append(e.Body, "]}"...)}
+	e.Handler, e.BatchSize = b, len(b.items)
+	n.send(n.host, e)
+}
+
+// HandleStall ends the attempt of all items if that of one should end.
+func (b *batch) HandleStall(isSilent bool) error {
+	for _, item := range b.items {
+		if err := item.HandleStall(isSilent); err != nil {
+			return err
 		}
-		for range items {
-			buffers.replies = append(buffers.replies, Reply{StatusCode: statusCode, Body: response.Body()})
-		}
-		return nil
-	}
-	if buffers.replies = appendBatchReplies(buffers.replies, response.Body()); len(buffers.replies) != len(items) {
-		return fmt.Errorf("%s: %w", target.url, errMalformedResult)
 	}
 	return nil
 }
 
+// HandleResponse passes each item its result, or the failure of the whole request.
+func (b *batch) HandleResponse(response httpclient.Response, err error) {
+	hasResults := err == nil && response.StatusCode == http.StatusOK
+	if hasResults {
+		b.replies = appendBatchReplies(b.replies[:0], response.Body)
+	}
+	for i, item := range b.items {
+		item.exchange.StartedAt = b.exchange.StartedAt
+		switch {
+		case hasResults && len(b.replies) == len(b.items):
+			b.replies[i].ReceivedAt = response.ReceivedAt
+			item.HandleResponse(b.replies[i], nil)
+		case hasResults:
+			item.HandleResponse(httpclient.Response{}, errMalformedResult)
+		case err == nil && !isRetryable(response.StatusCode) && item.mayHaveExecuted:
+			// A refusal of the whole batch does not settle earlier attempts, which were in other batches.
+			item.attemptCount++
+			item.recordFailure(response, nil)
+			item.fail(nil)
+		default:
+			item.HandleResponse(response, err)
+		}
+	}
+	clear(b.items)
+	clear(b.replies)
+	b.items, b.exchange = b.items[:0], httpclient.Exchange{Request: httpclient.Request{Body: b.exchange.Body[:0]}}
+	batchPool.Put(b)
+}
+
 // appendBatchReplies stops at the first malformed result.
-func appendBatchReplies(replies []Reply, body []byte) []Reply {
+func appendBatchReplies(replies []httpclient.Response, body []byte) []httpclient.Response {
 	document := jsonscan.New(body)
 	for {
 		member := document
@@ -144,7 +132,7 @@ func appendBatchReplies(replies []Reply, body []byte) []Reply {
 		}
 	}
 	for results := document.Enter(); results.NextName(); {
-		var reply Reply
+		var reply httpclient.Response
 		result := results.Enter()
 		for result.Next() {
 			switch string(result.Name) {

@@ -2,123 +2,125 @@ package client
 
 import (
 	"container/heap"
-	"context"
-	"net/http"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
-// Backoff alone does not bound the retries of a client with thousands of shed checkouts, and it makes the oldest wait
-// longest. A group's shed checkouts are therefore retried oldest first, at a rate that its answers set (journal/scaling.md).
+// Backoff alone does not bound the retries of a client with thousands of failed calls, and it makes the oldest wait
+// longest. A group's calls are therefore retried oldest first, at a rate that its answers set (journal/scaling.md).
 const (
 	// An answer to a first attempt allows a quarter of a retry. An answer to a retry allows a whole one, so that a backlog
-	// also drains without new checkouts.
-	firstAttemptCredit, retryCredit = 0.25, 1.0
-	maxRetryCredit                  = 2 * MaxBatchSize
-	// Each releaseInterval adds intervalCredit, whatever the answers.
-	releaseInterval = 10 * time.Millisecond
-	intervalCredit  = 16
-	// progressTimeout is the time without a final answer after which the backoff grows again.
+	// also drains without new calls.
+	firstAnswerCredit, retryCost = 1, 4
+	// Each tick adds tickCredit, whatever the answers: 1,600 retries per second.
+	tickCredit = int64(1600 * retryCost * httpclient.SweepInterval / time.Second)
+	maxCredit  = 4 * MaxBatchSize * retryCost
+	// progressTimeout is the time without an answer after which the backoff grows.
 	progressTimeout = 300 * time.Millisecond
-	// maxRetriedReadCount is the number of one group's reads that may be retried at a time. The others wait in order.
-	maxRetriedReadCount = 32
 )
 
-var errStillShed = &APIError{StatusCode: http.StatusTooManyRequests, Code: Overloaded, Detail: "the retry timeout ended while the checkout's group was shedding load"}
-
-// retryBudget holds the shed checkouts of one order group.
+// retryBudget holds one group's calls between their attempts.
 type retryBudget struct {
-	// isReleasing is set while a goroutine resends waiting. It changes under mutex.
-	isReleasing atomic.Bool
-	mutex       sync.Mutex
-	waiting     oldestFirst
-	credit      float64
-	answeredAt  time.Time
+	// hasCalls changes under mutex.
+	hasCalls atomic.Bool
+	// earnedCredit is from the answers since the last tick.
+	earnedCredit atomic.Int64
+
+	mutex sync.Mutex
+	// delayed is ordered by the end of the backoff, and due by the call's deadline.
+	delayed, due callHeap
+	credit       int64
+	// progressUntil is progressTimeout after the last tick that had an answer.
+	progressUntil time.Duration
+	isClosed      bool
 }
 
-func (c *Client) findBudget(s *Submission) *retryBudget {
-	if table := c.routes.Load(); table != nil {
-		return &table.findGroup(orderKind, s.hash).budget
+func (b *retryBudget) recordAnswer(c *call) {
+	switch {
+	case !b.hasCalls.Load():
+	case c.attemptCount == 1:
+		b.earnedCredit.Add(firstAnswerCredit)
+	default:
+		b.earnedCredit.Add(retryCost)
 	}
-	return &c.unroutedBudget
 }
 
-// countAnswer precedes the end of s. Without shed checkouts it takes no lock.
-func (b *retryBudget) countAnswer(now time.Time, s *Submission) {
-	credit := retryCredit
-	if s.attemptCount == 1 {
-		if credit = firstAttemptCredit; !b.isReleasing.Load() {
-			return
-		}
-	}
+func (b *retryBudget) add(now time.Duration, c *call, isShed bool) {
+	client, attemptCount := c.client, c.attemptCount
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.credit, b.answeredAt = min(b.credit+credit, maxRetryCredit), now
-}
-
-// retryShed queues items, which have one attempt count, after their backoff. Unless another call is already doing so,
-// it then resends the queue until that is empty.
-func (b *retryBudget) retryShed(c *Client, items []*Submission) {
-	_ = c.sleep(context.Background(), b.getBackoff(items[0].attemptCount)) // The next attempt reports a cancellation.
-	for hasMore := b.addItems(items); hasMore; time.Sleep(releaseInterval) {
-		now := time.Now()
-		items, hasMore = b.takeDue(now, c.lifetime.Err() != nil)
-		for _, s := range items {
-			if now.After(s.deadline) {
-				s.finishAsUnknown(errStillShed) // A last attempt outside the budget would double the load.
-			} else {
-				c.route(s.hash, nil).enqueue(s) // Another member would only forward to the same leader.
-			}
-		}
+	if b.isClosed {
+		b.mutex.Unlock()
+		c.fail(ErrClosed)
+		return
 	}
-}
-
-func (b *retryBudget) getBackoff(attemptCount int) time.Duration {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if time.Since(b.answeredAt) < progressTimeout {
+	if now < b.progressUntil {
 		attemptCount = 1
 	}
-	return getBackoff(attemptCount, true)
+	c.heapKey = min(now+getBackoff(attemptCount, isShed), c.deadline)
+	heap.Push(&b.delayed, c)
+	b.hasCalls.Store(true)
+	b.mutex.Unlock()
+	client.wakeMonitor()
 }
 
-// addItems reports whether the caller must resend the queue.
-func (b *retryBudget) addItems(items []*Submission) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, s := range items {
-		heap.Push(&b.waiting, s)
+// getBackoff returns the delay after attemptCount attempts.
+func getBackoff(attemptCount int, isShed bool) time.Duration {
+	limit := 10 * time.Millisecond << min(attemptCount-1, 5)
+	if isShed {
+		limit = 100 * time.Millisecond << min(attemptCount-1, 4)
 	}
-	return !b.isReleasing.Swap(true)
+	return limit/2 + rand.N(limit/2)
 }
 
-// takeDue returns the checkouts that the credit covers. Expired and abandoned ones cost no credit, because they are only finished.
-func (b *retryBudget) takeDue(now time.Time, isClosed bool) (items []*Submission, hasMore bool) {
+// takeCalls returns the calls that this tick's credit covers, and those that get no further attempt.
+// A last attempt at the deadline, outside the budget, would double the load.
+func (b *retryBudget) takeCalls(now time.Duration, isClosed bool) (retried, ended []*call) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.credit = min(b.credit+intervalCredit, maxRetryCredit)
-	for len(b.waiting) > 0 && (b.credit >= 1 || isClosed || now.After(b.waiting[0].deadline)) {
-		if oldest := b.waiting[0]; !oldest.isAbandoned() && !now.After(oldest.deadline) {
-			b.credit = max(b.credit-1, 0)
+	b.isClosed = isClosed
+	earnedCredit := b.earnedCredit.Swap(0)
+	if earnedCredit > 0 {
+		b.progressUntil = now + progressTimeout
+	}
+	b.credit = min(b.credit+earnedCredit+tickCredit, maxCredit)
+	for len(b.delayed) > 0 && (b.delayed[0].heapKey <= now || isClosed) {
+		c := b.delayed.popFirst()
+		c.heapKey = c.deadline
+		heap.Push(&b.due, c)
+	}
+	for len(b.due) > 0 {
+		if oldest := b.due[0]; now >= oldest.deadline || oldest.checkCancellation() != nil {
+			ended = append(ended, b.due.popFirst())
+		} else if b.credit >= retryCost {
+			b.credit -= retryCost
+			retried = append(retried, b.due.popFirst())
+		} else {
+			break
 		}
-		items = append(items, heap.Pop(&b.waiting).(*Submission)) //nolint:errcheck // The heap holds one type.
 	}
-	b.isReleasing.Store(len(b.waiting) > 0)
-	return items, len(b.waiting) > 0
+	if len(b.delayed)+len(b.due) == 0 {
+		b.credit = 0
+		b.hasCalls.Store(false)
+	}
+	return retried, ended
 }
 
-// oldestFirst implements heap.Interface.
-type oldestFirst []*Submission
+// callHeap implements heap.Interface.
+type callHeap []*call
 
-func (h oldestFirst) Len() int           { return len(h) }
-func (h oldestFirst) Less(i, j int) bool { return h[i].deadline.Before(h[j].deadline) }
-func (h oldestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *oldestFirst) Push(s any)        { *h = append(*h, s.(*Submission)) } //nolint:errcheck // The heap holds one type.
+func (h callHeap) Len() int           { return len(h) }
+func (h callHeap) Less(i, j int) bool { return h[i].heapKey < h[j].heapKey }
+func (h callHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *callHeap) Push(c any)        { *h = append(*h, c.(*call)) } //nolint:errcheck // The heap holds one type.
+func (h *callHeap) popFirst() *call   { return heap.Pop(h).(*call) } //nolint:errcheck // The heap holds one type.
 
-func (h *oldestFirst) Pop() any {
+func (h *callHeap) Pop() any {
 	last := len(*h) - 1
-	s := (*h)[last]
+	c := (*h)[last]
 	(*h)[last], *h = nil, (*h)[:last]
-	return s
+	return c
 }

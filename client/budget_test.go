@@ -7,19 +7,28 @@ import (
 	"time"
 )
 
-func TestBudgetReleasesByAgeWhateverTheOrderOfArrival(t *testing.T) {
-	now := time.Now()
-	submissions := make([]*Submission, 10*intervalCredit)
-	for i := range submissions {
-		submissions[i] = &Submission{retryState: retryState{deadline: now.Add(time.Duration(i+1) * time.Second)}}
+func TestBudgetReleasesByAgeAtTheRateOfAnswers(t *testing.T) {
+	const callsPerTick = int(tickCredit / retryCost)
+	owner, calls := new(Client), make([]*call, 100*callsPerTick)
+	for i := range calls {
+		calls[i] = &call{client: owner, deadline: time.Hour + time.Duration(i), attemptCount: 1}
+		calls[i].exchange.Context = t.Context()
 	}
 	var budget retryBudget
-	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(submissions)) {
-		budget.addItems(submissions[i : i+1])
+	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(calls)) {
+		budget.add(0, calls[i], true)
 	}
-	for start := 0; start < len(submissions); start += intervalCredit {
-		if actual, _ := budget.takeDue(now, false); !slices.Equal(actual, submissions[start:start+intervalCredit]) {
-			t.Fatalf("%d checkouts were released, expected exactly the %d from index %d", len(actual), intervalCredit, start)
+	for _, tick := range []struct{ answerCount, attemptCount, expectedExtraCount int }{{0, 0, 0}, {40, 1, 10}, {40, 2, 40}, {0, 0, 0}} {
+		for range tick.answerCount {
+			budget.recordAnswer(&call{attemptCount: tick.attemptCount})
 		}
+		expected := calls[:callsPerTick+tick.expectedExtraCount]
+		if actual, _ := budget.takeCalls(time.Minute, false); !slices.Equal(actual, expected) {
+			t.Fatalf("%+v: %d calls were released, expected exactly the oldest %d", tick, len(actual), len(expected))
+		}
+		calls = calls[len(expected):]
+	}
+	if retried, ended := budget.takeCalls(2*time.Hour, false); len(retried) > 0 || !slices.Equal(ended, calls) {
+		t.Fatalf("%d calls were retried and %d ended after their deadline, expected 0 and %d", len(retried), len(ended), len(calls))
 	}
 }

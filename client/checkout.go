@@ -1,13 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"hash/crc32"
 	"net/http"
 
 	"github.com/go-json-experiment/json"
-	"github.com/valyala/fasthttp"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 // Reply is the undecoded result of a Submission.
@@ -47,105 +49,106 @@ type Submission struct {
 	// ExcludedEndpoint, if set, sends the first attempt to a random endpoint other than this result of Submit.
 	ExcludedEndpoint string
 
-	// ctx, if not nil, prevents further attempts once it has ended.
-	ctx        context.Context
-	path, body []byte
-	hash       uint32
-	firstNode  *node
-	retryState
+	call          call
+	firstEndpoint string
 }
 
-func (s *Submission) finish(reply Reply) {
-	reply.FirstEndpoint, reply.AttemptCount = s.firstNode.url, s.attemptCount
-	s.OnReply(reply)
-}
-
-func (s *Submission) finishAsUnknown(cause error) {
-	s.finish(Reply{Err: &UnknownOutcomeError{Cause: cause}})
-}
-
-// isAbandoned reports whether the caller's context has ended.
-func (s *Submission) isAbandoned() bool { return s.ctx != nil && s.ctx.Err() != nil }
-
-// finishIfAbandoned reports whether it has finished s.
-func (s *Submission) finishIfAbandoned() bool {
-	isAbandoned := s.isAbandoned()
-	if isAbandoned {
-		s.finishAsUnknown(s.ctx.Err())
-	}
-	return isAbandoned
+func (s *Submission) receive(response httpclient.Response, err error) {
+	s.OnReply(Reply{
+		Err: err, StatusCode: response.StatusCode, IsReplayed: response.IsReplayed, Body: response.Body,
+		FirstEndpoint: s.firstEndpoint, AttemptCount: s.call.attemptCount,
+	})
 }
 
 // Checkout commits an order and its charge, or returns a *DeclineError, an *APIError or ErrOutcomeUnknown.
 func (c *Client) Checkout(ctx context.Context, checkout CheckoutRequest) (*Order, error) {
-	results := make(chan CheckoutResult, 1)
-	s := &Submission{Request: checkout, ctx: ctx, OnReply: func(reply Reply) {
-		order, err := reply.Decode()
-		results <- CheckoutResult{Order: order, Err: err}
-	}}
-	if !c.isBatching() {
-		if c.prepareSubmission(s, c.selectEndpoint(nil), false) {
-			c.sendSubmission(ctx, s)
+	replies := make(chan indexedReply, 1)
+	c.submit(ctx, newSubmission(checkout, 0, replies), nil, c.isBatching())
+	result := collectResults(ctx, replies)[0]
+	return result.Order, result.Err
+}
+
+// CheckoutBatch sends any number of independent checkouts through the batch endpoint, retries those without
+// a final answer, and returns the results in request order.
+func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest) []CheckoutResult {
+	replies, targets := make(chan indexedReply, len(checkouts)), map[*node]bool{}
+	var endpoint *node
+	for i, checkout := range checkouts {
+		if i%MaxBatchSize == 0 {
+			endpoint = c.selectEndpoint(nil)
 		}
-		result := <-results
-		return result.Order, result.Err
+		targets[c.submit(ctx, newSubmission(checkout, i, replies), endpoint, true)] = true
 	}
-	c.Submit(s)
-	select {
-	case result := <-results:
-		return result.Order, result.Err
-	case <-ctx.Done():
-		return nil, &UnknownOutcomeError{Cause: ctx.Err()}
+	for target := range targets {
+		target.flushBatch()
 	}
+	return collectResults(ctx, replies)
+}
+
+type indexedReply struct {
+	index int
+	reply *Reply
+}
+
+func newSubmission(checkout CheckoutRequest, index int, replies chan<- indexedReply) *Submission {
+	return &Submission{Request: checkout, OnReply: func(reply Reply) {
+		reply.Body = bytes.Clone(reply.Body)
+		replies <- indexedReply{index, &reply}
+	}}
+}
+
+// collectResults decodes cap(replies) replies. Those that have not arrived when ctx ends have an unknown outcome.
+func collectResults(ctx context.Context, replies chan indexedReply) []CheckoutResult {
+	results := make([]CheckoutResult, cap(replies))
+	for count := 0; count < len(results) && (len(replies) > 0 || ctx.Err() == nil); {
+		select {
+		case received := <-replies:
+			results[received.index].Order, results[received.index].Err = received.reply.Decode()
+			count++
+		case <-ctx.Done():
+		}
+	}
+	for i := range results {
+		if results[i].Order == nil && results[i].Err == nil {
+			results[i].Err = &UnknownOutcomeError{Cause: ctx.Err()}
+		}
+	}
+	return results
 }
 
 // Submit starts a checkout without blocking, and returns the base URL of its first attempt. It is Checkout for
 // callers with hundreds of thousands of checkouts per second. The caller bounds the number of unanswered submissions.
 func (c *Client) Submit(s *Submission) (firstEndpoint string) {
-	s.hash = crc32.ChecksumIEEE(append(s.body[:0], s.Request.CustomerID...))
-	var target *node
-	if s.ExcludedEndpoint != "" {
-		c.nodesMutex.Lock()
-		excluded := c.nodes[s.ExcludedEndpoint]
-		c.nodesMutex.Unlock()
-		target = c.selectEndpoint(excluded)
-	} else {
-		target = c.route(s.hash, nil)
-	}
+	return c.submit(context.Background(), s, nil, c.isBatching()).url
+}
+
+// submit returns the node of the first attempt. endpoint, if not nil, is that node while there are no routes.
+func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBatchItem bool) (target *node) {
+	// The path's buffer holds the customer ID first, which saves an allocation for its hash.
+	path, body := append(s.call.exchange.Path[:0], s.Request.CustomerID...), s.call.exchange.Body[:0]
+	r := request{group: c.findGroup(orderKind, crc32.ChecksumIEEE(path))}
 	switch {
-	case !c.prepareSubmission(s, target, c.isBatching()):
-	case c.isBatching():
-		target.enqueue(s)
+	case s.ExcludedEndpoint != "":
+		target = c.selectEndpoint(c.findNode(s.ExcludedEndpoint))
+	case endpoint != nil && r.group == &c.unrouted:
+		target = endpoint
 	default:
-		c.workers.dispatch(c, s)
+		target = c.selectTarget(r.group, nil)
 	}
-	return target.url
-}
-
-// prepareSubmission encodes the request. If it cannot, it finishes s and returns false.
-func (c *Client) prepareSubmission(s *Submission, target *node, isBatchItem bool) bool {
-	s.firstNode, s.retryState = target, c.newRetryState()
-	var err error
-	if s.body, err = appendCheckout(s.body[:0], &s.Request, isBatchItem); err != nil {
-		s.finish(Reply{Err: err})
-		return false
+	body, err := appendCheckout(body, &s.Request, isBatchItem)
+	if err != nil {
+		s.OnReply(Reply{Err: err, FirstEndpoint: target.url})
+		return target
 	}
+	r.Method, r.Path, r.Body = http.MethodPost, path, body
 	if !isBatchItem {
-		s.path = append(appendPathSegment(append(s.path[:0], "/v1/customers/"...), s.Request.CustomerID), "/checkouts"...)
+		r.Path = append(appendPathSegment(append(path[:0], "/v1/customers/"...), s.Request.CustomerID), "/checkouts"...)
+		r.IdempotencyKey = formatKeyHeader(s.Request.IdempotencyKey)
 	}
-	return true
-}
-
-// sendSubmission performs s as a request of its own.
-func (c *Client) sendSubmission(ctx context.Context, s *Submission) {
-	response := fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseResponse(response)
-	r := request{method: http.MethodPost, path: s.path, key: s.Request.IdempotencyKey, body: s.body}
-	if err := c.send(ctx, s.firstNode, &r, &s.retryState, response); err != nil {
-		s.finish(Reply{Err: err})
-		return
-	}
-	s.finish(Reply{StatusCode: response.StatusCode(), IsReplayed: hasReplayedHeader(response), Body: response.Body()})
+	s.call.initialize(ctx, c, &r)
+	s.call.receiver, s.call.isBatchItem, s.firstEndpoint = s, isBatchItem, target.url
+	s.call.startAttempt(target)
+	return target
 }
 
 // CheckoutResult is what Checkout would return for one item of a batch.

@@ -11,14 +11,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/cpu"
+	"golang.org/x/sync/errgroup"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 // The server's limits on the size of a request.
@@ -47,29 +51,33 @@ type Config struct {
 	BatchSize int
 	// BatchDelay is how long a batch that is not full waits for more checkouts. Default 1 ms.
 	BatchDelay time.Duration
-	// MaxConnections limits requests in progress, and approximately connections, to all nodes together. Default 4,096.
+	// MaxConnections approximately limits the connections to all nodes together, and so the requests in progress over
+	// HTTP/1.1. Default 4,096.
 	MaxConnections int
+	// DisableRouting sends each request to a random one of Endpoints, not to the leader of the group that has its row.
+	DisableRouting bool
+	// DisableHTTP2 uses HTTP/1.1 even with a server that offers HTTP/2, at several times the CPU cost (journal/go-client.md).
+	DisableHTTP2 bool
 }
 
 // Client is safe for concurrent use. Create one per process and cluster.
 type Client struct {
 	config    Config
-	createdAt time.Time
-	// lifetime ends at Close.
-	lifetime    context.Context
-	endLifetime context.CancelCauseFunc
-	endpoints   []*node
-	nodesMutex  sync.Mutex
-	nodes       map[string]*node
-	// permits has one element for each request in progress.
-	permits         chan struct{}
-	routes          atomic.Pointer[routeTable]
-	_               cpu.CacheLinePad
-	connectionCount atomic.Int64
-	workers         workerPool
-	skuReads        skuReads
-	// unroutedBudget applies until there are routes.
-	unroutedBudget retryBudget
+	pool      *httpclient.Pool
+	endpoints []*node
+	// routes is nil until a node has reported them.
+	routes                  atomic.Pointer[routeTable]
+	isClosed, isMonitorIdle atomic.Bool
+	monitorWakeups          chan struct{}
+	// unrouted has no members. It has the calls that go to any endpoint.
+	unrouted replicaGroup
+
+	// mutex guards the fields below. The slices only grow.
+	mutex            sync.Mutex
+	nodes            []*node
+	nodesByURL       map[string]*node
+	groups           []*replicaGroup
+	groupsByIdentity map[groupIdentity]*replicaGroup
 }
 
 // New returns a Client. It connects on demand.
@@ -79,23 +87,27 @@ func New(config Config) (*Client, error) {
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, 500*time.Millisecond)
 	config.BulkAttemptTimeout = cmp.Or(config.BulkAttemptTimeout, 10*time.Second)
-	config.RetryTimeout = cmp.Or(config.RetryTimeout, 30*time.Second)
+	config.RetryTimeout = min(cmp.Or(config.RetryTimeout, 30*time.Second), math.MaxInt64/2) // A deadline must not overflow.
 	config.BatchDelay = cmp.Or(config.BatchDelay, time.Millisecond)
 	config.MaxConnections = cmp.Or(config.MaxConnections, 4096)
-	c := &Client{config: config, createdAt: time.Now(), nodes: map[string]*node{}, permits: make(chan struct{}, config.MaxConnections)}
-	c.skuReads.byName = map[string]*skuQueue{}
+	c := &Client{
+		config: config, monitorWakeups: make(chan struct{}, 1),
+		nodesByURL: map[string]*node{}, groupsByIdentity: map[groupIdentity]*replicaGroup{},
+	}
+	c.groups = []*replicaGroup{&c.unrouted}
+	c.pool = &httpclient.Pool{
+		Authorization: strings.TrimSpace("Bearer " + config.Token), TLS: config.TLS, DisableHTTP2: config.DisableHTTP2,
+		DialTimeout: max(2*config.AttemptTimeout, time.Second), MaxConnections: config.MaxConnections,
+	}
 	for _, endpoint := range config.Endpoints {
 		parsed, err := url.Parse(endpoint)
 		if err != nil || parsed.Hostname() == "" || strings.Trim(parsed.Path, "/") != "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint)
 		}
 		port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
-		c.endpoints = append(c.endpoints, c.getNode(parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port)))
+		c.endpoints = append(c.endpoints, c.getNode(parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port), healthy))
 	}
-	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
-	if c.isBatching() {
-		go c.maintainRoutes()
-	}
+	go c.runMonitor()
 	return c, nil
 }
 
@@ -115,36 +127,73 @@ func (config *Config) validate() error {
 	return nil
 }
 
-// Close releases connections and background goroutines. Calls in progress end after their current attempt.
-func (c *Client) Close() {
-	c.endLifetime(ErrClosed)
-	c.workers.close()
-	for _, n := range c.listNodes() {
-		n.closeIdleConnections()
+// Connect loads the routes, and connects to the endpoints and leaders, so that the first calls do not wait for that.
+// It is optional. A node that cannot be reached is no error.
+func (c *Client) Connect(ctx context.Context) error {
+	const maxConcurrentDials = 32
+	if !c.config.DisableRouting {
+		if _, err := c.GetRouting(ctx); err != nil {
+			return err
+		}
 	}
+	targets := map[*node]bool{}
+	for _, group := range c.listGroups() {
+		targets[group.leader.Load()] = true
+	}
+	var probes errgroup.Group
+	probes.SetLimit(maxConcurrentDials)
+	for _, n := range c.listNodes() {
+		if ctx.Err() == nil && (targets[n] || slices.Contains(c.endpoints, n)) {
+			probes.Go(func() error {
+				n.probe("/healthz")
+				return nil
+			})
+		}
+	}
+	return cmp.Or(probes.Wait(), ctx.Err())
 }
 
-func (c *Client) getAge() time.Duration { return time.Since(c.createdAt) }
+// Close releases connections and background goroutines. Calls in progress end after their current attempt.
+func (c *Client) Close() {
+	c.isClosed.Store(true)
+	c.wakeMonitor()
+}
 
 func (c *Client) isBatching() bool { return c.config.BatchSize > 1 }
 
-func (c *Client) getNode(scheme, address string) *node {
-	c.nodesMutex.Lock()
-	defer c.nodesMutex.Unlock()
-	baseURL := scheme + "://" + address
-	if c.nodes[baseURL] == nil {
-		headers := " HTTP/1.1\r\nHost: " + address + "\r\nAuthorization: Bearer " + c.config.Token + "\r\n"
-		c.nodes[baseURL] = &node{client: c, url: baseURL, scheme: scheme, address: address, headers: headers}
+func (c *Client) getBatchLimit() int {
+	if c.isBatching() {
+		return c.config.BatchSize
 	}
-	return c.nodes[baseURL]
+	return MaxBatchSize
+}
+
+// getNode creates the node if it is new. The caller holds the mutex.
+func (c *Client) getNode(scheme, address string, initialHealth health) *node {
+	baseURL := scheme + "://" + address
+	if c.nodesByURL[baseURL] == nil {
+		n := &node{client: c, url: baseURL, scheme: scheme, address: address}
+		n.host, n.bulkHost = c.pool.NewHost(scheme, address), c.pool.NewHost(scheme, address)
+		n.setHealth(initialHealth)
+		c.nodes, c.nodesByURL[baseURL] = append(c.nodes, n), n
+	}
+	return c.nodesByURL[baseURL]
+}
+
+func (c *Client) findNode(baseURL string) *node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodesByURL[baseURL]
 }
 
 func (c *Client) listNodes() []*node {
-	c.nodesMutex.Lock()
-	defer c.nodesMutex.Unlock()
-	nodes := make([]*node, 0, len(c.nodes))
-	for _, n := range c.nodes {
-		nodes = append(nodes, n)
-	}
-	return nodes
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes
+}
+
+func (c *Client) listGroups() []*replicaGroup {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.groups
 }

@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,10 +22,26 @@ import (
 
 const orderBody = `{"order_id":"order-1","total":5,"status":"committed","metadata":{"note":"a \"}\\"}}`
 
-func startServer(t *testing.T, handler http.HandlerFunc) string {
-	server := httptest.NewServer(handler)
+// newUnstartedServer serves HTTP/1.1 and HTTP/2 without TLS.
+func newUnstartedServer(t *testing.T, handler http.HandlerFunc) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	t.Cleanup(server.Close)
+	return server
+}
+
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	server := newUnstartedServer(t, handler)
+	server.Start()
 	return server.URL
+}
+
+func getTLSConfig(server *httptest.Server) *tls.Config {
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AddCert(server.Certificate())
+	return config
 }
 
 func newClient(t *testing.T, config client.Config) *client.Client {
@@ -58,7 +77,8 @@ func answerCheckouts(answer func(key string) (statusCode int, body string)) http
 		}
 		var batch struct{ Checkouts []client.CheckoutRequest }
 		if err := json.NewDecoder(r.Body).Decode(&batch); err != nil {
-			panic(err)
+			http.Error(w, formatProblem("invalid_request"), http.StatusBadRequest)
+			return
 		}
 		getAnswer := func(key string) (int, string) {
 			statusCode, body := answer(key)
@@ -141,6 +161,56 @@ func TestCancellationIsAnUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestCloseEndsCallsAfterTheirCurrentAttempt(t *testing.T) {
+	var arrivalCount atomic.Int64
+	closed := make(chan struct{})
+	url := startServer(t, answerCheckouts(func(key string) (int, string) {
+		if key == "shed" {
+			return 429, formatProblem("overloaded")
+		}
+		arrivalCount.Add(1)
+		<-closed
+		return 201, orderBody
+	}))
+	c := newClient(t, client.Config{Endpoints: []string{url}, AttemptTimeout: time.Minute, RetryTimeout: time.Minute})
+	var callers sync.WaitGroup
+	checkResult := func(key string, expected error) {
+		if _, err := c.Checkout(t.Context(), newCheckout(key)); !errors.Is(err, expected) {
+			t.Errorf("key %s got the error %v, expected %v", key, err, expected)
+		}
+	}
+	callers.Go(func() { checkResult("shed", client.ErrClosed) })
+	callers.Go(func() { checkResult("in progress", nil) })
+	waitForCount(t, &arrivalCount, 1)
+	c.Close()
+	close(closed)
+	callers.Wait()
+	checkResult("later", client.ErrClosed)
+}
+
+func TestShedReadsAreRetriedWithinBudget(t *testing.T) {
+	const readerCount, retryTimeout = 4000, 500 * time.Millisecond
+	var attemptCount atomic.Int64
+	url := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		attemptCount.Add(1)
+		http.Error(w, formatProblem("overloaded"), http.StatusTooManyRequests)
+	})
+	c := newClient(t, client.Config{Endpoints: []string{url}, AttemptTimeout: time.Minute, RetryTimeout: retryTimeout, DisableRouting: true})
+	var readers sync.WaitGroup
+	startedAt := time.Now()
+	for range readerCount {
+		readers.Go(func() {
+			if _, err := c.GetAvailability(t.Context(), "tent"); !errors.Is(err, client.Overloaded) || errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("got the error %v, expected %v", err, client.Overloaded)
+			}
+		})
+	}
+	readers.Wait()
+	if retryCount, limit := attemptCount.Load()-readerCount, 100+int64(1600*time.Since(startedAt).Seconds()); retryCount > limit {
+		t.Errorf("%d reads made %d retries, expected at most %d", readerCount, retryCount, limit)
+	}
+}
+
 func TestFailedNodeIsAvoided(t *testing.T) {
 	var failedCount atomic.Int64
 	failing := startServer(t, func(w http.ResponseWriter, r *http.Request) {
@@ -197,62 +267,32 @@ func TestCheckoutBatchRetriesOnlyUnansweredItems(t *testing.T) {
 	}
 }
 
-// The attempt timeout is an hour, so only the routing refresh can free the checkout.
-func TestBatchLeavesPausedLeaderOf200Groups(t *testing.T) {
-	var isPaused atomic.Bool
-	var addresses [2]string
-	resumed := make(chan struct{})
-	defer close(resumed)
-	serve := func(index int) http.HandlerFunc {
-		return func(w http.ResponseWriter, r *http.Request) {
-			switch {
-			case index == 0 && isPaused.Load():
-				<-resumed
-			case r.URL.Path == "/v1/routing":
-				routing, leader := client.Routing{SlotCount: 16384, Hash: "crc32-ieee"}, addresses[0]
-				if isPaused.Load() {
-					leader = addresses[1]
-				}
-				for i := range 200 {
-					routing.Groups = append(routing.Groups, client.GroupRoute{
-						Group: fmt.Sprint(i), Kind: "order", FirstSlot: i * 16384 / 200, EndSlot: (i + 1) * 16384 / 200,
-						LeaderAPIAddress: leader, APIAddresses: addresses[:],
-					})
-				}
-				_ = json.NewEncoder(w).Encode(routing)
-			default:
-				answerCheckouts(func(string) (int, string) { return 201, fmt.Sprintf(`{"order_id":"node-%d"}`, index) })(w, r)
+func TestLongListHasItsPagesInOrderUpToAnError(t *testing.T) {
+	const pageCount = 30
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		index, _ := strconv.Atoi(r.FormValue("cursor"))
+		if index == pageCount {
+			http.Error(w, formatProblem("cursor_invalidated"), http.StatusGone)
+			return
+		}
+		_, _ = fmt.Fprintf(w, `{"data":[{"total":%d}],"next_cursor":"%d"}`, index, index+1)
+	})
+	orders := newClient(t, client.Config{Endpoints: []string{url}}).ListOrders(t.Context(), client.ListOptions{})
+	for _, limit := range []int64{3, pageCount + 10} {
+		var count int64
+		for order, err := range orders {
+			if count < pageCount && (err != nil || order.Total != count) || count >= pageCount && !errors.Is(err, client.CursorInvalidated) {
+				t.Fatalf("element %d is the total %d with error %v", count, order.Total, err)
+			}
+			count++
+			if count == limit {
+				break
 			}
 		}
-	}
-	for i := range addresses {
-		addresses[i] = strings.TrimPrefix(startServer(t, serve(i)), "http://")
-	}
-	c := newClient(t, client.Config{Endpoints: []string{"http://" + addresses[1]}, BatchSize: 1000, BatchDelay: 20 * time.Millisecond, AttemptTimeout: time.Hour})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	getServingNode := func() string {
-		order, err := c.Checkout(ctx, newCheckout("key"))
-		if err != nil {
-			t.Fatal(err)
+		if count != min(limit, pageCount+1) {
+			t.Fatalf("the list had %d elements with the limit %d", count, limit)
 		}
-		return order.OrderID
 	}
-	for getServingNode() != "node-0" {
-		time.Sleep(time.Millisecond)
-	}
-	isPaused.Store(true)
-	// Checkouts keep arriving, so some are queued for the paused node when the client learns of the new leader.
-	var checkouts sync.WaitGroup
-	for range 300 {
-		checkouts.Go(func() {
-			if order, err := c.Checkout(ctx, newCheckout("key")); err != nil || order.OrderID != "node-1" {
-				t.Errorf("got order %v and error %v, expected an answer of the new leader", order, err)
-			}
-		})
-		time.Sleep(time.Millisecond)
-	}
-	checkouts.Wait()
 }
 
 // The server sheds everything until the whole backlog has arrived, and then answers everything. The newest checkouts are

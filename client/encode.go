@@ -36,12 +36,12 @@ func validateName(field, name string) error {
 	return nil
 }
 
-// appendKeyHeader quotes a key that a header parser would otherwise trim or unquote.
-func appendKeyHeader(buffer []byte, key string) []byte {
+// formatKeyHeader quotes a key that a header parser would otherwise trim or unquote.
+func formatKeyHeader(key string) string {
 	if key[0] == '"' || key[0] == ' ' || key[len(key)-1] == ' ' {
-		return strconv.AppendQuote(buffer, key)
+		return strconv.Quote(key)
 	}
-	return append(buffer, key...)
+	return key
 }
 
 func appendPathSegment(buffer []byte, segment string) []byte {

@@ -4,10 +4,17 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/internal/base/jsonscan"
 )
+
+// readAheadPageCount is the number of a long list's pages that are fetched and decoded ahead of its consumer.
+const readAheadPageCount = 4
 
 // ListOptions selects a part of a list.
 type ListOptions struct {
@@ -27,40 +34,42 @@ type Page[T any] struct {
 
 // ListCustomerOrders iterates over a customer's orders, oldest first. Like every list, it ends after yielding an error.
 func (c *Client) ListCustomerOrders(ctx context.Context, customerID string, options ListOptions) iter.Seq2[Order, error] {
-	return listRows[Order](ctx, c, buildPath("customers", customerID, "orders"), options, validateName("customer_id", customerID))
+	group := c.findGroup(orderKind, hashName(customerID))
+	return listRows[Order](ctx, c, group, buildPath("customers", customerID, "orders"), options, validateName("customer_id", customerID))
 }
 
 // ListCustomerCharges iterates over a customer's charges, oldest first.
 func (c *Client) ListCustomerCharges(ctx context.Context, customerID string, options ListOptions) iter.Seq2[Charge, error] {
-	return listRows[Charge](ctx, c, buildPath("customers", customerID, "charges"), options, validateName("customer_id", customerID))
+	group := c.findGroup(paymentKind, hashName(customerID))
+	return listRows[Charge](ctx, c, group, buildPath("customers", customerID, "charges"), options, validateName("customer_id", customerID))
 }
 
 // ListOrders iterates over all orders. It and the lists below need the admin token.
 func (c *Client) ListOrders(ctx context.Context, options ListOptions) iter.Seq2[Order, error] {
-	return listRows[Order](ctx, c, []byte("/v1/orders"), options, nil)
+	return listRows[Order](ctx, c, c.findNamedGroup(options.Group), []byte("/v1/orders"), options, nil)
 }
 
 // ListCharges iterates over all charges.
 func (c *Client) ListCharges(ctx context.Context, options ListOptions) iter.Seq2[Charge, error] {
-	return listRows[Charge](ctx, c, []byte("/v1/charges"), options, nil)
+	return listRows[Charge](ctx, c, c.findNamedGroup(options.Group), []byte("/v1/charges"), options, nil)
 }
 
 // ListSKUs iterates over all SKUs.
 func (c *Client) ListSKUs(ctx context.Context, options ListOptions) iter.Seq2[SKU, error] {
-	return listRows[SKU](ctx, c, []byte("/v1/skus"), options, nil)
+	return listRows[SKU](ctx, c, c.findNamedGroup(options.Group), []byte("/v1/skus"), options, nil)
 }
 
 // ListAccounts iterates over all accounts.
 func (c *Client) ListAccounts(ctx context.Context, options ListOptions) iter.Seq2[Account, error] {
-	return listRows[Account](ctx, c, []byte("/v1/accounts"), options, nil)
+	return listRows[Account](ctx, c, c.findNamedGroup(options.Group), []byte("/v1/accounts"), options, nil)
 }
 
 // GetEvents returns the events after options.Cursor. NextCursor is always set: save it once the page is processed.
 func (c *Client) GetEvents(ctx context.Context, options ListOptions) (*Page[Event], error) {
-	return fetch[Page[Event]](ctx, c, newPageRequest([]byte("/v1/events"), options))
+	return fetch[Page[Event]](ctx, c, newPageRequest(nil, []byte("/v1/events"), options))
 }
 
-func newPageRequest(path []byte, options ListOptions) *request {
+func newPageRequest(group *replicaGroup, path []byte, options ListOptions) *request {
 	query := url.Values{"limit": {strconv.Itoa(cmp.Or(options.PageSize, 1000))}}
 	if options.Cursor != "" {
 		query.Set("cursor", options.Cursor)
@@ -68,25 +77,73 @@ func newPageRequest(path []byte, options ListOptions) *request {
 	if options.Group != "" {
 		query.Set("group", options.Group)
 	}
-	return &request{method: http.MethodGet, path: []byte(string(path) + "?" + query.Encode()), isBulk: true}
+	r := newGetRequest(group, []byte(string(path)+"?"+query.Encode()))
+	r.isBulk = true
+	return r
 }
 
-func listRows[T any](ctx context.Context, c *Client, path []byte, options ListOptions, nameErr error) iter.Seq2[T, error] {
+func listRows[T any](ctx context.Context, c *Client, group *replicaGroup, path []byte, options ListOptions, nameErr error) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		for options := options; ; {
-			page, err := fetch[Page[T]](ctx, c, newPageRequest(path, options), nameErr)
+		yieldPage := func(page *Page[T], err error) (hasMore bool) {
 			if err != nil {
 				yield(*new(T), err)
-				return
+				return false
 			}
 			for _, row := range page.Data {
 				if !yield(row, nil) {
-					return
+					return false
 				}
 			}
-			if options.Cursor = page.NextCursor; options.Cursor == "" {
+			return page.NextCursor != ""
+		}
+		first, err := fetch[Page[T]](ctx, c, newPageRequest(group, path, options), nameErr)
+		if !yieldPage(first, err) {
+			return
+		}
+		fetchCtx, cancel := context.WithCancel(ctx)
+		pages := make(chan func() (*Page[T], error), readAheadPageCount-1)
+		rest := options
+		rest.Cursor = first.NextCursor
+		go readAhead(fetchCtx, c, group, path, rest, pages)
+		defer func() {
+			cancel()
+			for range pages { // Lets readAhead end.
+			}
+		}()
+		for getPage := range pages {
+			if !yieldPage(getPage()) {
 				return
 			}
 		}
 	}
+}
+
+// readAhead requests each page as soon as the previous one has arrived, and decodes the pages in parallel: decoding
+// takes longer than fetching. It closes pages after the last page or an error.
+func readAhead[T any](ctx context.Context, c *Client, group *replicaGroup, path []byte, options ListOptions, pages chan<- func() (*Page[T], error)) {
+	defer close(pages)
+	for options.Cursor != "" {
+		r := newPageRequest(group, path, options)
+		finished, err := c.perform(ctx, r)
+		if err == nil {
+			options.Cursor, err = findNextCursor(finished.response.Body)
+		}
+		if err != nil {
+			pages <- func() (*Page[T], error) { return nil, err }
+			return
+		}
+		decodePage := sync.OnceValues(func() (*Page[T], error) { return decodeResponse[Page[T]](r, finished.response.Body) })
+		go decodePage() //nolint:errcheck // The consumer's call returns the error.
+		pages <- decodePage
+	}
+}
+
+// findNextCursor returns "" for the last page, and for a malformed one, whose decoding then fails.
+func findNextCursor(page []byte) (cursor string, err error) {
+	for members := jsonscan.New(page); members.Next(); {
+		if string(members.Name) == "next_cursor" {
+			err = json.Unmarshal(members.Value, &cursor)
+		}
+	}
+	return cursor, err
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 // SKUPatch changes the attributes that are not nil.
@@ -44,7 +46,11 @@ func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SK
 		return nil, newInvalidRequestError("IfMatch %.200q must be printable ASCII", patch.IfMatch)
 	}
 	body, err := patch.encode()
-	r := &request{method: http.MethodPatch, path: buildPath("skus", sku), body: body, ifMatch: patch.IfMatch, isBulk: true, isSentOnce: patch.IfMatch == ""}
+	r := &request{
+		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch},
+		group:   c.findGroup(inventoryKind, hashName(sku)), isBulk: true,
+		isSentOnce: patch.IfMatch == "", // The first release has no ETag.
+	}
 	patched, err := fetch[SKU](ctx, c, r, validateName("sku", sku), err)
 	if errors.Is(err, ErrOutcomeUnknown) && errors.Is(err, PreconditionFailed) {
 		// The ETag may have been changed by an earlier attempt whose response was lost.

@@ -3,17 +3,20 @@ package client
 import (
 	"hash/crc32"
 	"net"
+	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
 const (
-	// maxSingleSetNodeCount is the size of a cluster with one replica set per database.
-	maxSingleSetNodeCount    = 10
-	minFollowerReadNodeCount = 100
+	fullRoutingPath   = "/v1/routing"
+	hostedRoutingPath = "/v1/routing?hosted=true"
 	// termLifetime lets a client outlive its cluster, whose successor starts again at a low term.
 	termLifetime = 5 * time.Second
 )
@@ -29,56 +32,60 @@ const (
 
 var kindNames = []string{orderKind: "order", inventoryKind: "inventory", paymentKind: "payment"}
 
-// routeTable maps slots to groups. Only the groups' members and leaders change.
+// routeTable maps slots and names to groups. It is immutable.
 type routeTable struct {
-	// slots has only order groups unless isScaledOut is set.
-	slots       [kindCount][]*replicaGroup
-	isScaledOut bool
-	groups      []*replicaGroup
-	byName      map[string]*replicaGroup
-	// refreshIndex belongs to maintainRoutes.
-	refreshIndex int
+	slots  [kindCount][]*replicaGroup
+	byName map[string]*replicaGroup
+}
+
+// groupIdentity changes only when the cluster is replaced by one of another size.
+type groupIdentity struct {
+	name, kind         string
+	firstSlot, endSlot int
+}
+
+func (r *GroupRoute) getIdentity() groupIdentity {
+	return groupIdentity{r.Group, r.Kind, r.FirstSlot, r.EndSlot}
 }
 
 type replicaGroup struct {
+	groupIdentity
 	// members changes when a machine is replaced.
 	members atomic.Pointer[[]*node]
-	leader  atomic.Pointer[node]
-	// term is that of the last accepted hint, which arrived at termAt.
-	termMutex sync.Mutex
+	// reporter is the member that sent the last hint.
+	leader, reporter atomic.Pointer[node]
+	// term is that of the last accepted hint, which arrived at termAt. Client.mutex guards both.
 	term      uint64
-	termAt    time.Time
-	// isUsed is set by a request, and cleared by the group's periodic refresh.
-	isUsed atomic.Bool
-	// isReadThroughFollowers marks a large cluster's inventory groups, whose followers combine the reads of popular SKUs.
-	isReadThroughFollowers bool
-	budget                 retryBudget
-	// readRetries has one element for each read that is being retried.
-	readRetries chan struct{}
-	// suspectTicks belongs to maintainRoutes.
-	suspectTicks int
+	termAt    time.Duration
+	refreshes pollSchedule
+	budget    retryBudget
 }
 
-// findReadGroup returns the group whose members get a point read, or nil if any endpoint does. A small cluster's nodes
-// forward reads in batches, but in a large one each would cost a round trip, and every node would connect to every leader.
-func (c *Client) findReadGroup(kind groupKind, hash uint32) *replicaGroup {
-	if c.isScaledOut() {
-		return c.routes.Load().findGroup(kind, hash)
+func (g *replicaGroup) listMembers() []*node {
+	if members := g.members.Load(); members != nil {
+		return *members
 	}
 	return nil
 }
 
-func (c *Client) isScaledOut() bool {
+// findGroup returns the group of a kind that has the rows of hash.
+func (c *Client) findGroup(kind groupKind, hash uint32) *replicaGroup {
 	table := c.routes.Load()
-	return table != nil && table.isScaledOut
+	if table == nil {
+		c.unrouted.refreshes.request()
+		return &c.unrouted
+	}
+	return table.slots[kind][hash%uint32(len(table.slots[kind]))]
 }
 
-func (t *routeTable) findGroup(kind groupKind, hash uint32) *replicaGroup {
-	group := t.slots[kind][hash%uint32(len(t.slots[kind]))]
-	if !group.isUsed.Load() {
-		group.isUsed.Store(true)
+// findNamedGroup returns nil if the routes have no such group.
+func (c *Client) findNamedGroup(name string) *replicaGroup {
+	table := c.routes.Load()
+	if table == nil {
+		c.unrouted.refreshes.request()
+		return nil
 	}
-	return group
+	return table.byName[name]
 }
 
 func hashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
@@ -89,83 +96,104 @@ func hashOrderID(orderID string) uint32 {
 	return uint32(slot)
 }
 
-// buildRouteTable returns nil if routing is not usable; checkouts then go to the configured endpoints.
-func (c *Client) buildRouteTable(routing *Routing, source *node) *routeTable {
+// refreshRoutes adopts the routes that source reports at path.
+func (c *Client) refreshRoutes(source *node, path string) {
+	startedAt := httpclient.Now()
+	response, err := source.poll(path)
+	if err != nil {
+		source.recordFailure(startedAt, err)
+		return
+	}
+	var routing Routing
+	if response.StatusCode == http.StatusOK && json.Unmarshal(response.Body, &routing) == nil {
+		c.adoptRouting(&routing, source, path == fullRoutingPath)
+	}
+}
+
+func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A client that reaches no node at its own address may be behind a proxy, so it probes a node before it uses it.
+	initialHealth := unreachable
+	if slices.ContainsFunc(routing.Groups, func(route GroupRoute) bool { return slices.Contains(route.APIAddresses, source.address) }) {
+		initialHealth = healthy
+	}
+	var groups []*replicaGroup
+	for _, route := range routing.Groups {
+		if len(route.APIAddresses) == 0 || !isLoopback(source.address) && slices.ContainsFunc(route.APIAddresses, isLoopback) {
+			return // Another machine's loopback addresses mean nothing here.
+		}
+		var members []*node
+		for _, address := range route.APIAddresses {
+			members = append(members, c.getNode(getScheme(address, source), address, initialHealth))
+		}
+		group := c.getGroup(route.getIdentity())
+		group.adoptRoute(httpclient.Now(), &route, members, source)
+		groups = append(groups, group)
+	}
+	table := c.routes.Load()
+	switch {
+	case table != nil && !slices.ContainsFunc(groups, func(g *replicaGroup) bool { return table.byName[g.name] != g }):
+	case isComplete:
+		c.routes.Store(buildRouteTable(routing, groups))
+	default:
+		c.routes.Store(nil) // The cluster has another layout, which the next call requests.
+	}
+}
+
+// getGroup creates the group if it is new. The caller holds the mutex.
+func (c *Client) getGroup(identity groupIdentity) *replicaGroup {
+	if c.groupsByIdentity[identity] == nil {
+		c.groupsByIdentity[identity] = &replicaGroup{groupIdentity: identity}
+		c.groups = append(c.groups, c.groupsByIdentity[identity])
+	}
+	return c.groupsByIdentity[identity]
+}
+
+// adoptRoute trusts only a member's hint, and not one of an earlier term: a member that is cut off keeps naming
+// the previous leader.
+func (g *replicaGroup) adoptRoute(now time.Duration, route *GroupRoute, members []*node, source *node) {
+	g.members.Store(&members)
+	leader := members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))]
+	isMember := slices.Contains(members, source)
+	if isMember {
+		g.reporter.Store(source)
+	}
+	if isMember && (route.Term >= g.term || now-g.termAt > termLifetime) || !slices.Contains(members, g.leader.Load()) {
+		g.term, g.termAt = route.Term, now
+		g.leader.Store(leader)
+	}
+}
+
+// buildRouteTable returns nil if routing is not usable; calls then go to the configured endpoints.
+func buildRouteTable(routing *Routing, groups []*replicaGroup) *routeTable {
 	if routing.Hash != "crc32-ieee" || routing.SlotCount < 1 || routing.SlotCount > 1<<20 {
 		return nil
 	}
-	addresses := map[string]bool{}
-	for _, route := range routing.Groups {
-		for _, address := range route.APIAddresses {
-			addresses[address] = true
+	table := &routeTable{byName: map[string]*replicaGroup{}}
+	for kind, kindName := range kindNames {
+		slots := make([]*replicaGroup, routing.SlotCount)
+		for _, group := range groups {
+			table.byName[group.name] = group
+			for slot := max(0, group.firstSlot); group.kind == kindName && slot < min(group.endSlot, len(slots)); slot++ {
+				slots[slot] = group
+			}
 		}
-	}
-	table := &routeTable{byName: map[string]*replicaGroup{}, isScaledOut: len(addresses) > maxSingleSetNodeCount}
-	routedKinds := kindNames[:orderKind+1]
-	if table.isScaledOut {
-		routedKinds = kindNames
-	}
-	for kind := range routedKinds {
-		table.slots[kind] = make([]*replicaGroup, routing.SlotCount)
-	}
-	for _, route := range routing.Groups {
-		kind := slices.Index(routedKinds, route.Kind)
-		if kind < 0 || len(route.APIAddresses) == 0 {
-			continue
+		if slices.Contains(slots, nil) {
+			return nil
 		}
-		group := &replicaGroup{
-			isReadThroughFollowers: groupKind(kind) == inventoryKind && len(addresses) >= minFollowerReadNodeCount,
-			readRetries:            make(chan struct{}, maxRetriedReadCount),
-		}
-		c.adoptMembers(group, route, source)
-		for slot := max(0, route.FirstSlot); slot < min(route.EndSlot, routing.SlotCount); slot++ {
-			table.slots[kind][slot] = group
-		}
-		table.groups, table.byName[route.Group] = append(table.groups, group), group
-	}
-	if slices.Contains(slices.Concat(table.slots[:]...), nil) {
-		return nil
+		table.slots[kind] = slots
 	}
 	return table
 }
 
-func (g *replicaGroup) listMembers() []*node { return *g.members.Load() }
-
-// adoptLeader returns the leader that the hint deposes, or nil. A member that is cut off keeps naming an earlier
-// leader, whose return would cancel the batches of the current one.
-func (g *replicaGroup) adoptLeader(now time.Time, leader *node, term uint64) (deposed *node) {
-	g.termMutex.Lock()
-	defer g.termMutex.Unlock()
-	if term < g.term && now.Sub(g.termAt) < termLifetime {
-		return nil
-	}
-	g.term, g.termAt = term, now
-	if previous := g.leader.Swap(leader); previous != leader {
-		return previous
-	}
-	return nil
-}
-
-// adoptMembers sets the members of group as source reports them, and its leader unless that is still a member.
-// route has at least one address.
-func (c *Client) adoptMembers(group *replicaGroup, route GroupRoute, source *node) (members []*node) {
-	for _, address := range route.APIAddresses {
-		members = append(members, c.getReportedNode(address, source))
-	}
-	group.members.Store(&members)
-	if !slices.Contains(members, group.leader.Load()) {
-		group.leader.Store(members[max(0, slices.Index(route.APIAddresses, route.LeaderAPIAddress))])
-	}
-	return members
-}
-
-// getReportedNode returns the node at an address from source, which has no scheme. A node serves plain HTTP on
-// loopback even if the others use TLS, so that is no reason to send the token in plain text to another host.
-func (c *Client) getReportedNode(address string, source *node) *node {
+// getScheme returns the scheme for an address that source has reported. A node serves plain HTTP on loopback even if
+// the others use TLS, so that is no reason to send the token in plain text to another host.
+func getScheme(address string, source *node) string {
 	if isLoopback(source.address) && !isLoopback(address) {
-		return c.getNode("https", address)
+		return "https"
 	}
-	return c.getNode(source.scheme, address)
+	return source.scheme
 }
 
 func isLoopback(address string) bool {

@@ -1,88 +1,95 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
-	"slices"
+	"time"
 )
 
-// route returns the node for a checkout whose customer has the given hash. failed is the previous attempt's node.
-func (c *Client) route(hash uint32, failed *node) *node {
-	if table := c.routes.Load(); table != nil {
-		return c.selectMember(table.findGroup(orderKind, hash), failed)
-	}
-	return c.selectEndpoint(failed)
-}
+const (
+	// A node is slow if its latency exceeds twice another's by slowMargin, which covers the difference between a read and a write.
+	slowMargin = 20 * time.Millisecond
+	// maxCandidateCount bounds the cost of a selection while most nodes of a large cluster are down.
+	maxCandidateCount = 32
+)
 
-// selectTarget returns the node for an attempt of r. failed is the previous attempt's node.
-func (c *Client) selectTarget(r *request, failed *node) *node {
-	switch {
-	case r.group == nil:
+// selectTarget returns the node for an attempt. failed is the previous attempt's node, or nil. A healthy leader also
+// gets the retries, since another node would only forward them to it.
+func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
+	leader := group.leader.Load()
+	if leader == nil {
 		return c.selectEndpoint(failed)
-	case r.group.isReadThroughFollowers:
-		if follower := c.selectNode(r.group.listMembers(), r.group.leader.Load()); follower != nil {
-			return follower
-		}
 	}
-	return c.selectMember(r.group, failed)
-}
-
-func (c *Client) selectMember(group *replicaGroup, failed *node) *node {
-	if leader := group.leader.Load(); !leader.isAvoided.Load() && (leader != failed || leader.isOnlySlow()) {
+	if leader.isUsable(healthy) {
 		return leader
 	}
-	members := group.listMembers()
-	// Any member forwards to the leader. Always taking the first keeps the batches large.
-	for _, member := range members {
-		if member != failed && !member.isAvoided.Load() {
-			return member
-		}
+	group.refreshes.request()
+	if follower := group.selectFollower(failed); follower != nil {
+		return follower
 	}
-	// Members that have answered before are slow rather than unreachable. Sending their load through all other nodes
-	// of a large cluster would spread the overload.
-	if c.isScaledOut() && slices.ContainsFunc(members, func(n *node) bool { return n.answeredAt.Load() > 0 }) {
-		if leader := group.leader.Load(); leader != failed {
-			return leader
-		}
-		return members[rand.IntN(len(members))]
+	// Sending the new calls of a stalled group through all other nodes would spread an overload.
+	if failed == nil && leader.isUsable(unready) {
+		return leader
 	}
-	return c.selectEndpoint(failed)
+	return cmp.Or(selectNode(c.endpoints, failed, healthy), selectNode(group.listMembers(), nil, unready), c.selectEndpoint(failed))
 }
 
-// selectNode returns a random candidate other than excluded that is healthy, or nil. A node that holds
-// a quarter of all connections is the last choice, so that a paused one cannot take them all.
-func (c *Client) selectNode(candidates []*node, excluded *node) *node {
-	var fallback *node
+// selectFollower returns a healthy member other than excluded, or nil. It prefers the one that last reported the group's
+// leader, which therefore has not failed together with that leader.
+func (g *replicaGroup) selectFollower(excluded *node) *node {
+	if reporter := g.reporter.Load(); reporter != nil && reporter != excluded && reporter.isUsable(healthy) {
+		return reporter
+	}
+	return selectNode(g.listMembers(), excluded, healthy)
+}
+
+// selectEndpoint returns a random endpoint among the best. excluded is its last choice among equals.
+func (c *Client) selectEndpoint(excluded *node) *node {
+	for limit := healthy; ; limit++ {
+		if first := selectNode(c.endpoints, excluded, limit); first != nil {
+			second := selectNode(c.endpoints, first, limit)
+			if second != nil && second != excluded && first.isSlowerThan(second) && !first.hasTrial.Swap(false) {
+				return second
+			}
+			return first
+		}
+		if excluded != nil && excluded.isUsable(limit) {
+			return excluded
+		}
+	}
+}
+
+// selectNode returns a random candidate other than excluded whose health is limit or better, or nil.
+func selectNode(candidates []*node, excluded *node, limit health) *node {
+	if len(candidates) == 0 {
+		return nil
+	}
+	// Random draws spread a failed node's share evenly; the scan after them finds a single usable candidate.
+	const drawCount = 3
 	index := 0
-	for i := range 3 + len(candidates) {
-		// Random draws spread an avoided node's share evenly; the scan after them misses no candidate.
-		if index++; i < 3 {
+	for i := range drawCount + min(len(candidates), maxCandidateCount) {
+		index++
+		if i < drawCount {
 			index = rand.IntN(len(candidates))
 		}
-		n := candidates[index%len(candidates)]
-		if n == excluded || n.isAvoided.Load() {
-			continue
-		}
-		if n.activeCount.Load() <= int64(c.config.MaxConnections/4) {
+		if n := candidates[index%len(candidates)]; n != excluded && n.isUsable(limit) {
 			return n
 		}
-		if fallback == nil {
-			fallback = n
-		}
 	}
-	return fallback
+	return nil
 }
 
-// selectEndpoint is selectNode for the configured endpoints, but always returns one.
-func (c *Client) selectEndpoint(excluded *node) *node {
-	if n := c.selectNode(c.endpoints, excluded); n != nil {
-		return n
+// isUsable reports whether the node's health is limit or better. It requests a probe of a node that is not healthy,
+// so that only nodes which calls need are probed.
+func (n *node) isUsable(limit health) bool {
+	current := n.getHealth()
+	if current != healthy {
+		n.probes.request()
 	}
-	if excluded != nil && !excluded.isAvoided.Load() {
-		return excluded
-	}
-	index := rand.IntN(len(c.endpoints))
-	if c.endpoints[index] == excluded {
-		index = (index + 1) % len(c.endpoints)
-	}
-	return c.endpoints[index]
+	return current <= limit
+}
+
+func (n *node) isSlowerThan(other *node) bool {
+	otherLatency := other.expectedLatency.Load()
+	return otherLatency > 0 && n.expectedLatency.Load() > 2*otherLatency+int64(slowMargin)
 }

@@ -122,7 +122,7 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			config := getAdminConfig(c)
-			config.Endpoints = []string{test.startProxy(t, config.Endpoints[0])}
+			config.Endpoints, config.DisableRouting = []string{test.startProxy(t, config.Endpoints[0])}, true
 			report, err := audit.Run(ctx, openGoClient(t, config), audit.Options{})
 			if err != nil || !slices.ContainsFunc(report.Mismatches, func(m audit.Mismatch) bool { return m.Kind == test.expectedKind }) {
 				t.Fatalf("got %+v, %v; expected the mismatch %s", report, err, test.expectedKind)

@@ -26,6 +26,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Options.RandomNodes = c.Options.RandomNodes || target.DisableRouting
 	c.Options.TuneRuntime = true
 	c.Options.Progress = os.Stderr
 	result, err := bench.Run(ctx, target, c.Options)

@@ -125,3 +125,11 @@ func TestMergeCombinesShardsAfterJSON(t *testing.T) {
 		t.Errorf("merging one of two shards gave %v", err)
 	}
 }
+
+func TestStealTimeExcludesGuestColumns(t *testing.T) {
+	earlier := parseMachineTicks("cpu  10 0 10 10 0 0 0 5 3 0\ncpu0 1 1 1 1 1 1 1 1 1 1\n")
+	later := parseMachineTicks("cpu  60 0 30 36 0 0 0 9 43 0\ncpu0 2 2 2 2 2 2 2 2 2 2\n")
+	if actual := later.getStealPercent(earlier); actual != 4 {
+		t.Errorf("the steal time is %g%%, expected 4%%", actual)
+	}
+}

@@ -109,7 +109,7 @@ func (g *generator) runTask(t task) {
 		err = g.readRow(context.Background(), g.options.ReadKinds[rand.IntN(len(g.options.ReadKinds))], t.scheduledAt)
 	}
 	latency := g.getElapsed() - t.scheduledAt
-	r := g.sharedRecorders[rand.IntN(len(g.sharedRecorders))]
+	r := g.getSharedRecorder()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	count, histogram, noun := &r.Reads, &r.ReadLatency.Histogram, "read"

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	ratePerScheduler = 100_000
+	// A scheduler only queues an HTTP/2 request, but writes an HTTP/1.1 request to its socket.
+	ratePerScheduler, http1RatePerScheduler = 150_000, 15_000
 	// minSleep trades send delay against wake-ups.
 	minSleep = 200 * time.Microsecond
 	// maxOverrun is how long after the end a scheduler that has fallen behind keeps sending.
@@ -36,15 +37,16 @@ type recorder struct {
 
 type generator struct {
 	*workload
-	// Reads and refunds have their own client, so that they cannot take the checkouts' connections.
+	// Over HTTP/1.1, reads and refunds have their own client, so that they cannot take the checkouts' connections.
 	checkoutClient, taskClient *client.Client
 	startedAt                  time.Time
 	checkoutPool               sync.Pool
 	tasks                      chan task
 	sharedRecorders            []*recorder
-	// nodeRecorders maps a base URL to its *recorder, which is a shared one unless Options.NodeTimeline is set.
+	// recorderPool lends each processor the shared recorder that it used last, which is in its cache.
+	recorderPool sync.Pool
+	// nodeRecorders maps a base URL to its *recorder, if Options.NodeTimeline is set.
 	nodeRecorders sync.Map
-	nodeCount     atomic.Int64
 
 	// The padding keeps the counters that schedulers and reply handlers write on separate cache lines.
 	_               cpu.CacheLinePad
@@ -62,18 +64,26 @@ func newGenerator(target client.Config, options *Options) (*generator, error) {
 	for range sharedRecorderCount {
 		g.sharedRecorders = append(g.sharedRecorders, &recorder{Tally: newTally()})
 	}
-	target.RetryTimeout, target.BatchSize, target.MaxConnections = options.Timeout, options.Batch, options.Connections/4
-	if options.Batch > 1 {
-		target.MaxConnections = options.Connections / 2
+	g.recorderPool.New = func() any { return g.sharedRecorders[rand.IntN(sharedRecorderCount)] }
+	target.RetryTimeout, target.BatchSize, target.BatchDelay = options.Timeout, options.Batch, options.BatchDelay
+	target.DisableHTTP2, target.DisableRouting, target.MaxConnections = options.HTTP1, options.RandomNodes, options.Connections
+	if options.HTTP1 {
+		target.MaxConnections = options.Connections * 3 / 4
+		if options.Batch > 1 {
+			target.MaxConnections = options.Connections / 2
+		}
 	}
 	var err error
-	if g.taskClient, err = client.New(target); err != nil {
+	if g.checkoutClient, err = client.New(target); err != nil {
 		return nil, err
 	}
-	target.BatchSize, target.BatchDelay, target.MaxConnections = options.Batch, options.BatchDelay, options.Connections-target.MaxConnections
-	if g.checkoutClient, err = client.New(target); err != nil {
-		g.taskClient.Close()
-		return nil, err
+	g.taskClient = g.checkoutClient
+	if options.HTTP1 {
+		target.MaxConnections = options.Connections - target.MaxConnections
+		if g.taskClient, err = client.New(target); err != nil {
+			g.checkoutClient.Close()
+			return nil, err
+		}
 	}
 	return g, nil
 }
@@ -90,14 +100,19 @@ func (g *generator) countInFlight() int64 {
 
 func (g *generator) getElapsed() time.Duration { return time.Since(g.startedAt) }
 
+func (g *generator) getSharedRecorder() *recorder {
+	r := g.recorderPool.Get()
+	g.recorderPool.Put(r)
+	return r.(*recorder) //nolint:errcheck // The pool holds one type.
+}
+
 func (g *generator) getRecorder(endpoint string) *recorder {
+	if !g.options.NodeTimeline {
+		return g.getSharedRecorder()
+	}
 	value, exists := g.nodeRecorders.Load(endpoint)
 	if !exists {
-		r := g.sharedRecorders[g.nodeCount.Add(1)%sharedRecorderCount]
-		if g.options.NodeTimeline {
-			r = &recorder{Tally: newTally()}
-		}
-		value, _ = g.nodeRecorders.LoadOrStore(endpoint, r)
+		value, _ = g.nodeRecorders.LoadOrStore(endpoint, &recorder{Tally: newTally()})
 	}
 	return value.(*recorder) //nolint:errcheck // The map holds one type.
 }
@@ -120,7 +135,7 @@ func (g *generator) visitRecorders(visit func(endpoint string, r *recorder)) {
 }
 
 func (g *generator) recordNotSent(scheduledAt time.Duration) {
-	r := g.sharedRecorders[rand.IntN(sharedRecorderCount)]
+	r := g.getSharedRecorder()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.NotSent++
@@ -131,7 +146,11 @@ func (g *generator) recordNotSent(scheduledAt time.Duration) {
 func (g *generator) sendLoad(ctx context.Context) {
 	defer context.AfterFunc(ctx, g.closeClients)()
 	requestRate := float64(time.Second) / g.period * (1 + g.options.Replays + g.options.Reads)
-	schedulerCount := min(int64(math.Ceil(requestRate/ratePerScheduler)), int64(runtime.GOMAXPROCS(0)))
+	schedulerRate := float64(ratePerScheduler)
+	if g.options.HTTP1 && g.options.Batch <= 1 {
+		schedulerRate = http1RatePerScheduler
+	}
+	schedulerCount := min(int64(math.Ceil(requestRate/schedulerRate)), int64(runtime.GOMAXPROCS(0)))
 	var schedulers sync.WaitGroup
 	for first := range schedulerCount {
 		schedulers.Go(func() { g.runScheduler(ctx, first, schedulerCount) })

@@ -31,8 +31,10 @@ type Options struct {
 	Duration    time.Duration `group:"Load" json:"duration_ns" default:"10s" help:"Length of the measurement."`
 	Warmup      time.Duration `group:"Load" json:"warmup_ns" help:"Load before the measurement, checked but not timed."`
 	RampUp      bool          `group:"Load" json:"ramp_up" help:"Raise the rate linearly from zero during the warm-up, so that connections open gradually."`
-	Batch       int           `group:"Load" json:"batch" placeholder:"N" help:"Batch up to this many checkouts per leader. Default: one per request, to a random node."`
+	Batch       int           `group:"Load" json:"batch" placeholder:"N" help:"Batch up to this many checkouts per leader. Default: one per request."`
 	BatchDelay  time.Duration `group:"Load" json:"batch_delay_ns" default:"1ms" help:"Longest wait for a batch to fill."`
+	HTTP1       bool          `group:"Load" json:"http1" name:"http1" help:"Use HTTP/1.1 instead of HTTP/2."`
+	RandomNodes bool          `group:"Load" json:"random_nodes" help:"Send each request to a random node instead of its leader."`
 	Timeout     time.Duration `group:"Load" json:"timeout_ns" default:"30s" help:"Time after which a request is no longer retried."`
 	Connections int           `group:"Load" json:"connections" default:"12000" help:"Most connections to all nodes together."`
 	MaxInFlight int           `group:"Load" json:"max_in_flight" default:"500000" help:"Most unanswered checkouts. Further ones are not sent, and count as errors."`

@@ -66,9 +66,11 @@ type Tally struct {
 	ReadLatency   Latency `json:"read_latency"`
 	RefundLatency Latency `json:"refund_latency"`
 	// SendDelay is how late the generator itself was. It is part of Latency.
-	SendDelay  Latency  `json:"send_delay"`
-	CPUSeconds float64  `json:"cpu_s"`
-	Timeline   Timeline `json:"timeline"`
+	SendDelay  Latency `json:"send_delay"`
+	CPUSeconds float64 `json:"cpu_s"`
+	// StealPercent is the steal time of the generator's machine; after a merge, of the worst one.
+	StealPercent float64  `json:"steal_percent"`
+	Timeline     Timeline `json:"timeline"`
 
 	Expected Expectation `json:"expected"`
 }
@@ -91,6 +93,7 @@ func (t *Tally) merge(other *Tally, interval time.Duration) {
 	t.Unanswered += other.Unanswered
 	t.WrongAnswers += other.WrongAnswers
 	t.CPUSeconds += other.CPUSeconds
+	t.StealPercent = max(t.StealPercent, other.StealPercent)
 	for code, count := range other.Declined {
 		t.Declined[code] += count
 	}
@@ -204,8 +207,8 @@ func (r *Result) FormatText() string {
 	writeLatency("refunds", &r.RefundLatency)
 	fmt.Fprintf(output, "%-12s %d duplicates, %d replays, %d retries, %d reads, %d refunds\n", "also sent", r.Duplicates, r.Replays, r.Retries, r.Reads, r.Refunds)
 	if seconds := (o.Warmup + o.Duration).Seconds(); seconds > 0 {
-		fmt.Fprintf(output, "%-12s %.1f cores, %.1f us per checkout; send delay p50 %.1f ms, p99 %.1f ms\n",
-			"generator", r.CPUSeconds/seconds, r.CPUSeconds/seconds/rate*1e6, r.SendDelay.P50, r.SendDelay.P99)
+		fmt.Fprintf(output, "%-12s %.1f cores, %.1f us per checkout; send delay p50 %.1f ms, p99 %.1f ms; steal time %.1f%%\n",
+			"generator", r.CPUSeconds/seconds, r.CPUSeconds/seconds/rate*1e6, r.SendDelay.P50, r.SendDelay.P99, r.StealPercent)
 	}
 	fmt.Fprintf(output, "%-12s %d (%d wrong answers, %d unanswered, %d not sent)\n", "errors", r.Errors, r.WrongAnswers, r.Unanswered, r.NotSent)
 	for _, message := range r.Messages {

@@ -35,6 +35,11 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 	if err := g.prepareData(ctx, target); err != nil {
 		return nil, err
 	}
+	if options.Warmup+options.Duration > 0 {
+		// A failure only leaves the connections to the first requests, which report their own errors.
+		_ = g.checkoutClient.Connect(ctx)
+		_ = g.taskClient.Connect(ctx)
+	}
 	restoreRuntime := tuneRuntime(&options)
 	defer restoreRuntime()
 	if err := g.waitForStart(ctx); err != nil {
@@ -44,11 +49,13 @@ func Run(ctx context.Context, target client.Config, options Options) (*Result, e
 		go options.OnStart(g.startedAt)
 	}
 	initialCPU, stopProgress := getCPUSeconds(), repeatEverySecond(g.newProgressPrinter())
+	initialTicks := readMachineTicks()
 	g.sendLoad(ctx)
 	stopProgress()
 	restoreRuntime()
 	result := &Result{Options: options, StartedAt: g.startedAt, Tally: newTally(), NodeTimelines: map[string]Timeline{}}
 	result.CPUSeconds, result.Expected.RunIDs = getCPUSeconds()-initialCPU, []string{g.runID}
+	result.StealPercent = readMachineTicks().getStealPercent(initialTicks)
 	g.collectResult(ctx, result)
 	if err := ctx.Err(); err != nil {
 		return nil, err

@@ -33,6 +33,7 @@ func (r *runner) newLoadOptions() bench.Options {
 	o := bench.NewOptions()
 	o.Rate, o.Batch, o.Accounts, o.SKUs = r.options.Rate, r.options.Batch, r.options.Accounts, r.options.SKUs
 	o.Prefix, o.SkipLoad, o.SkipAudit, o.TuneRuntime = "sale", true, true, true
+	o.HTTP1, o.RandomNodes = true, o.Batch <= 1
 	o.Duration, o.Timeout = 24*time.Hour, progressTimeout
 	return o
 }

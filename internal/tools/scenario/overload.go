@@ -35,7 +35,7 @@ func (r *runner) newBatchedOptions(rate float64) bench.Options {
 	// The loads overlap, and each would tune the process for its own rate.
 	options.Rate, options.TuneRuntime = rate, false
 	if options.Batch <= 1 {
-		options.Batch, options.BatchDelay = overloadBatchSize, 5*time.Millisecond
+		options.Batch, options.BatchDelay, options.RandomNodes = overloadBatchSize, 5*time.Millisecond, false
 	}
 	return options
 }

@@ -174,8 +174,9 @@ func (r *runner) sumTerms() (sum uint64) {
 	return sum
 }
 
+// newClientConfig describes a stock HTTP/1.1 client that uses only the named nodes.
 func (r *runner) newClientConfig(names []string) client.Config {
-	config := client.Config{Token: r.token, RetryTimeout: progressTimeout}
+	config := client.Config{Token: r.token, RetryTimeout: progressTimeout, DisableRouting: true, DisableHTTP2: true}
 	for _, node := range r.GetConfig().Nodes {
 		if slices.Contains(names, node.Name) {
 			config.Endpoints = append(config.Endpoints, r.GetConfig().GetAPIURL(node))

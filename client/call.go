@@ -1,0 +1,212 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"heathmoor.example/checkoutdb/client/internal/httpclient"
+)
+
+// maxFailoverCount is the number of a call's retries that can bypass the budget, because they replace a failed node
+// and add no load. A zone has up to two members of a group.
+const maxFailoverCount = 2
+
+var (
+	errSilent        = errors.New("the node is silent")
+	errLeaderChanged = errors.New("the leader changed")
+)
+
+type request struct {
+	httpclient.Request
+	// group has the row. It is nil for a request that any node serves equally well.
+	group  *replicaGroup
+	isBulk bool
+	// isSentOnce marks a write that is not idempotent.
+	isSentOnce bool
+}
+
+// call is a request with its attempts. Every request of the API, single or in a batch, goes through one loop:
+// startAttempt, HandleResponse, the group's retry budget, startAttempt. One goroutine at a time owns a call.
+type call struct {
+	client   *Client
+	exchange httpclient.Exchange
+	group    *replicaGroup
+	// receiver gets the final answer or the error, once.
+	receiver interface {
+		receive(response httpclient.Response, err error)
+	}
+	isBulk, isSentOnce, isBatchItem bool
+
+	// deadline is the end of Config.RetryTimeout.
+	deadline     time.Duration
+	attemptCount int
+	// node has the current or last attempt. wasLeader is set if it led the group at that attempt's start.
+	node      *node
+	wasLeader bool
+	// mayHaveExecuted is set once an attempt may have reached a server without a final answer.
+	mayHaveExecuted bool
+	// The last attempt got lastErr or, if that is nil, the other two. They are decoded only if the call fails.
+	lastErr        error
+	lastStatusCode int
+	lastBody       []byte
+	// heapKey orders the call in its retry budget.
+	heapKey time.Duration
+}
+
+// initialize prepares a new or finished call.
+func (c *call) initialize(ctx context.Context, client *Client, r *request) {
+	*c = call{
+		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk, isSentOnce: r.isSentOnce,
+		deadline: httpclient.Now() + client.config.RetryTimeout, lastBody: c.lastBody[:0],
+	}
+	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
+}
+
+func (c *call) startAttempt(target *node) {
+	if err := c.checkCancellation(); err != nil {
+		c.fail(err)
+		return
+	}
+	c.node, c.wasLeader = target, target == c.group.leader.Load()
+	c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount/4, 3)
+	switch {
+	case c.isBatchItem:
+		target.addBatchItem(c)
+	case c.isBulk:
+		c.exchange.Timeout = c.client.config.BulkAttemptTimeout
+		target.send(target.bulkHost, &c.exchange)
+	default:
+		target.send(target.host, &c.exchange)
+	}
+}
+
+func (c *call) checkCancellation() error {
+	if c.client.isClosed.Load() {
+		return ErrClosed
+	}
+	return c.exchange.Context.Err()
+}
+
+// HandleStall ends an attempt before its timeout if another node is likely to answer sooner.
+func (c *call) HandleStall(isSilent bool) error {
+	c.group.refreshes.request()
+	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
+	switch {
+	case !isSilent && !isDeposed, c.isSentOnce, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
+		return nil
+	case !isSilent:
+		return errLeaderChanged
+	case c.group.selectFollower(c.node) != nil || selectNode(c.client.endpoints, c.node, healthy) != nil:
+		return errSilent
+	}
+	return nil
+}
+
+// HandleResponse ends the call, or arranges its next attempt.
+func (c *call) HandleResponse(response httpclient.Response, err error) {
+	c.attemptCount++
+	isAnswer := err == nil && !isRetryable(response.StatusCode)
+	if isAnswer && (!c.mayHaveExecuted || settlesWrite(response.StatusCode, response.Body)) {
+		c.node.recordAnswer(response.ReceivedAt)
+		c.group.budget.recordAnswer(c)
+		c.receiver.receive(response, nil)
+		return
+	}
+	c.recordFailure(response, err)
+	if cancellation := c.checkCancellation(); isAnswer || cancellation != nil {
+		c.fail(cancellation)
+		return
+	}
+	isShed := response.StatusCode == http.StatusTooManyRequests || errors.Is(err, httpclient.ErrRefused)
+	isDeposed := errors.Is(err, errLeaderChanged)
+	if !isShed && !isDeposed {
+		c.node.recordFailure(c.exchange.StartedAt, err)
+	}
+	c.group.refreshes.request()
+	now := httpclient.Now()
+	if now > c.deadline || c.isSentOnce && c.mayHaveExecuted {
+		c.fail(nil)
+		return
+	}
+	if !isShed && c.attemptCount <= maxFailoverCount && (isDeposed || c.node.getHealth() != healthy) {
+		if target := c.client.selectTarget(c.group, c.node); target.getHealth() == healthy {
+			c.startAttempt(target)
+			return
+		}
+	}
+	c.group.budget.add(now, c, isShed)
+}
+
+func (c *call) recordFailure(response httpclient.Response, err error) {
+	c.lastErr, c.lastStatusCode, c.lastBody = err, response.StatusCode, append(c.lastBody[:0], response.Body...)
+	// This includes 429: a node resends internally, and the copy that is shed can follow one that commits.
+	c.mayHaveExecuted = c.mayHaveExecuted || !errors.Is(err, httpclient.ErrNotSent)
+}
+
+// fail ends the call with its last attempt's error, and with cancellation if that is not nil. Every write is then
+// unknown, even one that was never sent: an earlier call with the same key may have committed.
+func (c *call) fail(cancellation error) {
+	err := cancellation
+	if c.attemptCount > 0 {
+		if c.lastErr != nil {
+			err = fmt.Errorf("%s: %w", c.node.url, c.lastErr)
+		} else {
+			err = decodeProblem(c.lastStatusCode, false, c.lastBody)
+		}
+		if cancellation != nil && !errors.Is(err, cancellation) {
+			err = fmt.Errorf("%w; last attempt: %w", cancellation, err)
+		}
+	}
+	c.receiver.receive(httpclient.Response{}, wrapFailure(c.exchange.Method, err))
+}
+
+func wrapFailure(method string, cause error) error {
+	if method == http.MethodGet {
+		return cause
+	}
+	return &UnknownOutcomeError{Cause: cause}
+}
+
+// future passes a response to a waiting goroutine, which decodes it without delaying the connection's reader.
+type future struct {
+	done     chan struct{}
+	response httpclient.Response
+	err      error
+}
+
+func (f *future) receive(response httpclient.Response, err error) {
+	f.response, f.err = response, err
+	f.response.Body = bytes.Clone(response.Body)
+	close(f.done)
+}
+
+// blockingCall is a call whose caller waits for it.
+type blockingCall struct {
+	call
+	future
+}
+
+// perform sends r until it has a final answer. An answer other than a success is an error.
+func (c *Client) perform(ctx context.Context, r *request) (*blockingCall, error) {
+	b := &blockingCall{future: future{done: make(chan struct{})}}
+	b.initialize(ctx, c, r)
+	b.receiver = &b.future
+	b.startAttempt(c.selectTarget(b.group, nil))
+	select {
+	case <-b.done:
+	case <-ctx.Done():
+		return nil, wrapFailure(r.Method, ctx.Err())
+	}
+	if b.err != nil {
+		return nil, b.err
+	}
+	if b.response.StatusCode >= http.StatusMultipleChoices {
+		return nil, decodeProblem(b.response.StatusCode, b.response.IsReplayed, b.response.Body)
+	}
+	return b, nil
+}

@@ -1,0 +1,241 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+// fakeNode answers every request with its name, as the order ID, SKU or customer ID.
+type fakeNode struct {
+	*httptest.Server
+	name string
+	// A stalled node answers PING frames, but no request. A paused one writes nothing.
+	isStalled, isPaused atomic.Bool
+}
+
+type pausableListener struct {
+	net.Listener
+	isPaused *atomic.Bool
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	return pausableSocket{socket, l.isPaused}, err
+}
+
+type pausableSocket struct {
+	net.Conn
+	isPaused *atomic.Bool
+}
+
+func (s pausableSocket) Write(data []byte) (int, error) {
+	waitWhileSet(s.isPaused)
+	return s.Conn.Write(data)
+}
+
+func waitWhileSet(flag *atomic.Bool) {
+	for flag.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+type fakeCluster struct {
+	nodes   []*fakeNode
+	routing atomic.Pointer[client.Routing]
+	term    uint64
+}
+
+func startFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
+	cluster := new(fakeCluster)
+	for i := range nodeCount {
+		n := &fakeNode{name: fmt.Sprint("node-", i)}
+		body := fmt.Sprintf(`{"order_id":%[1]q,"sku":%[1]q,"customer_id":%[1]q}`, n.name)
+		n.Server = newUnstartedServer(t, func(w http.ResponseWriter, r *http.Request) {
+			waitWhileSet(&n.isStalled)
+			switch {
+			case r.URL.Path == "/v1/routing":
+				_ = json.NewEncoder(w).Encode(cluster.routing.Load())
+			case r.Method == http.MethodGet:
+				_, _ = fmt.Fprint(w, body)
+			default:
+				answerCheckouts(func(string) (int, string) { return http.StatusCreated, body })(w, r)
+			}
+		})
+		n.Listener = pausableListener{n.Listener, &n.isPaused}
+		n.Start()
+		t.Cleanup(n.resume)
+		cluster.nodes = append(cluster.nodes, n)
+	}
+	return cluster
+}
+
+func (n *fakeNode) resume() {
+	n.isStalled.Store(false)
+	n.isPaused.Store(false)
+}
+
+// setRoutes gives each kind 70 groups. leaders are those of the order, inventory and payment groups, or one for all.
+func (c *fakeCluster) setRoutes(members []*fakeNode, leaders ...*fakeNode) {
+	const groupCount, slotCount = 70, 16384
+	c.term++
+	routing := client.Routing{SlotCount: slotCount, Hash: "crc32-ieee"}
+	var addresses []string
+	for _, member := range members {
+		addresses = append(addresses, member.Listener.Addr().String())
+	}
+	for kindIndex, kind := range []string{"order", "inventory", "payment"} {
+		for i := range groupCount {
+			routing.Groups = append(routing.Groups, client.GroupRoute{
+				Group: fmt.Sprint(kind, i), Kind: kind, FirstSlot: i * slotCount / groupCount, EndSlot: (i + 1) * slotCount / groupCount,
+				LeaderAPIAddress: leaders[kindIndex%len(leaders)].Listener.Addr().String(), APIAddresses: addresses, Term: c.term,
+			})
+		}
+	}
+	c.routing.Store(&routing)
+}
+
+func getServingNode(t *testing.T, c *client.Client) string {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	order, err := c.Checkout(ctx, newCheckout("key"))
+	if err != nil {
+		t.Error(err)
+		return ""
+	}
+	return order.OrderID
+}
+
+func waitForServingNode(t *testing.T, c *client.Client, expected *fakeNode) {
+	t.Helper()
+	for start := time.Now(); getServingNode(t, c) != expected.name; time.Sleep(time.Millisecond) {
+		if t.Failed() || time.Since(start) > time.Minute {
+			t.Fatalf("checkouts do not go to %s", expected.name)
+		}
+	}
+}
+
+func TestRequestsGoToTheLeaderOfTheirRow(t *testing.T) {
+	cluster := startFakeCluster(t, 4)
+	nodes := cluster.nodes
+	cluster.setRoutes(nodes, nodes[:3]...)
+	c := newClient(t, client.Config{Endpoints: []string{nodes[3].URL}, AttemptTimeout: time.Hour, DisableHTTP2: true})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if actual := getServingNode(t, c); actual != nodes[0].name {
+		t.Errorf("%s got the checkout, expected the order leader", actual)
+	}
+	if sku, err := c.GetSKU(t.Context(), "tent"); err != nil || sku.SKU != nodes[1].name {
+		t.Errorf("got %+v and error %v, expected the inventory leader's answer", sku, err)
+	}
+	if charge, err := c.GetCharge(t.Context(), "1d37"); err != nil || charge.OrderID != nodes[2].name {
+		t.Errorf("got %+v and error %v, expected the payment leader's answer", charge, err)
+	}
+	// The previous leader keeps answering, as it does after a leadership transfer.
+	cluster.setRoutes(nodes, nodes[1])
+	waitForServingNode(t, c, nodes[1])
+}
+
+// The attempt timeout is an hour, so only the detection of the fault can free a checkout.
+func TestCheckoutsLeaveFaultyLeader(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		inject                 func(*fakeNode)
+		isDeposed, isHTTP1Only bool
+	}{
+		{"paused", func(n *fakeNode) { n.isPaused.Store(true) }, false, false},
+		{"paused and deposed, HTTP1", func(n *fakeNode) { n.isPaused.Store(true) }, true, true},
+		{"cut off from its peers", func(n *fakeNode) { n.isStalled.Store(true) }, true, false},
+	} {
+		for _, batchSize := range []int{0, 1000} {
+			t.Run(fmt.Sprintf("%s/batch size %d", test.name, batchSize), func(t *testing.T) {
+				t.Parallel()
+				cluster := startFakeCluster(t, 2)
+				leader, follower := cluster.nodes[0], cluster.nodes[1]
+				cluster.setRoutes(cluster.nodes, leader)
+				c := newClient(t, client.Config{
+					Endpoints: []string{follower.URL}, BatchSize: batchSize, BatchDelay: 20 * time.Millisecond,
+					AttemptTimeout: time.Hour, RetryTimeout: time.Hour, DisableHTTP2: test.isHTTP1Only,
+				})
+				waitForServingNode(t, c, leader)
+				test.inject(leader)
+				if test.isDeposed {
+					cluster.setRoutes(cluster.nodes, follower)
+				}
+				// Checkouts keep arriving, so some are queued for the faulty node when the client notices the fault.
+				var checkouts sync.WaitGroup
+				for range 300 {
+					checkouts.Go(func() {
+						if actual := getServingNode(t, c); actual != follower.name {
+							t.Errorf("got the answer of %q, expected that of %s", actual, follower.name)
+						}
+					})
+					time.Sleep(time.Millisecond)
+				}
+				checkouts.Wait()
+				cluster.setRoutes(cluster.nodes, leader)
+				leader.resume()
+				waitForServingNode(t, c, leader)
+			})
+		}
+	}
+}
+
+func TestClientFollowsGroupToReplacedMachines(t *testing.T) {
+	cluster := startFakeCluster(t, 11)
+	gateway, old, replacements := cluster.nodes[0], cluster.nodes[1:6], cluster.nodes[6:]
+	cluster.setRoutes(old, old[0])
+	c := newClient(t, client.Config{Endpoints: []string{gateway.URL}})
+	waitForServingNode(t, c, old[0])
+	cluster.setRoutes(replacements, replacements[1])
+	for _, n := range old {
+		_ = n.Config.Close()
+	}
+	waitForServingNode(t, c, replacements[1])
+}
+
+func TestClientWorksThroughHTTP1Proxy(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", usesTLS), func(t *testing.T) {
+			t.Parallel()
+			cluster := startFakeCluster(t, 2)
+			// The routes name only a node that the client cannot reach.
+			cluster.setRoutes(cluster.nodes[1:], cluster.nodes[1])
+			cluster.nodes[1].isPaused.Store(true)
+			backend := &url.URL{Scheme: "http", Host: cluster.nodes[0].Listener.Addr().String()}
+			routes := http.NewServeMux()
+			routes.Handle("/", httputil.NewSingleHostReverseProxy(backend))
+			proxy := httptest.NewUnstartedServer(routes)
+			defer proxy.Close()
+			config := client.Config{AttemptTimeout: time.Minute, RetryTimeout: time.Nanosecond}
+			if usesTLS {
+				proxy.StartTLS()
+				config.TLS = getTLSConfig(proxy)
+			} else {
+				proxy.Start()
+			}
+			config.Endpoints = []string{proxy.URL}
+			c := newClient(t, config)
+			if _, err := c.GetRouting(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			for range 20 {
+				if actual := getServingNode(t, c); actual != cluster.nodes[0].name {
+					t.Fatalf("got the answer of %q, expected that of the proxy's backend", actual)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,116 @@
+// Package httpclient sends the API's requests to one server, over HTTP/2 or, where that is not offered, HTTP/1.1.
+//
+// It replaces net/http's client, which costs about 80 µs per HTTP/2 request. A request here has no goroutine, timer or
+// allocation: a callback gets its response, and a periodic sweep enforces its timeout and cancellation.
+//
+// From Host.Send on, an Exchange is in exactly one queue or connection. Whoever removes it there, under that owner's
+// mutex, calls its Handler after releasing the mutex, and does not touch it again.
+package httpclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+const maxResponseBytes = 1 << 30
+
+var (
+	// ErrNotSent matches the error of an exchange that the server has not processed.
+	ErrNotSent = errors.New("request not sent")
+	// ErrRefused is the error of a stream that the server has refused.
+	ErrRefused = fmt.Errorf("%w: the server refused the stream", ErrNotSent)
+	// ErrTimeout matches the error of an exchange that has reached Exchange.Timeout.
+	ErrTimeout = fmt.Errorf("no response: %w", os.ErrDeadlineExceeded)
+)
+
+var epoch = time.Now()
+
+// Now returns the monotonic time that this package's timestamps use.
+func Now() time.Duration { return time.Since(epoch) }
+
+// Request has the parts of an HTTP request that vary.
+type Request struct {
+	Method                  string
+	Path, Body              []byte
+	IdempotencyKey, IfMatch string
+}
+
+// Response has the parts of an HTTP response that the client reads. Body is valid only until HandleResponse returns.
+type Response struct {
+	StatusCode int
+	IsReplayed bool
+	ETag       string
+	Body       []byte
+	ReceivedAt time.Duration
+}
+
+// Handler is the sender of an Exchange. Its methods must not block.
+type Handler interface {
+	// HandleResponse is called exactly once for each Send, possibly before Send returns.
+	HandleResponse(response Response, err error)
+	// HandleStall is called at each sweep while the exchange is older than StallThreshold or its connection is silent.
+	// An error ends the exchange. It runs under the connection's mutex, so it must not call Send.
+	HandleStall(isSilent bool) error
+}
+
+// Exchange is one request and its response. It can be reused from the start of HandleResponse.
+type Exchange struct {
+	Request
+	Handler Handler
+	// Context, if not nil, cancels the exchange.
+	Context context.Context
+	// Timeout limits the wait for a connection or stream, and separately the wait for the response. With one limit
+	// for both, a long queue would send only requests that are about to expire.
+	Timeout time.Duration
+	// BatchSize is the number of operations in a batch request, and otherwise 0.
+	BatchSize int
+	// StartedAt is set by Send.
+	StartedAt time.Duration
+
+	// sentAt is 0 until the exchange has a connection or stream.
+	sentAt     time.Duration
+	sentBytes  int
+	sendWindow int
+	response   Response
+}
+
+func (e *Exchange) getLoad() int64 { return int64(max(e.BatchSize, 1)) }
+
+func (e *Exchange) checkCancellation() error {
+	if e.Context == nil {
+		return nil
+	}
+	return e.Context.Err()
+}
+
+func (e *Exchange) fail(err error) {
+	if e.sentAt == 0 {
+		err = fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	e.Handler.HandleResponse(Response{}, err)
+}
+
+// failures collects the exchanges that were removed under a mutex.
+type failures []failure
+
+type failure struct {
+	exchange *Exchange
+	err      error
+}
+
+// add reports whether err is an error.
+func (f *failures) add(e *Exchange, err error) bool {
+	if err != nil {
+		*f = append(*f, failure{e, err})
+	}
+	return err != nil
+}
+
+func (f *failures) notifyHandlers() {
+	for _, failed := range *f {
+		failed.exchange.fail(failed.err)
+	}
+}

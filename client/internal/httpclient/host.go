@@ -1,0 +1,151 @@
+package httpclient
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// One connection makes the largest writes, but one thread serves it at each end. A further one is used only while
+	// the earlier ones each have targetLoad operations in progress, which is about 35,000 checkouts/s.
+	targetLoad          = 512
+	maxHTTP2Connections = 8
+)
+
+// Pool is the settings and the connection limit that a client's hosts share.
+type Pool struct {
+	Authorization string
+	TLS           *tls.Config
+	DisableHTTP2  bool
+	DialTimeout   time.Duration
+	// MaxConnections is exceeded only by the first connection of a host.
+	MaxConnections int
+
+	// connectionCount includes dials.
+	connectionCount atomic.Int64
+	// evictUntil is the time until which sweeps close idle connections, because a host has met the limit.
+	evictUntil atomic.Int64
+}
+
+// Host is the connections to one server. It is safe for concurrent use.
+type Host struct {
+	pool            *Pool
+	scheme, address string
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// accepting is the HTTP/2 connections that take new streams. It is replaced under mutex.
+	accepting atomic.Pointer[[]*http2Connection]
+
+	// mutex is never held together with that of an HTTP/2 connection.
+	mutex            sync.Mutex
+	waiting          []*Exchange
+	http2Connections []*http2Connection
+	http1Connections map[*http1Connection]struct{}
+	idle             []*http1Connection
+	http1Latency     latencySum
+	dialState
+}
+
+// NewHost returns a Host that connects on demand. scheme is "http" or "https".
+func (p *Pool) NewHost(scheme, address string) *Host {
+	h := &Host{pool: p, scheme: scheme, address: address, http1Connections: map[*http1Connection]struct{}{}}
+	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
+	h.accepting.Store(new([]*http2Connection))
+	return h
+}
+
+// Send starts e without blocking. The caller must call Sweep every SweepInterval until e has ended.
+func (h *Host) Send(e *Exchange) {
+	e.StartedAt, e.sentAt, e.sentBytes, e.response = Now(), 0, 0, Response{}
+	h.dispatch(e)
+}
+
+func (h *Host) dispatch(e *Exchange) {
+	for isAccepted := false; !isAccepted; {
+		if c := h.selectHTTP2Connection(); c != nil {
+			isAccepted = c.enqueue(e)
+		} else {
+			isAccepted = h.enqueue(e)
+		}
+	}
+}
+
+func (h *Host) selectHTTP2Connection() *http2Connection {
+	connections := *h.accepting.Load()
+	var leastLoaded *http2Connection
+	for _, c := range connections {
+		load := c.load.Load()
+		if load < min(targetLoad, c.maxStreams.Load()) {
+			return c
+		}
+		if leastLoaded == nil || load < leastLoaded.load.Load() {
+			leastLoaded = c
+		}
+	}
+	if leastLoaded != nil && len(connections) < maxHTTP2Connections {
+		h.addHTTP2Connection()
+	}
+	return leastLoaded
+}
+
+// enqueue gives e to an idle HTTP/1.1 connection, or lets it wait for a connection. It returns false if an HTTP/2
+// connection has opened meanwhile.
+func (h *Host) enqueue(e *Exchange) bool {
+	h.mutex.Lock()
+	switch {
+	case h.lifetime.Err() != nil:
+		h.mutex.Unlock()
+		e.fail(net.ErrClosed)
+	case len(*h.accepting.Load()) > 0:
+		h.mutex.Unlock()
+		return false
+	case len(h.idle) > 0:
+		c := h.idle[len(h.idle)-1]
+		h.idle = h.idle[:len(h.idle)-1]
+		request := c.assign(e)
+		h.mutex.Unlock()
+		c.write(request)
+	default:
+		h.waiting = append(h.waiting, e)
+		h.dialForWaiting()
+		h.mutex.Unlock()
+	}
+	return true
+}
+
+// stopSelecting keeps further exchanges from c.
+func (h *Host) stopSelecting(c *http2Connection) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.accepting.Store(new(cloneWithout(*h.accepting.Load(), c)))
+}
+
+func cloneWithout(connections []*http2Connection, removed *http2Connection) []*http2Connection {
+	return slices.DeleteFunc(slices.Clone(connections), func(c *http2Connection) bool { return c == removed })
+}
+
+// Close ends all connections, dials and exchanges.
+func (h *Host) Close() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.endLifetime()
+	for _, c := range h.http2Connections {
+		closeSocket(c.socket)
+	}
+	for c := range h.http1Connections {
+		closeSocket(c.socket)
+	}
+}
+
+func closeSocket(socket net.Conn) {
+	if tlsSocket, isTLS := socket.(*tls.Conn); isTLS {
+		socket = tlsSocket.NetConn() // The closing alert can block for seconds on a paused peer.
+	}
+	_ = socket.Close()
+}

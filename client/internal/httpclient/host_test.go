@@ -1,0 +1,184 @@
+package httpclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+type result struct {
+	Response
+	err error
+}
+
+type resultChannel chan result
+
+func (c resultChannel) HandleResponse(response Response, err error) {
+	response.Body = bytes.Clone(response.Body)
+	c <- result{response, err}
+}
+
+func (resultChannel) HandleStall(bool) error { return nil }
+
+func newSweptHost(t *testing.T, pool *Pool, scheme string, listener net.Listener) *Host {
+	pool.Authorization, pool.DialTimeout = "Bearer token", time.Minute
+	h := pool.NewHost(scheme, listener.Addr().String())
+	t.Cleanup(h.Close)
+	go func() {
+		for ctx := t.Context(); ctx.Err() == nil; time.Sleep(SweepInterval) {
+			h.Sweep(Now())
+		}
+	}()
+	return h
+}
+
+func sendRequest(ctx context.Context, h *Host, r Request) resultChannel {
+	results := make(resultChannel, 1)
+	h.Send(&Exchange{Request: r, Handler: results, Context: ctx, Timeout: time.Minute})
+	return results
+}
+
+var getRequest = Request{Method: http.MethodGet, Path: []byte("/")}
+
+func startServer(t *testing.T, pool *Pool, config *http.HTTP2Config, handler http.HandlerFunc) (h *Host, connectionCount *atomic.Int64) {
+	server := httptest.NewUnstartedServer(handler)
+	server.EnableHTTP2, server.Config.HTTP2, connectionCount = !pool.DisableHTTP2, config, new(atomic.Int64)
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	pool.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+	pool.TLS.RootCAs.AddCert(server.Certificate())
+	return newSweptHost(t, pool, "https", server.Listener), connectionCount
+}
+
+// net/http's server resets a stream that exceeds its stream limit or a flow control window.
+func TestConcurrentRequestsArriveUnchangedWithinServerLimits(t *testing.T) {
+	for name, config := range map[string]*http.HTTP2Config{
+		"HTTP1":         nil,
+		"default":       {},
+		"three streams": {MaxConcurrentStreams: 3},
+		"small windows": {MaxReceiveBufferPerStream: 1000, MaxReceiveBufferPerConnection: 64 << 10},
+		"small table":   {MaxDecoderHeaderTableSize: 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pool := &Pool{DisableHTTP2: config == nil, MaxConnections: 2}
+			h, _ := startServer(t, pool, config, func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				if count := pool.connectionCount.Load(); count > 2 || (r.ProtoMajor == 1) != pool.DisableHTTP2 || r.ContentLength != int64(len(body)) {
+					t.Errorf("got %s with Content-Length %d and %d bytes, on one of %d connections", r.Proto, r.ContentLength, len(body), count)
+				}
+				w.WriteHeader(http.StatusEarlyHints)
+				w.Header().Set("Trailer", "Checksum")
+				w.Header().Set("ETag", r.Header.Get("If-Match"))
+				w.Header().Set("Idempotent-Replayed", "true")
+				_, _ = fmt.Fprintln(w, r.Method, r.RequestURI, r.Header.Get("Authorization"), r.Header.Get("Idempotency-Key"), string(body))
+				w.Header().Set("Checksum", "1")
+			})
+			requests := map[resultChannel]Request{}
+			for i := range 60 {
+				r := Request{
+					Method: []string{http.MethodPost, http.MethodPatch}[i%2], Path: []byte("/" + strings.Repeat("p", i*i*10)),
+					Body: bytes.Repeat([]byte(fmt.Sprint(i)), i*1000), IdempotencyKey: strings.Repeat("k", 100+i), IfMatch: fmt.Sprintf(`"%d"`, i),
+				}
+				requests[sendRequest(t.Context(), h, r)] = r
+			}
+			for results, r := range requests {
+				actual, expected := <-results, fmt.Sprintln(r.Method, string(r.Path), "Bearer token", r.IdempotencyKey, string(r.Body))
+				if actual.StatusCode != http.StatusOK || string(actual.Body) != expected || actual.ETag != r.IfMatch || !actual.IsReplayed {
+					t.Fatalf("request %s got status %d, ETag %s, error %v and body %.100q", r.IfMatch, actual.StatusCode, actual.ETag, actual.err, actual.Body)
+				}
+			}
+		})
+	}
+}
+
+func TestCancellationAndEarlyResponseKeepTheConnection(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	wasReset := make(chan struct{})
+	h, connectionCount := startServer(t, &Pool{MaxConnections: 1}, &http.HTTP2Config{MaxConcurrentStreams: 1}, func(w http.ResponseWriter, r *http.Request) {
+		if ctx.Err() == nil {
+			cancel()
+			<-r.Context().Done()
+			close(wasReset)
+		}
+		w.WriteHeader(http.StatusUnauthorized)
+	})
+	if actual := <-sendRequest(ctx, h, getRequest); !errors.Is(actual.err, context.Canceled) || errors.Is(actual.err, ErrNotSent) {
+		t.Fatalf("got %+v, expected the cancellation of a request that was sent", actual)
+	}
+	<-wasReset
+	for _, r := range []Request{{Method: http.MethodPost, Path: []byte("/"), Body: make([]byte, 8<<20)}, getRequest} {
+		if actual := <-sendRequest(t.Context(), h, r); actual.StatusCode != http.StatusUnauthorized || connectionCount.Load() != 1 {
+			t.Fatalf("got %+v with %d connections, expected status 401 on the first", actual, connectionCount.Load())
+		}
+	}
+}
+
+func TestConnectionIsReplacedAfterItsLastStreamID(t *testing.T) {
+	h, connectionCount := startServer(t, &Pool{MaxConnections: 10}, nil, func(http.ResponseWriter, *http.Request) {})
+	<-sendRequest(t.Context(), h, getRequest)
+	c := (*h.accepting.Load())[0]
+	c.mutex.Lock()
+	c.nextStreamID = maxStreamID
+	c.mutex.Unlock()
+	for expectedCount := int64(1); expectedCount <= 2; expectedCount++ {
+		if actual := <-sendRequest(t.Context(), h, getRequest); actual.StatusCode != http.StatusOK || connectionCount.Load() != expectedCount {
+			t.Fatalf("got %+v with %d connections, expected status 200 with %d", actual, connectionCount.Load(), expectedCount)
+		}
+	}
+}
+
+func TestOnlyUnprocessedStreamsCountAsNotSent(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	h := newSweptHost(t, &Pool{MaxConnections: 1}, "http", listener)
+	resultsByID := map[uint32]resultChannel{}
+	for id := uint32(1); id <= 9; id += 2 {
+		resultsByID[id] = sendRequest(t.Context(), h, getRequest)
+	}
+	socket, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	framer := http2.NewFramer(socket, socket)
+	_, err = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
+	err = errors.Join(err, framer.WriteSettings())
+	for frame := http2.Frame(nil); err == nil && (frame == nil || frame.Header().StreamID != 9); {
+		frame, err = framer.ReadFrame()
+	}
+	const statusOK = 0x88
+	err = errors.Join(err, framer.WriteGoAway(7, http2.ErrCodeNo, nil),
+		framer.WriteRSTStream(1, http2.ErrCodeRefusedStream), framer.WriteRSTStream(3, http2.ErrCodeInternal),
+		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: []byte{statusOK}, EndHeaders: true, EndStream: true}),
+		framer.WriteData(7, true, []byte("a body without a status")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for id, results := range resultsByID {
+		if actual := <-results; (actual.err == nil) != (id == 5) || errors.Is(actual.err, ErrNotSent) != (id == 1 || id == 9) {
+			t.Errorf("stream %d got status %d and error %v", id, actual.StatusCode, actual.err)
+		}
+	}
+}

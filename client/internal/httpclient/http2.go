@@ -1,0 +1,151 @@
+package httpclient
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// The initial values and limits of RFC 9113.
+const (
+	initialWindowBytes = 65_535
+	initialTableBytes  = 4096
+	maxFrameBytes      = 16_384
+	maxStreamID        = math.MaxInt32
+)
+
+// http2Connection has one reader and one writer goroutine.
+type http2Connection struct {
+	host   *Host
+	socket net.Conn
+	// roundTripTime is that of the prefaces.
+	roundTripTime time.Duration
+	// The writer runs when wakeups has an element or writeTimer expires, and ends when closed is closed.
+	wakeups, closed chan struct{}
+	writeTimer      *time.Timer
+	// load is the number of operations in queue and streams. It and maxStreams change under mutex.
+	load, maxStreams atomic.Int64
+	// hasReceived is set by each read of the socket, and cleared by each sweep.
+	hasReceived atomic.Bool
+
+	mutex sync.Mutex
+	// queue has the exchanges that wait for the next write or for a stream.
+	queue   []*Exchange
+	streams map[uint32]*Exchange
+	// blockedIDs are the streams whose bodies wait for flow control.
+	blockedIDs   []uint32
+	nextStreamID uint32
+	// isDraining means that no further stream starts, and that the connection closes with its last one.
+	isDraining                      bool
+	sendWindow, initialStreamWindow int
+	// writer appends to output, and so never fails.
+	writer                       *http2.Framer
+	output                       bytes.Buffer
+	headers                      headerEncoder
+	lastWriteAt, smoothedLatency time.Duration
+	latency                      latencySum
+	silence                      time.Duration
+
+	http2Reader
+}
+
+func newHTTP2Connection(h *Host, socket net.Conn) *http2Connection {
+	c := &http2Connection{
+		host: h, socket: socket, wakeups: make(chan struct{}, 1), closed: make(chan struct{}), writeTimer: time.NewTimer(0),
+		streams: map[uint32]*Exchange{}, nextStreamID: 1, sendWindow: initialWindowBytes, initialStreamWindow: initialWindowBytes,
+	}
+	c.maxStreams.Store(maxStreamID)
+	c.headers.initialize(h)
+	c.writer = http2.NewFramer(&c.output, nil)
+	c.reader = http2.NewFramer(nil, bufio.NewReaderSize(c, 2*maxFrameBytes))
+	c.reader.SetReuseFrames()
+	c.reader.SetMaxReadFrameSize(maxFrameBytes)
+	c.decoder = hpack.NewDecoder(initialTableBytes, c.handleHeaderField)
+	c.decoder.SetMaxStringLength(maxFrameBytes)
+	return c
+}
+
+// exchangePrefaces waits for the server's settings, so that no request is sent to a server that cannot read it.
+func (c *http2Connection) exchangePrefaces() error {
+	startedAt := Now()
+	c.output.WriteString(http2.ClientPreface)
+	_ = c.writer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxResponseBytes})
+	_ = c.writer.WriteWindowUpdate(0, maxResponseBytes)
+	if _, err := c.output.WriteTo(c.socket); err != nil {
+		return err
+	}
+	frame, err := c.reader.ReadFrame()
+	if err != nil {
+		return err
+	}
+	settings, isSettings := frame.(*http2.SettingsFrame)
+	if !isSettings {
+		return fmt.Errorf("the server's first HTTP/2 frame is %v, expected SETTINGS", frame.Header().Type)
+	}
+	c.roundTripTime = Now() - startedAt
+	return c.handleSettings(settings)
+}
+
+// removeQueued removes the queued exchanges that match. The caller holds the mutex, as for the next three methods.
+func (c *http2Connection) removeQueued(matches func(*Exchange) bool) {
+	c.queue = slices.DeleteFunc(c.queue, func(e *Exchange) bool {
+		isRemoved := matches(e)
+		if isRemoved {
+			c.load.Add(-e.getLoad())
+		}
+		return isRemoved
+	})
+}
+
+// removeStream returns nil if the stream has already ended.
+func (c *http2Connection) removeStream(id uint32) *Exchange {
+	e := c.streams[id]
+	if e == nil {
+		return nil
+	}
+	wasAtLimit := c.isAtStreamLimit()
+	delete(c.streams, id)
+	c.load.Add(-e.getLoad())
+	if c.isDraining && len(c.streams) == 0 {
+		closeSocket(c.socket)
+	} else if len(c.queue) > 0 && (wasAtLimit || len(c.streams) == 0) {
+		c.wakeWriter()
+	}
+	return e
+}
+
+func (c *http2Connection) cancelStream(id uint32) {
+	_ = c.writer.WriteRSTStream(id, http2.ErrCodeCancel)
+	c.wakeWriter()
+	c.removeStream(id)
+}
+
+func (c *http2Connection) isAtStreamLimit() bool { return int64(len(c.streams)) >= c.maxStreams.Load() }
+
+// drain fails the queue and the streams after lastStreamID with err, and lets the others finish.
+func (c *http2Connection) drain(lastStreamID uint32, err error) {
+	c.host.stopSelecting(c)
+	var failed failures
+	c.mutex.Lock()
+	c.isDraining = true
+	for id := range c.streams {
+		if id > lastStreamID {
+			failed.add(c.removeStream(id), err)
+		}
+	}
+	c.removeQueued(func(e *Exchange) bool { return failed.add(e, err) })
+	if len(c.streams) == 0 {
+		closeSocket(c.socket)
+	}
+	c.mutex.Unlock()
+	failed.notifyHandlers()
+}

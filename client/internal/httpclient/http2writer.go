@@ -1,0 +1,121 @@
+package httpclient
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// A write costs both ends far more than a request in it. While a connection awaits responses, its writes are therefore
+// at least 1/writesPerLatency of its response latency apart, at any rate and cluster size (journal/go-client.md).
+const (
+	writesPerLatency = 8
+	maxWriteInterval = 10 * time.Millisecond
+	// latencySmoothing is the number of responses over which the latency is averaged.
+	latencySmoothing = 16
+)
+
+var errStreamIDsExhausted = errors.New("the connection has used all stream IDs")
+
+// enqueue returns false if the connection takes no further exchange.
+func (c *http2Connection) enqueue(e *Exchange) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDraining {
+		return false
+	}
+	c.queue = append(c.queue, e)
+	c.load.Add(e.getLoad())
+	delay := c.lastWriteAt + min(c.smoothedLatency/writesPerLatency, maxWriteInterval) - e.StartedAt
+	switch {
+	case e.BatchSize > 0: // A batch has already waited for its items.
+		c.wakeWriter()
+	case len(c.queue) > 1: // The first exchange has scheduled the write.
+	case delay <= 0 || len(c.streams) == 0:
+		c.wakeWriter()
+	default:
+		c.writeTimer.Reset(delay)
+	}
+	return true
+}
+
+func (c *http2Connection) wakeWriter() {
+	select {
+	case c.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (c *http2Connection) runWriter() {
+	var frames bytes.Buffer
+	for {
+		select {
+		case <-c.wakeups:
+		case <-c.writeTimer.C:
+		case <-c.closed:
+			return
+		}
+		var cancelled failures
+		c.mutex.Lock()
+		c.writeTimer.Stop()
+		c.removeQueued(func(e *Exchange) bool { return cancelled.add(e, e.checkCancellation()) })
+		c.blockedIDs = slices.DeleteFunc(c.blockedIDs, func(id uint32) bool { return c.streams[id] == nil || c.writeBody(id, c.streams[id]) })
+		c.startStreams()
+		isExhausted := c.nextStreamID > maxStreamID
+		frames, c.output = c.output, frames
+		c.mutex.Unlock()
+		cancelled.notifyHandlers()
+		if isExhausted {
+			c.drain(maxStreamID, errStreamIDsExhausted)
+		}
+		if _, err := frames.WriteTo(c.socket); err != nil {
+			c.drain(maxStreamID, err) // The reader still gets the responses that have arrived.
+			return
+		}
+	}
+}
+
+// startStreams encodes as much of the queue as the server's stream limit allows. The caller holds the mutex.
+func (c *http2Connection) startStreams() {
+	now, count := Now(), 0
+	for ; count < len(c.queue) && !c.isAtStreamLimit() && c.nextStreamID <= maxStreamID; count++ {
+		id, e := c.nextStreamID, c.queue[count]
+		c.nextStreamID += 2
+		c.streams[id], c.lastWriteAt = e, now
+		e.sentAt, e.sendWindow = now, c.initialStreamWindow
+		c.writeHeaders(id, e)
+		if !c.writeBody(id, e) {
+			c.blockedIDs = append(c.blockedIDs, id)
+		}
+	}
+	c.queue = slices.Delete(c.queue, 0, count)
+}
+
+func (c *http2Connection) writeHeaders(id uint32, e *Exchange) {
+	block := c.headers.encode(&e.Request)
+	size := min(len(block), maxFrameBytes)
+	_ = c.writer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block[:size], EndStream: len(e.Body) == 0, EndHeaders: size == len(block)})
+	for block = block[size:]; len(block) > 0; block = block[size:] {
+		size = min(len(block), maxFrameBytes)
+		_ = c.writer.WriteContinuation(id, size == len(block), block[:size])
+	}
+}
+
+// writeBody writes what flow control allows, and reports whether that was the rest of the body.
+func (c *http2Connection) writeBody(id uint32, e *Exchange) bool {
+	for e.sentBytes < len(e.Body) {
+		rest := e.Body[e.sentBytes:]
+		size := min(len(rest), maxFrameBytes, e.sendWindow, c.sendWindow)
+		if size <= 0 {
+			return false
+		}
+		_ = c.writer.WriteData(id, size == len(rest), rest[:size])
+		e.sentBytes += size
+		e.sendWindow -= size
+		c.sendWindow -= size
+	}
+	return true
+}

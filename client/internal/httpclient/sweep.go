@@ -1,0 +1,124 @@
+package httpclient
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SweepInterval is the resolution of timeouts and cancellations.
+	SweepInterval = 20 * time.Millisecond
+	// StallThreshold is the age at which an exchange counts as stalled: twice the p99 of a healthy cluster.
+	// An HTTP/2 connection that has received nothing for as long sends a PING.
+	StallThreshold = 100 * time.Millisecond
+	// A connection is silent when it has received nothing for silenceTimeout plus its round-trip time. Silence is counted
+	// in sweeps, so that a pause of this process is not attributed to the server.
+	silenceTimeout = 240 * time.Millisecond
+	// redialTimeout is the silence after which a timeout also closes the connection, since TCP's retransmission backoff
+	// would delay its recovery.
+	redialTimeout = time.Second
+)
+
+// Activity is what a sweep observed.
+type Activity struct {
+	// IsBusy is set if an exchange was in progress, and OldestAge is the age of the oldest.
+	IsBusy    bool
+	OldestAge time.Duration
+	// MeanLatency covers the responses since the previous sweep. It is 0 if there were none.
+	MeanLatency time.Duration
+}
+
+type latencySum struct {
+	total time.Duration
+	count int64
+}
+
+func (s *latencySum) add(other latencySum) {
+	s.total += other.total
+	s.count += other.count
+}
+
+type sweep struct {
+	now      time.Duration
+	activity Activity
+	latency  latencySum
+	failures failures
+}
+
+// Sweep ends the exchanges that have timed out or were cancelled, and reports stalled ones to their handlers.
+func (h *Host) Sweep(now time.Duration) Activity {
+	s := sweep{now: now}
+	h.mutex.Lock()
+	h.sweepHTTP1(&s)
+	connections := h.http2Connections
+	h.mutex.Unlock()
+	for _, c := range connections {
+		c.sweepStreams(&s)
+	}
+	s.failures.notifyHandlers()
+	s.activity.MeanLatency = s.latency.total / time.Duration(max(s.latency.count, 1))
+	return s.activity
+}
+
+// inspect reports whether the caller must remove e.
+func (s *sweep) inspect(e *Exchange, isSilent bool) bool {
+	age := s.now - e.StartedAt
+	s.activity.IsBusy, s.activity.OldestAge = true, max(s.activity.OldestAge, age)
+	err := e.checkCancellation()
+	switch {
+	case err != nil:
+	case s.now-max(e.StartedAt, e.sentAt) >= e.Timeout:
+		err = ErrTimeout
+	case isSilent || age >= StallThreshold:
+		err = e.Handler.HandleStall(isSilent)
+	}
+	return s.failures.add(e, err)
+}
+
+// sweepHTTP1 also covers the exchanges that wait for a connection. The caller holds the mutex.
+func (h *Host) sweepHTTP1(s *sweep) {
+	if h.dialCount > 0 && h.countConnections() == 0 {
+		h.dialSilence += SweepInterval
+	}
+	h.waiting = slices.DeleteFunc(h.waiting, func(e *Exchange) bool { return s.inspect(e, h.dialSilence >= silenceTimeout) })
+	for c := range h.http1Connections {
+		if c.exchange != nil && s.inspect(c.exchange, false) {
+			c.exchange = nil
+			closeSocket(c.socket)
+		}
+	}
+	if s.now < time.Duration(h.pool.evictUntil.Load()) {
+		h.closeIdleConnections((len(h.idle) + 7) / 8)
+	}
+	if len(h.waiting) > 0 {
+		h.dialForWaiting()
+	}
+	s.latency.add(h.http1Latency)
+	h.http1Latency = latencySum{}
+}
+
+func (c *http2Connection) sweepStreams(s *sweep) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasReceived.Swap(false) {
+		c.silence = 0
+	} else if c.load.Load() > 0 {
+		c.silence += SweepInterval
+		if c.silence == StallThreshold {
+			_ = c.writer.WritePing(false, [8]byte{})
+			c.wakeWriter()
+		}
+	}
+	isSilent, previousCount := c.silence >= silenceTimeout+c.roundTripTime, len(s.failures)
+	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
+	for id, e := range c.streams {
+		if s.inspect(e, isSilent) {
+			c.cancelStream(id)
+		}
+	}
+	if c.silence >= redialTimeout+c.roundTripTime && len(s.failures) > previousCount {
+		closeSocket(c.socket)
+	}
+	s.latency.add(c.latency)
+	c.latency = latencySum{}
+}
