@@ -30,6 +30,29 @@ func TestDatabaseWithoutItsVolumesWaitsForThem(t *testing.T) {
 	c.checkHistory()
 }
 
+func TestDamageToAllRunningLogsIsReportedAndRepaired(t *testing.T) {
+	c := startLoadedCluster(t)
+	for _, name := range c.ListNodes() {
+		for _, path := range c.listFiles(c.GetDataDirectory(name), ".wal") {
+			if strings.HasPrefix(name, "order") {
+				c.RequireNoError(os.Remove(path))
+				continue
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			c.RequireNoError(err)
+			_, err = file.WriteAt([]byte("corruption"), 4096)
+			c.RequireNoError(err)
+			c.RequireNoError(file.Close())
+		}
+	}
+	c.waitForStatusText(`"damaged_log"`, c.ListNodes()...)
+	c.waitForProgress()
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.restartNodes(c.ListNodes()...)
+	c.healAndWait()
+	c.checkHistory()
+}
+
 func (c *checkedCluster) waitForStatusText(expected string, nodeNames ...string) {
 	c.t.Helper()
 	for _, name := range nodeNames {

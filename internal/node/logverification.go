@@ -1,18 +1,26 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
 const (
+	damagedLog control.ProblemKind = "damaged_log"
 	// markPathFileName is in the data directory. The file has the mark directory of the last process, or is empty.
 	markPathFileName = "mark-path"
+	// segmentVerificationInterval limits the reads to about 3 MiB/s.
+	segmentVerificationInterval = 5 * time.Second
 )
 
 // switchMarkDirectory removes both marks if the previous process had another mark directory, or none. A mark that
@@ -34,4 +42,37 @@ func (n *node) switchMarkDirectory(markDirectory string) error {
 		}
 	}
 	return n.directory.ReplaceFile(markPathFileName, []byte(markDirectory))
+}
+
+// verifyLog reports the damage that the log had at the start, and then finds and repairs new damage until ctx ends.
+func (n *node) verifyLog(ctx context.Context) {
+	if n.log.Log == nil {
+		return
+	}
+	if err := n.log.GetDamage(); err != nil {
+		n.reportLogDamage(err, "the replicas recover the lost entries from their groups")
+	}
+	verifier := n.log.NewVerifier()
+	nameTicks, segmentTicks := time.Tick(time.Second), time.Tick(segmentVerificationInterval)
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case <-nameTicks:
+			err = verifier.VerifyNames()
+		case <-segmentTicks:
+			err = verifier.VerifyNextSegment()
+		}
+		if err != nil {
+			n.reportLogDamage(err, "the node writes its entries again from memory")
+			n.router.post(message.ReplicationPort, replication.RewriteLog{})
+		}
+	}
+}
+
+// reportLogDamage records a problem for the life of the process. A repair that stalls is reported by its replica or as a storage error.
+func (n *node) reportLogDamage(cause error, repair string) {
+	detail := fmt.Sprintf("the log in %s was damaged (%v); %s; check the disk", n.directory.GetLogDirectory(), cause, repair)
+	n.problems.Set(control.Problem{Kind: damagedLog, Detail: detail, IsRepaired: true})
 }

@@ -56,6 +56,7 @@ func (e *pressureEstimate) getPercent() int {
 
 // reportPressure posts a replication.Pressure every pressureInterval, unless the system has no /proc/stat.
 func (n *node) reportPressure(ctx context.Context) {
+	n.goroutines.Go(func() { n.verifyLog(ctx) })
 	previous, err := readCPUTicks()
 	if err != nil {
 		return

@@ -297,7 +297,7 @@ func TestReportsFromDifferentTimesGiveNoFloor(t *testing.T) {
 
 func (s *scenario) rollBack(n *node) {
 	requireEqual("whether the fault model allows the damage", n.canDamage(), true)
-	n.stopProcess(false)
+	n.stopProcess(true) // Without a reboot, the mark would show the damage.
 	n.damageDisk(rolledBack, rolledBack)
 	n.startProcess()
 }
