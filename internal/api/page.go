@@ -7,6 +7,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/statuspage"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -35,7 +36,8 @@ func (e *exchange) handleStats() { e.setJSON(e.server.getReport()) }
 func (e *exchange) handleOverview() { e.setJSON(e.server.settings.Load().collector.GetOverview()) }
 
 func (s *Server) getReport() *statuspage.Report {
-	return statuspage.NewReport(s.backend.GetStatus(), &s.metrics, time.Since(s.startedAt))
+	readiness := s.backend.(interface{ ProbeReadiness() control.Readiness }).ProbeReadiness()
+	return statuspage.NewReport(readiness, s.backend.GetStatus(), &s.metrics, time.Since(s.startedAt))
 }
 
 func (s *Server) readStock(skus []string) map[string]statuspage.Stock {

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
@@ -12,17 +11,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // This file implements api.Backend.
-
-const (
-	readinessTimeout  = 350 * time.Millisecond
-	readinessLifetime = 100 * time.Millisecond
-	// maxProbedGroupCount keeps readiness probes from connecting every node to every leader in a large cluster.
-	maxProbedGroupCount = 4
-)
 
 func (n *node) Submit(submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
@@ -48,7 +39,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 }
 
 func (n *node) GetStatus() control.Status {
-	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Groups: []control.GroupStatus{}}
+	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Disk: n.readDiskSpace(), Groups: []control.GroupStatus{}}
 	status.Problems = append(n.problems.List(), n.listPeerProblems()...)
 	for _, replica := range n.engine.Replicas {
 		status.AddGroup(replica.GetStatus(time.Now()))
@@ -61,41 +52,7 @@ func (n *node) GetStatus() control.Status {
 	return status
 }
 
-// readiness caches the last probe, because /readyz is open to anyone.
-type readiness struct {
-	mutex     sync.Mutex
-	checkedAt time.Time
-	err       error
-}
-
-// CheckReady asks the leaders of each kind of group. A leader steps down when it loses its quorum.
-func (n *node) CheckReady() error {
-	n.readiness.mutex.Lock()
-	defer n.readiness.mutex.Unlock()
-	if time.Since(n.readiness.checkedAt) < readinessLifetime {
-		return n.readiness.err
-	}
-	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
-	var calls []gateway.Call
-	probedGroupCount := maxProbedGroupCount
-	if n.layout.IsScaledOut() {
-		probedGroupCount = 1
-	}
-	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
-		groups := n.layout.ListGroups(kind)
-		for i := range min(len(groups), probedGroupCount) {
-			calls = append(calls, gateway.Call{Group: groups[(int(n.self.ID)+i)%len(groups)].ID, Request: ping})
-		}
-	}
-	done := make(chan struct{})
-	n.Submit(&gateway.Submission{Calls: calls, Timeout: readinessTimeout, IsUrgent: true, OnDone: func() { close(done) }})
-	<-done
-	n.readiness.checkedAt, n.readiness.err = time.Now(), nil
-	if i := slices.IndexFunc(calls, func(call gateway.Call) bool { return call.Response.Code != schema.OK }); i >= 0 {
-		n.readiness.err = fmt.Errorf("group %s has no reachable leader", n.layout.Groups[calls[i].Group].Name)
-	}
-	return n.readiness.err
-}
+func (n *node) CheckReady() error { return n.ProbeReadiness().Check() }
 
 func (n *node) TrustDisk(groupName string) error {
 	for _, replica := range n.engine.Replicas {

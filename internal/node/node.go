@@ -71,7 +71,7 @@ type node struct {
 	storeError atomic.Pointer[error]
 
 	problems   control.ProblemSet
-	readiness  readiness
+	readiness  readinessCache
 	isHolding  atomic.Bool
 	faultMutex sync.Mutex
 	faults     control.Faults
@@ -115,6 +115,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		n.goroutines.Go(func() { d.run(actorContext) })
 	}
 	n.goroutines.Go(func() { n.reportPressure(actorContext) })
+	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
 		if err := limitMemory(actorContext); err != nil {
 			n.Logger.Warn("the heap has no limit", "error", err)

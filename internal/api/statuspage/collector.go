@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,8 @@ const (
 	// The poll interval grows with the cluster, which bounds the serving node's work at 200 requests per second.
 	minPollInterval     = time.Second
 	pollIntervalPerNode = 5 * time.Millisecond
-	pollTimeout         = time.Second
+	// pollTimeout includes the node's readiness probe.
+	pollTimeout = 2 * time.Second
 	// maxRefreshWait is how long GetOverview waits for the polls that it started.
 	maxRefreshWait = 300 * time.Millisecond
 	maxPollCount   = 64
@@ -49,9 +51,11 @@ type Collector struct {
 	// Nodes whose last poll failed have their own semaphore, so that their timeouts do not delay the others.
 	reachableSemaphore, unreachableSemaphore chan struct{}
 
-	mutex          sync.Mutex
-	nodes          []nodeState
-	stock          map[string]Stock
+	mutex sync.Mutex
+	nodes []nodeState
+	stock map[string]Stock
+	// stockSKUs are the SKUs of the last stock refresh.
+	stockSKUs      []string
 	stockRefresh   refresh
 	stockUpdatedAt time.Time
 }
@@ -95,15 +99,20 @@ func NewCollector(options Options) *Collector {
 
 // GetOverview refreshes what is due, waits briefly, and summarizes the cache.
 func (c *Collector) GetOverview() *Overview {
-	select {
-	case <-c.startPolls(time.Now()):
-	case <-time.After(maxRefreshWait):
-	}
+	waitForRefresh(c.startPolls(time.Now()))
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	overview := summarize(c.options.Config, c.options.Node, c.nodes)
+	c.mutex.Unlock()
+	waitForRefresh(c.startStockRefresh(overview.HotSKUs, time.Now()))
 	c.attachStock(overview.HotSKUs, time.Now())
 	return overview
+}
+
+func waitForRefresh(done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-time.After(maxRefreshWait):
+	}
 }
 
 // startPolls returns a channel that closes when the reachable nodes have answered.
@@ -192,23 +201,44 @@ func (c *Collector) requestReport(ctx context.Context, node config.Node, token s
 	return nil, fmt.Errorf("GET /v1/stats returned status %d", response.StatusCode)
 }
 
-// attachStock uses cached bounds, since a read blocks while an inventory group has no quorum.
-func (c *Collector) attachStock(hotSKUs []HotSKU, now time.Time) {
-	isFresh := now.Sub(c.stockUpdatedAt) <= maxReportAgeIntervals*c.pollInterval
-	skus := make([]string, len(hotSKUs))
-	for i := range hotSKUs {
-		skus[i] = hotSKUs[i].SKU
-		if stock, isKnown := c.stock[skus[i]]; isKnown && isFresh {
-			hotSKUs[i].Stock = &stock
+// startStockRefresh reads in the background, since a read blocks while an inventory group has no quorum. It returns a
+// channel that closes when nothing is left to wait for.
+func (c *Collector) startStockRefresh(hotSKUs []HotSKU, now time.Time) <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var skus []string
+	interval := minPollInterval
+	for _, hot := range hotSKUs {
+		skus = append(skus, hot.SKU)
+		if !slices.Contains(c.stockSKUs, hot.SKU) {
+			interval = 0
 		}
 	}
-	if len(skus) == 0 || !c.stockRefresh.tryStart(now, minPollInterval) {
-		return
+	done := make(chan struct{})
+	if len(skus) == 0 || !c.stockRefresh.tryStart(now, interval) {
+		close(done)
+		return done
 	}
+	c.stockSKUs = skus
 	go func() {
+		defer close(done)
 		stock := c.options.ReadStock(skus)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.stock, c.stockUpdatedAt, c.stockRefresh.isRunning = stock, time.Now(), false
 	}()
+	return done
+}
+
+func (c *Collector) attachStock(hotSKUs []HotSKU, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Sub(c.stockUpdatedAt) > maxReportAgeIntervals*c.pollInterval {
+		return
+	}
+	for i := range hotSKUs {
+		if stock, isKnown := c.stock[hotSKUs[i].SKU]; isKnown {
+			hotSKUs[i].Stock = &stock
+		}
+	}
 }

@@ -14,13 +14,19 @@ const hotSKUCount = 10
 // Overview is the body of GET /v1/overview. Its rates are per second, summed over the nodes that answered.
 type Overview struct {
 	// Node is the node that collected the reports.
-	Node         string             `json:"node"`
-	OutcomeRates map[string]float64 `json:"outcome_rates"`
-	ReplayRate   float64            `json:"replay_rate"`
-	Latency      []LatencyBucket    `json:"latency"`
-	HotSKUs      []HotSKU           `json:"hot_skus"`
-	Groups       []GroupOverview    `json:"groups"`
-	Nodes        []NodeOverview     `json:"nodes"`
+	Node    string  `json:"node"`
+	Verdict Verdict `json:"verdict"`
+	// HasRates is false until a node has sent two reports.
+	HasRates       bool               `json:"has_rates"`
+	ArrivalRate    float64            `json:"arrival_rate"`
+	WrongTokenRate float64            `json:"wrong_token_rate"`
+	ShedBatchRate  float64            `json:"shed_batch_rate"`
+	OutcomeRates   map[string]float64 `json:"outcome_rates"`
+	ReplayRate     float64            `json:"replay_rate"`
+	Latency        []LatencyBucket    `json:"latency"`
+	HotSKUs        []HotSKU           `json:"hot_skus"`
+	Groups         []GroupOverview    `json:"groups"`
+	Nodes          []NodeOverview     `json:"nodes"`
 }
 
 // LatencyBucket is the rate of checkouts between the previous bucket's bound and this one's.
@@ -55,13 +61,23 @@ type GroupOverview struct {
 
 // NodeOverview is a node as the collecting node sees it.
 type NodeOverview struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
-	Zone string `json:"zone"`
-	// State is up, degraded, unreachable, or pending before the first answer. Problem explains the middle two.
-	State   string `json:"state"`
-	Problem string `json:"problem"`
+	Name     string   `json:"name"`
+	Role     string   `json:"role"`
+	Zone     string   `json:"zone"`
+	State    string   `json:"state"`
+	Problems []string `json:"problems"`
+	// LedGroups describes the groups that the node leads.
+	LedGroups string `json:"led_groups"`
 }
+
+// The values of NodeOverview.State. Checkouts commit through a degraded node, and not through a failing one.
+const (
+	pending     = "pending"
+	up          = "up"
+	degraded    = "degraded"
+	failing     = "failing"
+	unreachable = "unreachable"
+)
 
 func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Overview {
 	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}}
@@ -69,9 +85,18 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 		overview.Latency = append(overview.Latency, LatencyBucket{MaxMilliseconds: new(float64(bound.Microseconds()) / 1000)})
 	}
 	overview.Latency = append(overview.Latency, LatencyBucket{})
+	groupsByLeader := map[string]nameSet{}
+	for i := range config.Layout.Groups {
+		group := summarizeGroup(&config.Layout.Groups[i], nodes)
+		overview.Groups = append(overview.Groups, group)
+		if groupsByLeader[group.Leader] == nil {
+			groupsByLeader[group.Leader] = nameSet{}
+		}
+		groupsByLeader[group.Leader][group.Group] = true
+	}
 	skuRates := map[string]float64{}
 	for i, node := range nodes {
-		overview.Nodes = append(overview.Nodes, summarizeNode(config.Nodes[i], &node))
+		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], &node, groupsByLeader[config.Nodes[i].Name]))
 		if node.latest == nil {
 			continue
 		}
@@ -85,9 +110,7 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 	for _, hot := range metrics.RankSKUs(skuRates)[:min(len(skuRates), hotSKUCount)] {
 		overview.HotSKUs = append(overview.HotSKUs, HotSKU{HotSKU: hot})
 	}
-	for i := range config.Layout.Groups {
-		overview.Groups = append(overview.Groups, summarizeGroup(&config.Layout.Groups[i], nodes))
-	}
+	overview.Verdict = overview.buildVerdict(nodes)
 	return overview
 }
 
@@ -101,41 +124,61 @@ func (o *Overview) addRates(previous, latest *Report) {
 	for outcome, count := range latest.Outcomes {
 		o.OutcomeRates[outcome] += computeRate(previous.Outcomes[outcome], count)
 	}
+	o.HasRates = true
+	o.ArrivalRate += computeRate(previous.Arrivals, latest.Arrivals)
+	o.WrongTokenRate += computeRate(previous.WrongTokens, latest.WrongTokens)
+	o.ShedBatchRate += computeRate(previous.ShedBatches, latest.ShedBatches)
 	o.ReplayRate += computeRate(previous.Replays, latest.Replays)
 	for i, count := range latest.LatencyBuckets {
 		o.Latency[i].Rate += computeRate(previous.LatencyBuckets[i], count)
 	}
 }
 
-func summarizeNode(node config.Node, state *nodeState) NodeOverview {
-	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: "up"}
+func (o *Overview) summarizeNode(node config.Node, state *nodeState, ledGroups nameSet) NodeOverview {
+	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: up}
+	if len(ledGroups) > 0 {
+		overview.LedGroups = o.describeGroups(ledGroups)
+	}
+	if state.latest != nil {
+		overview.Problems = o.listNodeProblems(&state.latest.Status)
+	}
 	switch {
 	case state.err != nil:
-		overview.State, overview.Problem = "unreachable", state.err.Error()
+		overview.State, overview.Problems = unreachable, []string{state.err.Error()}
 	case state.latest == nil:
-		overview.State = "pending"
-	case state.latest.Status.StorageError != "":
-		overview.State, overview.Problem = "degraded", state.latest.Status.StorageError
-	default:
-		if overview.Problem = describeReplicaProblem(state.latest.Status.Groups); overview.Problem != "" {
-			overview.State = "degraded"
-		}
+		overview.State = pending
+	case state.latest.Readiness.Check() != nil:
+		overview.State = failing
+	case len(overview.Problems) > 0:
+		overview.State = degraded
 	}
 	return overview
 }
 
-func describeReplicaProblem(replicas []control.GroupStatus) string {
-	for _, replica := range replicas {
+func (o *Overview) listNodeProblems(status *control.Status) (problems []string) {
+	if status.StorageError != "" {
+		problems = append(problems, status.StorageError)
+	}
+	for _, problem := range status.Problems {
+		problems = append(problems, problem.String())
+	}
+	leaderlessGroups := nameSet{}
+	for _, replica := range status.Groups {
 		switch {
-		case replica.WaitingFor != "":
-			return replica.Group + " is waiting for " + replica.WaitingFor
 		case replica.State == "recovering":
-			return replica.Group + " is recovering"
+			problem := "the replica of " + o.describeGroups(nameSet{replica.Group: true}) + " is recovering"
+			if replica.WaitingFor != "" {
+				problem += ", and waits for " + replica.WaitingFor
+			}
+			problems = append(problems, problem)
 		case replica.State != "leader" && replica.Leader == "":
-			return "knows no leader of " + replica.Group
+			leaderlessGroups[replica.Group] = true
 		}
 	}
-	return ""
+	if len(leaderlessGroups) > 0 {
+		problems = append(problems, "no contact with a leader of "+o.describeGroups(leaderlessGroups))
+	}
+	return problems
 }
 
 func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
@@ -46,9 +47,9 @@ func TestOverviewDuringPartitionAndRestart(t *testing.T) {
 	}
 	var states []string
 	for _, node := range overview.Nodes {
-		states = append(states, node.State+":"+node.Problem)
+		states = append(states, node.State+":"+strings.Join(node.Problems, ";"))
 	}
-	if expected := []string{"up:", "degraded:g is waiting for n4", "up:", "unreachable:timeout", "pending:"}; !reflect.DeepEqual(states, expected) {
+	if expected := []string{"up:", "degraded:the replica of order group g is recovering, and waits for n4", "up:", "unreachable:timeout", "pending:"}; !reflect.DeepEqual(states, expected) {
 		t.Errorf("expected %q, got %q", expected, states)
 	}
 }

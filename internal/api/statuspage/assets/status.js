@@ -4,21 +4,27 @@
  * @typedef {{max_ms: number | null, rate: number}} LatencyBucket
  * @typedef {{sku: string, lines_per_second: number, stock: {min: number, max: number} | null}} HotSKU
  * @typedef {{group: string, kind: string, leader: string, reporting_replicas: number, in_doubt: number, oldest_in_doubt_ms: number}} Group
- * @typedef {{name: string, role: string, zone: string, state: string, problem: string}} ClusterNode
- * @typedef {{node: string, outcome_rates: Record<string, number>, replay_rate: number, latency: LatencyBucket[],
- *   hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[]}} Overview
+ * @typedef {{name: string, role: string, zone: string, state: string, problems: string[], led_groups: string}} ClusterNode
+ * @typedef {{state: string, headline: string, causes: string[], warnings: string[]}} Verdict
+ * @typedef {{node: string, verdict: Verdict, has_rates: boolean, arrival_rate: number, outcome_rates: Record<string, number>,
+ *   replay_rate: number, latency: LatencyBucket[], hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[]}} Overview
  */
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const CLIENT_TIMEOUT_MS = 500;
-const HISTORY_LENGTH = 120;
+const HISTORY_SECONDS = 120;
+// Samples that are further apart are not joined, so that the chart shows the gap.
+const MAX_SAMPLE_GAP_SECONDS = 2.5;
+const TOKEN_PATTERN = /^[!-~]+$/;
 const TOKEN_STORAGE_KEY = "checkoutdb-admin-token";
 const FAILURES = ["overloaded", "unavailable", "invalid_request", "idempotency_key_reused"];
-const NODE_STATE_ORDER = ["unreachable", "degraded", "pending", "up"];
+const NODE_STATE_ORDER = ["unreachable", "failing", "degraded", "pending", "up"];
 
-/** @type {Record<string, number>[]} Rates by outcome class, oldest first. */
-const rateHistory = [];
+/** @type {{seconds: number, rates: Record<string, number>}[]} Rates by series, oldest first. */
+let rateHistory = [];
+/** Outcomes keep their rows, so that the table does not change its height every second. */
+const seenOutcomes = new Set(["ok"]);
 let pollTimer = 0;
 
 /** @param {string} id */
@@ -27,6 +33,8 @@ const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(i
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 /** @param {number} value */
 const formatCount = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+/** @param {number} value */
+const formatShortCount = (value) => (value < 100000 ? formatCount(value) : value.toLocaleString("en", { notation: "compact", roundingMode: "floor" }));
 /** @param {number} part @param {number} total */
 const formatShare = (part, total) => (total > 0 ? `${((100 * part) / total).toFixed(1)}%` : "–");
 /** @param {string} outcome */
@@ -47,30 +55,45 @@ const createRow = (className, ...cells) => createElement("tr", className, ...cel
 
 /** @param {string} id @param {string} text @param {string} [className] */
 function setText(id, text, className) {
-  getElement(id).textContent = text;
+  // An unchanged text keeps its selection, and is not announced again.
+  if (getElement(id).textContent !== text) getElement(id).textContent = text;
   if (className !== undefined) getElement(id).className = className;
 }
 
 /** @param {Overview} overview */
-function renderOutcomes({ outcome_rates: rates, replay_rate: replayRate }) {
-  const totalRate = sumValues(Object.values(rates)) + replayRate;
-  setText("committed", formatCount(rates.ok ?? 0));
-  setText("received", `of ${formatCount(totalRate)} received`);
-  setText("duplicates", formatShare(replayRate, totalRate));
-  setText("replays", `${formatCount(replayRate)} replays/s`);
+function renderOutcomes({ has_rates: hasRates, arrival_rate: arrivalRate, outcome_rates: rates, replay_rate: replayRate }) {
+  const answerRate = sumValues(Object.values(rates)) + replayRate;
+  setText("committed", hasRates ? formatCount(rates.ok ?? 0) : "–");
+  setText("received", hasRates ? `${formatCount(arrivalRate)}/s received` : "measuring");
+  setText("duplicates", formatShare(replayRate, answerRate));
+  setText("replays", hasRates ? `${formatCount(replayRate)} replays/s` : "measuring");
 
   /** @type {Record<string, number>} */
-  const sample = { committed: 0, declined: 0, failed: 0 };
-  const outcomes = Object.entries({ ok: 0, ...rates }).sort(([a], [b]) => Number(b === "ok") - Number(a === "ok") || a.localeCompare(b));
-  for (const [outcome, rate] of outcomes) sample[classifyOutcome(outcome)] += rate;
-  getElement("outcomes").replaceChildren(...outcomes.map(([outcome, rate]) =>
-    createRow(classifyOutcome(outcome), outcome === "ok" ? "committed" : outcome, formatCount(rate), formatShare(rate, totalRate))));
+  const sample = { received: arrivalRate, committed: 0, declined: 0, failed: 0 };
+  for (const [outcome, rate] of Object.entries(rates)) {
+    sample[classifyOutcome(outcome)] += rate;
+    seenOutcomes.add(outcome);
+  }
+  getElement("outcomes").replaceChildren(createRow("received", "received", formatCount(arrivalRate), ""), ...[...seenOutcomes].map((outcome) => {
+    const rate = rates[outcome] ?? 0;
+    return createRow(classifyOutcome(outcome), outcome === "ok" ? "committed" : outcome, formatCount(rate), formatShare(rate, answerRate));
+  }));
+  getElement("outcomes").hidden = !hasRates;
+  if (hasRates) renderHistory(sample);
+}
 
-  if (rateHistory.push(sample) > HISTORY_LENGTH) rateHistory.shift();
-  const peakRate = Math.max(1, ...rateHistory.flatMap((rates) => Object.values(rates)));
-  for (const series of Object.keys(sample)) {
-    const points = rateHistory.map((rates, i) => `${HISTORY_LENGTH - rateHistory.length + i},${100 - (100 * rates[series]) / peakRate}`);
-    getElement(`history-${series}`).setAttribute("points", rateHistory.some((rates) => rates[series] > 0) ? points.join(" ") : "");
+/** @param {Record<string, number>} latestRates */
+function renderHistory(latestRates) {
+  const nowSeconds = Date.now() / 1000;
+  const startSeconds = nowSeconds - HISTORY_SECONDS;
+  rateHistory = [...rateHistory.filter(({ seconds }) => seconds >= startSeconds), { seconds: nowSeconds, rates: latestRates }];
+  const peakRate = Math.max(1, ...rateHistory.flatMap(({ rates }) => Object.values(rates)));
+  for (const series of Object.keys(latestRates)) {
+    const commands = rateHistory.map(({ seconds, rates }, i) => {
+      const isJoined = i > 0 && seconds - rateHistory[i - 1].seconds <= MAX_SAMPLE_GAP_SECONDS;
+      return `${isJoined ? "L" : "M"}${seconds - startSeconds},${100 - (100 * rates[series]) / peakRate}`;
+    });
+    getElement(`history-${series}`).setAttribute("d", rateHistory.some(({ rates }) => rates[series] > 0) ? commands.join(" ") : "");
   }
   setText("history-scale", `Last 2 minutes, 0 to ${formatCount(peakRate)}/s`);
 }
@@ -91,18 +114,20 @@ function renderLatency(buckets) {
   }));
 }
 
-/** @param {HotSKU["stock"]} stock */
+/** @param {HotSKU["stock"]} stock @returns {string[]} The free stock, and what in-doubt transactions hold. */
 function formatStock(stock) {
-  if (!stock) return "unknown";
-  if (stock.max === 0) return "sold out";
-  // The difference between the bounds is what in-doubt transactions hold.
-  return stock.min === stock.max ? formatCount(stock.min) : `${formatCount(stock.min)} (+${formatCount(stock.max - stock.min)} in doubt)`;
+  if (!stock) return ["unknown", ""];
+  if (stock.max === 0) return ["sold out", ""];
+  return [formatShortCount(stock.min), formatShortCount(stock.max - stock.min)];
 }
 
 /** @param {HotSKU[]} hotSKUs */
 function renderHotSKUs(hotSKUs) {
-  getElement("hot-skus").replaceChildren(...hotSKUs.map(({ sku, lines_per_second: rate, stock }) =>
-    createRow(stock?.max === 0 ? "declined" : "", sku, formatCount(rate), formatStock(stock))));
+  getElement("hot-skus").replaceChildren(...hotSKUs.map(({ sku, lines_per_second: rate, stock }) => {
+    const row = createRow(stock?.max === 0 ? "declined" : "", sku, formatShortCount(rate), ...formatStock(stock));
+    row.title = sku;
+    return row;
+  }));
 }
 
 /** @param {Group[]} groups */
@@ -111,34 +136,29 @@ function renderInDoubt(groups) {
   const counts = [...Map.groupBy(groups, (group) => group.kind).values()].map((members) => sumValues(members.map((group) => group.in_doubt)));
   const oldestMilliseconds = Math.max(0, ...groups.map((group) => group.oldest_in_doubt_ms));
   setText("in-doubt", formatCount(Math.max(0, ...counts)), oldestMilliseconds > CLIENT_TIMEOUT_MS ? "failed" : "");
-  setText("in-doubt-age", `oldest at least ${formatCount(oldestMilliseconds)} ms`);
+  setText("in-doubt-age", `oldest ≥ ${formatCount(oldestMilliseconds)} ms`);
+}
+
+/** @param {Verdict} verdict */
+function renderVerdict({ state, headline, causes, warnings }) {
+  document.title = `${headline} · checkoutdb`;
+  getElement("verdict").dataset.state = state;
+  setText("headline", headline);
+  getElement("causes").replaceChildren(...causes.map((text) => createElement("li", "", text)));
+  getElement("warnings").replaceChildren(...warnings.map((text) => createElement("li", "", text)));
 }
 
 /** @param {Overview} overview */
-function renderWarnings({ node, nodes, groups }) {
-  /** @type {[string, string[]][]} */
-  const warnings = [
-    ["Groups without a leader", groups.filter((group) => !group.leader && group.reporting_replicas > 0).map((group) => group.group)],
-    ["Groups with no reporting replica", groups.filter((group) => group.reporting_replicas === 0).map((group) => group.group)],
-    [`Nodes unreachable from ${node}, and missing from the rates`, nodes.filter((other) => other.state === "unreachable").map((other) => other.name)],
-  ];
-  getElement("warnings").replaceChildren(...warnings.filter(([, names]) => names.length > 0).map(([title, names]) =>
-    createElement("li", "", `${title} (${names.length}): ${names.slice(0, 10).join(", ")}${names.length > 10 ? ", …" : ""}`)));
-}
-
-/** @param {Overview} overview */
-function renderZones({ nodes, groups }) {
-  const groupsByLeader = Map.groupBy(groups, (group) => group.leader);
+function renderZones({ nodes }) {
   const zones = [...Map.groupBy(nodes, (node) => node.zone)].sort(([a], [b]) => a.localeCompare(b));
   zones.forEach(([zone, members], i) => {
     // The cards persist across updates, so that their scroll positions do.
     const card = getElement("zones").children[i] ??
       getElement("zones").appendChild(createElement("div", "card", createElement("h2", ""), createElement("div", "nodes")));
-    card.children[0].textContent = `Zone ${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} nodes up`;
+    card.children[0].textContent = `Zone ${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} nodes healthy`;
     members.sort((a, b) => NODE_STATE_ORDER.indexOf(a.state) - NODE_STATE_ORDER.indexOf(b.state));
     card.children[1].replaceChildren(...members.map((node) => {
-      const ledGroups = groupsByLeader.get(node.name)?.map((group) => group.group).join(", ");
-      const details = [node.state !== "up" && node.state, node.problem, ledGroups && `leads ${ledGroups}`].filter(Boolean);
+      const details = [node.state !== "up" && node.state, ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
       return createElement("div", `node ${node.state}`, node.name, createElement("span", "", details.join(" · ")));
     }));
   });
@@ -146,8 +166,8 @@ function renderZones({ nodes, groups }) {
 
 /** @param {Overview} overview */
 function renderOverview(overview) {
-  setText("source", `as seen from ${overview.node} at ${new Date().toLocaleTimeString()}`);
-  renderWarnings(overview);
+  setText("source", `as seen from node ${overview.node} at ${new Date().toLocaleTimeString()}`);
+  renderVerdict(overview.verdict);
   renderOutcomes(overview);
   renderLatency(overview.latency);
   renderHotSKUs(overview.hot_skus);
@@ -193,6 +213,8 @@ async function pollOverview(token) {
       getElement("dashboard").hidden = false;
     }
   } catch (error) {
+    if (!isCurrent()) return;
+    renderVerdict({ state: "pending", headline: "Unknown whether checkouts work", causes: [], warnings: [] });
     showError(`This node does not answer, so the figures are out of date. Any other node serves this page too. (${error})`);
   }
   clearTimeout(pollTimer);
@@ -202,8 +224,12 @@ async function pollOverview(token) {
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
-  setToken(input.value.trim());
+  // A token that was copied from a chat or a document often has quotes around it.
+  const token = input.value.trim().replace(/^\p{Quotation_Mark}\s*(.*?)\s*\p{Quotation_Mark}$/u, "$1");
   input.value = "";
+  const isValid = TOKEN_PATTERN.test(token);
+  showError(isValid ? "" : "That is not a token: a token has only ASCII letters, digits and punctuation. Copy it from admin.token again.");
+  if (isValid) setToken(token);
 });
 getElement("sign-out").addEventListener("click", () => setToken(null));
 setToken(sessionStorage.getItem(TOKEN_STORAGE_KEY));

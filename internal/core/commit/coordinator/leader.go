@@ -58,6 +58,8 @@ type leader struct {
 	streamsByGroup map[layout.GroupID]*outgoingStream
 	hints          stockHints
 	sweepAt        time.Time
+	// probe is the latest probe, or nil.
+	probe *pathProbe
 
 	// Scratch space.
 	received []waiter
@@ -109,7 +111,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	if isBusy {
 		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)
 	}
-	return wakeAt
+	return message.GetEarlier(wakeAt, l.finishProbe(now))
 }
 
 func (l *leader) abortExpiredAttempts(now time.Time) {

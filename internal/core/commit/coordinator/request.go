@@ -56,7 +56,7 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 	request := &l.request
 	switch operation := schema.PeekOperation(encoded); {
 	case operation == schema.Ping:
-		l.responder.RespondCode(caller, schema.OK)
+		l.receivePing(now, caller)
 	case !operation.IsKeyed() && operation != schema.CreateAccounts:
 		l.confirmRead(caller, func(time.Time) { l.responder.Respond(caller, l.table.Read(encoded)) })
 	case l.load >= maxLoad && !l.hold.isActive():

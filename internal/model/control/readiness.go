@@ -1,0 +1,40 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Probe is the result of following a checkout's path from one node through one order group to its participants.
+type Probe struct {
+	Group string `json:"group"`
+	// IsAnswered means that the node reached the group's leader, and that the leader committed a log entry.
+	IsAnswered bool `json:"answered"`
+	// FailedParticipants names the inventory and payment groups that committed nothing for that leader.
+	FailedParticipants []string `json:"failed_participants,omitempty"`
+	// WorkingShare estimates the share of the group's one-line checkouts that can commit.
+	WorkingShare float64 `json:"working_share"`
+}
+
+// Readiness holds one node's probes of a sample of the order groups.
+type Readiness []Probe
+
+// Check returns an error unless most checkouts can commit. It tolerates the rest, because one failed group of a large
+// cluster would otherwise take every node out of a load balancer.
+func (r Readiness) Check() error {
+	var shareSum float64
+	var causes []string
+	for _, probe := range r {
+		shareSum += probe.WorkingShare
+		if !probe.IsAnswered {
+			causes = append(causes, fmt.Sprintf("group %s has no reachable leader that commits", probe.Group))
+		} else if len(probe.FailedParticipants) > 0 {
+			causes = append(causes, fmt.Sprintf("group %s gets no commits from %s", probe.Group, strings.Join(probe.FailedParticipants, ", ")))
+		}
+	}
+	if len(causes) == 0 || shareSum > float64(len(r))/2 {
+		return nil
+	}
+	return errors.New(strings.Join(causes, "; "))
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
+)
+
+const problemLogInterval = 250 * time.Millisecond
+
+// readDiskSpace returns nil if the node stores nothing or its data directory is missing.
+func (n *node) readDiskSpace() *control.DiskSpace {
+	var fileSystem syscall.Statfs_t
+	if len(n.layout.ListHostedGroups(n.self.ID)) == 0 || syscall.Statfs(n.DataDirectory, &fileSystem) != nil {
+		return nil
+	}
+	return &control.DiskSpace{FreeBytes: fileSystem.Bavail * uint64(fileSystem.Frsize), SizeBytes: fileSystem.Blocks * uint64(fileSystem.Frsize)}
+}
+
+// logProblems logs each problem of the node or its replicas when it appears and when it ends.
+func (n *node) logProblems(ctx context.Context) {
+	var previous []control.Problem
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(problemLogInterval):
+		}
+		current := n.GetStatus().Problems
+		logProblemChanges(n.Logger, previous, current)
+		previous = current
+	}
+}
+
+func logProblemChanges(logger *slog.Logger, previous, current []control.Problem) {
+	for _, problem := range subtractProblems(previous, current) {
+		logger.Info("a problem has ended", "kind", problem.Kind, "group", problem.Group)
+	}
+	for _, problem := range subtractProblems(current, previous) {
+		logger.Error("this node has a problem", "kind", problem.Kind, "group", problem.Group, "repaired", problem.IsRepaired, "detail", problem.Detail)
+	}
+}
+
+// subtractProblems ignores the details, which can hold changing figures.
+func subtractProblems(problems, others []control.Problem) []control.Problem {
+	return slices.DeleteFunc(slices.Clone(problems), func(problem control.Problem) bool {
+		return slices.ContainsFunc(others, func(other control.Problem) bool {
+			other.Detail = problem.Detail
+			return other == problem
+		})
+	})
+}
