@@ -70,7 +70,7 @@ func appendCheckout(buffer []byte, r *CheckoutRequest, isBatchItem bool) ([]byte
 	appendText := func(prefix, text string) {
 		var err error
 		if buffer, err = jsontext.AppendQuote(append(buffer, prefix...), text); err != nil {
-			textErr = newInvalidRequestError("sku or metadata text %.200q is not valid UTF-8", text)
+			textErr = newInvalidRequestError("sku, authorization or metadata text %.200q is not valid UTF-8", text)
 		}
 	}
 	appendInteger := func(prefix string, value int64) { buffer = strconv.AppendInt(append(buffer, prefix...), value, 10) }
@@ -94,6 +94,11 @@ func appendCheckout(buffer []byte, r *CheckoutRequest, isBatchItem bool) ([]byte
 	}
 	if r.Discount != 0 {
 		appendInteger(`,"discount":`, r.Discount)
+	}
+	if r.Payment != (Payment{}) {
+		appendText(`,"payment":{"authorization":`, r.Payment.Authorization)
+		appendInteger(`,"amount":`, r.Payment.Amount)
+		buffer = append(buffer, '}')
 	}
 	if len(r.Metadata) > 0 {
 		prefix := `,"metadata":{`

@@ -17,6 +17,7 @@ func (c Code) Error() string { return string(c) }
 const (
 	InsufficientFunds     Code = "insufficient_funds"
 	UnknownAccount        Code = "unknown_account"
+	AuthorizationUsed     Code = "authorization_used"
 	OutOfStock            Code = "out_of_stock"
 	UnknownSKU            Code = "unknown_sku"
 	PriceChanged          Code = "price_changed"

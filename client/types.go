@@ -19,6 +19,15 @@ type CheckoutRequest struct {
 	Shipping       int64             `json:"shipping"`
 	Discount       int64             `json:"discount"`
 	Metadata       map[string]string `json:"metadata,omitempty"`
+	// Payment, if set, pays by card: the customer needs no account, and no balance changes.
+	Payment Payment `json:"payment,omitzero"`
+}
+
+// Payment is a card authorization that the storefront obtained from its processor. It pays for one order of its
+// customer, whose total must not exceed Amount.
+type Payment struct {
+	Authorization string `json:"authorization"`
+	Amount        int64  `json:"amount"`
 }
 
 // Status is the state of an order, a charge or an idempotency key.
@@ -35,20 +44,24 @@ const (
 type Order struct {
 	OrderID string `json:"order_id"`
 	CheckoutRequest
-	Total     int64     `json:"total"`
-	Status    Status    `json:"status"`
-	CreatedAt time.Time `json:"created_at"`
+	Total      int64     `json:"total"`
+	Status     Status    `json:"status"`
+	CreatedAt  time.Time `json:"created_at"`
+	RefundedAt time.Time `json:"refunded_at,omitzero"`
 	// IsReplayed is set if an earlier request or attempt with the same key created the order.
 	IsReplayed bool `json:"-"`
 }
 
-// Charge is the payment database's row for an order: a debit of the customer's stored balance.
+// Charge is the payment database's row for an order: a debit of the customer's stored balance or, if
+// Authorization is set, the use of that card authorization.
 type Charge struct {
-	OrderID    string    `json:"order_id"`
-	CustomerID string    `json:"customer_id"`
-	Amount     int64     `json:"amount"`
-	Status     Status    `json:"status"`
-	CreatedAt  time.Time `json:"created_at"`
+	OrderID       string    `json:"order_id"`
+	CustomerID    string    `json:"customer_id"`
+	Amount        int64     `json:"amount"`
+	Status        Status    `json:"status"`
+	CreatedAt     time.Time `json:"created_at"`
+	RefundedAt    time.Time `json:"refunded_at,omitzero"`
+	Authorization string    `json:"authorization,omitzero"`
 }
 
 // Outcome is the stored result of a checkout key: OrderID if it committed, Code if it was declined.

@@ -10,8 +10,9 @@ import (
 )
 
 type benchCommand struct {
-	Flags   apiClientFlags `embed:""`
-	Options bench.Options  `embed:""`
+	Flags      apiClientFlags `embed:""`
+	TestOrders testOrdersFlag `embed:""`
+	Options    bench.Options  `embed:""`
 }
 
 func (*benchCommand) Help() string {
@@ -22,6 +23,9 @@ func (*benchCommand) Help() string {
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
+	if err := c.TestOrders.checkPermission(ctx, c.Flags.Config); err != nil {
+		return err
+	}
 	target, err := c.Flags.loadClientConfig()
 	if err != nil {
 		return err

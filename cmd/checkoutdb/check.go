@@ -17,6 +17,7 @@ const maxCheckRate = 100_000
 
 type checkCommand struct {
 	Flags          apiClientFlags `embed:""`
+	TestOrders     testOrdersFlag `embed:""`
 	Duration       time.Duration  `default:"30s" help:"How long to send the workload."`
 	Rate           int            `default:"300" help:"Most writes per second. Twice as many reads accompany them."`
 	Seed           uint64         `help:"Seed of the clients' choices. Default: random."`
@@ -41,6 +42,9 @@ func (c *checkCommand) Validate() error {
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
+	if err := c.TestOrders.checkPermission(ctx, c.Flags.Config); err != nil {
+		return err
+	}
 	config, err := c.Flags.loadClientConfig()
 	if err != nil {
 		return err

@@ -106,10 +106,10 @@ erase)
   signal_nodes KILL >/dev/null
   for name in "${names[@]}"; do rm -rf "${data_directory:?}/$name" "${run_directory:?}/$name"; done
   ;;
-load) run_shards load bench --prefix scale --skip-audit --duration 0 "$@" ;;
+load) run_shards load bench --allow-test-orders --prefix scale --skip-audit --duration 0 "$@" ;;
 run)
   start_time=$(date -u -d "@${2:?TIME is missing}" +%FT%TZ)
-  run_shards "$1" bench --prefix scale --skip-audit --skip-load --start-at "$start_time" "${@:3}"
+  run_shards "$1" bench --allow-test-orders --prefix scale --skip-audit --skip-load --start-at "$start_time" "${@:3}"
   ;;
 audit) run_shards audit audit ;;
 sample)

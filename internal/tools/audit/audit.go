@@ -1,4 +1,4 @@
-// Package audit reconciles a running cluster through its API, in memory that does not grow with the data.
+// Package audit reconciles a running cluster through its API, in constant memory plus 8 bytes per card payment.
 //
 // Lists are not snapshots, so the checks rely only on an order's state being monotonic: absent, committed, refunded.
 // An idle, consistent cluster needs one scan of orders and charges. A difference leads to a second scan, which
@@ -31,13 +31,14 @@ const (
 
 // The values of Mismatch.Kind.
 const (
-	MissingCharge  = "missing_charge"
-	MissingOrder   = "missing_order"
-	ChargeDiffers  = "charge_differs"
-	DuplicateRow   = "duplicate_row"
-	InvalidRow     = "invalid_row"
-	StockImbalance = "stock_not_conserved"
-	MoneyImbalance = "money_not_conserved"
+	MissingCharge       = "missing_charge"
+	MissingOrder        = "missing_order"
+	ChargeDiffers       = "charge_differs"
+	DuplicateRow        = "duplicate_row"
+	ReusedAuthorization = "authorization_reused"
+	InvalidRow          = "invalid_row"
+	StockImbalance      = "stock_not_conserved"
+	MoneyImbalance      = "money_not_conserved"
 )
 
 // Mismatch is one violated invariant.
@@ -105,6 +106,8 @@ type auditor struct {
 	seed   maphash.Seed
 	mutex  sync.Mutex
 	report Report
+
+	authorizations authorizationHashes
 }
 
 func newAuditor(ctx context.Context, c *client.Client, options Options) (*auditor, error) {
@@ -137,6 +140,9 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Report, error
 func (a *auditor) reconcile(ctx context.Context) error {
 	first, err := a.scanSales(ctx, math.MaxInt64, true)
 	if err != nil {
+		return err
+	}
+	if err := a.reportReusedAuthorizations(ctx); err != nil {
 		return err
 	}
 	stock, money, err := a.scanRows(ctx)
@@ -180,14 +186,16 @@ func scanList[T any](
 	for _, group := range groups {
 		readers.Go(func() error {
 			var current T
+			var groupRowCount int64
 			for row, err := range list(ctx, client.ListOptions{Group: group, PageSize: client.MaxPageSize}) {
 				if err != nil {
 					return fmt.Errorf("list group %s: %w", group, err)
 				}
 				current = row
 				visit(&current)
-				rowCount.Add(1)
+				groupRowCount++
 			}
+			rowCount.Add(groupRowCount)
 			return nil
 		})
 	}

@@ -42,7 +42,7 @@ func (l ledger) equals(other ledger) bool {
 
 // sales is one scan of all orders and charges.
 type sales struct {
-	// units is by SKU, from orders; amounts is by customer, from charges.
+	// units is by SKU, from orders; amounts is by customer, from the charges to balances.
 	units, amounts ledger
 	// pairs is by order ID: the orders' fingerprints minus the charges'.
 	pairs          sums
@@ -84,7 +84,12 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 		}
 	}, func(charge *client.Charge) {
 		addPair(getChargePayment(charge), charge.CreatedAt.UnixMilli(), -1)
-		s.amounts.add(a.getBucket(charge.CustomerID), charge.Amount, charge.Status)
+		if charge.Authorization == "" {
+			s.amounts.add(a.getBucket(charge.CustomerID), charge.Amount, charge.Status)
+		}
+		if isFirst {
+			a.recordAuthorization(charge)
+		}
 	})
 	if isFirst {
 		a.report.OrderCount, a.report.ChargeCount, a.report.RefundedCount = orderCount, chargeCount, refundedCount.Load()
@@ -102,6 +107,10 @@ func (a *auditor) checkOrder(order *client.Order) {
 		a.addMismatch(InvalidRow, "order %s has the negative value %d", order.OrderID, smallest)
 	case total != order.Total:
 		a.addMismatch(InvalidRow, "order %s has total %d, but its parts sum to %d", order.OrderID, order.Total, total)
+	case order.Payment != (client.Payment{}) && order.Payment.Amount < order.Total:
+		a.addMismatch(InvalidRow, "order %s has total %d, but only %d was authorized", order.OrderID, order.Total, order.Payment.Amount)
+	case order.Status == client.StatusCommitted && !order.RefundedAt.IsZero():
+		a.addMismatch(InvalidRow, "order %s has status %q and refunded_at %v", order.OrderID, order.Status, order.RefundedAt)
 	case order.Status != client.StatusCommitted && order.Status != client.StatusRefunded:
 		a.addMismatch(InvalidRow, "order %s has status %q", order.OrderID, order.Status)
 	}

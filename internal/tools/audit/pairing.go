@@ -20,21 +20,21 @@ const (
 
 // payment is what an order and its charge must agree on. The zero value is an absent row.
 type payment struct {
-	orderID, customerID string
-	amount              int64
-	status              client.Status
+	orderID, customerID, authorization string
+	amount                             int64
+	status                             client.Status
 }
 
 func (p payment) String() string {
-	return fmt.Sprintf("customer %q, amount %d, %s", p.customerID, p.amount, p.status)
+	return fmt.Sprintf("customer %q, amount %d, authorization %q, %s", p.customerID, p.amount, p.authorization, p.status)
 }
 
 func getOrderPayment(order *client.Order) payment {
-	return payment{order.OrderID, order.CustomerID, order.Total, order.Status}
+	return payment{order.OrderID, order.CustomerID, order.Payment.Authorization, order.Total, order.Status}
 }
 
 func getChargePayment(charge *client.Charge) payment {
-	return payment{charge.OrderID, charge.CustomerID, charge.Amount, charge.Status}
+	return payment{charge.OrderID, charge.CustomerID, charge.Authorization, charge.Amount, charge.Status}
 }
 
 type pair struct{ order, charge payment }

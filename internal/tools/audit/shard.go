@@ -31,7 +31,11 @@ func weighQuantity(name string, quantity int64) uint64 {
 }
 
 func (p payment) getFingerprint() uint64 {
-	return xxh3.HashStringSeed(p.orderID, xxh3.HashStringSeed(p.customerID, xxh3.HashStringSeed(string(p.status), uint64(p.amount))))
+	hash := uint64(p.amount)
+	for _, text := range []string{p.authorization, string(p.status), p.customerID, p.orderID} {
+		hash = xxh3.HashStringSeed(text, hash)
+	}
+	return hash
 }
 
 // RunShard scans one shard's groups. No write may run until all shards have finished.
@@ -63,11 +67,16 @@ func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int)
 				stock.Add(-weighQuantity(line.SKU, line.Quantity))
 			}
 		}, func(charge *client.Charge) {
-			if pairs.Add(-getChargePayment(charge).getFingerprint()); charge.Status != client.StatusRefunded {
+			a.recordAuthorization(charge)
+			pairs.Add(-getChargePayment(charge).getFingerprint())
+			if charge.Status != client.StatusRefunded && charge.Authorization == "" {
 				money.Add(-weighQuantity(charge.CustomerID, charge.Amount))
 			}
 		})
-		return err
+		if err != nil {
+			return err
+		}
+		return a.reportReusedAuthorizations(ctx)
 	})
 	scans.Go(func() error {
 		return a.visitRows(ctx,

@@ -66,7 +66,10 @@ func scanProblem(body []byte) (code, sku []byte) {
 
 // matchOrder returns the order ID if body is the committed order for request. Generated names need no JSON escapes.
 func matchOrder(body []byte, request *client.CheckoutRequest, total int64) (orderID []byte) {
-	const expectedMatches = 5
+	expectedMatches := 5
+	if request.Payment.Authorization != "" {
+		expectedMatches++
+	}
 	order, matchCount := jsonscan.New(body), 0
 	for order.Next() {
 		isMatch := false
@@ -83,6 +86,11 @@ func matchOrder(body []byte, request *client.CheckoutRequest, total int64) (orde
 			isMatch = order.GetCount() == total
 		case "lines":
 			isMatch = matchLines(order.Value, request.Lines)
+		case "payment":
+			if !matchPayment(order.Value, request.Payment) {
+				return nil
+			}
+			isMatch = true
 		}
 		if isMatch {
 			matchCount++
@@ -92,6 +100,20 @@ func matchOrder(body []byte, request *client.CheckoutRequest, total int64) (orde
 		return nil
 	}
 	return orderID
+}
+
+func matchPayment(object []byte, expected client.Payment) bool {
+	var authorization []byte
+	var amount int64
+	for payment := jsonscan.New(object); payment.Next(); {
+		switch string(payment.Name) {
+		case "authorization":
+			authorization = payment.GetText()
+		case "amount":
+			amount = payment.GetCount()
+		}
+	}
+	return string(authorization) == expected.Authorization && amount == expected.Amount
 }
 
 func matchLines(array []byte, expected []client.Line) bool {

@@ -43,6 +43,7 @@ func TestDefaultsAreTheStandardWorkload(t *testing.T) {
 
 func TestCheckAnswerRejectsWrongAnswers(t *testing.T) {
 	options := NewOptions()
+	options.Cards = 1
 	w := newWorkload(&options)
 	var c cart
 	var request client.CheckoutRequest
@@ -61,11 +62,13 @@ func TestCheckAnswerRejectsWrongAnswers(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, change := range map[string]func(*client.Order){
-		"total":    func(o *client.Order) { o.Total++ },
-		"customer": func(o *client.Order) { o.CustomerID += "0" },
-		"key":      func(o *client.Order) { o.IdempotencyKey += "0" },
-		"lines":    func(o *client.Order) { o.Lines = []client.Line{{SKU: "other", Quantity: 1}} },
-		"order ID": func(o *client.Order) { o.OrderID = "" },
+		"total":         func(o *client.Order) { o.Total++ },
+		"customer":      func(o *client.Order) { o.CustomerID += "0" },
+		"key":           func(o *client.Order) { o.IdempotencyKey += "0" },
+		"lines":         func(o *client.Order) { o.Lines = []client.Line{{SKU: "other", Quantity: 1}} },
+		"authorization": func(o *client.Order) { o.Payment.Authorization += "0" },
+		"payment":       func(o *client.Order) { o.Payment = client.Payment{} },
+		"order ID":      func(o *client.Order) { o.OrderID = "" },
 	} {
 		if check(change) == nil {
 			t.Errorf("a wrong %s was accepted", name)

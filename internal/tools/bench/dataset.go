@@ -18,8 +18,8 @@ const (
 	initialBalance = 1_000_000_000_000_000
 
 	// The separator cannot occur in a prefix, so one prefix never matches another's rows.
-	skuInfix, accountInfix = ".s", ".c"
-	loadConcurrency        = 8
+	skuInfix, accountInfix, guestInfix = ".s", ".c", ".g"
+	loadConcurrency                    = 8
 )
 
 // getAccountCount includes the unfunded accounts, which follow the funded ones.
@@ -31,7 +31,11 @@ func (d *Dataset) appendSKUName(buffer []byte, index int) []byte {
 	return strconv.AppendInt(append(append(buffer, d.Prefix...), skuInfix...), int64(index), 10)
 }
 
+// appendAccountName takes a negative index for a guest, who has no account.
 func (d *Dataset) appendAccountName(buffer []byte, index int) []byte {
+	if index < 0 {
+		return strconv.AppendInt(append(append(buffer, d.Prefix...), guestInfix...), int64(^index), 32)
+	}
 	return strconv.AppendInt(append(append(buffer, d.Prefix...), accountInfix...), int64(index), 10)
 }
 

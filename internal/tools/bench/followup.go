@@ -26,7 +26,9 @@ type sample struct {
 	index, total             int64
 	hash                     uint64
 	orderID, customerID, key string
-	isRefunded               bool
+	// authorization is empty unless a guest paid by card.
+	authorization string
+	isRefunded    bool
 }
 
 // reservoir is an approximately uniform sample of a whole run, so replays also reach its oldest keys.
@@ -59,7 +61,7 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 	}
 	s := &sample{
 		index: c.index, total: c.total, hash: hashReply(reply), orderID: string(a.orderID),
-		customerID: c.Request.CustomerID, key: c.Request.IdempotencyKey, isRefunded: isRefunded,
+		customerID: c.Request.CustomerID, key: c.Request.IdempotencyKey, authorization: c.Request.Payment.Authorization, isRefunded: isRefunded,
 	}
 	if isSampled {
 		g.answers.add(s)
@@ -187,16 +189,22 @@ func (g *generator) readSKU(ctx context.Context, kind string, at time.Duration) 
 // readOrderEffect reads something that the acknowledged order s must have changed.
 func (g *generator) readOrderEffect(ctx context.Context, kind string, s *sample) error {
 	c := g.taskClient
-	isExpected := func(customerID string, total int64, status client.Status) bool {
-		return customerID == s.customerID && total == s.total && (status == client.StatusCommitted || s.isRefunded)
+	isExpected := func(customerID, authorization string, total int64, status client.Status, refundedAt time.Time) bool {
+		isCommitted := status == client.StatusCommitted
+		return customerID == s.customerID && authorization == s.authorization && total == s.total &&
+			(isCommitted || s.isRefunded) && (!isCommitted || refundedAt.IsZero())
 	}
 	switch kind {
 	case "order":
 		order, err := c.GetOrder(ctx, s.orderID)
-		return checkRow(order, err, func() bool { return isExpected(order.CustomerID, order.Total, order.Status) })
+		return checkRow(order, err, func() bool {
+			return isExpected(order.CustomerID, order.Payment.Authorization, order.Total, order.Status, order.RefundedAt)
+		})
 	case "charge":
 		charge, err := c.GetCharge(ctx, s.orderID)
-		return checkRow(charge, err, func() bool { return isExpected(charge.CustomerID, charge.Amount, charge.Status) })
+		return checkRow(charge, err, func() bool {
+			return isExpected(charge.CustomerID, charge.Authorization, charge.Amount, charge.Status, charge.RefundedAt)
+		})
 	case "outcome":
 		outcome, err := c.GetOutcome(ctx, s.customerID, s.key)
 		return checkRow(outcome, err, func() bool { return outcome.OrderID == s.orderID })
@@ -208,8 +216,11 @@ func (g *generator) readOrderEffect(ctx context.Context, kind string, s *sample)
 		return findInFirstPage(charges, s, func(charge *client.Charge) string { return charge.OrderID })
 	}
 	account, err := c.GetAccount(ctx, s.customerID)
+	if s.authorization != "" && errors.Is(err, client.NotFound) {
+		return nil
+	}
 	return checkRow(account, err, func() bool {
-		return account.CustomerID == s.customerID && account.Balance >= 0 && (account.Balance <= initialBalance-s.total || s.isRefunded)
+		return s.authorization == "" && account.CustomerID == s.customerID && account.Balance >= 0 && (account.Balance <= initialBalance-s.total || s.isRefunded)
 	})
 }
 

@@ -48,6 +48,7 @@ type Options struct {
 	HotAccounts     int           `group:"Traffic" json:"hot_accounts" default:"4" help:"Number of hot accounts."`
 	HotAccountShare float64       `group:"Traffic" json:"hot_account_share" placeholder:"SHARE" help:"Share of checkouts by the hot accounts."`
 	Unfunded        float64       `group:"Traffic" json:"unfunded" placeholder:"SHARE" help:"Share of checkouts by accounts without funds."`
+	Cards           float64       `group:"Traffic" json:"cards" placeholder:"SHARE" help:"Share of checkouts by first-time shoppers, who have no account and pay by card."`
 	CartLines       int           `group:"Traffic" json:"cart_lines" placeholder:"N" help:"Lines per cart, 1 to 100. Default: 1, 2 or 3 (70%, 20%, 10%)."`
 	Duplicates      float64       `group:"Traffic" json:"duplicates" default:"0.01" help:"Share of checkouts also sent to a second node at once."`
 	Replays         float64       `group:"Traffic" json:"replays" placeholder:"N" help:"Retries of earlier, answered checkouts, per new checkout."`
@@ -136,6 +137,7 @@ func (o *Options) check() error {
 	checkRange("hot-accounts", float64(o.HotAccounts), 1, 2e9)
 	checkRange("hot-account-share", o.HotAccountShare, 0, 1)
 	checkRange("unfunded", o.Unfunded, 0, 1)
+	checkRange("cards", o.Cards, 0, 1)
 	checkRange("cart-lines", float64(o.CartLines), 0, 100)
 	checkRange("duplicates", o.Duplicates, 0, 1)
 	checkRange("replays", o.Replays, 0, 1000)

@@ -11,6 +11,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
+// authorizationPrefix and the idempotency key form a card authorization.
+const authorizationPrefix = "auth_"
+
 // workload computes each checkout from its index, so that a replay needs no stored request.
 type workload struct {
 	options *Options
@@ -61,20 +64,22 @@ type cart struct {
 	skuIndexes   []int
 }
 
-// drawAccountIndex draws a funded account uniformly, with Options.Affinity from those in the shard's slots.
-func (w *workload) drawAccountIndex(random *splitMix) int {
+func (c *cart) isGuest() bool { return c.accountIndex < 0 }
+
+// drawAccountIndex draws uniformly from count indexes that start at first; with Options.Affinity, from those in the shard's slots.
+func (w *workload) drawAccountIndex(random *splitMix, first, count int) int {
 	o := w.options
-	index := random.drawIndex(o.Accounts)
+	index := first + random.drawIndex(count)
 	if !o.Affinity {
 		return index
 	}
-	name := make([]byte, 0, len(o.Prefix)+16)
+	name := make([]byte, 0, 128)
 	// The limit is reached only if the shard has almost no accounts.
 	for range 100 * o.Shard.getCount() {
 		if name = o.appendAccountName(name[:0], index); int(layout.HashSlot(name))*o.Shard.getCount()/layout.SlotCount == o.Shard.Index {
 			break
 		}
-		index = random.drawIndex(o.Accounts)
+		index = first + random.drawIndex(count)
 	}
 	return index
 }
@@ -82,18 +87,21 @@ func (w *workload) drawAccountIndex(random *splitMix) int {
 func (w *workload) generateCheckout(index int64, c *cart, request *client.CheckoutRequest) {
 	o, random := w.options, splitMix(w.seed^uint64(index)*0xd1342543de82ef95)
 	switch {
+	case random.drawChance(o.Cards):
+		c.accountIndex = w.drawAccountIndex(&random, -math.MaxInt, math.MaxInt)
 	case random.drawChance(o.Unfunded):
 		c.accountIndex = o.Accounts + random.drawIndex(o.getAccountCount()-o.Accounts)
 	case random.drawChance(o.HotAccountShare):
 		c.accountIndex = random.drawIndex(min(o.HotAccounts, o.Accounts))
 	default:
-		c.accountIndex = w.drawAccountIndex(&random)
+		c.accountIndex = w.drawAccountIndex(&random, 0, o.Accounts)
 	}
 	// All names share one allocation. A table of SKU names would cost two cache misses per line.
 	var storage [256]byte
 	var endStorage [4]int
 	text := o.appendAccountName(storage[:0], c.accountIndex)
 	nameLength := len(text)
+	text = append(text, authorizationPrefix...)
 	text = strconv.AppendInt(append(append(text, w.runID...), '-'), index, 10)
 	ends := append(endStorage[:0], len(text))
 
@@ -114,7 +122,11 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 		ends = append(ends, len(text))
 	}
 	names := string(text)
-	request.CustomerID, request.IdempotencyKey = names[:nameLength], names[nameLength:ends[0]]
+	request.CustomerID, request.IdempotencyKey = names[:nameLength], names[nameLength+len(authorizationPrefix):ends[0]]
+	request.Payment = client.Payment{}
+	if c.isGuest() {
+		request.Payment = client.Payment{Authorization: names[nameLength:ends[0]], Amount: c.total}
+	}
 	for line, skuIndex := range c.skuIndexes {
 		request.Lines = append(request.Lines, client.Line{SKU: names[ends[line]:ends[line+1]], Quantity: 1, UnitPrice: getPrice(skuIndex)})
 	}
