@@ -119,14 +119,22 @@ func loadDemoData(ctx context.Context, client *operator.Client) error {
 
 func (c *devCommand) printInstructions(config *config.Config) {
 	apiURL := config.GetAPIURL(config.Nodes[0])
-	fmt.Printf("\nThe cluster is ready. Ctrl-C stops it.\n\n  API and status page  %s\n  Tokens               %s\n  Logs                 %s\n",
-		apiURL, filepath.Join(config.Directory, "{admin,storefront}.token"), filepath.Join(filepath.Dir(config.Directory), "logs"))
-	fmt.Printf("\nInspect it or run a benchmark:\n\n  checkoutdb status --config %[1]s\n  checkoutdb bench --config %[1]s\n\n", quoteForShell(config.Directory))
+	fmt.Printf("\nThe cluster is ready. Ctrl-C stops it.\n\n  API          %[1]s\n  Status page  %[1]s/status/\n  Tokens       %s\n  Logs         %s\n",
+		apiURL, filepath.Join(config.Directory, "{admin,storefront,metrics}.token"), filepath.Join(filepath.Dir(config.Directory), "logs"))
+	fmt.Printf("\nInspect it or run a benchmark:\n\n  %[1]s status --config %[2]s\n  %[1]s bench --config %[2]s\n\n", quoteForShell(getProgramName()), quoteForShell(config.Directory))
 	if c.Demo {
 		fmt.Printf("Buy a tent. Repeating the command returns the same order and charges nothing more:\n\n"+
 			"  curl -i %s/v1/customers/alice/checkouts -H \"Authorization: Bearer $(cat %s)\" -H 'Idempotency-Key: cart-1' -H 'Content-Type: application/json' -d '%s'\n\n",
 			apiURL, quoteForShell(filepath.Join(config.Directory, "storefront.token")), demoCheckout)
 	}
+}
+
+// getProgramName returns a name that starts this program from any directory. The binary of `go run` exists while it runs.
+func getProgramName() string {
+	if path, err := os.Executable(); err == nil && strings.ContainsRune(os.Args[0], filepath.Separator) {
+		return path
+	}
+	return os.Args[0]
 }
 
 func quoteForShell(text string) string {
