@@ -1,0 +1,218 @@
+package loadsim
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// AttemptTimeout is how long a client waits for an answer. After a 429 it retries when the same time has passed.
+	AttemptTimeout = 500 * time.Millisecond
+	// tickInterval is the period of a generator's writes.
+	tickInterval = 500 * time.Microsecond
+	// routingLifetime is how long a client that routes uses its table of leaders, and avoids a node that has failed.
+	routingLifetime = time.Second
+)
+
+// Load is the traffic of all generators. Clients retry without a budget.
+type Load struct {
+	// Rate is the number of checkouts per second of the standard workload, in an open loop.
+	Rate float64
+	// IsUnrouted sends HTTP/1.1 requests to random nodes, instead of HTTP/2 requests to the leaders.
+	IsUnrouted bool
+	// MaxAttemptCount is unlimited if it is 0.
+	MaxAttemptCount int
+	// Each of these clients repeats the largest request of its kind at a random node, without a pause unless it is refused.
+	FeedConsumerCount, BatchClientCount int
+}
+
+// generator is one machine with clients.
+type generator struct {
+	*timeline
+	cluster       *Cluster
+	index         int
+	load          Load
+	nextArrival   time.Duration
+	skuRanks      *rand.Zipf
+	activeCounts  [kindCount]int
+	checkoutCount int
+
+	leaders  []LeaderChange
+	routedAt time.Duration
+	// avoidedUntil and output are by node. written has the nodes with output.
+	avoidedUntil []time.Duration
+	output       [][]frame
+	written      []layout.NodeID
+	// attempts is in the order of their timeouts.
+	attempts []*attempt
+
+	records []record
+	// shedTimes and timeoutTimes have an element for each failed attempt of the standard workload.
+	shedTimes, timeoutTimes []time.Duration
+}
+
+// operation is a request that is repeated until it is answered.
+type operation struct {
+	kind                      operationKind
+	calls                     []gateway.Call
+	recordIndex, attemptCount int
+}
+
+// attempt is one HTTP request. Its Submission belongs to the node until the response arrives.
+type attempt struct {
+	gateway.Submission
+	operation                 *operation
+	generator                 *generator
+	node                      layout.NodeID
+	sentAt                    time.Duration
+	isMultiplexed, isFinished bool
+}
+
+func newGenerator(c *Cluster, index int) *generator {
+	g := &generator{
+		timeline: c.addTimeline(), cluster: c, index: index, leaders: slices.Clone(c.leaders),
+		avoidedUntil: make([]time.Duration, len(c.Nodes)), output: make([][]frame, len(c.Nodes)),
+	}
+	g.skuRanks = rand.NewZipf(g.random, 1.0001, 1, uint64(c.SKUCount-2))
+	g.schedule(time.Duration(g.random.Int64N(int64(tickInterval))), g.tick)
+	return g
+}
+
+// SetLoad replaces the load. Requests that have started continue.
+func (c *Cluster) SetLoad(load Load) {
+	count := len(c.generators)
+	for i, g := range c.generators {
+		g.load, g.nextArrival = load, c.now
+		g.load.Rate /= float64(count)
+		g.load.FeedConsumerCount = (load.FeedConsumerCount + i) / count
+		g.load.BatchClientCount = (load.BatchClientCount + i) / count
+	}
+}
+
+func (g *generator) tick() {
+	g.expireAttempts()
+	if g.now-g.routedAt >= routingLifetime {
+		g.refreshRouting()
+	}
+	g.startArrivals()
+	connectionIndex := g.index + int(g.now/tickInterval)
+	for _, node := range g.written {
+		m, frames := g.cluster.machines[node], g.output[node]
+		g.output[node] = nil
+		g.scheduleRemote(m.timeline, g.now+m.costs.LocalRoundTrip/2, func() { m.receiveFrames(g, connectionIndex, frames) })
+	}
+	g.written = g.written[:0]
+	g.schedule(g.now+tickInterval, g.tick)
+}
+
+func (g *generator) refreshRouting() {
+	g.routedAt = g.now
+	copy(g.leaders, g.cluster.leaders)
+}
+
+func (g *generator) expireAttempts() {
+	for len(g.attempts) > 0 && (g.attempts[0].isFinished || g.now-g.attempts[0].sentAt >= AttemptTimeout) {
+		a := g.attempts[0]
+		g.attempts[0], g.attempts = nil, g.attempts[1:]
+		if !a.isFinished {
+			g.timeoutTimes = append(g.timeoutTimes, g.now)
+			g.writeFrame(a.node, frame{a, true})
+			g.failAttempt(a)
+		}
+	}
+}
+
+func (g *generator) resetConnection(node layout.NodeID) {
+	for _, a := range g.attempts {
+		if a.node == node && !a.isFinished {
+			g.failAttempt(a)
+		}
+	}
+}
+
+func (g *generator) failAttempt(a *attempt) {
+	a.isFinished, g.avoidedUntil[a.node] = true, g.now+routingLifetime
+	if g.routedAt < g.now {
+		g.refreshRouting()
+	}
+	g.sendAttempt(a.operation)
+}
+
+func (g *generator) isAvoided(node layout.NodeID) bool {
+	// Health checks keep a client from returning to a machine that is still off.
+	return g.now < g.avoidedUntil[node] || g.avoidedUntil[node] > 0 && g.cluster.machines[node].isOff
+}
+
+func (g *generator) selectNode(o *operation) layout.NodeID {
+	group := &g.cluster.Layout.Groups[o.calls[0].Group]
+	node := g.leaders[group.ID].Node
+	isUnrouted := g.load.IsUnrouted || o.kind == feedPage || o.kind == largeBatch
+	for i := 0; i < 2*layout.ReplicaCount && (i == 0 && isUnrouted || g.isAvoided(node)); i++ {
+		if isUnrouted {
+			node = layout.NodeID(g.random.IntN(len(g.cluster.Nodes)))
+		} else {
+			node = group.Members[g.random.IntN(layout.ReplicaCount)]
+		}
+	}
+	return node
+}
+
+func (g *generator) startOperation(kind operationKind, scheduledAt time.Duration, calls ...gateway.Call) {
+	g.activeCounts[kind]++
+	g.records = append(g.records, record{kind: kind, scheduledAt: scheduledAt})
+	g.sendAttempt(&operation{kind: kind, calls: calls, recordIndex: len(g.records) - 1})
+}
+
+func (g *generator) sendAttempt(o *operation) {
+	if o.attemptCount == cmp.Or(g.load.MaxAttemptCount, -1) {
+		g.finishOperation(o, failed)
+		return
+	}
+	a := &attempt{operation: o, generator: g, node: g.selectNode(o), sentAt: g.now, isMultiplexed: !g.load.IsUnrouted}
+	a.Calls = slices.Clone(o.calls)
+	if o.attemptCount == 0 {
+		g.records[o.recordIndex].firstNode = a.node
+	}
+	o.attemptCount++
+	if o.kind.isStandard() {
+		g.attempts = append(g.attempts, a)
+	}
+	g.writeFrame(a.node, frame{attempt: a})
+}
+
+func (g *generator) writeFrame(node layout.NodeID, f frame) {
+	if g.output[node] == nil {
+		g.written = append(g.written, node)
+	}
+	g.output[node] = append(g.output[node], f)
+}
+
+func (g *generator) receiveResponse(a *attempt) {
+	if a.isFinished {
+		return
+	}
+	a.isFinished = true
+	isRefused := slices.ContainsFunc(a.Calls, func(call gateway.Call) bool {
+		return call.Response.Code == schema.Overloaded || call.Response.Code == schema.Unavailable
+	})
+	if !isRefused {
+		checkResponses(a.Calls)
+		g.finishOperation(a.operation, answered)
+		return
+	}
+	if a.operation.kind.isStandard() {
+		g.shedTimes = append(g.shedTimes, g.now)
+	}
+	g.schedule(max(g.now, a.sentAt+AttemptTimeout), func() { g.sendAttempt(a.operation) })
+}
+
+func (g *generator) finishOperation(o *operation, result result) {
+	g.activeCounts[o.kind]--
+	g.records[o.recordIndex].finishedAt, g.records[o.recordIndex].result = g.now, result
+}

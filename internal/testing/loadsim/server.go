@@ -1,0 +1,120 @@
+package loadsim
+
+import (
+	"cmp"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// server models one loop of the HTTP layer.
+type server struct {
+	process *process
+	loop    *loop
+	// input waits in the sockets, cancellations included, and completed for the end of the iteration.
+	input     []frame
+	completed []*attempt
+	// hasBacklog means that the last poll has left input, which is read without waiting for the round.
+	hasBacklog bool
+}
+
+type frame struct {
+	attempt        *attempt
+	isCancellation bool
+}
+
+func newServer(p *process) *server {
+	s := &server{process: p, loop: p.addLoop()}
+	s.loop.server = s
+	return s
+}
+
+func (m *machine) receiveFrames(g *generator, connectionIndex int, frames []frame) {
+	switch p := m.process; {
+	case m.isOff:
+	case p == nil:
+		m.scheduleRemote(g.timeline, m.now+m.costs.LocalRoundTrip/2, func() { g.resetConnection(m.ID) })
+	default:
+		s := p.servers[connectionIndex%len(p.servers)]
+		s.input = append(s.input, frames...)
+		s.loop.thread.scheduleIteration(s.loop.thread.getRoundDeadline())
+	}
+}
+
+func (s *server) readRequests() {
+	p, t := s.process, s.loop.thread
+	var submissions []*gateway.Submission
+	var readGenerators []*generator
+	for end := t.now + maxStepDuration; len(s.input) > 0 && t.now < end; s.input = s.input[1:] {
+		a := s.input[0].attempt
+		if !a.isMultiplexed {
+			p.charge(p.costs.SocketRead)
+		} else if !slices.Contains(readGenerators, a.generator) {
+			p.charge(p.costs.SocketRead)
+			readGenerators = append(readGenerators, a.generator)
+		}
+		switch {
+		case s.input[0].isCancellation:
+			p.charge(p.costs.RPC)
+			a.IsCancelled.Store(true)
+		case p.engine.Gateway.IsSaturated() && a.operation.kind != read:
+			p.charge(p.costs.Refusal)
+			a.Calls[0].Response.Code = schema.Overloaded
+			s.completed = append(s.completed, a)
+		default:
+			s.startRequest(a)
+			submissions = append(submissions, &a.Submission)
+		}
+	}
+	s.hasBacklog = len(s.input) > 0
+	if len(submissions) > 0 {
+		m := message.Message{To: message.Address{Node: p.ID, Port: message.GatewayPort}, Event: submissions}
+		s.loop.call(p.primary, func() { p.deliver(m) })
+	}
+}
+
+// call executes a function that belongs to target: at once if the loops share a thread.
+func (l *loop) call(target *loop, execute func()) {
+	if l.thread == target.thread {
+		execute()
+	} else {
+		l.post(execute)
+	}
+}
+
+func (s *server) startRequest(a *attempt) {
+	p := s.process
+	p.charge(p.costs.Request)
+	for _, call := range a.Calls {
+		p.charge(scaleByKiB(p.costs.RequestKiB, len(call.Request)))
+	}
+	a.Timeout = gateway.DefaultTimeout
+	a.OnDone = func() {
+		p.primary.call(s.loop, func() {
+			s.completed = append(s.completed, a)
+			s.loop.wake()
+		})
+	}
+}
+
+func (s *server) writeResponses() {
+	p, completed := s.process, s.completed
+	s.completed = nil
+	slices.SortStableFunc(completed, func(a, b *attempt) int { return cmp.Compare(a.generator.index, b.generator.index) })
+	for len(completed) > 0 {
+		g, count := completed[0].generator, 1
+		for completed[0].isMultiplexed && count < len(completed) && completed[count].generator == g {
+			count++
+		}
+		written := completed[:count]
+		completed = completed[count:]
+		p.chargeWrite(0) // Costs.Request covers the bytes.
+		p.scheduleRemote(g.timeline, s.loop.thread.now+p.costs.LocalRoundTrip/2+p.conditions.Delay, func() {
+			for _, a := range written {
+				g.receiveResponse(a)
+			}
+		})
+	}
+}

@@ -1,0 +1,260 @@
+package loadsim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// This file models package eventloop, and has its constants.
+const (
+	loadWindow                         = 25 * time.Millisecond
+	maxSharedPercent, minSharedPercent = 75, 50
+	dedicatedPollInterval              = time.Millisecond
+	maxPassCount                       = 4
+
+	never time.Duration = math.MaxInt64
+)
+
+// scheduler has at most one thread per core, so threads never wait for each other.
+type scheduler struct {
+	primary                  *loop
+	shared, running          *thread
+	loopCount, threadCount   int
+	sharedUtilizationPercent int
+}
+
+type loop struct {
+	index                 int
+	thread                *thread
+	drivers               []*driver
+	server                *server // nil unless the loop has client connections
+	isPending             bool
+	postedCount           int
+	wakeAt, roundDeadline time.Duration
+	windowBusyTime        time.Duration
+}
+
+// thread executes a whole iteration at the time of its start. Its own clock then is ahead of its machine's.
+type thread struct {
+	process                  *process
+	loops                    []*loop
+	now, pollAt, windowStart time.Duration
+	// runAt is the time of the next iteration.
+	runAt time.Duration
+}
+
+func (p *process) startScheduler() {
+	p.shared = &thread{process: p, runAt: never}
+	p.running, p.threadCount = p.shared, 1
+	p.primary = p.addLoop()
+	p.shared.scheduleIteration(p.now)
+}
+
+func (p *process) addLoop() *loop {
+	l := &loop{index: p.loopCount, thread: p.shared}
+	p.loopCount++
+	p.shared.loops = append(p.shared.loops, l)
+	return l
+}
+
+// charge adds CPU time to the running thread.
+func (p *process) charge(cost time.Duration) {
+	if p.conditions.Slowdown > 0 {
+		cost = time.Duration(float64(cost) * p.conditions.Slowdown)
+	}
+	p.running.now += cost
+	p.usage.CPU += cost
+}
+
+func (l *loop) wake() {
+	l.isPending = true
+	if t := l.thread; t != t.process.running {
+		t.scheduleIteration(t.now)
+	}
+}
+
+// post executes a function when the machine has reached the time of the loop's thread.
+func (l *loop) post(execute func()) {
+	l.postedCount++
+	l.thread.process.schedule(l.thread.now, func() {
+		l.postedCount--
+		execute()
+	})
+}
+
+func (t *thread) scheduleIteration(at time.Duration) {
+	at = max(at, t.now, t.process.now)
+	if at >= t.runAt {
+		return
+	}
+	t.runAt = at
+	t.process.schedule(at, func() {
+		if t.runAt == at {
+			t.runAt = never
+			t.iterate()
+		}
+	})
+}
+
+func (t *thread) iterate() {
+	p := t.process
+	if resumeAt := p.now.Truncate(stopPeriod) + stopPeriod*time.Duration(p.conditions.StoppedPercent)/100; p.now < resumeAt {
+		t.scheduleIteration(resumeAt)
+		return
+	}
+	p.running = t
+	if t.now < p.now {
+		t.now = p.now
+		p.usage.WakeUpCount++
+		p.charge(p.costs.WakeUp)
+	}
+	p.charge(p.costs.Iteration)
+	if t == p.shared {
+		t.runStep(p.primary, func(*loop) { p.readPeerSockets() })
+	}
+	t.runDueLoops()
+	isRoundOver := t.now >= t.getRoundDeadline()
+	t.pollServers(isRoundOver)
+	if isRoundOver {
+		t.startRound()
+	}
+	for _, l := range t.loops {
+		t.runStep(l, (*loop).writeOutput)
+	}
+	p.running = nil
+	if t.now-t.windowStart >= loadWindow {
+		t.balanceLoad()
+	}
+	t.scheduleIteration(t.getWakeTime(isRoundOver))
+}
+
+func (t *thread) getRoundDeadline() time.Duration {
+	deadline := t.pollAt
+	for _, l := range t.loops {
+		deadline = max(deadline, l.roundDeadline)
+	}
+	return deadline
+}
+
+func (t *thread) getWakeTime(hasStartedRound bool) time.Duration {
+	wakeAt, roundDeadline := never, t.getRoundDeadline()
+	if !hasStartedRound || roundDeadline > t.now {
+		wakeAt = roundDeadline
+	}
+	for _, l := range t.loops {
+		if l.isPending || l.server != nil && l.server.hasBacklog {
+			return t.now
+		}
+		wakeAt = min(wakeAt, l.wakeAt)
+		if l.server != nil && len(l.server.input) > 0 {
+			wakeAt = min(wakeAt, roundDeadline)
+		}
+	}
+	return wakeAt
+}
+
+func (t *thread) runStep(l *loop, step func(*loop)) {
+	start := t.now
+	step(l)
+	l.windowBusyTime += t.now - start
+}
+
+func (t *thread) runDueLoops() {
+	start := t.now
+	for range maxPassCount {
+		for _, l := range t.loops {
+			if l.isPending || l.wakeAt <= start {
+				t.runStep(l, (*loop).runPending)
+			}
+		}
+	}
+}
+
+func (t *thread) pollServers(isRoundOver bool) {
+	for _, l := range t.loops {
+		if l.server == nil || len(l.server.input) == 0 || !isRoundOver && !l.server.hasBacklog {
+			continue
+		}
+		if t != t.process.shared {
+			t.pollAt = t.now + dedicatedPollInterval
+		}
+		t.runStep(l, func(l *loop) { l.server.readRequests() })
+	}
+	t.runDueLoops()
+}
+
+func (t *thread) startRound() {
+	for _, l := range t.loops {
+		if l.isPending {
+			t.runStep(l, (*loop).runPending)
+		}
+		t.runStep(l, (*loop).startRound)
+	}
+	t.runDueLoops()
+}
+
+func (l *loop) runPending() {
+	l.isPending, l.wakeAt, l.roundDeadline = false, never, 0
+	for _, d := range l.drivers {
+		d.runActor()
+		d.dispatchOutput()
+		l.wakeAt = min(l.wakeAt, d.wakeAt)
+		if d.batcher != nil {
+			l.roundDeadline = max(l.roundDeadline, d.batcher.GetRoundDeadline().Sub(d.process.clockEpoch))
+		}
+	}
+}
+
+func (l *loop) startRound() {
+	for _, d := range l.drivers {
+		if d.batcher != nil && d.batcher.StartRound(d.process.convertTime(l.thread.now)) {
+			d.wakeAt, l.isPending = 0, true
+		}
+		d.dispatchOutput()
+	}
+}
+
+func (l *loop) writeOutput() {
+	if p := l.thread.process; l == p.primary {
+		p.writePeerSockets()
+		p.writeLog()
+	} else if l.server != nil {
+		l.server.writeResponses()
+	}
+}
+
+func (t *thread) balanceLoad() {
+	p, percent := t.process, 0
+	getPercent := func(l *loop) int { return int(100 * l.windowBusyTime / (t.now - t.windowStart)) }
+	for _, l := range t.loops {
+		percent += getPercent(l)
+	}
+	if t == p.shared {
+		for percent > maxSharedPercent && len(t.loops) > 1 && p.threadCount < p.cluster.CoreCount {
+			busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
+			percent -= getPercent(busiest)
+			p.threadCount++
+			busiest.moveTo(&thread{process: p, now: t.now, windowStart: t.now, runAt: never})
+		}
+		p.sharedUtilizationPercent = percent
+	} else if len(t.loops) > 0 && p.sharedUtilizationPercent+percent < minSharedPercent {
+		p.sharedUtilizationPercent += percent
+		p.threadCount--
+		p.shared.now = max(p.shared.now, t.now) // The loop's clock must not go back.
+		t.loops[0].moveTo(p.shared)
+	}
+	t.windowStart = t.now
+	for _, l := range t.loops {
+		l.windowBusyTime = 0
+	}
+}
+
+func (l *loop) moveTo(target *thread) {
+	l.thread.loops = slices.DeleteFunc(l.thread.loops, func(other *loop) bool { return other == l })
+	l.thread, l.windowBusyTime = target, 0
+	target.loops = append(target.loops, l)
+	slices.SortFunc(target.loops, func(a, b *loop) int { return cmp.Compare(a.index, b.index) })
+	l.wake()
+}
