@@ -286,6 +286,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
+        "410": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -787,7 +788,8 @@ components:
       type: string
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
-        cancelled, already_refunded, limit_exceeded, not_found, idempotency_key_reused, invalid_request, precondition_failed, overloaded,
+        cancelled, already_refunded, limit_exceeded, not_found, idempotency_key_reused, invalid_request, precondition_failed,
+        cursor_invalidated, overloaded,
         unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, internal_error]
     Problem:
       type: object

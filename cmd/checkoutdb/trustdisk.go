@@ -21,7 +21,8 @@ type trustDiskCommand struct {
 func (*trustDiskCommand) Help() string {
 	return "A replica that cannot prove that its disk is current does not vote. It rejoins by itself when the other members " +
 		"have a quorum, or when all four reply. This command makes it vote without that proof. Prefer to start the missing " +
-		"machine, or a replacement with an empty disk.\n\n" + trustDiskRisk + "."
+		"machine, or a replacement with an empty disk. On a node that reports the problem rolled_back, it lets the group continue " +
+		"without the lost commits.\n\n" + trustDiskRisk + "."
 }
 
 func (c *trustDiskCommand) Run(ctx context.Context) error {

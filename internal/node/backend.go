@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/replication"
@@ -59,8 +60,13 @@ func (n *node) TrustDisk(groupName string) error {
 		if replica.Group.Name != groupName {
 			continue
 		}
-		if state := replica.GetStatus(time.Now()).State; state != "recovering" {
-			return fmt.Errorf("the replica of group %s on node %s is %s, not recovering", groupName, n.Name, state)
+		status := replica.GetStatus(time.Now())
+		if slices.ContainsFunc(status.Problems, func(problem control.Problem) bool { return problem.Kind == commit.RolledBack }) {
+			n.router.post(message.GetGroupPort(replica.Group.ID), commit.AcceptLoss{})
+			return nil
+		}
+		if status.State != "recovering" {
+			return fmt.Errorf("the replica of group %s on node %s is %s, not recovering, and reports no rollback", groupName, n.Name, status.State)
 		}
 		n.router.post(message.ReplicationPort, replication.TrustDisk{Group: replica.Group.ID})
 		return nil

@@ -41,6 +41,7 @@ var problems = [OutcomeCount]struct {
 	schema.NotFound:              {http.StatusNotFound, "", "the resource does not exist"},
 	schema.KeyReused:             {http.StatusUnprocessableEntity, "", "the idempotency key has a stored outcome for a different request"},
 	schema.InvalidRequest:        {http.StatusBadRequest, "", "the request is invalid"},
+	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from a history that was rolled back; read the feed from its start and skip the event_id values already processed"},
 	schema.PreconditionFailed:    {http.StatusPreconditionFailed, "", "If-Match does not have the SKU's current ETag; read the SKU again"},
 	schema.Overloaded:            {http.StatusTooManyRequests, "", "the request was shed under overload; retry it with the same idempotency key"},
 	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout, so the outcome is unknown; retry with the same idempotency key"},

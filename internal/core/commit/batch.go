@@ -2,7 +2,7 @@
 //
 // Each coordinator term has one ordered stream of batches to each participant, numbered from 1. The participant's
 // replicated state records its position: a duplicate changes nothing and a gap is refused, so a prepare can never follow
-// its own decision. Batch 1 is empty. It fences older terms, and its reply lists their unresolved attempts.
+// its own decision. Batch 1 is empty. It fences older terms, and its reply is an Opening.
 package commit
 
 import (
@@ -37,11 +37,13 @@ func ReadHeader(reader *codec.Reader) Header {
 // ItemType is the first byte of each item of a batch. Batches are stored in participants' logs.
 type ItemType uint8
 
-// A PrepareItem continues with a length-prefixed Prepare, and the others with a schema.AttemptID.
+// A PrepareItem continues with a length-prefixed Prepare, and a decision with a schema.AttemptID.
 const (
 	PrepareItem ItemType = iota + 1
 	CommitItem
 	AbortItem
+	// A TallyItem continues with the Tally that the participant adopts after an accepted loss.
+	TallyItem
 )
 
 // AppendDecision appends a CommitItem or an AbortItem.
@@ -111,7 +113,7 @@ func (p *Prepare) DecodeNext(items *codec.Reader) bool {
 		if ItemType(items.ReadUint8()) == PrepareItem {
 			return p.Decode(items.ReadBytes()) == nil
 		}
-		schema.ReadAttemptID(items)
+		schema.ReadAttemptID(items) // Every other item has two varints.
 	}
 	return false
 }

@@ -8,13 +8,44 @@ import (
 // Status follows the Header of a reply.
 type Status uint8
 
-// An Applied reply continues with one Vote for each prepare or, for the opening batch, with schema.AttemptID values.
+// An Applied reply continues with one Vote for each prepare or, for the opening batch, with an Opening.
 const (
 	Applied Status = iota + 1
 	// Gap has the number of the expected batch in its Header.
 	Gap
 	NotLeader
+	// Superseded answers an opening batch whose term was already used. It continues with the highest such term.
+	Superseded
+	// Position is unsolicited. Its Header has the applied term and the number of the expected batch. The answer is a
+	// message.StreamTallies: a Header, the coordinator's Tally and the participant's, which are equal if all is well.
+	Position
 )
+
+// Opening is a participant's state when it has fenced a coordinator's earlier terms.
+type Opening struct {
+	Tally          Tally
+	IsLossAccepted bool
+	// Unresolved has the reservations of those terms, in the order of their prepares.
+	Unresolved []schema.AttemptID
+}
+
+// Append appends the encoding of o.
+func (o *Opening) Append(buffer []byte) []byte {
+	buffer = codec.AppendBool(o.Tally.Append(buffer), o.IsLossAccepted)
+	for _, id := range o.Unresolved {
+		buffer = id.Append(buffer)
+	}
+	return buffer
+}
+
+// ReadOpening reads a value written by Opening.Append, which extends to the end of reader.
+func ReadOpening(reader *codec.Reader) Opening {
+	o := Opening{Tally: ReadTally(reader), IsLossAccepted: reader.ReadBool()}
+	for reader.HasMore() {
+		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
+	}
+	return o
+}
 
 // Verdict is a participant's answer to a prepare.
 type Verdict uint8

@@ -48,6 +48,10 @@ type EntriesCommitted struct{ Entries []raftlog.Entry }
 // LeaderChanged tells a StateMachine that its group has lost or found a leader.
 type LeaderChanged struct{}
 
+// RecoveredFromReports tells a StateMachine that its replica has recovered without a leader. Nothing in the group
+// then proves that its history up to Term is complete: all disks may be old copies.
+type RecoveredFromReports struct{ Term uint64 }
+
 // position is a log position. Positions are ordered as Raft orders logs in an election.
 type position struct{ term, index uint64 }
 

@@ -232,6 +232,11 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
 	}
 }
 
+// WasDiskTrusted reports whether an operator used trust-disk between two of a group's terms, the first of which is recent.
+func WasDiskTrusted(earlierTerm, laterTerm uint64) bool {
+	return laterTerm > earlierTerm+trustedTermGap
+}
+
 func (g *raftGroup) trustDisk() {
 	if g.detached != nil {
 		g.discardDetachedLog()
@@ -313,6 +318,7 @@ func (g *raftGroup) adoptReports() {
 		}
 	case r.incarnations == r.previousIncarnations:
 		g.adoptFloor(max(summary.term, bootstrappedTerm), summary.floor)
+		g.postToReplica(RecoveredFromReports{Term: g.log.hardState.Term})
 		if summary.isRestoredCopy() {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			g.restoredTerm = g.log.hardState.Term

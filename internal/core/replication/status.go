@@ -36,11 +36,20 @@ func (g *raftGroup) publishStatus() {
 	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
 }
 
+// ProblemReporter is a StateMachine that can have problems of its own.
+type ProblemReporter interface {
+	// ListProblems returns a new slice, or nil.
+	ListProblems() []control.Problem
+}
+
 func (r *Replica) publishStatus() {
 	r.appliedIndex.Store(r.applied.index)
 	count, since := r.machine.CountInDoubt()
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
+	if reporter, isReporter := r.machine.(ProblemReporter); isReporter {
+		r.status.Problems = reporter.ListProblems()
+	}
 	r.status.InDoubt, r.status.SnapshotCount, r.inDoubtSince = count, r.snapshotCount, since
 }
 

@@ -92,7 +92,7 @@ func (l *Layout) ListParticipants(orderGroup GroupID) []GroupID {
 	coordinator := &l.Groups[orderGroup]
 	var participants []GroupID
 	for _, group := range l.byKind[Payment] {
-		if group.FirstSlot < coordinator.EndSlot && coordinator.FirstSlot < group.EndSlot {
+		if group.sharesSlots(coordinator) {
 			participants = append(participants, group.ID)
 		}
 	}
@@ -100,6 +100,25 @@ func (l *Layout) ListParticipants(orderGroup GroupID) []GroupID {
 		participants = append(participants, group.ID)
 	}
 	return participants
+}
+
+// ListPeers returns the participants of an order group, or the coordinators of a participant.
+func (l *Layout) ListPeers(id GroupID) []GroupID {
+	group := &l.Groups[id]
+	if group.Kind == Order {
+		return l.ListParticipants(id)
+	}
+	var coordinators []GroupID
+	for _, coordinator := range l.byKind[Order] {
+		if group.Kind == Inventory || group.sharesSlots(coordinator) {
+			coordinators = append(coordinators, coordinator.ID)
+		}
+	}
+	return coordinators
+}
+
+func (g *Group) sharesSlots(other *Group) bool {
+	return g.FirstSlot < other.EndSlot && other.FirstSlot < g.EndSlot
 }
 
 // ListHostedGroups returns the groups that have a replica on node.

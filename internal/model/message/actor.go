@@ -32,6 +32,8 @@ const (
 	BootstrapReply
 	CheckpointRequest
 	CheckpointReply
+	// commit
+	StreamTallies
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

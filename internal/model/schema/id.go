@@ -9,8 +9,18 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// AttemptID identifies one two-phase commit within an order group: the leader's Raft term and its counter.
+// AttemptID identifies one two-phase commit within an order group: the coordinator's term and its counter.
 type AttemptID struct{ Term, Sequence uint64 }
+
+// A term's first sequence is random in [MinSequence, MaxFirstSequence). A cluster that was rolled back repeats its
+// terms, and would otherwise repeat the IDs of the orders that it lost.
+const (
+	MinSequence      = 1 << 40
+	MaxFirstSequence = 1<<48 - 1<<44
+)
+
+// IsFromFormat1 reports whether a version with format 1, whose sequences start at 1, made the attempt.
+func (id AttemptID) IsFromFormat1() bool { return id.Sequence < MinSequence }
 
 // AttemptKeySize is the size of an AttemptID in a storage key: a 32-bit term and a 48-bit sequence.
 const AttemptKeySize = 10

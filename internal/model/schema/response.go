@@ -24,6 +24,7 @@ const (
 	KeyReused
 	InvalidRequest // includes a cursor that the group did not issue
 	PreconditionFailed
+	CursorInvalidated
 	Overloaded
 	Unavailable // the outcome is unknown
 	NotLeader   // consumed by the gateway
@@ -34,7 +35,8 @@ const (
 var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded",
-	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "overloaded", "unavailable", "not_leader", "expired",
+	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated",
+	"overloaded", "unavailable", "not_leader", "expired",
 }
 
 // IsOutcome reports whether a Record may have the code.

@@ -28,6 +28,8 @@ type history struct {
 
 // request is one body, which can be sent in several calls.
 type request struct {
+	// expectedRefusal is a code that a scenario allows, although it is wrong within the fault model.
+	expectedRefusal schema.Code
 	schema.Request
 	group layout.GroupID
 	// firstCallTime is 0 until the request is sent. answer is the first call with a definite response.
@@ -130,6 +132,7 @@ func (s *simulation) finishCall(c *call, response schema.Response) {
 	switch {
 	case response.Code == schema.Unavailable || response.Code == schema.Overloaded:
 		return
+	case response.Code == c.expectedRefusal && response.Code != schema.OK:
 	case response.Code != schema.OK && response.Code != schema.NotFound && response.Code != schema.KeyReused:
 		failf("wrong answer: %v returned %v", c.request, response.Code)
 	case c.isRead() && c.callTime != c.lastCallTime:

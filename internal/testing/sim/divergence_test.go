@@ -45,6 +45,7 @@ func TestMemberWithLostWritesDoesNotAcknowledgeSnapshot(t *testing.T) {
 				n.startProcess()
 				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
 			}
+			s.runFor(time.Second) // The new leader's own entries must precede the count.
 			for uint64(len(s.groups[paymentGroup].committed))+distance < returning.getStatus(paymentGroup).AppliedIndex {
 				s.execute(s.newRead(paymentGroup))
 			}

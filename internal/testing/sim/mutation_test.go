@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -50,23 +49,9 @@ var mutations = []mutation{
 		wrongResult,
 	},
 	{
-		// A prepare has no key, so this remembers the request of each attempt that the process has started.
-		"recovery by key", "commit/coordinator/stream.go",
-		`(?s)(s.items = codec.AppendBytes\(append\(s.items, byte\(commit.PrepareItem\)\), prepare\))(.*)s.leader.table.IsCommitted\(id\)(.*)`,
-		`${1}
-		if p := new(commit.Prepare); p.Decode(prepare) == nil {
-			l := s.leader
-			attemptTransactions[attemptName{l.layout, l.group.ID, schema.AttemptID{Term: l.term, Sequence: p.Sequence}}] = l.attempts[p.Sequence-l.firstSequence].transaction
-		}${2}s.leader.isKeyCommitted(id)${3}
-		type attemptName struct { layout *layout.Layout; group layout.GroupID; id schema.AttemptID }
-		var attemptTransactions = map[attemptName]*transaction{}
-		func (l *leader) isKeyCommitted(id schema.AttemptID) bool {
-			t := attemptTransactions[attemptName{l.layout, l.group.ID, id}]
-			if t.operation == schema.CreateAccounts { return l.table.IsCommitted(id) }
-			record, err := schema.DecodeRecord(l.table.FindOutcome(t.keyHash, t.request))
-			return err == nil && record.Code == schema.OK
-		}`,
-		wrongResult,
+		// A prepare has no key, so the second part remembers the transaction of each attempt that the process has started.
+		"recovery by key", "commit/coordinator/opening.go", `s.addDecision\(now, id, isCommitted\[i\]\)`,
+		`s.addDecision(now, id, isCommitted[i] || l.isKeyCommitted(id))`, wrongResult,
 	},
 	{"a read that skips reservations", "commit/participant/reads.go", `p.findRow\(name\); reserved != nil`, `p.findRow(name); false`, wrongResult},
 	{
@@ -101,6 +86,22 @@ var mutations = []mutation{
 	{"commits out of customer order", "commit/coordinator/decision.go", `\(a.code != schema.OK \|\| a.predecessorCount == 0\)`, `true`, `not linearizable`},
 }
 
+// secondParts has the edits of mutations that span two files.
+var secondParts = map[string]mutation{
+	"recovery by key": {
+		file: "commit/coordinator/attempt.go", pattern: `(?s)l.attemptCount\+\+(.*)`,
+		replacement: `l.attemptCount++
+		attemptTransactions[attemptName{l.layout, l.getAttemptID(a)}] = &transaction{operation: t.operation, keyHash: t.keyHash, request: t.request}${1}
+		type attemptName struct { layout any; id schema.AttemptID }
+		var attemptTransactions = map[attemptName]*transaction{}
+		func (l *leader) isKeyCommitted(id schema.AttemptID) bool {
+			t := attemptTransactions[attemptName{l.layout, id}]
+			record, err := schema.DecodeRecord(l.table.FindOutcome(t.keyHash, t.request))
+			return t.operation != schema.CreateAccounts && err == nil && record.Code == schema.OK
+		}`,
+	},
+}
+
 // TestSimulatorDetectsPlantedBugs compiles each mutation through an overlay, so production code needs no switch.
 func TestSimulatorDetectsPlantedBugs(t *testing.T) {
 	if testing.Short() {
@@ -124,6 +125,20 @@ func TestSimulatorDetectsPlantedBugs(t *testing.T) {
 
 // writeOverlay returns the path of an overlay file for `go test`.
 func writeOverlay(t *testing.T, m mutation) string {
+	replacements := map[string]string{}
+	writeMutatedFile(t, m, replacements)
+	if part, hasPart := secondParts[m.name]; hasPart {
+		writeMutatedFile(t, part, replacements)
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeTemporaryFile(t, "overlay.json", overlay)
+}
+
+// writeMutatedFile adds the paths of the source and of its mutated copy to replacements.
+func writeMutatedFile(t *testing.T, m mutation, replacements map[string]string) {
 	sourcePath, err := filepath.Abs(filepath.Join("../../core", m.file))
 	if err != nil {
 		t.Fatal(err)
@@ -136,16 +151,13 @@ func writeOverlay(t *testing.T, m mutation) string {
 	if count := len(pattern.FindAllIndex(source, -1)); count != 1 {
 		t.Fatalf("the pattern %q matches %s %d times, expected once; adapt the mutation to the code", m.pattern, m.file, count)
 	}
-	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, strings.ReplaceAll(m.file, "/", "_")), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
-	if err != nil {
+	replacements[sourcePath] = writeTemporaryFile(t, filepath.Base(m.file), pattern.ReplaceAll(source, []byte(m.replacement)))
+}
+
+func writeTemporaryFile(t *testing.T, name string, contents []byte) (path string) {
+	path = filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, contents, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for path, contents := range map[string][]byte{mutatedPath: pattern.ReplaceAll(source, []byte(m.replacement)), overlayPath: overlay} {
-		if err := os.WriteFile(path, contents, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlayPath
+	return path
 }

@@ -16,21 +16,31 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// The first byte of a log command. A recordCommand continues with a schema.Record. An abortCommand continues with the
-// attempt's sequence, and stores no outcome, so the key stays usable.
+// The first byte of a log command.
 const (
+	// A recordCommand continues with a schema.Record: a decline or, in format 1, any outcome.
 	recordCommand byte = iota + 1
+	// An abortCommand continues with the attempt's sequence. It stores no outcome, so the key stays usable.
 	abortCommand
+	// A commitCommand continues with the number of participants, their groups, and a schema.Record.
+	commitCommand
+	// A termCommand continues with the new metadata.termOffset.
+	termCommand
+	// A reconciledCommand continues with the Raft term in which all participants' tallies matched.
+	reconciledCommand
 )
 
 // Hold is the fault-injection event that stops decisions before they are proposed, or before they are delivered.
@@ -49,7 +59,11 @@ type Coordinator struct {
 	random    *rand.Rand
 	hold      Hold
 	rate      rateMeter
-	leader    *leader // nil on a follower
+	metadata
+	terms commit.ReconciliationTerms
+	// proposer is nil on a follower. leader is also nil while a termCommand is proposed.
+	proposer *replication.Proposer
+	leader   *leader
 }
 
 // New returns the state machine of an order group.
@@ -67,33 +81,57 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 	if c.rate.countDecision(now) {
 		c.announceTraffic(now, false)
 	}
+	reader := codec.NewReader(command[1:])
 	switch command[0] {
+	case commitCommand:
+		c.applyRecord(now, c.tallyCommit(reader))
 	case recordCommand:
-		c.table.AddRecord(command[1:])
+		c.applyRecord(now, reader.PeekRest())
 	case abortCommand:
+		if c.leader != nil {
+			c.leader.finishAttempt(now, nil)
+		}
+	case termCommand:
+		c.termOffset = reader.ReadUint()
+		if c.proposer != nil {
+			c.leader = newLeader(now, c)
+		}
+	case reconciledCommand:
+		c.terms.Reconciled = reader.ReadUint()
 	default:
 		panic(fmt.Sprintf("group %s: committed command of type %d: unknown command type", c.group.Name, command[0]))
 	}
+}
+
+// tallyCommit adds a commitCommand to its participants' tallies, and returns its record.
+func (c *Coordinator) tallyCommit(command codec.Reader) (record []byte) {
+	count := command.ReadCount()
+	participants := command
+	for range count {
+		command.ReadUint()
+	}
+	record = command.PeekRest()
+	id := schema.ReadAttemptID(&command)
+	for range count {
+		c.tallies[participants.ReadUint()].Add(id)
+	}
+	return record
+}
+
+func (c *Coordinator) applyRecord(now time.Time, record []byte) {
+	c.table.AddRecord(record)
 	if c.leader != nil {
-		c.leader.finishAttempt(now, command)
+		c.leader.finishAttempt(now, record)
 	}
 }
 
 // FinishEntry implements replication.StateMachine.
 func (c *Coordinator) FinishEntry(index uint64) { c.table.FinishEntry(index) }
 
-// EncodeMetadata implements replication.StateMachine. All replicated state is in the store.
-func (*Coordinator) EncodeMetadata() []byte { return nil }
-
-// Restore implements replication.StateMachine.
-func (c *Coordinator) Restore([]byte) error {
-	c.table.ClearCache()
-	return nil
-}
-
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
-	c.leader = newLeader(now, c, proposer)
+	c.proposer = proposer
+	c.leader = newLeader(now, c)
 }
 
 func (c *Coordinator) announceTraffic(now time.Time, isFailover bool) {
@@ -102,9 +140,32 @@ func (c *Coordinator) announceTraffic(now time.Time, isFailover bool) {
 
 // StopLeading implements replication.StateMachine.
 func (c *Coordinator) StopLeading() {
+	if c.leader != nil {
+		c.endTerm()
+	}
+	c.proposer = nil
+}
+
+func (c *Coordinator) endTerm() {
 	c.leader.refuseWaiters()
 	c.leader = nil
 	c.table.ClearCache()
+}
+
+// ListProblems implements replication.ProblemReporter.
+func (c *Coordinator) ListProblems() []control.Problem {
+	if c.leader == nil {
+		return nil
+	}
+	return c.leader.reconciliation.ListProblems()
+}
+
+// getRefusal returns the answer to every request, or schema.OK if this replica serves.
+func (c *Coordinator) getRefusal() schema.Code {
+	if c.leader == nil {
+		return schema.NotLeader
+	}
+	return c.leader.reconciliation.GetRefusal()
 }
 
 // CountInDoubt implements replication.StateMachine.
@@ -122,22 +183,28 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		if c.hold = event; c.leader != nil {
 			c.leader.releaseHeld(now)
 		}
+	case replication.RecoveredFromReports:
+		c.terms.Unverified = event.Term
+	case commit.AcceptLoss:
+		if c.leader != nil {
+			c.leader.reconciliation.AcceptLoss()
+		}
 	case replication.LeaderChanged:
 		c.announceTraffic(now, true)
 	}
 	switch messageType, reader := m.Open(); {
-	case messageType == message.Requests && c.leader != nil:
+	case messageType == message.Requests && c.getRefusal() == schema.OK:
 		c.leader.receiveRequests(now, m.From.Node, &reader)
 	case messageType == message.Requests:
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {
-			c.responder.RespondCode(request.Caller, schema.NotLeader)
+			c.responder.RespondCode(request.Caller, c.getRefusal())
 		}
 	case messageType == message.LeaderHint:
 		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil && c.leader.streamsByGroup[group] != nil {
 			c.leader.streamsByGroup[group].resendBatches(now, 0)
 		}
 	case messageType == message.StreamReply && c.leader != nil:
-		c.leader.receiveReply(now, &reader)
+		c.leader.receiveReply(now, m.From, &reader)
 	}
 }
 

@@ -52,12 +52,8 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.code == schema.OK {
 		a.code, a.sku = l.checkEarlierOrders(a)
 	}
-	if a.code == abortAttempt {
-		l.buffer = codec.AppendUint(append(l.buffer[:0], abortCommand), a.sequence)
-	} else {
-		record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.createdAt, SKU: a.sku, Request: t.request}
-		l.buffer, t.isDecided = record.Append(append(l.buffer[:0], recordCommand)), true
-	}
+	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
+	t.isDecided = t.isDecided || a.code != abortAttempt
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
 		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
 	}
@@ -65,12 +61,28 @@ func (l *leader) proposeDecision(a *attempt) {
 	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)
 }
 
+func (l *leader) appendDecisionCommand(buffer []byte, a *attempt) []byte {
+	switch a.code {
+	case abortAttempt:
+		return codec.AppendUint(append(buffer, abortCommand), a.sequence)
+	case schema.OK:
+		buffer = codec.AppendUint(append(buffer, commitCommand), uint64(len(a.legs)))
+		for i := range a.legs {
+			buffer = codec.AppendUint(buffer, uint64(a.legs[i].stream.group))
+		}
+	default:
+		buffer = append(buffer, recordCommand)
+	}
+	record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.createdAt, SKU: a.sku, Request: a.transaction.request}
+	return record.Append(buffer)
+}
+
 func (l *leader) getAttemptID(a *attempt) schema.AttemptID {
 	return schema.AttemptID{Term: l.term, Sequence: a.sequence}
 }
 
-// finishAttempt runs when a command of this term is applied. The commands are those of l.proposed, in order.
-func (l *leader) finishAttempt(now time.Time, command []byte) {
+// finishAttempt runs when a decision of this term is applied. The decisions are those of l.proposed, in order.
+func (l *leader) finishAttempt(now time.Time, record []byte) {
 	l.prefetchAttempts(l.proposed)
 	a := l.proposed[0]
 	t := a.transaction
@@ -93,7 +105,7 @@ func (l *leader) finishAttempt(now time.Time, command []byte) {
 		l.responder.Respond(t.waiters[0].caller, schema.Response{Body: codec.AppendUint(nil, a.createdCount)})
 		l.removeTransaction(t)
 	default:
-		l.answerWaiters(t, command[1:])
+		l.answerWaiters(t, record)
 	}
 	// A first attempt that committed has left every queue, and a customer's last commit is no attempt's previousCommit.
 	if wasLastCommit && a == &t.firstAttempt && !l.hold.Delivery {

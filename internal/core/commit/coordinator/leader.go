@@ -6,7 +6,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/core/commit"
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -23,9 +22,9 @@ const (
 // leader is the state of one term as coordinator. None of it survives the term: the log and the participants have what matters.
 type leader struct {
 	*Coordinator
-	proposer  *replication.Proposer
-	term      uint64
-	electedAt time.Time
+	reconciliation *commit.Reconciliation
+	term           uint64
+	electedAt      time.Time
 
 	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
 	transactions     hashmap.Map[transaction]
@@ -68,9 +67,11 @@ type leader struct {
 	buffer   []byte
 }
 
-func newLeader(now time.Time, c *Coordinator, proposer *replication.Proposer) *leader {
+func newLeader(now time.Time, c *Coordinator) *leader {
 	l := &leader{
-		Coordinator: c, proposer: proposer, term: proposer.GetTerm(), electedAt: now, firstSequence: 1,
+		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, electedAt: now,
+		firstSequence:  schema.MinSequence + c.random.Uint64N(schema.MaxFirstSequence-schema.MinSequence),
+		reconciliation: commit.NewReconciliation(c.layout, c.group, c.terms, c.proposer.GetTerm()),
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {

@@ -82,7 +82,7 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 
 func (l *leader) confirmRead(caller rpc.Caller, serve func(now time.Time)) {
 	l.proposer.ConfirmRead(func(now time.Time, isConfirmed bool) {
-		if isConfirmed {
+		if isConfirmed && l.leader == l {
 			serve(now)
 		} else {
 			l.responder.RespondCode(caller, schema.NotLeader)

@@ -20,9 +20,6 @@ const (
 	probeInterval      = 100 * time.Millisecond
 	maxProbeShift      = 2
 	minResendInterval  = 20 * time.Millisecond
-	// lostBatchTimeout is how long a participant may ask for an answered batch before it is presumed to have lost it.
-	// A delayed reply or a deposed leader asks only briefly.
-	lostBatchTimeout = 2 * time.Second
 	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
 	maxStartCount = 2048
 )
@@ -77,6 +74,11 @@ func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
 func (s *outgoingStream) addDecision(now time.Time, id schema.AttemptID, isCommit bool) {
 	s.items = commit.AppendDecision(s.items, id, isCommit)
 	s.scheduleBatch(now, now.Add(decisionDelay))
+}
+
+func (s *outgoingStream) addItem(now time.Time, item []byte) {
+	s.items = append(s.items, item...)
+	s.scheduleBatch(now, now)
 }
 
 func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
@@ -170,36 +172,34 @@ func (s *outgoingStream) startParked(now time.Time) {
 	}
 }
 
-func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
+func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec.Reader) {
 	header, status := commit.ReadHeader(reader), commit.Status(reader.ReadUint8())
 	s := l.streamsByGroup[header.Group]
-	if s == nil || header.Term != l.term || reader.Err() != nil {
+	if s == nil || reader.Err() != nil {
 		return
 	}
 	switch index := header.Number - s.firstNumber; {
+	case status == commit.Position:
+		s.receivePosition(now, from, header)
+	case header.Term != l.term:
 	case status == commit.NotLeader:
 		l.tracker.Query(now, s.group)
-	case status == commit.Gap:
-		if header.Number < s.firstNumber {
-			s.observeLostBatch(now)
+	case status == commit.Superseded:
+		// Either this leader is deposed, and cannot commit the command, or its group was rolled back.
+		if !s.isOpen {
+			l.advanceTerm(max(reader.ReadUint(), l.term) + 1)
 		}
+	case status == commit.Gap:
 		if s.mayResend(now) {
 			s.resendBatches(now, header.Number)
 		}
+		if header.Number < s.firstNumber && len(s.unanswered) > 0 {
+			s.observeLostBatch(now)
+		}
+	case header.Number == commit.OpeningNumber:
+		s.receiveOpening(now, from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
-		s.unansweredBytes -= len(s.unanswered[index])
-		s.unanswered[index], s.lostSince = nil, time.Time{}
-		// A participant replies in order, so the earlier replies are lost.
-		if index > 0 && s.mayResend(now) {
-			s.resentAt = now
-			s.sendPayloads(s.unanswered[:index])
-		}
-		for len(s.unanswered) > 0 && s.unanswered[0] == nil {
-			s.unanswered, s.firstNumber, s.progressAt, s.probeCount = s.unanswered[1:], s.firstNumber+1, now, 0
-		}
-		if header.Number == commit.OpeningNumber {
-			s.resolveEarlierTerms(now, reader)
-		}
+		s.markAnswered(now, index)
 		for reader.HasMore() {
 			if vote := commit.ReadVote(reader); reader.Err() == nil {
 				l.receiveVote(now, s, &vote)
@@ -208,25 +208,16 @@ func (l *leader) receiveReply(now time.Time, reader *codec.Reader) {
 	}
 }
 
-// observeLostBatch handles a participant that trust-disk has moved back. Only the stream of a new term can continue.
-func (s *outgoingStream) observeLostBatch(now time.Time) {
-	switch {
-	case len(s.unanswered) == 0:
-	case s.lostSince.IsZero():
-		s.lostSince = now
-	case now.Sub(s.lostSince) >= lostBatchTimeout:
-		s.lostSince = now
-		s.leader.proposer.Resign()
+// markAnswered forgets the batch s.unanswered[index].
+func (s *outgoingStream) markAnswered(now time.Time, index uint64) {
+	s.unansweredBytes -= len(s.unanswered[index])
+	s.unanswered[index], s.lostSince = nil, time.Time{}
+	// A participant replies in order, so the earlier replies are lost.
+	if index > 0 && s.mayResend(now) {
+		s.resentAt = now
+		s.sendPayloads(s.unanswered[:index])
 	}
-}
-
-// resolveEarlierTerms answers a participant's list of unresolved attempts. It looks up the attempt, not its key:
-// the key may have committed in a later attempt, and would then be charged twice.
-func (s *outgoingStream) resolveEarlierTerms(now time.Time, attempts *codec.Reader) {
-	for attempts.HasMore() {
-		if id := schema.ReadAttemptID(attempts); attempts.Err() == nil {
-			s.addDecision(now, id, s.leader.table.IsCommitted(id))
-		}
+	for len(s.unanswered) > 0 && s.unanswered[0] == nil {
+		s.unanswered, s.firstNumber, s.progressAt, s.probeCount = s.unanswered[1:], s.firstNumber+1, now, 0
 	}
-	s.isOpen = true
 }

@@ -3,6 +3,8 @@ package orders
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -11,9 +13,47 @@ import (
 // maxEventEntryCount is the number of log entries whose events are copied out of the store at a time.
 const maxEventEntryCount = 16
 
-// addEvent appends to the events of the current entry. An event is whether it is a refund, and the order's attempt.
-func (t *Table) addEvent(isRefund bool, order schema.AttemptID) {
-	t.events = order.Append(codec.AppendBool(t.events, isRefund))
+// fingerprintBits keeps a cursor short, since it has a position for each order group.
+const fingerprintBits = 42
+
+// The first byte of a stored event, which continues with the order's attempt.
+const (
+	commitEvent byte = iota
+	format1RefundEvent
+	// A refundEvent also has the refund's attempt.
+	refundEvent
+)
+
+// event is the commit or the refund of an order. refund is unknown for a refund of format 1.
+type event struct {
+	order, refund schema.AttemptID
+	isRefund      bool
+}
+
+func (e event) isFromFormat1() bool {
+	if e.isRefund {
+		return e.refund.IsFromFormat1()
+	}
+	return e.order.IsFromFormat1()
+}
+
+func (e event) append(buffer []byte) []byte {
+	switch {
+	case !e.isRefund:
+		return e.order.Append(append(buffer, commitEvent))
+	case e.isFromFormat1():
+		return e.order.Append(append(buffer, format1RefundEvent))
+	}
+	return e.refund.Append(e.order.Append(append(buffer, refundEvent)))
+}
+
+func readEvent(reader *codec.Reader) event {
+	kind := reader.ReadUint8()
+	e := event{order: schema.ReadAttemptID(reader), isRefund: kind != commitEvent}
+	if kind == refundEvent {
+		e.refund = schema.ReadAttemptID(reader)
+	}
+	return e
 }
 
 // FinishEntry stores the events of the records that were added since the last call.
@@ -25,38 +65,72 @@ func (t *Table) FinishEntry(logIndex uint64) {
 	}
 }
 
-// listEvents uses the cursor (log index, number of that entry's events already returned).
-func (t *Table) listEvents(request *schema.Request) []byte {
-	var logIndex, returnedCount uint64
-	if reader := codec.NewReader(request.Cursor); reader.HasMore() {
-		if logIndex, returnedCount = reader.ReadUint(), reader.ReadUint(); reader.Err() != nil {
-			return nil
-		}
+// eventCursor is a position in the events of one log entry.
+type eventCursor struct {
+	logIndex, returnedCount uint64
+	// fingerprint identifies the entry's history: attempts have random sequences, so no other history has the same events.
+	fingerprint uint64
+}
+
+// computeFingerprint returns 0 exactly for events of format 1, whose cursors have no fingerprint.
+func computeFingerprint(events []byte) uint64 {
+	if reader := codec.NewReader(events); readEvent(&reader).isFromFormat1() {
+		return 0
+	}
+	return xxh3.Hash(events)>>(64-fingerprintBits) | 1
+}
+
+func (t *Table) parseEventCursor(encoded []byte) (cursor eventCursor, code schema.Code) {
+	reader := codec.NewReader(encoded)
+	if reader.HasMore() {
+		cursor.logIndex, cursor.returnedCount = reader.ReadUint(), reader.ReadUint()
+	}
+	if reader.HasMore() {
+		cursor.fingerprint = reader.ReadUint()
+	}
+	if reader.Err() != nil {
+		return cursor, schema.InvalidRequest
+	}
+	if cursor.logIndex == 0 {
+		return cursor, schema.OK
+	}
+	events, isFound := t.store.Get(state.Events, binary.BigEndian.AppendUint64(nil, cursor.logIndex))
+	if !isFound || computeFingerprint(events) != cursor.fingerprint {
+		return cursor, schema.CursorInvalidated
+	}
+	return cursor, schema.OK
+}
+
+func (t *Table) listEvents(request *schema.Request) schema.Response {
+	cursor, code := t.parseEventCursor(request.Cursor)
+	if code != schema.OK {
+		return schema.Response{Code: code}
 	}
 	page := schema.PageBuilder{Limit: request.Limit}
-	finishPage := func(hasMore bool) []byte {
-		return page.Finish(codec.AppendUint(codec.AppendUint(nil, logIndex), returnedCount), hasMore)
+	finishPage := func(hasMore bool) schema.Response {
+		encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, cursor.logIndex), cursor.returnedCount), cursor.fingerprint)
+		return schema.Response{Body: page.Finish(encoded, hasMore)}
 	}
 	var item []byte
-	for start := binary.BigEndian.AppendUint64(nil, logIndex); start != nil; {
+	for start := binary.BigEndian.AppendUint64(nil, cursor.logIndex); start != nil; {
 		var entries []state.Pair
 		entries, start = state.ScanPage(t.store, state.Events, start, maxEventEntryCount, nil)
 		for _, entry := range entries {
-			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != logIndex {
-				logIndex, returnedCount = entryIndex, 0
+			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != cursor.logIndex {
+				cursor = eventCursor{logIndex: entryIndex, fingerprint: computeFingerprint(entry.Value)}
 			}
 			reader := codec.NewReader(entry.Value)
 			for eventIndex := uint64(0); reader.HasMore(); eventIndex++ {
-				isRefund, id := reader.ReadBool(), schema.ReadAttemptID(&reader)
-				if eventIndex < returnedCount {
+				e := readEvent(&reader)
+				if eventIndex < cursor.returnedCount {
 					continue
 				}
 				if page.IsFull() {
 					return finishPage(true)
 				}
-				item = schema.AppendOrderView(item[:0], isRefund, t.GetRecord(id))
+				item = schema.AppendOrderView(item[:0], e.isRefund, t.GetRecord(e.order))
 				page.Add(item)
-				returnedCount++
+				cursor.returnedCount++
 			}
 		}
 	}

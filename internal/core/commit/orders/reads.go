@@ -21,7 +21,7 @@ func (t *Table) Read(encoded []byte) schema.Response {
 	case schema.ListOrders:
 		return newResponse(t.listOrders(&request), schema.InvalidRequest)
 	case schema.ListEvents:
-		return newResponse(t.listEvents(&request), schema.InvalidRequest)
+		return t.listEvents(&request)
 	}
 	return schema.Response{Code: schema.InvalidRequest}
 }

@@ -61,12 +61,12 @@ func (t *Table) AddRecord(encoded []byte) {
 	case record.Code != schema.OK:
 	case operation == schema.Checkout:
 		t.Add(state.CustomerIndex, ownerHash, record.Attempt)
-		t.addEvent(false, record.Attempt)
+		t.events = event{order: record.Attempt}.append(t.events)
 		t.updatePurchases(owner, record.Attempt, +1)
 	case operation == schema.Refund:
 		orderID := t.mustDecodeRequest(record.Request).Order
 		t.MarkRefunded(orderID)
-		t.addEvent(true, orderID.Attempt)
+		t.events = event{order: orderID.Attempt, isRefund: true, refund: record.Attempt}.append(t.events)
 		t.updatePurchases(owner, orderID.Attempt, -1)
 	}
 }

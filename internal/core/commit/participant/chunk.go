@@ -26,9 +26,10 @@ type chunk struct {
 	readRows, writtenRows []state.RowHint
 }
 
-// chunkItem is a prepare, or else the decision of an attempt.
+// chunkItem is a prepare, a tally, or else the decision of an attempt.
 type chunkItem struct {
 	prepare  *decodedPrepare
+	tally    *commit.Tally
 	id       schema.AttemptID
 	isCommit bool
 }
@@ -56,6 +57,8 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 		switch itemType {
 		case commit.CommitItem, commit.AbortItem:
 			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == commit.CommitItem})
+		case commit.TallyItem:
+			c.items = append(c.items, chunkItem{tally: new(commit.ReadTally(items))})
 		case commit.PrepareItem:
 			prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
 			cpucache.PrefetchAhead(encoded)
@@ -111,7 +114,9 @@ func (p *Participant) prefetchChunk(s *source) {
 
 func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 	for _, item := range p.chunk.items {
-		if item.prepare == nil {
+		if item.tally != nil {
+			s.tally = *item.tally
+		} else if item.prepare == nil {
 			p.applyDecision(coordinator, s, item.id, item.isCommit)
 		} else if vote := p.applyPrepare(s, item.prepare); p.leader != nil {
 			p.votes = vote.Append(p.votes)

@@ -13,6 +13,9 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 		return
 	}
 	s.reservations.remove(r)
+	if isCommit {
+		s.tally.Add(id)
+	}
 	var complete []*waiter
 	for i := range r.holds {
 		h := &r.holds[i]

@@ -30,6 +30,7 @@ type escrow struct {
 // source is the stream from one order group.
 type source struct {
 	term, position uint64
+	tally          commit.Tally
 	reservations   reservationTable
 }
 
@@ -89,6 +90,14 @@ func (e *escrow) getSource(group layout.GroupID) *source {
 		e.sources[group] = s
 	}
 	return s
+}
+
+// peekSource is getSource for use outside Apply: it adds nothing to the replicated state.
+func (e *escrow) peekSource(group layout.GroupID) *source {
+	if s := e.sources[group]; s != nil {
+		return s
+	}
+	return &source{}
 }
 
 // trackAge observes one generation of reservations at a time, which costs nothing per reservation.

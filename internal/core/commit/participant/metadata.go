@@ -1,27 +1,34 @@
 package participant
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
+	// The metadata starts with versionBase plus its version. In format 1 it starts with a group ID, which is lower.
+	versionBase     = 1 << 16
+	metadataVersion = 2
+
 	typicalReservationSize = 80
 	// restoredChunkSize is the number of reservations whose rows Restore loads together.
 	restoredChunkSize = 2048
 )
 
-// EncodeMetadata implements replication.StateMachine. It encodes each stream's position and reservations.
+// EncodeMetadata implements replication.StateMachine. It encodes each stream's position, tally and reservations.
 func (p *Participant) EncodeMetadata() []byte {
 	buffer := make([]byte, 0, typicalReservationSize*p.escrow.all.reservationCount)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, versionBase+metadataVersion), p.terms.Reconciled)
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
-		for _, field := range []uint64{uint64(group), s.term, s.position, uint64(s.reservations.count)} {
+		for _, field := range []uint64{uint64(group), s.term, s.position, s.tally.Count, s.tally.Checksum, uint64(s.reservations.count)} {
 			buffer = codec.AppendUint(buffer, field)
 		}
 		reservations := s.listReservations()
@@ -37,9 +44,20 @@ func (p *Participant) EncodeMetadata() []byte {
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	reader := codec.NewReader(slices.Clone(metadata))
+	version := uint64(1)
+	p.terms.Reconciled = 0
+	if lookahead := reader; lookahead.ReadUint() > versionBase {
+		version, p.terms.Reconciled = reader.ReadUint()-versionBase, reader.ReadUint()
+	}
+	if version > metadataVersion {
+		return fmt.Errorf("unknown metadata version %d", version)
+	}
 	for reader.HasMore() {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
+		if version > 1 {
+			s.tally = commit.ReadTally(&reader)
+		}
 		for count := reader.ReadCount(); count > 0; count -= restoredChunkSize {
 			if err := p.restoreReservations(s, &reader, min(count, restoredChunkSize)); err != nil {
 				return err

@@ -37,6 +37,7 @@ type Participant struct {
 	random    *rand.Rand
 	escrow    escrow
 	chunk     chunk
+	terms     commit.ReconciliationTerms
 	leader    *leadership // nil on a follower
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
 	buffer, votes []byte
@@ -47,8 +48,12 @@ type Participant struct {
 
 // leadership is the state of one term as leader.
 type leadership struct {
-	proposer *replication.Proposer
-	streams  map[layout.GroupID]*streamView
+	proposer       *replication.Proposer
+	streams        map[layout.GroupID]*streamView
+	reconciliation *commit.Reconciliation
+	// positionsAt is when sendPositions starts the round positionRound.
+	positionsAt   time.Time
+	positionRound int
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
 }
@@ -63,7 +68,10 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 
 // StartLeading implements replication.StateMachine.
 func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) {
-	p.leader = &leadership{proposer: proposer, streams: map[layout.GroupID]*streamView{}}
+	p.leader = &leadership{
+		proposer: proposer, streams: map[layout.GroupID]*streamView{},
+		reconciliation: commit.NewReconciliation(p.layout, p.group, p.terms, proposer.GetTerm()),
+	}
 }
 
 // StopLeading implements replication.StateMachine.
@@ -74,7 +82,17 @@ func (p *Participant) StopLeading() {
 
 // Receive implements message.Actor.
 func (p *Participant) Receive(now time.Time, m message.Message) {
+	switch event := m.Event.(type) {
+	case replication.RecoveredFromReports:
+		p.terms.Unverified = event.Term
+	case commit.AcceptLoss:
+		if p.leader != nil {
+			p.leader.reconciliation.AcceptLoss()
+		}
+	}
 	switch messageType, reader := m.Open(); messageType {
+	case message.StreamTallies:
+		p.receiveTallies(&reader)
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:
@@ -84,12 +102,14 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 	}
 }
 
-// Apply implements replication.StateMachine. A command is a StreamBatch payload, or a catalog write.
+// Apply implements replication.StateMachine. A command is a StreamBatch payload, a catalog write or a reconciledCommand.
 func (p *Participant) Apply(_ time.Time, command []byte) {
 	var err error
 	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
 	case message.StreamBatch:
 		err = p.applyBatch(&reader)
+	case reconciledCommand:
+		p.terms.Reconciled = reader.ReadUint()
 	case catalogCommand:
 		version := schema.Version(reader.ReadUint())
 		err = p.applyCatalogWrite(version, reader.PeekRest())
@@ -110,7 +130,7 @@ func (*Participant) FinishEntry(uint64) {}
 func (p *Participant) Flush(now time.Time) time.Time {
 	p.responder.Flush(now)
 	p.escrow.trackAge(now)
-	return time.Time{}
+	return p.sendPositions(now)
 }
 
 // CountInDoubt implements replication.StateMachine.

@@ -16,6 +16,8 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 	switch {
 	case p.leader == nil:
 		p.responder.RespondCode(caller, schema.NotLeader)
+	case p.leader.reconciliation.GetRefusal() != schema.OK:
+		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
 	case request.Decode(encoded) != nil:
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case request.Operation == schema.Ping:

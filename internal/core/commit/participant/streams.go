@@ -27,14 +27,19 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		p.sendReply(m.From, header.Term, header.Number, commit.NotLeader, nil)
 		return
 	}
-	var applied source
-	if s := p.escrow.sources[header.Group]; s != nil {
-		applied = *s
-	}
+	applied := p.escrow.peekSource(header.Group)
 	view := p.leader.streams[header.Group]
 	if view == nil {
 		view = &streamView{term: applied.term, position: applied.position}
 		p.leader.streams[header.Group] = view
+	}
+	isOpening := header.Number == commit.OpeningNumber
+	if isOpening && (header.Term < view.term || header.Term == view.term && view.position > commit.OpeningNumber) {
+		p.sendReply(m.From, header.Term, header.Number, commit.Superseded, codec.AppendUint(nil, view.term))
+		return
+	}
+	if !isOpening && p.leader.reconciliation.GetRefusal() == schema.Unavailable {
+		return
 	}
 	if header.Term < view.term {
 		return
@@ -44,7 +49,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 	}
 	switch view.coordinator = m.From; {
 	case header.Term == applied.term && header.Number <= applied.position:
-		p.answerDuplicate(m.From, header, &applied, reader)
+		p.answerDuplicate(m.From, header, applied, reader)
 	case header.Number == view.position+1:
 		view.position++
 		p.leader.proposer.Propose(m.Payload)
@@ -55,7 +60,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 
 // answerDuplicate repeats each Yes. The reason for a refusal is not stored, so it becomes Contended and the coordinator retries.
 func (p *Participant) answerDuplicate(to message.Address, header commit.Header, s *source, items *codec.Reader) {
-	votes := s.appendOlderAttempts(header, nil)
+	var votes []byte
 	for prepare := new(commit.Prepare); prepare.DecodeNext(items); {
 		vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Contended}
 		if r := s.reservations.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
@@ -63,19 +68,22 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 		}
 		votes = vote.Append(votes)
 	}
-	p.sendReply(to, header.Term, header.Number, commit.Applied, votes)
+	p.sendApplied(to, header, s, votes)
 }
 
-// appendOlderAttempts appends the reply to an opening batch: the unresolved attempts of earlier terms, in order.
-func (s *source) appendOlderAttempts(header commit.Header, reply []byte) []byte {
+// sendApplied answers a batch with its votes or, if it opens the stream, with a commit.Opening.
+func (p *Participant) sendApplied(to message.Address, header commit.Header, s *source, votes []byte) {
+	body := votes
 	if header.Number == commit.OpeningNumber {
+		opening := commit.Opening{Tally: s.tally, IsLossAccepted: p.leader.reconciliation.IsLossAccepted()}
 		for _, r := range s.listReservations() {
 			if r.id.Term < header.Term {
-				reply = r.id.Append(reply)
+				opening.Unresolved = append(opening.Unresolved, r.id)
 			}
 		}
+		body = opening.Append(nil)
 	}
-	return reply
+	p.sendReply(to, header.Term, header.Number, commit.Applied, body)
 }
 
 func (p *Participant) applyBatch(items *codec.Reader) error {
@@ -97,7 +105,7 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 		p.applyChunk(header.Group, s)
 	}
 	if p.leader != nil && p.leader.streams[header.Group].term == header.Term {
-		p.sendReply(p.leader.streams[header.Group].coordinator, header.Term, header.Number, commit.Applied, s.appendOlderAttempts(header, p.votes))
+		p.sendApplied(p.leader.streams[header.Group].coordinator, header, s, p.votes)
 	}
 	return nil
 }

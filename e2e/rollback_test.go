@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+var restoredCopy = devcluster.RestartOptions{Disk: devcluster.OldDisk, Reboot: true}
+
+// Copies taken one node after the other are no consistent point: the database that was copied first lacks later commits.
+func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	store := createShop(t, c, 100, 10_000)
+	for _, databases := range [][]string{{"order", "payment"}, {"payment", "order"}} {
+		for _, database := range databases {
+			_, err := store.Checkout(t.Context(), newTentCheckout(databases[0]+" before "+database, 1))
+			c.RequireNoError(err)
+			_, err = store.GetAccount(t.Context(), "alice") // The read waits for the decision.
+			c.RequireNoError(err)
+			c.RequireNoError(c.SaveDisk(c.RequireNodes("database:" + database)...))
+		}
+		c.RequireNoError(c.Kill(c.ListNodes()...))
+		c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
+
+		var reporter operator.ReplicaReport
+		clustertest.WaitUntil(t, "an order group reports the rollback", func() error {
+			for _, reporter = range listReplicas(c.CollectStatus(t.Context()), c.ListNodes()...) {
+				if reporter.Kind == "order" && slices.ContainsFunc(reporter.Problems, func(problem control.Problem) bool {
+					return problem.Kind == commit.RolledBack && strings.HasPrefix(problem.Detail, databases[0])
+				}) {
+					return nil
+				}
+			}
+			return errors.New("no replica has the problem")
+		})
+		for _, path := range []string{"orders", "charges", "account"} {
+			if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/customers/alice/"+path, c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusServiceUnavailable {
+				t.Fatalf("the read of %s returned %d %s, expected 503", path, response.StatusCode, body)
+			}
+		}
+		c.RequireCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+		c.RequireReady()
+	}
+	_, err := store.Checkout(t.Context(), newTentCheckout("after", 1))
+	c.RequireNoError(err)
+}
+
+func TestConsistentCopyServesWithNewIDsAndInvalidatesLaterCursors(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	store := createShop(t, c, 100, 10_000)
+	isIssued := map[string]bool{}
+	checkOutAndGetCursor := func(keyPrefix string, count int) string {
+		for i := range count {
+			order, err := store.Checkout(t.Context(), newTentCheckout(fmt.Sprint(keyPrefix, i), 1))
+			c.RequireNoError(err)
+			if isIssued[order.OrderID] {
+				t.Fatalf("order_id %s was issued twice", order.OrderID)
+			}
+			isIssued[order.OrderID] = true
+		}
+		page, err := store.GetEvents(t.Context(), client.ListOptions{})
+		c.RequireNoError(err)
+		return page.NextCursor
+	}
+	earlierCursor := checkOutAndGetCursor("before", 3)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.SaveDisk(c.ListNodes()...))
+	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
+	laterCursor := checkOutAndGetCursor("lost", 10)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
+	checkOutAndGetCursor("after", 20)
+
+	if _, err := store.GetEvents(t.Context(), client.ListOptions{Cursor: laterCursor}); !errors.Is(err, client.CursorInvalidated) {
+		t.Errorf("a cursor of the lost history returned the error %v, expected cursor_invalidated", err)
+	}
+	page, err := store.GetEvents(t.Context(), client.ListOptions{Cursor: earlierCursor})
+	c.RequireNoError(err)
+	if len(page.Data) != 20 {
+		t.Errorf("a cursor from before the copy returned %d events, expected 20", len(page.Data))
+	}
+}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+)
+
+// metadataVersion starts the metadata. In format 1 the metadata is empty.
+const metadataVersion = 2
+
+// metadata is the replicated state that is not in the store.
+type metadata struct {
+	// termOffset plus the Raft term is the term of attempts and streams.
+	termOffset uint64
+	// tallies is indexed by the participant's layout.GroupID.
+	tallies []commit.Tally
+}
+
+// EncodeMetadata implements replication.StateMachine.
+func (c *Coordinator) EncodeMetadata() []byte {
+	buffer := codec.AppendUint(codec.AppendUint([]byte{metadataVersion}, c.termOffset), c.terms.Reconciled)
+	for _, participant := range c.layout.ListPeers(c.group.ID) {
+		buffer = c.tallies[participant].Append(buffer)
+	}
+	return buffer
+}
+
+// Restore implements replication.StateMachine.
+func (c *Coordinator) Restore(encoded []byte) error {
+	c.table.ClearCache()
+	c.metadata, c.terms.Reconciled = metadata{tallies: make([]commit.Tally, len(c.layout.Groups))}, 0
+	if len(encoded) == 0 {
+		return nil
+	}
+	if encoded[0] != metadataVersion {
+		return fmt.Errorf("unknown metadata version %d", encoded[0])
+	}
+	reader := codec.NewReader(encoded[1:])
+	c.termOffset, c.terms.Reconciled = reader.ReadUint(), reader.ReadUint()
+	for _, participant := range c.layout.ListPeers(c.group.ID) {
+		c.tallies[participant] = commit.ReadTally(&reader)
+	}
+	return reader.Err()
+}

@@ -1,0 +1,54 @@
+package participant
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+const (
+	// A reconciledCommand continues with the Raft term in which all coordinators' tallies matched.
+	reconciledCommand = 160
+	positionInterval  = 100 * time.Millisecond
+)
+
+// sendPositions asks the coordinators that have not confirmed this leader's history; an idle one would not notice a
+// rollback. Their leaders are unknown here, so each round tries the next member.
+func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
+	l := p.leader
+	if l == nil || len(l.reconciliation.ListPending()) == 0 {
+		return time.Time{}
+	}
+	if now.Before(l.positionsAt) {
+		return l.positionsAt
+	}
+	for _, coordinator := range l.reconciliation.ListPending() {
+		to := message.Address{Node: p.layout.Groups[coordinator].Members[l.positionRound%layout.ReplicaCount], Port: message.GetGroupPort(coordinator)}
+		applied := p.escrow.peekSource(coordinator)
+		p.sendReply(to, applied.term, applied.position+1, commit.Position, nil)
+	}
+	l.positionsAt, l.positionRound = now.Add(positionInterval), l.positionRound+1
+	return l.positionsAt
+}
+
+func (p *Participant) receiveTallies(reader *codec.Reader) {
+	header, coordinatorTally, tally := commit.ReadHeader(reader), commit.ReadTally(reader), commit.ReadTally(reader)
+	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
+		return
+	}
+	if p.leader.reconciliation.Compare(header.Group, tally, coordinatorTally) {
+		p.leader.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, p.leader.proposer.GetTerm()))
+	}
+}
+
+// ListProblems implements replication.ProblemReporter.
+func (p *Participant) ListProblems() []control.Problem {
+	if p.leader == nil {
+		return nil
+	}
+	return p.leader.reconciliation.ListProblems()
+}

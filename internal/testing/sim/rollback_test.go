@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// groupCopy is a copy of all five disks of a group, with the history that the simulator had observed by then.
+type groupCopy struct {
+	group   layout.GroupID
+	images  map[*node]diskImage
+	history groupHistory
+}
+
+func (s *scenario) copyGroup(group layout.GroupID) groupCopy {
+	s.healAndSettle()
+	c := groupCopy{group: group, images: map[*node]diskImage{}, history: s.groups[group]}
+	c.history.committed, c.history.stateHashes = slices.Clone(c.history.committed), slices.Clone(c.history.stateHashes)
+	c.history.leaders = maps.Clone(c.history.leaders)
+	for _, n := range s.listMembers(group) {
+		c.images[n] = n.disk.clone()
+	}
+	return c
+}
+
+// restoreGroups reboots the members of each group from a copy.
+func (s *scenario) restoreGroups(copies ...groupCopy) {
+	var members []*node
+	for _, c := range copies {
+		for _, n := range s.listMembers(c.group) {
+			n.stopProcess(true)
+			n.disk.diskImage, members = c.images[n], append(members, n)
+		}
+	}
+	s.runFor(100 * time.Millisecond)
+	for _, c := range copies {
+		s.groups[c.group] = c.history
+	}
+	for _, n := range members {
+		n.startProcess()
+	}
+}
+
+func (s *scenario) describeRollback(group layout.GroupID) string {
+	for _, problem := range s.getLeader(group).getStatus(group).Problems {
+		if problem.Kind == commit.RolledBack {
+			return problem.Detail
+		}
+	}
+	return ""
+}
+
+// requireRollbackReport waits until both sides of a stream name the group that was rolled back.
+func (s *scenario) requireRollbackReport(rolledBack layout.GroupID) {
+	expected := s.layout.Groups[rolledBack].Name + " was rolled back"
+	participant := rolledBack
+	if rolledBack == orderGroup {
+		participant = paymentGroup
+	}
+	s.runUntil("the problem "+expected, func() bool {
+		return strings.HasPrefix(s.describeRollback(orderGroup), expected) && strings.HasPrefix(s.describeRollback(participant), expected)
+	})
+}
+
+func runForEachGroup(t *testing.T, script func(s *scenario, group layout.GroupID)) {
+	for _, group := range []layout.GroupID{orderGroup, inventoryGroup, paymentGroup} {
+		t.Run(fmt.Sprint("group ", group), func(t *testing.T) { runScript(t, func(s *scenario) { script(s, group) }) })
+	}
+}
+
+func TestRolledBackGroupRefusesUntilItsLatestDisksReturn(t *testing.T) {
+	runForEachGroup(t, func(s *scenario, group layout.GroupID) {
+		s.executeCheckouts("before", 2)
+		old := s.copyGroup(group)
+		s.executeCheckouts("lost", 3)
+		latest := s.copyGroup(group)
+		s.restoreGroups(old)
+		var refused []*request
+		if group != inventoryGroup {
+			refused = append(refused, s.send(s.newRead(group)))
+		}
+		s.requireRollbackReport(group)
+		refused = append(refused, s.send(s.newRead(group)), s.send(s.newCheckout("lost0", 1)), s.send(s.newKeyed(schema.Cancel, "lost1")))
+		s.runFor(3 * time.Second)
+		for _, r := range refused {
+			requireEqual("the answer to "+r.String(), r.answer, nil)
+		}
+		s.restoreGroups(latest)
+		s.runUntil("the end of the problem", func() bool { return s.describeRollback(orderGroup) == "" })
+		s.executeCheckouts("after", 1)
+		s.requireSold(6)
+		s.checkGuarantees()
+	})
+}
+
+func TestAcceptedLossResumesCheckoutsButExcusesNoLaterRollback(t *testing.T) {
+	runForEachGroup(t, func(s *scenario, group layout.GroupID) {
+		for round := range 2 {
+			old := s.copyGroup(group)
+			s.executeCheckouts(fmt.Sprint("lost", round), 2)
+			s.healAndSettle()
+			s.restoreGroups(old)
+			s.requireRollbackReport(group)
+			s.getLeader(group).postEvent(message.GetGroupPort(group), commit.AcceptLoss{})
+			s.runUntil("the end of the problem", func() bool { return s.describeRollback(orderGroup) == "" })
+			s.executeCheckouts(fmt.Sprint("after", round), 1)
+			s.restartNodes(true, s.listMembers(orderGroup)...)
+			s.executeCheckouts(fmt.Sprint("rebooted", round), 1)
+		}
+	})
+}
+
+// The order group repeats terms that its participants have already fenced.
+func TestRollbackWithoutLostCommitsNeedsNoOperator(t *testing.T) {
+	for _, lostTermCount := range []int{1, 4} {
+		runScenario(t, func(s *scenario) {
+			old := s.copyGroup(orderGroup)
+			for range lostTermCount {
+				s.restartNodes(false, s.listMembers(orderGroup)...)
+				s.healAndSettle()
+			}
+			s.holdMessages(isVote)
+			checkout := s.send(s.newCheckout("key", 1))
+			s.awaitPrepared(1)
+			s.restoreGroups(old)
+			s.held, s.network.intercept = nil, nil
+			s.awaitOutcome(checkout, schema.OK)
+			s.requireSold(1)
+		})
+	}
+}
+
+func TestConsistentRestoreRepeatsNoOrderIDAndInvalidatesLaterCursors(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		readEvents := func(cursor []byte) schema.Response {
+			read := s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.ListEvents, Cursor: cursor, Limit: schema.MaxPageSize})
+			read.expectedRefusal = schema.CursorInvalidated
+			return s.execute(read)
+		}
+		getEndCursor := func() []byte { return mustDecode(schema.DecodePage(readEvents(nil).Body)).Cursor }
+		s.executeCheckouts("before", 1)
+		earlierCursor := getEndCursor()
+		copies := []groupCopy{s.copyGroup(orderGroup), s.copyGroup(inventoryGroup), s.copyGroup(paymentGroup)}
+		s.restartNodes(true, s.listMembers(orderGroup)...)
+		lost := s.awaitOutcome(s.send(s.newCheckout("lost", 1)), schema.OK)
+		laterCursor := getEndCursor()
+
+		s.restoreGroups(copies...)
+		for i := range 5 {
+			order := s.awaitOutcome(s.send(s.newCheckout(fmt.Sprint("after", i), 1)), schema.OK)
+			requireEqual("whether an order has the lost order's ID", order.GetOrderID() == lost.GetOrderID(), false)
+			requireEqual("the answer to a cursor of the lost history", readEvents(laterCursor).Code, schema.CursorInvalidated)
+		}
+		requireEqual("the number of events after the earlier cursor", len(mustDecode(schema.DecodePage(readEvents(earlierCursor).Body)).Items), 5)
+	})
+}

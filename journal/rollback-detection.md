@@ -1,0 +1,32 @@
+# Detecting a rollback of a whole group
+
+**Problem.** Copying ten nodes one after the other under load and restoring the copies left 521 more charges than orders,
+with a healthy status. After any restore, new orders reused lost IDs, and a saved event cursor skipped the new events.
+Raft cannot see either: five old disks agree with each other.
+
+## Between the databases
+
+| Option | Result |
+|---|---|
+| Compare stream positions | The coordinator's position is volatile, so it is gone after the restart that a restore needs. |
+| Compare log positions, with a random value per term | Needs a table of all terms on each side, and refuses when only empty entries were lost. |
+| **Compare a count and a checksum of the shared commits** | Exact in both directions, 16 bytes per pair, 3 log bytes per commit. Chosen. |
+
+The options were compared on paper. A coordinator resolves no reservation while the tallies differ, so the latest disks can
+still return. The rolled-back leader has then fenced terms that the true history will use again. A coordinator therefore
+adds a replicated offset to its Raft term, and raises it when a participant reports the term as used. The same command
+replaced the leadership transfer that reopened a stream, which could fail.
+
+A leader that recovered without a leader serves nothing until the other database confirms it. Otherwise a cancel could
+store a decline for a key that was charged. Making inventory wait too was rejected: after a power failure, one order group
+with a missing member would stop every other.
+
+## IDs and cursors
+
+A consistent copy must serve unattended, so nothing may depend on noticing it. Each term starts its sequence at a random
+48-bit value: 10 million lost and 10 million new orders of one group and term overlap with a probability of 8e-8. A value from
+the clock was rejected, because a restored virtual machine can repeat its clock. The cost is 3 to 4 bytes per encoded attempt.
+
+An event cursor carries a hash of its log entry's events, which contain those sequences. A refund event names the refund's
+attempt too, since the same order can be refunded at the same index in two histories. Cursors of format 1 have no hash, and
+are valid exactly at entries of format 1.
