@@ -83,7 +83,7 @@ func TestReplacedMachineIsRefusedByRestartedNodesWithOldClusterFile(t *testing.T
 	c := startLoadedCluster(t)
 	group, err := c.GetConfig().FindGroup("payment-0")
 	c.RequireNoError(err)
-	name := c.GetConfig().Nodes[group.Members[0]].Name // the preferred leader
+	name := c.GetConfig().Nodes[group.GetPreferredLeader()].Name
 	old := detachMachine(c, name)
 
 	// Only the new machine gets the new cluster file.

@@ -101,6 +101,7 @@ func (f *clusterFile) buildConfig(directory string) (*Config, error) {
 			return nil, fmt.Errorf("the %s groups end at slot %d; expected %d", kind, endSlots[kind], layout.SlotCount)
 		}
 	}
+	rankLeaders(config.Nodes, groups)
 	config.Layout = layout.New(groups, hashSeed)
 	return config, nil
 }

@@ -61,6 +61,32 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 	}
 }
 
+// rankLeaders gives all groups of a replica set the order of preference of its first group. One node then leads them
+// all, also after a failover, so that they share its messages and syncs (journal/leader-placement.md).
+// Without this call, each group follows the order of its own Members, which spreads the leaders.
+func rankLeaders(nodes []Node, groups []layout.Group) {
+	getSet := func(group *layout.Group) replicaSet { return replicaSet(slices.Sorted(slices.Values(group.Members[:]))) }
+	rankingsBySet := map[replicaSet][]layout.NodeID{}
+	for i := range slices.Backward(groups) {
+		rankingsBySet[getSet(&groups[i])] = slices.Clone(groups[i].Members[:])
+	}
+	// With one set per database, both sets rank the zones alike, which keeps their leaders in one zone.
+	if len(rankingsBySet) == 2 {
+		getZoneRank := func(id layout.NodeID) uint { // A zone without an order node has the highest value.
+			return uint(slices.IndexFunc(groups[0].Members[:], func(member layout.NodeID) bool { return nodes[member].Zone == nodes[id].Zone }))
+		}
+		for _, ranking := range rankingsBySet {
+			slices.SortStableFunc(ranking, func(a, b layout.NodeID) int { return cmp.Compare(getZoneRank(a), getZoneRank(b)) })
+		}
+	}
+	for i := range groups {
+		group := &groups[i]
+		for rank, id := range rankingsBySet[getSet(group)] {
+			group.LeaderRanks[group.FindMember(id)] = uint8(rank)
+		}
+	}
+}
+
 // leaderLoads counts the choices of leaders so far.
 type leaderLoads struct {
 	countsByNode                    []int

@@ -31,15 +31,20 @@ func TestSmallestClusterLeadsFromOneZone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	leaderZone, groupCountsByLeader := nodes[groups[0].Members[0]].Zone, map[layout.NodeID]int{}
+	rankLeaders(nodes, groups)
+	expected := groups[0].ListRankedMembers()
 	for _, group := range groups {
-		if leader, successor := nodes[group.Members[0]], nodes[group.Members[1]]; leader.Zone != leaderZone || successor.Zone == leaderZone {
-			t.Errorf("group %s has its leader in zone %s and its successor in %s; expected only the leader in %s", group.Name, leader.Zone, successor.Zone, leaderZone)
+		for rank, id := range group.ListRankedMembers() {
+			if nodes[id].Zone != nodes[expected[rank]].Zone || (group.Kind != layout.Payment && id != expected[rank]) {
+				t.Errorf("group %s has %s at rank %d, but the first group has %s", group.Name, nodes[id].Name, rank, nodes[expected[rank]].Name)
+			}
 		}
-		groupCountsByLeader[group.Members[0]]++
 	}
-	if counts := slices.Sorted(maps.Values(groupCountsByLeader)); !slices.Equal(counts, []int{1, 1, 2, 2}) {
-		t.Errorf("the leading nodes have %v groups, expected [1 1 2 2]", counts)
+	if first, last := groups[len(groups)-2], groups[len(groups)-1]; first.ListRankedMembers() != last.ListRankedMembers() {
+		t.Errorf("the payment groups have the rankings %v and %v", first.ListRankedMembers(), last.ListRankedMembers())
+	}
+	if leader, successor := nodes[expected[0]], nodes[expected[1]]; leader.Zone != successor.Zone {
+		t.Errorf("the leader is in zone %s and its successor in %s, expected one zone", leader.Zone, successor.Zone)
 	}
 }
 

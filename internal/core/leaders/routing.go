@@ -54,7 +54,7 @@ type Tracker struct {
 func NewTracker(l *layout.Layout, outbox message.Outbox) *Tracker {
 	t := &Tracker{layout: l, outbox: outbox, leaders: make([]leaderView, len(l.Groups))}
 	for i := range l.Groups {
-		t.leaders[i].node.Store(uint32(l.Groups[i].Members[0]))
+		t.leaders[i].node.Store(uint32(l.Groups[i].GetPreferredLeader()))
 	}
 	return t
 }

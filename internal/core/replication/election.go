@@ -55,7 +55,7 @@ type election struct {
 }
 
 func (g *raftGroup) resetElection() {
-	g.election = election{campaignTick: g.host.tickCount + 2*g.self, applyProgressTick: g.host.tickCount}
+	g.election = election{campaignTick: g.host.tickCount + 2*g.GetRank(g.self), applyProgressTick: g.host.tickCount}
 }
 
 // getCampaignID returns the value that a vote request carries and its votes must repeat, in the otherwise unused field
@@ -111,8 +111,10 @@ func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 // isPreferred reports whether the sender of a request should lead rather than this replica: by log, and then by rank.
 func (g *raftGroup) isPreferred(m *pb.Message) bool {
 	own, other := g.log.getLast(), position{m.GetLogTerm(), m.GetIndex()}
-	return own.isBefore(other) || (own == other && m.GetFrom() < getRaftID(g.self))
+	return own.isBefore(other) || (own == other && g.isOutrankedBy(m.GetFrom()))
 }
+
+func (g *raftGroup) isOutrankedBy(id uint64) bool { return g.GetRank(int(id)-1) < g.GetRank(g.self) }
 
 func (g *raftGroup) observePreVote(m *pb.Message) {
 	e, status := &g.election, g.node.BasicStatus()
@@ -189,8 +191,8 @@ func (g *raftGroup) repeatPreVote(term uint64) {
 
 // forgetLeader schedules this replica's campaign by its rank among the other members.
 func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
-	rank := g.self
-	if leaderID < getRaftID(g.self) {
+	rank := g.GetRank(g.self)
+	if g.isOutrankedBy(leaderID) {
 		rank--
 	}
 	g.election.campaignTick = g.host.tickCount + delayTicks + rank

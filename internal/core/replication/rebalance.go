@@ -79,14 +79,14 @@ func (g *raftGroup) isFitToLead() bool {
 // shouldReplace reports whether this follower outranks its leader. A set's groups share their logs' writes and links, so
 // the member with the longest log can win all of their elections. A scaled-out set has one group, and only its first rank matters.
 func (g *raftGroup) shouldReplace(leaderID uint64) bool {
-	return getRaftID(g.self) < leaderID && (g.self == 0 || !g.host.IsScaledOut)
+	return !g.isOutrankedBy(leaderID) && (g.GetRank(g.self) == 0 || !g.host.IsScaledOut)
 }
 
 // requestLeadership moves a group to its first-ranked healthy member, which keeps leaders balanced during and after failures.
 // The backoff limits the harm of a node that looks healthy as a follower and fails as a leader.
 func (g *raftGroup) requestLeadership() {
 	r := &g.election.rebalance
-	requiredTicks := rebalanceTicks<<min(r.requestCount, maxRebalanceBackoffShift) + g.self*rebalanceTicksPerRank
+	requiredTicks := rebalanceTicks<<min(r.requestCount, maxRebalanceBackoffShift) + g.GetRank(g.self)*rebalanceTicksPerRank
 	if g.host.IsScaledOut {
 		// When a zone returns, its hosts are busy catching up for seconds, and not all groups should move at once.
 		requiredTicks += rebalanceTicks * (4 + int(g.ID)%5)

@@ -40,8 +40,10 @@ type Group struct {
 	ID   GroupID
 	Name string
 	Kind Kind
-	// Members is in order of preference for leadership.
-	Members            [ReplicaCount]NodeID
+	// Members is in the order of the Raft IDs.
+	Members [ReplicaCount]NodeID
+	// LeaderRanks orders Members by preference for leadership; see GetRank.
+	LeaderRanks        [ReplicaCount]uint8
 	FirstSlot, EndSlot Slot
 }
 

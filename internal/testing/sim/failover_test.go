@@ -87,7 +87,7 @@ func (f *failover) createRows() {
 	}
 	f.runUntil("the initial rows", f.history.isAnswered)
 	f.runUntil("the preferred leaders", func() bool {
-		return f.isSettled() && !slices.ContainsFunc(f.layout.Groups, func(g layout.Group) bool { return f.getLeader(g.ID).id != g.Members[0] })
+		return f.isSettled() && !slices.ContainsFunc(f.layout.Groups, func(g layout.Group) bool { return f.getLeader(g.ID).id != g.GetPreferredLeader() })
 	})
 }
 
@@ -265,9 +265,9 @@ func TestLeadershipMovesToFirstRankedSurvivor(t *testing.T) {
 	runFailoverSeeds(t, 10, func(f *failover) {
 		f.createRows()
 		group := drawElement(f.random, f.layout.Groups...)
-		successor := f.nodes[group.Members[1]]
+		successor := f.nodes[group.ListRankedMembers()[1]]
 		successor.blockActors(clientTimeout)
-		f.nodes[group.Members[0]].stopProcess(false)
+		f.nodes[group.GetPreferredLeader()].stopProcess(false)
 		f.runFor(clientTimeout)
 		requireEqual("whether the blocked member won the election", f.getLeader(group.ID) == successor, false)
 		f.runFor(2 * time.Second)
@@ -282,7 +282,7 @@ func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 		f.syncDelay = time.Millisecond
 		f.createRows()
 		group := f.layout.ListGroups(layout.Inventory)[0]
-		preferred := f.nodes[group.Members[0]]
+		preferred := f.nodes[group.GetPreferredLeader()]
 		f.victims, f.requestInterval = []*node{preferred}, 4*time.Millisecond
 		f.sendRequests()
 		preferred.blockActors(clientTimeout)
@@ -310,7 +310,7 @@ func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 func TestFollowersDoNotWaitForCandidateThatCannotReceive(t *testing.T) {
 	runFailoverSeeds(t, 10, func(f *failover) {
 		f.createRows()
-		members := f.layout.Groups[0].Members
+		members := f.layout.Groups[0].ListRankedMembers()
 		leader, candidate := f.nodes[members[0]], f.nodes[members[1]]
 		f.victims, f.requestInterval = []*node{leader, candidate}, sparseRequestInterval
 		f.splitNetwork([]*node{leader}, f.listOtherNodes([]*node{leader}), time.Second)

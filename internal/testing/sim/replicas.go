@@ -48,7 +48,7 @@ func (s *simulation) getLeader(group layout.GroupID) *node {
 	if leader, isKnown := s.groups[group].leaders[s.groups[group].term]; isKnown {
 		return s.nodes[leader]
 	}
-	return s.nodes[s.layout.Groups[group].Members[0]]
+	return s.nodes[s.layout.Groups[group].GetPreferredLeader()]
 }
 
 func (p *process) observeDurableEntries(group layout.GroupID, entries []raftlog.Entry) {

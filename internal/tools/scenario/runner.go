@@ -92,7 +92,7 @@ func (r *runner) waitUntilSettled() error {
 	defer cancel()
 	if err := operator.WaitUntil(ctx, func() error {
 		for i, group := range r.CollectStatus(ctx).Groups {
-			if preferred := r.listMembers(&r.getLayout().Groups[i])[0]; group.Leader != preferred {
+			if preferred := r.GetConfig().Nodes[r.getLayout().Groups[i].GetPreferredLeader()].Name; group.Leader != preferred {
 				return fmt.Errorf("%s is led by %q, not by its preferred leader %s", group.Name, group.Leader, preferred)
 			}
 		}
@@ -109,7 +109,7 @@ func (r *runner) getFirstGroup(kind layout.Kind) *layout.Group {
 	return r.getLayout().ListGroups(kind)[0]
 }
 
-// listMembers returns node names in order of preference for leadership.
+// listMembers returns node names in the order of group.Members.
 func (r *runner) listMembers(group *layout.Group) (names []string) {
 	for _, member := range group.Members {
 		names = append(names, r.GetConfig().Nodes[member].Name)
