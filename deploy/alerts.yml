@@ -132,10 +132,10 @@ groups:
         annotations: {summary: "Group {{ $labels.group }} had more than 5 elections in 10 minutes"}
 
       - alert: CheckoutdbCompactionBacklog
-        expr: checkoutdb_group_l0_sublevels > 36
+        expr: checkoutdb_group_store_runs > 100
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The store of {{ $labels.group }} on {{ $labels.instance }} has {{ $value }} L0 sublevels"}
+        annotations: {summary: "The store of {{ $labels.group }} on {{ $labels.instance }} has {{ $value }} unmerged runs"}
 
       - alert: CheckoutdbConnectionsNearLimit
         expr: checkoutdb_http_connections / checkoutdb_http_connection_limit > 0.9

@@ -109,8 +109,8 @@ tests:
       - {series: 'checkoutdb_disk_size_bytes{instance="healthy"}', values: 1000x12}
       - {series: 'checkoutdb_node_storage_error{instance="a"}', values: 1x12}
       - {series: 'checkoutdb_node_storage_error{instance="healthy"}', values: 0x12}
-      - {series: 'checkoutdb_group_l0_sublevels{instance="a",group="g"}', values: 40x12}
-      - {series: 'checkoutdb_group_l0_sublevels{instance="healthy",group="g"}', values: 20x12}
+      - {series: 'checkoutdb_group_store_runs{instance="a",group="g"}', values: 120x12}
+      - {series: 'checkoutdb_group_store_runs{instance="healthy",group="g"}', values: 20x12}
     alert_rule_test:
       - alertname: CheckoutdbDiskFilling
         eval_time: 10m
@@ -128,7 +128,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, group: g}
-            exp_annotations: {summary: "The store of g on a has 40 L0 sublevels"}
+            exp_annotations: {summary: "The store of g on a has 120 unmerged runs"}
 
   - name: a group loses three of five replicas
     interval: 1m

@@ -2,18 +2,22 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sync/errgroup"
 
 	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/commit/migration"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -33,10 +37,13 @@ func (n *node) openDisk(options *core.Options) (err error) {
 	}
 	n.directory, err = store.OpenDirectory(store.Options{
 		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
-		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, OnCorruption: n.restartProcess,
+		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, RestartProcess: n.restartProcess,
 		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
 	})
 	if err != nil {
+		return err
+	}
+	if err := n.migrateStores(groups); err != nil {
 		return err
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
@@ -63,7 +70,7 @@ func (n *node) openDisk(options *core.Options) (err error) {
 		if err != nil {
 			return fmt.Errorf("open the store of group %s: %w", group.Name, err)
 		}
-		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = groupStore, groupStore, append(logOptions.Groups, group.ID)
+		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = n.newHostedStore(group, groupStore), groupStore, append(logOptions.Groups, group.ID)
 	}
 	if n.log.Log, options.StoredLogs, err = wal.Open(logOptions); err != nil {
 		return fmt.Errorf("open the log: %w", err)
@@ -95,9 +102,22 @@ func (n *node) closeDisk() (err error) {
 	return err
 }
 
-// restartProcess replaces this process. The store is marked as corrupt, so the new one sets it aside and recovers from its peers.
+// migrateStores converts the stores of an earlier format, side by side. A signal ends it, and loses nothing.
+func (n *node) migrateStores(groups []*layout.Group) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	migrations, ctx := errgroup.WithContext(ctx)
+	for _, group := range groups {
+		migrations.Go(func() error {
+			return n.directory.MigrateStore(ctx, group.Name, migration.NewConverter(n.layout, group).ConvertStore)
+		})
+	}
+	return migrations.Wait()
+}
+
+// restartProcess replaces this process.
 func (n *node) restartProcess(cause error) {
-	n.Logger.Error("restarting because of a corrupt store", "error", cause)
+	n.Logger.Error("restarting to finish the repair of a store", "error", cause)
 	executable, err := os.Executable()
 	if err == nil {
 		err = syscall.Exec(executable, os.Args, os.Environ())

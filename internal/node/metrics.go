@@ -35,9 +35,9 @@ func (n *node) WriteMetrics(w io.Writer) {
 		busy := time.Duration(n.router.drivers[message.GetGroupPort(replica.Group.ID)].busyNanoseconds.Load())
 		_, _ = fmt.Fprintf(w, "checkoutdb_group_busy_seconds_total{group=%q} %v\n", replica.Group.Name, busy.Seconds())
 	}
-	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_l0_sublevels Compaction backlog of a replica's store after its last checkpoint.\n",
-		"# TYPE checkoutdb_group_l0_sublevels gauge\n")
+	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_store_runs Files that a lookup in a replica's store must consider.\n",
+		"# TYPE checkoutdb_group_store_runs gauge\n")
 	for _, replica := range n.engine.Replicas {
-		_, _ = fmt.Fprintf(w, "checkoutdb_group_l0_sublevels{group=%q} %d\n", replica.Group.Name, n.stores[replica.Group.ID].GetSublevelCount())
+		_, _ = fmt.Fprintf(w, "checkoutdb_group_store_runs{group=%q} %d\n", replica.Group.Name, n.stores[replica.Group.ID].CountRuns())
 	}
 }

@@ -66,7 +66,7 @@ type node struct {
 	goroutines    sync.WaitGroup
 
 	directory  *store.Directory
-	stores     map[layout.GroupID]*store.Store
+	stores     map[layout.GroupID]*hostedStore
 	log        monitoredLog
 	storeError atomic.Pointer[error]
 
@@ -83,7 +83,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
-	n := &node{Options: options, stores: map[layout.GroupID]*store.Store{}}
+	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}}
 	if n.config, err = config.Load(options.ConfigDirectory); err != nil {
 		return err
 	}
@@ -115,6 +115,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		n.goroutines.Go(func() { d.run(actorContext) })
 	}
 	n.goroutines.Go(func() { n.reportPressure(actorContext) })
+	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
 		if err := limitMemory(actorContext); err != nil {

@@ -53,8 +53,8 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 		// The Host would run inside this callback, and call the transport.
 		OnPeerDown: func(peer layout.NodeID) { go n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
 		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
-			if err := errors.Join(n.receiveSnapshot(from, stream), stream.Close()); err != nil {
-				n.Logger.Warn("snapshot not received", "from", peers[from].Name, "error", err)
+			if err := errors.Join(n.serveStream(from, stream), stream.Close()); err != nil {
+				n.Logger.Warn("a snapshot or repair stream failed", "from", peers[from].Name, "error", err)
 			}
 		},
 	})

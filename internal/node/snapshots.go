@@ -2,22 +2,16 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
-
-// snapshotHeader precedes the store's snapshot on a stream. The receiver replies with one byte once it has staged it.
-type snapshotHeader struct {
-	Group      layout.GroupID
-	LeaderTerm uint64
-}
 
 // snapshotSender is the actor at message.SnapshotPort.
 type snapshotSender struct {
@@ -34,7 +28,11 @@ func (s snapshotSender) Receive(_ time.Time, m message.Message) {
 	n.goroutines.Go(func() {
 		start := time.Now()
 		size, err := n.sendSnapshot(s.ctx, request)
-		n.Logger.Info("snapshot transfer ended", "group", n.layout.Groups[request.Group].Name, "to", n.formatNodes([]layout.NodeID{request.To}),
+		level := slog.LevelInfo
+		if err != nil {
+			level = slog.LevelWarn
+		}
+		n.Logger.Log(s.ctx, level, "snapshot transfer ended", "group", n.layout.Groups[request.Group].Name, "to", n.formatNodes([]layout.NodeID{request.To}),
 			"bytes", size, "duration", time.Since(start), "error", err)
 		n.router.post(message.ReplicationPort, replication.SnapshotSent{SendSnapshot: request, IsDelivered: err == nil})
 	})
@@ -43,14 +41,11 @@ func (s snapshotSender) Receive(_ time.Time, m message.Message) {
 func (snapshotSender) Flush(time.Time) time.Time { return time.Time{} }
 
 func (n *node) sendSnapshot(ctx context.Context, request replication.SendSnapshot) (size int64, err error) {
-	stream, err := n.router.transport.OpenStream(ctx, request.To)
+	stream, err := n.openStream(ctx, request.To, streamHeader{Kind: pushSnapshot, Group: request.Group, Term: request.LeaderTerm})
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = stream.Close() }() // The reply has settled the result.
-	if err := binary.Write(stream, binary.LittleEndian, snapshotHeader{request.Group, request.LeaderTerm}); err != nil {
-		return 0, err
-	}
 	counter := &countingWriter{writer: stream}
 	if err := n.stores[request.Group].WriteSnapshot(ctx, counter); err != nil {
 		return counter.size, err
@@ -59,22 +54,51 @@ func (n *node) sendSnapshot(ctx context.Context, request replication.SendSnapsho
 	return counter.size, err
 }
 
-func (n *node) receiveSnapshot(from layout.NodeID, stream io.ReadWriter) error {
-	var header snapshotHeader
-	if err := binary.Read(stream, binary.LittleEndian, &header); err != nil {
+func (s *hostedStore) receiveSnapshot(from layout.NodeID, leaderTerm uint64, stream io.ReadWriter) (err error) {
+	event := replication.SnapshotReceived{From: from, LeaderTerm: leaderTerm}
+	event.Snapshot, err = s.stageSnapshot(stream)
+	if err != nil {
+		select {
+		case s.failedTransfers <- failedTransfer{event, err}:
+		default: // The sender tries again.
+		}
 		return err
 	}
-	store := n.stores[header.Group]
-	if store == nil || n.layout.Groups[header.Group].FindMember(from) < 0 {
-		return errors.New("the sender and this node do not share the snapshot's group")
-	}
-	snapshot, err := store.ReadSnapshot(stream)
-	if err != nil {
-		return fmt.Errorf("group %s: %w", n.layout.Groups[header.Group].Name, err)
-	}
-	n.router.post(message.GetGroupPort(header.Group), replication.SnapshotReceived{From: from, LeaderTerm: header.LeaderTerm, Snapshot: snapshot})
+	s.deliverSnapshot(event)
 	_, err = stream.Write([]byte{1})
 	return err
+}
+
+func (s *hostedStore) stageSnapshot(stream io.Reader) (state.Snapshot, error) {
+	s.transferCount.Add(1)
+	defer s.transferCount.Add(-1)
+	return s.ReadSnapshot(stream)
+}
+
+func (s *hostedStore) deliverSnapshot(event replication.SnapshotReceived) {
+	if event.Snapshot.GetIndex() > s.getReplica().GetAppliedIndex() {
+		s.ReplaceIfBlocked(event.Snapshot)
+	}
+	s.node.router.post(message.GetGroupPort(s.group.ID), event)
+}
+
+// pullSnapshot delivers event with the checkpoint of any other member that is ahead. A checkpoint is committed state,
+// so it is as good as the leader's.
+func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.SnapshotReceived) error {
+	var errs []error
+	for _, openStream := range s.listSources(ctx, pullSnapshot) {
+		stream, err := openStream()
+		if err == nil {
+			event.Snapshot, err = s.stageSnapshot(stream)
+			_ = stream.Close() // The snapshot marks its own end.
+		}
+		if err == nil {
+			s.deliverSnapshot(event)
+			return nil
+		}
+		errs = append(errs, err)
+	}
+	return fmt.Errorf("no member supplied a snapshot: %q", errs)
 }
 
 type countingWriter struct {

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,14 +70,23 @@ type Replica struct {
 	prefetcher Prefetcher
 	commands   [][]byte
 	applied    position
+	// isRestored is false until machine has the metadata of the store's checkpoint.
+	isRestored bool
+	// unapplied has the committed entries that wait for the store. The first prefetchedCount have been announced to it.
+	unapplied       []raftlog.Entry
+	prefetchedCount int
+	// snapshots wait for the store too. It is installing the first if isInstalling is set.
+	snapshots    []SnapshotReceived
+	isInstalling bool
 	// electedTerm is the term in which raft leads here, or 0. proposer is set once an entry of that term is applied.
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
 
-	unsavedBytes  int
-	checkpointAt  time.Time
-	snapshotCount int
+	unsavedBytes       int
+	checkpointAt       time.Time
+	reportedCheckpoint position
+	snapshotCount      int
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
@@ -85,41 +95,53 @@ type Replica struct {
 	inDoubtSince   time.Time
 }
 
-// NewReplica restores machine from the store's checkpoint.
+// NewReplica returns a replica at the store's checkpoint.
 func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) {
 	r := &Replica{ReplicaOptions: options, machine: machine}
 	r.prefetcher, _ = machine.(Prefetcher)
-	return r, r.restoreCheckpoint()
+	r.adoptCheckpoint()
+	r.reportedCheckpoint = r.applied
+	return r, nil
 }
 
-func (r *Replica) restoreCheckpoint() error {
-	checkpoint := r.Store.GetCheckpoint()
-	if err := r.machine.Restore(checkpoint.Metadata); err != nil {
-		return fmt.Errorf("restore group %s at index %d: %w", r.Group.Name, checkpoint.Index, err)
+func (r *Replica) adoptCheckpoint() {
+	r.applied, r.unsavedBytes, r.isRestored = r.getDurableCheckpoint().position, 0, false
+	r.appliedIndex.Store(r.applied.index)
+}
+
+// restoreMachine is not part of NewReplica, because Restore reads rows, and their repair needs a running node.
+func (r *Replica) restoreMachine() {
+	if r.isRestored {
+		return
 	}
-	r.applied, r.unsavedBytes = position{checkpoint.Term, checkpoint.Index}, 0
-	r.publishStatus()
-	return nil
+	if err := r.machine.Restore(r.Store.GetCheckpoint().Metadata); err != nil {
+		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.index, err))
+	}
+	r.isRestored = true
 }
 
 // Receive implements message.Actor.
 func (r *Replica) Receive(now time.Time, m message.Message) {
+	r.restoreMachine()
 	switch event := m.Event.(type) {
 	case EntriesCommitted:
-		r.applyEntries(now, event.Entries)
+		r.unapplied = append(r.unapplied, event.Entries...)
+		r.applyEntries(now)
 	case leadershipChanged:
 		if event.term != r.electedTerm {
 			r.stopLeading(now)
 			r.electedTerm = event.term
+			r.pollStore(now)
 		}
 	case replicaProbe:
 		r.isProbePending.Store(false)
 	case checkpointRequested:
 		r.checkpointAt = now
 	case CheckpointSaved:
-		r.Outbox.Post(message.ReplicationPort, r.getDurableCheckpoint())
+		r.pollStore(now)
 	case SnapshotReceived:
-		r.installSnapshot(event)
+		r.snapshots = append(r.snapshots, event)
+		r.pollStore(now)
 	default:
 		if m.Event != nil || r.electedTerm == 0 || r.proposer != nil {
 			r.machine.Receive(now, m)
@@ -134,14 +156,42 @@ func (r *Replica) getDurableCheckpoint() checkpointDurable {
 	return checkpointDurable{r.Group.ID, position{checkpoint.Term, checkpoint.Index}}
 }
 
-func (r *Replica) applyEntries(now time.Time, entries []raftlog.Entry) {
-	prefetchedCount := 0
-	for i, entry := range entries {
-		if r.prefetcher != nil && i == prefetchedCount {
-			prefetchedCount += r.prefetchEntries(entries[i:])
-		}
-		r.applyEntry(now, entry)
+func (r *Replica) pollStore(now time.Time) {
+	r.Store.Poll()
+	r.installSnapshots()
+	if durable := r.getDurableCheckpoint(); durable.position != r.reportedCheckpoint {
+		r.reportedCheckpoint = durable.position
+		r.Outbox.Post(message.ReplicationPort, durable)
 	}
+	r.applyEntries(now)
+}
+
+// applyEntries stops where the store would make it wait. The store's next event continues from there.
+func (r *Replica) applyEntries(now time.Time) {
+	count := 0
+	for ; count < len(r.unapplied) && len(r.snapshots) == 0 && r.freeBufferSpace(); count++ {
+		if r.prefetcher != nil && r.prefetchedCount == 0 {
+			r.prefetchedCount = r.prefetchEntries(r.unapplied[count:])
+		}
+		if r.Store.IsLoading() {
+			break
+		}
+		r.applyEntry(now, r.unapplied[count])
+		r.prefetchedCount = max(r.prefetchedCount-1, 0)
+	}
+	r.unapplied = slices.Delete(r.unapplied, 0, count)
+}
+
+// freeBufferSpace starts a checkpoint if the unsaved writes call for one, and reports whether the store can take more.
+func (r *Replica) freeBufferSpace() bool {
+	isFull := r.Store.NeedsCheckpoint()
+	if r.Store.IsSaving() {
+		return !isFull
+	}
+	if isFull || r.unsavedBytes >= r.CheckpointLogBytes {
+		r.saveCheckpoint()
+	}
+	return true
 }
 
 // prefetchEntries announces the commands of the first count entries, at least one.
@@ -187,9 +237,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		}
 		r.checkpointAt = now.Add(delay)
 	}
-	if r.unsavedBytes += len(entry.Data) + entryOverheadBytes; r.unsavedBytes >= r.CheckpointLogBytes || r.Store.NeedsCheckpoint() {
-		r.saveCheckpoint()
-	}
+	r.unsavedBytes += len(entry.Data) + entryOverheadBytes
 	switch {
 	case entry.Term != r.electedTerm:
 	case r.proposer == nil:
@@ -218,34 +266,48 @@ func (r *Replica) stopLeading(now time.Time) {
 }
 
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
-func (r *Replica) EncodeMetadata() []byte { return r.machine.EncodeMetadata() }
+func (r *Replica) EncodeMetadata() []byte {
+	r.restoreMachine()
+	return r.machine.EncodeMetadata()
+}
 
 func (r *Replica) saveCheckpoint() {
 	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.index, Term: r.applied.term, Metadata: r.EncodeMetadata()})
 	r.unsavedBytes = 0
 }
 
-func (r *Replica) installSnapshot(event SnapshotReceived) {
-	// A leader has every committed entry in its log, and its machine must see each one applied.
-	snapshot := position{event.Snapshot.GetTerm(), event.Snapshot.GetIndex()}
-	if snapshot.index <= r.applied.index || r.electedTerm != 0 {
-		event.Snapshot.Discard()
-	} else {
-		r.Store.InstallSnapshot(event.Snapshot)
-		r.snapshotCount++
-		if err := r.restoreCheckpoint(); err != nil {
-			panic(err) // The transfer was checksummed, so the sender's state is invalid.
+func (r *Replica) installSnapshots() {
+	for len(r.snapshots) > 0 {
+		event := r.snapshots[0]
+		snapshot := position{event.Snapshot.GetTerm(), event.Snapshot.GetIndex()}
+		switch {
+		// A leader has every committed entry in its log, and its machine must see each one applied.
+		case !r.isInstalling && (snapshot.index <= r.applied.index || r.electedTerm != 0):
+			event.Snapshot.Discard()
+		case r.Store.IsSaving():
+			return
+		case !r.isInstalling:
+			r.isInstalling = true
+			r.Store.InstallSnapshot(event.Snapshot)
+			continue
+		default:
+			r.isInstalling = false
+			r.snapshotCount++
+			r.adoptCheckpoint()
+			r.restoreMachine()
+			r.unapplied = slices.DeleteFunc(r.unapplied, func(entry raftlog.Entry) bool { return entry.Index <= snapshot.index })
+			r.prefetchedCount = 0
 		}
-	}
-	if event.LeaderTerm == 0 {
-		r.Outbox.Post(message.ReplicationPort, r.getDurableCheckpoint())
-	} else if snapshot.term <= event.LeaderTerm {
-		r.Outbox.Post(message.ReplicationPort, snapshotProcessed{r.getDurableCheckpoint(), snapshot, event.From, event.LeaderTerm})
+		r.snapshots = slices.Delete(r.snapshots, 0, 1)
+		if event.LeaderTerm != 0 && snapshot.term <= event.LeaderTerm {
+			r.Outbox.Post(message.ReplicationPort, snapshotProcessed{r.getDurableCheckpoint(), snapshot, event.From, event.LeaderTerm})
+		}
 	}
 }
 
 // Flush implements message.Actor.
 func (r *Replica) Flush(now time.Time) time.Time {
+	r.restoreMachine()
 	wakeAt := r.machine.Flush(now)
 	if r.proposer != nil {
 		wakeAt = message.GetEarlier(wakeAt, r.proposer.flush(now))

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -71,6 +70,9 @@ func (w *checkoutWorkload) applyOrder(number int) {
 }
 
 func (w *checkoutWorkload) countKeys(table state.Table, hash uint64) (count int) {
+	if table.IsFiltered() && !w.store.MayContainHash(table, mixHash(hash)) {
+		return 0
+	}
 	w.store.ScanHash(table, w.getIndexKey(hash, 0)[:state.HashSize], func([]byte) bool { count++; return count < 100 })
 	return count
 }
@@ -94,7 +96,7 @@ func openBenchmarkStore(b *testing.B, path string) *Store {
 	directory, err := OpenDirectory(Options{Directory: path, Identity: testIdentity, GroupCount: 2})
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, directory.Close()) })
-	store, err := directory.OpenStore("group", nil)
+	store, err := directory.OpenStore("group", func() {})
 	requireNoError(b, err)
 	return store
 }
@@ -104,14 +106,15 @@ func measureOperation(b *testing.B, store *Store, unit string, count int, operat
 	start := getCPUTime(b)
 	for number := range count {
 		operation(number)
+		if number%256 != 0 {
+			continue
+		}
+		store.Poll()
 		if store.NeedsCheckpoint() {
-			store.SaveCheckpoint(state.Checkpoint{Index: uint64(number)})
+			startCheckpoint(store, state.Checkpoint{Index: uint64(number)})
 		}
 	}
-	waitForSave(store)
-	for store.database.pebble.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
+	waitForMerges(store)
 	b.ReportMetric(float64(getCPUTime(b)-start)/float64(count), unit)
 }
 
@@ -119,13 +122,9 @@ func reportSizes(b *testing.B, store *Store) {
 	var usage syscall.Rusage
 	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
-	metrics := store.database.pebble.Metrics()
-	total := metrics.Total()
-	b.ReportMetric(float64(total.TablesSize)/float64(b.N), "disk-B/op")
-	b.ReportMetric(float64(total.TableBytesIngested+total.TableBytesCompacted)/float64(b.N), "written-B/op")
-	if testing.Verbose() && b.N > 1 {
-		fmt.Println(metrics)
-	}
+	b.ReportMetric(float64(sumFileSizes(store.reader.version.listFiles()))/float64(b.N), "disk-B/op")
+	b.ReportMetric(float64(usage.Oublock*512)/float64(b.N), "written-B/op")
+	b.ReportMetric(float64(store.CountRuns()), "runs")
 }
 
 func BenchmarkOrderReplica(b *testing.B) {
@@ -175,7 +174,8 @@ func BenchmarkPaymentReplica(b *testing.B) {
 	}{{"small", 1_500_000, 512 << 20}, {"large", 15_000_000, 512 << 20}, {"uncached", 15_000_000, 32 << 20}} {
 		b.Run(c.name, func(b *testing.B) {
 			store, accountCount := openBenchmarkStore(b, b.TempDir()), c.accountCount
-			store.rows.maxSize = c.cacheSize
+			store.directory.budget.rowCacheSize = c.cacheSize
+			store.resetContents()
 			w := newCheckoutWorkload(store)
 			if b.N == 1 {
 				return
@@ -200,8 +200,7 @@ func BenchmarkFirstLookup(b *testing.B) {
 	w := newCheckoutWorkload(store)
 	for b.Loop() {
 		b.StopTimer()
-		store.active.reset(true)
-		store.activeSize = 0
+		store.resetContents()
 		for number := 0; !store.NeedsCheckpoint(); number++ {
 			w.applyOrder(number)
 		}
@@ -210,4 +209,19 @@ func BenchmarkFirstLookup(b *testing.B) {
 			b.Fatal("the first checkout's key is missing")
 		}
 	}
+}
+
+// BenchmarkAbsentKey fills only the key index, so that 300 million keys take 4 GB of disk.
+func BenchmarkAbsentKey(b *testing.B) {
+	store := openBenchmarkStore(b, b.TempDir())
+	w := newCheckoutWorkload(store)
+	measureOperation(b, store, "cpu-ns/op", b.N, func(number int) { store.Put(state.KeyIndex, w.getIndexKey(1<<40+uint64(number), number), nil) })
+	for pass, unit := range []string{"cold-miss-ns", "miss-ns"} {
+		measureOperation(b, store, unit, 1_000_000, func(number int) {
+			if w.countKeys(state.KeyIndex, uint64(pass<<32+number)) != 0 {
+				b.Fatalf("absent key %d was found", number)
+			}
+		})
+	}
+	reportSizes(b, store)
 }

@@ -2,161 +2,127 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
-	"fmt"
+	"math"
 	"math/rand/v2"
-	"slices"
-	"sync/atomic"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
-	"heathmoor.example/checkoutdb/internal/storage/sstable/sstwriter"
+	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
-// The checkpoint table holds the index and term under number 0, then the metadata in chunks.
-const (
-	checkpointHeaderSize = 16
-	metadataChunkSize    = 64 << 10
-)
+// checkpointSpeedup is the rate at which a buffer is saved, over the rate at which it was filled.
+const checkpointSpeedup = 3
 
-// pendingSave is a checkpoint that a background goroutine writes from the frozen buffer.
-type pendingSave struct {
-	checkpoint state.Checkpoint
-	isDurable  atomic.Bool
-	done       chan struct{}
+// startBuffer draws each buffer's size, so that the replicas of a group do not write their checkpoints at the same time.
+func (s *Store) startBuffer(frozen *writeBuffer) {
+	s.setBuffers(s.takeBuffer(), frozen)
+	s.checkpointSize = s.directory.budget.bufferSize - rand.IntN(s.directory.budget.bufferSize/4+1)
 }
 
-// NeedsCheckpoint implements state.Store.
+// NeedsCheckpoint implements state.Store. While a checkpoint is late, the buffer may exceed its size by half.
 func (s *Store) NeedsCheckpoint() bool {
-	return s.activeSize >= s.directory.budget.bufferSize-s.bufferJitter
+	if !s.isSaving {
+		return s.active.size >= s.checkpointSize
+	}
+	if s.active.size >= s.checkpointSize/2 {
+		s.isSaveUrgent.Store(true)
+	}
+	return s.active.size >= s.directory.budget.bufferSize*3/2
 }
-
-// drawBufferJitter keeps the replicas of a group from all spending CPU on a checkpoint at the same moment.
-func (s *Store) drawBufferJitter() { s.bufferJitter = rand.IntN(s.directory.budget.bufferSize/2 + 1) }
 
 // IsSaving implements state.Store.
-func (s *Store) IsSaving() bool {
-	s.finishSaveIfDone()
-	return s.save != nil
-}
+func (s *Store) IsSaving() bool { return s.isSaving }
 
 // GetCheckpoint implements state.Store.
-func (s *Store) GetCheckpoint() state.Checkpoint {
-	s.finishSaveIfDone()
-	return s.checkpoint
+func (s *Store) GetCheckpoint() state.Checkpoint { return s.checkpoint }
+
+// startSaving runs save in the background, and then finish in Poll. If save fails, the store stays in this state.
+func (s *Store) startSaving(save func() error, finish func()) {
+	if s.isSaving {
+		panic("store: a checkpoint or snapshot was started before the previous one had finished")
+	}
+	s.isSaving = true
+	s.runInBackground(save, func(err error) {
+		s.saveError = err
+		if err == nil {
+			s.isSaving = false
+			finish()
+		}
+	})
 }
 
 // SaveCheckpoint implements state.Store.
 func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 	checkpoint.Metadata = bytes.Clone(checkpoint.Metadata)
-	if s.save != nil {
-		<-s.save.done
-		s.finishSaveIfDone()
-	}
-	s.rows.flushDirtyRows()
-	save := &pendingSave{checkpoint: checkpoint, done: make(chan struct{})}
-	s.save, s.active, s.frozen, s.activeSize = save, s.frozen, s.active, 0
-	s.drawBufferJitter()
-	db, frozen := s.database, s.frozen
-	db.tasks.Add(1)
-	go func() {
-		save.isDurable.Store(db.saveBuffer(frozen, checkpoint) == nil)
-		close(save.done)
-		db.tasks.Done()
-		if save.isDurable.Load() && s.onCheckpoint != nil {
-			s.onCheckpoint()
+	s.rows.FlushDirtyRows()
+	buffer, span := s.active, logSpan{s.checkpoint.Index, checkpoint.Index, checkpoint.Index}
+	rate := max(minTaskRate, checkpointSpeedup*s.recordUsage(buffer))
+	s.isSaveUrgent.Store(s.isBuilding)
+	getRate := func() float64 {
+		if s.isSaveUrgent.Load() {
+			return math.Inf(1)
 		}
-	}()
+		return rate
+	}
+	s.startSaving(func() error { return s.saveBuffer(buffer, checkpoint, span, getRate) }, func() {
+		s.checkpoint = checkpoint
+		s.setBuffers(s.active, nil)
+		s.releaseBuffer(buffer)
+	})
+	s.startBuffer(buffer)
 }
 
-func (s *Store) finishSaveIfDone() {
-	if s.save == nil || !s.save.isDurable.Load() {
-		return
+// recordUsage publishes how each table was used while buffer was active. It returns the rows written per second.
+func (s *Store) recordUsage(buffer *writeBuffer) (totalRate float64) {
+	duration := max(time.Since(buffer.startedAt), time.Millisecond)
+	for table := range state.TableCount {
+		rate := float64(buffer.tables[table].CountRows()) / duration.Seconds()
+		s.writeRates[table].Store(int64(rate))
+		s.isReadOften[table].Store(s.wasRead[table])
+		totalRate += rate
 	}
-	s.closeCursors() // They predate the ingestion.
-	if s.loader.files.runs != nil {
-		s.loader.files.listFiles()
-	}
-	s.frozen.reset(true)
-	s.checkpoint, s.save = s.save.checkpoint, nil
+	clear(s.wasRead[:])
+	return totalRate
 }
 
-// sortBuffer returns each table's offsets in key order. They are valid until the next call.
-func (d *database) sortBuffer(buffer *writeBuffer) (sorted [tableCount][]uint32) {
-	d.directory.sorterMutex.Lock()
-	defer d.directory.sorterMutex.Unlock()
-	for table := range buffer {
-		d.offsets[table] = append(growSlice(d.offsets[table][:0], len(buffer[table].offsets)), buffer[table].offsets...)
-		sorted[table] = d.directory.sorter.sortOffsets(buffer[table].data, d.offsets[table])
-	}
-	return sorted
-}
-
-// saveBuffer durably and atomically adds buffer and checkpoint. It fails only if the database closes.
-func (d *database) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint) error {
-	sorted := d.sortBuffer(buffer)
-	d.ingestMutex.Lock()
-	defer d.ingestMutex.Unlock()
-	var runs []streamRun
-	err := d.retryOperation("save a checkpoint", func() error {
-		ingestion := ingestion{database: d}
-		defer ingestion.removeFiles()
-		for table := range buffer {
-			ingestion.isUnread[table] = !buffer[table].wasRead
-			if err := ingestion.addTable(state.Table(table), buffer[table].data, sorted[table]); err != nil {
+// saveBuffer durably and atomically adds buffer and checkpoint.
+func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, span logSpan, getRate func() float64) error {
+	var files []*file
+	defer func() { releaseFiles(files) }()
+	table := state.Table(0)
+	writeRemainingTables := func(task *background.Task) error {
+		for ; table < state.TableCount; table++ {
+			view := &buffer.tables[table].View
+			if view.CountRows() == 0 {
+				continue
+			}
+			f, err := s.writeRows(table, span, view.SortDictionary(), task, func(writer *sstable.Writer) error { return s.sorter.WriteView(view, writer) })
+			if err != nil {
 				return err
 			}
+			files = append(files, f)
 		}
-		if err := ingestion.addCheckpoint(checkpoint); err != nil {
+		return nil
+	}
+	err := s.retryOperation("save a checkpoint", func() error {
+		if err := s.initializeManifests(); err != nil {
 			return err
 		}
-		runs = ingestion.runs
-		// The excise drops the previous checkpoint's file, which would otherwise be compacted.
-		return ingestion.commit(getTableBounds(checkpointTable))
+		return s.directory.background.RunTask(s.ctx, getRate, writeRemainingTables)
 	})
 	if err != nil {
 		return err
 	}
-	d.sublevelCount.Store(d.pebble.Metrics().Levels[0].Sublevels)
-	for _, table := range filteredTables {
-		d.filters[table].keyCount += len(sorted[table])
-		d.rebuildFilterIfNeeded(table)
+	for _, f := range files {
+		f.loadFilter()
 	}
-	for _, run := range runs {
-		if err := d.consolidateSmallRuns(run); err != nil {
-			d.logBackgroundError(err)
+	return s.commitChange(func(c *contents) bool {
+		if c.checkpoint.Index != span.baseIndex {
+			return false // ReplaceIfBlocked has installed a snapshot, and the process is about to restart.
 		}
-	}
-	return nil
-}
-
-func (i *ingestion) addCheckpoint(checkpoint state.Checkpoint) error {
-	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, checkpoint.Index), checkpoint.Term)
-	values := slices.AppendSeq([][]byte{header}, slices.Chunk(checkpoint.Metadata, metadataChunkSize))
-	return i.addFile(checkpointTable, func(writer *sstwriter.Writer) error {
-		for number, value := range values {
-			if err := writer.AddRow(binary.BigEndian.AppendUint32([]byte{byte(checkpointTable)}, uint32(number)), value); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (d *database) readCheckpoint() (checkpoint state.Checkpoint, err error) {
-	var encoded []byte
-	_, err = d.scanRange(getTableBounds(checkpointTable), func(_, value []byte) bool {
-		encoded = append(encoded, value...)
+		c.checkpoint = checkpoint
+		c.addFiles(files)
 		return true
 	})
-	if err != nil || len(encoded) == 0 {
-		return checkpoint, err
-	}
-	if len(encoded) < checkpointHeaderSize {
-		return checkpoint, fmt.Errorf("the checkpoint has %d bytes, expected at least %d", len(encoded), checkpointHeaderSize)
-	}
-	checkpoint.Index, checkpoint.Term = binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
-	if len(encoded) > checkpointHeaderSize {
-		checkpoint.Metadata = encoded[checkpointHeaderSize:]
-	}
-	return checkpoint, nil
 }

@@ -1,11 +1,11 @@
-// Package store keeps a node's data directory, and each replica's rows in Pebble.
+// Package store keeps a node's data directory, and each replica's rows.
 //
-// Pebble's own log and memtable are unused: a Store buffers writes, and each checkpoint ingests them as sstables.
+// A Store buffers writes. Each checkpoint adds one sstable per table, and background merges keep their number low.
 package store
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,21 +17,25 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/storage/background"
 )
 
 const (
-	// formatVersion covers the directory layout, the key encoding and the Pebble format.
-	formatVersion = 1
+	// formatVersion covers the directory layout, the manifest, the sstables and the encoding of their rows.
+	formatVersion = 2
 
-	identityFileName     = "identity.json"
-	logDirectoryName     = "wal"
-	stateDirectoryName   = "state"
-	corruptDirectoryName = "corrupt"
-	corruptFileName      = "CORRUPT"
+	identityFileName   = "identity.json"
+	logDirectoryName   = "wal"
+	stateDirectoryName = "state"
+
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = time.Second
 )
 
 // Errors of OpenDirectory.
@@ -40,6 +44,8 @@ var (
 	ErrWrongIdentity = errors.New("wrong identity")
 	ErrNewerFormat   = errors.New("newer format")
 )
+
+var errClosed = errors.New("the store is closed")
 
 // Identity names the owner of a data directory.
 type Identity struct{ ClusterID, NodeName string }
@@ -55,8 +61,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// OnError receives the error that currently blocks a store, or nil once none does. It must not block.
 	OnError func(error)
-	// OnCorruption receives an error from which only a restart recovers. It must not return.
-	OnCorruption func(error)
+	// RestartProcess is for ReplaceIfBlocked. It must not return.
+	RestartProcess func(cause error)
 }
 
 // Directory is a locked data directory.
@@ -65,14 +71,16 @@ type Directory struct {
 	fileSystem vfs.FS
 	lock       io.Closer
 	budget     budget
-	blockCache *pebble.Cache
-	fileCache  *pebble.FileCache
-	// compactionSlots is a semaphore. Equally loaded stores compact at the same time, and would occupy every core.
-	compactionSlots chan struct{}
 
-	// The checkpoints of all stores share one sorter.
-	sorterMutex sync.Mutex
-	sorter      sorter
+	identityMutex sync.Mutex
+	// storedVersion is the format version in the identity file.
+	storedVersion int
+
+	background *background.Budget
+	// filterSize is the memory that the filters of all stores take.
+	filterSize atomic.Int64
+	// coldReadSlots and longReadSlots are semaphores. They are separate so that lookups do not queue behind scans.
+	coldReadSlots, longReadSlots chan struct{}
 
 	storesMutex sync.Mutex
 	// stores is nil after Close.
@@ -120,9 +128,10 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	}
 	options.MemoryPercent = cmp.Or(options.MemoryPercent, 100)
 	d := &Directory{
-		options: options, fileSystem: footerCheckingFileSystem{fileSystem}, lock: lock, budget: newBudget(options.GroupCount, options.MemoryPercent),
+		options: options, fileSystem: fileSystem, lock: lock, budget: newBudget(options.GroupCount, options.MemoryPercent),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
-		compactionSlots: make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4),
+		background:    background.NewBudget((runtime.GOMAXPROCS(0) + 3) / 4),
+		coldReadSlots: make(chan struct{}, maxColdReadCount), longReadSlots: make(chan struct{}, maxLongReadCount),
 	}
 	err := d.checkIdentity()
 	for _, name := range []string{logDirectoryName, stateDirectoryName} {
@@ -133,7 +142,6 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.Directory, err), lock.Close())
 	}
-	d.blockCache, d.fileCache = pebble.NewCache(blockCacheSize*int64(options.MemoryPercent)/100), pebble.NewFileCache(2, maxOpenTables)
 	return d, nil
 }
 
@@ -142,10 +150,10 @@ func (d *Directory) getPath(names ...string) string {
 }
 
 func (d *Directory) checkIdentity() error {
-	expected := identityFile{formatVersion, d.options.Identity.ClusterID, d.options.Identity.NodeName}
+	expected := d.options.Identity
 	file, err := d.fileSystem.Open(d.getPath(identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return d.initialize(expected)
+		return d.initialize()
 	}
 	if err != nil {
 		return err
@@ -161,10 +169,28 @@ func (d *Directory) checkIdentity() error {
 	case actual.NodeName != expected.NodeName:
 		return fmt.Errorf("%w: it belongs to node %q, not %q", ErrWrongIdentity, actual.NodeName, expected.NodeName)
 	}
+	d.storedVersion = actual.FormatVersion
 	return nil
 }
 
-func (d *Directory) initialize(identity identityFile) error {
+// writeIdentity also makes releases with an older format refuse the directory.
+func (d *Directory) writeIdentity() error {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	if d.storedVersion == formatVersion {
+		return nil
+	}
+	contents, err := json.Marshal(identityFile{formatVersion, d.options.Identity.ClusterID, d.options.Identity.NodeName})
+	if err == nil {
+		err = d.ReplaceFile(identityFileName, append(contents, '\n'))
+	}
+	if err == nil {
+		d.storedVersion = formatVersion
+	}
+	return err
+}
+
+func (d *Directory) initialize() error {
 	names, err := d.fileSystem.List(d.options.Directory)
 	if err != nil {
 		return err
@@ -177,11 +203,7 @@ func (d *Directory) initialize(identity identityFile) error {
 			d.options.Logger.Warn("cannot restrict access to the data directory", "error", err)
 		}
 	}
-	contents, err := json.Marshal(identity)
-	if err != nil {
-		return err
-	}
-	if err := d.ReplaceFile(identityFileName, append(contents, '\n')); err != nil {
+	if err := d.writeIdentity(); err != nil {
 		return err
 	}
 	if err := syncDirectory(d.fileSystem, d.getPath("..")); !errors.Is(err, fs.ErrPermission) {
@@ -193,11 +215,7 @@ func (d *Directory) initialize(identity identityFile) error {
 // ReplaceFile atomically and durably creates or replaces a file at the top level of the directory.
 // Calls with the same name must not overlap.
 func (d *Directory) ReplaceFile(name string, contents []byte) error {
-	path := d.getPath(name)
-	if err := writeFile(d.fileSystem, path+".tmp", bytes.NewReader(contents)); err != nil {
-		return err
-	}
-	if err := d.fileSystem.Rename(path+".tmp", path); err != nil {
+	if err := replaceFile(d.fileSystem, d.getPath(name), contents); err != nil {
 		return err
 	}
 	return syncDirectory(d.fileSystem, d.options.Directory)
@@ -206,63 +224,46 @@ func (d *Directory) ReplaceFile(name string, contents []byte) error {
 // GetLogDirectory returns the existing directory for the write-ahead log's segments.
 func (d *Directory) GetLogDirectory() string { return d.getPath(logDirectoryName) }
 
-// OpenStore opens or creates a group's store. A corrupt store is moved aside and opens empty. onCheckpoint, which may be
-// nil, is called from a background goroutine after each checkpoint becomes durable.
-func (d *Directory) OpenStore(groupName string, onCheckpoint func()) (*Store, error) {
+// OpenStore opens or creates a group's store. A store without a valid manifest keeps its files, and has the zero
+// checkpoint. onProgress is called from a background goroutine when the store needs a call of Poll.
+func (d *Directory) OpenStore(groupName string, onProgress func()) (*Store, error) {
 	d.storesMutex.Lock()
 	defer d.storesMutex.Unlock()
 	switch {
-	case !isPlainFileName(groupName):
-		return nil, fmt.Errorf("group name %q is not a valid file name", groupName)
 	case d.stores == nil:
 		return nil, errClosed
 	case d.stores[groupName] != nil:
 		return nil, fmt.Errorf("the store of group %q is already open", groupName)
 	}
-	s := &Store{directory: d, path: d.getPath(stateDirectoryName, groupName), onCheckpoint: onCheckpoint}
-	err := s.open()
-	if err != nil && isCorruptAtOpen(err) {
-		d.options.Logger.Error("setting a damaged store aside until a peer supplies a replacement", "group", groupName, "error", err)
-		if err = d.moveAside(groupName); err == nil {
-			err = s.open()
+	if err := d.writeIdentity(); err != nil {
+		return nil, err
+	}
+	t, err := d.newTree(groupName, onProgress)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.open(); err != nil {
+		return nil, fmt.Errorf("open the store %s: %w", t.path, err)
+	}
+	d.stores[groupName] = newStore(t)
+	return d.stores[groupName], nil
+}
+
+// retryOperation repeats operation with backoff until it succeeds or ctx ends, and reports its error meanwhile.
+func (d *Directory) retryOperation(ctx context.Context, description string, operation func() error) error {
+	err := operation()
+	if err == nil {
+		return nil
+	}
+	source := new(int)
+	defer d.setError(source, nil)
+	for delay := minRetryDelay; err != nil && ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		d.setError(source, fmt.Errorf("%s: %w", description, err))
+		if background.Sleep(ctx, delay) == nil {
+			err = operation()
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("open the store %s: %w", s.path, err)
-	}
-	d.stores[groupName] = s
-	return s, nil
-}
-
-func isPlainFileName(name string) bool {
-	return filepath.IsLocal(name) && filepath.Base(name) == name && name != "."
-}
-
-// moveAside keeps earlier damaged stores too, since any of them can hold the last copy of a row.
-func (d *Directory) moveAside(groupName string) error {
-	destination := d.getPath(corruptDirectoryName, groupName)
-	if err := createDirectory(d.fileSystem, filepath.Dir(destination)); err != nil {
-		return err
-	}
-	names, err := d.fileSystem.List(filepath.Dir(destination))
-	if err != nil {
-		return err
-	}
-	for number := 2; slices.Contains(names, filepath.Base(destination)); number++ {
-		destination = d.getPath(corruptDirectoryName, fmt.Sprintf("%s.%d", groupName, number))
-	}
-	if err := d.fileSystem.Rename(d.getPath(stateDirectoryName, groupName), destination); err != nil {
-		return err
-	}
-	return syncDirectory(d.fileSystem, d.getPath(stateDirectoryName))
-}
-
-// markCorrupt makes the next OpenStore replace the store that contains the database at path.
-func (d *Directory) markCorrupt(path string) {
-	err := writeFile(d.fileSystem, filepath.Join(path, corruptFileName), bytes.NewReader(nil))
-	if err = errors.Join(err, syncDirectory(d.fileSystem, path)); err != nil {
-		d.options.Logger.Error("cannot mark the store as corrupt", "path", path, "error", err)
-	}
+	return err
 }
 
 // setError records, or with a nil err clears, the error that blocks the operation identified by source.
@@ -285,21 +286,17 @@ func (d *Directory) setError(source *int, err error) {
 	}
 }
 
-// Close closes the stores and releases the lock. It completes a checkpoint in progress unless that fails, and drops the
-// unsaved writes. Only WriteSnapshot and ReadSnapshot may run concurrently with it.
+// Close closes the stores and releases the lock. It drops the unsaved writes, which the log still has.
+// Only snapshot transfers and repairs may run concurrently with it.
 func (d *Directory) Close() error {
 	d.storesMutex.Lock()
 	defer d.storesMutex.Unlock()
 	if d.stores == nil {
 		return nil
 	}
-	var errs []error
 	for _, s := range d.stores {
-		errs = append(errs, s.close())
+		s.close()
 	}
 	d.stores = nil
-	d.sorter.free()
-	d.blockCache.Unref()
-	d.fileCache.Unref()
-	return errors.Join(append(errs, d.lock.Close())...)
+	return d.lock.Close()
 }

@@ -29,14 +29,14 @@ func TestOpenDirectoryChecksOwnerAndFormat(t *testing.T) {
 	requireNoError(t, directory.Close())
 	requireOpenError(Identity{"other", testIdentity.NodeName}, ErrWrongIdentity)
 	requireOpenError(Identity{testIdentity.ClusterID, "other"}, ErrWrongIdentity)
-	requireNoError(t, os.WriteFile(filepath.Join(path, identityFileName), []byte(`{"format_version":2}`), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(path, identityFileName), []byte(`{"format_version":3}`), 0o600))
 	requireOpenError(testIdentity, ErrNewerFormat)
 	requireNoError(t, os.Remove(filepath.Join(path, identityFileName)))
 	requireOpenError(testIdentity, ErrWrongIdentity)
 }
 
 func TestReplacedFileSurvivesPowerLoss(t *testing.T) {
-	disk := newCrashableDisk()
+	disk := vfs.NewCrashableMem()
 	directory := openTestDirectory(t, disk, Options{})
 	for _, expected := range []string{"first contents", "second"} {
 		requireNoError(t, directory.ReplaceFile("file", []byte(expected)))
@@ -49,7 +49,7 @@ func TestReplacedFileSurvivesPowerLoss(t *testing.T) {
 	}
 }
 
-// TestLargeBuffersOnDisk covers the mapped buffers, filter growth, preloading and the callback on the real file system.
+// TestLargeBuffersOnDisk covers the mapped buffers, direct I/O and the callback on the real file system.
 func TestLargeBuffersOnDisk(t *testing.T) {
 	const checkoutCount = 60_000
 	options := Options{Directory: t.TempDir(), Identity: testIdentity, GroupCount: 50}
@@ -57,17 +57,20 @@ func TestLargeBuffersOnDisk(t *testing.T) {
 	for _, isReopened := range []bool{false, true} {
 		directory, err := OpenDirectory(options)
 		requireNoError(t, err)
-		store, err := directory.OpenStore("group", func() { saved <- struct{}{} })
+		store, err := directory.OpenStore("group", func() { sendSignal(saved) })
 		requireNoError(t, err)
 		w := newCheckoutWorkload(store)
 		for number := 0; number < checkoutCount && !isReopened; number++ {
 			w.applyOrder(number)
 			store.Put(state.Rows, w.getAccountKey(uint64(number)), []byte{byte(number)})
 			if store.NeedsCheckpoint() || number == checkoutCount-1 {
-				store.SaveCheckpoint(state.Checkpoint{Index: uint64(number)})
+				startCheckpoint(store, state.Checkpoint{Index: uint64(number)})
 			}
 		}
-		<-saved
+		if !isReopened {
+			<-saved
+			waitForSave(store)
+		}
 		for number := range uint64(checkoutCount) {
 			value, _ := store.Get(state.Rows, w.getAccountKey(number))
 			if len(value) != 1 || value[0] != byte(number) || w.countKeys(state.KeyIndex, 1<<40+number) != 1 || w.countKeys(state.KeyIndex, number) != 0 {
@@ -82,11 +85,11 @@ func TestSmallCheckpointsDoNotAccumulateFiles(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem(), Options{})
 	for number := range 200 {
 		store.Put(state.Outcomes, []byte{byte(number)}, nil)
-		store.SaveCheckpoint(state.Checkpoint{Index: uint64(number)})
+		startCheckpoint(store, state.Checkpoint{Index: uint64(number)})
 	}
-	waitForSave(store)
-	rowCount, fileCount := len(listRows(store, state.Outcomes, nil, -1)), store.database.pebble.Metrics().Total().TablesCount
-	if rowCount != 200 || fileCount > maxSmallRunCount+1 {
-		t.Fatalf("%d rows in %d files, expected 200 in at most %d", rowCount, fileCount, maxSmallRunCount+1)
+	waitForMerges(store)
+	rowCount, fileCount := len(listRows(store, state.Outcomes, nil, -1)), len(store.reader.version.listFiles())
+	if rowCount != 200 || fileCount > mergeRatio {
+		t.Fatalf("%d rows in %d files, expected 200 in at most %d", rowCount, fileCount, mergeRatio)
 	}
 }

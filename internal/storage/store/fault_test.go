@@ -2,19 +2,17 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -29,7 +27,7 @@ func newKeyGenerator() *keyGenerator {
 func saveRows(g *keyGenerator, index uint64, store *Store, model *state.MemoryStore) {
 	g.putRows(200, store, model)
 	checkpoint := state.Checkpoint{Index: index, Term: 1, Metadata: fmt.Append(nil, index)}
-	store.SaveCheckpoint(checkpoint)
+	startCheckpoint(store, checkpoint)
 	model.SaveCheckpoint(checkpoint)
 	model.CompleteCheckpoint()
 }
@@ -38,7 +36,7 @@ func injectErrors(fileSystem vfs.FS, inject func(operation errorfs.Op) error) vf
 	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(inject))
 }
 
-// TestPowerLoss copies the disk before every write of several checkpoints, a consolidation and a snapshot installation.
+// TestPowerLoss copies the disk before every write of several checkpoints, merges and a snapshot installation.
 func TestPowerLoss(t *testing.T) {
 	type crash struct {
 		disk         *vfs.MemFS
@@ -49,21 +47,21 @@ func TestPowerLoss(t *testing.T) {
 		crashes      []crash
 		durableIndex atomic.Uint64
 	)
-	disk, g, model := newCrashableDisk(), newKeyGenerator(), state.NewMemoryStore()
+	disk, g, model := vfs.NewCrashableMem(), newKeyGenerator(), state.NewMemoryStore()
 	random := rand.New(rand.NewPCG(3, 4))
 	copyDisk := func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if index := durableIndex.Load(); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && (index == 0 || index >= maxSmallRunCount-1) {
+		if index := durableIndex.Load(); operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && (index == 0 || index >= mergeRatio-1) {
 			crashes = append(crashes, crash{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * (len(crashes) % 2), RNG: random}), index})
 		}
 		return nil
 	}
 	store := openTestStore(t, injectErrors(disk, copyDisk), Options{})
 	models := map[uint64]*state.MemoryStore{0: model.Clone()}
-	for index := uint64(1); index <= maxSmallRunCount; index++ {
+	for index := uint64(1); index <= mergeRatio; index++ {
 		saveRows(g, index, store, model)
-		waitForSave(store)
+		waitForMerges(store)
 		models[index] = model.Clone()
 		durableIndex.Store(index)
 	}
@@ -71,7 +69,7 @@ func TestPowerLoss(t *testing.T) {
 	models[100] = state.NewMemoryStore()
 	saveRows(g, 100, source, models[100])
 	waitForSave(source)
-	store.InstallSnapshot(transferSnapshot(t, source, store))
+	installSnapshot(store, transferSnapshot(t, source, store))
 	durableIndex.Store(100)
 	requireNoError(t, store.directory.Close())
 
@@ -82,15 +80,16 @@ func TestPowerLoss(t *testing.T) {
 			t.Fatalf("recovered checkpoint %d, expected at least %d", index, crash.durableIndex)
 		}
 		requireEqualStores(t, recovered, models[index])
-		if names, _ := crash.disk.List(recovered.path); len(names) != 1 {
-			t.Fatalf("the store's directory holds %v, expected one generation", names)
+		if index > 0 {
+			requireNoError(t, recovered.GetDamage())
 		}
+		requireNoUnlistedFiles(t, recovered)
 		requireNoError(t, recovered.directory.Close())
 	}
 }
 
 func TestCheckpointRetriesOnFullDisk(t *testing.T) {
-	for _, fileName := range []string{"ingest-", "MANIFEST-"} {
+	for _, fileName := range []string{fileSuffix, "MANIFEST-"} {
 		t.Run(fileName, func(t *testing.T) {
 			var isFull atomic.Bool
 			reports := make(chan error, 1000)
@@ -120,16 +119,17 @@ func TestCheckpointRetriesOnFullDisk(t *testing.T) {
 			if err := <-reports; !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("error %v, expected ENOSPC", err)
 			}
-			_ = store.directory.Close() // It must return; Pebble may repeat the write error.
+			requireNoError(t, store.directory.Close())
 			requireEqualStores(t, openTestStore(t, disk, Options{}), model)
 		})
 	}
 }
 
-func createSavedStore(t *testing.T) (*crashableDisk, *state.MemoryStore) {
-	disk, model := newCrashableDisk(), state.NewMemoryStore()
+func createSavedStore(t *testing.T) (*vfs.MemFS, *state.MemoryStore) {
+	disk, model := vfs.NewCrashableMem(), state.NewMemoryStore()
 	store := openTestStore(t, disk, Options{})
 	saveRows(newKeyGenerator(), 1, store, model)
+	waitForSave(store)
 	requireNoError(t, store.directory.Close())
 	return disk, model
 }
@@ -138,77 +138,19 @@ func TestIOErrorAtOpenKeepsStore(t *testing.T) {
 	for failingIndex, hasFailed := int32(1), true; hasFailed; failingIndex++ {
 		disk, model := createSavedStore(t)
 		var countdown atomic.Int32
-		ended := make(chan struct{}, 2)
-		endProcess := func(error) {
-			ended <- struct{}{}
-			select {}
-		}
-		directory, err := openLockedDirectory(Options{Directory: "/data", Identity: testIdentity, OnCorruption: endProcess},
-			injectErrors(disk, func(operation errorfs.Op) error {
-				// Pebble panics if a directory sync fails.
-				if operation.Kind != errorfs.OpFileSync && countdown.Add(-1) == 0 {
-					return syscall.EMFILE
-				}
-				return nil
-			}), io.NopCloser(nil))
-		requireNoError(t, err)
+		directory := openTestDirectory(t, injectErrors(disk, func(errorfs.Op) error {
+			if countdown.Add(-1) == 0 {
+				return syscall.EMFILE
+			}
+			return nil
+		}), Options{})
 		countdown.Store(failingIndex)
-		go func() {
-			_, _ = directory.OpenStore("group", nil) // Some failures are harmless.
-			_ = directory.Close()
-			ended <- struct{}{}
-		}()
-		<-ended
+		_, _ = directory.OpenStore("group", func() {}) // Some failures are harmless.
+		requireNoError(t, directory.Close())
 		hasFailed = countdown.Swap(-1) <= 0
 		store := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newKeyGenerator().Rand}), Options{})
 		requireEqualStores(t, store, model)
 		requireNoError(t, store.directory.Close())
-	}
-}
-
-// findFirstTable returns the path of the sstable of Outcomes.
-func findFirstTable(t *testing.T, disk vfs.FS) string {
-	const path = "/data/state/group/db-1"
-	names, err := disk.List(path)
-	requireNoError(t, err)
-	return filepath.Join(path, slices.Min(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, tableSuffix) })))
-}
-
-func requireMovedAside(t *testing.T, disk vfs.FS) {
-	t.Helper()
-	requireEqualStores(t, openTestStore(t, disk, Options{}), state.NewMemoryStore())
-	_, err := disk.Stat("/data/corrupt/group/db-1")
-	requireNoError(t, err)
-}
-
-func TestMissingTableMovesStoreAside(t *testing.T) {
-	disk, _ := createSavedStore(t)
-	requireNoError(t, disk.Remove(findFirstTable(t, disk)))
-	requireMovedAside(t, disk)
-}
-
-func TestCorruptBlockRestartsNode(t *testing.T) {
-	for name, read := range map[string]func(store *Store){
-		"scan":     func(store *Store) { listRows(store, state.Outcomes, nil, -1) },
-		"snapshot": func(store *Store) { _ = store.WriteSnapshot(t.Context(), io.Discard) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			disk, _ := createSavedStore(t)
-			file, err := disk.OpenReadWrite(findFirstTable(t, disk), vfs.WriteCategoryUnspecified)
-			requireNoError(t, err)
-			_, err = file.WriteAt([]byte("damaged"), 10)
-			requireNoError(t, errors.Join(err, file.Close()))
-			var reported error
-			store := openTestStore(t, disk, Options{OnCorruption: func(err error) { reported = err; runtime.Goexit() }})
-			var reader sync.WaitGroup
-			reader.Go(func() { read(store) })
-			reader.Wait()
-			if reported == nil {
-				t.Fatal("OnCorruption was not called")
-			}
-			requireNoError(t, store.directory.Close())
-			requireMovedAside(t, disk)
-		})
 	}
 }
 
@@ -217,34 +159,31 @@ func TestReadSnapshotRejectsInvalidStream(t *testing.T) {
 	store := openTestStore(t, disk, Options{})
 	var stream bytes.Buffer
 	requireNoError(t, store.WriteSnapshot(t.Context(), &stream))
-	valid, headerSize := stream.Bytes(), binary.Size(snapshotHeader{})
+	valid := stream.Bytes()
 	replaceBytes := func(offset int, replacement string) []byte {
 		data := bytes.Clone(valid)
 		copy(data[offset:], replacement)
 		return data
 	}
 	for name, data := range map[string][]byte{
-		"truncated":     valid[:len(valid)-1],
-		"checksum":      replaceBytes(len(valid)/2, "damaged"),
-		"newer version": replaceBytes(len(snapshotMagic), "\x01"),
-		"no files":      replaceBytes(headerSize-4, "\x00\x00\x00\x00"),
-		"file name":     replaceBytes(headerSize+binary.Size(snapshotFileHeader{}), "../"),
+		"truncated": valid[:len(valid)-1],
+		"checksum":  replaceBytes(len(valid)/2, "damaged"),
+		"manifest":  replaceBytes(4+len(manifestMagic), "\x03"),
+		"no round":  replaceBytes(0, "\x00\x00\x00\x00"),
 	} {
 		if _, err := store.ReadSnapshot(bytes.NewReader(data)); err == nil {
 			t.Errorf("%s: ReadSnapshot accepted the stream", name)
 		}
 	}
-	if names, _ := disk.List(store.path); len(names) != 1 {
-		t.Errorf("the store's directory holds %v, expected one generation", names)
-	}
+	requireNoUnlistedFiles(t, store)
 	requireEqualStores(t, store, model)
 }
 
 func TestWriteSnapshotSurvivesInstallAndClose(t *testing.T) {
 	disk, model := createSavedStore(t)
 	source, destination := openTestStore(t, disk, Options{}), openTestStore(t, vfs.NewMem(), Options{})
-	checkpoint := state.Checkpoint{Index: 2, Metadata: make([]byte, 4*writeBufferSize)}
-	source.SaveCheckpoint(checkpoint)
+	checkpoint := state.Checkpoint{Index: 2, Metadata: make([]byte, 4*streamBufferSize)}
+	startCheckpoint(source, checkpoint)
 	model.SaveCheckpoint(checkpoint)
 	model.CompleteCheckpoint()
 	waitForSave(source)
@@ -253,10 +192,27 @@ func TestWriteSnapshotSurvivesInstallAndClose(t *testing.T) {
 	firstByte := make([]byte, 1)
 	_, err := reader.Read(firstByte)
 	requireNoError(t, err)
-	source.InstallSnapshot(transferSnapshot(t, destination, source))
+	installSnapshot(source, transferSnapshot(t, destination, source))
 	requireNoError(t, source.directory.Close())
 	snapshot, err := destination.ReadSnapshot(io.MultiReader(bytes.NewReader(firstByte), reader))
 	requireNoError(t, err)
-	destination.InstallSnapshot(snapshot)
+	installSnapshot(destination, snapshot)
 	requireEqualStores(t, destination, model)
+}
+
+// requireNoUnlistedFiles waits for the removal of obsolete files, which runs in the background.
+func requireNoUnlistedFiles(t *testing.T, store *Store) {
+	t.Helper()
+	waitForMerges(store)
+	expected := slices.Clone(manifestNames)
+	store.visitFiles(func(f *file) { expected = append(expected, f.getName()) })
+	deadline := time.Now().Add(time.Minute)
+	pollUntil(store, func() bool {
+		names, err := store.directory.fileSystem.List(store.path)
+		requireNoError(t, err)
+		if time.Now().After(deadline) {
+			t.Fatalf("the store's directory holds %v, expected %v", names, expected)
+		}
+		return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(expected, strings.TrimSuffix(name, ".tmp")) })
+	})
 }

@@ -13,7 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// TestRowsMatchMap keeps each row's hint through evictions, checkpoints, snapshots and the adoption of a preloaded cache.
+// TestRowsMatchMap keeps each row's hint through evictions, checkpoints and snapshots.
 // The rows outnumber those of TestStoreMatchesMemoryStore, so that shards are mapped and the dirty rows reach their limit.
 func TestRowsMatchMap(t *testing.T) {
 	const rowCount = 60_000
@@ -29,7 +29,7 @@ func TestRowsMatchMap(t *testing.T) {
 			}
 			directory := openTestDirectory(t, vfs.NewMem(), Options{})
 			directory.budget.rowCacheSize = cacheSize
-			store, err := directory.OpenStore("group", nil)
+			store, err := directory.OpenStore("group", func() {})
 			requireNoError(t, err)
 			model, saved := map[int][]byte{}, map[int][]byte{}
 			for round := range uint64(40) {
@@ -48,11 +48,11 @@ func TestRowsMatchMap(t *testing.T) {
 				}
 				switch random.IntN(4) {
 				case 0, 1:
-					store.SaveCheckpoint(state.Checkpoint{Index: round})
+					startCheckpoint(store, state.Checkpoint{Index: round})
 					saved = maps.Clone(model)
 				case 2:
 					waitForSave(store)
-					store.InstallSnapshot(transferSnapshot(t, store, store))
+					installSnapshot(store, transferSnapshot(t, store, store))
 					model = maps.Clone(saved)
 				}
 			}

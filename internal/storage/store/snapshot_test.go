@@ -36,10 +36,10 @@ func TestLongSnapshotTransferEndsWithRecentCheckpoint(t *testing.T) {
 		}
 		index++
 		orderCounts[index] = orderCount
-		source.SaveCheckpoint(state.Checkpoint{Index: index})
+		startCheckpoint(source, state.Checkpoint{Index: index})
 		waitForSave(source)
 	}
-	saveOrders(100_000)
+	saveOrders(110_000)
 	link := &loadedLink{intervalSize: intervalSize, onInterval: func() { saveOrders(32) }}
 	requireNoError(t, source.WriteSnapshot(t.Context(), link))
 	snapshot, err := destination.ReadSnapshot(&link.stream)
@@ -47,7 +47,7 @@ func TestLongSnapshotTransferEndsWithRecentCheckpoint(t *testing.T) {
 	if index < 40 || index-snapshot.GetIndex() > 2 {
 		t.Fatalf("the snapshot has checkpoint %d of %d, expected one of the last 3 of at least 40", snapshot.GetIndex(), index)
 	}
-	destination.InstallSnapshot(snapshot)
+	installSnapshot(destination, snapshot)
 	for _, table := range []state.Table{state.Outcomes, state.KeyIndex, state.CustomerIndex} {
 		if count, expected := len(listRows(destination, table, nil, -1)), orderCounts[snapshot.GetIndex()]; count != expected {
 			t.Errorf("table %d has %d rows, expected %d", table, count, expected)
@@ -55,7 +55,7 @@ func TestLongSnapshotTransferEndsWithRecentCheckpoint(t *testing.T) {
 	}
 }
 
-// Between rounds the source compacts, and later installs a database whose sstables have the same names and other contents.
+// Between rounds the source merges files, and later installs a snapshot.
 func TestSnapshotRoundsNeverMixCheckpoints(t *testing.T) {
 	for _, installIndex := range []uint64{3, 100} {
 		g, disk := newKeyGenerator(), vfs.NewMem()
@@ -66,14 +66,14 @@ func TestSnapshotRoundsNeverMixCheckpoints(t *testing.T) {
 		waitForSave(other)
 		changeSource := func() {
 			if index++; index == installIndex {
-				source.InstallSnapshot(transferSnapshot(t, other, source))
+				installSnapshot(source, transferSnapshot(t, other, source))
 				model = otherModel
 			} else {
 				saveRows(g, index, source, model)
 				waitForSave(source)
 			}
 			if index%4 == 0 {
-				requireNoError(t, source.database.pebble.Compact(t.Context(), []byte{0}, []byte{byte(tableCount)}, false))
+				waitForMerges(source)
 			}
 			models[index] = model.Clone()
 		}
@@ -86,20 +86,18 @@ func TestSnapshotRoundsNeverMixCheckpoints(t *testing.T) {
 				t.Fatalf("ReadSnapshot accepted %d of %d bytes", size, len(stream))
 			}
 		}
-		if names, _ := disk.List(destination.path); len(names) != 1 {
-			t.Fatalf("the store's directory holds %v, expected one generation", names)
-		}
+		requireNoUnlistedFiles(t, destination)
 		snapshot, err := destination.ReadSnapshot(bytes.NewReader(stream))
 		requireNoError(t, err)
 		if snapshot.GetIndex() != maxSnapshotRoundCount || snapshot.GetTerm() != 1 {
 			t.Fatalf("the snapshot has index %d and term %d, expected %d and 1", snapshot.GetIndex(), snapshot.GetTerm(), maxSnapshotRoundCount)
 		}
-		destination.InstallSnapshot(snapshot)
+		installSnapshot(destination, snapshot)
 		requireEqualStores(t, destination, models[maxSnapshotRoundCount])
 	}
 }
 
-// roundLink receives each round in one write, if it is smaller than writeBufferSize.
+// roundLink receives each round in one write, if it is smaller than streamBufferSize.
 type roundLink struct {
 	stream     bytes.Buffer
 	roundEnds  []int

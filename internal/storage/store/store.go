@@ -1,158 +1,234 @@
 package store
 
 import (
-	"encoding/binary"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/memtable"
+	"heathmoor.example/checkoutdb/internal/storage/rowcache"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
-// Store is the production state.Store. A read merges the active buffer, the frozen buffer and Pebble, in that order.
-// The row cache precedes them, since it is a write-back cache.
+// Store is the production state.Store. A read tries the row cache, the active buffer, the frozen buffer and the files.
+// Any goroutine may call the methods that are not part of state.Store.
 type Store struct {
-	directory    *Directory
-	path         string
-	onCheckpoint func()
-
-	// databaseMutex guards changes of database against the snapshot goroutines. database is nil after close.
-	databaseMutex sync.RWMutex
-	database      *database
-	generation    uint64
-	retirements   sync.WaitGroup
-	transferCount atomic.Uint64
-	// monitoredDatabase is database for metrics, which must not wait for databaseMutex while the disk is full.
-	monitoredDatabase atomic.Pointer[database]
-
+	*tree
 	checkpoint state.Checkpoint
-	// frozen is empty unless save is set.
-	active, frozen           *writeBuffer
-	activeSize, bufferJitter int
-	save                     *pendingSave
-	rows                     *rowCache
-	loader                   rowLoader
-	recentWrites             recentWrites
-	cursors                  [tableCount]cursor
-	// key is the current call's table number and key.
-	key []byte
-	// value is the result of a GetRow that missed the cache.
-	value []byte
+	// frozen is the buffer that a checkpoint is saving, or nil. spare is an empty one, or nil.
+	active, frozen, spare *writeBuffer
+	// checkpointSize is the size of active at which NeedsCheckpoint is true.
+	checkpointSize int
+	rows           *rowcache.Cache
+	// reader has the version that the store's goroutine uses, which follows tree.current in Poll.
+	reader       reader
+	inlineReader *inlineReader
+	wasRead      [state.TableCount]bool
+
+	isSaving bool
+	// saveError is set only when the store closes, or in BuildStore.
+	saveError error
+	// isSaveUrgent ends the pacing of the current checkpoint.
+	isSaveUrgent atomic.Bool
+	sorter       memtable.Sorter
+
+	// loadCount counts the running loads. blockedLoads need damaged data, and are repeated on the next version.
+	loadCount    int
+	blockedLoads []blockedLoad
+	// hasBlockedLoads and isReadBlocked tell other goroutines that the replica waits for a repair.
+	hasBlockedLoads, isReadBlocked atomic.Bool
+
+	completionsMutex sync.Mutex
+	completions      []func()
 }
 
 var _ state.Store = (*Store)(nil)
 
-func (s *Store) closeCursors() {
-	for i := range s.cursors {
-		s.cursors[i].close()
-	}
-	for i := range s.loader.readers {
-		s.loader.readers[i].cursor.close()
-	}
+func newStore(t *tree) *Store {
+	s := &Store{tree: t}
+	s.inlineReader = newInlineReader(s)
+	s.resetContents()
+	return s
 }
 
-// startRead returns the Pebble key for key. It copies first, because key can refer to a buffer that is released here.
-func (s *Store) startRead(table state.Table, key []byte) []byte {
-	s.key = append(append(s.key[:0], byte(table)), key...)
-	s.active[table].wasRead = true
-	s.finishSaveIfDone()
-	return s.key
+// resetContents drops the unsaved writes and adopts the current version.
+func (s *Store) resetContents() {
+	if s.rows != nil {
+		s.releaseContents()
+	}
+	v := s.mustAcquireCurrent()
+	s.reader.version, s.checkpoint = v, v.checkpoint
+	s.rows = rowcache.New(s.directory.budget.rowCacheSize, len(v.files[state.Rows]) == 0, func(key, value []byte) {
+		s.active.size += s.active.tables[state.Rows].Put(key, value)
+	})
+	s.startBuffer(nil)
+}
+
+func (s *Store) releaseContents() {
+	s.rows.Free()
+	s.releaseBuffer(s.active)
+	s.releaseBuffer(s.frozen)
+	s.reader.version.release()
+}
+
+func (s *Store) mustAcquireCurrent() *version {
+	v, err := s.acquireVersion(&s.current)
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (s *Store) close() {
+	s.tree.close()
+	s.releaseContents()
+	if s.spare != nil {
+		s.spare.free()
+	}
+	s.sorter.Free()
+}
+
+// runInBackground calls work on another goroutine, and then finish in Poll.
+func (s *Store) runInBackground(work func() error, finish func(err error)) {
+	s.startTask(func() {
+		err := work()
+		s.completionsMutex.Lock()
+		s.completions = append(s.completions, func() { finish(err) })
+		isFirst := len(s.completions) == 1
+		s.completionsMutex.Unlock()
+		if isFirst {
+			s.onProgress()
+		}
+	})
+}
+
+// Poll implements state.Store.
+func (s *Store) Poll() {
+	s.completionsMutex.Lock()
+	completions := s.completions
+	s.completions = nil
+	s.completionsMutex.Unlock()
+	s.refreshVersion()
+	for _, finish := range completions {
+		finish()
+	}
+	s.repeatBlockedLoads()
+}
+
+// refreshVersion adopts the current version, unless that belongs to a snapshot that the store has yet to adopt.
+// The result may have the frozen buffer's rows, which changes no read.
+func (s *Store) refreshVersion() {
+	v := s.mustAcquireCurrent()
+	if v.snapshotCount == s.reader.version.snapshotCount {
+		s.reader.version, v = v, s.reader.version
+	}
+	v.release()
 }
 
 // Put implements state.Store.
 func (s *Store) Put(table state.Table, key, value []byte) {
-	if table == checkpointTable || isIndexTable(table) && len(key) < state.HashSize {
-		panic(fmt.Sprintf("storage: invalid key %x for table %d", key, table))
-	}
 	if table == state.Rows {
-		s.PutRow(key, new(state.NewRowHint(key)), value)
+		hint := state.NewRowHint(key)
+		s.rows.Write(key, &hint, value)
 	} else {
-		s.appendToBuffer(table, key, value)
-		s.activeSize += recordHeaderSize + len(key) + len(value)
+		s.active.size += s.active.tables[table].Put(key, value)
 	}
 }
 
-func (s *Store) appendToBuffer(table state.Table, key, value []byte) {
-	buffer := &s.active[table]
-	if buffer.data == nil {
-		// Untouched capacity costs no memory, and copying a full arena would stop the replica for tens of milliseconds.
-		buffer.data = allocateSlice[byte](2 * s.directory.budget.bufferSize)[:0]
-		buffer.offsets = allocateSlice[uint32](s.directory.budget.bufferSize / 16)[:0]
+func ignoreWork(int) {}
+
+func (s *Store) prepareReader(table state.Table, mode sstable.Mode) *reader {
+	s.wasRead[table] = true
+	s.reader.mode, s.reader.onWork = mode, ignoreWork
+	return &s.reader
+}
+
+// waitForRepair returns when the files have changed since a read failed with damage.
+func (s *Store) waitForRepair() {
+	s.isReadBlocked.Store(true)
+	defer s.isReadBlocked.Store(false)
+	for failed := s.reader.version; ; {
+		s.mutex.Lock()
+		changed := s.changed
+		s.mutex.Unlock()
+		s.refreshVersion()
+		if s.reader.version != failed {
+			return
+		}
+		<-changed
 	}
-	buffer.offsets = append(growSlice(buffer.offsets, 1), uint32(len(buffer.data)))
-	buffer.data.appendRecord(key, value)
 }
 
 // Get implements state.Store.
 func (s *Store) Get(table state.Table, key []byte) (value []byte, isFound bool) {
 	if table == state.Rows {
-		return s.GetRow(key, new(state.NewRowHint(key)))
+		hint := state.NewRowHint(key)
+		return s.GetRow(key, &hint)
 	}
-	pebbleKey := s.startRead(table, key)
-	for _, buffer := range [...]*writeBuffer{s.active, s.frozen} {
-		if value, isFound := buffer[table].getSorted(pebbleKey[1:]); isFound {
-			return value, true
+	for {
+		value, isFound, err := s.prepareReader(table, sstable.Blocking).get(table, key)
+		if err == nil {
+			return value, isFound
 		}
+		key = s.reader.key
+		s.waitForRepair()
 	}
-	return s.cursors[table].get(pebbleKey)
 }
 
 // Scan implements state.Store.
 func (s *Store) Scan(table state.Table, start []byte, visit func(key, value []byte) bool) {
-	pebbleKey := s.startRead(table, start)
 	if table == state.Rows {
-		s.rows.flushDirtyRows()
+		s.rows.FlushDirtyRows()
 	}
-	active, frozen, stored := &s.active[table], &s.frozen[table], &s.cursors[table]
-	stored.seek(pebbleKey, false)
-	mergeSources([2]bufferRange{
-		{active.data, active.seekSorted(pebbleKey[1:])}, {frozen.data, frozen.seekSorted(pebbleKey[1:])},
-	}, stored, visit)
+	s.scanWithRepair((*reader).scan, table, start, visit)
 }
 
 // ScanHash implements state.Store.
 func (s *Store) ScanHash(table state.Table, start []byte, visit func(key []byte) bool) {
-	pebbleKey := s.startRead(table, start)
-	start = pebbleKey[1:]
-	active, frozen, stored := &s.active[table], &s.frozen[table], &s.cursors[table]
-	stored.isValid = false
-	if s.database.filters[table].current.Load().mayContain(getIndexHash(start)) {
-		stored.seek(pebbleKey, true)
+	s.scanWithRepair((*reader).scanHash, table, start, func(key, _ []byte) bool { return visit(key) })
+}
+
+type scanFunc func(r *reader, table state.Table, start []byte, visit func(key, value []byte) bool) error
+
+func (s *Store) scanWithRepair(scan scanFunc, table state.Table, start []byte, visit func(key, value []byte) bool) {
+	for {
+		r := s.prepareReader(table, sstable.Blocking)
+		r.rows.hasSkipped = false
+		err := scan(r, table, start, visit)
+		if err == nil {
+			return
+		}
+		start = r.key
+		if r.rows.hasSkipped {
+			start = append(r.rows.skippedKey, 0)
+		}
+		s.waitForRepair()
 	}
-	mergeSources([2]bufferRange{
-		{active.data, active.seekHash(start)}, {frozen.data, frozen.seekHash(start)},
-	}, stored, func(key, _ []byte) bool { return visit(key) })
+}
+
+// MayContainHash implements state.Store.
+func (s *Store) MayContainHash(table state.Table, hash uint64) bool {
+	s.wasRead[table] = true
+	if s.active.tables[table].ContainsHash(hash) || s.frozen != nil && s.frozen.tables[table].ContainsHash(hash) {
+		return true
+	}
+	cursor := &s.reader.lookupCursors[table]
+	cursor.SetMode(sstable.Cached)
+	for _, f := range s.reader.version.files[table] {
+		if mayContain, _ := cursor.MayContainHash(f.File, hash); mayContain { // An error also gives true.
+			return true
+		}
+	}
+	return false
 }
 
 // PrefetchHash implements state.Store.
 func (s *Store) PrefetchHash(table state.Table, hash uint64) {
-	s.active[table].hashed.prefetchSlot(mixIndexHash(hash))
-	s.frozen[table].hashed.prefetchSlot(mixIndexHash(hash))
-	s.database.filters[table].current.Load().prefetchHash(hash)
+	s.active.tables[table].PrefetchHash(hash)
+	if s.frozen != nil {
+		s.frozen.tables[table].PrefetchHash(hash)
+	}
+	for _, f := range s.reader.version.files[table] {
+		f.PrefetchHash(hash)
+	}
 }
-
-// MayContainHash implements state.Store.
-func (s *Store) MayContainHash(table state.Table, hash uint64) (isFound bool) {
-	var start [state.HashSize]byte
-	binary.BigEndian.PutUint64(start[:], hash)
-	s.ScanHash(table, start[:], func([]byte) bool {
-		isFound = true
-		return false
-	})
-	return isFound
-}
-
-// StartRead implements state.Store.
-func (s *Store) StartRead(read func(state.Reader), done func(isComplete bool)) {
-	read(s)
-	done(true)
-}
-
-// Preload implements state.Store.
-func (*Store) Preload(func(state.Reader)) {}
-
-// IsLoading implements state.Store.
-func (*Store) IsLoading() bool { return false }
-
-// Poll implements state.Store.
-func (s *Store) Poll() { s.finishSaveIfDone() }

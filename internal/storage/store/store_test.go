@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,16 +37,43 @@ func openTestDirectory(t testing.TB, fileSystem vfs.FS, options Options) *Direct
 
 func openTestStore(t testing.TB, fileSystem vfs.FS, options Options) *Store {
 	t.Helper()
-	store, err := openTestDirectory(t, fileSystem, options).OpenStore("group", nil)
+	store, err := openTestDirectory(t, fileSystem, options).OpenStore("group", func() {})
 	requireNoError(t, err)
 	return store
 }
 
-func waitForSave(store *Store) {
-	if store.save != nil {
-		<-store.save.done
+func pollUntil(store *Store, isDone func() bool) {
+	delay := 50 * time.Microsecond
+	for store.Poll(); !isDone(); store.Poll() {
+		time.Sleep(delay)
+		delay = min(2*delay, 20*time.Millisecond)
 	}
 }
+
+func waitForSave(store *Store) { pollUntil(store, func() bool { return !store.IsSaving() }) }
+
+func waitForMerges(store *Store) {
+	waitForSave(store)
+	pollUntil(store, func() bool {
+		store.commitMutex.Lock()
+		defer store.commitMutex.Unlock()
+		return !slices.ContainsFunc(store.current.listFiles(), func(f *file) bool { return f.isMerging })
+	})
+	store.Poll()
+}
+
+func startCheckpoint(store *Store, checkpoint state.Checkpoint) {
+	waitForSave(store)
+	store.SaveCheckpoint(checkpoint)
+}
+
+func installSnapshot(store *Store, snapshot state.Snapshot) {
+	waitForSave(store)
+	store.InstallSnapshot(snapshot)
+	waitForSave(store)
+}
+
+func isIndexTable(table state.Table) bool { return table.GetKind() == state.IndexKind }
 
 func transferSnapshot(t testing.TB, source, destination *Store) state.Snapshot {
 	t.Helper()
@@ -112,7 +140,9 @@ func (g *keyGenerator) generateKey(table state.Table) []byte {
 	return sequence
 }
 
-func (g *keyGenerator) generateTable() state.Table { return state.Table(1 + g.IntN(tableCount-1)) }
+func (g *keyGenerator) generateTable() state.Table {
+	return state.Table(1 + g.IntN(int(state.TableCount)-1))
+}
 
 func (g *keyGenerator) putRows(count int, stores ...state.Store) {
 	for range count {
@@ -134,7 +164,7 @@ func (g *keyGenerator) putRows(count int, stores ...state.Store) {
 	}
 }
 
-func listRows(store state.Store, table state.Table, start []byte, limit int) (rows []string) {
+func listRows(store state.Reader, table state.Table, start []byte, limit int) (rows []string) {
 	visit := func(key, value []byte) bool {
 		rows = append(rows, fmt.Sprintf("%x=%x", key, value))
 		return len(rows) != limit
@@ -153,7 +183,7 @@ func requireEqualStores(t *testing.T, actual, expected state.Store) {
 	if a.Index != e.Index || a.Term != e.Term || !bytes.Equal(a.Metadata, e.Metadata) {
 		t.Fatalf("checkpoint %d/%d with %d bytes, expected %d/%d with %d", a.Index, a.Term, len(a.Metadata), e.Index, e.Term, len(e.Metadata))
 	}
-	for table := state.Outcomes; table <= state.Rows; table++ {
+	for table := state.Outcomes; table < state.TableCount; table++ {
 		if a, e := listRows(actual, table, nil, -1), listRows(expected, table, nil, -1); !slices.Equal(a, e) {
 			t.Fatalf("table %d has %d rows that differ from the expected %d", table, len(a), len(e))
 		}
@@ -199,10 +229,11 @@ func TestStoreMatchesMemoryStore(t *testing.T) {
 					g.putRows(1<<g.IntN(7), store, model)
 				case action < 330:
 					checkpoint := state.Checkpoint{Index: step, Term: 7, Metadata: bytes.Repeat([]byte{byte(step)}, g.IntN(3)*50_000)}
-					store.SaveCheckpoint(checkpoint)
+					startCheckpoint(store, checkpoint)
 					model.SaveCheckpoint(checkpoint)
 					model.CompleteCheckpoint()
 				case action < 331:
+					waitForSave(store)
 					requireNoError(t, store.directory.Close())
 					store = openTestStore(t, fileSystem, Options{})
 					model.Crash()
@@ -212,12 +243,23 @@ func TestStoreMatchesMemoryStore(t *testing.T) {
 					fileSystem = vfs.NewMem()
 					destination := openTestStore(t, fileSystem, Options{})
 					g.putRows(100, destination)
-					destination.SaveCheckpoint(state.Checkpoint{Index: 1})
+					startCheckpoint(destination, state.Checkpoint{Index: 1})
 					g.putRows(100, destination)
-					destination.InstallSnapshot(transferSnapshot(t, store, destination))
+					installSnapshot(destination, transferSnapshot(t, store, destination))
 					store = destination
 					model.InstallSnapshot(model.CreateSnapshot())
 					requireEqualStores(t, store, model)
+				case action < 340:
+					table := g.generateTable()
+					expected := listRows(model, table, nil, -1)
+					var actual []string
+					store.StartRead(func(r state.Reader) { actual = listRows(r, table, nil, -1) }, func(isComplete bool) {
+						if !isComplete || !slices.Equal(actual, expected) {
+							t.Fatalf("StartRead listed %d rows of table %d that differ from the expected %d", len(actual), table, len(expected))
+						}
+					})
+				case action < 400:
+					store.Poll()
 				default:
 					g.compareRead(t, store, model)
 				}

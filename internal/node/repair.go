@@ -1,0 +1,171 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/store"
+)
+
+const (
+	damagedStoreProblem    control.ProblemKind = "damaged_store"
+	stalledRecoveryProblem control.ProblemKind = "recovery_stalled"
+
+	minRepairDelay = 50 * time.Millisecond
+	maxRepairDelay = 5 * time.Second
+	// recoveryStallTimeout is the time without progress after which a recovery is a problem.
+	recoveryStallTimeout = 10 * time.Second
+)
+
+// hostedStore is a group's store, with its exchanges with the other members' stores.
+type hostedStore struct {
+	*store.Store
+	node  *node
+	group *layout.Group
+	// transferCount is the number of snapshots that are being received.
+	transferCount   atomic.Int32
+	failedTransfers chan failedTransfer
+}
+
+// failedTransfer has the event that a complete transfer would have caused, without its snapshot.
+type failedTransfer struct {
+	event replication.SnapshotReceived
+	err   error
+}
+
+func (n *node) newHostedStore(group *layout.Group, groupStore *store.Store) *hostedStore {
+	return &hostedStore{Store: groupStore, node: n, group: group, failedTransfers: make(chan failedTransfer)}
+}
+
+// startStoreMonitors needs the engine and the transport.
+func (n *node) startStoreMonitors(ctx context.Context) {
+	for _, s := range n.stores {
+		n.goroutines.Go(func() { s.monitorDamage(ctx) })
+		n.goroutines.Go(func() { s.monitorRecovery(ctx) })
+	}
+}
+
+func (s *hostedStore) getReplica() *replication.Replica {
+	replicas := s.node.engine.Replicas
+	return replicas[slices.IndexFunc(replicas, func(r *replication.Replica) bool { return r.Group.ID == s.group.ID })]
+}
+
+// listSources returns the other members in a random order.
+func (s *hostedStore) listSources(ctx context.Context, kind streamKind) (sources []store.RepairSource) {
+	status := s.getReplica().GetStatus(time.Now())
+	header := streamHeader{kind, s.group.ID, status.Term, status.AppliedIndex}
+	for _, i := range rand.Perm(len(s.group.Members)) {
+		if member := s.group.Members[i]; member != s.node.self.ID {
+			sources = append(sources, func() (io.ReadWriteCloser, error) { return s.node.openStream(ctx, member, header) })
+		}
+	}
+	return sources
+}
+
+func (s *hostedStore) monitorDamage(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.GetDamageSignal():
+			s.repairAllDamage(ctx)
+		}
+	}
+}
+
+func (s *hostedStore) repairAllDamage(ctx context.Context) {
+	damage := s.GetDamage()
+	if damage == nil {
+		return
+	}
+	reportProblem := func(isRepaired bool, detail string) {
+		s.node.problems.Set(control.Problem{Kind: damagedStoreProblem, Group: s.group.Name, IsRepaired: isRepaired, Detail: fmt.Sprintf("%v; %s", damage, detail)})
+	}
+	reportProblem(false, "repairing it from the other members")
+	for delay := minRepairDelay; ; delay = min(2*delay, maxRepairDelay) {
+		if err := s.attemptRepair(ctx); err != nil {
+			reportProblem(false, fmt.Sprintf("requests that need it are refused until a repair succeeds (%v). "+
+				"Start all members of the group and free disk space; if no member has the data, restore a backup", err))
+		}
+		if background.Sleep(ctx, delay) != nil {
+			return
+		}
+		remaining := s.GetDamage()
+		if remaining == nil {
+			reportProblem(true, "it has been repaired. Check the disk, and restart the node to clear this")
+			return
+		}
+		damage = remaining
+	}
+}
+
+func (s *hostedStore) attemptRepair(ctx context.Context) error {
+	err := s.Repair(s.listSources(ctx, pullRows), s.getReplica().GetAppliedIndex())
+	// A checkpoint makes the result durable.
+	s.node.router.post(message.GetGroupPort(s.group.ID), replication.CheckpointRequested{})
+	if err != nil && s.IsWaitingForRepair() && s.transferCount.Load() == 0 {
+		// The others may have only later states, which this replica cannot reach without the damaged rows.
+		if pullError := s.pullSnapshot(ctx, replication.SnapshotReceived{}); pullError != nil {
+			return fmt.Errorf("%w; %w", err, pullError)
+		}
+		return nil
+	}
+	return err
+}
+
+// monitorRecovery reports a replica that cannot catch up, and tries the other members after a failed snapshot.
+func (s *hostedStore) monitorRecovery(ctx context.Context) {
+	var previous control.GroupStatus
+	var failure error
+	progressAt, interval := time.Now(), recoveryStallTimeout
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case transfer := <-s.failedTransfers:
+			previous, failure = s.getReplica().GetStatus(time.Now()), transfer.err
+			s.reportFailedTransfer(failure)
+			if transfer.event.LeaderTerm != 0 && !errors.Is(failure, syscall.ENOSPC) { // A replica that asked for it chooses the next source.
+				_ = s.pullSnapshot(ctx, transfer.event) // The problem stays until the replica advances.
+			}
+		case <-time.After(interval):
+		}
+		status := s.getReplica().GetStatus(time.Now())
+		if status.AppliedIndex != previous.AppliedIndex {
+			failure = nil
+		}
+		if status.State != "recovering" || status.AppliedIndex != previous.AppliedIndex || s.transferCount.Load() > 0 {
+			progressAt = time.Now()
+		}
+		interval = minRepairDelay
+		switch {
+		case failure != nil:
+		case time.Since(progressAt) >= recoveryStallTimeout && previous.State == status.State:
+			s.node.problems.Set(control.Problem{Kind: stalledRecoveryProblem, Group: s.group.Name, Detail: "it waits for " + status.WaitingFor})
+		default:
+			s.node.problems.Clear(stalledRecoveryProblem, s.group.Name)
+			interval = recoveryStallTimeout
+		}
+		previous = status
+	}
+}
+
+func (s *hostedStore) reportFailedTransfer(err error) {
+	advice := "check the sender's log and the network"
+	if errors.Is(err, syscall.ENOSPC) {
+		advice = "the old data is kept until the snapshot is complete, so free disk space; or, if all other members are healthy, erase this node's data directory"
+	}
+	s.node.problems.Set(control.Problem{Kind: stalledRecoveryProblem, Group: s.group.Name, Detail: fmt.Sprintf("the replica cannot catch up: %v; %s", err, advice)})
+}

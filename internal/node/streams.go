@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/storage/store"
+)
+
+// streamKind is what the node that opens a stream does with it.
+type streamKind uint8
+
+const (
+	// pushSnapshot sends a snapshot. The receiver replies with one byte once it has staged it.
+	pushSnapshot streamKind = iota + 1
+	pullSnapshot
+	pullRows
+)
+
+// streamHeader starts a stream between two stores of a group.
+type streamHeader struct {
+	Kind  streamKind
+	Group layout.GroupID
+	// Term is SendSnapshot.LeaderTerm for pushSnapshot, and otherwise the sender's current term.
+	Term uint64
+	// AppliedIndex is the index that a pulled snapshot must exceed.
+	AppliedIndex uint64
+}
+
+// cancellableStream is closed when its context ends.
+type cancellableStream struct {
+	io.ReadWriteCloser
+	stopWatching func() bool
+}
+
+func (s cancellableStream) Close() error {
+	s.stopWatching()
+	return s.ReadWriteCloser.Close()
+}
+
+func (n *node) openStream(ctx context.Context, to layout.NodeID, header streamHeader) (io.ReadWriteCloser, error) {
+	stream, err := n.router.transport.OpenStream(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	if err := binary.Write(stream, binary.LittleEndian, header); err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	return cancellableStream{stream, context.AfterFunc(ctx, func() { _ = stream.Close() })}, nil
+}
+
+func (n *node) serveStream(from layout.NodeID, stream io.ReadWriter) error {
+	var header streamHeader
+	if err := binary.Read(stream, binary.LittleEndian, &header); err != nil {
+		return err
+	}
+	s := n.stores[header.Group]
+	if s == nil || s.group.FindMember(from) < 0 {
+		return fmt.Errorf("the sender and this node do not share group %d", header.Group)
+	}
+	var err error
+	if header.Kind == pushSnapshot {
+		err = s.receiveSnapshot(from, header.Term, stream)
+	} else {
+		err = s.servePull(header, stream)
+	}
+	if errors.Is(err, store.ErrCheckpointTooOld) {
+		n.router.post(message.GetGroupPort(header.Group), replication.CheckpointRequested{})
+	}
+	if err != nil {
+		return fmt.Errorf("group %s: %w", s.group.Name, err)
+	}
+	return nil
+}
+
+func (s *hostedStore) servePull(header streamHeader, stream io.ReadWriter) error {
+	index, term := s.GetDurablePosition()
+	switch {
+	case replication.MayHaveLostWrites(term, header.Term):
+		return fmt.Errorf("%w: term %d, while the group is in term %d", store.ErrCheckpointTooOld, term, header.Term)
+	case header.Kind == pullRows:
+		return s.ServeRepair(stream)
+	case header.Kind != pullSnapshot:
+		return fmt.Errorf("unknown stream kind %d", header.Kind)
+	case index <= header.AppliedIndex:
+		return fmt.Errorf("%w: index %d, expected more than %d", store.ErrCheckpointTooOld, index, header.AppliedIndex)
+	}
+	return s.WriteSnapshot(context.Background(), stream)
+}

@@ -1,0 +1,67 @@
+// Package offheap allocates large, pointer-free slices outside the Go heap.
+package offheap
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// minMappedSize is the size from which a slice is mapped outside the Go heap. There it does not raise the collector's
+// heap target, untouched capacity costs no memory, and FreeSlice returns it to the kernel at once.
+const minMappedSize = 64 << 10
+
+// growthFactor is large because the first access to a page is expensive, and each copy repeats it.
+const growthFactor = 8
+
+// AllocateSlice returns length zero elements, for FreeSlice to release. T must not contain pointers.
+func AllocateSlice[T any](length int) []T {
+	size := length * int(unsafe.Sizeof(*new(T)))
+	if size < minMappedSize {
+		return make([]T, length)
+	}
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("offheap: map %d bytes of memory: %v", size, err))
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), length)
+}
+
+// AllocateTable is AllocateSlice for memory that is read before it is written. Such a page would fault twice, and the
+// second fault interrupts every core that runs the process.
+func AllocateTable[T any](length int) []T {
+	table := AllocateSlice[T](length)
+	clear(table)
+	return table
+}
+
+// GrowSlice returns slice, or a copy that replaces it, with capacity for count more elements.
+func GrowSlice[T any](slice []T, count int) []T {
+	if len(slice)+count <= cap(slice) {
+		return slice
+	}
+	defer FreeSlice(slice)
+	return append(AllocateSlice[T](growthFactor * (len(slice) + count))[:0], slice...)
+}
+
+// FreeSlice releases nil, or a result of AllocateSlice with its original capacity.
+func FreeSlice[T any](slice []T) {
+	size := cap(slice) * int(unsafe.Sizeof(*new(T)))
+	if size < minMappedSize {
+		return
+	}
+	// Unmapping waits for every core that runs the process, for up to 10 ms in a busy virtual machine.
+	go func() {
+		if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), size)); err != nil {
+			panic(fmt.Sprintf("offheap: unmap %d bytes of memory: %v", size, err))
+		}
+	}()
+}
+
+// RequestHugePages reduces the page faults and TLB misses of a slice that will be filled and then read at random.
+func RequestHugePages(slice []byte) {
+	if cap(slice) >= minMappedSize {
+		_ = unix.Madvise(slice[:cap(slice)], unix.MADV_HUGEPAGE) // The kernel may lack the feature.
+	}
+}

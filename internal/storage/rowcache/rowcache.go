@@ -1,0 +1,245 @@
+// Package rowcache is the write-back cache of a store's accounts or SKUs.
+package rowcache
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/offheap"
+)
+
+const (
+	// rowShardCount bounds both the pause of one rehash and the share of the cache that one eviction drops.
+	rowShardCount = 128
+	// A slot has 8 bits of the hash above a record's offset plus one. It is zero when empty.
+	rowOffsetBits = 24
+	rowOffsetMask = 1<<rowOffsetBits - 1
+	// A record is the size of the prefix that its key shares with Cache.referenceKey, the size of the rest of the
+	// key, that rest, and the value. The first byte also has rowDirtyFlag.
+	rowHeaderSize = 2
+	rowDirtyFlag  = 0x80
+	// rowPrefetchSize covers the header and the end of a typical key.
+	rowPrefetchSize = 12
+)
+
+// rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
+type rowShard struct {
+	records  []byte
+	slots    []uint32
+	rowCount int
+}
+
+func (s *rowShard) getSize() int { return len(s.records) + 4*len(s.slots) }
+
+func (s *rowShard) getFirstIndex(hash uint64) int {
+	return int(hash >> 32 * uint64(len(s.slots)) >> 32)
+}
+
+func getRowTag(hash uint64) uint32 { return uint32(hash) &^ rowOffsetMask }
+
+// findCandidate returns the first index from start on whose slot is empty or has the tag of hash.
+func (s *rowShard) findCandidate(hash uint64, start int) int {
+	for i := start; ; i++ {
+		if i == len(s.slots) {
+			i = 0
+		}
+		if s.slots[i] == 0 || s.slots[i]&^rowOffsetMask == getRowTag(hash) {
+			return i
+		}
+	}
+}
+
+func (s *rowShard) getOffset(index int) int { return int(s.slots[index]&rowOffsetMask - 1) }
+
+func (s *rowShard) addSlot(hash uint64, offset int) {
+	i := s.findCandidate(hash, s.getFirstIndex(hash))
+	for s.slots[i] != 0 {
+		i = s.findCandidate(hash, i+1)
+	}
+	s.slots[i] = getRowTag(hash) | uint32(offset+1)
+}
+
+// Cache holds current values of the Rows table, at about 8 bytes more than a value and the distinct end of its key.
+// When it is full it drops whole shards in rotation, so a hit needs no bookkeeping and a hot row costs one miss per rotation.
+type Cache struct {
+	shards        [rowShardCount]rowShard
+	size, maxSize int
+	evictionCount int
+	// referenceKey and valueSize are those of the first row. Identifiers tend to share a prefix.
+	referenceKey []byte
+	valueSize    int
+	// isComplete means that the cache started with every row.
+	isComplete bool
+	// epoch changes whenever records are dropped. A state.RowHint's Location is an epoch above the offset of a record.
+	epoch uint64
+	// dirtyRows has a shard's index above a record's offset, for each row that writeBack has yet to receive.
+	dirtyRows    []uint32
+	writeBack    func(key, value []byte)
+	recentWrites recentWrites
+	// Scratch space.
+	newRecord, dirtyKey []byte
+}
+
+// lastEpoch keeps the epochs of all caches distinct, since one cache can replace another.
+var lastEpoch atomic.Uint64
+
+// New returns a cache of maxSize bytes. isComplete means that no row exists yet. writeBack receives the written rows.
+func New(maxSize int, isComplete bool, writeBack func(key, value []byte)) *Cache {
+	return &Cache{maxSize: maxSize, isComplete: isComplete, writeBack: writeBack, epoch: lastEpoch.Add(1)}
+}
+
+func (c *Cache) isLocated(hint *state.RowHint) bool {
+	return hint.Location>>rowOffsetBits == c.epoch
+}
+
+func (c *Cache) setLocation(hint *state.RowHint, offset int) {
+	hint.Location = c.epoch<<rowOffsetBits | uint64(offset)
+}
+
+// getLocatedRecord returns the rest of a shard, from the record on.
+func (c *Cache) getLocatedRecord(hint *state.RowHint) []byte {
+	return c.getShard(hint.Hash).records[hint.Location&rowOffsetMask:]
+}
+
+// HasAllRows reports whether a miss proves that the row does not exist.
+func (c *Cache) HasAllRows() bool { return c.isComplete && c.evictionCount == 0 }
+
+// HasAllWrittenRows reports whether a miss proves that the row was not passed to Write.
+func (c *Cache) HasAllWrittenRows() bool { return c.evictionCount == 0 }
+
+func (c *Cache) getShard(hash uint64) *rowShard { return &c.shards[hash%rowShardCount] }
+
+// splitRecord decodes the record at the start of records.
+func (c *Cache) splitRecord(records []byte) (keyPrefix, keySuffix, value []byte) {
+	keyEnd := rowHeaderSize + int(records[1])
+	return c.referenceKey[:records[0]&^rowDirtyFlag], records[rowHeaderSize:keyEnd], records[keyEnd : keyEnd+c.valueSize : keyEnd+c.valueSize]
+}
+
+func (c *Cache) visitRows(shard *rowShard, visit func(offset int, key, value []byte)) {
+	key := make([]byte, 0, math.MaxUint8)
+	for offset := 0; offset < len(shard.records); {
+		prefix, suffix, value := c.splitRecord(shard.records[offset:])
+		visit(offset, append(append(key, prefix...), suffix...), value)
+		offset += rowHeaderSize + len(suffix) + len(value)
+	}
+}
+
+// Find returns a value that is valid until the next call of Add or Write, and locates hint.
+func (c *Cache) Find(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
+	if c.isLocated(hint) {
+		_, _, value = c.splitRecord(c.getLocatedRecord(hint))
+		return value, true
+	}
+	hash, shard := hint.Hash, c.getShard(hint.Hash)
+	if shard.rowCount == 0 {
+		return nil, false
+	}
+	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
+		prefix, suffix, value := c.splitRecord(shard.records[shard.getOffset(i):])
+		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) {
+			c.setLocation(hint, shard.getOffset(i))
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+// PrefetchRows announces calls of Find and Write.
+func (c *Cache) PrefetchRows(read, written []state.RowHint) {
+	for _, hint := range read {
+		c.prefetchSlot(hint.Hash)
+	}
+	for i := range written {
+		if c.isLocated(&written[i]) {
+			c.prefetchRecord(c.getLocatedRecord(&written[i]))
+		}
+	}
+	for _, hint := range read {
+		c.prefetchCandidate(hint.Hash)
+	}
+}
+
+func (c *Cache) prefetchSlot(hash uint64) {
+	if shard := c.getShard(hash); shard.rowCount > 0 {
+		cpucache.PrefetchValue(&shard.slots[shard.getFirstIndex(hash)])
+	}
+}
+
+func (c *Cache) prefetchCandidate(hash uint64) {
+	if shard := c.getShard(hash); shard.rowCount > 0 {
+		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
+			c.prefetchRecord(shard.records[shard.getOffset(i):])
+		}
+	}
+}
+
+func (c *Cache) prefetchRecord(records []byte) {
+	cpucache.PrefetchBytes(records[:min(len(records), rowPrefetchSize+c.valueSize)])
+}
+
+// checkRow panics for a row that a record cannot hold.
+func (c *Cache) checkRow(key, value []byte) {
+	if c.referenceKey == nil {
+		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
+	}
+	if len(key) > math.MaxUint8 || len(value) != c.valueSize {
+		panic(fmt.Sprintf("rowcache: row %q has a value of %d bytes; expected %d, and a key of at most %d", key, len(value), c.valueSize, math.MaxUint8))
+	}
+}
+
+// encodeRecord returns a slice that is valid until its next call.
+func (c *Cache) encodeRecord(key, value []byte) []byte {
+	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), rowDirtyFlag-1)
+	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
+	return c.newRecord
+}
+
+// Add caches a row that is already stored, and locates hint.
+func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
+	c.checkRow(key, value)
+	if cached, isFound := c.Find(key, hint); isFound {
+		copy(cached, value)
+		return
+	}
+	// key and value can refer to memory that the following steps free.
+	record := c.encodeRecord(key, value)
+	shard := c.getShard(hint.Hash)
+	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
+		c.FlushDirtyRows()
+		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
+		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
+	}
+	c.size -= shard.getSize()
+	if shard.rowCount++; 6*shard.rowCount > 5*len(shard.slots) {
+		c.rebuildSlots(shard, max(len(shard.slots)*3/2, 4))
+	}
+	shard.addSlot(hint.Hash, len(shard.records))
+	c.setLocation(hint, len(shard.records))
+	shard.records = append(offheap.GrowSlice(shard.records, len(record)), record...)
+	c.size += shard.getSize()
+}
+
+func (c *Cache) rebuildSlots(shard *rowShard, slotCount int) {
+	offheap.FreeSlice(shard.slots)
+	shard.slots = offheap.AllocateTable[uint32](slotCount)
+	c.visitRows(shard, func(offset int, key, _ []byte) { shard.addSlot(state.NewRowHint(key).Hash, offset) })
+}
+
+func (c *Cache) dropShard(shard *rowShard) {
+	c.size -= shard.getSize()
+	offheap.FreeSlice(shard.records)
+	offheap.FreeSlice(shard.slots)
+	*shard = rowShard{}
+}
+
+// Free releases the cache's memory, including the dirty rows.
+func (c *Cache) Free() {
+	for i := range c.shards {
+		c.dropShard(&c.shards[i])
+	}
+}

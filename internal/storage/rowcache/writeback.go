@@ -1,0 +1,65 @@
+package rowcache
+
+import "heathmoor.example/checkoutdb/internal/model/state"
+
+const (
+	// maxDirtyRowCount bounds the pause of FlushDirtyRows.
+	maxDirtyRowCount = 1 << 14
+	// prefetchCount is the number of records whose cache misses FlushDirtyRows overlaps.
+	prefetchCount = 64
+)
+
+// recentWrites has a few bits of the hashes of recently written rows. It forgets a row on a collision.
+type recentWrites [1 << 13]uint16
+
+// addHash reports whether hash was probably present.
+func (r *recentWrites) addHash(hash uint64) (wasPresent bool) {
+	slot, tag := &r[hash>>8%uint64(len(r))], uint16(hash>>48)
+	wasPresent, *slot = *slot == tag, tag
+	return wasPresent
+}
+
+// Write changes or creates a row. A hot row is written back later, so it is buffered and sorted once for many writes.
+// Any other row is at once, which saves a second cache miss on it.
+func (c *Cache) Write(key []byte, hint *state.RowHint, value []byte) {
+	c.Add(key, hint, value)
+	switch {
+	case c.isDirty(hint):
+	case c.recentWrites.addHash(hint.Hash):
+		c.markDirty(hint)
+	default:
+		c.writeBackRecord(c.getLocatedRecord(hint))
+	}
+}
+
+// isDirty and markDirty require a located hint.
+func (c *Cache) isDirty(hint *state.RowHint) bool {
+	return c.getLocatedRecord(hint)[0]&rowDirtyFlag != 0
+}
+
+func (c *Cache) markDirty(hint *state.RowHint) {
+	c.getLocatedRecord(hint)[0] |= rowDirtyFlag
+	c.dirtyRows = append(c.dirtyRows, uint32(hint.Hash%rowShardCount<<rowOffsetBits|hint.Location&rowOffsetMask))
+	if len(c.dirtyRows) == maxDirtyRowCount {
+		c.FlushDirtyRows()
+	}
+}
+
+func (c *Cache) writeBackRecord(record []byte) {
+	record[0] &^= rowDirtyFlag
+	prefix, suffix, value := c.splitRecord(record)
+	c.dirtyKey = append(append(c.dirtyKey[:0], prefix...), suffix...)
+	c.writeBack(c.dirtyKey, value)
+}
+
+// FlushDirtyRows writes back all rows that have changed.
+func (c *Cache) FlushDirtyRows() {
+	getRecord := func(i int) []byte {
+		return c.shards[c.dirtyRows[i]>>rowOffsetBits].records[c.dirtyRows[i]&rowOffsetMask:]
+	}
+	for i := range c.dirtyRows {
+		c.prefetchRecord(getRecord(min(i+prefetchCount, len(c.dirtyRows)-1)))
+		c.writeBackRecord(getRecord(i))
+	}
+	c.dirtyRows = c.dirtyRows[:0]
+}

@@ -1,0 +1,130 @@
+package sstable
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+
+	"github.com/klauspost/compress/s2"
+
+	"heathmoor.example/checkoutdb/internal/storage/background"
+)
+
+// Cursor reads rows in key order. It keeps its last block, so nearby seeks read nothing.
+type Cursor struct {
+	// Key and Value are the current row, until the cursor's next call.
+	Key, Value []byte
+
+	input input
+	// file is nil unless rows has the contents of its block.
+	file           *File
+	block          int
+	rows, restarts []byte
+	nextOffset     int
+	decompressed   []byte
+}
+
+// NewSequentialCursor returns a Cursor for one pass over one file. The caller must close it.
+func NewSequentialCursor(task *background.Task) *Cursor {
+	return &Cursor{input: input{mode: Sequential, task: task}}
+}
+
+// SetMode selects Blocking, which is the default, or Cached.
+func (c *Cursor) SetMode(mode Mode) { c.input.mode = mode }
+
+// Close releases the resources of a sequential cursor.
+func (c *Cursor) Close() { c.input.close() }
+
+// GetRow returns Key and Value.
+func (c *Cursor) GetRow() (key, value []byte) { return c.Key, c.Value }
+
+// Seek moves to the first row of file whose key is at least key, and reports whether there is one.
+func (c *Cursor) Seek(file *File, key []byte) (bool, error) {
+	if file.index == nil {
+		return false, file.GetDamage()
+	}
+	if !c.isInBlock(file, key) {
+		block := file.index.findBlock(key)
+		if block == len(file.index.blocks) {
+			return false, nil
+		}
+		if err := c.loadBlock(file, block); err != nil {
+			return false, err
+		}
+	}
+	c.seekRestart(key)
+	c.decodeNext()
+	for bytes.Compare(c.Key, key) < 0 {
+		c.decodeNext()
+	}
+	return true, nil
+}
+
+// Next moves to the next row, and reports whether there is one.
+func (c *Cursor) Next() (bool, error) {
+	if c.nextOffset == len(c.rows) {
+		if c.block+1 == len(c.file.index.blocks) {
+			return false, nil
+		}
+		if err := c.loadBlock(c.file, c.block+1); err != nil {
+			return false, err
+		}
+	}
+	c.decodeNext()
+	return true, nil
+}
+
+func (c *Cursor) isInBlock(file *File, key []byte) bool {
+	return c.file == file && bytes.Compare(key, file.index.getLastKey(c.block)) <= 0 &&
+		(c.block == 0 || bytes.Compare(key, file.index.getLastKey(c.block-1)) > 0)
+}
+
+func (c *Cursor) loadBlock(file *File, block int) error {
+	c.file = nil
+	data, err := file.readBlock(&c.input, block)
+	if err != nil {
+		return err
+	}
+	c.rows = data[:len(data)-checksumSize]
+	if file.index.dictionary == nil {
+		contents, compression := c.rows[:len(c.rows)-1], c.rows[len(c.rows)-1]
+		if compression == s2Compression {
+			c.decompressed, err = s2.Decode(c.decompressed[:cap(c.decompressed)], contents)
+			if err != nil {
+				return file.ReportDamage(err)
+			}
+			contents = c.decompressed
+		}
+		c.rows, c.restarts = splitBlock(contents)
+	}
+	c.file, c.block, c.nextOffset = file, block, 0
+	return nil
+}
+
+// seekRestart sets nextOffset to a row that decodes by itself, and that is not beyond the first one with at least key.
+func (c *Cursor) seekRestart(key []byte) {
+	if dictionary := c.file.index.dictionary; dictionary != nil {
+		size := dictionary.getEntrySize()
+		c.nextOffset = size * sort.Search(len(c.rows)/size, func(i int) bool {
+			c.Key = dictionary.AppendKey(c.Key[:0], decodeEntry(c.rows[i*size:], size))
+			return bytes.Compare(c.Key, key) >= 0
+		})
+		return
+	}
+	getOffset := func(restart int) int { return int(binary.LittleEndian.Uint32(c.restarts[4*restart:])) }
+	c.nextOffset = getOffset(sort.Search(len(c.restarts)/4-1, func(i int) bool {
+		_, restartKey, _, _ := decodeRow(c.rows, getOffset(i+1))
+		return bytes.Compare(restartKey, key) > 0
+	}))
+}
+
+func (c *Cursor) decodeNext() {
+	if dictionary := c.file.index.dictionary; dictionary != nil {
+		size := dictionary.getEntrySize()
+		c.Key, c.Value = dictionary.AppendKey(c.Key[:0], decodeEntry(c.rows[c.nextOffset:], size)), nil
+		c.nextOffset += size
+		return
+	}
+	sharedSize, keyRest, value, nextOffset := decodeRow(c.rows, c.nextOffset)
+	c.Key, c.Value, c.nextOffset = append(c.Key[:sharedSize], keyRest...), value, nextOffset
+}

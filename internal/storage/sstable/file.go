@@ -1,0 +1,202 @@
+package sstable
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/offheap"
+)
+
+var (
+	// ErrDamaged is wrapped by every error that reports missing, unreadable or altered contents.
+	ErrDamaged = errors.New("damaged file")
+	// ErrWouldBlock reports that a read in the mode Cached needs the disk.
+	ErrWouldBlock = errors.New("the data is not in memory")
+)
+
+// File is an open sstable. Any number of goroutines may read it, each with its own Cursor.
+type File struct {
+	Descriptor
+	fileSystem vfs.FS
+	path       string
+	// handle and index are nil if damage prevented Open from getting them.
+	handle     vfs.File
+	descriptor uintptr
+	index      *index
+	filter     atomic.Pointer[[]byte]
+	damage     atomic.Pointer[error]
+	onDamage   func()
+}
+
+// IsDamage reports whether an error of the file system concerns a file's contents, as opposed to the process's resources.
+func IsDamage(err error) bool {
+	for _, damage := range []error{ErrDamaged, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN} {
+		if errors.Is(err, damage) {
+			return true
+		}
+	}
+	return false
+}
+
+// Open also succeeds for a damaged or missing file, whose reads then fail. It calls onDamage when damage is first found.
+func Open(fileSystem vfs.FS, path string, descriptor Descriptor, onDamage func()) (*File, error) {
+	f := &File{Descriptor: descriptor, fileSystem: fileSystem, path: path, onDamage: onDamage}
+	err := f.readIndex()
+	if err != nil && !IsDamage(err) {
+		return nil, errors.Join(err, f.Close())
+	}
+	if err != nil {
+		_ = f.ReportDamage(err)
+	}
+	return f, nil
+}
+
+func (f *File) readIndex() error {
+	handle, err := f.fileSystem.Open(f.path)
+	if err != nil {
+		return err
+	}
+	f.handle, f.descriptor = handle, handle.Fd()
+	encoded := make([]byte, f.Size-f.IndexOffset)
+	if size, err := handle.ReadAt(encoded, f.IndexOffset); size < len(encoded) {
+		return err
+	}
+	if !f.hasValidChecksum(f.IndexOffset, encoded) {
+		return f.ReportDamage(errors.New("wrong checksum of the index"))
+	}
+	f.index, err = decodeIndex(encoded[:len(encoded)-checksumSize])
+	return err
+}
+
+// Close must follow the last read.
+func (f *File) Close() error {
+	if filter := f.filter.Swap(nil); filter != nil {
+		offheap.FreeSlice(*filter)
+	}
+	if f.handle == nil {
+		return nil
+	}
+	return f.handle.Close()
+}
+
+// ReportDamage marks the file as damaged, and returns cause with ErrDamaged and the path.
+func (f *File) ReportDamage(cause error) error {
+	err := fmt.Errorf("%w %s: %w", ErrDamaged, f.path, cause)
+	if f.damage.CompareAndSwap(nil, &err) {
+		f.onDamage()
+	}
+	return err
+}
+
+// GetDamage returns the first damage that was found, or nil.
+func (f *File) GetDamage() error {
+	if err := f.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// readChecked reads size bytes that consist of checksummed units of unitSize.
+func (f *File) readChecked(input *input, offset int64, size, unitSize int) ([]byte, error) {
+	data, err := input.read(f, offset, size)
+	if errors.Is(err, ErrWouldBlock) {
+		return nil, err
+	}
+	if err != nil {
+		return nil, f.ReportDamage(fmt.Errorf("read %d bytes at offset %d: %w", size, offset, err))
+	}
+	for start := 0; start < size; start += unitSize {
+		if !f.hasValidChecksum(offset+int64(start), data[start:start+unitSize]) {
+			return nil, f.ReportDamage(fmt.Errorf("wrong checksum at offset %d", offset+int64(start)))
+		}
+	}
+	return data, nil
+}
+
+func (f *File) readBlock(input *input, block int) ([]byte, error) {
+	handle := f.index.blocks[block]
+	return f.readChecked(input, handle.offset, int(handle.size), int(handle.size))
+}
+
+// ReadVerified reads the whole file from the disk, and passes its bytes to visit in order, after checking them.
+func (f *File) ReadVerified(task *background.Task, visit func(data []byte) error) error {
+	if f.index == nil {
+		return f.GetDamage()
+	}
+	input := input{mode: uncached, task: task}
+	defer input.close()
+	visitResult := func(data []byte, err error) error {
+		if err != nil {
+			return err
+		}
+		return visit(data)
+	}
+	block := 0
+	for _, p := range f.index.partitions {
+		for ; block < p.endBlock; block++ {
+			if err := visitResult(f.readBlock(&input, block)); err != nil {
+				return err
+			}
+		}
+		if err := visitResult(f.readLines(&input, p.filterOffset, p.lineCount)); err != nil {
+			return err
+		}
+	}
+	indexSize := int(f.Size - f.IndexOffset)
+	return visitResult(f.readChecked(&input, f.IndexOffset, indexSize, indexSize))
+}
+
+// Salvage is what can still be read of a damaged file.
+type Salvage struct {
+	// LostRanges cover the keys of the blocks that cannot.
+	LostRanges []KeyRange
+	// Intact has the other blocks, or is nil. It shares the damaged file's handle, so it must not be closed.
+	Intact *File
+}
+
+// Salvage reads every block. A file that was deleted while open, or is damaged only outside its blocks, has lost nothing.
+func (f *File) Salvage() Salvage {
+	if f.index == nil {
+		return Salvage{LostRanges: f.Ranges}
+	}
+	intact := &index{dictionary: f.index.dictionary}
+	salvage := Salvage{Intact: &File{
+		Descriptor: f.Descriptor, fileSystem: f.fileSystem, path: f.path, handle: f.handle, descriptor: f.descriptor, index: intact, onDamage: func() {},
+	}}
+	input := input{mode: Blocking}
+	ranges, first, wasLost := f.Ranges, f.Ranges[0].First, false
+	for block, handle := range f.index.blocks {
+		last := f.index.getLastKey(block)
+		if bytes.Compare(last, ranges[0].Last) > 0 {
+			ranges, first, wasLost = ranges[1:], ranges[1].First, false
+		}
+		_, err := f.readBlock(&input, block)
+		switch {
+		case err == nil:
+			intact.keys = append(intact.keys, last...)
+			intact.blocks = append(intact.blocks, blockHandle{handle.offset, handle.size, uint32(len(intact.keys))})
+		case wasLost:
+			salvage.LostRanges[len(salvage.LostRanges)-1].Last = last
+		default:
+			salvage.LostRanges = append(salvage.LostRanges, KeyRange{first, last})
+		}
+		first, wasLost = append(last[:len(last):len(last)], 0), err != nil
+	}
+	return salvage
+}
+
+// Prefetch starts to read the file into the page cache.
+func (f *File) Prefetch() {
+	// The kernel reads at most its readahead size per request.
+	for offset := int64(0); f.handle != nil && offset < f.Size; offset += 128 << 10 {
+		_ = f.handle.Prefetch(offset, 128<<10) // It is only advice.
+	}
+}

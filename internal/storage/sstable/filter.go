@@ -1,0 +1,137 @@
+package sstable
+
+import (
+	"bytes"
+	"math/bits"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/storage/offheap"
+)
+
+// A filter is a Bloom filter in which a key's bits share one cache line. Each line has its own checksum, so a filter
+// that does not fit in memory is read one line at a time.
+const (
+	lineSize     = 64
+	lineBitCount = 8 * (lineSize - checksumSize)
+	// keysPerLine gives about 0.13% false positives.
+	keysPerLine = 32
+	// partitionKeyCount keeps the filter that is being built in the processor's cache.
+	partitionKeyCount = 1 << 16
+)
+
+type filterLine = [lineSize]byte
+
+// HashKey returns the hash under which filters hold a key of a table other than an index.
+func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
+
+func selectLine(hash uint64, lineCount int) int {
+	return int(mixHash(hash) >> 32 * uint64(lineCount) >> 32)
+}
+
+// selectBit returns the next of a hash's 8 bits, and the state for the one after it.
+func selectBit(state uint64) (bit, nextState uint64) {
+	state *= 0xd6e8feb86659fd93
+	return state >> 32 * lineBitCount >> 32, state
+}
+
+func addToLine(line *filterLine, hash uint64) {
+	var bit uint64
+	for range 8 {
+		bit, hash = selectBit(hash)
+		line[bit/8%lineSize] |= 1 << (bit % 8)
+	}
+}
+
+func lineContains(line *filterLine, hash uint64) bool {
+	var bit uint64
+	isSet := byte(1)
+	for range 8 {
+		bit, hash = selectBit(hash)
+		isSet &= line[bit/8%lineSize] >> (bit % 8)
+	}
+	return isSet != 0
+}
+
+// GetFilterSize returns the memory that LoadFilter takes.
+func (f *File) GetFilterSize() int {
+	if f.index == nil {
+		return 0
+	}
+	return f.index.lineCount * lineSize
+}
+
+// LoadFilter keeps the filter in memory. It may run during reads, and must not be called again after it has succeeded.
+func (f *File) LoadFilter() error {
+	filter := offheap.AllocateSlice[byte](f.GetFilterSize())
+	offheap.RequestHugePages(filter)
+	input := input{mode: Sequential}
+	defer input.close()
+	for i := range f.index.partitions {
+		p := &f.index.partitions[i]
+		lines, err := f.readLines(&input, p.filterOffset, p.lineCount)
+		if err != nil {
+			offheap.FreeSlice(filter)
+			return err
+		}
+		copy(filter[p.firstLine*lineSize:], lines)
+	}
+	f.filter.Store(&filter)
+	return nil
+}
+
+func (f *File) readLines(input *input, offset int64, lineCount int) ([]byte, error) {
+	return f.readChecked(input, offset, lineCount*lineSize, lineSize)
+}
+
+// findHashPartition returns the only partition that must have hash if the file has it.
+func (x *index) findHashPartition(hash uint64) *partition {
+	first := 0
+	for count := len(x.lastHashes); count > 1; count -= count / 2 {
+		_, isBefore := bits.Sub64(x.lastHashes[first+count/2-1], hash, 0)
+		first += count / 2 & -int(isBefore)
+	}
+	return &x.partitions[first]
+}
+
+// PrefetchHash announces a call of MayContainHash.
+func (f *File) PrefetchHash(hash uint64) {
+	if filter := f.filter.Load(); filter != nil {
+		p := f.index.findHashPartition(hash)
+		cpucache.PrefetchValue(&(*filter)[(p.firstLine+selectLine(hash, p.lineCount))*lineSize])
+	}
+}
+
+// MayContainHash is false only if no entry of file has hash. It invalidates the cursor's position.
+func (c *Cursor) MayContainHash(file *File, hash uint64) (bool, error) {
+	if file.GetFilterSize() == 0 {
+		return true, nil
+	}
+	return c.probeFilter(file, file.index.findHashPartition(hash), hash)
+}
+
+// MayContainKey is MayContainHash for a file of rows. hash is the result of HashKey.
+func (c *Cursor) MayContainKey(file *File, key []byte, hash uint64) (bool, error) {
+	if file.GetFilterSize() == 0 {
+		return true, nil
+	}
+	partitions := file.index.partitions
+	i := sort.Search(len(partitions)-1, func(i int) bool { return bytes.Compare(partitions[i].lastKey, key) >= 0 })
+	return c.probeFilter(file, &partitions[i], hash)
+}
+
+func (c *Cursor) probeFilter(file *File, p *partition, hash uint64) (bool, error) {
+	line := selectLine(hash, p.lineCount)
+	if filter := file.filter.Load(); filter != nil {
+		return lineContains((*filterLine)((*filter)[(p.firstLine+line)*lineSize:]), hash), nil
+	}
+	c.file = nil
+	data, err := file.readLines(&c.input, p.filterOffset+int64(line)*lineSize, 1)
+	if err == ErrWouldBlock { //nolint:errorlint // It is never wrapped.
+		return true, err
+	}
+	// The blocks can still answer if the line is damaged.
+	return err != nil || lineContains((*filterLine)(data), hash), nil
+}

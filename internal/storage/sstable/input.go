@@ -1,0 +1,158 @@
+package sstable
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/storage/background"
+)
+
+// Mode is how a Cursor reads.
+type Mode uint8
+
+const (
+	// Blocking reads one block at a time through the page cache.
+	Blocking Mode = iota
+	// Cached is Blocking, but fails with ErrWouldBlock instead of waiting for the disk.
+	Cached
+	// Sequential reads far ahead, and adds nothing to the page cache.
+	Sequential
+	// uncached is Sequential, but reads the disk even if the page cache has the data.
+	uncached
+)
+
+const (
+	// transferSize is the size of sequential reads and writes. A sync of the log waits behind at most a few.
+	transferSize    = 512 << 10
+	directAlignment = 4 << 10
+)
+
+var transferBuffers = sync.Pool{New: func() any {
+	memory := make([]byte, transferSize+directAlignment)
+	return (*[transferSize]byte)(memory[-uintptr(unsafe.Pointer(&memory[0]))%directAlignment:])
+}}
+
+// input reads parts of files into a buffer that the next read reuses. A sequential input serves only one file.
+type input struct {
+	mode   Mode
+	task   *background.Task
+	buffer []byte
+
+	// window is the part of transferBuffer that has the file's bytes from windowOffset.
+	transferBuffer *[transferSize]byte
+	window         []byte
+	windowOffset   int64
+	direct         vfs.File
+}
+
+func (in *input) read(f *File, offset int64, size int) ([]byte, error) {
+	if in.mode >= Sequential {
+		if !in.isInWindow(offset, size) {
+			in.moveWindow(f, offset)
+		}
+		if in.isInWindow(offset, size) {
+			return in.window[offset-in.windowOffset:][:size], nil
+		}
+	}
+	in.buffer = slices.Grow(in.buffer[:0], size)[:size]
+	if in.mode == Cached {
+		readSize, isSupported := readCached(f.descriptor, in.buffer, offset)
+		if readSize == size {
+			return in.buffer, nil
+		}
+		if isSupported {
+			return nil, ErrWouldBlock
+		}
+	}
+	return in.buffer, in.task.RunBlocking(func() error {
+		if readSize, err := f.handle.ReadAt(in.buffer, offset); readSize < size {
+			return err
+		}
+		return nil
+	})
+}
+
+func (in *input) isInWindow(offset int64, size int) bool {
+	return offset >= in.windowOffset && offset+int64(size) <= in.windowOffset+int64(len(in.window))
+}
+
+// moveWindow leaves errors to the caller's smaller read, so that a bad sector costs only the blocks that it touches.
+func (in *input) moveWindow(f *File, offset int64) {
+	if in.transferBuffer == nil {
+		in.transferBuffer = transferBuffers.Get().(*[transferSize]byte)
+		in.direct = openDirect(f)
+	}
+	in.windowOffset = offset &^ (directAlignment - 1)
+	in.window = in.transferBuffer[:min(transferSize, f.Size-in.windowOffset)]
+	if in.mode == Sequential && isCached(f.descriptor, in.windowOffset, len(in.window)) || in.direct == nil {
+		in.fillWindow(f.handle)
+	} else {
+		in.fillWindow(in.direct)
+	}
+}
+
+func (in *input) fillWindow(handle vfs.File) {
+	_ = in.task.RunBlocking(func() error {
+		size, err := handle.ReadAt(in.transferBuffer[:], in.windowOffset)
+		in.window = in.transferBuffer[:size]
+		return err
+	})
+}
+
+func (in *input) close() {
+	if in.direct != nil {
+		_ = in.direct.Close() // It was only read.
+	}
+	if in.transferBuffer != nil {
+		transferBuffers.Put(in.transferBuffer)
+	}
+	*in = input{}
+}
+
+// openDirect returns nil if the file is gone or its file system has no direct I/O.
+func openDirect(f *File) vfs.File {
+	handle, err := f.fileSystem.Open(f.path)
+	if err != nil {
+		return nil
+	}
+	if setDirectIO(handle, true) != nil {
+		_ = handle.Close() // It was not used.
+		return nil
+	}
+	return handle
+}
+
+func setDirectIO(handle vfs.File, isEnabled bool) error {
+	flags, err := unix.FcntlInt(handle.Fd(), unix.F_GETFL, 0)
+	if err != nil {
+		return err
+	}
+	flags &^= unix.O_DIRECT
+	if isEnabled {
+		flags |= unix.O_DIRECT
+	}
+	_, err = unix.FcntlInt(handle.Fd(), unix.F_SETFL, flags)
+	return err
+}
+
+// isCached reports whether the page cache has a range. It is false on kernels before 6.5.
+func isCached(descriptor uintptr, offset int64, size int) bool {
+	var statistics unix.Cachestat_t
+	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}, &statistics, 0)
+	return err == nil && int(statistics.Cache)*unix.Getpagesize() >= size
+}
+
+// readCached reads from the page cache. It never waits, so it need not notify the scheduler.
+func readCached(descriptor uintptr, buffer []byte, offset int64) (size int, isSupported bool) {
+	if descriptor == vfs.InvalidFd {
+		return 0, false
+	}
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	result, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	return int(result), errno != unix.EOPNOTSUPP && errno != unix.ENOSYS
+}

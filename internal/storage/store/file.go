@@ -1,0 +1,137 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
+)
+
+const fileSuffix = ".sst"
+
+// logSpan relates a file to the log. The file has the writes of the entries after baseIndex, up to lastIndex.
+type logSpan struct {
+	baseIndex, lastIndex uint64
+	// newestIndex exceeds lastIndex if a repair has added rows of later entries, which newer files or the buffers also have.
+	newestIndex uint64
+}
+
+// fileInfo is a file's entry in a manifest.
+type fileInfo struct {
+	number uint64
+	table  state.Table
+	logSpan
+	descriptor sstable.Descriptor
+}
+
+func (f *fileInfo) getName() string { return fmt.Sprintf("%06d%s", f.number, fileSuffix) }
+
+// file is an open sstable. It is deleted when its last reference is released, unless the store has been closed.
+type file struct {
+	fileInfo
+	*sstable.File
+	tree           *tree
+	referenceCount atomic.Int32
+	hasFilter      atomic.Bool
+	// isMerging is guarded by tree.commitMutex.
+	isMerging bool
+}
+
+func (t *tree) getFilePath(info *fileInfo) string { return filepath.Join(t.path, info.getName()) }
+
+// openFile returns a file with one reference.
+func (t *tree) openFile(info fileInfo) (*file, error) {
+	table, err := sstable.Open(t.directory.fileSystem, t.getFilePath(&info), info.descriptor, t.signalDamage)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{fileInfo: info, File: table, tree: t}
+	f.referenceCount.Store(1)
+	return f, nil
+}
+
+// createFile gives info a new number, lets write create that file and complete info, and opens the file.
+func (t *tree) createFile(info fileInfo, write func(path string, info *fileInfo) error) (f *file, err error) {
+	if err := t.ctx.Err(); err != nil {
+		return nil, errClosed
+	}
+	info.number = t.lastFileNumber.Add(1)
+	err = write(t.getFilePath(&info), &info)
+	if err == nil {
+		f, err = t.openFile(info)
+	}
+	if err != nil {
+		t.removeEntry(info.getName())
+		return nil, err
+	}
+	if err := f.GetDamage(); err != nil {
+		f.release()
+		return nil, err
+	}
+	return f, nil
+}
+
+// writeRows creates a file with the rows that addRows supplies, of which there must be at least one.
+func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dictionary, task *background.Task, addRows func(*sstable.Writer) error) (*file, error) {
+	return t.createFile(fileInfo{table: table, logSpan: span}, func(path string, info *fileInfo) error {
+		// Every replica reads a mutable table after a restart. The others are read only by a leader.
+		isCached := table.GetKind() == state.MutableKind || t.isReadOften[table].Load()
+		output, err := sstable.CreateOutput(t.directory.fileSystem, path, isCached, task)
+		if err != nil {
+			return err
+		}
+		writer := sstable.NewWriter(output, table, dictionary)
+		err = addRows(writer)
+		if err == nil {
+			info.descriptor, err = writer.Finish()
+		}
+		return errors.Join(err, output.Close())
+	})
+}
+
+// loadFilter leaves at least as much of the budget as it takes, so that small files, which are the most, get their share.
+func (f *file) loadFilter() {
+	d, size := f.tree.directory, int64(f.GetFilterSize())
+	if size == 0 || d.filterSize.Load()+2*size > d.budget.nodeFilterSize || f.hasFilter.Swap(true) {
+		return
+	}
+	d.filterSize.Add(size)
+	_ = f.LoadFilter() // It reports damage, and lookups work without it.
+}
+
+// release never waits for the disk.
+func (f *file) release() {
+	if f.referenceCount.Add(-1) > 0 {
+		return
+	}
+	t := f.tree
+	if f.hasFilter.Load() {
+		t.directory.filterSize.Add(-int64(f.GetFilterSize()))
+	}
+	// A file that was only read loses nothing if closing it fails.
+	isStarted := t.startTask(func() {
+		_ = f.Close()
+		t.removeEntry(f.getName())
+	})
+	if !isStarted {
+		_ = f.Close()
+	}
+}
+
+func releaseFiles(files []*file) {
+	for _, f := range files {
+		f.release()
+	}
+}
+
+func (t *tree) removeEntry(name string) {
+	path := filepath.Join(t.path, name)
+	if err := t.directory.fileSystem.RemoveAll(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.directory.options.Logger.Warn("cannot remove an obsolete file before the next start", "path", path, "error", err)
+	}
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
+)
+
+const (
+	// A merge's inputs are together at least this many times as large as the largest. So the number of files, and the
+	// number of times that a row is rewritten, grow with the logarithm of a table's size to this base.
+	// A mutable table's ratio is lower, because it also bounds the space that hidden rows take.
+	mergeRatio        = 6
+	mutableMergeRatio = 3
+	// minFileWeight makes all tiny files count as equal.
+	minFileWeight = 64 << 10
+	// A lookup reads only one file of records, so these are merged only to save file descriptors: while they are smaller
+	// than minRecordFileSize, or than the table's size divided by recordFileCount.
+	minRecordFileSize = 512 << 10
+	recordFileCount   = 1024
+
+	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs a third of the time.
+	mergeSpeedup = 3
+	// minTaskRate is in rows per second. It takes a few percent of a core.
+	minTaskRate = 400_000
+)
+
+// startMerges requires commitMutex. Each merge has its own task, so that a long one does not hold up the short ones.
+func (t *tree) startMerges() {
+	for _, files := range t.current.files {
+		for inputs := selectMergeInputs(files); inputs != nil; inputs = selectMergeInputs(files) {
+			for _, f := range inputs {
+				f.isMerging = true
+				f.referenceCount.Add(1)
+			}
+			if !t.startTask(func() { t.runMerge(inputs) }) {
+				releaseFiles(inputs)
+			}
+		}
+	}
+}
+
+// selectMergeInputs returns adjacent files of one table that are worth merging, or nil.
+func selectMergeInputs(files []*file) []*file {
+	if len(files) == 0 {
+		return nil
+	}
+	ratio, maxSize := int64(mergeRatio), int64(math.MaxInt64)
+	switch files[0].table.GetKind() {
+	case state.MutableKind:
+		ratio = mutableMergeRatio
+	case state.RecordKind:
+		maxSize = max(minRecordFileSize, sumFileSizes(files)/recordFileCount)
+	}
+	for start := range files {
+		var totalWeight, maxWeight int64
+		for i, f := range files[start:] {
+			if f.isMerging || f.Size > maxSize || f.GetDamage() != nil {
+				break
+			}
+			weight := max(f.Size, minFileWeight)
+			totalWeight, maxWeight = totalWeight+weight, max(maxWeight, weight)
+			if totalWeight >= ratio*maxWeight {
+				return files[start : start+i+1]
+			}
+		}
+	}
+	return nil
+}
+
+func sumFileSizes(files []*file) (size int64) {
+	for _, f := range files {
+		size += f.Size
+	}
+	return size
+}
+
+// runMerge leaves a merge that fails to the next checkpoint.
+func (t *tree) runMerge(inputs []*file) {
+	defer releaseFiles(inputs)
+	output, err := t.mergeInputs(inputs)
+	if err == nil {
+		defer output.release()
+		output.loadFilter()
+	} else if t.ctx.Err() == nil {
+		t.directory.options.Logger.Warn("cannot merge files", "path", t.path, "error", err)
+	}
+	_ = t.commitChange(func(c *contents) bool { // A store that closes does not need the result.
+		for _, f := range inputs {
+			f.isMerging = false
+		}
+		return err == nil && c.replaceFiles(inputs, output)
+	})
+}
+
+func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
+	if err := t.checkFreeSpace(sumFileSizes(inputs)); err != nil {
+		return nil, err
+	}
+	table, span := inputs[0].table, inputs[0].logSpan
+	for _, f := range inputs {
+		span.lastIndex, span.newestIndex = f.lastIndex, max(span.newestIndex, f.newestIndex)
+	}
+	getRate := func() float64 { return max(minTaskRate, mergeSpeedup*float64(t.writeRates[table].Load())) }
+	err = t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
+		output, err = t.mergeFiles(table, span, listTables(inputs), task)
+		return err
+	})
+	return output, err
+}
+
+func listTables(files []*file) (tables []*sstable.File) {
+	for _, f := range files {
+		tables = append(tables, f.File)
+	}
+	return tables
+}
+
+// mergeFiles writes the rows of inputs, of which the later hide the earlier, to a new file.
+func (t *tree) mergeFiles(table state.Table, span logSpan, inputs []*sstable.File, task *background.Task) (*file, error) {
+	return t.writeRows(table, span, sstable.MergeDictionaries(inputs), task, func(writer *sstable.Writer) error {
+		if table.GetKind() == state.IndexKind {
+			return writer.MergeEntries(inputs, task)
+		}
+		var rows mergingIterator
+		for rank, input := range inputs {
+			cursor := sstable.NewSequentialCursor(task)
+			defer cursor.Close()
+			if err := rows.addFile(cursor, input, nil, nil, rank); err != nil {
+				return err
+			}
+		}
+		for row := rows.findFirst(); row != nil; row = rows.findFirst() {
+			if err := writer.AddRow(row.key, row.value); err != nil {
+				return err
+			}
+			if err := rows.skipKey(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// checkFreeSpace keeps work that cannot finish from filling the disk, which would stop the log.
+func (t *tree) checkFreeSpace(size int64) error {
+	usage, err := t.directory.fileSystem.GetDiskUsage(t.path)
+	if err == nil && usage.AvailBytes < uint64(size) {
+		return fmt.Errorf("%w: %s needs %d bytes and has %d", syscall.ENOSPC, t.path, size, usage.AvailBytes)
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/storage/memtable"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
+)
+
+// A repair rewrites a damaged file from its intact blocks and from other replicas' rows for the keys of the others.
+//
+// Replicas have different files, so a peer's rows are as of another log index. Any index from the file's lastIndex to
+// this replica's applied index gives exactly this replica's state: a row that was not written in between has the same
+// value, and one that was is hidden by a newer file or buffer. The result is saved with the first checkpoint that
+// covers that index, since a replay from an earlier one would read rows from its future.
+
+// patchCapacity bounds the memory for received rows.
+const patchCapacity = 16 << 20
+
+// RepairSource opens a stream to another replica's ServeRepair.
+type RepairSource func() (io.ReadWriteCloser, error)
+
+// IsWaitingForRepair reports whether damage keeps the replica from applying its next entry.
+func (s *Store) IsWaitingForRepair() bool { return s.hasBlockedLoads.Load() || s.isReadBlocked.Load() }
+
+// Repair repairs as much of the known damage as sources allow. The store must have all writes up to appliedIndex.
+// Calls must not overlap.
+func (t *tree) Repair(sources []RepairSource, appliedIndex uint64) error {
+	if err := createDirectory(t.directory.fileSystem, t.path); err != nil {
+		return err
+	}
+	var err error
+	t.visitFiles(func(f *file) {
+		if f.GetDamage() != nil {
+			err = cmp.Or(err, t.repairFile(f, sources, appliedIndex))
+		}
+	})
+	if t.manifestDamage.Load() != nil {
+		err = cmp.Or(err, t.repairManifests())
+	}
+	return err
+}
+
+func (t *tree) repairManifests() error {
+	t.commitMutex.Lock()
+	defer t.commitMutex.Unlock()
+	switch {
+	case t.ctx.Err() != nil:
+		return errClosed
+	case t.manifestSequence == 0:
+		return errors.New("both manifests are lost, so the store needs a snapshot")
+	}
+	return t.writeManifests(&t.durable.contents)
+}
+
+// fileRepair collects the received rows in patches, which are temporary files.
+type fileRepair struct {
+	tree       *tree
+	request    repairRequest
+	span       logSpan
+	rows       *memtable.Table
+	bufferSize int
+	patches    []*file
+}
+
+func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex uint64) error {
+	r := &fileRepair{
+		tree: t, span: damaged.logSpan, rows: memtable.NewTable(damaged.table.GetKind(), patchCapacity),
+		request: repairRequest{table: damaged.table, baseIndex: damaged.baseIndex, minIndex: damaged.lastIndex, maxIndex: appliedIndex},
+	}
+	defer r.rows.Free()
+	defer func() { releaseFiles(r.patches) }()
+	salvage := damaged.Salvage()
+	for _, keys := range salvage.LostRanges {
+		if err := r.fetchRange(keys, sources); err != nil {
+			return err
+		}
+	}
+	if err := r.writePatch(); err != nil {
+		return err
+	}
+	inputs := listTables(r.patches)
+	if salvage.Intact != nil {
+		inputs = append(inputs, salvage.Intact)
+	}
+	repaired, err := t.mergeFiles(damaged.table, r.span, inputs, nil)
+	if err != nil {
+		return err
+	}
+	defer repaired.release()
+	return t.commitChange(func(c *contents) bool { return c.replaceFiles([]*file{damaged}, repaired) })
+}
+
+// fetchRange asks each source for the keys that the previous ones did not supply, so sources may be damaged too.
+func (r *fileRepair) fetchRange(keys sstable.KeyRange, sources []RepairSource) error {
+	r.request.keys = keys
+	var errs []error
+	for i := 0; len(errs) < len(sources); i++ {
+		first := r.request.keys.First
+		err := r.fetchRows(sources[i%len(sources)])
+		if err == nil {
+			return nil
+		}
+		if !bytes.Equal(first, r.request.keys.First) {
+			errs = nil
+		}
+		errs = append(errs, err)
+	}
+	return fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", r.request.keys.First, keys.Last, r.request.table, errs)
+}
+
+// fetchRows advances the request's first key past the rows that it receives. The last key exists, and ends the stream.
+func (r *fileRepair) fetchRows(source RepairSource) error {
+	stream, err := source()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }() // The last row has settled the result.
+	if err := writeFrame(stream, r.request.encode()); err != nil {
+		return err
+	}
+	keys := &r.request.keys
+	for bytes.Compare(keys.First, keys.Last) <= 0 {
+		frame, err := readFrame(stream)
+		if err != nil {
+			return err
+		}
+		if err := r.addRows(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *fileRepair) addRows(frame []byte) error {
+	reader, keys := codec.NewReader(frame), &r.request.keys
+	if hasRows := reader.ReadBool(); !hasRows {
+		return errors.New(string(reader.PeekRest()))
+	}
+	r.span.newestIndex = max(r.span.newestIndex, reader.ReadUint())
+	for reader.HasMore() {
+		key, value := reader.ReadBytes(), reader.ReadBytes()
+		if reader.Err() != nil || bytes.Compare(key, keys.First) < 0 || bytes.Compare(key, keys.Last) > 0 {
+			return fmt.Errorf("received the key %x, expected one from %x to %x", key, keys.First, keys.Last)
+		}
+		r.bufferSize += r.rows.Put(key, value)
+		keys.First = append(key, 0)
+	}
+	if r.bufferSize >= patchCapacity-streamBufferSize {
+		return r.writePatch()
+	}
+	return nil
+}
+
+func (r *fileRepair) writePatch() error {
+	if r.rows.CountRows() == 0 {
+		return nil
+	}
+	var sorter memtable.Sorter
+	defer sorter.Free()
+	patch, err := r.tree.writeRows(r.request.table, r.span, r.rows.SortDictionary(), nil, func(writer *sstable.Writer) error {
+		return sorter.WriteView(&r.rows.View, writer)
+	})
+	if err != nil {
+		return err
+	}
+	r.patches, r.bufferSize = append(r.patches, patch), 0
+	r.rows.Reset()
+	return nil
+}

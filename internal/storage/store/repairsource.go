@@ -1,0 +1,105 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
+)
+
+// repairRequest asks for at least the rows that were written after baseIndex, each as of an index from minIndex to maxIndex.
+//
+// Each frame of the reply is true, the highest such index, and keys and values; or false and an error message.
+type repairRequest struct {
+	table                         state.Table
+	baseIndex, minIndex, maxIndex uint64
+	keys                          sstable.KeyRange
+}
+
+func (r *repairRequest) encode() []byte {
+	buffer := appendUints(nil, uint64(r.table), r.baseIndex, r.minIndex, r.maxIndex)
+	return codec.AppendBytes(codec.AppendBytes(buffer, r.keys.First), r.keys.Last)
+}
+
+func decodeRepairRequest(encoded []byte) (repairRequest, error) {
+	reader := codec.NewReader(encoded)
+	request := repairRequest{table: readTable(&reader), baseIndex: reader.ReadUint(), minIndex: reader.ReadUint(), maxIndex: reader.ReadUint()}
+	request.keys = sstable.KeyRange{First: reader.ReadBytes(), Last: reader.ReadBytes()}
+	return request, reader.Err()
+}
+
+// ErrCheckpointTooOld means that a request of a repair could succeed after the next checkpoint.
+var ErrCheckpointTooOld = errors.New("the checkpoint is too old")
+
+// ServeRepair answers one request of another replica's Repair, and sends it any error too.
+func (t *tree) ServeRepair(stream io.ReadWriter) error {
+	encoded, err := readFrame(stream)
+	if err != nil {
+		return err
+	}
+	request, err := decodeRepairRequest(encoded)
+	if err == nil {
+		err = t.sendRows(stream, &request)
+	}
+	if err != nil {
+		_ = writeFrame(stream, append(codec.AppendBool(nil, false), err.Error()...)) // The stream may be what failed.
+	}
+	return err
+}
+
+func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
+	v, err := t.acquireVersion(&t.current)
+	if err != nil {
+		return err
+	}
+	defer v.release()
+	files, newestIndex, err := selectRepairFiles(v, request)
+	if err != nil {
+		return err
+	}
+	r := &reader{version: new(version), onWork: ignoreWork}
+	r.version.ranges[request.table] = newRangeIndex(files)
+	frame := codec.AppendUint(codec.AppendBool(nil, true), newestIndex)
+	headerSize, order := len(frame), -1
+	var writeError error
+	scanError := r.scan(request.table, request.keys.First, func(key, value []byte) bool {
+		order = bytes.Compare(key, request.keys.Last)
+		if order <= 0 {
+			frame = codec.AppendBytes(codec.AppendBytes(frame, key), value)
+		}
+		if order < 0 && len(frame) >= streamBufferSize {
+			writeError = writeFrame(stream, frame)
+			frame = frame[:headerSize]
+		}
+		return order < 0 && writeError == nil
+	})
+	if order != 0 && scanError == nil {
+		scanError = fmt.Errorf("%s lacks the key %x", t.path, request.keys.Last)
+	}
+	if writeError == nil {
+		writeError = writeFrame(stream, frame)
+	}
+	return cmp.Or(writeError, scanError)
+}
+
+// selectRepairFiles returns the fewest files that answer request, and the highest index of their rows.
+// A table's oldest files are together the table as of the baseIndex of the next one.
+func selectRepairFiles(v *version, request *repairRequest) (files []*file, newestIndex uint64, err error) {
+	if v.checkpoint.Index < request.minIndex {
+		return nil, 0, fmt.Errorf("%w: index %d, expected at least %d", ErrCheckpointTooOld, v.checkpoint.Index, request.minIndex)
+	}
+	for _, f := range v.files[request.table] {
+		if f.lastIndex > request.baseIndex && f.baseIndex < request.minIndex {
+			files, newestIndex = append(files, f), max(newestIndex, f.newestIndex)
+		}
+	}
+	if newestIndex > request.maxIndex {
+		return nil, 0, fmt.Errorf("the rows are as of index %d, expected at most %d", newestIndex, request.maxIndex)
+	}
+	return files, newestIndex, nil
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
+)
+
+// contents is a checkpoint and its files.
+type contents struct {
+	checkpoint state.Checkpoint
+	// files has each table's files, oldest first. A row hides those with its key in older files.
+	files [state.TableCount][]*file
+	// snapshotCount is the number of snapshots that were installed since the store was opened.
+	snapshotCount int
+}
+
+func (c *contents) listFiles() []*file { return slices.Concat(c.files[:]...) }
+
+// addFiles does not change slices that c shares with other contents.
+func (c *contents) addFiles(files []*file) {
+	for _, f := range files {
+		c.files[f.table] = append(slices.Clip(c.files[f.table]), f)
+	}
+}
+
+// replaceFiles replaces adjacent files of one table by output, and reports whether they were all present.
+func (c *contents) replaceFiles(inputs []*file, output *file) bool {
+	files := c.files[output.table]
+	start := slices.Index(files, inputs[0])
+	end := start + len(inputs)
+	if start < 0 || end > len(files) || !slices.Equal(files[start:end], inputs) {
+		return false
+	}
+	c.files[output.table] = slices.Concat(files[:start], []*file{output}, files[end:])
+	return true
+}
+
+// isConsistent is false from a repair that added rows of entries after the checkpoint until a checkpoint covers them.
+func (c *contents) isConsistent() bool {
+	return !slices.ContainsFunc(c.listFiles(), func(f *file) bool { return f.newestIndex > c.checkpoint.Index })
+}
+
+// version is immutable contents that keep their files open.
+type version struct {
+	contents
+	ranges         [state.TableCount]rangeIndex
+	referenceCount atomic.Int32
+}
+
+// newVersion returns a version with one reference.
+func newVersion(c contents) *version {
+	v := &version{contents: c}
+	for table, files := range c.files {
+		v.ranges[table] = newRangeIndex(files)
+		for _, f := range files {
+			f.referenceCount.Add(1)
+		}
+	}
+	return v.retain()
+}
+
+func (v *version) retain() *version {
+	v.referenceCount.Add(1)
+	return v
+}
+
+func (v *version) release() {
+	if v.referenceCount.Add(-1) == 0 {
+		releaseFiles(v.listFiles())
+	}
+}
+
+// fileRange is one key range of a file.
+type fileRange struct {
+	sstable.KeyRange
+	file *file
+	// rank is higher for a newer file.
+	rank int
+	// maxLast is the highest Last of this range and those before it.
+	maxLast []byte
+}
+
+// rangeIndex has the key ranges of a table's files, by ascending First.
+type rangeIndex []fileRange
+
+func newRangeIndex(files []*file) (ranges rangeIndex) {
+	for rank, f := range files {
+		for _, keys := range f.Ranges {
+			ranges = append(ranges, fileRange{keys, f, rank, keys.Last})
+		}
+	}
+	slices.SortFunc(ranges, func(a, b fileRange) int { return bytes.Compare(a.First, b.First) })
+	for i := 1; i < len(ranges); i++ {
+		if bytes.Compare(ranges[i].maxLast, ranges[i-1].maxLast) < 0 {
+			ranges[i].maxLast = ranges[i-1].maxLast
+		}
+	}
+	return ranges
+}
+
+// skipTo drops the leading ranges that end before key.
+func (r rangeIndex) skipTo(key []byte) rangeIndex {
+	return r[sort.Search(len(r), func(i int) bool { return bytes.Compare(r[i].maxLast, key) >= 0 }):]
+}
