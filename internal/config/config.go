@@ -37,7 +37,6 @@ func Create(directory string, topology Topology) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	rankLeaders(nodes, groups)
 	if err := checkNoCluster(directory); err != nil {
 		return nil, err
 	}

@@ -79,6 +79,7 @@ func placeGroups(nodes []Node, counts GroupCounts) ([]layout.Group, error) {
 		leaderZone = findLargestZone(nodes)
 	}
 	sortMembersByPreference(nodes, groups, leaderZone)
+	rankLeaders(nodes, groups)
 	return groups, nil
 }
 

@@ -31,7 +31,6 @@ func TestSmallestClusterLeadsFromOneZone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rankLeaders(nodes, groups)
 	expected := groups[0].ListRankedMembers()
 	for _, group := range groups {
 		for rank, id := range group.ListRankedMembers() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/rtt"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -67,6 +68,14 @@ func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
 // ObserveSilence calls Query if a group has left messages unanswered for too long.
 func (t *Tracker) ObserveSilence(now time.Time, group layout.GroupID, silence time.Duration) {
 	if silence >= scaledOutSuspicionTimeout || silence >= suspicionTimeout && !t.layout.IsScaledOut() {
+		t.Query(now, group)
+	}
+}
+
+// ObserveWait calls Query if the oldest unanswered message to a group has waited longer than roundTrips explains.
+// Its age also reveals a replaced leader whose earlier answers still trickle in.
+func (t *Tracker) ObserveWait(now time.Time, group layout.GroupID, oldestAge time.Duration, roundTrips *rtt.Estimator) {
+	if oldestAge >= roundTrips.GetTimeout(suspicionTimeout, scaledOutSuspicionTimeout) {
 		t.Query(now, group)
 	}
 }
