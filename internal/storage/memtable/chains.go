@@ -48,7 +48,7 @@ func (v *View) getHash(number int) uint64 {
 func (v *View) linkRows() {
 	c, capacity := &v.table.chains, v.table.capacity
 	if c.heads == nil {
-		c.heads = offheap.AllocateTable[chainHead](capacity/capacityPerBucket + 1)
+		c.heads = offheap.AllocateTable[chainHead](max(capacity/capacityPerBucket, 4096))
 	}
 	end := min(v.CountRows(), len(c.previous)+maxCatchUpCount)
 	if end > cap(c.previous) {

@@ -70,6 +70,7 @@ func (w *checkoutWorkload) applyOrder(number int) {
 }
 
 func (w *checkoutWorkload) countKeys(table state.Table, hash uint64) (count int) {
+	w.store.PrefetchHash(table, mixHash(hash))
 	if table.IsFiltered() && !w.store.MayContainHash(table, mixHash(hash)) {
 		return 0
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -54,6 +55,10 @@ func selectMergeInputs(files []*file) []*file {
 	case state.MutableKind:
 		ratio = mutableMergeRatio
 	case state.RecordKind:
+		// All files fall below the growing limit at about the same time.
+		if slices.ContainsFunc(files, func(f *file) bool { return f.isMerging }) {
+			return nil
+		}
 		maxSize = max(minRecordFileSize, sumFileSizes(files)/recordFileCount)
 	}
 	for start := range files {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,14 +23,17 @@ func (t *tree) open() error {
 		return err
 	}
 	isNew := !slices.ContainsFunc(t.unlistedNames, func(name string) bool { return !strings.HasSuffix(name, ".tmp") })
-	if damage != nil && !isNew {
-		t.reportManifestDamage(damage)
-	}
 	if latest.sequence > 0 {
 		if err := t.openFiles(latest); err != nil {
 			return err
 		}
 		t.removeUnlistedEntries()
+	}
+	if latest.sequence == 1 && errors.Is(damage, fs.ErrNotExist) { // A process ended between the first two copies.
+		damage = t.writeManifests(&t.durable.contents)
+	}
+	if damage != nil && !isNew {
+		t.reportManifestDamage(damage)
 	}
 	t.startMaintenance()
 	t.startTask(t.prefetchMutableTables)

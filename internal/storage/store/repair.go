@@ -114,34 +114,37 @@ func (r *fileRepair) fetchRange(keys sstable.KeyRange, sources []RepairSource) e
 	return fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", r.request.keys.First, keys.Last, r.request.table, errs)
 }
 
-// fetchRows advances the request's first key past the rows that it receives. The last key exists, and ends the stream.
+// fetchRows advances the request's first key past the rows that it receives.
 func (r *fileRepair) fetchRows(source RepairSource) error {
 	stream, err := source()
 	if err != nil {
 		return err
 	}
-	defer func() { _ = stream.Close() }() // The last row has settled the result.
+	defer func() { _ = stream.Close() }() // The last frame has settled the result.
 	if err := writeFrame(stream, r.request.encode()); err != nil {
 		return err
 	}
-	keys := &r.request.keys
-	for bytes.Compare(keys.First, keys.Last) <= 0 {
+	for {
 		frame, err := readFrame(stream)
 		if err != nil {
 			return err
 		}
-		if err := r.addRows(frame); err != nil {
-			return err
+		reader := codec.NewReader(frame)
+		switch reader.ReadUint8() {
+		case rowsFrame:
+			if err := r.addRows(&reader); err != nil {
+				return err
+			}
+		case endFrame:
+			return nil
+		default:
+			return errors.New(string(reader.PeekRest()))
 		}
 	}
-	return nil
 }
 
-func (r *fileRepair) addRows(frame []byte) error {
-	reader, keys := codec.NewReader(frame), &r.request.keys
-	if hasRows := reader.ReadBool(); !hasRows {
-		return errors.New(string(reader.PeekRest()))
-	}
+func (r *fileRepair) addRows(reader *codec.Reader) error {
+	keys := &r.request.keys
 	r.span.newestIndex = max(r.span.newestIndex, reader.ReadUint())
 	for reader.HasMore() {
 		key, value := reader.ReadBytes(), reader.ReadBytes()

@@ -190,6 +190,19 @@ func TestRepairWithLaterRowsIsSavedOnlyWithLaterCheckpoint(t *testing.T) {
 	requireBalance(t, reopened, []byte{3})
 }
 
+func TestCheckpointThatRepairOvertakesIsDurable(t *testing.T) {
+	disk, store := openDamagedStore(t, Options{})
+	requireBalance(t, store, nil)
+	// The checkpoint at index 3 is committed after a repair at the applied index 4.
+	requireNoError(t, store.Repair(listRepairSources(openPeerStore(t, 4)), 4))
+	setBalance(store, 3, true)
+	reopened := openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), Options{})
+	requireBalance(t, reopened, []byte{3})
+	if !reopened.reader.version.isConsistent() {
+		t.Fatal("the checkpoint at index 3 has rows of index 4")
+	}
+}
+
 func TestLoadAndGetWaitForRepair(t *testing.T) {
 	_, store := openDamagedStore(t, Options{})
 	sources := listRepairSources(openPeerStore(t, 2))

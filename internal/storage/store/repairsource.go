@@ -12,9 +12,16 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
+// The first byte of each frame of a reply.
+const (
+	// errorFrame is followed by a message.
+	errorFrame = iota
+	// rowsFrame is followed by the highest index of its rows, and by keys and values.
+	rowsFrame
+	endFrame
+)
+
 // repairRequest asks for at least the rows that were written after baseIndex, each as of an index from minIndex to maxIndex.
-//
-// Each frame of the reply is true, the highest such index, and keys and values; or false and an error message.
 type repairRequest struct {
 	table                         state.Table
 	baseIndex, minIndex, maxIndex uint64
@@ -47,9 +54,10 @@ func (t *tree) ServeRepair(stream io.ReadWriter) error {
 		err = t.sendRows(stream, &request)
 	}
 	if err != nil {
-		_ = writeFrame(stream, append(codec.AppendBool(nil, false), err.Error()...)) // The stream may be what failed.
+		_ = writeFrame(stream, append([]byte{errorFrame}, err.Error()...)) // The stream may be what failed.
+		return err
 	}
-	return err
+	return writeFrame(stream, []byte{endFrame})
 }
 
 func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
@@ -64,7 +72,7 @@ func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
 	}
 	r := &reader{version: new(version), onWork: ignoreWork}
 	r.version.ranges[request.table] = newRangeIndex(files)
-	frame := codec.AppendUint(codec.AppendBool(nil, true), newestIndex)
+	frame := codec.AppendUint([]byte{rowsFrame}, newestIndex)
 	headerSize, order := len(frame), -1
 	var writeError error
 	scanError := r.scan(request.table, request.keys.First, func(key, value []byte) bool {
@@ -78,9 +86,6 @@ func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
 		}
 		return order < 0 && writeError == nil
 	})
-	if order != 0 && scanError == nil {
-		scanError = fmt.Errorf("%s lacks the key %x", t.path, request.keys.Last)
-	}
 	if writeError == nil {
 		writeError = writeFrame(stream, frame)
 	}

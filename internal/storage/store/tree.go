@@ -116,15 +116,19 @@ func (t *tree) commitChange(change func(*contents) bool) error {
 	if !change(&next) {
 		return nil
 	}
-	v := newVersion(next)
-	defer v.release()
-	if next.isConsistent() && !t.isBuilding {
-		if err := t.retryOperation("write the manifest", func() error { return t.writeManifests(&next) }); err != nil {
+	// While a repair is ahead of the checkpoint, other changes are saved without it.
+	saved, mustSave := next, !t.isBuilding
+	if !next.isConsistent() {
+		saved = t.durable.contents
+		mustSave = change(&saved) && saved.isConsistent()
+	}
+	if mustSave {
+		if err := t.retryOperation("write the manifest", func() error { return t.writeManifests(&saved) }); err != nil {
 			return err
 		}
-		t.replaceVersion(&t.durable, v.retain())
+		t.replaceVersion(&t.durable, newVersion(saved))
 	}
-	t.replaceVersion(&t.current, v.retain())
+	t.replaceVersion(&t.current, newVersion(next))
 	t.startMaintenance()
 	t.onProgress()
 	return nil

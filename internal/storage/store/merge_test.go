@@ -1,0 +1,46 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
+)
+
+// 5,000 checkpoints are about a billion orders.
+func TestMergesBoundFileCountAndRewrites(t *testing.T) {
+	var random *rand.Rand
+	for name, c := range map[string]struct {
+		table                     state.Table
+		drawSize                  func() int64
+		maxFileCount, maxRewrites int
+	}{
+		"even index":    {state.KeyIndex, func() int64 { return 3e6 - random.Int64N(750e3) }, 35, 5},
+		"bursty index":  {state.KeyIndex, func() int64 { return 3e6 >> random.IntN(16) }, 100, 5},
+		"small records": {state.Outcomes, func() int64 { return 1000 }, 20, 12},
+		"large records": {state.Outcomes, func() int64 { return 12e6 }, 2 * recordFileCount, 1},
+		"growing table": {state.Rows, func() int64 { return 3e6 - random.Int64N(750e3) }, 25, 8},
+	} {
+		random = rand.New(rand.NewPCG(1, 2))
+		newFile := func(size int64) *file {
+			return &file{fileInfo: fileInfo{table: c.table}, File: &sstable.File{Descriptor: sstable.Descriptor{Size: size}}}
+		}
+		var tree contents
+		var rewrittenSize int64
+		fileCount := 0
+		for range 5000 {
+			tree.addFiles([]*file{newFile(c.drawSize())})
+			for inputs := selectMergeInputs(tree.files[c.table]); inputs != nil; inputs = selectMergeInputs(tree.files[c.table]) {
+				rewrittenSize += sumFileSizes(inputs)
+				tree.replaceFiles(inputs, newFile(sumFileSizes(inputs)))
+			}
+			fileCount = max(fileCount, len(tree.files[c.table]))
+		}
+		rewrites := float64(rewrittenSize) / float64(sumFileSizes(tree.files[c.table]))
+		t.Logf("%s: up to %d files, %.1f rewrites", name, fileCount, rewrites)
+		if fileCount > c.maxFileCount || rewrites > float64(c.maxRewrites) {
+			t.Errorf("%s: expected at most %d files and %d rewrites", name, c.maxFileCount, c.maxRewrites)
+		}
+	}
+}
