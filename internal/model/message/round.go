@@ -1,0 +1,19 @@
+package message
+
+import "time"
+
+// RoundTimeout ends a round whose answers are late, so that a distant, slow or dead peer adds little to the latency of
+// work that does not need it. It exceeds two round trips between zones and a sync.
+const RoundTimeout = 8 * time.Millisecond
+
+// Batcher is an Actor that holds new work back until a round starts. It sends answers at once, in Flush.
+//
+// A message or a sync costs far more than a checkout in it. A driver therefore starts a round, for all of its Batchers
+// together, only when the previous one has been answered. An idle node sends at once, and a slow one makes larger
+// batches, without measuring any rate (journal/rounds.md).
+type Batcher interface {
+	// StartRound sends what was held back, and reports whether there was anything. If so, Flush follows.
+	StartRound(now time.Time) bool
+	// GetRoundDeadline returns until when the next round waits for the answers to this one, or the zero time once they have arrived.
+	GetRoundDeadline() time.Time
+}

@@ -1,0 +1,177 @@
+package eventloop
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+const (
+	// maxWait only gives the wait a finite timeout.
+	maxWait = time.Second
+	// dedicatedPollInterval replaces the rounds of a Loop with sockets that has its own thread, and so no Batcher to wait for.
+	dedicatedPollInterval = time.Millisecond
+)
+
+// thread runs Loops in one goroutine. Each Loop has a thread, which is idle while the Loop is on the shared one.
+type thread struct {
+	scheduler *Scheduler
+	// loops starts with the Loop to which the thread belongs, and is in the order of creation.
+	loops []*Loop
+	// waiter has wakeDescriptor, and a gate for each Loop that the thread can run. That of the shared thread also has the
+	// sockets of the primary Loop.
+	waiter         *poller
+	wakeDescriptor int
+	isWaiting      atomic.Bool
+	// roundCheckedAt is when the thread last tested for the end of the round.
+	now, roundCheckedAt, pollAt time.Time
+	windowStart                 time.Time
+
+	// stepNumber is odd while the shared thread is in a step of steppingLoop, which is not the primary Loop.
+	// Whoever makes it even again owns the thread.
+	stepNumber   atomic.Uint64
+	steppingLoop *Loop
+}
+
+func (t *thread) wake() {
+	if t.isWaiting.Load() && t.isWaiting.Swap(false) {
+		t.scheduler.descriptorMutex.RLock()
+		defer t.scheduler.descriptorMutex.RUnlock()
+		if t.scheduler.descriptors != nil {
+			signalEventDescriptor(t.wakeDescriptor)
+		}
+	}
+}
+
+func (t *thread) isShared() bool { return t == t.scheduler.threads[0] }
+
+func (t *thread) run() {
+	t.now = time.Now()
+	t.startWindow()
+	for !t.scheduler.isStopping.Load() {
+		t.waitForEvents()
+		t.runDueLoops()
+		t.roundCheckedAt = t.now
+		isRoundOver := !t.now.Before(t.getRoundDeadline())
+		t.pollSockets(isRoundOver)
+		if isRoundOver {
+			t.startRound()
+		}
+		for _, l := range t.loops {
+			if len(l.deferred) > 0 {
+				t.runStep(l, (*Loop).runDeferred)
+			}
+		}
+		if t.now.Sub(t.windowStart) >= loadWindow && !t.balanceLoad() {
+			return
+		}
+	}
+}
+
+func (t *thread) getRoundDeadline() time.Time {
+	deadline := t.pollAt
+	for _, l := range t.loops {
+		if l.roundDeadline.After(deadline) {
+			deadline = l.roundDeadline
+		}
+	}
+	return deadline
+}
+
+// isGated reports whether the Loop has sockets that are read only between rounds.
+func (t *thread) isGated(l *Loop) bool { return l.sockets != t.waiter && len(l.sockets.handlers) > 0 }
+
+func (t *thread) waitForEvents() {
+	wakeAt, roundDeadline := t.now.Add(maxWait), t.getRoundDeadline()
+	isInRound := t.now.Before(roundDeadline)
+	if roundDeadline.After(t.roundCheckedAt) {
+		wakeAt = roundDeadline
+	}
+	t.isWaiting.Store(true)
+	for _, l := range t.loops {
+		wakeAt = message.GetEarlier(wakeAt, l.wakeAt)
+		if l.isPending.Load() || l.hasBacklog || len(l.deferred) > 0 {
+			wakeAt = t.now
+		}
+		// A gate closes when it fires, so a client's write during a round wakes nothing.
+		if !isInRound && !l.isGateOpen && t.isGated(l) {
+			l.isGateOpen = true
+			t.waiter.modify(l.sockets.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
+		}
+	}
+	t.waiter.wait(max(wakeAt.Sub(t.now), 0))
+	t.isWaiting.Store(false)
+	t.now = time.Now()
+	if t.isShared() {
+		t.runStep(t.loops[0], (*Loop).handleEvents)
+	} else {
+		t.waiter.dispatch()
+	}
+}
+
+// runDueLoops makes as many passes as a message can have hops within a node. Other threads could keep it busy forever.
+func (t *thread) runDueLoops() {
+	const maxPassCount = 4
+	start := t.now
+	for range maxPassCount {
+		isIdle := true
+		for _, l := range t.loops {
+			if l.isDue(start) {
+				t.runStep(l, (*Loop).runPending)
+				isIdle = false
+			}
+		}
+		if isIdle {
+			return
+		}
+	}
+}
+
+func (t *thread) pollSockets(isRoundOver bool) {
+	for _, l := range t.loops {
+		if l.sockets == t.waiter || !l.hasBacklog && (!isRoundOver || l.isGateOpen || !t.isGated(l)) {
+			continue
+		}
+		t.runStep(l, (*Loop).pollSockets)
+		if !t.isShared() && l.isPending.Load() {
+			t.pollAt = l.now.Add(dedicatedPollInterval)
+		}
+	}
+	t.runDueLoops()
+}
+
+// startRound lets each Loop see what the earlier ones have sent to it, so that it sends the result in the same round.
+func (t *thread) startRound() {
+	for _, l := range t.loops {
+		if len(l.batchers) == 0 {
+			continue
+		}
+		if l.isPending.Load() {
+			t.runStep(l, (*Loop).runPending)
+		}
+		t.runStep(l, (*Loop).startRound)
+	}
+	t.runDueLoops()
+}
+
+func (t *thread) runStep(l *Loop, step func(*Loop)) {
+	l.now = t.now
+	isGuest, number := l != t.loops[0], uint64(0)
+	if isGuest {
+		t.steppingLoop = l
+		number = t.stepNumber.Add(1)
+	}
+	step(l)
+	elapsed := time.Since(l.now)
+	l.busyTime.Add(int64(elapsed))
+	if isGuest && !t.stepNumber.CompareAndSwap(number, number+1) {
+		// The watchdog has continued t in another goroutine.
+		l.scheduler.goroutines.Go(l.scheduler.threads[l.index].adoptLoop)
+		runtime.Goexit()
+	}
+	t.now = t.now.Add(elapsed)
+}
