@@ -62,7 +62,7 @@ func New(o Options) (*Engine, error) {
 	}
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
 	e := new(Engine)
-	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount, &e.Delays)
+	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount)
 	if o.Layout.CountStorageNodes() >= cmp.Or(o.MinRelayNodeCount, gateway.MinRelayNodeCount) {
 		e.Gateway.EnableRelays()
 	}
@@ -73,7 +73,7 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
-		Delays: &e.Delays, IsScaledOut: o.Layout.IsScaledOut(),
+		IsScaledOut: o.Layout.IsScaledOut(),
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {
@@ -87,7 +87,7 @@ func New(o Options) (*Engine, error) {
 		}
 		replica, err := replication.NewReplica(replication.ReplicaOptions{
 			Group: group, Store: store, Outbox: outbox, Random: newRandom(),
-			CheckpointLogBytes: o.CheckpointLogBytes, CheckpointInterval: o.CheckpointInterval, EntryFloors: pacing.GetEntryFloors(o.Layout),
+			CheckpointLogBytes: o.CheckpointLogBytes, CheckpointInterval: o.CheckpointInterval,
 		}, machine)
 		if err != nil {
 			return nil, err

@@ -9,9 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
@@ -21,7 +19,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
@@ -65,17 +62,17 @@ func (n *node) openDisk(options *core.Options) (err error) {
 	}
 	options.Stores = map[layout.GroupID]state.Store{}
 	for _, group := range groups {
-		d := n.router.getDriver(message.GetGroupPort(group.ID))
+		d := n.router.drivers[message.GetGroupPort(group.ID)]
 		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.CheckpointSaved{}}) })
 		if err != nil {
 			return fmt.Errorf("open the store of group %s: %w", group.Name, err)
 		}
 		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = n.newHostedStore(group, groupStore), groupStore, append(logOptions.Groups, group.ID)
 	}
-	if n.log.Log, options.StoredLogs, err = wal.Open(logOptions); err != nil {
+	if options.StoredLogs, err = n.log.open(n, logOptions); err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
-	n.log.node, options.Log = n, &n.log
+	options.Log = &n.log
 	return nil
 }
 
@@ -93,7 +90,7 @@ func (n *node) getMarkDirectory(bootIDPath string) (string, error) {
 }
 
 func (n *node) closeDisk() (err error) {
-	if n.log.Log != nil {
+	if n.log.AsyncLog != nil {
 		err = n.log.Close()
 	}
 	if n.directory != nil {
@@ -124,43 +121,4 @@ func (n *node) restartProcess(cause error) {
 	}
 	n.Logger.Error("cannot restart", "error", err)
 	os.Exit(1)
-}
-
-// monitoredLog reports the log's errors to operators, and injects disk faults.
-type monitoredLog struct {
-	*wal.Log
-	node              *node
-	lastError         atomic.Pointer[error]
-	isStalled, isFull atomic.Bool
-	appendCount       atomic.Int64
-	appendNanoseconds atomic.Int64
-	segmentCount      atomic.Int64
-}
-
-func (l *monitoredLog) Release(group layout.GroupID, index uint64) {
-	l.Log.Release(group, index)
-	l.segmentCount.Store(int64(l.CountSegments()))
-}
-
-func (l *monitoredLog) Append(records []raftlog.Record) error {
-	for l.isStalled.Load() {
-		time.Sleep(10 * time.Millisecond)
-	}
-	start := time.Now()
-	var err error = syscall.ENOSPC
-	if !l.isFull.Load() {
-		err = l.Log.Append(records)
-	}
-	l.appendCount.Add(1)
-	l.segmentCount.Store(int64(l.CountSegments()))
-	l.appendNanoseconds.Add(int64(time.Since(start)))
-	if hadError := l.lastError.Load() != nil; err != nil && !hadError {
-		wrapped := fmt.Errorf("write the log in %s: %w", l.node.DataDirectory, err)
-		l.lastError.Store(&wrapped)
-		l.node.Logger.Error("this node acknowledges nothing until the log is writable", "error", wrapped)
-	} else if err == nil && hadError {
-		l.lastError.Store(nil)
-		l.node.Logger.Info("the log is writable again")
-	}
-	return err
 }

@@ -1,186 +1,116 @@
 package node
 
 import (
-	"context"
-	"fmt"
 	"log/slog"
-	"os"
-	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
-// maxMailboxBytes bounds the payloads that wait for a stalled actor. Their senders retry.
-const maxMailboxBytes = 128 << 20
+const (
+	// maxMailboxBytes bounds the payloads that wait for a stalled actor. Their senders retry.
+	maxMailboxBytes = 128 << 20
+	// maxStepDuration is the time after which an actor with a backlog lets the rest of its thread run.
+	maxStepDuration = 2 * time.Millisecond
+)
 
-const maxQueuedDispatchCount = 64
-
-// panicExitCode is that of the Go runtime.
-const panicExitCode = 2
-
-// driver runs one actor. Whoever sets isScheduled owns the actor, until it clears the flag or signals wake.
-//
-// Waking a thread costs more than most iterations, so an idle actor that never blocks runs one iteration in the
-// goroutine that gave it a message. Every other iteration runs in the driver's own goroutine.
+// driver runs one actor in a Loop.
 type driver struct {
-	router   *router
-	actor    message.Actor
-	isInline bool
-	// logger, if set, reports stalls.
+	router *router
+	loop   *eventloop.Loop
+	actor  message.Actor
 	logger *slog.Logger
-	// pacer, if set, makes a busy actor sleep between iterations, which saves wake-ups and lengthens its batches.
-	pacer *pacing.Pacer
-	wake  chan struct{}
-	// dispatches, if set, passes the outgoing messages to a goroutine of their own.
-	dispatches      chan []message.Message
-	busyNanoseconds atomic.Int64
-	// isStopped ends an iteration early, as a crash would. A replica's mailbox can hold many seconds of work.
-	isStopped atomic.Bool
 
-	// The owner uses these fields.
-	batch, outgoing, local []message.Message
-	timer                  *time.Timer
-	timerAt                time.Time
+	// batch[receivedCount:] was taken from the mailbox, and waits for the actor.
+	batch         []message.Message
+	receivedCount int
+	wakeAt        time.Time
 
 	mutex        sync.Mutex
 	mailbox      []message.Message
 	mailboxBytes int
-	isScheduled  bool
-	isTimerDue   bool
-}
-
-// newDriver returns a driver that queues its messages until run starts.
-func newDriver(r *router) *driver {
-	d := &driver{router: r, wake: make(chan struct{}, 1), isScheduled: true}
-	d.wake <- struct{}{}
-	return d
 }
 
 // Send implements message.Sender.
-func (d *driver) Send(m message.Message) { d.outgoing = append(d.outgoing, m) }
+func (d *driver) Send(m message.Message) { d.router.send(m) }
 
-func (d *driver) enqueue(messages ...message.Message) {
-	d.mutex.Lock()
-	for _, m := range messages {
-		if m.Event != nil || d.mailboxBytes < maxMailboxBytes {
-			d.mailbox, d.mailboxBytes = append(d.mailbox, m), d.mailboxBytes+len(m.Payload)
+// start runs actor whenever it has messages, and once at the start.
+func (d *driver) start(actor message.Actor) {
+	d.actor, d.wakeAt = actor, time.Now()
+	d.loop.AddFlusher(d.runActor)
+	if batcher, isBatcher := actor.(message.Batcher); isBatcher {
+		d.loop.AddBatcher(flushedBatcher{batcher, d})
+	}
+}
+
+// startDeferred runs actor at the end of each iteration in which its Loop was woken.
+func (d *driver) startDeferred(actor message.Actor) {
+	d.actor = actor
+	var timer *time.Timer
+	isDeferred := false
+	run := func() {
+		isDeferred, d.wakeAt = false, d.loop.Now()
+		if wakeAt := d.runActor(d.loop.Now()); !wakeAt.IsZero() {
+			timer.Reset(time.Until(wakeAt))
 		}
 	}
-	d.scheduleAndUnlock()
-}
-
-func (d *driver) handleTimer() {
-	d.mutex.Lock()
-	d.isTimerDue = true
-	d.scheduleAndUnlock()
-}
-
-func (d *driver) scheduleAndUnlock() {
-	wasScheduled := d.isScheduled
-	d.isScheduled = true
-	d.mutex.Unlock()
-	if wasScheduled {
-		return
-	}
-	if d.isInline && d.getPause() == 0 {
-		if d.iterateInline(); d.tryRelease() {
-			return
+	timer = time.AfterFunc(0, d.loop.Wake)
+	d.loop.AddFlusher(func(time.Time) time.Time {
+		if !isDeferred {
+			isDeferred = true
+			d.loop.Defer(run)
 		}
-	}
-	d.wake <- struct{}{}
+		return time.Time{}
+	})
 }
 
-// iterateInline ends the process if the actor panics. An HTTP handler would recover, and leave the actor owned forever.
-func (d *driver) iterateInline() {
-	defer func() {
-		if value := recover(); value != nil {
-			fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", value, debug.Stack())
-			os.Exit(panicExitCode)
-		}
-	}()
-	d.iterate()
-}
-
-func (d *driver) getPause() time.Duration {
-	if d.pacer == nil {
-		return 0
-	}
-	return d.pacer.GetInterval()
-}
-
-// tryRelease gives up the ownership if there is nothing to do.
-func (d *driver) tryRelease() bool {
+// enqueue may be called by any goroutine.
+func (d *driver) enqueue(m message.Message) {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.isScheduled = len(d.mailbox) > 0 || d.isTimerDue
-	return !d.isScheduled
-}
-
-func (d *driver) iterate() {
-	d.mutex.Lock()
-	d.batch, d.mailbox, d.mailboxBytes = d.mailbox, d.batch[:0], 0
-	if d.isTimerDue {
-		d.isTimerDue, d.timerAt = false, time.Time{}
+	if m.Event != nil || d.mailboxBytes < maxMailboxBytes {
+		d.mailbox, d.mailboxBytes = append(d.mailbox, m), d.mailboxBytes+len(m.Payload)
 	}
 	d.mutex.Unlock()
-	start := time.Now()
-	now := start
-	for i := range d.batch {
-		if d.isStopped.Load() {
-			return
-		}
-		d.actor.Receive(now, d.batch[i])
-		now = start.Add(time.Since(start)) // This reads one clock, where time.Now reads two.
+	d.loop.Wake()
+}
+
+func (d *driver) runActor(start time.Time) time.Time {
+	hadBacklog := d.receivedCount < len(d.batch)
+	if !hadBacklog {
+		d.mutex.Lock()
+		d.batch, d.receivedCount, d.mailbox, d.mailboxBytes = d.mailbox, 0, d.batch[:0], 0
+		d.mutex.Unlock()
 	}
-	wakeAt := d.actor.Flush(now)
-	if d.pacer != nil {
-		d.pacer.Count(now, len(d.batch))
+	if len(d.batch) == 0 && (d.wakeAt.IsZero() || start.Before(d.wakeAt)) {
+		return d.wakeAt
 	}
-	clear(d.batch)
-	// An early Flush is harmless, so the timer is reset only to fire sooner.
-	if !wakeAt.IsZero() && (d.timerAt.IsZero() || wakeAt.Before(d.timerAt)) {
-		d.timerAt = wakeAt
-		d.timer.Reset(time.Until(wakeAt))
+	var elapsed time.Duration
+	for ; d.receivedCount < len(d.batch) && elapsed < maxStepDuration; d.receivedCount++ {
+		d.actor.Receive(start.Add(elapsed), d.batch[d.receivedCount])
+		d.batch[d.receivedCount], elapsed = message.Message{}, time.Since(start)
 	}
-	if d.dispatches == nil {
-		d.local, d.outgoing = d.router.dispatch(d.outgoing, d.local), d.outgoing[:0]
-	} else if len(d.outgoing) > 0 {
-		d.dispatches <- d.outgoing
-		d.outgoing = make([]message.Message, 0, len(d.outgoing))
+	d.wakeAt = d.actor.Flush(start.Add(elapsed))
+	if hadBacklog || d.receivedCount < len(d.batch) {
+		d.loop.Wake()
 	}
-	elapsed := time.Since(start)
-	if d.busyNanoseconds.Add(int64(elapsed)); elapsed >= message.MinStallDuration && d.logger != nil {
+	if elapsed >= message.MinStallDuration && d.logger != nil {
 		d.logger.Warn("an actor stalled", "duration", elapsed)
 	}
+	return d.wakeAt
 }
 
-func (d *driver) run(ctx context.Context) {
-	d.timer = time.AfterFunc(0, d.handleTimer)
-	defer d.timer.Stop()
-	context.AfterFunc(ctx, func() { d.isStopped.Store(true) })
-	if d.dispatches != nil {
-		var dispatcher sync.WaitGroup
-		dispatcher.Go(func() {
-			for messages := range d.dispatches {
-				d.local = d.router.dispatch(messages, d.local)
-			}
-		})
-		defer dispatcher.Wait()
-		defer close(d.dispatches)
+// flushedBatcher makes a Flush follow each round that sent something.
+type flushedBatcher struct {
+	message.Batcher
+	driver *driver
+}
+
+func (b flushedBatcher) StartRound(now time.Time) bool {
+	hasSent := b.Batcher.StartRound(now)
+	if hasSent {
+		b.driver.wakeAt = now
 	}
-	for done := ctx.Done(); ; {
-		select {
-		case <-d.wake:
-		case <-done:
-			return
-		}
-		for isReleased := false; !isReleased && ctx.Err() == nil; isReleased = d.tryRelease() {
-			d.iterate()
-			time.Sleep(d.getPause())
-		}
-	}
+	return hasSent
 }

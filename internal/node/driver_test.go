@@ -1,55 +1,38 @@
 package node
 
 import (
-	"context"
-	"errors"
-	"os"
-	"os/exec"
-	"runtime"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-type panickingActor struct{}
+// slowActor records its events, each of which takes a whole step.
+type slowActor struct{ events []int }
 
-func (panickingActor) Receive(time.Time, message.Message) { panic("invariant violated") }
-func (panickingActor) Flush(time.Time) time.Time          { return time.Time{} }
-
-func TestInlinePanicEndsProcessAlthoughCallerRecovers(t *testing.T) {
-	const childVariable = "CHECKOUTDB_TEST_INLINE_PANIC"
-	if os.Getenv(childVariable) != "" {
-		defer func() { _ = recover() }()
-		(&driver{actor: panickingActor{}, isInline: true}).enqueue(message.Message{})
-		return
-	}
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$") //nolint:gosec // It is this test binary.
-	child.Env = append(os.Environ(), childVariable+"=1")
-	output, err := child.CombinedOutput()
-	if exit, isExit := errors.AsType[*exec.ExitError](err); !isExit || exit.ExitCode() != panicExitCode || !strings.Contains(string(output), "invariant violated") {
-		t.Fatalf("the process ended with error %v and output %q, expected exit code %d and the panic value", err, output, panicExitCode)
-	}
+func (a *slowActor) Receive(_ time.Time, m message.Message) {
+	a.events = append(a.events, m.Event.(int))
+	time.Sleep(maxStepDuration)
 }
 
-// callbackActor calls itself for each message.
-type callbackActor func()
+func (*slowActor) Flush(time.Time) time.Time { return time.Time{} }
 
-func (a callbackActor) Receive(time.Time, message.Message) { a() }
-func (callbackActor) Flush(time.Time) time.Time            { return time.Time{} }
-
-func TestStoppedDriverDropsRestOfMailbox(t *testing.T) {
-	ctx, stop := context.WithCancel(t.Context())
-	d, receivedCount := newDriver(nil), 0
-	d.actor = callbackActor(func() {
-		receivedCount++
-		for stop(); !d.isStopped.Load(); {
-			runtime.Gosched()
+func TestBacklogIsReceivedInOrderAndInBoundedSteps(t *testing.T) {
+	r, err := newRouter(0, nil, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = r.scheduler.Stop() }()
+	d, actor := r.drivers[message.GatewayPort], new(slowActor)
+	d.start(actor)
+	r.post(message.GatewayPort, 0)
+	var expected []int
+	for step := range 4 {
+		r.post(message.GatewayPort, step+1)
+		d.runActor(time.Now())
+		if expected = append(expected, step); !slices.Equal(actor.events, expected) {
+			t.Fatalf("after step %d the actor has received %v, expected %v", step, actor.events, expected)
 		}
-	})
-	d.enqueue(make([]message.Message, 3)...)
-	if d.run(ctx); receivedCount != 1 {
-		t.Fatalf("the actor received %d messages, expected 1", receivedCount)
 	}
 }

@@ -46,7 +46,7 @@ func (n *node) switchMarkDirectory(markDirectory string) error {
 
 // verifyLog reports the damage that the log had at the start, and then finds and repairs new damage until ctx ends.
 func (n *node) verifyLog(ctx context.Context) {
-	if n.log.Log == nil {
+	if n.log.AsyncLog == nil {
 		return
 	}
 	if err := n.log.GetDamage(); err != nil {

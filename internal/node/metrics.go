@@ -18,7 +18,7 @@ func (n *node) WriteMetrics(w io.Writer) {
 		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.engine.Gateway.CountPending()},
 		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
 		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
-		{"log_segments", "gauge", "Log segments that checkpoints have not released.", n.log.segmentCount.Load()},
+		{"log_segments", "gauge", "Log segments that checkpoints have not released.", n.log.countSegments()},
 		{"peer_connections", "gauge", "Open connections to other nodes.", peers.Connections},
 		{"peer_messages_sent_total", "counter", "Messages sent to other nodes.", peers.MessagesSent},
 		{"peer_messages_dropped_total", "counter", "Messages that expired or exceeded a queue limit.", peers.MessagesDropped},
@@ -32,7 +32,7 @@ func (n *node) WriteMetrics(w io.Writer) {
 	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_busy_seconds_total Time that a replica has spent working. A rate near 1 means that the group is the bottleneck.\n",
 		"# TYPE checkoutdb_group_busy_seconds_total counter\n")
 	for _, replica := range n.engine.Replicas {
-		busy := time.Duration(n.router.drivers[message.GetGroupPort(replica.Group.ID)].busyNanoseconds.Load())
+		busy := n.router.drivers[message.GetGroupPort(replica.Group.ID)].loop.GetBusyTime()
 		_, _ = fmt.Fprintf(w, "checkoutdb_group_busy_seconds_total{group=%q} %v\n", replica.Group.Name, busy.Seconds())
 	}
 	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_store_runs Files that a lookup in a replica's store must consider.\n",

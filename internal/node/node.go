@@ -19,7 +19,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/api"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -96,8 +95,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.generations = listGenerations(n.config)
-	n.layout, n.router = n.config.Layout, &router{self: n.self.ID, drivers: map[message.Port]*driver{}}
-	n.coreCount = configureProcessors(n.config.CountColocated(n.self), len(n.layout.ListHostedGroups(n.self.ID)))
+	n.layout = n.config.Layout
+	if err := n.createLoops(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.router.scheduler.Stop()) }()
 	rawsocket.GrowDescriptorTable()
 
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
@@ -111,9 +113,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := n.listenForPeers(certificate, authority, setReplaced); err != nil {
 		return err
 	}
-	for _, d := range n.router.drivers {
-		n.goroutines.Go(func() { d.run(actorContext) })
-	}
+	n.router.start()
 	n.goroutines.Go(func() { n.reportPressure(actorContext) })
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
@@ -124,9 +124,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	})
 	defer func() {
 		stopActors()
-		n.log.isStalled.Store(false)
 		n.goroutines.Wait()
-		err = errors.Join(err, n.router.transport.Close())
+		err = errors.Join(err, n.router.transport.Close(), n.router.scheduler.Stop())
 	}()
 	server, err := api.Listen(api.Options{
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
@@ -155,7 +154,7 @@ func Run(ctx context.Context, options Options) (err error) {
 func (n *node) createEngine(ctx context.Context) (err error) {
 	options := core.Options{
 		Layout: n.layout, Node: n.self.ID, CoreCount: n.coreCount, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		GetSender:          func(port message.Port) message.Sender { return n.router.getDriver(port) },
+		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
 	}
 	if err := n.checkStoredSettings(); err != nil {
@@ -175,21 +174,19 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 		return err
 	}
 	for _, binding := range append(n.engine.Bindings, core.Binding{Port: message.SnapshotPort, Actor: snapshotSender{ctx, n}}) {
-		d := n.router.getDriver(binding.Port)
-		d.actor, d.isInline = binding.Actor, binding.Port == message.GatewayPort || binding.Port == message.ReplicationPort
+		if d := n.router.drivers[binding.Port]; binding.Port == message.LogPort {
+			d.startDeferred(binding.Actor) // One sync then covers the whole iteration.
+		} else {
+			d.start(binding.Actor)
+		}
 	}
 	if d := n.router.drivers[message.LogPort]; d != nil { // A gateway node has none.
 		d.logger = n.Logger.With("actor", "log writer")
 	}
 	for _, replica := range n.engine.Replicas {
-		n.router.getDriver(message.GetGroupPort(replica.Group.ID)).logger = n.Logger.With("actor", "replica", "group", replica.Group.Name)
+		n.router.drivers[message.GetGroupPort(replica.Group.ID)].logger = n.Logger.With("actor", "replica", "group", replica.Group.Name)
 	}
-	n.gatewayDriver = n.router.getDriver(message.GatewayPort)
-	if n.hostsOnlyInventory() {
-		// The goroutine of a popular SKU's group limits a large cluster, so it leaves the socket writes to another.
-		n.router.getDriver(message.GetGroupPort(n.engine.Replicas[0].Group.ID)).dispatches = make(chan []message.Message, maxQueuedDispatchCount)
-		n.gatewayDriver.pacer = pacing.NewForwardingPacer()
-	}
+	n.gatewayDriver = n.router.drivers[message.GatewayPort]
 	return nil
 }
 

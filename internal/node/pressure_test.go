@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -42,8 +43,13 @@ func TestPressureReportsResumeAfterDescriptorShortage(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		n := &node{router: &router{drivers: map[message.Port]*driver{}}}
-		host := n.router.getDriver(message.ReplicationPort)
+		r, err := newRouter(0, []*layout.Group{{}}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = r.scheduler.Stop() }()
+		n := &node{router: r}
+		host := n.router.drivers[message.ReplicationPort]
 		countReports := func(descriptorLimit uint64) int {
 			if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: limit.Max}); err != nil {
 				t.Fatal(err)

@@ -1,24 +1,24 @@
 package node
 
-import (
-	"os"
-	"runtime"
-)
+import "runtime"
 
 const (
-	// oversubscription lets a busy node use more than its even share of a machine's cores.
-	oversubscription = 2
-	// spareProcessorCount is in addition to one processor per group, even with fewer cores. The kernel lets a thread
-	// that wakes preempt a busy one, while Go would queue a heartbeat behind every busy goroutine (journal/overload.md).
-	spareProcessorCount = 4
+	// oversubscription lets a busy node use more than its even share of a machine's cores, as one that leads all its groups must.
+	oversubscription = 4
+	// minSpareProcessorCount is for the goroutines outside the Loops.
+	minSpareProcessorCount = 2
 )
 
-// configureProcessors sets the default for GOMAXPROCS, and returns the number of cores that the node may use.
-// If each of several nodes on one machine assumed that it had all cores, their idle threads would cost a sixth of the CPU.
-func configureProcessors(colocatedCount, groupCount int) (coreCount int) {
-	if coreCount = runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
-		coreCount = min(coreCount, (oversubscription*coreCount+colocatedCount-1)/colocatedCount)
-		runtime.GOMAXPROCS(max(coreCount, groupCount+spareProcessorCount))
+// createLoops sets the node's core count and router, and GOMAXPROCS. If each of several nodes on one machine assumed
+// that it had all cores, their idle threads would cost a sixth of the CPU.
+func (n *node) createLoops() (err error) {
+	machineCoreCount, colocatedCount := runtime.GOMAXPROCS(0), n.config.CountColocated(n.self)
+	n.coreCount = min(machineCoreCount, (oversubscription*machineCoreCount+colocatedCount-1)/colocatedCount)
+	n.router, err = newRouter(n.self.ID, n.layout.ListHostedGroups(n.self.ID), n.coreCount)
+	if err != nil {
+		return err
 	}
-	return coreCount
+	// A Loop's thread keeps its processor while it waits.
+	runtime.GOMAXPROCS(n.router.scheduler.CountLoops() + max(n.coreCount/4, minSpareProcessorCount))
+	return nil
 }

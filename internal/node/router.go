@@ -1,59 +1,119 @@
 package node
 
 import (
+	"errors"
+	"sync"
+	"time"
+
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 	"heathmoor.example/checkoutdb/internal/network/transport"
 )
 
-// router carries messages between a node's drivers and the transport. Its fields do not change once messages flow.
+// maxClientLoopCount is enough for the requests that the groups of one node can commit.
+const maxClientLoopCount = 4
+
+// router has a node's Loops, and carries messages between their drivers and the transport.
 type router struct {
-	self      layout.NodeID
-	drivers   map[message.Port]*driver
-	transport *transport.Transport
+	self        layout.NodeID
+	scheduler   *eventloop.Scheduler
+	drivers     map[message.Port]*driver
+	clientLoops []*eventloop.Loop
+	transport   *transport.Transport
+
+	// remote has the messages for other nodes, which the primary Loop moves to sending.
+	remoteMutex     sync.Mutex
+	remote, sending []message.Message
 }
 
-// getDriver returns the driver of a port, creating it if necessary.
-func (r *router) getDriver(port message.Port) *driver {
-	if r.drivers[port] == nil {
-		r.drivers[port] = newDriver(r)
+// newRouter gives a Loop to each actor that can block on the disk or fill a core. The others share the primary Loop.
+func newRouter(self layout.NodeID, groups []*layout.Group, coreCount int) (*router, error) {
+	scheduler, err := eventloop.NewScheduler(coreCount)
+	if err != nil {
+		return nil, err
 	}
-	return r.drivers[port]
+	r := &router{self: self, scheduler: scheduler, drivers: map[message.Port]*driver{}}
+	if err := r.addLoops(groups, min(max(coreCount/2, 1), maxClientLoopCount)); err != nil {
+		return nil, errors.Join(err, scheduler.Stop())
+	}
+	return r, nil
 }
 
-// dispatch sends messages to their nodes. It overwrites the slice, and uses local as scratch space, which it returns.
-func (r *router) dispatch(messages, local []message.Message) []message.Message {
-	remote := messages[:0]
-	for _, m := range messages {
-		if m.To.Node == r.self {
-			local = append(local, m)
+func (r *router) addLoops(groups []*layout.Group, clientLoopCount int) error {
+	primaryPorts := []message.Port{message.GatewayPort, message.SnapshotPort}
+	var ownLoopPorts []message.Port
+	if len(groups) > 0 {
+		primaryPorts, ownLoopPorts = append(primaryPorts, message.ReplicationPort), append(ownLoopPorts, message.LogPort)
+	}
+	for _, group := range groups {
+		ownLoopPorts = append(ownLoopPorts, message.GetGroupPort(group.ID))
+	}
+	for _, port := range primaryPorts {
+		r.drivers[port] = &driver{router: r, loop: r.scheduler.GetPrimaryLoop()}
+	}
+	for i := range len(ownLoopPorts) + clientLoopCount {
+		loop, err := r.scheduler.AddLoop()
+		if err != nil {
+			return err
+		}
+		if i < len(ownLoopPorts) {
+			r.drivers[ownLoopPorts[i]] = &driver{router: r, loop: loop}
 		} else {
-			remote = append(remote, m)
+			r.clientLoops = append(r.clientLoops, loop)
 		}
 	}
-	// Local messages go last, because their actors may run before deliver returns.
-	r.transport.Send(remote)
-	r.deliver(local)
-	clear(messages)
-	clear(local)
-	return local[:0]
+	return nil
 }
 
-// deliver passes received messages to their drivers, with one lock for each run of the same port.
+// start follows the start of every driver.
+func (r *router) start() {
+	r.scheduler.GetPrimaryLoop().AddFlusher(r.sendRemote)
+	r.scheduler.Start()
+}
+
+// send may be called by any goroutine.
+func (r *router) send(m message.Message) {
+	if m.To.Node == r.self {
+		r.deliverMessage(m)
+		return
+	}
+	r.remoteMutex.Lock()
+	r.remote = append(r.remote, m)
+	r.remoteMutex.Unlock()
+	r.scheduler.GetPrimaryLoop().Wake()
+}
+
+func (r *router) sendRemote(time.Time) time.Time {
+	r.remoteMutex.Lock()
+	wasEmpty := len(r.sending) == 0
+	r.sending = append(r.sending, r.remote...)
+	clear(r.remote)
+	r.remote = r.remote[:0]
+	r.remoteMutex.Unlock()
+	if wasEmpty && len(r.sending) > 0 {
+		r.scheduler.GetPrimaryLoop().Defer(func() {
+			r.transport.Send(r.sending)
+			clear(r.sending)
+			r.sending = r.sending[:0]
+		})
+	}
+	return time.Time{}
+}
+
 func (r *router) deliver(messages []message.Message) {
-	for start, end := 0, 1; start < len(messages); end++ {
-		if port := messages[start].To.Port; end == len(messages) || messages[end].To.Port != port {
-			if d := r.drivers[port]; d != nil {
-				d.enqueue(messages[start:end]...)
-			}
-			start = end
-		}
+	for _, m := range messages {
+		r.deliverMessage(m)
+	}
+}
+
+func (r *router) deliverMessage(m message.Message) {
+	if d := r.drivers[m.To.Port]; d != nil {
+		d.enqueue(m)
 	}
 }
 
 // post sends an event to an actor, if the node has one at port.
 func (r *router) post(port message.Port, event any) {
-	if d := r.drivers[port]; d != nil {
-		d.enqueue(message.Message{Event: event})
-	}
+	r.deliverMessage(message.Message{To: message.Address{Node: r.self, Port: port}, Event: event})
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -83,21 +82,16 @@ func TestSaturationEndsWithoutTraffic(t *testing.T) {
 	}
 }
 
-func TestUnavailableGroupDoesNotSaturateStarvedNode(t *testing.T) {
+func TestUnavailableGroupDoesNotSaturateNode(t *testing.T) {
 	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: 1}, {ID: 1, Kind: layout.Order, FirstSlot: 1, EndSlot: layout.SlotCount}}, 0)
-	delays, now := new(pacing.DelayPacer), time.Unix(1000, 0)
-	for delays.GetInterval() == 0 {
-		delays.Observe(time.Second)
-	}
-	g := New(l, message.Outbox{Sender: senderFunc(func(message.Message) {})}, rand.New(rand.NewPCG(1, 1)), 1, delays)
+	now := time.Unix(1000, 0)
+	g := New(l, message.Outbox{Sender: senderFunc(func(message.Message) {})}, rand.New(rand.NewPCG(1, 1)), 1)
 	g.groups[1].arrivalCount, g.arrivalCount = baseCountPerCore, baseCountPerCore
 	for range baseCountPerCore + 1 {
 		calls := []Call{{Request: []byte{byte(schema.Checkout)}}}
 		g.Receive(now, message.Message{Event: []*Submission{{Calls: calls, Timeout: DefaultTimeout, OnDone: func() {}}}})
 	}
-	if g.Flush(now); !g.IsSaturated() {
-		t.Error("IsSaturated is false while a group with half of the writes is full")
-	}
+	g.Flush(now)
 	if g.Flush(now.Add(overloadMemory)); g.IsSaturated() {
 		t.Error("IsSaturated is true because of a group that does not answer")
 	}

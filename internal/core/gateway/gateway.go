@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/leaders"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -56,6 +55,8 @@ type pendingCall struct {
 	submission *Submission
 	resendAt   time.Time
 	sendCount  int
+	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
+	roundNumber uint64
 	// isRefused means that the last copy reached a replica that did not act on it.
 	isRefused bool
 	// relayGroup is the group whose leader relays the last copy, or nil.
@@ -95,7 +96,7 @@ type Gateway struct {
 	tracker   *leaders.Tracker
 	requester *rpc.Requester
 	relay     relay
-	delays    *pacing.DelayPacer
+	round     round
 	// now is the time of the current Receive or Flush.
 	now time.Time
 	// clockOffsets has each peer's clock minus this node's, less the delay of the peer's last response.
@@ -120,11 +121,11 @@ type Gateway struct {
 }
 
 // New returns the Gateway of a node that may use coreCount cores.
-func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount int, delays *pacing.DelayPacer) *Gateway {
+func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand, coreCount int) *Gateway {
 	g := &Gateway{
 		tracker: leaders.NewTracker(l, outbox), requester: rpc.NewRequester(outbox), groups: make([]groupTraffic, len(l.Groups)),
 		// A response to an earlier process of this node must not match a request of this one.
-		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox), delays: delays,
+		firstID: random.Uint64() >> 2, orderGroups: l.ListGroups(layout.Order), relay: newRelay(l, outbox), round: round{requester: rpc.NewRequester(outbox)},
 		clockOffsets: map[layout.NodeID]rpc.Timestamp{},
 	}
 	for i := range g.groups {
@@ -256,7 +257,7 @@ func (g *Gateway) sendCall(now time.Time, index int) {
 		g.relayCall(now, p, id)
 	} else {
 		leader := g.tracker.GetLeader(p.call.Group)
-		g.requester.Request(leader, id, g.convertDeadline(p, leader.Node), p.call.Request)
+		g.selectRequester(p).Request(leader, id, g.convertDeadline(p, leader.Node), p.call.Request)
 	}
 }
 
@@ -310,6 +311,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	if traffic.pendingCount--; schema.PeekOperation(p.call.Request).IsKeyed() {
 		traffic.pendingWriteCount--
 	}
+	g.round.removeCall(p)
 	*p = pendingCall{}
 	submission.finishCall()
 }

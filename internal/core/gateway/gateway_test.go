@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -47,7 +46,7 @@ func newQueueModel() *queueModel {
 				}
 			}
 		}
-	})}, rand.New(rand.NewPCG(1, 1)), 1, new(pacing.DelayPacer))
+	})}, rand.New(rand.NewPCG(1, 1)), 1)
 	m.responder = rpc.NewResponder(message.Outbox{Sender: senderFunc(func(sent message.Message) { m.gateway.Receive(m.now, sent) })})
 	return m
 }

@@ -8,10 +8,7 @@ const (
 	// saturationPercent is the share of recent writes that must belong to full groups. It is high enough that
 	// retries to one unavailable group do not shed the writes of the others.
 	saturationPercent = 90
-	// starvedPercent suffices while the node waits for CPU, which parsing refused writes would take from the admitted.
-	// It counts only groups that answer, because an unavailable group stays full at any load.
-	starvedPercent = 30
-	arrivalWindow  = 4096
+	arrivalWindow     = 4096
 )
 
 // IsSaturated reports whether nearly every new write would be shed, so that the HTTP layer can refuse it without
@@ -44,16 +41,13 @@ func (g *Gateway) countArrival(traffic *groupTraffic) {
 }
 
 func (g *Gateway) updateSaturation(now time.Time) {
-	fullCount, answeringCount := 0, 0
+	fullCount := 0
 	for _, group := range g.orderGroups {
 		if traffic := &g.groups[group.ID]; g.isFull(now, traffic) {
 			fullCount += traffic.arrivalCount
-			if traffic.shedAt = now; now.Sub(traffic.answeredAt) < overloadMemory {
-				answeringCount += traffic.arrivalCount
-			}
+			traffic.shedAt = now
 		}
 	}
-	g.hasShed = fullCount > 0 && (100*fullCount >= saturationPercent*g.arrivalCount ||
-		g.delays.GetInterval() > 0 && 100*answeringCount >= starvedPercent*g.arrivalCount)
+	g.hasShed = fullCount > 0 && 100*fullCount >= saturationPercent*g.arrivalCount
 	g.isSaturated.Store(g.hasShed)
 }

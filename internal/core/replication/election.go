@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -236,9 +234,8 @@ func (g *raftGroup) tickLeader(status raft.BasicStatus) {
 		g.postToReplica(replicaProbe{})
 	}
 	// If followers have committed what this node cannot write, its own disk is at fault, not the load.
-	// A node that waits for CPU allows a tick more per millisecond of its batch interval, because its log writer waits too.
-	stalledTicks, allowedTicks := g.host.countStalledTicks(), diskStallTicks+int(g.host.Delays.GetInterval()/time.Millisecond)
-	isDiskStalled := (stalledTicks >= allowedTicks && status.GetCommit() > g.deliveredIndex) || stalledTicks >= longDiskStallTicks
+	stalledTicks := g.host.countStalledTicks()
+	isDiskStalled := (stalledTicks >= diskStallTicks && status.GetCommit() > g.deliveredIndex) || stalledTicks >= longDiskStallTicks
 	if status.LeadTransferee == raft.None && (g.host.isDraining || isDiskStalled || g.isApplyStalled()) {
 		g.transferLeadership()
 	}

@@ -6,18 +6,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const testTerm = 1
 
 func newTestHost() *Host {
-	return NewHost(HostOptions{Random: rand.New(rand.NewPCG(1, 2)), Delays: new(pacing.DelayPacer)})
+	return NewHost(HostOptions{Random: rand.New(rand.NewPCG(1, 2))})
 }
 
 // addLeadingGroup returns a group that two other members have elected in testTerm.
@@ -59,9 +57,7 @@ func requireNewEntries(t *testing.T, g *raftGroup, expected ...string) {
 func TestEntriesJoinWholeProposalsUpToSizeLimit(t *testing.T) {
 	g, large := addLeadingGroup(t, newTestHost()), strings.Repeat("x", maxEntryBytes-1)
 	addProposals(g, testTerm, "a", "b", large, "c", "d")
-	if size := g.submitProposals(); size != len(large)+4 {
-		t.Errorf("submitProposals returned %d bytes, expected %d", size, len(large)+4)
-	}
+	g.submitProposals()
 	requireNewEntries(t, g, "ab"+large, "cd")
 }
 
@@ -98,33 +94,4 @@ func TestProposalsSurviveFailedTransferInOrder(t *testing.T) {
 	addProposals(g, testTerm, "c")
 	g.submitProposals()
 	requireNewEntries(t, g, "abc")
-}
-
-func TestAllGroupsSubmitTogetherAtPacedInterval(t *testing.T) {
-	h := newTestHost()
-	first, second := addLeadingGroup(t, h), addLeadingGroup(t, h)
-	requireSubmission := func(now, expectedWakeAt time.Time) {
-		t.Helper()
-		if wakeAt := h.submitEntries(now); !wakeAt.Equal(expectedWakeAt) {
-			t.Fatalf("submitEntries returned %s, expected %s", wakeAt, expectedWakeAt)
-		}
-	}
-	// A call without proposals does not start an interval.
-	requireSubmission(testStart, time.Time{})
-	addProposals(first, testTerm, "a")
-	requireSubmission(testStart, time.Time{})
-	requireNewEntries(t, first, "a")
-
-	addProposals(first, testTerm, "b")
-	addProposals(second, testTerm, "c")
-	requireSubmission(testStart, testStart.Add(h.pacer.GetInterval()))
-	for h.Delays.GetInterval() <= h.pacer.GetInterval() {
-		h.Delays.Observe(time.Second)
-	}
-	dueAt := testStart.Add(h.Delays.GetInterval())
-	requireSubmission(dueAt.Add(-1), dueAt)
-	requireNewEntries(t, second)
-	requireSubmission(dueAt, time.Time{})
-	requireNewEntries(t, first, "b")
-	requireNewEntries(t, second, "c")
 }

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -26,8 +25,6 @@ type HostOptions struct {
 	FormatNodes NodeFormatter
 	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
 	RetainedLogBytes int
-	// Delays receives the delay of each tick.
-	Delays *pacing.DelayPacer
 	// IsScaledOut selects fewer heartbeats and later rebalancing (journal/scaling.md).
 	IsScaledOut bool
 }
@@ -41,8 +38,6 @@ type Host struct {
 	tickCount   int
 	tickAt      time.Time
 	isDraining  bool
-	pacer       *pacing.Pacer
-	submittedAt time.Time
 	// pressurePercent is that of the last Pressure.
 	pressurePercent int
 	// quorumContactTick is the last tick at which a group had contact with its quorum.
@@ -68,7 +63,7 @@ type syncWaiter struct {
 
 // NewHost returns a Host without groups.
 func NewHost(options HostOptions) *Host {
-	return &Host{HostOptions: options, incarnation: options.Random.Uint64(), pacer: pacing.NewEntryPacer()}
+	return &Host{HostOptions: options, incarnation: options.Random.Uint64()}
 }
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
@@ -198,7 +193,7 @@ func (h *Host) runSyncWaiters() {
 func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
 
 func (h *Host) observeTickDelay(delay time.Duration) {
-	if h.Delays.Observe(delay); delay >= message.MinStallDuration {
+	if delay >= message.MinStallDuration {
 		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
 	}
 }
@@ -221,8 +216,8 @@ func (h *Host) Flush(now time.Time) time.Time {
 		}
 		h.tickIsolation()
 	}
-	submitAt := h.submitEntries(now)
 	for _, g := range h.groups {
+		g.submitProposals()
 		if g.processReady(now); isTick {
 			g.publishStatus()
 		}
@@ -232,5 +227,5 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records = nil
 	}
-	return message.GetEarlier(h.tickAt, submitAt)
+	return h.tickAt
 }

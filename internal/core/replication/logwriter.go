@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -10,20 +11,20 @@ import (
 
 const logRetryDelay = 100 * time.Millisecond
 
-// Log is the durable log of a node's groups; see wal.Log.
+// Log is the durable log of a node's groups; see wal.Log and wal.AsyncLog.
 type Log interface {
+	// Append can return raftlog.ErrInProgress. The driver then flushes the LogWriter when the write has ended.
 	Append(records []raftlog.Record) error
 	Release(group layout.GroupID, index uint64)
 }
 
-// LogWriter is the actor at message.LogPort. Its Flush blocks on the disk.
+// LogWriter is the actor at message.LogPort. It has one write in progress at a time.
 type LogWriter struct {
-	log      Log
-	outbox   message.Outbox
-	records  []raftlog.Record
-	releases []logRelease
-	sequence uint64
-	retryAt  time.Time
+	log    Log
+	outbox message.Outbox
+	// queued collects the records that arrive while current is being written.
+	current, queued logWrite
+	retryAt         time.Time
 }
 
 // NewLogWriter returns a LogWriter.
@@ -35,31 +36,29 @@ func NewLogWriter(log Log, outbox message.Outbox) *LogWriter {
 func (w *LogWriter) Receive(_ time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case logWrite:
-		w.records, w.sequence = append(w.records, event.records...), event.sequence
+		w.queued = logWrite{event.sequence, append(w.queued.records, event.records...)}
 	case logRelease:
-		w.releases = append(w.releases, event)
+		w.log.Release(event.group, event.index)
 	}
 }
 
 // Flush implements message.Actor. A failed write is retried and never acknowledged, so a full disk acts as a stalled one.
 func (w *LogWriter) Flush(now time.Time) time.Time {
-	// Releases come first, because they can free the space that the write needs.
-	for _, release := range w.releases {
-		w.log.Release(release.group, release.index)
+	for !now.Before(w.retryAt) {
+		if len(w.current.records) == 0 {
+			w.current, w.queued = w.queued, w.current
+		}
+		err := w.log.Append(w.current.records) // Without records, it starts the releases.
+		if len(w.current.records) == 0 || errors.Is(err, raftlog.ErrInProgress) {
+			return time.Time{}
+		}
+		if err != nil {
+			w.retryAt = now.Add(logRetryDelay)
+			break
+		}
+		w.outbox.Post(message.ReplicationPort, logSynced{w.current.sequence})
+		clear(w.current.records)
+		w.current.records = w.current.records[:0]
 	}
-	w.releases = w.releases[:0]
-	if len(w.records) == 0 {
-		return time.Time{}
-	}
-	if now.Before(w.retryAt) {
-		return w.retryAt
-	}
-	if w.log.Append(w.records) != nil {
-		w.retryAt = now.Add(logRetryDelay)
-		return w.retryAt
-	}
-	clear(w.records)
-	w.records = w.records[:0]
-	w.outbox.Post(message.ReplicationPort, logSynced{w.sequence})
-	return time.Time{}
+	return w.retryAt
 }

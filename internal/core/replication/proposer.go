@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -22,9 +21,9 @@ type Proposer struct {
 	data   []byte
 	reads  []ReadCallback
 	// unapplied has the proposals that the Host has, oldest first.
-	unapplied  []unappliedProposal
-	proposedAt time.Time
-	floors     pacing.EntryFloors
+	unapplied []unappliedProposal
+	// roundEnd is the timeout of the last round that had a proposal.
+	roundEnd time.Time
 }
 
 type unappliedProposal struct {
@@ -32,8 +31,8 @@ type unappliedProposal struct {
 	reads []ReadCallback
 }
 
-func newProposer(group layout.GroupID, term uint64, outbox message.Outbox, floors pacing.EntryFloors) *Proposer {
-	return &Proposer{group: group, term: term, outbox: outbox, floors: floors}
+func newProposer(group layout.GroupID, term uint64, outbox message.Outbox) *Proposer {
+	return &Proposer{group: group, term: term, outbox: outbox}
 }
 
 // GetTerm returns the term under which all commands are proposed.
@@ -63,20 +62,30 @@ func (p *Proposer) postProposal() {
 	p.data, p.reads = p.data[:0], nil
 }
 
-func (p *Proposer) flush(now time.Time) time.Time {
-	if len(p.data) == 0 {
+// startRound proposes the queued commands and reads. expectsCommands is as for getReadDeadline.
+func (p *Proposer) startRound(now time.Time, expectsCommands bool) bool {
+	if len(p.data) == 0 || now.Before(p.getReadDeadline(expectsCommands)) {
+		return false
+	}
+	p.roundEnd = now.Add(message.RoundTimeout)
+	p.postProposal()
+	return true
+}
+
+// getReadDeadline returns until when the queued reads wait for a command, or the zero time. If commands are about to
+// arrive, an entry for reads alone would cost five syncs, and delay them by a round.
+func (p *Proposer) getReadDeadline(expectsCommands bool) time.Time {
+	if len(p.data) == 1 && expectsCommands { // ConfirmRead's empty command
+		return p.roundEnd.Add(message.RoundTimeout)
+	}
+	return time.Time{}
+}
+
+func (p *Proposer) getRoundDeadline() time.Time {
+	if len(p.unapplied) == 0 {
 		return time.Time{}
 	}
-	floor := p.floors.Commands
-	if len(p.data) == 1 { // ConfirmRead's empty command
-		floor = p.floors.Reads
-	}
-	if dueAt := p.proposedAt.Add(floor); now.Before(dueAt) {
-		return dueAt
-	}
-	p.proposedAt = now
-	p.postProposal()
-	return time.Time{}
+	return p.roundEnd
 }
 
 // finishEntry follows the apply of an entry of this term with size bytes.

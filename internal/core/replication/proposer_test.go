@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -20,9 +19,9 @@ type proposerFixture struct {
 	readResults []string
 }
 
-func newProposerFixture(floors pacing.EntryFloors) *proposerFixture {
+func newProposerFixture() *proposerFixture {
 	f := new(proposerFixture)
-	f.Proposer = newProposer(0, 1, message.Outbox{Sender: f}, floors)
+	f.Proposer = newProposer(0, 1, message.Outbox{Sender: f})
 	return f
 }
 
@@ -42,11 +41,11 @@ func (f *proposerFixture) requireReadResults(t *testing.T, expected ...string) {
 }
 
 func TestProposalsKeepCopiesOfCommandsInOrder(t *testing.T) {
-	f, command := newProposerFixture(pacing.EntryFloors{}), make([]byte, 1)
+	f, command := newProposerFixture(), make([]byte, 1)
 	for _, letter := range []byte("abc") {
 		command[0] = letter
 		if f.Propose(command); letter != 'a' {
-			f.flush(testStart)
+			f.startRound(testStart, false)
 		}
 	}
 	var actual []string
@@ -64,12 +63,12 @@ func TestProposalsKeepCopiesOfCommandsInOrder(t *testing.T) {
 
 // An entry that was proposed before a read may have committed before a newer leader's write, so it proves nothing.
 func TestReadIsConfirmedOnlyByLaterProposal(t *testing.T) {
-	f := newProposerFixture(pacing.EntryFloors{})
+	f := newProposerFixture()
 	f.Propose([]byte("write"))
-	f.flush(testStart)
+	f.startRound(testStart, false)
 	f.startRead("read")
 	f.finishEntry(testStart, len(f.posted[0].data))
-	f.flush(testStart)
+	f.startRound(testStart, false)
 	f.finishEntry(testStart, 0) // One of the Host's own entries
 	f.requireReadResults(t)
 	f.finishEntry(testStart, len(f.posted[1].data))
@@ -77,10 +76,10 @@ func TestReadIsConfirmedOnlyByLaterProposal(t *testing.T) {
 }
 
 func TestJoinedEntryConfirmsOnlyItsOwnReads(t *testing.T) {
-	f := newProposerFixture(pacing.EntryFloors{})
+	f := newProposerFixture()
 	for _, name := range []string{"first", "second", "third"} {
 		f.startRead(name)
-		f.flush(testStart)
+		f.startRound(testStart, false)
 	}
 	f.startRead("unproposed")
 	f.finishEntry(testStart, len(f.posted[0].data)+len(f.posted[1].data))
@@ -90,34 +89,38 @@ func TestJoinedEntryConfirmsOnlyItsOwnReads(t *testing.T) {
 }
 
 func TestReadStartedByCallbackNeedsAnotherEntry(t *testing.T) {
-	f := newProposerFixture(pacing.EntryFloors{})
+	f := newProposerFixture()
 	f.ConfirmRead(func(time.Time, bool) { f.startRead("nested") })
-	f.flush(testStart)
+	f.startRound(testStart, false)
 	f.finishEntry(testStart, len(f.posted[0].data))
 	f.requireReadResults(t)
-	f.flush(testStart)
+	f.startRound(testStart, false)
 	f.finishEntry(testStart, len(f.posted[1].data))
 	f.requireReadResults(t, "nested true")
 }
 
-func TestFloorsDelayAllButFullProposals(t *testing.T) {
-	floors := pacing.EntryFloors{Commands: 5 * time.Millisecond, Reads: 20 * time.Millisecond}
-	f := newProposerFixture(floors)
-	requireFlush := func(now, expectedWakeAt time.Time, expectedCount int) {
+func TestRoundLastsUntilItsProposalIsApplied(t *testing.T) {
+	f := newProposerFixture()
+	requireRound := func(now time.Time, expectsCommands bool, expectedCount int, expectedDeadline time.Time) {
 		t.Helper()
-		if wakeAt := f.flush(now); !wakeAt.Equal(expectedWakeAt) || len(f.posted) != expectedCount {
-			t.Fatalf("flush returned %s after %d proposals, expected %s after %d", wakeAt, len(f.posted), expectedWakeAt, expectedCount)
+		f.startRound(now, expectsCommands)
+		if deadline := f.getRoundDeadline(); !deadline.Equal(expectedDeadline) || len(f.posted) != expectedCount {
+			t.Fatalf("the round ends at %s after %d proposals, expected %s after %d", deadline, len(f.posted), expectedDeadline, expectedCount)
 		}
 	}
-	requireFlush(testStart, time.Time{}, 0)
+	roundEnd := testStart.Add(message.RoundTimeout)
+	requireRound(testStart, true, 0, time.Time{})
 	f.Propose([]byte("first"))
-	requireFlush(testStart, time.Time{}, 1)
-	f.startRead("one")
-	f.startRead("two")
-	requireFlush(testStart, testStart.Add(floors.Reads), 1)
+	requireRound(testStart, true, 1, roundEnd)
+	f.finishEntry(testStart, len(f.posted[0].data))
+	// A read waits for an expected command, but not forever, and not otherwise.
+	f.startRead("shared")
+	requireRound(testStart, true, 1, time.Time{})
 	f.Propose([]byte("second"))
-	requireFlush(testStart, testStart.Add(floors.Commands), 1)
-	requireFlush(testStart.Add(floors.Commands), time.Time{}, 2)
-	f.Propose(make([]byte, maxEntryBytes))
-	requireFlush(testStart.Add(floors.Commands), time.Time{}, 3)
+	requireRound(testStart, true, 2, roundEnd)
+	f.startRead("idle")
+	requireRound(testStart, false, 3, roundEnd)
+	f.startRead("late")
+	readDeadline := f.getReadDeadline(true)
+	requireRound(readDeadline, true, 4, readDeadline.Add(message.RoundTimeout))
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -59,7 +58,6 @@ type ReplicaOptions struct {
 	// A checkpoint is saved after CheckpointLogBytes of entries or CheckpointInterval, which bounds the log.
 	CheckpointLogBytes int
 	CheckpointInterval time.Duration
-	EntryFloors        pacing.EntryFloors
 }
 
 // Replica is the actor at a group's port.
@@ -241,7 +239,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	switch {
 	case entry.Term != r.electedTerm:
 	case r.proposer == nil:
-		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox, r.EntryFloors)
+		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
 	default:
@@ -310,7 +308,7 @@ func (r *Replica) Flush(now time.Time) time.Time {
 	r.restoreMachine()
 	wakeAt := r.machine.Flush(now)
 	if r.proposer != nil {
-		wakeAt = message.GetEarlier(wakeAt, r.proposer.flush(now))
+		wakeAt = message.GetEarlier(wakeAt, r.getReadWakeTime(now))
 	}
 	if r.unsavedBytes > 0 && !now.Before(r.checkpointAt) && !r.Store.IsSaving() {
 		r.saveCheckpoint()

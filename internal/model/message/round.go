@@ -17,3 +17,11 @@ type Batcher interface {
 	// GetRoundDeadline returns until when the next round waits for the answers to this one, or the zero time once they have arrived.
 	GetRoundDeadline() time.Time
 }
+
+// GetLater returns the later of two round deadlines.
+func GetLater(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

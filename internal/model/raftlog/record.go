@@ -1,7 +1,14 @@
 // Package raftlog defines the records in which a node's groups store their Raft logs.
 package raftlog
 
-import "heathmoor.example/checkoutdb/internal/model/layout"
+import (
+	"errors"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// ErrInProgress means that a write of records has started, and has not ended.
+var ErrInProgress = errors.New("the log write is in progress")
 
 // Entry is a Raft log entry.
 type Entry struct {

@@ -31,6 +31,8 @@ type Loop struct {
 	deferred, running          []func()
 	// isGateOpen means that input on sockets will end the thread's wait. hasBacklog means that a read left input behind.
 	isGateOpen, hasBacklog bool
+	// mayHaveBatch means that the Loop has batchers, and has run since its last round started.
+	mayHaveBatch bool
 	// windowBusyTime is busyTime at the start of the thread's load window.
 	windowBusyTime time.Duration
 
@@ -100,14 +102,12 @@ func (l *Loop) runPending() {
 	l.running, l.posted = l.posted, l.running
 	l.mutex.Unlock()
 	l.runFunctions()
-	l.wakeAt, l.roundDeadline = time.Time{}, time.Time{}
+	l.wakeAt, l.roundDeadline, l.mayHaveBatch = time.Time{}, time.Time{}, len(l.batchers) > 0
 	for _, flush := range l.flushers {
 		l.wakeAt = message.GetEarlier(l.wakeAt, flush(l.now))
 	}
 	for _, batcher := range l.batchers {
-		if deadline := batcher.GetRoundDeadline(); deadline.After(l.roundDeadline) {
-			l.roundDeadline = deadline
-		}
+		l.roundDeadline = message.GetLater(l.roundDeadline, batcher.GetRoundDeadline())
 	}
 }
 
@@ -137,6 +137,7 @@ func (l *Loop) handleEvents() {
 }
 
 func (l *Loop) startRound() {
+	l.mayHaveBatch = false
 	for _, batcher := range l.batchers {
 		if batcher.StartRound(l.now) {
 			l.isPending.Store(true)

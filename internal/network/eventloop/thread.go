@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -56,11 +57,8 @@ func (t *thread) run() {
 		t.waitForEvents()
 		t.runDueLoops()
 		t.roundCheckedAt = t.now
-		isRoundOver := !t.now.Before(t.getRoundDeadline())
-		t.pollSockets(isRoundOver)
-		if isRoundOver {
-			t.startRound()
-		}
+		t.pollSockets(!t.now.Before(t.getRoundDeadline()))
+		t.startRound()
 		for _, l := range t.loops {
 			if len(l.deferred) > 0 {
 				t.runStep(l, (*Loop).runDeferred)
@@ -75,9 +73,7 @@ func (t *thread) run() {
 func (t *thread) getRoundDeadline() time.Time {
 	deadline := t.pollAt
 	for _, l := range t.loops {
-		if l.roundDeadline.After(deadline) {
-			deadline = l.roundDeadline
-		}
+		deadline = message.GetLater(deadline, l.roundDeadline)
 	}
 	return deadline
 }
@@ -86,14 +82,19 @@ func (t *thread) getRoundDeadline() time.Time {
 func (t *thread) isGated(l *Loop) bool { return l.sockets != t.waiter && len(l.sockets.handlers) > 0 }
 
 func (t *thread) waitForEvents() {
-	wakeAt, roundDeadline := t.now.Add(maxWait), t.getRoundDeadline()
-	isInRound := t.now.Before(roundDeadline)
-	if roundDeadline.After(t.roundCheckedAt) {
-		wakeAt = roundDeadline
+	wakeAt, isInRound := t.now.Add(maxWait), t.now.Before(t.getRoundDeadline())
+	if t.pollAt.After(t.roundCheckedAt) {
+		wakeAt = t.pollAt
+	}
+	if slices.ContainsFunc(t.listAnsweredLoops(), func(l *Loop) bool { return l.mayHaveBatch }) {
+		wakeAt = t.now
 	}
 	t.isWaiting.Store(true)
 	for _, l := range t.loops {
 		wakeAt = message.GetEarlier(wakeAt, l.wakeAt)
+		if l.roundDeadline.After(t.roundCheckedAt) {
+			wakeAt = message.GetEarlier(wakeAt, l.roundDeadline)
+		}
 		if l.isPending.Load() || l.hasBacklog || len(l.deferred) > 0 {
 			wakeAt = t.now
 		}
@@ -144,16 +145,25 @@ func (t *thread) pollSockets(isRoundOver bool) {
 	t.runDueLoops()
 }
 
+// listAnsweredLoops returns the Loops that may start a round. They form a pipeline: each waits for the answers to itself and
+// to the later ones, but not to the earlier ones. A leader's entries must not wait for the requests that its node has forwarded.
+func (t *thread) listAnsweredLoops() []*Loop {
+	first := len(t.loops)
+	for first > 0 && !t.now.Before(t.loops[first-1].roundDeadline) {
+		first--
+	}
+	return t.loops[first:]
+}
+
 // startRound lets each Loop see what the earlier ones have sent to it, so that it sends the result in the same round.
 func (t *thread) startRound() {
-	for _, l := range t.loops {
-		if len(l.batchers) == 0 {
-			continue
-		}
-		if l.isPending.Load() {
+	for _, l := range t.listAnsweredLoops() {
+		if len(l.batchers) > 0 && l.isPending.Load() {
 			t.runStep(l, (*Loop).runPending)
 		}
-		t.runStep(l, (*Loop).startRound)
+		if l.mayHaveBatch {
+			t.runStep(l, (*Loop).startRound)
+		}
 	}
 	t.runDueLoops()
 }

@@ -78,25 +78,44 @@ func (l *Log) Append(records []raftlog.Record) error {
 	if err != nil {
 		return err
 	}
-	if l.file == nil || l.offset >= l.options.SegmentSize || l.getLastSegment().number <= l.extents.getDamagedNumber() {
+	if l.needsSegment() {
 		if err := l.startSegment(); err != nil {
 			return fmt.Errorf("start a log segment: %w", err)
 		}
 	}
+	frame := l.encodeFrame(records, maxSize)
+	if err := l.writeFrame(frame.data); err != nil {
+		if len(l.spares) > 0 {
+			l.closeFile() // Overwriting a spare needs no free disk space.
+		}
+		return fmt.Errorf("write log frame %d: %w", frame.position.Sequence, err)
+	}
+	return l.finishFrame(frame, records)
+}
+
+func (l *Log) needsSegment() bool {
+	return l.file == nil || l.offset >= l.options.SegmentSize || l.getLastSegment().number <= l.extents.getDamagedNumber()
+}
+
+// sealedFrame is the next frame. Its data is the start of Log.buffer.
+type sealedFrame struct {
+	data     []byte
+	position position
+}
+
+func (l *Log) encodeFrame(records []raftlog.Record, maxSize int) sealedFrame {
 	buffer := l.reserveBuffer(frameHeaderSize + maxSize)[:frameHeaderSize]
 	for i := range records {
 		buffer = appendRecord(buffer, &records[i])
 	}
 	payloadSize := len(buffer) - frameHeaderSize
 	buffer = l.padToBlock(buffer)
-	next := sealFrame(buffer, payloadSize, l.last)
-	if err := l.writeFrame(buffer); err != nil {
-		if len(l.spares) > 0 {
-			l.closeFile() // Overwriting a spare needs no free disk space.
-		}
-		return fmt.Errorf("write log frame %d: %w", next.Sequence, err)
-	}
-	l.offset, l.last = l.offset+len(buffer), next
+	return sealedFrame{buffer, sealFrame(buffer, payloadSize, l.last)}
+}
+
+// finishFrame follows the synced write of frame, which has records.
+func (l *Log) finishFrame(frame sealedFrame, records []raftlog.Record) error {
+	l.offset, l.last = l.offset+len(frame.data), frame.position
 	for i := range records {
 		l.trackRecord(&records[i])
 	}

@@ -74,6 +74,14 @@ func (d *driver) runActor() (delay time.Duration, isSet bool) {
 	}
 	d.mailbox = d.mailbox[:0]
 	wakeAt := d.actor.Flush(now)
+	if batcher, isBatcher := d.actor.(message.Batcher); isBatcher {
+		if !now.Before(batcher.GetRoundDeadline()) && batcher.StartRound(now) {
+			wakeAt = d.actor.Flush(now)
+		}
+		if deadline := batcher.GetRoundDeadline(); now.Before(deadline) {
+			wakeAt = message.GetEarlier(wakeAt, deadline)
+		}
+	}
 	return max(wakeAt.Sub(now), 1), !wakeAt.IsZero()
 }
 

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // In a scaled-out cluster an inventory leader hears from up to hundreds of coordinators. After a failover their backlogs
@@ -28,7 +28,7 @@ func newWindow(l *layout.Layout, isPayment bool) window {
 	if !l.IsScaledOut() {
 		return window{}
 	}
-	w := window{maxBatchCount: int(maxBacklog / pacing.GetStreamFloor(l)), maxBytes: participantWindowBytes}
+	w := window{maxBatchCount: int(maxBacklog / message.RoundTimeout), maxBytes: participantWindowBytes}
 	if !isPayment {
 		w.maxBytes /= len(l.ListGroups(layout.Order))
 	}

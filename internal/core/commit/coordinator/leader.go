@@ -103,7 +103,9 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 		s.startParked(now)
 	}
 	for _, s := range l.streams {
-		wakeAt = message.GetEarlier(wakeAt, s.flush(now))
+		if now.Before(s.flushAt) {
+			wakeAt = message.GetEarlier(wakeAt, s.flushAt)
+		}
 		isBusy = isBusy || len(s.unanswered) > 0 || len(s.parked) > 0
 	}
 	if len(l.retries) > 0 {

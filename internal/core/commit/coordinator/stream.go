@@ -5,7 +5,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -29,7 +28,6 @@ type outgoingStream struct {
 	leader    *leader
 	group     layout.GroupID
 	isPayment bool
-	pacer     *pacing.Pacer
 	// isOpen is set once the decisions for earlier terms are in the stream, ahead of every prepare of this term.
 	isOpen bool
 
@@ -52,9 +50,6 @@ type outgoingStream struct {
 
 func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
 	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
-	if s.pacer = pacing.NewStreamPacer(1); !s.isPayment {
-		s.pacer = pacing.NewStreamPacer(len(l.layout.ListGroups(layout.Order)))
-	}
 	s.window = newWindow(l.layout, s.isPayment)
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
@@ -87,30 +82,10 @@ func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
 	}
 }
 
-func (s *outgoingStream) flush(now time.Time) time.Time {
-	if len(s.items) == 0 || s.hasMaxBatchCount() {
-		return time.Time{}
-	}
-	dueAt := s.flushAt
-	if earliest := s.sentAt.Add(s.pacer.GetInterval()); len(s.unanswered) > 0 && earliest.After(dueAt) {
-		dueAt = earliest
-	}
-	// Streams share the slots of one grid, so that a leader wakes once for all of them.
-	if floor := pacing.GetStreamFloor(s.leader.layout); floor > 0 {
-		dueAt = s.leader.electedAt.Add(s.sentAt.Sub(s.leader.electedAt).Truncate(floor) + floor)
-	}
-	if now.Before(dueAt) {
-		return dueAt
-	}
-	s.sendBatch(now)
-	return time.Time{}
-}
-
 func (s *outgoingStream) sendBatch(now time.Time) {
 	l := s.leader
 	header := commit.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
 	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
-	s.pacer.Count(now, len(payload))
 	s.unansweredBytes += len(payload)
 	if len(s.unanswered) == 0 {
 		s.progressAt = now

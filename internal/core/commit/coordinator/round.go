@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+var _ message.Batcher = (*Coordinator)(nil)
+
+// StartRound implements message.Batcher for a leader's streams.
+func (c *Coordinator) StartRound(now time.Time) (hasSent bool) {
+	for _, s := range c.listStreams() {
+		if len(s.items) > 0 && !now.Before(s.flushAt) && !s.hasMaxBatchCount() {
+			s.sendBatch(now)
+			hasSent = true
+		}
+	}
+	return hasSent
+}
+
+// GetRoundDeadline implements message.Batcher for a leader's streams.
+func (c *Coordinator) GetRoundDeadline() (deadline time.Time) {
+	for _, s := range c.listStreams() {
+		if len(s.unanswered) > 0 {
+			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundTimeout))
+		}
+	}
+	return deadline
+}
+
+func (c *Coordinator) listStreams() []*outgoingStream {
+	if c.leader == nil {
+		return nil
+	}
+	return c.leader.streams
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+var _ message.Batcher = (*Gateway)(nil)
+
+// round holds the calls for other nodes until the next round starts.
+type round struct {
+	requester *rpc.Requester
+	// number is that of the last round, of which awaitedCount calls are unanswered. heldCount calls are in the next.
+	number                  uint64
+	awaitedCount, heldCount int
+	endsAt                  time.Time
+}
+
+// selectRequester returns the Requester for the next copy of a call.
+func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
+	if g.GetLeader(p.call.Group) == g.relay.self {
+		return g.requester
+	}
+	r := &g.round
+	if p.roundNumber <= r.number {
+		r.removeCall(p)
+		p.roundNumber = r.number + 1
+		r.heldCount++
+	}
+	return r.requester
+}
+
+func (r *round) removeCall(p *pendingCall) {
+	if p.roundNumber == r.number && r.number > 0 {
+		r.awaitedCount--
+	}
+}
+
+// StartRound implements message.Batcher.
+func (g *Gateway) StartRound(now time.Time) bool {
+	r := &g.round
+	if r.heldCount == 0 {
+		return false
+	}
+	r.requester.Flush()
+	r.number++
+	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(message.RoundTimeout)
+	return true
+}
+
+// GetRoundDeadline implements message.Batcher.
+func (g *Gateway) GetRoundDeadline() time.Time {
+	if g.round.awaitedCount == 0 {
+		return time.Time{}
+	}
+	return g.round.endsAt
+}

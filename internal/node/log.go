@@ -1,0 +1,91 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
+)
+
+// stallPollInterval is the delay with which an injected stall ends.
+const stallPollInterval = 10 * time.Millisecond
+
+// monitoredLog reports the log's errors to operators, and injects disk faults.
+type monitoredLog struct {
+	// AsyncLog is nil on a node without groups.
+	*wal.AsyncLog
+	node *node
+	loop *eventloop.Loop
+	// startedAt is the start of the Append in progress, or zero.
+	startedAt         time.Time
+	stallTimer        *time.Timer
+	lastError         atomic.Pointer[error]
+	isStalled, isFull atomic.Bool
+	appendCount       atomic.Int64
+	appendNanoseconds atomic.Int64
+}
+
+func (l *monitoredLog) open(n *node, options wal.Options) (map[layout.GroupID]raftlog.GroupLog, error) {
+	l.node, l.loop = n, n.router.drivers[message.LogPort].loop
+	l.stallTimer = time.AfterFunc(0, l.loop.Wake)
+	wakeDescriptor, err := n.router.scheduler.AddWakeDescriptor(l.loop)
+	if err != nil {
+		return nil, err
+	}
+	log, storedLogs, err := wal.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	l.AsyncLog, err = wal.NewAsyncLog(log, wakeDescriptor, l.loop.Wake)
+	return storedLogs, err
+}
+
+func (l *monitoredLog) countSegments() int {
+	if l.AsyncLog == nil {
+		return 0
+	}
+	return l.CountSegments()
+}
+
+// Append implements replication.Log.
+func (l *monitoredLog) Append(records []raftlog.Record) error {
+	if len(records) == 0 {
+		return l.AsyncLog.Append(nil)
+	}
+	if l.isStalled.Load() {
+		l.stallTimer.Reset(stallPollInterval)
+		return raftlog.ErrInProgress
+	}
+	if l.startedAt.IsZero() {
+		l.startedAt = l.loop.Now()
+	}
+	var err error = syscall.ENOSPC
+	if !l.isFull.Load() {
+		err = l.AsyncLog.Append(records)
+	}
+	if !errors.Is(err, raftlog.ErrInProgress) {
+		l.recordResult(err)
+	}
+	return err
+}
+
+func (l *monitoredLog) recordResult(err error) {
+	l.appendCount.Add(1)
+	l.appendNanoseconds.Add(int64(l.loop.Now().Sub(l.startedAt)))
+	l.startedAt = time.Time{}
+	if hadError := l.lastError.Load() != nil; err != nil && !hadError {
+		wrapped := fmt.Errorf("write the log in %s: %w", l.node.DataDirectory, err)
+		l.lastError.Store(&wrapped)
+		l.node.Logger.Error("this node acknowledges nothing until the log is writable", "error", wrapped)
+	} else if err == nil && hadError {
+		l.lastError.Store(nil)
+		l.node.Logger.Info("the log is writable again")
+	}
+}
