@@ -9,7 +9,7 @@ import (
 
 func (e *exchange) startBatch() {
 	e.request.Operation = schema.Checkout
-	if err := e.decoder.DecodeBatch(e.body, &e.request, e.addBatchItem); err != nil {
+	if err := e.decoder.DecodeBatch(e.content, &e.request, e.addBatchItem); err != nil {
 		e.failInvalid(err.Error())
 		return
 	}
@@ -20,7 +20,6 @@ func (e *exchange) startBatch() {
 }
 
 func (e *exchange) finishBatch() {
-	e.server.queue.batchedCount.Add(int64(len(e.Calls)))
 	e.output = append(e.output, `{"results":[`...)
 	calls := e.Calls
 	for i, itemErr := range e.itemErrors {

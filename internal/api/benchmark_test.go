@@ -2,15 +2,18 @@ package api
 
 import (
 	"bytes"
-	"context"
-	"net"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
-	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/network/poller"
 )
 
 // committingBackend commits every call without allocating.
@@ -27,55 +30,150 @@ func (b *committingBackend) Submit(submissions ...*gateway.Submission) {
 			b.bodies = (&schema.Record{CreatedAt: testCreatedAt, Request: call.Request}).Append(b.bodies)
 			call.Response.Body = b.bodies[start:]
 		}
+		submission.OnDone()
 	}
 }
 
-// replayConn has one request for each call of receiveRequest, and discards the responses.
-type replayConn struct {
-	net.Conn
-	unread    []byte
-	hasFailed bool
+// reusedOutput keeps its array between iterations.
+type reusedOutput struct{ data []byte }
+
+func (o *reusedOutput) GetOutput() []byte       { return o.data }
+func (o *reusedOutput) SetOutput(output []byte) { o.data = output }
+func (o *reusedOutput) CountUnsentBytes() int   { return len(o.data) }
+
+// requestPath drives a worker without sockets.
+type requestPath struct {
+	backend    committingBackend
+	connection *connection
+	output     reusedOutput
+	token      string
 }
 
-func (c *replayConn) Read(buffer []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return 0, poller.ErrWouldBlock
+func newRequestPath(t testing.TB) *requestPath {
+	p, clusterConfig := new(requestPath), newConfig(t)
+	tokens, err := clusterConfig.LoadTokens()
+	requireNoError(t, err)
+	p.token = tokens.Storefront[0]
+	// A closed connection is not touched, which would need a socket.
+	p.connection = &connection{worker: startServer(t, clusterConfig, &p.backend, defaultTimeouts).workers[0], isAuthenticated: true, isClosed: true}
+	return p
+}
+
+// blockLoop lets the test's goroutine act as the Loop until the test ends.
+func (p *requestPath) blockLoop(t testing.TB) {
+	isBlocked := make(chan struct{})
+	p.connection.worker.loop.Post(func() {
+		isBlocked <- struct{}{}
+		isBlocked <- struct{}{}
+	})
+	<-isBlocked
+	t.Cleanup(func() { <-isBlocked })
+}
+
+func (p *requestPath) runIteration(input []byte) {
+	w := p.connection.worker
+	p.output.data = p.output.data[:0]
+	p.connection.session.Receive(w.loop.Now(), input)
+	w.flush(w.loop.Now())
+}
+
+func (p *requestPath) prepareHTTP1(target, body string) (runIteration func()) {
+	p.connection.session = p.connection.worker.http1Pool.NewSession(p.connection, &p.output)
+	input := []byte(formatRawRequest(target, p.token, len(body), body))
+	return func() { p.runIteration(input) }
+}
+
+const checkoutsPerRead = 100
+
+// prepareHTTP2 encodes checkouts as net/http does: Huffman-coded, and with every field in the dynamic table.
+func (p *requestPath) prepareHTTP2(t testing.TB) (runIteration func()) {
+	p.connection.session = p.connection.worker.http2Pool.NewSession(p.connection, &p.output)
+	var input, block bytes.Buffer
+	framer, encoder := http2.NewFramer(&input, nil), hpack.NewEncoder(&block)
+	requireNoError(t, framer.WriteSettings())
+	p.runIteration(append([]byte(http2.ClientPreface), input.Next(input.Len())...))
+	requireNoError(t, framer.WriteWindowUpdate(0, 1))
+	const streamIDOffset, frameHeaderSize = 5, 9
+	var idOffsets []int
+	for range checkoutsPerRead {
+		for pair := range slices.Chunk([]string{
+			":authority", "h", ":method", "POST", ":path", fmt.Sprint("/v1/customers/customer-", rand.IntN(1e6), "/checkouts"), ":scheme", "http",
+			"authorization", "Bearer " + p.token, "idempotency-key", fmt.Sprintf("%x", rand.Uint64()), "content-length", fmt.Sprint(len(testCart)),
+		}, 2) {
+			requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]}))
+		}
+		idOffsets = append(idOffsets, input.Len()+streamIDOffset)
+		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Next(block.Len()), EndHeaders: true}))
+		idOffsets = append(idOffsets, input.Len()+streamIDOffset)
+		requireNoError(t, framer.WriteData(1, true, []byte(testCart)))
 	}
-	count := copy(buffer, c.unread)
-	c.unread = c.unread[count:]
-	return count, nil
+	firstID, bodySize := uint32(1), 0
+	runIteration = func() {
+		for i, offset := range idOffsets {
+			binary.BigEndian.PutUint32(input.Bytes()[offset:], firstID+uint32(i&^1))
+		}
+		firstID += 2 * checkoutsPerRead
+		p.runIteration(input.Bytes())
+	}
+	runIteration()
+	for reader := http2.NewFramer(nil, bytes.NewReader(p.output.data)); ; {
+		frame, err := reader.ReadFrame()
+		if err != nil {
+			break
+		}
+		if data, isData := frame.(*http2.DataFrame); isData {
+			bodySize += len(data.Data())
+		}
+	}
+	binary.BigEndian.PutUint32(input.Bytes()[frameHeaderSize:], uint32(bodySize)) // Each iteration restores the window.
+	return runIteration
 }
 
-func (c *replayConn) Write(data []byte) (int, error) {
-	c.hasFailed = c.hasFailed || !bytes.Contains(data, []byte(`"committed"`))
-	return len(data), nil
+func (p *requestPath) expectResponses(t testing.TB, count int, part string) {
+	expectEqual(t, "responses with "+part, count, strings.Count(string(p.output.data), part))
 }
 
-// benchmarkRequest measures a worker's two steps, without the system calls.
-func benchmarkRequest(b *testing.B, target, body string) {
-	config := newConfig(b)
-	tokens, err := config.LoadTokens()
-	requireNoError(b, err)
-	server, err := newServer(Options{Config: config, Backend: &committingBackend{}})
-	requireNoError(b, err)
-	listener, err := listenTCP("127.0.0.1:0")
-	requireNoError(b, err)
-	requireNoError(b, server.serve(listener, testConnectionLimit))
-	defer func() { requireNoError(b, server.Shutdown(context.Background())) }()
-	request, replay := []byte(formatRawRequest(target, tokens.Storefront[0], len(body), body)), &replayConn{}
-	w, c, now := newWorker(server), &connection{Conn: replay, isAuthenticated: true, hasHandshake: true}, time.Now()
+func TestCheckoutsDoNotAllocate(t *testing.T) {
+	p := newRequestPath(t)
+	p.blockLoop(t)
+	for name, prepare := range map[string]func() func(){
+		"HTTP/1.1": func() func() { return p.prepareHTTP1(checkoutTarget, testCart) },
+		"HTTP/2":   func() func() { return p.prepareHTTP2(t) },
+	} {
+		expectEqual(t, "allocations per iteration over "+name, 0, testing.AllocsPerRun(1000, prepare()))
+		expectEqual(t, "a checkout committed", true, bytes.Contains(p.output.data, []byte("committed")))
+	}
+}
+
+func benchmarkRequests(b *testing.B, count int, part string, prepare func(*requestPath) func()) {
+	p := newRequestPath(b)
+	p.blockLoop(b)
+	runIteration := prepare(p)
 	b.ReportAllocs()
 	for b.Loop() {
-		replay.unread = request
-		w.serveConnection(c, now)
-		w.submitRequests()
-		w.serveConnection(c, now)
+		runIteration()
 	}
-	expectEqual(b, "a request failed", false, replay.hasFailed)
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/checkout")
+	p.expectResponses(b, count, part)
 }
 
-func BenchmarkCheckoutRequest(b *testing.B) { benchmarkRequest(b, checkoutTarget, testCart) }
+func BenchmarkHTTP1Checkout(b *testing.B) {
+	benchmarkRequests(b, 1, "committed", func(p *requestPath) func() { return p.prepareHTTP1(checkoutTarget, testCart) })
+}
+
+func BenchmarkHTTP2Checkouts(b *testing.B) {
+	benchmarkRequests(b, checkoutsPerRead, "committed", func(p *requestPath) func() { return p.prepareHTTP2(b) })
+}
+
+func BenchmarkHTTP2ShedCheckouts(b *testing.B) {
+	benchmarkRequests(b, checkoutsPerRead, `"overloaded"`, func(p *requestPath) func() {
+		p.backend.isOverloaded.Store(true)
+		return p.prepareHTTP2(b)
+	})
+}
 
 func BenchmarkBatchOf100(b *testing.B) {
-	benchmarkRequest(b, "POST /v1/checkouts/batch", formatBatch(slices.Repeat([]string{"customer-123456"}, 100)...))
+	benchmarkRequests(b, 100, "committed", func(p *requestPath) func() {
+		return p.prepareHTTP1("POST /v1/checkouts/batch", formatBatch(slices.Repeat([]string{"customer-123456"}, 100)...))
+	})
 }

@@ -1,121 +1,103 @@
 package api
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"time"
 
+	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
-	// maxBufferedBytes bounds the request bodies and list pages that a node holds at once.
+	// maxBufferedBytes bounds the memory of the large bodies and the list pages that a node has in progress.
 	maxBufferedBytes = 256 << 20
-	// smallBufferSize is exempt from that bound, since the connection limit covers it.
+	// smallBufferSize is exempt from that bound, since maxBackgroundCount covers it.
 	smallBufferSize = 4 << 10
-	// maxDrainedBodySize is the largest unread body that fasthttp discards to keep a connection open.
-	maxDrainedBodySize = 256 << 10
-	chunkedLength      = -1
+	// bodyCopyCount is how often a body's size is in memory at once: as the calls, as their responses, and as JSON.
+	bodyCopyCount = 3
 )
 
-// reserveBytes raises this request's share of maxBufferedBytes to size. Close releases it.
+// reserveBytes raises the request's reservation to size. A request gets at most half of the free bytes, so large
+// requests always leave room for smaller ones. It returns false after it has set a problem.
 func (e *exchange) reserveBytes(size int) bool {
 	if size <= max(e.reservedBytes, smallBufferSize) {
 		return true
 	}
 	increase := int64(size - e.reservedBytes)
-	if e.server.bufferedBytes.Add(increase) > maxBufferedBytes {
+	if e.server.bufferedBytes.Add(increase)+increase > maxBufferedBytes {
 		e.server.bufferedBytes.Add(-increase)
+		e.failCode(schema.Overloaded)
 		return false
 	}
 	e.reservedBytes = size
 	return true
 }
 
-// readBody sets e.body, or the response and returns false.
-func (e *exchange) readBody() bool {
-	length, stream := e.ctx.Request.Header.ContentLength(), e.ctx.RequestBodyStream()
-	limit := maxBodySize
-	if e.route.class == bulkWrite {
-		limit = maxBulkBodySize
+func (r *pendingRequest) reduceReservation(size int) {
+	if size < r.reservedBytes {
+		r.worker.server.bufferedBytes.Add(int64(size - r.reservedBytes))
+		r.reservedBytes = size
 	}
-	switch {
-	case stream == nil || length == 0:
-		e.isBodyRead = true
-	case length > limit:
+}
+
+func (r *pendingRequest) setHeldBytes(size int) {
+	r.connection.bodyBytes += size - r.heldBytes
+	r.heldBytes = size
+}
+
+func (r *route) getMaxBodySize() int {
+	if r.class == bulkWrite {
+		return maxBulkBodySize
+	}
+	return maxBodySize
+}
+
+// acceptLength returns false after it has set a problem.
+func (e *exchange) acceptLength(length int64) bool {
+	e.contentLength = length
+	if limit := e.route.getMaxBodySize(); length > int64(limit) {
 		e.fail(render.RequestTooLarge, fmt.Sprintf("Content-Length must be at most %d, got %d", limit, length))
-	case length == chunkedLength:
-		e.extendReadDeadline()
-		e.readChunkedBody(stream, limit)
-	default:
-		if length > maxBodySize {
-			e.extendReadDeadline()
-		}
-		if e.growBody(length) {
-			_, err := io.ReadFull(stream, e.body)
-			e.finishRead(err)
-		}
-	}
-	return e.isBodyRead
-}
-
-func (e *exchange) extendReadDeadline() {
-	_ = e.connection.SetReadDeadline(time.Now().Add(e.server.timeouts.transfer))
-}
-
-func (e *exchange) growBody(size int) bool {
-	if !e.reserveBytes(size) {
-		e.failCode(schema.Overloaded)
 		return false
 	}
-	e.body = slices.Grow(e.body, size-len(e.body))[:size]
+	return length <= maxBodySize || e.reserveBytes(bodyCopyCount*int(length))
+}
+
+// addBodyPart sets e.content after the last part. It returns false after it has set a problem.
+func (e *exchange) addBodyPart(part []byte, isLast bool) bool {
+	size, limit := len(e.body)+len(part), e.route.getMaxBodySize()
+	if size > limit {
+		e.fail(render.RequestTooLarge, fmt.Sprintf("the body must have at most %d bytes", limit))
+		return false
+	}
+	if isLast && e.body == nil {
+		e.setHeldBytes(0)
+		e.content = part
+		return true
+	}
+	if size > cap(e.body) && !e.growBody(min(2*size, limit)) {
+		return false
+	}
+	e.body = append(e.body, part...)
+	if isLast {
+		e.content = e.body
+		e.setHeldBytes(0)
+	}
 	return true
 }
 
-func (e *exchange) readChunkedBody(stream io.Reader, limit int) {
-	for size := 0; size <= limit; {
-		if size == len(e.body) && !e.growBody(min(max(2*size, smallBufferSize), limit+1)) {
-			return
-		}
-		count, err := stream.Read(e.body[size:])
-		if size += count; err != nil && size <= limit {
-			if e.body = e.body[:size]; errors.Is(err, io.EOF) {
-				err = nil
-			}
-			e.finishRead(err)
-			return
-		}
+// growBody allocates a large body of known length at once. It has its reservation already.
+func (e *exchange) growBody(capacity int) bool {
+	if e.contentLength > maxBodySize {
+		capacity = int(e.contentLength)
+	} else if e.contentLength != protocol.UnknownLength {
+		capacity = min(capacity, int(e.contentLength))
 	}
-	e.fail(render.RequestTooLarge, fmt.Sprintf("the body must have at most %d bytes", limit))
-}
-
-func isTimeout(err error) bool {
-	var timeoutErr interface{ Timeout() bool }
-	return errors.As(err, &timeoutErr) && timeoutErr.Timeout()
-}
-
-func (e *exchange) finishRead(err error) {
-	switch {
-	case err == nil:
-		e.isBodyRead = true
-		return
-	case isTimeout(err):
-		e.fail(render.RequestTimeout, "")
-	default:
-		e.failInvalid("the body is truncated or has an invalid chunked encoding")
+	if capacity <= maxBodySize {
+		e.setHeldBytes(e.heldBytes + capacity - cap(e.body))
+	} else if !e.reserveBytes(bodyCopyCount * capacity) {
+		return false
 	}
-	e.ctx.SetConnectionClose()
-}
-
-// abandonBody closes the connection after a response that left a large body unread. fasthttp discards a smaller one,
-// but not if the connection closes anyway.
-func (e *exchange) abandonBody() {
-	length := e.ctx.Request.Header.ContentLength()
-	if length == chunkedLength || length > maxDrainedBodySize {
-		e.ctx.SetConnectionClose()
-	}
-	e.connection.hasUnreadInput = length == chunkedLength || length > 0
+	e.body = slices.Grow(e.body, capacity-len(e.body))
+	return true
 }

@@ -14,7 +14,7 @@ import (
 const maxRowsPerCall = 1000
 
 func (e *exchange) handleCreateSKUs() {
-	rows, err := e.decoder.DecodeSKUs(e.body)
+	rows, err := e.decoder.DecodeSKUs(e.content)
 	if err != nil {
 		e.failInvalid(err.Error())
 		return
@@ -23,7 +23,7 @@ func (e *exchange) handleCreateSKUs() {
 }
 
 func (e *exchange) handleCreateAccounts() {
-	rows, err := e.decoder.DecodeAccounts(e.body)
+	rows, err := e.decoder.DecodeAccounts(e.content)
 	if err != nil {
 		e.failInvalid(err.Error())
 		return
@@ -52,7 +52,7 @@ func (e *exchange) createRows(operation schema.Operation, targetKind, storageKin
 		}
 	}
 	if len(e.Calls) > 0 {
-		e.executeCalls(e.server.backend)
+		e.executeCalls()
 	}
 	e.reportCreatedRows(int64(len(rows)))
 }

@@ -5,148 +5,204 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
+	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
-	"heathmoor.example/checkoutdb/internal/network/poller"
+	"heathmoor.example/checkoutdb/internal/api/http2"
+	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 const (
-	lingerTimeout  = 5 * time.Second
-	maxLingerBytes = 8 * maxBulkBodySize
+	http2Protocol, http1Protocol = "h2", "http/1.1"
+	// lingerTimeout bounds how long a finished connection discards input. Closing a socket with unread input sends a
+	// reset, which makes the client lose the response that explains a refusal.
+	lingerTimeout         = 5 * time.Second
+	shutdownLingerTimeout = 100 * time.Millisecond
+	// maxUnsentBytes is the output above which a connection is not read, so a client cannot request more than it receives.
+	maxUnsentBytes = 1 << 20
 )
 
-// timeouts limit how long a client may stall.
-type timeouts struct {
-	idle time.Duration
-	// read runs from a request's first byte. It covers the headers and a small body.
-	read time.Duration
-	// transfer covers a large request body, and a response.
-	transfer time.Duration
-}
+// timeouts limit how long a client may stall. See protocol.Limits for read and transfer.
+type timeouts struct{ idle, read, transfer time.Duration }
 
 var defaultTimeouts = timeouts{idle: 10 * time.Minute, read: 10 * time.Second, transfer: time.Minute}
 
-// connection is a client's connection. It is parked, or belongs to a worker, to its pending request, or to a goroutine
-// in serveBlocking. It counts against the listener's limit until it is released.
+// connection joins a socket to a protocol.Session. It is the eventloop.Handler of one and the protocol.Handler of the other.
 type connection struct {
-	// Conn is socket, or TLS over it.
-	net.Conn
-	// pending is set between a worker's two steps.
-	pending  *pendingRequest
+	worker     *worker
+	socket     *eventloop.Socket
+	element    *list.Element
+	isReleased atomic.Bool
+
+	// The other fields belong to the worker's Loop.
+	conn *eventloop.Conn
+	// session is nil until ALPN or the first bytes, which prefix collects, have selected the protocol.
+	session protocol.Session
+	prefix  string
+	// index is that in worker.connections.
+	index int
+	// activeAt is the time of the last input, response or completed write.
 	activeAt time.Time
-	// hasHandshake is true from the start without TLS.
-	isAuthenticated, hasHandshake bool
-	socket                        poller.Socket
+	// heldBytes is the connection's share of worker.heldBytes. It includes bodyBytes, the small incomplete bodies.
+	heldBytes, bodyBytes int
 
-	listener *listener
-	element  *list.Element
-	isClosed atomic.Bool
-
-	// These fields belong to serveBlocking. unread is input that a worker has taken from Conn.
-	unread                         []byte
-	isIdle, isDone, hasUnreadInput bool
+	isAuthenticated, isTouched, isThrottled bool
+	hasEnded, isLingering, isClosed         bool
 }
 
-func (c *connection) markAuthenticated() {
-	if !c.isAuthenticated {
-		c.isAuthenticated = true
-		c.exemptFromEviction()
-	}
-}
-
-func (c *connection) exemptFromEviction() {
-	c.listener.mutex.Lock()
-	defer c.listener.mutex.Unlock()
-	c.listener.unauthenticated.Remove(c.element)
-}
-
-// serveBlocking lets fasthttp serve c in this goroutine until no request is left, and then parks it.
-func (s *Server) serveBlocking(c *connection) {
-	c.socket.IsBlocking, c.isDone = true, false
-	_ = c.socket.SetDeadline(time.Now().Add(s.timeouts.transfer))
-	err := c.socket.Flush()
-	if err == nil && !c.hasHandshake {
-		err, c.hasHandshake = c.Conn.(*tls.Conn).Handshake(), true
-	}
-	if err != nil {
-		c.release()
+func (c *connection) adopt(tlsSession *tls.Conn) {
+	w := c.worker
+	var err error
+	c.conn, err = w.loop.Adopt(c.socket, tlsSession, c)
+	if err != nil { // It was evicted, or descriptors have run out.
+		w.server.listener.releaseConnection(c)
 		return
 	}
-	c.isIdle = true
-	if err := s.httpServer.ServeConn(c); err != nil {
-		s.logger.Debug("HTTP connection failed", "error", err)
-	}
-	if c.isDone {
-		c.socket.IsBlocking = false
-		s.parkConnection(c, time.Now())
+	c.activeAt = w.loop.Now()
+	w.addConnection(c)
+	if tlsSession != nil && tlsSession.ConnectionState().NegotiatedProtocol == http2Protocol {
+		c.session = w.http2Pool.NewSession(c, c.conn)
 	}
 }
 
-// observeState is fasthttp's ConnState hook.
-func (s *Server) observeState(conn net.Conn, state fasthttp.ConnState) {
-	switch c := conn.(*connection); state {
-	case fasthttp.StateIdle:
-		c.isIdle = true
-	case fasthttp.StateActive:
-		c.isIdle = false
-		_ = c.SetReadDeadline(time.Now().Add(s.timeouts.read))
+// HandleInput implements eventloop.Handler.
+func (c *connection) HandleInput(data []byte) {
+	defer c.recoverFromPanic()
+	c.worker.countInput(c, len(data))
+	if c.isLingering {
+		return
+	}
+	if c.session == nil {
+		data = c.selectProtocol(data)
+	}
+	if len(data) > 0 {
+		c.session.Receive(c.worker.loop.Now(), data)
+		c.markActive()
+		c.updateHeldBytes(c.session.GetState())
 	}
 }
 
-// Read ends fasthttp's loop with io.EOF where it would wait for the next request.
-func (c *connection) Read(buffer []byte) (int, error) {
-	if len(c.unread) > 0 {
-		count := copy(buffer, c.unread)
-		if c.unread = c.unread[count:]; len(c.unread) == 0 {
-			c.unread = nil
-		}
-		return count, nil
+// selectProtocol returns all input so far, or nothing while that could start either protocol.
+func (c *connection) selectProtocol(data []byte) []byte {
+	marker := http2.Preface[:len("PRI ")]
+	if c.prefix != "" {
+		data = append([]byte(c.prefix), data...)
 	}
-	c.socket.IsBlocking = !c.isIdle
-	count, err := c.Conn.Read(buffer)
-	if c.socket.IsBlocking = true; count == 0 && errors.Is(err, poller.ErrWouldBlock) {
-		c.isDone = true
-		return 0, io.EOF
-	}
-	return count, err
-}
-
-// Close follows fasthttp's loop. It first discards any input that the client is still sending: closing a socket with
-// unread input sends a reset, which makes the client lose the response that explains the refusal.
-func (c *connection) Close() error {
-	if c.isDone {
+	switch start := string(data[:min(len(data), len(marker))]); {
+	case start == marker:
+		c.session = c.worker.http2Pool.NewSession(c, c.conn)
+	case strings.HasPrefix(marker, start):
+		c.prefix = marker[:len(start)]
 		return nil
+	default:
+		c.session = c.worker.http1Pool.NewSession(c, c.conn)
 	}
-	if tlsConn, isTLS := c.Conn.(*tls.Conn); isTLS {
-		_ = tlsConn.CloseWrite() // The client may be gone.
-	}
-	if c.hasUnreadInput && c.socket.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.CopyN(io.Discard, &c.socket, maxLingerBytes)
-	}
-	c.release()
-	return nil
+	return data
 }
 
-// release closes the socket at once. Any goroutine may call it.
-func (c *connection) release() {
-	if !c.isClosed.Swap(true) {
-		c.exemptFromEviction()
-		_ = c.socket.Close() // Nothing is left to do about an error.
-		c.listener.openCount.Add(-1)
+// HandleDrain implements eventloop.Handler.
+func (c *connection) HandleDrain() { c.markActive() }
+
+// HandleEnd implements eventloop.Handler.
+func (c *connection) HandleEnd(err error) {
+	c.hasEnded = true
+	if !errors.Is(err, io.EOF) || c.session == nil {
+		c.close()
+		return
+	}
+	c.session.EndInput()
+	c.touch()
+}
+
+func (c *connection) markActive() {
+	c.activeAt = c.worker.loop.Now()
+	c.touch()
+}
+
+// touch schedules updateState.
+func (c *connection) touch() {
+	if !c.isTouched && !c.isClosed && c.session != nil {
+		c.isTouched = true
+		c.worker.touched = append(c.worker.touched, c)
 	}
 }
 
-// parkConnection follows a response, or a read without a request.
-func (s *Server) parkConnection(c *connection, now time.Time) {
-	switch c.activeAt = now; {
-	case c.socket.HasUnsent():
-		go s.serveBlocking(c)
-	case !c.socket.Park():
-		s.queue.addConnection(c)
+// updateState follows the write of an iteration in which something happened to the connection.
+func (c *connection) updateState(now time.Time) {
+	defer c.recoverFromPanic()
+	c.isTouched = false
+	if c.isClosed {
+		return
 	}
+	backlogSize := c.conn.CountUnsentBytes()
+	c.session.Resume(now)
+	unsentSize, state := c.conn.CountUnsentBytes(), c.session.GetState()
+	if unsentSize > backlogSize {
+		c.markActive()
+	}
+	switch {
+	case state.IsFinished && c.hasEnded && unsentSize == 0:
+		c.close()
+		return
+	case state.IsFinished && !c.isLingering:
+		c.isLingering = true
+		c.conn.CloseWrite()
+	}
+	c.conn.SetReadPaused(c.isThrottled || state.IsInputFull || backlogSize > maxUnsentBytes)
+	c.updateHeldBytes(state)
+}
+
+// checkTimeouts runs at least ten times in the shortest timeout, and continually while the server stops.
+func (c *connection) checkTimeouts(now time.Time, isStopping bool) {
+	timeouts, silence := &c.worker.server.timeouts, now.Sub(c.activeAt)
+	hasUnsent := c.conn.CountUnsentBytes() > 0
+	switch {
+	case hasUnsent && silence > timeouts.transfer:
+		c.close()
+	case c.session == nil:
+		if isStopping || silence > timeouts.idle {
+			c.close()
+		}
+	case c.isLingering:
+		if !hasUnsent && (silence > lingerTimeout || isStopping && silence > shutdownLingerTimeout) {
+			c.close()
+		}
+	default:
+		if isStopping || silence > timeouts.idle && c.session.GetState().IsIdle {
+			c.session.Shutdown(now)
+		}
+		c.session.CheckTimeouts(now)
+		c.touch()
+	}
+}
+
+// recoverFromPanic limits a parser's bug to one connection: clients retry at other nodes, so it would crash all of them.
+func (c *connection) recoverFromPanic() {
+	if value := recover(); value != nil {
+		c.worker.server.logger.Error("HTTP connection failed", "panic", value, "stack", string(debug.Stack()))
+		c.close()
+	}
+}
+
+func (c *connection) close() {
+	if c.isClosed || c.conn == nil {
+		return
+	}
+	c.isClosed = true
+	c.worker.server.listener.releaseConnection(c)
+	c.conn.Close()
+	if c.session != nil {
+		c.session.Close()
+	}
+	c.worker.removeConnection(c)
+}
+
+// closeFromOutside is close for goroutines outside the Loop. It also ends a handshake.
+func (c *connection) closeFromOutside() {
+	c.worker.server.listener.releaseConnection(c)
+	_ = c.socket.Close() // It fails after Adopt.
+	c.worker.loop.Post(c.close)
 }

@@ -27,14 +27,8 @@ func runWithAndWithoutTLS(t *testing.T, respond respondFunc, test func(f *fixtur
 	})
 	t.Run("TLS", func(t *testing.T) {
 		f := newFixture(t, respond)
-		certificate, authority, err := f.config.LoadPeerCredentials(f.config.Nodes[0])
-		requireNoError(t, err)
-		withTLS := *f.server.settings.Load()
-		withTLS.serverTLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
-		f.server.settings.Store(&withTLS)
-		test(f, func() net.Conn {
-			return tls.Client(f.dial(), &tls.Config{RootCAs: authority, ServerName: certificate.Leaf.DNSNames[0]})
-		})
+		clientTLS := f.enableTLS()
+		test(f, func() net.Conn { return tls.Client(f.dial(), clientTLS) })
 	})
 }
 
@@ -50,7 +44,6 @@ func expectRawResponse(reader *bufio.Reader, statusCode int, part string) error 
 	return errors.Join(err, response.Body.Close())
 }
 
-// TestRequestsAreAnsweredHoweverTheyAreSplit moves each connection between the workers and serveBlocking at random.
 func TestRequestsAreAnsweredHoweverTheyAreSplit(t *testing.T) {
 	runWithAndWithoutTLS(t, respondWithCommit, func(f *fixture, dial func() net.Conn) {
 		var clients sync.WaitGroup

@@ -15,12 +15,11 @@ var entityTagPattern = regexp.MustCompile(`^((?:W/)?"([^"\x00-\x20\x7f]*)")[ \t]
 
 func formatETag(version schema.Version) string { return fmt.Sprintf(`"%016x"`, uint64(version)) }
 
-// parseIfMatch converts the values of the If-Match headers to schema.Patch.ExpectedVersions. A tag that is weak, or that
+// parseIfMatch converts If-Match, which is nil if absent, to schema.Patch.ExpectedVersions. A tag that is weak, or that
 // formatETag cannot have produced, matches no SKU.
-func parseIfMatch(values [][]byte) (versions []schema.Version, err error) {
-	header := bytes.Join(values, []byte(","))
+func parseIfMatch(header []byte) (versions []schema.Version, err error) {
 	rest := bytes.Trim(header, " \t,")
-	if len(values) == 0 || string(rest) == "*" {
+	if header == nil || string(rest) == "*" {
 		return nil, nil
 	}
 	for len(rest) > 0 || len(versions) == 0 {

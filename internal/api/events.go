@@ -31,12 +31,12 @@ func (e *exchange) handleEvents() {
 			e.request.Cursor, e.request.Limit = w.cursor.Positions[index], max((w.limit-w.itemCount)/fanOut, 1)
 			e.addCall(groups[index].ID)
 		}
-		e.executeCalls(e.server.backend)
+		e.executeCalls()
 		// The position of a group whose page is not used stays unchanged.
 		for i := 0; i < fanOut && w.hasSpace(); i++ {
 			index, response := queue[0], &e.Calls[i].Response
 			queue = queue[1:]
-			if response.Code == schema.InvalidRequest {
+			if response.Code == schema.InvalidRequest || response.Code == schema.CursorInvalidated {
 				w.failPage(response.Code)
 				return
 			}

@@ -3,16 +3,15 @@ package api
 import (
 	"cmp"
 	"fmt"
-	"net/url"
+	"net/http"
 	"runtime/debug"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/valyala/fasthttp"
 
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -22,89 +21,43 @@ import (
 const (
 	jsonContentType    = "application/json"
 	problemContentType = "application/problem+json"
-	// maxPooledBufferSize keeps a rare large request from pinning memory in exchangePool.
-	maxPooledBufferSize = 1 << 20
 )
 
-// exchange is the state of one request while a goroutine works on it. Its buffers are pooled, and not kept by
-// connections, so that memory follows the number of requests in flight.
+// exchange is a request together with the scratch space of one step. The steps in a Loop share one exchange, and a
+// request in a goroutine has its own.
 type exchange struct {
 	*pendingRequest
 	server *Server
-	ctx    *fasthttp.RequestCtx
+	scratch
+	result
+	// output and fields are the body and the header fields of the response.
+	output []byte
+	fields []protocol.Field
+	// cpuSlot is the semaphore that the goroutine holds, or nil.
+	cpuSlot chan struct{}
+}
 
-	query        url.Values
-	segments     [][]byte
-	segmentArray [maxSegmentCount][]byte
-	// slot is that of the path's customer, SKU or order.
-	slot          layout.Slot
-	body          []byte
-	isBodyRead    bool
-	reservedBytes int
-
+type scratch struct {
+	// content is the whole body. Only the handler's start may use it.
+	content  []byte
 	decoder  decode.Decoder
 	renderer render.Renderer
 	request  schema.Request
+}
 
-	output []byte
-	// statusCode is 200 and contentType is JSON unless they are set. isWritten means that the handler has written to ctx.
+// result describes the response. statusCode is 200 and contentType is JSON unless they are set.
+type result struct {
 	statusCode  int
 	contentType string
-	isWritten   bool
 	outcome     render.Outcome
 	isReplayed  bool
 	checkouts   metrics.Tally
 }
 
-var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
-
-type exchangeKey struct{}
-
-// handleRequest serves a request of serveBlocking.
-func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
-	e := exchangePool.Get().(*exchange)
-	ctx.SetUserValue(exchangeKey{}, e)
-	e.server, e.ctx, e.pendingRequest = s, ctx, newPendingRequest(ctx.Conn().(*connection), ctx.Time())
-	e.routeRequest(ctx.URI().PathOriginal())
-	if e.runStep((*exchange).startRequest); e.isWaiting() {
-		e.executeCalls(s.backend)
-		e.runStep(e.route.finish)
-	}
-	if !e.isBodyRead {
-		e.abandonBody()
-	}
-	e.finishResponse(time.Now())
-}
-
-// Close recycles e. fasthttp calls it, as for any user value, after it has written the response from e.output.
-func (e *exchange) Close() error {
-	if e.reservedBytes > 0 {
-		e.server.bufferedBytes.Add(-int64(e.reservedBytes))
-	}
-	body := e.body[:0]
-	if e.releaseRequest(); max(cap(body), cap(e.output)) <= maxPooledBufferSize {
-		e.ctx, e.body = nil, body
-		exchangePool.Put(e)
-	}
-	return nil
-}
-
-func (e *exchange) releaseRequest() {
-	e.release()
-	e.resetScratch()
-}
-
-// resetScratch prepares e for another request, and leaves the pendingRequest unchanged.
-func (e *exchange) resetScratch() {
-	*e = exchange{
-		server: e.server, ctx: e.ctx, output: e.output[:0], decoder: e.decoder, renderer: e.renderer, request: schema.Request{Cart: e.request.Cart},
-	}
-}
-
-func (e *exchange) routeRequest(path []byte) {
-	e.path = append(e.path[:0], path...)
-	e.segments = splitPath(e.segmentArray[:0], e.path)
-	e.route = e.server.findRoute(e.ctx.Method(), e.segments)
+// bindRequest prepares e for a step of r.
+func (e *exchange) bindRequest(r *pendingRequest) *exchange {
+	e.pendingRequest, e.result, e.output, e.fields = r, result{}, e.output[:0], e.fields[:0]
+	return e
 }
 
 // runStep recovers from a panic: clients retry at other nodes, so a request that crashed this node would crash all of them.
@@ -117,75 +70,28 @@ func (e *exchange) runStep(step func(*exchange)) {
 	step(e)
 }
 
-func (e *exchange) startRequest() {
-	if !e.isBodyRead && hasAmbiguousFraming(&e.ctx.Request.Header) {
-		e.failInvalid("Transfer-Encoding must be chunked, and must not accompany Content-Length")
-		e.ctx.SetConnectionClose()
-		return
-	}
-	if e.route.role > anonymous {
-		if !e.authorize() {
-			return
-		}
-		if e.route.operation == "checkout" {
-			e.server.metrics.CheckoutArrivals.Add(1)
-		}
-		// The node can become overloaded while a body arrives.
-		if e.shedIfOverloaded() || !e.isBodyRead && (!e.readBodyWithoutTrailers() || e.shedIfOverloaded()) {
-			return
-		}
-	}
-	if (e.isQueued || e.bindQuery(e.ctx.URI().QueryString())) && e.bindParameters() {
-		e.route.start(e)
-	}
+func (e *exchange) startHandler() {
+	e.request = schema.Request{Owner: e.owner, Key: e.key, Order: e.order, Cart: e.request.Cart}
+	e.route.start(e)
 }
 
-func (e *exchange) shedIfOverloaded() bool {
-	isShed := e.route.class != unshed && e.server.backend.IsOverloaded()
-	if isShed {
-		e.failCode(schema.Overloaded)
-	}
-	return isShed
-}
-
-// isWaiting reports whether startRequest has left calls for the gateway, after which the route's finish must run.
+// isWaiting reports whether startHandler has left calls for the gateway, after which the route's finish must run.
 func (e *exchange) isWaiting() bool {
 	return e.route.finish != nil && e.outcome == render.Outcome(schema.OK) && len(e.Calls) > 0
 }
 
-func (e *exchange) authorize() bool {
-	actual := e.server.settings.Load().authenticate(e.ctx.Request.Header.Peek(fasthttp.HeaderAuthorization))
-	if actual == anonymous {
-		e.ctx.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
-		e.fail(render.Unauthorized, "")
-		return false
-	}
-	e.connection.markAuthenticated()
-	if !actual.includes(e.route.role) {
-		e.fail(render.Forbidden, "")
-		return false
-	}
-	return true
+func (e *exchange) addField(name, value string) {
+	e.fields = append(e.fields, protocol.Field{Name: name, Value: value})
 }
 
-// finishResponse fills ctx.Response, and counts the request.
-func (e *exchange) finishResponse(now time.Time) {
-	e.observeRequest(now.Sub(e.startedAt))
-	response := &e.ctx.Response
-	if e.server.isStopping.Load() {
-		response.SetConnectionClose()
+func (e *exchange) fillResponse(response *protocol.Response) {
+	e.addField("Content-Type", cmp.Or(e.contentType, jsonContentType))
+	if e.isReplayed {
+		e.addField("Idempotent-Replayed", "true")
+	} else if e.statusCode == http.StatusTooManyRequests || e.statusCode == http.StatusServiceUnavailable {
+		e.addField("Retry-After", "1")
 	}
-	switch {
-	case e.isWritten:
-		return
-	case e.isReplayed:
-		response.Header.Set("Idempotent-Replayed", "true")
-	case e.statusCode == fasthttp.StatusTooManyRequests || e.statusCode == fasthttp.StatusServiceUnavailable:
-		response.Header.Set(fasthttp.HeaderRetryAfter, "1")
-	}
-	response.SetStatusCode(cmp.Or(e.statusCode, fasthttp.StatusOK))
-	response.Header.SetContentType(cmp.Or(e.contentType, jsonContentType))
-	response.SetBodyRaw(e.output)
+	response.StatusCode, response.Fields, response.Body = cmp.Or(e.statusCode, http.StatusOK), e.fields, e.output
 }
 
 func (e *exchange) observeRequest(latency time.Duration) {
@@ -194,23 +100,33 @@ func (e *exchange) observeRequest(latency time.Duration) {
 	if e.isReplayed {
 		e.route.metrics.Replays.Add(1)
 	}
-	if e.route.operation == "checkout" && e.outcome != render.Unauthorized && e.outcome != render.Forbidden {
+	if e.route.isCheckout && e.outcome != render.Unauthorized && e.outcome != render.Forbidden {
 		e.checkouts.Add(e.outcome, e.isReplayed)
 	}
 	e.server.metrics.ObserveCheckouts(&e.checkouts, latency)
 }
 
-// addCall encodes e.request for a group. If that reallocates e.encoded, the earlier calls keep the previous array.
+// addCall encodes e.request for a group. If that reallocates e.text, the earlier calls keep the previous array.
 func (e *exchange) addCall(group layout.GroupID) {
-	start := len(e.encoded)
-	e.encoded = e.request.Append(e.encoded)
-	e.Calls = append(e.Calls, gateway.Call{Group: group, Request: e.encoded[start:len(e.encoded):len(e.encoded)]})
+	start := len(e.text)
+	e.text = e.request.Append(e.text)
+	e.Calls = append(e.Calls, gateway.Call{Group: group, Request: e.text[start:len(e.text):len(e.text)]})
+	e.text = e.text[len(e.text):]
+	// A batch's calls go to arrays of a fixed size, because a growing one would be copied many times.
+	if len(e.Calls) > 1 && cap(e.text) < 2*len(e.Calls[len(e.Calls)-1].Request) {
+		e.text = make([]byte, 0, min(len(e.content)/2, maxBodySize))
+	}
+}
+
+func (e *exchange) resetCalls() {
+	clear(e.Calls)
+	e.Calls = e.Calls[:0]
 }
 
 func (e *exchange) callGroup(group layout.GroupID) *schema.Response {
 	e.resetCalls()
 	e.addCall(group)
-	e.executeCalls(e.server.backend)
+	e.executeCalls()
 	return &e.Calls[0].Response
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 type respondFunc func(group layout.GroupID, request *schema.Request) schema.Response
@@ -30,11 +33,16 @@ type fakeBackend struct {
 	respond      respondFunc
 	callCount    atomic.Int64
 	isOverloaded atomic.Bool
+	// onSubmit, if set, runs before a submission is answered.
+	onSubmit atomic.Pointer[func(*gateway.Submission)]
 }
 
 func (b *fakeBackend) Submit(submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
 		go func() {
+			if onSubmit := b.onSubmit.Load(); onSubmit != nil {
+				(*onSubmit)(submission)
+			}
 			b.answerCalls(submission.Calls)
 			submission.OnDone()
 		}()
@@ -61,14 +69,13 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 }
 
 func (b *fakeBackend) IsOverloaded() bool                             { return b.isOverloaded.Load() }
-func (*fakeBackend) GetMinPause() time.Duration                       { return 0 }
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
-func (*fakeBackend) CheckReady() error                                { return errors.New("order-0 has no quorum") }
+func (*fakeBackend) ProbeReadiness() control.Readiness                { return control.Readiness{{Group: "order-0"}} }
 func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }
 func (*fakeBackend) SetFaults(control.Faults) error                   { return nil }
 func (*fakeBackend) TrustDisk(group string) error                     { return errors.New(group + " is not waiting") }
 func (*fakeBackend) WriteMetrics(output io.Writer) {
-	_, _ = io.WriteString(output, "backend_metric 1\ncheckoutdb_group_l0_sublevels{group=\"order-1\"} 0\n")
+	_, _ = io.WriteString(output, "backend_metric 1\ncheckoutdb_group_store_runs{group=\"order-1\"} 0\n")
 }
 
 func (*fakeBackend) GetStatus() control.Status {
@@ -108,6 +115,7 @@ type fixture struct {
 	config  *config.Config
 	tokens  config.Tokens
 	address string
+	scheme  string
 	client  *http.Client
 }
 
@@ -119,23 +127,62 @@ func newFixture(t *testing.T, respond respondFunc) *fixture {
 
 func newFixtureWithTimeouts(t *testing.T, respond respondFunc, timeouts timeouts) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, backend: &fakeBackend{respond: respond}, config: newConfig(t), client: &http.Client{Transport: &http.Transport{}}}
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(strings.HasSuffix(t.Name(), "/HTTP2"))
+	protocols.SetHTTP1(!protocols.UnencryptedHTTP2())
+	f := &fixture{t: t, backend: &fakeBackend{respond: respond}, config: newConfig(t), client: &http.Client{Transport: &http.Transport{Protocols: protocols}}}
 	var err error
 	f.tokens, err = f.config.LoadTokens()
 	requireNoError(t, err)
-	f.server, err = newServer(Options{Config: f.config, Backend: f.backend, Logger: slog.New(slog.DiscardHandler)})
+	f.server = startServer(t, f.config, f.backend, timeouts)
+	f.address = f.server.listener.Addr().String()
+	t.Cleanup(f.client.CloseIdleConnections)
+	return f
+}
+
+// runWithBothProtocols selects the protocol of a fixture's client by the name of the test.
+func runWithBothProtocols(t *testing.T, test func(*testing.T)) {
+	t.Run("HTTP1", test)
+	t.Run("HTTP2", test)
+}
+
+// TestMain adds a processor for each test that can run at once, because a waiting Loop keeps its own.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(4 * runtime.GOMAXPROCS(0))
+	m.Run()
+}
+
+func startServer(t testing.TB, clusterConfig *config.Config, backend Backend, timeouts timeouts) *Server {
+	scheduler, err := eventloop.NewScheduler(2)
+	requireNoError(t, err)
+	options := Options{Config: clusterConfig, Backend: backend, Logger: slog.New(slog.DiscardHandler), GatewayLoop: scheduler.GetPrimaryLoop()}
+	for range 2 {
+		loop, err := scheduler.AddLoop()
+		requireNoError(t, err)
+		options.Loops = append(options.Loops, loop)
+	}
+	scheduler.Start()
+	t.Cleanup(func() { requireNoError(t, scheduler.Stop()) })
+	server, err := newServer(options)
 	requireNoError(t, err)
 	socket, err := listenTCP("127.0.0.1:0")
 	requireNoError(t, err)
-	f.address = socket.Address.String()
-	f.server.timeouts = timeouts
-	requireNoError(t, f.server.serve(socket, testConnectionLimit))
+	server.timeouts = timeouts
+	server.serve(socket, testConnectionLimit)
 	t.Cleanup(func() {
-		f.client.CloseIdleConnections()
-		requireNoError(t, f.server.Shutdown(context.Background()))
-		expectEqual(t, "buffered bytes after shutdown", 0, f.server.bufferedBytes.Load())
+		requireNoError(t, server.Shutdown(context.Background()))
+		waitUntil(t, "no bytes are reserved", func() bool { return server.bufferedBytes.Load() == 0 })
 	})
-	return f
+	return server
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -162,7 +209,7 @@ type reply struct {
 func (f *fixture) sendStream(target string, body io.Reader, headers ...string) reply {
 	f.t.Helper()
 	method, path, _ := strings.Cut(target, " ")
-	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.address+path, body)
+	request, err := http.NewRequestWithContext(f.t.Context(), method, cmp.Or(f.scheme, "http")+"://"+f.address+path, body)
 	requireNoError(f.t, err)
 	headers = append([]string{"Authorization", "Bearer " + f.tokens.Admin[0], "Idempotency-Key", "k"}, headers...)
 	for i := 0; i < len(headers); i += 2 {

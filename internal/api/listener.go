@@ -8,16 +8,15 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/network/poller"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 const acceptBackoff = 50 * time.Millisecond
 
 // listenTCP binds all interfaces for a host name, which can resolve to a load balancer's or a NAT's address.
-func listenTCP(address string) (*poller.Listener, error) {
+func listenTCP(address string) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -25,23 +24,22 @@ func listenTCP(address string) (*poller.Listener, error) {
 	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
 		host = ""
 	}
-	return poller.Listen(net.JoinHostPort(host, port))
+	return net.Listen("tcp", net.JoinHostPort(host, port))
 }
 
 // computeConnectionLimit returns the descriptors that remain after the reserve for storage and, for each node, two
 // peer connections and the status page's.
 func computeConnectionLimit(descriptorLimit, nodeCount int) int {
-	// The upper bound limits the memory of slow clients' buffers to about 2 GiB.
 	const storageReserve, minimum, maximum = 3000, 16, 65536
 	return min(max(descriptorLimit-min(storageReserve, descriptorLimit/2)-3*nodeCount, minimum), maximum)
 }
 
-// listener limits the number of open connections. At the limit, a new connection replaces the oldest one that has
-// never presented a token, so clients without a token cannot lock the storefront out.
+// listener accepts connections, and hands them to the workers after their TLS handshakes. At its limit, a new
+// connection replaces the oldest one that has never presented a token, so clients without a token cannot lock the
+// storefront out.
 type listener struct {
-	*poller.Listener
+	net.Listener
 	server *Server
-	poller *poller.Poller
 	limit  int
 
 	openCount, refusedCount atomic.Int64
@@ -53,55 +51,96 @@ type listener struct {
 // acceptConnections runs until Close.
 func (l *listener) acceptConnections() {
 	for {
-		switch descriptor, err := l.Accept(); {
+		accepted, err := l.Accept()
+		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
-		case errors.Is(err, syscall.ECONNABORTED):
 		case err != nil:
 			l.refusedCount.Add(1)
 			time.Sleep(acceptBackoff) // An error such as EMFILE is transient.
-		case l.openCount.Load() >= int64(l.limit) && !l.evictUnauthenticated():
-			l.refusedCount.Add(1)
-			_ = syscall.Close(descriptor)
 		default:
-			l.addConnection(descriptor)
+			l.addConnection(accepted.(*net.TCPConn))
 		}
 	}
 }
 
-func (l *listener) addConnection(descriptor int) {
-	c := &connection{listener: l, activeAt: time.Now(), hasHandshake: true}
-	c.Conn = &c.socket
-	if config := l.server.settings.Load().serverTLS; config != nil {
-		c.Conn, c.hasHandshake = tls.Server(&c.socket, config), false
+func (l *listener) addConnection(accepted *net.TCPConn) {
+	if l.openCount.Load() >= int64(l.limit) {
+		l.refusedCount.Add(1)
+		if !l.evictUnauthenticated() {
+			_ = accepted.Close()
+			return
+		}
 	}
+	c := &connection{worker: l.selectWorker(), socket: eventloop.NewSocket(accepted)}
 	l.openCount.Add(1)
+	c.worker.assignedCount.Add(1)
 	l.mutex.Lock()
 	c.element = l.unauthenticated.PushBack(c)
 	l.mutex.Unlock()
-	if l.poller.Add(&c.socket, descriptor, c) != nil {
-		l.refusedCount.Add(1)
-		c.release()
+	if config := l.server.settings.Load().serverTLS; config != nil {
+		go l.runHandshake(c, config)
+	} else {
+		c.worker.loop.Post(func() { c.adopt(nil) })
 	}
+}
+
+// selectWorker returns the worker with the fewest connections.
+func (l *listener) selectWorker() *worker {
+	selected := l.server.workers[0]
+	for _, w := range l.server.workers {
+		if w.assignedCount.Load() < selected.assignedCount.Load() {
+			selected = w
+		}
+	}
+	return selected
+}
+
+func (l *listener) runHandshake(c *connection, config *tls.Config) {
+	session := tls.Server(c.socket, config)
+	err := c.socket.SetDeadline(time.Now().Add(l.server.timeouts.transfer))
+	if err == nil {
+		err = session.Handshake()
+	}
+	if err != nil {
+		// Clients could flood the default log.
+		l.server.logger.Debug("TLS handshake failed", "error", err)
+		c.closeFromOutside()
+		return
+	}
+	c.worker.loop.Post(func() { c.adopt(session) })
 }
 
 func (l *listener) evictUnauthenticated() bool {
 	l.mutex.Lock()
 	oldest := l.unauthenticated.Front()
 	l.mutex.Unlock()
-	if oldest == nil {
-		return false
+	if oldest != nil {
+		oldest.Value.(*connection).closeFromOutside()
 	}
-	l.refusedCount.Add(1)
-	oldest.Value.(*connection).release()
-	return true
+	return oldest != nil
 }
 
-// closeIdleConnections closes the parked connections without activity since a time.
-func (l *listener) closeIdleConnections(since time.Time) {
-	for _, socket := range l.poller.ListSockets() {
-		if c := socket.Owner.(*connection); socket.Unpark(func() bool { return c.activeAt.Before(since) }) {
-			c.release()
-		}
+// abortHandshakes closes the sockets that no Loop has adopted.
+func (l *listener) abortHandshakes() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for element := l.unauthenticated.Front(); element != nil; element = element.Next() {
+		_ = element.Value.(*connection).socket.Close() // It fails after Adopt.
+	}
+}
+
+func (l *listener) exemptFromEviction(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.unauthenticated.Remove(c.element)
+}
+
+// releaseConnection stops counting c against the limit. It can be repeated.
+func (l *listener) releaseConnection(c *connection) {
+	l.exemptFromEviction(c)
+	if !c.isReleased.Swap(true) {
+		c.worker.assignedCount.Add(-1)
+		l.openCount.Add(-1)
 	}
 }

@@ -23,8 +23,9 @@ func TestOpenAPIHasEveryEndpointAndCode(t *testing.T) {
 	}
 	requireNoError(t, yaml.Unmarshal(content, &document))
 	for _, endpoint := range listEndpoints(true) {
-		method, path, _ := strings.Cut(endpoint.pattern, " ")
-		if strings.HasPrefix(path, "/status") || strings.HasPrefix(path, "/debug/") {
+		route := new(Server).newRoute(endpoint)
+		method, path := route.method, route.path
+		if route.isStatusPage() || strings.HasPrefix(path, "/debug/") {
 			continue
 		}
 		var operation struct{ Tags []string }

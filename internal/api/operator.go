@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
-	"github.com/valyala/fasthttp/pprofhandler"
 
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/metrics"
@@ -83,12 +82,11 @@ func (e *exchange) handleHealth() {
 }
 
 func (e *exchange) handleReady() {
-	e.reportResult(e.server.backend.CheckReady(), render.Outcome(schema.Unavailable))
+	e.reportResult(e.server.backend.ProbeReadiness().Check(), render.Outcome(schema.Unavailable))
 }
 
 func (e *exchange) handleTrustDisk() {
-	const groupSegment = 2
-	e.reportResult(e.server.backend.TrustDisk(string(e.segments[groupSegment])), render.Conflict)
+	e.reportResult(e.server.backend.TrustDisk(string(e.name)), render.Conflict)
 }
 
 func (e *exchange) reportResult(err error, failure render.Outcome) {
@@ -103,7 +101,7 @@ func (e *exchange) handleGetFaults() { e.setJSON(e.server.backend.GetFaults()) }
 
 func (e *exchange) handleSetFaults() {
 	var faults control.Faults
-	err := json.Unmarshal(e.body, &faults, json.RejectUnknownMembers(true))
+	err := json.Unmarshal(e.content, &faults, json.RejectUnknownMembers(true))
 	if err == nil {
 		err = e.server.backend.SetFaults(faults)
 	}
@@ -120,10 +118,10 @@ func (e *exchange) handleMetrics() {
 	s.metrics.WriteRequests(output)
 	metrics.WriteStatus(output, &status)
 	metrics.WriteLayout(output, s.layout)
-	metrics.WriteReadiness(output, s.backend.CheckReady() == nil)
+	metrics.WriteReadiness(output, s.backend.ProbeReadiness().Check() == nil)
 	metrics.WriteScalar(output, "checkoutdb_http_connections", "gauge", "Open client connections.", s.listener.openCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)
-	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors.", s.listener.refusedCount.Load())
+	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors or buffer memory.", s.listener.refusedCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_buffered_bytes", "gauge", "Request bodies and list pages in memory.", s.bufferedBytes.Load())
 	if settings := s.settings.Load(); settings.serverTLS != nil {
 		metrics.WriteCertificateExpiry(output, "api", settings.validity.notAfter)
@@ -131,9 +129,4 @@ func (e *exchange) handleMetrics() {
 	metrics.WriteRuntime(output)
 	s.backend.WriteMetrics(output)
 	e.output, e.contentType = output.Bytes(), "text/plain; version=0.0.4; charset=utf-8"
-}
-
-func (e *exchange) handleProfile() {
-	pprofhandler.PprofHandler(e.ctx)
-	e.isWritten = true
 }

@@ -1,33 +1,30 @@
 package api
 
 import (
+	"net/http"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"heathmoor.example/checkoutdb/internal/api/statuspage"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
-	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func (e *exchange) handlePageRedirect() {
 	// A relative location also works behind a proxy that adds a path prefix.
-	e.ctx.Response.Header.Set(fasthttp.HeaderLocation, "status/")
-	e.statusCode = fasthttp.StatusMovedPermanently
+	e.addField("Location", "status/")
+	e.statusCode = http.StatusMovedPermanently
 }
 
 func (e *exchange) handleAsset() {
-	content, contentType, err := statuspage.ReadAsset(string(e.segments[1]))
+	content, contentType, err := statuspage.ReadAsset(string(e.name))
 	if err != nil {
 		e.failNotFound()
 		return
 	}
-	header := &e.ctx.Response.Header
-	header.Set(fasthttp.HeaderContentSecurityPolicy, statuspage.ContentSecurityPolicy)
-	header.Set(fasthttp.HeaderXContentTypeOptions, "nosniff")
-	header.Set(fasthttp.HeaderCacheControl, "no-cache")
+	e.addField("Content-Security-Policy", statuspage.ContentSecurityPolicy)
+	e.addField("X-Content-Type-Options", "nosniff")
+	e.addField("Cache-Control", "no-cache")
 	e.output, e.contentType = content, contentType
 }
 
@@ -36,18 +33,18 @@ func (e *exchange) handleStats() { e.setJSON(e.server.getReport()) }
 func (e *exchange) handleOverview() { e.setJSON(e.server.settings.Load().collector.GetOverview()) }
 
 func (s *Server) getReport() *statuspage.Report {
-	readiness := s.backend.(interface{ ProbeReadiness() control.Readiness }).ProbeReadiness()
-	return statuspage.NewReport(readiness, s.backend.GetStatus(), &s.metrics, time.Since(s.startedAt))
+	return statuspage.NewReport(s.backend.ProbeReadiness(), s.backend.GetStatus(), &s.metrics, time.Since(s.startedAt))
 }
 
 func (s *Server) readStock(skus []string) map[string]statuspage.Stock {
-	r := newPendingRequest(nil, time.Now())
-	defer r.release()
+	done := make(chan struct{})
+	r := &gateway.Submission{Timeout: gateway.DefaultTimeout, OnDone: func() { close(done) }}
 	for _, sku := range skus {
 		request := schema.Request{Operation: schema.GetAvailability, Owner: []byte(sku)}
 		r.Calls = append(r.Calls, gateway.Call{Group: s.layout.FindGroup(layout.Inventory, layout.HashSlot(request.Owner)), Request: request.Append(nil)})
 	}
-	r.executeCalls(s.backend)
+	s.backend.Submit(r)
+	<-done
 	stock := map[string]statuspage.Stock{}
 	for i, call := range r.Calls {
 		if availability, err := schema.DecodeAvailability(call.Response.Body); call.Response.Code == schema.OK && err == nil {

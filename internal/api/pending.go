@@ -1,66 +1,153 @@
 package api
 
 import (
-	"sync"
+	"net/url"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// pendingRequest is what a request keeps while the gateway has its calls.
+// maxFreeRequestCount exceeds the requests that a worker has in progress, except during a failover.
+const maxFreeRequestCount = 16 << 10
+
+// pendingRequest is what a request keeps from its head to its response. It is the request's protocol.Receiver.
+// A typical checkout needs no memory outside of it.
 type pendingRequest struct {
 	gateway.Submission
+	worker *worker
+	requestState
+	callArray [1]gateway.Call
+	// textArray is the first array of requestState.text.
+	textArray [256]byte
+}
+
+// requestState is the part of a pendingRequest that is cleared for each request.
+type requestState struct {
 	connection *connection
+	stream     protocol.Stream
 	route      *route
 	startedAt  time.Time
-	// isQueued means that a worker continues the request. Otherwise its goroutine waits for done.
-	isQueued bool
-	done     chan struct{}
-	path     []byte
-	// encoded holds the Request of each of Calls.
-	encoded []byte
+	// done is nil unless the request runs in a goroutine, which waits on it for the gateway.
+	done chan struct{}
+
+	// text holds the copied parts of the head, and then the Request of each of Calls.
+	text                     []byte
+	path, keyHeader, ifMatch []byte
+	query                    url.Values
+	// owner (a customer or SKU), key and order are the path's parameters, and name is any other.
+	owner, name, key []byte
+	order            schema.OrderID
+	// slot is that of the path's customer, SKU or order.
+	slot           layout.Slot
+	keyHeaderCount int32
+
+	// body is the part of the body so far, unless all of it came at once. heldBytes is its share of connection.bodyBytes.
+	body                     []byte
+	contentLength            int64
+	heldBytes, reservedBytes int
 	// itemErrors has one element for each item of a batch. Those that are nil correspond to Calls.
 	itemErrors []error
 }
 
-var pendingRequestPool sync.Pool
-
-func newPendingRequest(c *connection, now time.Time) *pendingRequest {
-	r, isPooled := pendingRequestPool.Get().(*pendingRequest)
-	if !isPooled {
-		r = &pendingRequest{done: make(chan struct{}, 1)}
+func (w *worker) takeRequest() (r *pendingRequest) {
+	if last := len(w.freeRequests) - 1; last >= 0 {
+		r, w.freeRequests = w.freeRequests[last], w.freeRequests[:last]
+	} else {
+		r = &pendingRequest{worker: w}
 		r.OnDone = r.resume
 	}
-	r.connection, r.startedAt, r.Timeout = c, now, gateway.DefaultTimeout
+	r.Calls, r.text, r.Timeout, r.startedAt = r.callArray[:0], r.textArray[:0], gateway.DefaultTimeout, w.loop.Now()
 	return r
 }
 
+func (r *pendingRequest) release() {
+	w := r.worker
+	r.setHeldBytes(0)
+	r.reduceReservation(0)
+	if r.IsCancelled.Load() {
+		r.IsCancelled.Store(false)
+	}
+	r.requestState, r.Calls, r.callArray, r.IsUrgent = requestState{}, nil, [1]gateway.Call{}, false
+	if len(w.freeRequests) < maxFreeRequestCount {
+		w.freeRequests = append(w.freeRequests, r)
+	}
+}
+
+// copyText returns a copy, which is not nil. If that reallocates r.text, the earlier copies keep the previous array.
+func (r *pendingRequest) copyText(text []byte) []byte {
+	start := len(r.text)
+	r.text = append(r.text, text...)
+	return r.text[start:len(r.text):len(r.text)]
+}
+
+// StartRequest implements protocol.Handler. It refuses what it can before the body arrives.
+func (c *connection) StartRequest(stream protocol.Stream, head *protocol.Head) protocol.Receiver {
+	w := c.worker
+	r := w.takeRequest()
+	r.connection, r.stream = c, stream
+	e := w.exchange.bindRequest(r)
+	if !e.acceptHead(head) {
+		w.sendResponse(e, nil)
+		return nil
+	}
+	return r
+}
+
+// ReceiveBody implements protocol.Receiver.
+func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
+	w := r.worker
+	e := w.exchange.bindRequest(r)
+	switch {
+	case !e.addBodyPart(part, isLast):
+		w.sendResponse(e, nil)
+	case !isLast:
+	case w.admitInline(e):
+		w.runInline(e)
+	default:
+		w.startBackground(e)
+	}
+}
+
+// admitInline reports whether the request is short enough to run in the Loop.
+func (w *worker) admitInline(e *exchange) bool {
+	if e.route.finish == nil || len(e.content) > maxBodySize {
+		return false
+	}
+	if e.route.class != bulkWrite {
+		return true
+	}
+	w.inlineBatchBytes += len(e.content)
+	return w.inlineBatchBytes <= maxInlineBatchBytes
+}
+
+func (w *worker) runInline(e *exchange) {
+	e.runStep((*exchange).startHandler)
+	e.body, e.content = nil, nil
+	if e.isWaiting() {
+		w.submissions = append(w.submissions, &e.Submission)
+	} else {
+		w.sendResponse(e, nil)
+	}
+}
+
+// Abort implements protocol.Receiver.
+func (r *pendingRequest) Abort(refusal *protocol.Refusal) {
+	e := r.worker.exchange.bindRequest(r)
+	e.failRefusal(refusal)
+	r.worker.sendResponse(e, nil)
+}
+
+// Cancel implements protocol.Receiver.
+func (r *pendingRequest) Cancel() { r.IsCancelled.Store(true) }
+
 // resume runs in the gateway.
 func (r *pendingRequest) resume() {
-	if r.isQueued {
-		r.connection.listener.server.queue.addConnection(r.connection)
+	if r.done == nil {
+		r.worker.addCompleted(r)
 	} else {
 		r.done <- struct{}{}
 	}
-}
-
-// executeCalls blocks until every call has its Response.
-func (r *pendingRequest) executeCalls(backend Backend) {
-	backend.Submit(&r.Submission)
-	<-r.done
-}
-
-func (r *pendingRequest) resetCalls() {
-	clear(r.Calls)
-	r.Calls, r.encoded = r.Calls[:0], r.encoded[:0]
-}
-
-func (r *pendingRequest) release() {
-	if cap(r.encoded) > maxPooledBufferSize {
-		return
-	}
-	r.resetCalls()
-	clear(r.itemErrors)
-	r.connection, r.itemErrors, r.isQueued, r.IsUrgent = nil, r.itemErrors[:0], false, false
-	pendingRequestPool.Put(r)
 }

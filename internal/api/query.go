@@ -10,25 +10,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/decode"
 )
 
-var (
-	pageParameters      = []string{"cursor", "limit"}
-	groupPageParameters = []string{"cursor", "limit", "group"}
-)
-
-// queryParameters has the parameters that each operation accepts. The other operations accept none.
-var queryParameters = map[string][]string{
-	"list_customer_orders":  pageParameters,
-	"list_customer_charges": pageParameters,
-	"list_events":           pageParameters,
-	"list_orders":           groupPageParameters,
-	"list_charges":          groupPageParameters,
-	"list_skus":             groupPageParameters,
-	"list_accounts":         groupPageParameters,
-	"get_routing":           {"hosted"},
-	"check_health":          {"leader_of"},
-	"get_profile":           {"debug", "gc", "seconds"},
-}
-
 // parseQuery refuses a malformed, unknown or repeated parameter: ignoring a filter would give a wrong answer.
 func parseQuery(query []byte, allowedNames []string) (url.Values, error) {
 	values, err := url.ParseQuery(string(query))
@@ -50,12 +31,12 @@ func parseQuery(query []byte, allowedNames []string) (url.Values, error) {
 
 // bindQuery sets e.query. It returns false after it has set a problem.
 func (e *exchange) bindQuery(query []byte) bool {
-	// A wrong path is the more useful error, and a link to the status page may carry any parameter.
-	if len(query) == 0 || e.route == &e.server.unrouted || e.route.segments[0] == "status" {
+	// A link to the status page may carry any parameter.
+	if len(query) == 0 || e.route.isStatusPage() {
 		return true
 	}
 	var err error
-	e.query, err = parseQuery(query, queryParameters[e.route.operation])
+	e.query, err = parseQuery(query, e.route.queryNames)
 	if err != nil {
 		e.failInvalid(err.Error())
 	}

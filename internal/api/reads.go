@@ -18,6 +18,8 @@ const (
 	// A page that has rows ends early after maxPageBytes or maxPageDuration.
 	maxPageBytes    = 8 << 20
 	maxPageDuration = time.Second
+	// typicalItemBytes is reserved for each item before a group is asked, so that a refused page costs the groups nothing.
+	typicalItemBytes = 1 << 10
 )
 
 func newRowHandler(operation schema.Operation, kind layout.Kind, appendRow render.AppendFunc) handler {
@@ -37,8 +39,8 @@ func (e *exchange) setETag(body []byte) {
 		return
 	}
 	if row, err := schema.DecodeRow(body); err == nil && row.Version != schema.NoVersion {
-		e.ctx.Response.Header.Set("ETag", formatETag(row.Version))
-		e.ctx.Response.Header.Set("Cache-Control", "no-store")
+		e.addField("ETag", formatETag(row.Version))
+		e.addField("Cache-Control", "no-store")
 	}
 }
 
@@ -53,30 +55,29 @@ type pageWriter struct {
 
 // startPage parses the query. It returns false after it has set a problem.
 func (e *exchange) startPage(groupCount, positionCount int, appendItem render.AppendFunc) (pageWriter, bool) {
-	name := fmt.Appendf(nil, "%v/%s/%s/%s", e.server.settings.Load().config.ClusterID, e.route.operation, e.request.Owner, e.ctx.QueryArgs().Peek("group"))
+	name := fmt.Appendf(nil, "%v/%s/%s/%s", e.server.settings.Load().config.ClusterID, e.route.operation, e.request.Owner, e.query.Get("group"))
 	w := pageWriter{
 		exchange: e, appendItem: appendItem, limit: defaultPageSize,
 		list: cursor.List{Name: name, GroupCount: groupCount, PositionCount: positionCount},
 	}
 	var err error
-	query := e.ctx.QueryArgs()
-	if query.Has("limit") {
-		if w.limit, err = strconv.Atoi(string(query.Peek("limit"))); err != nil || w.limit < 1 || w.limit > schema.MaxPageSize {
-			e.failInvalid(fmt.Sprintf("limit must be an integer from 1 to %d, got %s", schema.MaxPageSize, decode.Quote(query.Peek("limit"))))
+	if e.query.Has("limit") {
+		if w.limit, err = strconv.Atoi(e.query.Get("limit")); err != nil || w.limit < 1 || w.limit > schema.MaxPageSize {
+			e.failInvalid(fmt.Sprintf("limit must be an integer from 1 to %d, got %s", schema.MaxPageSize, decode.Quote([]byte(e.query.Get("limit")))))
 			return w, false
 		}
 	}
-	if w.cursor, err = w.list.Parse(query.Peek("cursor")); err != nil {
+	if w.cursor, err = w.list.Parse([]byte(e.query.Get("cursor"))); err != nil {
 		w.failPage(schema.InvalidRequest)
 		return w, false
 	}
 	e.output = append(e.output, `{"data":[`...)
-	return w, true
+	return w, e.reserveBytes(w.limit * typicalItemBytes)
 }
 
 func (w *pageWriter) failPage(code schema.Code) {
 	if code == schema.InvalidRequest {
-		w.failInvalid(fmt.Sprintf("cursor %s %v", decode.Quote(w.ctx.QueryArgs().Peek("cursor")), cursor.ErrInvalid))
+		w.failInvalid(fmt.Sprintf("cursor %s %v", decode.Quote([]byte(w.query.Get("cursor"))), cursor.ErrInvalid))
 		return
 	}
 	w.failCode(code)
@@ -123,10 +124,10 @@ func newListHandler(operation schema.Operation, kind layout.Kind, appendItem ren
 		groups := e.server.layout.ListGroups(kind)
 		if len(e.request.Owner) > 0 {
 			groups = []*layout.Group{&e.server.layout.Groups[e.server.layout.FindGroup(kind, e.slot)]}
-		} else if name := e.ctx.QueryArgs().Peek("group"); len(name) > 0 {
-			index := slices.IndexFunc(groups, func(group *layout.Group) bool { return group.Name == string(name) })
+		} else if name := e.query.Get("group"); name != "" {
+			index := slices.IndexFunc(groups, func(group *layout.Group) bool { return group.Name == name })
 			if index < 0 {
-				e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote(name)))
+				e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote([]byte(name))))
 				return
 			}
 			groups = groups[index : index+1]

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"strings"
+	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/metrics"
@@ -17,17 +18,18 @@ const (
 	maxSegmentCount = 6
 )
 
-// endpointClass selects an endpoint's body limit and whether it is shed under overload.
+// endpointClass selects an endpoint's body limit, whether it is shed before its body, and whether it needs cpuSlots.
 type endpointClass uint8
 
 const (
 	unshed endpointClass = iota
 	write
 	bulkWrite
+	bulkRead
 )
 
 type endpoint struct {
-	// pattern is a method and a path. A {parameter} matches one segment.
+	// pattern is a method, a path and the names of the query parameters. A {parameter} matches one segment.
 	pattern   string
 	operation string
 	role      role
@@ -35,8 +37,8 @@ type endpoint struct {
 	handler
 }
 
-// handler has an endpoint's two steps: start adds calls or sets the response, and finish follows the calls. Neither may
-// block, unless finish is nil: start then runs in a goroutine of its own.
+// handler has an endpoint's two steps: start adds calls or sets the response, and finish follows the calls. Both run in
+// the Loop unless the body is large, so neither may block. If finish is nil, start runs in a goroutine and may block.
 type handler struct{ start, finish func(*exchange) }
 
 // listEndpoints returns the API, with the most frequent requests first: routing is a linear search.
@@ -51,10 +53,10 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/skus/{sku}/availability", "get_availability", storefront, unshed, newRowHandler(schema.GetAvailability, layout.Inventory, (*renderer).AppendAvailability)},
 		{"GET /v1/customers/{customer_id}/account", "get_account", storefront, unshed, newRowHandler(schema.GetRow, layout.Payment, (*renderer).AppendAccount)},
 		{"GET /v1/customers/{customer_id}/checkouts/{key}", "get_checkout", storefront, unshed, newOutcomeHandler(schema.GetOutcome, schema.NotFound)},
-		{"GET /v1/customers/{customer_id}/orders", "list_customer_orders", storefront, unshed, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
-		{"GET /v1/customers/{customer_id}/charges", "list_customer_charges", storefront, unshed, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
+		{"GET /v1/customers/{customer_id}/orders?cursor&limit", "list_customer_orders", storefront, bulkRead, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
+		{"GET /v1/customers/{customer_id}/charges?cursor&limit", "list_customer_charges", storefront, bulkRead, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
 		{"POST /v1/customers/{customer_id}/checkouts/{key}/cancel", "cancel", storefront, write, newOutcomeHandler(schema.Cancel, schema.KeyReused)},
-		{"GET /v1/routing", "get_routing", storefront, unshed, handler{start: (*exchange).handleRouting}},
+		{"GET /v1/routing?hosted", "get_routing", storefront, unshed, handler{start: (*exchange).handleRouting}},
 
 		{"POST /v1/customers/{customer_id}/deposits", "deposit", admin, write, newKeyedHandler(schema.Deposit, (*decode.Decoder).DecodeAmount)},
 		{"POST /v1/customers/{customer_id}/withdrawals", "withdrawal", admin, write, newKeyedHandler(schema.Withdrawal, (*decode.Decoder).DecodeAmount)},
@@ -64,20 +66,21 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"POST /v1/accounts", "create_accounts", admin, bulkWrite, handler{start: (*exchange).handleCreateAccounts}},
 		{"PATCH /v1/skus/{sku}", "patch_sku", admin, unshed, handler{(*exchange).startPatch, (*exchange).finishPatch}},
 		{"GET /v1/customers/{customer_id}/keys/{key}", "get_key", admin, unshed, newRowHandler(schema.GetOutcome, layout.Order, (*renderer).AppendKeyRecord)},
-		{"GET /v1/orders", "list_orders", admin, unshed, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
-		{"GET /v1/charges", "list_charges", admin, unshed, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
-		{"GET /v1/skus", "list_skus", admin, unshed, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},
-		{"GET /v1/accounts", "list_accounts", admin, unshed, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendListedAccount)},
-		{"GET /v1/events", "list_events", admin, unshed, handler{start: (*exchange).handleEvents}},
+		{"GET /v1/orders?cursor&limit&group", "list_orders", admin, bulkRead, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
+		{"GET /v1/charges?cursor&limit&group", "list_charges", admin, bulkRead, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
+		{"GET /v1/skus?cursor&limit&group", "list_skus", admin, bulkRead, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},
+		{"GET /v1/accounts?cursor&limit&group", "list_accounts", admin, bulkRead, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendListedAccount)},
+		{"GET /v1/events?cursor&limit", "list_events", admin, bulkRead, handler{start: (*exchange).handleEvents}},
 
 		{"GET /v1/status", "get_status", admin, unshed, handler{start: (*exchange).handleStatus}},
 		{"GET /v1/stats", "get_stats", admin, unshed, handler{start: (*exchange).handleStats}},
 		{"GET /v1/overview", "get_overview", admin, unshed, handler{start: (*exchange).handleOverview}},
 		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, handler{start: (*exchange).handleTrustDisk}},
 		{"GET /metrics", "get_metrics", metricsReader, unshed, handler{start: (*exchange).handleMetrics}},
-		{"GET /debug/pprof/{profile}", "get_profile", admin, unshed, handler{start: (*exchange).handleProfile}},
-		{"GET /healthz", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},
+		{"GET /debug/pprof/{profile}?debug&gc&seconds", "get_profile", admin, unshed, handler{start: (*exchange).handleProfile}},
+		{"GET /healthz?leader_of", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},
 		{"GET /readyz", "check_ready", anonymous, unshed, handler{start: (*exchange).handleReady}},
+		{"GET /", "redirect_from_root", anonymous, unshed, handler{start: (*exchange).handlePageRedirect}},
 		{"GET /status", "redirect_to_page", anonymous, unshed, handler{start: (*exchange).handlePageRedirect}},
 		{"GET /status/{asset}", "get_asset", anonymous, unshed, handler{start: (*exchange).handleAsset}},
 	}
@@ -92,18 +95,32 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 // route is an endpoint with its parsed pattern.
 type route struct {
 	endpoint
-	method   string
-	segments []string
-	metrics  *metrics.Operation
+	method, path string
+	segments     []string
+	queryNames   []string
+	isCheckout   bool
+	metrics      *metrics.Operation
+	// backgroundCount counts the requests that run in goroutines.
+	backgroundCount atomic.Int64
+}
+
+func (s *Server) newRoute(e endpoint) *route {
+	r := &route{endpoint: e, isCheckout: e.operation == "checkout", metrics: s.metrics.AddOperation(e.operation)}
+	target, query, _ := strings.Cut(e.pattern, "?")
+	r.method, r.path, _ = strings.Cut(target, " ")
+	r.segments = strings.Split(r.path, "/")[1:]
+	r.queryNames = strings.FieldsFunc(query, func(c rune) bool { return c == '&' })
+	return r
 }
 
 func (s *Server) registerRoutes(enableFaultInjection bool) {
 	for _, e := range listEndpoints(enableFaultInjection) {
-		method, path, _ := strings.Cut(e.pattern, " /")
-		s.routes = append(s.routes, route{e, method, strings.Split(path, "/"), s.metrics.AddOperation(e.operation)})
+		s.routes = append(s.routes, s.newRoute(e))
 	}
-	s.unrouted = route{endpoint: endpoint{role: storefront, handler: handler{start: (*exchange).handleUnrouted}}, metrics: s.metrics.AddOperation("unknown")}
+	s.unrouted = s.newRoute(endpoint{operation: "unknown", role: storefront})
 }
+
+func (r *route) isStatusPage() bool { return r.path == "/" || r.segments[0] == "status" }
 
 // splitPath appends the segments of a raw path, which is neither decoded nor normalized: "%2F" and ".." are data.
 // It returns none if there are more than any route has.
@@ -120,12 +137,14 @@ func splitPath(segments [][]byte, path []byte) [][]byte {
 	return segments
 }
 
+func isParameter(segment string) bool { return segment != "" && segment[0] == '{' }
+
 func (r *route) matchPath(segments [][]byte) bool {
 	if len(segments) != len(r.segments) {
 		return false
 	}
 	for i, expected := range r.segments {
-		if expected[0] != '{' && string(segments[i]) != expected {
+		if !isParameter(expected) && string(segments[i]) != expected {
 			return false
 		}
 	}
@@ -136,18 +155,18 @@ func (s *Server) findRoute(method []byte, segments [][]byte) *route {
 	if string(method) == "HEAD" {
 		method = []byte("GET")
 	}
-	for i := range s.routes {
-		if r := &s.routes[i]; string(method) == r.method && r.matchPath(segments) {
+	for _, r := range s.routes {
+		if string(method) == r.method && r.matchPath(segments) {
 			return r
 		}
 	}
-	return &s.unrouted
+	return s.unrouted
 }
 
-func (e *exchange) handleUnrouted() {
+func (e *exchange) failUnrouted(method []byte, segments [][]byte) {
 	var methods []string
-	for i := range e.server.routes {
-		if r := &e.server.routes[i]; r.matchPath(e.segments) {
+	for _, r := range e.server.routes {
+		if r.matchPath(segments) {
 			methods = append(methods, r.method)
 		}
 	}
@@ -156,37 +175,6 @@ func (e *exchange) handleUnrouted() {
 		return
 	}
 	allowed := strings.Join(methods, ", ")
-	e.ctx.Response.Header.Set("Allow", allowed)
-	e.fail(render.MethodNotAllowed, "the method must be "+allowed+", got "+decode.Quote(e.ctx.Method()))
-}
-
-// bindParameters decodes and validates the path's parameters, and sets the request's Owner, Key, Order and slot.
-func (e *exchange) bindParameters() bool {
-	for i, name := range e.route.segments {
-		if name[0] != '{' {
-			continue
-		}
-		value, err := decode.UnescapeSegment(e.segments[i])
-		if err == nil {
-			e.segments[i] = value
-			switch name {
-			case "{customer_id}", "{sku}":
-				e.request.Owner, e.slot, err = value, layout.HashSlot(value), decode.CheckName(value)
-			case "{key}":
-				e.request.Key, err = value, decode.CheckKey(value)
-			case "{order_id}":
-				id, isValid := schema.ParseOrderID(value)
-				if !isValid {
-					e.failNotFound()
-					return false
-				}
-				e.request.Order, e.slot = id, id.Slot
-			}
-		}
-		if err != nil {
-			e.failInvalid(name[1:len(name)-1] + " in the path " + err.Error())
-			return false
-		}
-	}
-	return true
+	e.addField("Allow", allowed)
+	e.fail(render.MethodNotAllowed, "the method must be "+allowed+", got "+decode.Quote(method))
 }

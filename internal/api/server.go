@@ -1,5 +1,8 @@
 // Package api serves the HTTP API: it authenticates, validates, selects the group of each request, and renders JSON.
 // The groups trust every schema.Request that it sends.
+//
+// Each event loop has a worker, which runs its connections' protocol.Sessions and the short requests. Requests that
+// block or take long run in goroutines (background.go). Handlers see only an exchange.
 package api
 
 import (
@@ -10,20 +13,18 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"heathmoor.example/checkoutdb/internal/api/metrics"
-	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/statuspage"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/network/poller"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
@@ -35,13 +36,11 @@ type Backend interface {
 	Submit(submissions ...*gateway.Submission)
 	// IsOverloaded reports whether a new write would be shed. It precedes the parsing of every write.
 	IsOverloaded() bool
-	// GetMinPause returns the least time between two polls for requests, which is 0 unless the node lacks CPU.
-	GetMinPause() time.Duration
 	GetStatus() control.Status
 	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
-	// CheckReady returns an error while the node cannot reach the quorums that a checkout needs.
-	CheckReady() error
+	// ProbeReadiness tests the path of a checkout. It blocks for up to a second.
+	ProbeReadiness() control.Readiness
 	GetFaults() control.Faults
 	SetFaults(control.Faults) error
 	// TrustDisk ends a replica's wait for disk verification.
@@ -58,6 +57,9 @@ type Options struct {
 	Logger  *slog.Logger
 	// Problems receives the problems of the API. It may be nil.
 	Problems *control.ProblemSet
+	// Loops serve the connections, and GatewayLoop is the one in which submissions complete. All are running.
+	Loops       []*eventloop.Loop
+	GatewayLoop *eventloop.Loop
 	// CoreCount is the number of cores that the node may use.
 	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
@@ -74,17 +76,19 @@ type Server struct {
 	startedAt time.Time
 	problems  *control.ProblemSet
 
-	routes   []route
-	unrouted route
+	routes   []*route
+	unrouted *route
 	metrics  metrics.Registry
 	// bufferedBytes is the sum of all requests' reservations against maxBufferedBytes.
 	bufferedBytes atomic.Int64
 
-	listener   *listener
-	queue      *workQueue
-	httpServer *fasthttp.Server
-	timeouts   timeouts
-	isStopping atomic.Bool
+	listener    *listener
+	loops       []*eventloop.Loop
+	gatewayLoop *eventloop.Loop
+	workers     []*worker
+	cpuSlots    cpuSlots
+	timeouts    timeouts
+	isStopping  atomic.Bool
 	// stopped is closed when the listener has closed.
 	stopped chan struct{}
 }
@@ -110,61 +114,41 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on api_address %s: %w", address, err)
 	}
-	return s, s.serve(socket, computeConnectionLimit(rawsocket.GetDescriptorLimit(), len(options.Config.Nodes)))
+	s.serve(socket, computeConnectionLimit(rawsocket.GetDescriptorLimit(), len(options.Config.Nodes)))
+	return s, nil
 }
 
 func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
-		problems: cmp.Or(options.Problems, new(control.ProblemSet)),
+		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
+		loops: options.Loops, gatewayLoop: options.GatewayLoop,
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()
 	}
-	s.queue = &workQueue{server: s, maxWorkerCount: max(1, options.CoreCount/2)}
 	s.registerRoutes(options.EnableFaultInjection)
 	return s, s.Reload(options.Config)
 }
 
-func (s *Server) serve(socket *poller.Listener, connectionLimit int) error {
-	p, err := poller.New()
-	if err != nil {
-		return errors.Join(err, socket.Close())
+func (s *Server) serve(socket net.Listener, connectionLimit int) {
+	s.listener = &listener{Listener: socket, server: s, limit: connectionLimit}
+	limits := protocol.Limits{
+		// An event cursor grows with the number of order groups.
+		MaxHeadSize: 8<<10 + 16*len(s.layout.ListGroups(layout.Order)),
+		ReadTimeout: s.timeouts.read, TransferTimeout: s.timeouts.transfer,
 	}
-	s.listener = &listener{Listener: socket, server: s, poller: p, limit: connectionLimit}
-	s.httpServer = &fasthttp.Server{
-		Handler:      s.handleRequest,
-		ErrorHandler: s.handleProtocolError,
-		ConnState:    s.observeState,
-		Logger:       debugLogger{s.logger},
-		WriteTimeout: s.timeouts.transfer,
-		// The header limit. An event cursor grows with the number of order groups.
-		ReadBufferSize: 8<<10 + 16*len(s.layout.ListGroups(layout.Order)),
-		// The handler reads the body, after authentication and against the endpoint's limit.
-		StreamRequestBody:            true,
-		DisablePreParseMultipartForm: true,
-		NoDefaultServerHeader:        true,
-		// Parse errors must not quote the headers, which have the token.
-		SecureErrorLogMessage: true,
+	for _, loop := range s.loops {
+		w := newWorker(s, loop, limits)
+		s.workers = append(s.workers, w)
+		loop.Post(func() { loop.AddFlusher(w.flush) })
 	}
-	go s.queue.pollConnections(p)
 	go s.monitorCertificate()
 	go func() {
 		defer close(s.stopped)
 		s.listener.acceptConnections()
 	}()
-	go func() {
-		for ticks := time.Tick(s.timeouts.idle / 10); ; {
-			select {
-			case now := <-ticks:
-				s.listener.closeIdleConnections(now.Add(-s.timeouts.idle))
-			case <-s.stopped:
-				return
-			}
-		}
-	}()
-	return nil
 }
 
 // Reload applies new tokens, a new API certificate and new node addresses. Open connections stay open.
@@ -189,6 +173,7 @@ func (s *Server) Reload(config *config.Config) error {
 		}),
 	}
 	if serverTLS != nil {
+		serverTLS.NextProtos = []string{http2Protocol, http1Protocol}
 		loaded.validity, err = getValidity(serverTLS)
 		if err != nil {
 			return fmt.Errorf("load API certificate: %w", err)
@@ -201,7 +186,7 @@ func (s *Server) Reload(config *config.Config) error {
 	return nil
 }
 
-// Shutdown stops accepting connections and waits for the requests in flight, or for the end of ctx.
+// Shutdown stops accepting connections and requests, and waits for the requests in flight, or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	if s.isStopping.Swap(true) {
 		return nil
@@ -209,34 +194,13 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	err := s.listener.Close()
 	<-s.stopped
 	for ; s.listener.openCount.Load() > 0 && ctx.Err() == nil; time.Sleep(shutdownPollInterval) {
-		s.listener.closeIdleConnections(time.Now())
+		s.listener.abortHandshakes()
+		for _, w := range s.workers {
+			w.visitConnections(func(c *connection) { c.checkTimeouts(w.loop.Now(), true) })
+		}
 	}
-	for _, socket := range s.listener.poller.ListSockets() {
-		socket.Owner.(*connection).release()
+	for _, w := range s.workers {
+		w.visitConnections((*connection).close)
 	}
-	return errors.Join(err, ctx.Err(), s.listener.poller.Close())
-}
-
-// handleProtocolError answers a request that is not valid HTTP. The connection closes afterwards.
-func (s *Server) handleProtocolError(ctx *fasthttp.RequestCtx, err error) {
-	outcome, detail := render.Outcome(schema.InvalidRequest), "the request line or headers are not valid HTTP/1.1"
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
-		outcome, detail = render.RequestTooLarge, fmt.Sprintf("the request line and headers exceed %d bytes", s.httpServer.ReadBufferSize)
-	}
-	if isTimeout(err) {
-		outcome, detail = render.RequestTimeout, ""
-	} else {
-		ctx.Conn().(*connection).hasUnreadInput = true
-	}
-	s.unrouted.metrics.Outcomes[outcome].Add(1)
-	ctx.SetStatusCode(outcome.GetStatusCode())
-	ctx.SetContentType(problemContentType)
-	ctx.SetBody(render.AppendProblem(nil, outcome, detail))
-}
-
-// debugLogger keeps fasthttp's reports of clients' errors out of the default log, which clients could flood.
-type debugLogger struct{ logger *slog.Logger }
-
-func (l debugLogger) Printf(format string, arguments ...any) {
-	l.logger.Debug("HTTP connection failed", "error", fmt.Sprintf(format, arguments...))
+	return errors.Join(err, ctx.Err())
 }

@@ -20,10 +20,10 @@ import (
 
 func TestEveryEndpointChecksItsRole(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
-	for _, endpoint := range listEndpoints(false) {
-		target := regexp.MustCompile(`{\w+}`).ReplaceAllString(endpoint.pattern, "x")
+	for _, endpoint := range f.server.routes {
+		target := regexp.MustCompile(`{\w+}`).ReplaceAllString(endpoint.method+" "+endpoint.path, "x")
 		if endpoint.role == anonymous {
-			expectEqual(t, target+" may be open", true, regexp.MustCompile(`^GET /(healthz|readyz|status|status/x)$`).MatchString(target))
+			expectEqual(t, target+" may be open", true, regexp.MustCompile(`^GET /(|healthz|readyz|status|status/x)$`).MatchString(target))
 			continue
 		}
 		token := f.tokens.Admin[0]
@@ -55,12 +55,14 @@ func TestReloadRotatesTokens(t *testing.T) {
 	f.send("GET /v1/status", "").expectResponse(401)
 }
 
-func TestOperatorEndpoints(t *testing.T) {
+func TestOperatorEndpoints(t *testing.T) { runWithBothProtocols(t, testOperatorEndpoints) }
+
+func testOperatorEndpoints(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
 	f.send("GET /healthz", "", "Authorization", "").expectResponse(200)
 	f.send("GET /healthz?leader_of=order-0", "", "Authorization", "").expectResponse(200)
 	f.send("GET /healthz?leader_of=x", "", "Authorization", "").expectResponse(400, "leader_of")
-	f.send("GET /readyz", "", "Authorization", "").expectResponse(503, "order-0 has no quorum")
+	f.send("GET /readyz", "", "Authorization", "").expectResponse(503, "order-0 has no reachable leader")
 	f.send("GET /status", "", "Authorization", "").expectResponse(200, "<title>checkoutdb status</title>")
 	f.send("GET /status/..%2Fassets.go", "").expectResponse(404)
 	f.send("GET /v1/routing", "").expectResponse(200, `{"slot_count":16384,"hash":"crc32-ieee","groups":[`, `"leader_api_address":"127.0.0.1:7200","term":7`)
@@ -69,12 +71,19 @@ func TestOperatorEndpoints(t *testing.T) {
 	f.send("GET /debug/pprof/goroutine?debug=1", "").expectResponse(200, "goroutine profile")
 	f.send("PUT /v1/faults", "{}").expectResponse(404)
 	expectEqual(t, "Allow", "GET, PATCH", f.send("DELETE /v1/skus/s", "").expectResponse(405).Header.Get("Allow"))
-	f.send("GET /healthz", "", "Cookie", strings.Repeat("x", 1<<16)).expectResponse(413, "headers exceed")
+	// An HTTP/2 client applies the limit itself.
+	if f.send("GET /", "", "Authorization", "").expectResponse(200, "<title>").ProtoMajor == 1 {
+		f.send("GET /healthz", "", "Cookie", strings.Repeat("x", 1<<16)).expectResponse(413, "headers exceed")
+	}
 }
 
 func padBody(body string, size int) string { return body + strings.Repeat(" ", size-len(body)) }
 
 func TestBodyLimitsWithLengthAndChunks(t *testing.T) {
+	runWithBothProtocols(t, testBodyLimitsWithLengthAndChunks)
+}
+
+func testBodyLimitsWithLengthAndChunks(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
 	for _, newReader := range []func(string) io.Reader{
 		func(body string) io.Reader { return strings.NewReader(body) },
@@ -116,7 +125,9 @@ func TestRefusalPrecedesBodyAndIsReadable(t *testing.T) {
 	}
 }
 
-func TestOverloadShedsWritesOnly(t *testing.T) {
+func TestOverloadShedsWritesOnly(t *testing.T) { runWithBothProtocols(t, testOverloadShedsWritesOnly) }
+
+func testOverloadShedsWritesOnly(t *testing.T) {
 	f := newFixture(t, func(layout.GroupID, *schema.Request) schema.Response { return schema.Response{Code: schema.NotFound} })
 	f.backend.isOverloaded.Store(true)
 	response := f.send(checkoutTarget, "not parsed").expectResponse(429, `"code":"overloaded"`)
@@ -126,7 +137,9 @@ func TestOverloadShedsWritesOnly(t *testing.T) {
 
 	f.backend.isOverloaded.Store(false)
 	f.server.bufferedBytes.Add(maxBufferedBytes)
-	f.send(checkoutTarget, padBody(testCart, maxBodySize)).expectResponse(429)
+	f.send("POST /v1/checkouts/batch", padBody(formatBatch("c"), maxBodySize+1)).expectResponse(429)
+	f.send("GET /v1/events", "").expectResponse(429)
+	f.send(checkoutTarget, padBody(testCart, maxBodySize)).expectResponse(404)
 	f.server.bufferedBytes.Add(-maxBufferedBytes)
 }
 
@@ -149,6 +162,10 @@ func TestConnectionLimitPrefersAuthenticatedClients(t *testing.T) {
 }
 
 func TestShutdownFinishesRequestInFlight(t *testing.T) {
+	runWithBothProtocols(t, testShutdownFinishesRequestInFlight)
+}
+
+func testShutdownFinishesRequestInFlight(t *testing.T) {
 	f := newFixture(t, nil)
 	shutdownResult := make(chan error)
 	f.backend.setResponder(func(group layout.GroupID, request *schema.Request) schema.Response {

@@ -11,9 +11,9 @@ import (
 
 func TestEveryEndpointRefusesUnknownQueryParameter(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
-	for _, endpoint := range listEndpoints(false) {
-		target := regexp.MustCompile(`{\w+}`).ReplaceAllString(endpoint.pattern, "x")
-		if !strings.HasPrefix(target, "GET /status") {
+	for _, route := range f.server.routes {
+		target := regexp.MustCompile(`{\w+}`).ReplaceAllString(route.method+" "+route.path, "x")
+		if !route.isStatusPage() {
 			f.send(target+"?created_after=2030-01-01", testCart).expectResponse(400, `unknown parameter \"created_after\"`)
 		}
 	}

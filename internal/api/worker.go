@@ -1,138 +1,178 @@
 package api
 
 import (
-	"bufio"
-	"bytes"
-	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/cpu"
 
+	"heathmoor.example/checkoutdb/internal/api/http1"
+	"heathmoor.example/checkoutdb/internal/api/http2"
+	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
-	"heathmoor.example/checkoutdb/internal/network/poller"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
-const (
-	// maxSubmittedCallCount lets the gateway apply its limits before a worker parses more than it would admit.
-	maxSubmittedCallCount = 512
-	// maxReadCount bounds a worker's time on one connection: over TLS, a Read can process 16 key updates for one byte.
-	maxReadCount = 32
-)
+// sweepStepCount is the number of steps in which a worker checks all of its connections for timeouts.
+const sweepStepCount = 10
 
-// worker serves the common requests without blocking, and leaves all others to serveBlocking. Between its two steps a
-// request is only a pendingRequest, so the buffers of parsing and rendering stay in the CPU cache.
+// worker serves the connections of one Loop. In each iteration it submits all new requests together, takes all
+// completed ones together, and leaves one write per connection to the Loop. Workers share no memory that a request writes.
 type worker struct {
-	exchange
-	context       fasthttp.RequestCtx
-	uri           fasthttp.URI
-	lastValidHost []byte
-	source        bytes.Reader
-	reader        *bufio.Reader
-	writer        *bufio.Writer
-	submissions   []*gateway.Submission
-	callCount     int
-	input         [maxBodySize]byte
+	server    *Server
+	loop      *eventloop.Loop
+	http1Pool *http1.Pool
+	http2Pool *http2.Pool
+	// exchange is the scratch space of every step that runs in the Loop, so it stays in the CPU cache.
+	exchange     exchange
+	response     protocol.Response
+	freeRequests []*pendingRequest
+	submissions  []*gateway.Submission
+	finishing    []*pendingRequest
+
+	connections []*connection
+	// touched has the connections that await updateState, and updating is its spare array.
+	touched, updating []*connection
+	// deferredCount counts the scheduled calls of updateConnections, which updateFunction binds once.
+	deferredCount  int
+	updateFunction func()
+	sweepIndex     int
+	sweepAt        time.Time
+	date           string
+	dateSecond     int64
+	loopLimits
+
+	// The remaining fields are for other threads too.
+	_             cpu.CacheLinePad
+	assignedCount atomic.Int64
+	wakeFunction  func()
+	mutex         sync.Mutex
+	completed     []*pendingRequest
 }
 
-func newWorker(s *Server) *worker {
-	w := &worker{reader: bufio.NewReaderSize(nil, s.httpServer.ReadBufferSize), writer: bufio.NewWriterSize(nil, maxBodySize)}
-	w.server, w.ctx = s, &w.context
+func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
+	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), wakeFunction: loop.Wake}
+	w.exchange.server, w.updateFunction, w.maxHeldBytes = s, w.updateConnections, maxHeldBytes/len(s.loops)
 	return w
 }
 
-func (w *worker) serveConnection(c *connection, now time.Time) {
-	switch {
-	case c.pending != nil:
-		w.pendingRequest, c.pending = c.pending, nil
-		w.runStep(w.route.finish)
-		w.sendResponse(c, now)
-	case c.hasHandshake:
-		w.receiveRequest(c, now)
-	default:
-		go w.server.serveBlocking(c)
+// addCompleted runs in the gateway. The worker wakes after the gateway's step, and so gets the whole batch at once.
+func (w *worker) addCompleted(r *pendingRequest) {
+	w.mutex.Lock()
+	isFirst := len(w.completed) == 0
+	w.completed = append(w.completed, r)
+	w.mutex.Unlock()
+	if isFirst {
+		w.server.gatewayLoop.Post(w.wakeFunction)
 	}
 }
 
-func (w *worker) receiveRequest(c *connection, now time.Time) {
-	var size, count int
-	var err error
-	for readCount := 0; err == nil && size < len(w.input) && readCount < maxReadCount; readCount++ {
-		count, err = c.Conn.Read(w.input[size:])
-		size += count
-	}
-	isDrained := errors.Is(err, poller.ErrWouldBlock)
-	switch {
-	case size == 0 && isDrained:
-		w.server.parkConnection(c, c.activeAt)
-	case size == 0:
-		c.release()
-	case isDrained && w.parseRequest(c, w.input[:size], now):
-		if w.runStep((*exchange).startRequest); !w.isWaiting() {
-			w.sendResponse(c, now)
-			return
-		}
-		c.pending, w.submissions, w.callCount = w.pendingRequest, append(w.submissions, &w.Submission), w.callCount+len(w.Calls)
-		if w.resetScratch(); w.callCount >= maxSubmittedCallCount {
-			w.submitRequests()
-		}
-	default:
-		c.unread = bytes.Clone(w.input[:size])
-		go w.server.serveBlocking(c)
-	}
-}
-
-// parseRequest reports whether input is exactly one plain HTTP/1.1 request for a route with two steps.
-func (w *worker) parseRequest(c *connection, input []byte, now time.Time) bool {
-	header := &w.context.Request.Header
-	w.source.Reset(input)
-	w.reader.Reset(&w.source)
-	if header.Read(w.reader) != nil || !header.IsHTTP11() || header.ConnectionClose() || header.IsHead() || !w.isValidHost(header.Host()) ||
-		w.context.Request.MayContinue() || hasAmbiguousFraming(header) || bytes.ContainsAny(header.RequestURI(), "?#") || !bytes.HasPrefix(header.RequestURI(), []byte("/")) {
-		return false
-	}
-	body := input[len(input)-w.source.Len()-w.reader.Buffered():]
-	if length := header.ContentLength(); length == chunkedLength || max(length, 0) != len(body) {
-		return false
-	}
-	w.pendingRequest = newPendingRequest(c, now)
-	if w.routeRequest(header.RequestURI()); w.route.finish == nil {
-		w.releaseRequest()
-		return false
-	}
-	w.body, w.isBodyRead, w.isQueued = body, true, true
-	return true
-}
-
-// isValidHost repeats the checks that ServeConn makes after RequestHeader.Read, which refuses an empty host.
-func (w *worker) isValidHost(host []byte) bool {
-	if bytes.Equal(host, w.lastValidHost) {
-		return true
-	}
-	if bytes.IndexByte(host, '@') >= 0 || w.uri.Parse(host, []byte("/")) != nil {
-		return false
-	}
-	w.lastValidHost = append(w.lastValidHost[:0], host...)
-	return true
-}
-
-func (w *worker) submitRequests() {
+// flush is the Loop's flusher.
+func (w *worker) flush(now time.Time) time.Time {
 	if len(w.submissions) > 0 {
 		w.server.backend.Submit(w.submissions...)
 		clear(w.submissions)
-		w.submissions, w.callCount = w.submissions[:0], 0
+		w.submissions = w.submissions[:0]
+	}
+	w.finishCompleted()
+	if !now.Before(w.sweepAt) {
+		w.sweepConnections(now)
+	}
+	resumeAt := w.renewLimits(now)
+	if len(w.touched) > 0 {
+		w.deferredCount++
+		w.loop.Defer(w.updateFunction)
+	}
+	switch {
+	case len(w.connections) == 0:
+		return time.Time{}
+	case !resumeAt.IsZero():
+		return resumeAt
+	}
+	return w.sweepAt
+}
+
+func (w *worker) finishCompleted() {
+	w.mutex.Lock()
+	w.finishing, w.completed = w.completed, w.finishing[:0]
+	w.mutex.Unlock()
+	for _, r := range w.finishing {
+		e := w.exchange.bindRequest(r)
+		e.runStep(r.route.finish)
+		w.sendResponse(e, nil)
+	}
+	clear(w.finishing)
+}
+
+// sendResponse ends a request. onRelease, if set, lets the session keep e.output until it calls that function.
+func (w *worker) sendResponse(e *exchange, onRelease func()) {
+	r, now := e.pendingRequest, w.loop.Now()
+	e.observeRequest(now.Sub(r.startedAt))
+	if second := now.Unix(); second != w.dateSecond {
+		w.date, w.dateSecond = now.UTC().Format(http.TimeFormat), second
+	}
+	e.addField("Date", w.date)
+	e.fillResponse(&w.response)
+	w.response.OnRelease = onRelease
+	r.connection.markActive()
+	r.stream.Respond(&w.response)
+	w.response.Body, w.response.OnRelease = nil, nil
+	if onRelease == nil {
+		r.release()
 	}
 }
 
-func (w *worker) sendResponse(c *connection, now time.Time) {
-	response := &w.context.Response
-	w.finishResponse(now)
-	w.writer.Reset(c.Conn)
-	err := errors.Join(response.Write(w.writer), w.writer.Flush())
-	isClosing := response.ConnectionClose() && !c.socket.HasUnsent()
-	response.Reset()
-	if w.releaseRequest(); err != nil || isClosing {
-		c.release()
-	} else {
-		w.server.parkConnection(c, now)
+// updateConnections acts only in its last call of an iteration, which follows all of the Loop's writes.
+func (w *worker) updateConnections() {
+	w.deferredCount--
+	if w.deferredCount > 0 {
+		return
 	}
+	w.updating, w.touched = w.touched, w.updating[:0]
+	for _, c := range w.updating {
+		c.updateState(w.loop.Now())
+	}
+	clear(w.updating)
+	if len(w.touched) > 0 || len(w.submissions) > 0 {
+		w.loop.Wake()
+	}
+}
+
+func (w *worker) addConnection(c *connection) {
+	c.index = len(w.connections)
+	w.connections = append(w.connections, c)
+}
+
+func (w *worker) removeConnection(c *connection) {
+	lastIndex := len(w.connections) - 1
+	last := w.connections[lastIndex]
+	w.connections[c.index], last.index = last, c.index
+	w.connections[lastIndex], w.connections = nil, w.connections[:lastIndex]
+	w.heldBytes -= c.heldBytes
+}
+
+// sweepConnections walks backwards, so that removeConnection cannot move an unvisited connection behind it.
+func (w *worker) sweepConnections(now time.Time) {
+	const checksPerTimeout = 10
+	timeouts := &w.server.timeouts
+	w.sweepAt = now.Add(min(timeouts.idle, timeouts.read, timeouts.transfer, lingerTimeout) / (checksPerTimeout * sweepStepCount))
+	for count := len(w.connections)/sweepStepCount + 1; count > 0 && len(w.connections) > 0; count-- {
+		if w.sweepIndex == 0 || w.sweepIndex > len(w.connections) {
+			w.sweepIndex = len(w.connections)
+		}
+		w.sweepIndex--
+		w.connections[w.sweepIndex].checkTimeouts(now, false)
+	}
+}
+
+// visitConnections runs in the Loop, and waits for that. visit may close its connection.
+func (w *worker) visitConnections(visit func(*connection)) {
+	w.loop.Call(func() {
+		for _, c := range slices.Backward(w.connections) {
+			visit(c)
+		}
+	})
 }

@@ -7,12 +7,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 type decodeFunc func(*decode.Decoder, []byte, *schema.Request) error
 
 func (e *exchange) decodeBody(decodeRequest decodeFunc) bool {
-	err := decodeRequest(&e.decoder, e.body, &e.request)
+	err := decodeRequest(&e.decoder, e.content, &e.request)
 	if err != nil {
 		e.failInvalid(err.Error())
 	}
@@ -20,12 +21,11 @@ func (e *exchange) decodeBody(decodeRequest decodeFunc) bool {
 }
 
 func (e *exchange) bindKeyHeader() bool {
-	values := e.ctx.Request.Header.PeekAll("Idempotency-Key")
-	if len(values) != 1 {
-		e.failInvalid(fmt.Sprintf("the request must have one Idempotency-Key header, got %d", len(values)))
+	if e.keyHeaderCount != 1 {
+		e.failInvalid(fmt.Sprintf("the request must have one Idempotency-Key header, got %d", e.keyHeaderCount))
 		return false
 	}
-	e.request.Key = decode.UnquoteKey(values[0])
+	e.request.Key = decode.UnquoteKey(e.keyHeader)
 	err := decode.CheckKey(e.request.Key)
 	if err != nil {
 		e.failInvalid("Idempotency-Key " + err.Error())
@@ -91,13 +91,13 @@ func (e *exchange) startPatch() {
 	if !e.decodeBody((*decode.Decoder).DecodePatch) {
 		return
 	}
-	versions, err := parseIfMatch(e.ctx.Request.Header.PeekAll("If-Match"))
+	versions, err := parseIfMatch(e.ifMatch)
 	if err != nil {
 		e.failInvalid(err.Error())
 		return
 	}
 	// The request may have waited in the socket of a paused process.
-	state, err := e.connection.socket.GetReceiveState()
+	state, err := rawsocket.GetReceiveState(e.connection.conn.GetDescriptor())
 	if err != nil || state.IsClosed || state.InputAge >= e.Timeout {
 		e.fail(render.Outcome(schema.Unavailable), "the patch was dropped, because its connection closed or its deadline passed before it started")
 		return

@@ -25,8 +25,6 @@ func (n *node) Submit(submissions ...*gateway.Submission) {
 
 func (n *node) IsOverloaded() bool { return n.engine.Gateway.IsSaturated() && !n.isHolding.Load() }
 
-func (n *node) GetMinPause() time.Duration { return n.engine.Delays.GetInterval() }
-
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.ID == group {
@@ -52,8 +50,6 @@ func (n *node) GetStatus() control.Status {
 	}
 	return status
 }
-
-func (n *node) CheckReady() error { return n.ProbeReadiness().Check() }
 
 func (n *node) TrustDisk(groupName string) error {
 	for _, replica := range n.engine.Replicas {

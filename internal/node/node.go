@@ -128,6 +128,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = errors.Join(err, n.router.transport.Close(), n.router.scheduler.Stop())
 	}()
 	server, err := api.Listen(api.Options{
+		Loops: n.router.clientLoops, GatewayLoop: n.router.scheduler.GetPrimaryLoop(),
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 	})
 	if err != nil {

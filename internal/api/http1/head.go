@@ -6,7 +6,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 )
 
-var bareLineFeed = protocol.NewMalformed("each line of the request must end with CR LF")
+var (
+	bareLineFeed   = protocol.NewMalformed("each line of the request must end with CR LF")
+	missingVersion = protocol.NewMalformed("the request line has no HTTP version")
+)
 
 // parsedHead adds what only HTTP/1 needs to a protocol.Head.
 type parsedHead struct {
@@ -54,6 +57,9 @@ func (h *parsedHead) parseRequestLine(line []byte) *protocol.Refusal {
 	methodEnd, targetEnd := bytes.IndexByte(line, ' '), len(line)-len(versionPrefix)-1
 	if methodEnd < 0 || methodEnd+1 >= targetEnd || !protocol.IsToken(line[:methodEnd]) ||
 		string(line[targetEnd:len(line)-1]) != versionPrefix || line[len(line)-1]-'0' > 9 {
+		if protocol.IsFieldValue(line) && !bytes.Contains(bytes.ToUpper(line), []byte("HTTP/")) {
+			return missingVersion
+		}
 		return protocol.NewMalformed("the request line is not valid HTTP/1.1")
 	}
 	h.Method, h.isHTTP10 = line[:methodEnd], line[len(line)-1] == '0'

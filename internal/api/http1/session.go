@@ -52,7 +52,8 @@ type Session struct {
 	// deadline is zero unless the Session waits for the client in the middle of a request or a response.
 	deadline time.Time
 
-	phase phase
+	phase      phase
+	hasRequest bool
 	// isLast means that the connection ends after this response. isContinueDue means that the client awaits a 100.
 	isHead, isHTTP10, isLast, isContinueDue bool
 }
@@ -119,6 +120,9 @@ func (s *Session) readHead(now time.Time, data []byte) int {
 		size, refusal = head.parse(data)
 	}
 	switch {
+	case refusal == missingVersion && !s.hasRequest:
+		// The client speaks another protocol, or has sent an invalid HTTP/2 preface (RFC 9113 3.4).
+		s.Close()
 	case refusal != nil:
 		s.refuseRequest(refusal)
 	case size > 0:
@@ -143,7 +147,7 @@ func (s *Session) startRequest(now time.Time, head *parsedHead) {
 		startedAt = s.deadline.Add(-limits.ReadTimeout)
 	}
 	s.scannedSize, s.metadataSize, s.deadline = 0, 0, startedAt.Add(limits.GetRequestTimeout(head.ContentLength))
-	s.isHead, s.isHTTP10 = string(head.Method) == "HEAD", head.isHTTP10
+	s.hasRequest, s.isHead, s.isHTTP10 = true, string(head.Method) == "HEAD", head.isHTTP10
 	s.isLast = s.isLast || head.hasClose || head.isHTTP10 && !head.hasKeepAlive
 	s.phase, s.remainingSize = readingBody, head.ContentLength
 	if head.ContentLength == protocol.UnknownLength {

@@ -90,6 +90,8 @@ var exchanges = map[string]string{
 	"GET HTTP://h:1/a?b HTTP/1.1\r\nHost: h\r\n\r\n":                            "GET /a?b; GET /next?",
 	"GET http://h?b HTTP/1.1\r\nHost: h\r\n\r\n":                                "GET /?b; GET /next?",
 	"OPTIONS * HTTP/1.1\r\nHost: h\r\n\r\n":                                     "OPTIONS *?; GET /next?",
+	"OTHER PROTOCOL\r\n":                                                        "end",
+	getRequest + "GET /\r\n":                                                    "GET /next?; 400; end",
 	"GET / HTTP/1.0\r\n\r\n":                                                    "GET /?; end",
 	"GET / HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n":                          "GET /?; GET /next?",
 	postHead + "Connection: upgrade, Close\r\nUpgrade: h2c\r\n\r\n":             "POST /p?; end",

@@ -221,7 +221,7 @@ func (s *Session) startRequest(st *stream, head *parsedHead, hasBody bool) {
 	s.flood.creditFrames(framesPerRequest)
 	st.remainingSize, st.isHead = head.ContentLength, string(head.Method) == http.MethodHead
 	if hasBody {
-		st.isReceiving, st.isContinueDue = true, head.expectsContinue
+		st.isReceiving, st.isStalled = true, head.expectsContinue
 		st.deadline = s.now.Add(s.pool.limits.GetRequestTimeout(head.ContentLength))
 		s.receivingCount++
 	}
@@ -230,8 +230,8 @@ func (s *Session) startRequest(st *stream, head *parsedHead, hasBody bool) {
 		return
 	}
 	st.receiver = receiver
-	if st.isContinueDue {
-		st.isContinueDue = false
+	if st.isStalled {
+		st.isStalled = false
 		s.sendHeaders(st.id, 0, &protocol.Response{StatusCode: http.StatusContinue})
 	}
 	if !hasBody {

@@ -67,13 +67,13 @@ func (st *stream) sendData() bool {
 	return true
 }
 
-// endResponse follows END_STREAM. The short rest of a refused request is discarded, because it is usually in transit
+// endResponse follows END_STREAM and any later content. The short rest of a refused request is discarded, because it is usually in transit
 // and some clients report RST_STREAM as a failure. A long one is stopped as RFC 9113 8.1 describes.
 func (st *stream) endResponse() {
 	switch {
 	case !st.isReceiving:
 		st.close()
-	case st.remainingSize == protocol.UnknownLength || st.remainingSize > protocol.MaxDiscardedSize || st.isContinueDue:
+	case st.isStalled || max(st.remainingSize, st.discardedSize) > protocol.MaxDiscardedSize:
 		st.reset(noError)
 	}
 }

@@ -16,10 +16,14 @@ type stream struct {
 	receiver protocol.Receiver
 	id       uint32
 	// isReceiving lasts until the client's END_STREAM.
-	isReceiving, isClosed, hasResponse, isHead, isContinueDue bool
+	isReceiving, isClosed, hasResponse, isHead bool
+	// isStalled means that the client has timed out or awaits a 100, so the rest of the body may never come.
+	isStalled bool
 	// remainingSize is the rest of the request's Content-Length, or protocol.UnknownLength.
 	remainingSize      int64
 	unacknowledgedSize int
+	// discardedSize counts the content that followed the response.
+	discardedSize int64
 	// windowOffset is the send window less Session.initialSendWindow.
 	windowOffset int64
 	// deadline is zero unless the stream waits for the client.
@@ -107,8 +111,11 @@ func (st *stream) receiveContent(part []byte, isLast bool) {
 	}
 	if st.receiver != nil {
 		st.receiver.ReceiveBody(part, isLast)
-	} else if isLast && len(st.unsentBody.Data) == 0 {
-		st.close()
+		return
+	}
+	st.discardedSize += int64(len(part))
+	if len(st.unsentBody.Data) == 0 {
+		st.endResponse()
 	}
 }
 
@@ -125,7 +132,7 @@ func (st *stream) checkTimeout(now time.Time) {
 		st.deadline = now.Add(st.session.pool.limits.TransferTimeout)
 	case st.deadline.IsZero() || now.Before(st.deadline):
 	case st.receiver != nil:
-		st.remainingSize = protocol.UnknownLength // RST_STREAM then follows the response.
+		st.isStalled = true
 		st.receiver.Abort(protocol.Timeout)
 	default:
 		st.reset(cancel)

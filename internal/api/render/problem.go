@@ -46,7 +46,7 @@ var problems = [OutcomeCount]struct {
 	schema.Overloaded:            {http.StatusTooManyRequests, "", "the request was shed under overload; retry it with the same idempotency key"},
 	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout, so the outcome is unknown; retry with the same idempotency key"},
 	Unauthorized:                 {http.StatusUnauthorized, "unauthorized", "the Authorization header must be \"Bearer\" and a valid token"},
-	Forbidden:                    {http.StatusForbidden, "forbidden", "this endpoint requires the admin token"},
+	Forbidden:                    {http.StatusForbidden, "forbidden", "this token may not call this endpoint"},
 	MethodNotAllowed:             {http.StatusMethodNotAllowed, "method_not_allowed", "the path does not support this method"},
 	RequestTimeout:               {http.StatusRequestTimeout, "request_timeout", "the request did not arrive within the read timeout"},
 	RequestTooLarge:              {http.StatusRequestEntityTooLarge, "request_too_large", "the request is too large"},

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"bytes"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// maxBackgroundCount bounds the goroutines of each endpoint, so that one endpoint's clients cannot lock out another's.
+	maxBackgroundCount = 1024
+	// largeRequestBytes is the reservation above which a request computes for milliseconds.
+	largeRequestBytes = 1 << 20
+)
+
+// cpuSlots are the semaphores that keep bulk writes and lists from taking the Loops' cores. Small and large requests
+// have separate ones, so that a customer's list does not wait behind pages of the event feed.
+type cpuSlots struct{ small, large chan struct{} }
+
+func newCPUSlots(coreCount int) cpuSlots {
+	count := max(coreCount/4, 1)
+	return cpuSlots{make(chan struct{}, count), make(chan struct{}, count)}
+}
+
+// startBackground moves a request that may block or take long from the Loop's exchange to a goroutine.
+func (w *worker) startBackground(inline *exchange) {
+	if inline.route.backgroundCount.Load() >= maxBackgroundCount {
+		inline.failCode(schema.Overloaded)
+		w.sendResponse(inline, nil)
+		return
+	}
+	if !inline.reserveBytes(bodyCopyCount * len(inline.content)) {
+		w.sendResponse(inline, nil)
+		return
+	}
+	e := (&exchange{server: w.server}).bindRequest(inline.pendingRequest)
+	e.content = inline.content
+	if e.body == nil {
+		e.content = bytes.Clone(e.content)
+	}
+	e.body, inline.content, e.done = nil, nil, make(chan struct{}, 1)
+	e.route.backgroundCount.Add(1)
+	go e.runBackground()
+}
+
+func (e *exchange) runBackground() {
+	e.acquireCPU()
+	if e.IsCancelled.Load() {
+		e.failCode(schema.Unavailable)
+	} else {
+		e.runStep((*exchange).startHandler)
+	}
+	if e.isWaiting() {
+		e.releaseScratch()
+		e.executeCalls()
+		e.runStep(e.route.finish)
+	}
+	e.releaseCPU()
+	e.releaseScratch()
+	e.Calls, e.text = nil, nil
+	e.reduceReservation(cap(e.output))
+	e.route.backgroundCount.Add(-1)
+	e.worker.loop.Post(e.finishBackground)
+}
+
+// releaseScratch drops everything that aliases the body or the calls.
+func (e *exchange) releaseScratch() { e.scratch = scratch{} }
+
+// finishBackground keeps a reservation until the response is sent. Any other unsent response counts as held bytes.
+func (e *exchange) finishBackground() {
+	if e.reservedBytes > 0 {
+		e.worker.sendResponse(e, e.release)
+	} else {
+		e.worker.sendResponse(e, nil)
+	}
+}
+
+// executeCalls blocks until every call has its Response, so only a request in a goroutine may use it.
+func (e *exchange) executeCalls() {
+	e.releaseCPU()
+	e.server.backend.Submit(&e.Submission)
+	<-e.done
+	e.acquireCPU()
+}
+
+func (e *exchange) acquireCPU() {
+	switch {
+	case e.route.class != bulkWrite && e.route.class != bulkRead:
+		return
+	case e.reservedBytes > largeRequestBytes:
+		e.cpuSlot = e.server.cpuSlots.large
+	default:
+		e.cpuSlot = e.server.cpuSlots.small
+	}
+	e.cpuSlot <- struct{}{}
+}
+
+func (e *exchange) releaseCPU() {
+	if e.cpuSlot != nil {
+		<-e.cpuSlot
+		e.cpuSlot = nil
+	}
+}

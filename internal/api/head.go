@@ -1,0 +1,109 @@
+package api
+
+import (
+	"heathmoor.example/checkoutdb/internal/api/decode"
+	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// acceptHead routes and authorizes a request, and keeps what its handler needs. It returns false after it has set a problem.
+func (e *exchange) acceptHead(head *protocol.Head) bool {
+	if head.Refusal != nil {
+		e.route = e.server.unrouted
+		e.failRefusal(head.Refusal)
+		return false
+	}
+	var segmentArray [maxSegmentCount][]byte
+	e.path = e.copyText(head.Path)
+	segments := splitPath(segmentArray[:0], e.path)
+	e.route = e.server.findRoute(head.Method, segments)
+	if e.route.role != anonymous && !e.authorize(head.Authorization) {
+		return false
+	}
+	if e.route == e.server.unrouted {
+		e.failUnrouted(head.Method, segments)
+		return false
+	}
+	if e.route.isCheckout {
+		e.server.metrics.CheckoutArrivals.Add(1)
+	}
+	if e.shedIfOverloaded() {
+		return false
+	}
+	e.keyHeader, e.keyHeaderCount = e.copyText(head.IdempotencyKey.Value), int32(head.IdempotencyKey.Count)
+	if head.IfMatch.Count > 0 {
+		e.ifMatch = e.copyText(head.IfMatch.Value)
+	}
+	e.setHeldBytes(len(e.text) + len(head.Query))
+	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments)
+}
+
+func (e *exchange) authorize(header protocol.FieldValue) bool {
+	actual := e.server.settings.Load().authenticate(header.Value)
+	if actual == anonymous || header.Count != 1 {
+		e.addField("WWW-Authenticate", "Bearer")
+		e.fail(render.Unauthorized, "")
+		return false
+	}
+	if c := e.connection; !c.isAuthenticated {
+		c.isAuthenticated = true
+		e.server.listener.exemptFromEviction(c)
+	}
+	if !actual.includes(e.route.role) {
+		e.fail(render.Forbidden, "")
+		return false
+	}
+	return true
+}
+
+func (e *exchange) shedIfOverloaded() bool {
+	isShed := (e.route.class == write || e.route.class == bulkWrite) && e.server.backend.IsOverloaded()
+	if isShed {
+		e.failCode(schema.Overloaded)
+	}
+	return isShed
+}
+
+// bindParameters decodes and validates the path's parameters, and sets the request's owner, key, order, slot and name.
+func (e *exchange) bindParameters(segments [][]byte) bool {
+	for i, name := range e.route.segments {
+		if !isParameter(name) {
+			continue
+		}
+		value, err := decode.UnescapeSegment(segments[i])
+		switch {
+		case err != nil:
+		case name == "{customer_id}" || name == "{sku}":
+			e.owner, e.slot, err = value, layout.HashSlot(value), decode.CheckName(value)
+		case name == "{key}":
+			e.key, err = value, decode.CheckKey(value)
+		case name == "{order_id}":
+			id, isValid := schema.ParseOrderID(value)
+			if !isValid {
+				e.failNotFound()
+				return false
+			}
+			e.order, e.slot = id, id.Slot
+		default:
+			e.name = value
+		}
+		if err != nil {
+			e.failInvalid(name[1:len(name)-1] + " in the path " + err.Error())
+			return false
+		}
+	}
+	return true
+}
+
+func (e *exchange) failRefusal(refusal *protocol.Refusal) {
+	switch refusal.Cause {
+	case protocol.TooLarge:
+		e.fail(render.RequestTooLarge, refusal.Detail)
+	case protocol.TimedOut:
+		e.fail(render.RequestTimeout, refusal.Detail)
+	default:
+		e.failInvalid(refusal.Detail)
+	}
+}

@@ -1,0 +1,73 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+)
+
+func TestClientThatGivesUpCancelsItsSubmission(t *testing.T) {
+	runWithBothProtocols(t, func(t *testing.T) {
+		f := newFixture(t, respondWithCommit)
+		for _, target := range []string{"/v1/skus/s", "/v1/skus"} {
+			ctx, cancel := context.WithCancel(t.Context())
+			isCancelled := make(chan struct{})
+			f.backend.onSubmit.Store(new(func(submission *gateway.Submission) {
+				f.backend.onSubmit.Store(nil)
+				expectEqual(t, "IsCancelled at the start", false, submission.IsCancelled.Load())
+				cancel()
+				defer close(isCancelled)
+				waitUntil(t, "the submission is cancelled", submission.IsCancelled.Load)
+			}))
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+f.address+target, nil)
+			requireNoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+f.tokens.Admin[0])
+			if response, err := f.client.Do(request); err == nil {
+				t.Errorf("expected a cancelled request, got status %d and %v", response.StatusCode, response.Body.Close())
+			}
+			<-isCancelled
+		}
+	})
+}
+
+func TestSlowClientsLoseTheirConnectionsLargestFirst(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	f.send("GET /v1/status", "").expectResponse(200)
+	for _, w := range f.server.workers {
+		w.loop.Call(func() { w.maxHeldBytes = maxBodySize / 2 })
+	}
+	request := formatRawRequest(checkoutTarget, f.tokens.Admin[0], maxBodySize, padBody(testCart, maxBodySize))
+	const smallSize = 1000
+	var connections []net.Conn
+	for _, size := range []int{smallSize, smallSize, len(request) - 1, len(request) - 1} {
+		connections = append(connections, f.dial())
+		_, err := io.WriteString(connections[len(connections)-1], request[:size])
+		requireNoError(t, err)
+	}
+	for _, conn := range connections[2:] {
+		if count, err := conn.Read(make([]byte, 1)); err == nil {
+			t.Errorf("expected the end of the connection, got %d bytes", count)
+		}
+	}
+	for _, w := range f.server.workers {
+		w.loop.Call(func() { w.maxHeldBytes = maxHeldBytes })
+	}
+	for _, conn := range connections[:2] {
+		_, err := io.WriteString(conn, request[smallSize:])
+		requireNoError(t, err)
+		requireNoError(t, expectRawResponse(bufio.NewReader(conn), 201, "committed"))
+	}
+}
+
+func TestFullEndpointRefusesOnlyItsOwnRequests(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	route := f.server.findRoute([]byte("GET"), splitPath(nil, []byte("/readyz")))
+	route.backgroundCount.Add(maxBackgroundCount)
+	f.send("GET /readyz", "").expectResponse(429)
+	f.send("GET /v1/status", "").expectResponse(200)
+}
