@@ -10,7 +10,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
-	"heathmoor.example/checkoutdb/internal/core/pacing"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -52,7 +51,6 @@ type Engine struct {
 	Bindings []Binding
 	Gateway  *gateway.Gateway
 	Replicas []*replication.Replica
-	Delays   pacing.DelayPacer
 }
 
 // New restores the node's replicas and connects the actors.
