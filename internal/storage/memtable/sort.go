@@ -3,7 +3,6 @@ package memtable
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -96,9 +95,7 @@ func (v *View) abbreviateKeys(entries []sstable.Entry) {
 			cpucache.PrefetchValue(&v.data[entries[min(i+prefetchDistance, len(entries)-1)].Suffix])
 			key := v.getKeyAt(uint32(entries[i].Suffix))
 			shortenPrefix(key)
-			var abbreviation [8]byte
-			copy(abbreviation[:], key[len(prefix):])
-			entries[i].Hash = binary.BigEndian.Uint64(abbreviation[:])
+			entries[i].Hash = sstable.AbbreviateKey(key[len(prefix):])
 		}
 	}
 }

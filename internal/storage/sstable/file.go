@@ -190,6 +190,7 @@ func (f *File) Salvage() Salvage {
 		}
 		first, wasLost = append(last[:len(last):len(last)], 0), err != nil
 	}
+	intact.abbreviateKeys()
 	return salvage
 }
 

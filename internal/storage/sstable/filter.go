@@ -1,10 +1,6 @@
 package sstable
 
 import (
-	"bytes"
-	"math/bits"
-	"sort"
-
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
@@ -88,20 +84,25 @@ func (f *File) readLines(input *input, offset int64, lineCount int) ([]byte, err
 
 // findHashPartition returns the only partition that must have hash if the file has it.
 func (x *index) findHashPartition(hash uint64) *partition {
-	first := 0
-	for count := len(x.lastHashes); count > 1; count -= count / 2 {
-		_, isBefore := bits.Sub64(x.lastHashes[first+count/2-1], hash, 0)
-		first += count / 2 & -int(isBefore)
-	}
-	return &x.partitions[first]
+	return &x.partitions[searchAbbreviations(x.partitionAbbreviations, hash)]
 }
 
 // PrefetchHash announces a call of MayContainHash.
 func (f *File) PrefetchHash(hash uint64) {
 	if filter := f.filter.Load(); filter != nil {
-		p := f.index.findHashPartition(hash)
-		cpucache.PrefetchValue(&(*filter)[(p.firstLine+selectLine(hash, p.lineCount))*lineSize])
+		cpucache.PrefetchValue(f.index.findHashPartition(hash).getLine(*filter, hash))
 	}
+}
+
+// PrefetchKey announces a call of MayContainKey.
+func (f *File) PrefetchKey(key []byte, hash uint64) {
+	if filter := f.filter.Load(); filter != nil {
+		cpucache.PrefetchValue(f.index.findPartition(key).getLine(*filter, hash))
+	}
+}
+
+func (p *partition) getLine(filter []byte, hash uint64) *filterLine {
+	return (*filterLine)(filter[(p.firstLine+selectLine(hash, p.lineCount))*lineSize:])
 }
 
 // MayContainHash is false only if no entry of file has hash. It invalidates the cursor's position.
@@ -117,18 +118,15 @@ func (c *Cursor) MayContainKey(file *File, key []byte, hash uint64) (bool, error
 	if file.GetFilterSize() == 0 {
 		return true, nil
 	}
-	partitions := file.index.partitions
-	i := sort.Search(len(partitions)-1, func(i int) bool { return bytes.Compare(partitions[i].lastKey, key) >= 0 })
-	return c.probeFilter(file, &partitions[i], hash)
+	return c.probeFilter(file, file.index.findPartition(key), hash)
 }
 
 func (c *Cursor) probeFilter(file *File, p *partition, hash uint64) (bool, error) {
-	line := selectLine(hash, p.lineCount)
 	if filter := file.filter.Load(); filter != nil {
-		return lineContains((*filterLine)((*filter)[(p.firstLine+line)*lineSize:]), hash), nil
+		return lineContains(p.getLine(*filter, hash), hash), nil
 	}
 	c.file = nil
-	data, err := file.readLines(&c.input, p.filterOffset+int64(line)*lineSize, 1)
+	data, err := file.readLines(&c.input, p.filterOffset+int64(selectLine(hash, p.lineCount))*lineSize, 1)
 	if err == ErrWouldBlock { //nolint:errorlint // It is never wrapped.
 		return true, err
 	}

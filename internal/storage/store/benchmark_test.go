@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -225,4 +227,26 @@ func BenchmarkAbsentKey(b *testing.B) {
 		})
 	}
 	reportSizes(b, store)
+}
+
+// BenchmarkLoadUncachedRows loads batches of accounts, of which the cache holds few, from the page cache.
+func BenchmarkLoadUncachedRows(b *testing.B) {
+	const accountCount, batchSize = 10_000_000, 200
+	store := openBenchmarkStore(b, b.TempDir())
+	store.directory.budget.rowCacheSize = 16 << 20
+	store.resetContents()
+	keys, value := make([][]byte, batchSize), make([]byte, 16)
+	measureOperation(b, store, "create-ns", accountCount, func(number int) {
+		keys[0] = fmt.Appendf(keys[0][:0], "customer-%d", number*7_654_321%accountCount)
+		store.Put(state.Rows, keys[0], value)
+	})
+	for b.Loop() {
+		for i := range keys {
+			keys[i] = strconv.AppendInt(append(keys[i][:0], "customer-"...), rand.Int64N(accountCount), 10)
+		}
+		store.LoadRows(keys)
+		pollUntil(store, func() bool { return !store.IsLoading() })
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchSize), "ns/row")
+	b.ReportMetric(float64(store.CountRuns()), "runs")
 }

@@ -68,6 +68,11 @@ func (s *Store) LoadRows(keys [][]byte) {
 		}
 		s.rows.PrefetchRows(hints[:len(keys)], nil)
 		for i, key := range keys {
+			if _, isCached := s.rows.Find(key, &hints[i]); !isCached {
+				s.prefetchUncachedRow(key)
+			}
+		}
+		for i, key := range keys {
 			if _, _, err := s.findRow(key, &hints[i], sstable.Cached); err != nil {
 				coldKeys = append(coldKeys, bytes.Clone(key))
 			}
@@ -80,5 +85,13 @@ func (s *Store) LoadRows(keys [][]byte) {
 			}
 		}
 		s.startBackgroundRead(s.directory.coldReadSlots, read, s.countLoad(read))
+	}
+}
+
+func (s *Store) prefetchUncachedRow(key []byte) {
+	hash := sstable.HashKey(key)
+	s.prefetchBuffers(state.Rows, hash)
+	for _, f := range s.reader.version.files[state.Rows] {
+		f.PrefetchKey(key, hash)
 	}
 }

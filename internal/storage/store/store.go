@@ -224,11 +224,15 @@ func (s *Store) MayContainHash(table state.Table, hash uint64) bool {
 
 // PrefetchHash implements state.Store.
 func (s *Store) PrefetchHash(table state.Table, hash uint64) {
+	s.prefetchBuffers(table, hash)
+	for _, f := range s.reader.version.files[table] {
+		f.PrefetchHash(hash)
+	}
+}
+
+func (s *Store) prefetchBuffers(table state.Table, hash uint64) {
 	s.active.tables[table].PrefetchHash(hash)
 	if s.frozen != nil {
 		s.frozen.tables[table].PrefetchHash(hash)
-	}
-	for _, f := range s.reader.version.files[table] {
-		f.PrefetchHash(hash)
 	}
 }
