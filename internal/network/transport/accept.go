@@ -4,14 +4,12 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 )
 
-const (
-	// spareHandshakeCount, plus one for each peer, is the limit on unauthenticated connections.
-	spareHandshakeCount = 256
-	acceptRetryDelay    = 20 * time.Millisecond
-)
+// spareHandshakeCount, plus one for each peer, is the limit on unauthenticated connections.
+const spareHandshakeCount = 256
 
 func (t *Transport) acceptConnections() {
 	for {
@@ -21,54 +19,55 @@ func (t *Transport) acceptConnections() {
 		}
 		if err != nil {
 			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
-			time.Sleep(acceptRetryDelay)
+			time.Sleep(minTimeout)
 			continue
 		}
-		if s, err := t.registerSocket(conn); err == nil {
-			t.addUnauthenticated(s)
-			t.startGoroutine(func() { t.serveSocket(s) })
-		}
+		s := t.registerSocket(conn.(*net.TCPConn))
+		t.unauthenticated.addSocket(s, spareHandshakeCount+len(t.options.Peers))
+		t.goroutines.Go(func() { t.serveSocket(s) })
 	}
-}
-
-// addUnauthenticated evicts the oldest socket at the limit, so that silent clients cannot lock out peers.
-func (t *Transport) addUnauthenticated(s *socket) {
-	var evicted *socket
-	t.mutex.Lock()
-	if len(t.unauthenticated) >= spareHandshakeCount+len(t.peers) {
-		evicted = t.unauthenticated[0]
-		t.unauthenticated = removePrefix(t.unauthenticated, 1)
-	}
-	t.unauthenticated = append(t.unauthenticated, s)
-	t.mutex.Unlock()
-	if evicted != nil {
-		_ = evicted.Close()
-	}
-}
-
-// removeUnauthenticated returns false if s has been evicted.
-func (t *Transport) removeUnauthenticated(s *socket) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	index := slices.Index(t.unauthenticated, s)
-	if index >= 0 {
-		t.unauthenticated = slices.Delete(t.unauthenticated, index, index+1)
-	}
-	return index >= 0
 }
 
 func (t *Transport) serveSocket(s *socket) {
 	established, err := t.performServerHandshake(s)
+	if err == nil && established.received.IsStream {
+		t.serveStream(&stream{session: established, transport: t})
+		return
+	}
+	if err == nil {
+		t.options.Loop.Call(func() { err = t.adoptSession(established, established.received.Sequence, false) })
+	}
 	if err != nil {
 		// Dialers routinely abandon surplus attempts, and they log their own failures.
 		t.options.Logger.Debug("incoming handshake failed", "address", s.RemoteAddr(), "error", err)
 		_ = s.Close()
-		return
 	}
-	p := t.peers[established.remote.Node]
-	if established.received.IsStream {
-		t.serveStream(&stream{session: established, peer: p})
-		return
+}
+
+// socketList has its oldest socket first. It is safe for concurrent use.
+type socketList struct {
+	mutex   sync.Mutex
+	sockets []*socket
+}
+
+// addSocket closes the oldest socket at the limit, so that silent clients cannot lock out peers.
+func (l *socketList) addSocket(s *socket, limit int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.sockets) >= limit {
+		_ = l.sockets[0].Close()
+		l.sockets = slices.Delete(l.sockets, 0, 1)
 	}
-	p.addConnection(p.newConnection(established, established.received.Sequence, false))
+	l.sockets = append(l.sockets, s)
+}
+
+// removeSocket returns false if s has been evicted.
+func (l *socketList) removeSocket(s *socket) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(l.sockets, s)
+	if index >= 0 {
+		l.sockets = slices.Delete(l.sockets, index, index+1)
+	}
+	return index >= 0
 }

@@ -1,12 +1,13 @@
 package transport
 
 import (
-	"encoding/binary"
 	"fmt"
-	"sync/atomic"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -17,56 +18,84 @@ func readCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkPaced sends to four peers at a fixed interval. It reports the CPU time of the sender, the receivers
-// and the pacing timer per message, and the mean latency beyond ZoneDelay.
-func BenchmarkPaced(b *testing.B) {
-	for _, delay := range []time.Duration{0, time.Millisecond} {
-		for _, interval := range []time.Duration{2 * time.Millisecond, 300 * time.Microsecond} {
-			b.Run(fmt.Sprintf("delay=%v/interval=%v", delay, interval), func(b *testing.B) {
-				nodes, _ := createNodes(b, "abbcc")
-				epoch := time.Now()
-				var receivedCount, totalLatency atomic.Int64
-				for _, node := range nodes {
-					node.options.ZoneDelay = delay
-					node.options.Deliver = func(messages []message.Message) {
-						for _, m := range messages {
-							totalLatency.Add(int64(time.Since(epoch)-delay) - int64(binary.LittleEndian.Uint64(m.Payload)))
-						}
-						receivedCount.Add(int64(len(messages)))
-					}
-				}
-				startNodes(b, nodes...)
-				var messages []message.Message
-				send := func() {
-					payload := binary.LittleEndian.AppendUint64(make([]byte, 0, 1000), uint64(time.Since(epoch)))[:1000]
-					messages = messages[:0]
-					for _, node := range nodes[1:] {
-						messages = append(messages, nodes[0].newMessage(node, payload))
-					}
-					nodes[0].Send(messages)
-				}
-				send()
-				requireCondition(b, "all peers are connected", func() bool { return receivedCount.Load() == 4 })
-				totalLatency.Store(0)
-				timer, err := newPreciseTimer()
-				requireNoError(b, err)
-				defer timer.close()
-				startCPUTime, sendCount := readCPUTime(b), 0
-				b.ResetTimer()
-				go timer.run(func() {
-					if sendCount++; sendCount <= b.N {
-						timer.reset(interval)
-						send()
-					}
-				})
-				for receivedCount.Load() < int64(4*b.N+4) {
-					time.Sleep(20 * time.Millisecond)
-				}
-				b.ReportMetric(float64(readCPUTime(b)-startCPUTime)/4e3/float64(b.N), "cpu-us/message")
-				b.ReportMetric(float64(totalLatency.Load())/4e3/float64(b.N), "added-us")
-			})
+// runRounds makes nodes[0] send size bytes to each other node, and again whenever all have answered, as a leader does. It
+// returns the duration of each round.
+func runRounds(t testing.TB, nodes []*testNode, size, roundCount int, onConnected func()) (durations []time.Duration) {
+	var (
+		requests                   []message.Message
+		startTime                  time.Time
+		answerCount, expectedCount int
+	)
+	leader, done := nodes[0], make(chan struct{})
+	for _, node := range nodes[1:] {
+		requests = append(requests, leader.newMessage(node, make([]byte, size)))
+		answer := []message.Message{node.newMessage(leader, make([]byte, 50))}
+		node.options.Deliver = func([]message.Message) { node.Send(answer) }
+	}
+	startRound := func() {
+		startTime = time.Now()
+		leader.Send(requests)
+	}
+	leader.options.Deliver = func(answers []message.Message) {
+		answerCount += len(answers)
+		if answerCount%len(requests) != 0 {
+			return
+		}
+		durations = append(durations, time.Since(startTime))
+		if len(durations) < expectedCount {
+			startRound()
+		} else {
+			done <- struct{}{}
 		}
 	}
+	startNodes(t, nodes...)
+	leader.options.Loop.Post(startRound)
+	<-done
+	onConnected()
+	durations, expectedCount = make([]time.Duration, 0, roundCount), roundCount
+	leader.options.Loop.Post(startRound)
+	<-done
+	return durations
+}
+
+// countSegments returns the number of TCP packets, including bare acknowledgements, that the nodes' connections have sent.
+func countSegments(nodes []*testNode) (count int) {
+	for _, node := range nodes {
+		node.options.Loop.Call(func() {
+			for c := range node.connections {
+				if info, err := unix.GetsockoptTCPInfo(c.conn.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+					count += int(info.Segs_out)
+				}
+			}
+		})
+	}
+	return count
+}
+
+func reportPercentiles(b *testing.B, durations []time.Duration) {
+	slices.Sort(durations)
+	for unit, percent := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
+		b.ReportMetric(durations[(len(durations)-1)*percent/100].Seconds()*1e3, unit)
+	}
+}
+
+// BenchmarkRounds reports the cost of a message, at both ends, between a leader and four followers.
+func BenchmarkRounds(b *testing.B) {
+	nodes, _ := createNodes(b, "abcab")
+	for _, node := range nodes {
+		node.options.ZoneRoundTrip = 2 * time.Millisecond
+	}
+	var startCPUTime time.Duration
+	var startSegmentCount int
+	b.ReportAllocs()
+	durations := runRounds(b, nodes, 8000, b.N, func() {
+		startCPUTime, startSegmentCount = readCPUTime(b), countSegments(nodes)
+		b.ResetTimer()
+	})
+	messageCount := float64(8 * b.N)
+	b.ReportMetric(float64(readCPUTime(b)-startCPUTime)/1e3/messageCount, "cpu-us/message")
+	b.ReportMetric(float64(countSegments(nodes)-startSegmentCount)/messageCount, "packets/message")
+	reportPercentiles(b, durations)
 }
 
 // BenchmarkBatched sends batches of 64 messages with a window of 8 batches, and reports both ends' CPU time.
@@ -91,7 +120,7 @@ func BenchmarkBatched(b *testing.B) {
 			startCPUTime := readCPUTime(b)
 			for b.Loop() {
 				window <- struct{}{}
-				nodes[0].Send(messages)
+				nodes[0].sendMessages(messages)
 			}
 			b.ReportMetric(float64(readCPUTime(b)-startCPUTime)/1e3/float64(b.N*batchSize), "cpu-us/message")
 		})

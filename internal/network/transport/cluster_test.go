@@ -11,6 +11,8 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +20,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -107,11 +110,44 @@ func createNodes(t testing.TB, zones string) ([]*testNode, *tls.Certificate) {
 
 func startNodes(t testing.TB, nodes ...*testNode) {
 	for _, node := range nodes {
-		started, err := startTransport(node.options, node.listener)
+		scheduler, err := eventloop.NewScheduler(1)
 		requireNoError(t, err)
+		node.options.Loop = scheduler.GetPrimaryLoop()
+		started := startTransport(node.options, node.listener)
 		node.Transport = started
-		t.Cleanup(func() { _ = started.Close() })
+		scheduler.Start()
+		t.Cleanup(func() { _, _ = started.Close(), scheduler.Stop() })
 	}
+}
+
+// TestMain provides a processor for each node's Loop, which keeps it while it waits.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 16))
+	os.Exit(m.Run())
+}
+
+func (n *testNode) sendMessages(messages []message.Message) {
+	n.options.Loop.Call(func() { n.Send(messages) })
+}
+
+func (n *testNode) cutLinks(dropTo, dropFrom []layout.NodeID) {
+	faults := Faults{DropTo: map[layout.NodeID]bool{}, DropFrom: map[layout.NodeID]bool{}}
+	for _, id := range dropTo {
+		faults.DropTo[id] = true
+	}
+	for _, id := range dropFrom {
+		faults.DropFrom[id] = true
+	}
+	n.SetFaults(faults)
+}
+
+func (n *testNode) getRelay(to layout.NodeID) (relay *peer) {
+	n.options.Loop.Call(func() { relay = n.peers[to].relay })
+	return relay
+}
+
+func (n *testNode) retireConnections() {
+	n.options.Loop.Call(func() { n.retireIdleConnections(n.readClock() + 2*idleTimeout) })
 }
 
 func startCluster(t testing.TB, zones string) []*testNode {
@@ -146,7 +182,7 @@ var lastSequence atomic.Uint64
 func (n *testNode) sendSequence(to *testNode, size int) uint64 {
 	sequence, payload := lastSequence.Add(1), make([]byte, size)
 	binary.LittleEndian.PutUint64(payload, sequence)
-	n.Send([]message.Message{n.newMessage(to, payload)})
+	n.sendMessages([]message.Message{n.newMessage(to, payload)})
 	return sequence
 }
 

@@ -8,125 +8,131 @@ import (
 	"time"
 )
 
-const (
-	// TCP connection attempts overlap, because the kernel retransmits a lost SYN only after a second.
-	dialInterval = 70 * time.Millisecond
-	// dialIntervalPerPeer limits a node to about 1,000 attempts a second when many peers are unreachable.
-	dialIntervalPerPeer = time.Millisecond
-	shortDialTimeout    = 300 * time.Millisecond
-	// Every longDialPeriod-th attempt gets longDialTimeout, for slow paths and slow name resolution.
-	longDialPeriod  = 16
-	longDialTimeout = 5 * time.Second
-	// recoveryDelay lets a peer that has just resumed answer on the old connection before it is replaced.
-	recoveryDelay = 10 * time.Millisecond
-	// handshakeOverlapDelay, doubled for each handshake in progress, is the wait before another one starts.
-	handshakeOverlapDelay = 3 * time.Second
-	maxHandshakeBackoff   = 2 * time.Second
-)
+// connectTimeout allows for slow name resolution.
+const connectTimeout = 5 * time.Second
 
-// dialState paces connection attempts. TCP connects are cheap and frequent; TLS handshakes are not.
+// dialState paces connection attempts. TCP connects are cheap and overlap, because the kernel retransmits a lost SYN only
+// after a second. TLS handshakes are not cheap, so only the first connect proceeds to one.
 type dialState struct {
-	nextDialTime, nextHandshakeTime time.Duration
+	// connectContext is that of the TCP connects in progress, or nil.
+	connectContext context.Context
+	cancelConnects context.CancelFunc
 	// lastConnectTime is when the peer's kernel last accepted or refused a connection.
-	lastConnectTime time.Duration
-	attemptCount    int
+	lastConnectTime                     time.Duration
+	nextHandshakeTime, handshakeBackoff time.Duration
 	// handshakeCount is the number of outgoing handshakes in progress.
-	handshakeCount, handshakeFailureCount int
+	handshakeCount int
+	// sequence is the highest one that either side has given to a connection.
+	sequence uint64
 }
 
-func (p *peer) dialIfDueLocked(now time.Duration) {
-	t := p.transport
-	if now < p.nextDialTime || now < p.nextHandshakeTime {
+func (p *peer) startDial(now time.Duration) {
+	if now < p.nextHandshakeTime {
 		return
 	}
-	p.nextDialTime = now + max(dialInterval, p.getRepairInterval(), time.Duration(t.monitor.dialingPeerCount.Load())*dialIntervalPerPeer)
-	timeout := shortDialTimeout
-	if p.attemptCount%longDialPeriod == 0 {
-		timeout = longDialTimeout
+	t := p.transport
+	if p.connectContext == nil {
+		p.connectContext, p.cancelConnects = context.WithCancel(t.ctx)
 	}
-	p.attemptCount++
-	address, previous := p.address, p.connection
-	t.startGoroutine(func() { p.dialConnection(address, timeout, previous) })
+	ctx, address := p.connectContext, p.address
+	t.startGoroutine(func() { p.dialConnection(ctx, address, now) })
 }
 
-func (t *Transport) dialSocket(ctx context.Context, address string, timeout time.Duration) (*socket, error) {
-	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
+// abandonConnects also makes the results that have not yet reached the Loop stale.
+func (p *peer) abandonConnects() {
+	if p.connectContext != nil {
+		p.cancelConnects()
+		p.connectContext, p.cancelConnects = nil, nil
+	}
+}
+
+func (p *peer) resetDials() {
+	p.abandonConnects()
+	p.nextHandshakeTime, p.handshakeBackoff = 0, 0
+}
+
+func (t *Transport) dialSocket(ctx context.Context, address string) (*socket, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return t.registerSocket(conn)
+	return t.registerSocket(conn.(*net.TCPConn)), nil
 }
 
-// dialConnection makes one attempt to replace previous, which is nil if there is no connection.
-func (p *peer) dialConnection(address string, timeout time.Duration, previous *connection) {
+// dialConnection makes one attempt, outside the Loop.
+func (p *peer) dialConnection(ctx context.Context, address string, startTime time.Duration) {
 	t := p.transport
-	s, err := t.dialSocket(t.ctx, address, timeout)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		p.handleRefusal(address, previous, err)
-	}
+	s, err := t.dialSocket(ctx, address)
 	if err != nil {
+		t.options.Loop.Post(func() { p.handleConnectError(ctx, err) })
 		return
 	}
-	if previous != nil {
-		time.Sleep(recoveryDelay)
-	}
-	generation, ok := p.beginHandshake(address)
-	if !ok {
+	var sequence uint64
+	t.options.Loop.Call(func() { sequence = p.beginHandshake(ctx, startTime) })
+	if sequence == 0 {
 		_ = s.Close()
 		return
 	}
-	established, err := t.performClientHandshake(t.ctx, s, p.id, hello{Destination: p.id, Sequence: generation})
-	if err == nil {
-		p.addConnection(p.newConnection(established, generation, true))
-	} else if t.ctx.Err() == nil {
+	established, err := t.performClientHandshake(t.ctx, s, p.id, hello{Destination: p.id, Sequence: sequence})
+	t.options.Loop.Call(func() {
+		if err == nil {
+			err = t.adoptSession(established, sequence, true)
+		}
+		p.endHandshake(err)
+	})
+	if err != nil && t.ctx.Err() == nil {
 		t.options.Logger.Warn("peer handshake failed", "peer", p.name, "address", address, "error", err)
 	}
-	p.endHandshake(err)
 }
 
-func (p *peer) handleRefusal(address string, previous *connection, cause error) {
-	p.mutex.Lock()
-	isDown := false
-	// The refusal is stale if a connection was established in the meantime.
-	if address == p.address && (p.connection == nil || p.connection == previous) {
-		p.lastConnectTime = p.transport.readClock()
-		p.handshakeFailureCount = 0
-		isDown = p.markDownLocked()
-		if p.connection != nil {
-			p.retireLocked(p.connection)
-		}
+func (p *peer) handleConnectError(ctx context.Context, err error) {
+	if ctx.Err() != nil {
+		return
 	}
-	p.mutex.Unlock()
-	if isDown {
-		p.reportDown(cause)
+	now := p.transport.readClock()
+	if p.handshakeCount == 0 {
+		p.expireFrames(now)
 	}
+	if !errors.Is(err, syscall.ECONNREFUSED) {
+		return
+	}
+	p.lastConnectTime, p.handshakeBackoff = now, 0
+	if p.connection != nil {
+		p.connection.retire()
+	}
+	p.markDown(err)
 }
 
-// beginHandshake returns the new connection's generation, or false if no handshake is needed any more.
-func (p *peer) beginHandshake(address string) (generation uint64, ok bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+// beginHandshake returns the new connection's sequence, or 0 if no handshake is needed any more.
+func (p *peer) beginHandshake(ctx context.Context, startTime time.Duration) uint64 {
+	if ctx.Err() != nil {
+		return 0
+	}
 	now := p.transport.readClock()
 	p.lastConnectTime = now
-	if address != p.address || now < p.nextHandshakeTime || !p.needsConnectionLocked(now) {
-		return 0, false
+	p.abandonConnects()
+	if !p.needsConnection() {
+		return 0
 	}
-	p.nextHandshakeTime = now + handshakeOverlapDelay<<p.handshakeCount
+	if p.handshakeCount == 0 {
+		p.expireFrames(startTime) // The backlog of an outage would delay the messages that end it.
+	}
+	p.nextHandshakeTime = now + outageTimeout<<p.handshakeCount
 	p.handshakeCount++
-	p.generation++
-	return p.generation, true
+	p.sequence++
+	return p.sequence
 }
 
 func (p *peer) endHandshake(err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	p.handshakeCount--
-	if err == nil {
-		p.nextDialTime, p.nextHandshakeTime = 0, 0
-	} else if p.handshakeCount == 0 {
-		backoff := min(dialInterval<<min(p.handshakeFailureCount, 8), maxHandshakeBackoff)
-		p.nextHandshakeTime = p.transport.readClock() + backoff
-		p.handshakeFailureCount++
+	if err == nil || p.handshakeCount > 0 {
+		return
+	}
+	now := p.transport.readClock()
+	p.handshakeBackoff = min(2*max(p.handshakeBackoff, p.getTimeout()), outageTimeout)
+	p.nextHandshakeTime = now + p.handshakeBackoff
+	if p.needsConnection() {
+		p.expireFrames(now)
 	}
 }

@@ -12,8 +12,8 @@ import (
 const MaxPayloadSize = 32 << 20
 
 // A frame header is little-endian: payload size (4 bytes), kind (1), then origin, From.Node, From.Port, To.Node
-// and To.Port (2 each), then originGeneration (4).
-const frameHeaderSize = 19
+// and To.Port (2 each), then the origin's generation and the timestamp (4 each).
+const frameHeaderSize = 23
 
 type frameKind uint8
 
@@ -24,7 +24,7 @@ const (
 	probeReplyFrame
 
 	// These kinds concern only the direct link.
-	pingFrame       // answered with the next write or monitor tick
+	pingFrame       // answered with the next message
 	urgentPingFrame // answered immediately
 	pongFrame
 	generationsFrame // the sender's generationTable
@@ -34,23 +34,23 @@ const (
 
 type frame struct {
 	message.Message
-	// origin is the node that created the frame. It differs from the connection's peer after a relay.
-	origin           layout.NodeID
-	kind             frameKind
-	originGeneration uint32
+	// origin is the machine that created the frame. It differs from the connection's peer after a relay.
+	origin machine
+	kind   frameKind
+	// timestamp is when a ping was sent. Its pong returns it, plus the time for which the pong was deferred.
+	timestamp uint32
 }
-
-func (f *frame) getSize() int { return frameHeaderSize + len(f.Payload) }
 
 func appendFrameHeader(buffer []byte, f *frame) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.Payload)))
 	buffer = append(buffer, byte(f.kind))
-	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.origin))
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.origin.Node))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Node))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Port))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Node))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Port))
-	return binary.LittleEndian.AppendUint32(buffer, f.originGeneration)
+	buffer = binary.LittleEndian.AppendUint32(buffer, f.origin.Generation)
+	return binary.LittleEndian.AppendUint32(buffer, f.timestamp)
 }
 
 // frameParser decodes a byte stream that is split at arbitrary offsets. Each payload gets its own allocation,
@@ -94,19 +94,20 @@ func (p *frameParser) decodeHeader() error {
 	f := &p.current
 	size := binary.LittleEndian.Uint32(p.header[0:])
 	f.kind = frameKind(p.header[4])
-	f.origin = layout.NodeID(binary.LittleEndian.Uint16(p.header[5:]))
+	f.origin.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[5:]))
 	f.From.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[7:]))
 	f.From.Port = message.Port(binary.LittleEndian.Uint16(p.header[9:]))
 	f.To.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[11:]))
 	f.To.Port = message.Port(binary.LittleEndian.Uint16(p.header[13:]))
-	f.originGeneration = binary.LittleEndian.Uint32(p.header[15:])
+	f.origin.Generation = binary.LittleEndian.Uint32(p.header[15:])
+	f.timestamp = binary.LittleEndian.Uint32(p.header[19:])
 	if size > MaxPayloadSize {
 		return fmt.Errorf("frame payload size %d exceeds the limit of %d", size, MaxPayloadSize)
 	}
 	if f.kind >= frameKindCount {
 		return fmt.Errorf("frame kind %d is unknown", f.kind)
 	}
-	if node := max(f.origin, f.From.Node, f.To.Node); int(node) >= p.nodeCount {
+	if node := max(f.origin.Node, f.From.Node, f.To.Node); int(node) >= p.nodeCount {
 		return fmt.Errorf("frame names node %d, but the cluster has %d nodes", node, p.nodeCount)
 	}
 	p.payloadSize = int(size)

@@ -21,7 +21,7 @@ func TestParserRejectsInvalidHeaders(t *testing.T) {
 	for expected, data := range map[string][]byte{
 		"size 33554433": append([]byte{1, 0, 0, 2}, make([]byte, frameHeaderSize-4)...),
 		"kind 99":       encodeFrames(frame{kind: 99}),
-		"node 4":        encodeFrames(frame{origin: 4}),
+		"node 4":        encodeFrames(frame{origin: machine{Node: 4}}),
 		"node 5":        encodeFrames(frame{Message: message.Message{From: message.Address{Node: 5}}}),
 		"node 6":        encodeFrames(frame{Message: message.Message{To: message.Address{Node: 6}}}),
 	} {
@@ -35,8 +35,8 @@ func TestParserRejectsInvalidHeaders(t *testing.T) {
 // FuzzParseFrames checks that parsing inverts encoding and does not depend on how the input is split.
 func FuzzParseFrames(f *testing.F) {
 	valid := encodeFrames(
-		frame{kind: pingFrame},
-		frame{origin: 1, Message: message.Message{To: message.Address{Node: 2, Port: 9}, Payload: []byte("payload")}},
+		frame{kind: pingFrame, timestamp: 3},
+		frame{origin: machine{1, 2}, Message: message.Message{To: message.Address{Node: 2, Port: 9}, Payload: []byte("payload")}},
 		frame{kind: closeFrame})
 	f.Add(valid, uint8(0))
 	f.Add(valid, uint8(16))

@@ -70,9 +70,9 @@ func (t *Transport) RaiseGenerations(generations []uint32) error {
 	}
 	table := newGenerationTable(raised)
 	t.generations.Store(table)
-	for id, p := range t.peers {
+	for id, p := range t.options.Peers {
 		if raised[id] != known[id] {
-			t.options.Logger.Info("a node was replaced; its earlier machines are refused", "peer", p.name, "generation", raised[id])
+			t.options.Logger.Info("a node was replaced; its earlier machines are refused", "peer", p.Name, "generation", raised[id])
 		}
 	}
 	if self := t.options.Self; raised[self] != known[self] && t.options.OnReplaced != nil {
@@ -86,6 +86,10 @@ func (t *Transport) adoptGenerations(encoded []byte) error {
 	announced, err := decodeGenerations(encoded, len(t.peers))
 	if err != nil {
 		return err
+	}
+	// Known generations must not wait for a stalled save of others.
+	if slices.EqualFunc(announced, t.generations.Load().byNode, func(a, known uint32) bool { return a <= known }) {
+		return nil
 	}
 	return t.RaiseGenerations(announced)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/x509/pkix"
 	"errors"
 	"io"
@@ -32,7 +33,7 @@ func requireNoDelivery(t *testing.T, from, to *testNode) {
 	t.Helper()
 	marker := from.newMessage(to, []byte("must not arrive"))
 	for start := time.Now(); time.Since(start) < observationDuration; time.Sleep(2 * time.Millisecond) {
-		from.Send([]message.Message{marker})
+		from.sendMessages([]message.Message{marker})
 	}
 	if slices.ContainsFunc(to.getReceived(), func(m message.Message) bool { return slices.Equal(m.Payload, marker.Payload) }) {
 		t.Fatalf("node %d received a message from node %d", to.options.Self, from.options.Self)
@@ -108,8 +109,8 @@ func TestGenerationsAreSavedBeforeLaterMessagesAreDelivered(t *testing.T) {
 				sendUntilDelivered(t, sender, receiver)
 			}
 			if route == "relay" {
-				sender.SetFaults([]layout.NodeID{1}, []layout.NodeID{1})
-				receiver.SetFaults([]layout.NodeID{0}, []layout.NodeID{0})
+				sender.cutLinks([]layout.NodeID{1}, []layout.NodeID{1})
+				receiver.cutLinks([]layout.NodeID{0}, []layout.NodeID{0})
 				sendUntilDelivered(t, sender, receiver)
 			}
 			requireNoError(t, sender.RaiseGenerations([]uint32{0, 0, 0, 7}))
@@ -132,18 +133,19 @@ func TestUninformedRelayCarriesNothingFromReplacedProcess(t *testing.T) {
 	sendUntilDelivered(t, relay, receiver)
 	sendUntilDelivered(t, old, relay)
 	// The receiver discards its output, so no announcement reaches the relay.
-	receiver.SetFaults([]layout.NodeID{0, 2}, nil)
+	receiver.cutLinks([]layout.NodeID{0, 2}, nil)
 	requireNoError(t, receiver.RaiseGenerations([]uint32{1, 0, 0}))
-	receivedCount, batch := len(receiver.getReceived()), new(sendBatch)
-	batch.addFrame(old.peers[2], frame{Message: old.newMessage(receiver, []byte("replaced"))})
-	old.sendBatch(batch)
+	receivedCount := len(receiver.getReceived())
+	old.options.Loop.Call(func() {
+		old.peers[2].sendFrame(frame{Message: old.newMessage(receiver, []byte("replaced"))}, old.readClock())
+	})
 	requireCondition(t, "the receiver drops the relayed message", func() bool { return receiver.GetStatistics().MessagesDropped > 0 })
 	if slices.ContainsFunc(receiver.getReceived()[receivedCount:], func(m message.Message) bool { return m.From.Node == 0 }) {
 		t.Fatal("the relayed message was delivered")
 	}
 
-	receiver.SetFaults(nil, nil)
-	if opened, err := old.dialStream(t.Context(), old.peers[2], hello{IsStream: true, Destination: 1}); err == nil {
+	receiver.cutLinks(nil, nil)
+	if opened, err := old.dialStream(t.Context(), 2, hello{IsStream: true, Destination: 1}); err == nil {
 		_, _ = io.ReadAll(opened) // The relay closes the stream.
 	}
 	if count := streamCount.Load(); count != 0 {
@@ -190,4 +192,25 @@ func TestReplacementAtUnknownAddressIsReachedThroughRelay(t *testing.T) {
 	sendUntilDelivered(t, replacement, relay)
 	sendUntilDelivered(t, relay, sender)
 	sendUntilDelivered(t, sender, replacement)
+}
+
+func TestStalledSaveHoldsOnlyItsConnection(t *testing.T) {
+	nodes, _ := createNodes(t, "aaaa")
+	informed, receiver, other := nodes[0], nodes[1], nodes[2]
+	for i := range nodes {
+		receiver.options.Peers[i].Neighbors = nil // A relay would be informed too.
+	}
+	stalled, endStall := context.WithCancel(t.Context())
+	defer endStall()
+	receiver.options.SaveGenerations = func([]uint32) error {
+		<-stalled.Done()
+		return nil
+	}
+	startNodes(t, nodes[:3]...)
+	sendUntilDelivered(t, informed, receiver)
+	requireNoError(t, informed.RaiseGenerations([]uint32{0, 0, 0, 7}))
+	requireNoDelivery(t, informed, receiver)
+	sendUntilDelivered(t, other, receiver)
+	endStall()
+	requireReceivedCount(t, receiver, int(informed.GetStatistics().MessagesSent+other.GetStatistics().MessagesSent))
 }

@@ -94,7 +94,7 @@ func (t *Transport) performServerHandshake(s *socket) (*session, error) {
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
 	established := &session{socket: s, tls: tls.Server(s, t.newTLSConfig(""))}
 	err := established.tls.Handshake()
-	if !t.removeUnauthenticated(s) {
+	if !t.unauthenticated.removeSocket(s) {
 		return nil, net.ErrClosed
 	}
 	if err != nil {

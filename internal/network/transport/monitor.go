@@ -1,272 +1,247 @@
 package transport
 
 import (
-	"sync"
-	"sync/atomic"
+	"cmp"
+	"slices"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
+
+// A link can fail in one direction, so only a pong proves its health. A ping shares the write of a message and its pong
+// that of the next message back, so a link whose messages are answered costs no write and no wake-up. Otherwise each
+// timeout starts a repair: the first asks for an immediate pong, and the later ones also probe for a relay and dial.
 
 const (
-	// tickInterval is also the minimum interval between pings, and the longest that a pong is deferred.
-	tickInterval = 20 * time.Millisecond
-	// suspectTimeout, plus the usual response time, is how long a ping goes unanswered before relays are probed.
-	suspectTimeout = 55 * time.Millisecond
-	// maxResponseSample excludes outages from the response time estimate.
-	maxResponseSample = 400 * time.Millisecond
-	// suspectPingInterval is the interval between pings on a suspect link.
-	suspectPingInterval = 50 * time.Millisecond
-	// stallTimeout is the silence after which a connection is replaced if TCP is retransmitting.
-	stallTimeout = 200 * time.Millisecond
-	// silenceTimeout is the silence after which it is replaced regardless, since a proxy may acknowledge the data.
-	silenceTimeout = 2 * time.Second
-	// trafficTimeout is how long after the last traffic a failed link is still pinged, probed and dialed.
-	trafficTimeout = 2 * time.Second
-	idleTimeout    = 3 * time.Minute
-	// overloadTickInterval is the time between two ticks that shows this process to be short of CPU.
-	overloadTickInterval = 200 * time.Millisecond
-	// Congestion makes all links suspect at once. In a cluster of more than maxUnlimitedPeerCount nodes their pings,
-	// probes and dials would then sustain it, so links outside the replica set share one round per repairSpacing.
-	maxUnlimitedPeerCount = 16
-	repairSpacing         = 40 * time.Millisecond
-	// maxStreamRepairInterval applies to the few links between leaders, without which checkouts stop.
-	maxStreamRepairInterval = 250 * time.Millisecond
-	maxRepairBackoff        = time.Second
-	maxRepairInterval       = 5 * time.Second
+	// minTimeout lets TCP repair a lost packet first, and exceeds the usual time that a request waits for its answer.
+	minTimeout = minRetransmissionTimeout + 5*time.Millisecond
+	// stallTimeoutCount is the number of silent timeouts after which TCP's backoff makes a new connection the quicker way.
+	stallTimeoutCount = 6
+	// outageTimeout is the silence after which a connection or handshake is replaced although the peer's kernel, or a proxy,
+	// acknowledges it. A link is repaired for this long after its last traffic.
+	outageTimeout = 2 * time.Second
+	// idleTimeout closes an unused connection.
+	idleTimeout = 3 * time.Minute
+	// Congestion makes all links time out at once, and unlimited repairs would then sustain it (journal/scaling.md).
+	// The burst covers the first repairs of all links of a replica set.
+	repairInterval   = 10 * time.Millisecond
+	repairBurstCount = 16
 )
 
-// monitor lists the peers that need periodic checks. Its goroutine does not tick while there are none.
+// monitor schedules the repairs.
 type monitor struct {
-	mutex     sync.Mutex
-	activated []*peer
-	// activationTime is when the first of them was added.
-	activationTime time.Duration
-	wake           chan struct{}
-	// dialingPeerCount is the number of peers that needed a connection at the last tick.
-	dialingPeerCount atomic.Int64
-	lastOverloadTime atomic.Int64
-	// limitedSuspectCount is the number of suspect links with isRepairLimited at the last tick.
-	limitedSuspectCount atomic.Int64
+	// peers has those that await a pong, and until the next check those that no longer do.
+	peers, duePeers []*peer
+	// checkTime is the earliest time at which a repair can be due, or zero if it must be computed again.
+	checkTime, idleCheckTime time.Duration
+	// The few links between replicas, without which a group stops, do not wait behind the many links of gateways.
+	replicaBudget, gatewayBudget repairBudget
 }
 
-// getRepairInterval returns the least time between two rounds of pings, probes and dials on a suspect link.
-func (p *peer) getRepairInterval() time.Duration {
-	if !p.isRepairLimited {
-		return 0
-	}
-	limit := maxRepairInterval
-	if p.carriesStream {
-		limit = maxStreamRepairInterval
-	}
-	// Rounds that have not helped are repeated less and less often.
-	var backoff time.Duration
-	if p.unansweredSince != 0 && p.relay.Load() == nil {
-		backoff = min((p.lastRepairTime-p.unansweredSince)/2, maxRepairBackoff)
-	}
-	return max(min(time.Duration(p.transport.monitor.limitedSuspectCount.Load())*repairSpacing, limit), backoff)
+// repairBudget is a token bucket.
+type repairBudget struct{ availableTime time.Duration }
+
+func (b *repairBudget) takeToken(now time.Duration) {
+	b.availableTime = max(b.availableTime, now-repairBurstCount*repairInterval) + repairInterval
 }
 
-func (p *peer) isSuspectLocked(now time.Duration) bool {
-	return p.unansweredSince != 0 && (p.relay.Load() != nil || now-p.unansweredSince > suspectTimeout+p.responseTime)
-}
-
-// isOverloaded reports whether this process was recently so slow that its timeouts say little about its peers.
-func (m *monitor) isOverloaded(now time.Duration) bool {
-	return now-time.Duration(m.lastOverloadTime.Load()) < silenceTimeout
-}
-
-// linkState tracks the direct link's health. Only a pong proves health, because a link can fail in one direction.
-// Pings and pongs share writes with messages where they can.
+// linkState tracks the direct link's health.
 type linkState struct {
-	monitored                                   bool
-	pingPending, urgentPingPending, pongPending bool
-	// unansweredSince is the time of the oldest unanswered ping, or zero.
-	unansweredSince            time.Duration
-	lastPingTime, lastPongTime time.Duration
-	// carriesStream is set by a message between two groups, until the traffic ends.
-	carriesStream  bool
-	lastRepairTime time.Duration
-	// responseTime is the moving average of the time from ping to pong.
-	responseTime time.Duration
-	// lastTrafficTime covers all outgoing frames; lastMessageTime only this node's messages for the peer.
-	lastTrafficTime, lastMessageTime time.Duration
+	isPingPending, isUrgentPingPending, isPongPending, isPongUrgent bool
+	isAwaitingPong, isMonitored                                     bool
+	// repairTime is when the wait for a pong times out, and timeoutCount how often it has.
+	repairTime   time.Duration
+	timeoutCount int
+	// roundTrip is the moving average of the time from ping to pong, without the time for which the pong was deferred.
+	roundTrip time.Duration
+	// receivedTimestamp is that of the peer's last ping.
+	receivedTimestamp                uint32
+	pingReceiveTime, pongReceiveTime time.Duration
+	// lastTrafficTime covers all outgoing frames, lastMessageTime only this node's messages for the peer, and
+	// lastReplicaMessageTime only those that involve no gateway.
+	lastTrafficTime, lastMessageTime, lastReplicaMessageTime time.Duration
 }
 
-func (p *peer) recordTrafficLocked(now time.Duration) {
-	p.lastTrafficTime = now
-	if p.unansweredSince == 0 && now-p.lastPingTime >= tickInterval {
-		p.unansweredSince, p.lastPingTime, p.pingPending = now, now, true
+// encodeTimestamp returns microseconds modulo 2^32. Only differences are used.
+func encodeTimestamp(now time.Duration) uint32 { return uint32(now.Microseconds()) }
+
+// getTimeout returns the time after which silence is unusual on this link.
+func (p *peer) getTimeout() time.Duration { return minTimeout + 2*p.roundTrip }
+
+func (p *peer) recordMessage(m *message.Message, now time.Duration) {
+	p.lastTrafficTime, p.lastMessageTime = now, now
+	if m.From.Port != message.GatewayPort && m.To.Port != message.GatewayPort {
+		p.lastReplicaMessageTime = now
 	}
-	p.startMonitoringLocked()
 }
 
-func (p *peer) startMonitoringLocked() {
-	if p.monitored {
+// recordTraffic precedes each frame on the direct link. One end of a link suffices to watch both directions, so an answer
+// to the peer's ping has no ping, which would need another answer.
+func (p *peer) recordTraffic(now time.Duration) {
+	p.lastTrafficTime = now
+	if p.isAwaitingPong {
 		return
 	}
-	p.monitored = true
+	if p.connection == nil {
+		p.awaitPong(now)
+		p.startDial(now)
+	} else if now-p.pingReceiveTime > p.getTimeout() {
+		p.awaitPong(now)
+		p.isPingPending = true
+	}
+}
+
+func (p *peer) awaitPong(now time.Duration) {
+	if p.isAwaitingPong {
+		return
+	}
+	p.isAwaitingPong, p.timeoutCount, p.repairTime = true, 0, now+p.getTimeout()
 	m := &p.transport.monitor
-	m.mutex.Lock()
-	if len(m.activated) == 0 {
-		m.activationTime = p.transport.readClock()
+	if !p.isMonitored {
+		p.isMonitored = true
+		m.peers = append(m.peers, p)
 	}
-	m.activated = append(m.activated, p)
-	m.mutex.Unlock()
-	select {
-	case m.wake <- struct{}{}:
-	default:
+	m.checkTime = min(m.checkTime, p.repairTime)
+	p.transport.scheduleTimers(p.repairTime)
+}
+
+func (p *peer) stopAwaitingPong() {
+	p.isAwaitingPong = false
+	p.relayState = relayState{}
+	if m := &p.transport.monitor; p.repairTime <= m.checkTime {
+		m.checkTime = 0
 	}
 }
 
-func (p *peer) handlePing() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.pongPending = true
-	p.startMonitoringLocked()
+func (p *peer) handlePing(f *frame, now time.Duration) {
+	p.isPongPending, p.receivedTimestamp, p.pingReceiveTime = true, f.timestamp, now
+	p.isPongUrgent = p.isPongUrgent || f.kind == urgentPingFrame
+	if p.isPongUrgent && p.connection != nil {
+		p.connection.writePending(now)
+	}
 }
 
-func (p *peer) handlePong(now time.Duration) {
-	p.mutex.Lock()
-	relayed := p.relay.Load() != nil
-	if sample := now - p.unansweredSince; sample < maxResponseSample {
-		p.responseTime += (sample - p.responseTime) / 8
-	}
-	p.unansweredSince, p.lastPongTime = 0, now
-	p.clearRelayLocked()
-	p.mutex.Unlock()
-	if relayed {
+func (p *peer) handlePong(f *frame, now time.Duration) {
+	sample := time.Duration(int32(encodeTimestamp(now)-f.timestamp)) * time.Microsecond
+	// The limits keep one outage from delaying the detection of the next.
+	sample = min(max(sample, 0), p.getTimeout(), outageTimeout/stallTimeoutCount)
+	p.roundTrip += (sample - p.roundTrip) / 8
+	p.pongReceiveTime = now
+	if p.relay != nil {
 		p.transport.options.Logger.Debug("direct link recovered", "peer", p.name)
 	}
+	p.stopAwaitingPong()
 }
 
-func (t *Transport) runMonitor() {
+// monitorLinks runs the due repairs, oldest first, and returns the time of its next call.
+func (t *Transport) monitorLinks(now time.Duration) time.Duration {
 	m := &t.monitor
-	idleTicker := time.NewTicker(idleTimeout / 3)
-	defer idleTicker.Stop()
-	timer := time.NewTimer(tickInterval)
-	defer timer.Stop()
-	var (
-		peers []*peer
-		batch sendBatch
-		wake  chan struct{} // nil while the timer is set
-	)
-	lastTickTime, skipped := t.readClock(), false
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-idleTicker.C:
-			t.closeIdleConnections(t.readClock())
+	if now < m.checkTime {
+		return m.checkTime
+	}
+	if now >= m.idleCheckTime {
+		m.idleCheckTime = now + idleTimeout/3
+		t.closeUndrainedConnections(now)
+		t.retireIdleConnections(now)
+	}
+	m.duePeers = m.duePeers[:0]
+	for _, p := range m.peers {
+		if !p.isAwaitingPong || now < p.repairTime {
 			continue
-		case <-wake:
-		case <-timer.C:
-			now := t.readClock()
-			m.mutex.Lock()
-			if len(peers) == 0 {
-				lastTickTime = now
-				if len(m.activated) > 0 {
-					lastTickTime = m.activationTime
-				}
-			}
-			peers = append(peers, m.activated...)
-			m.activated = m.activated[:0]
-			m.mutex.Unlock()
-			elapsed := now - lastTickTime
-			if lastTickTime = now; elapsed > overloadTickInterval {
-				m.lastOverloadTime.Store(int64(now))
-			}
-			// After a pause of this process, the pongs are probably waiting in its sockets.
-			if skipped = !skipped && elapsed > 3*tickInterval; skipped {
-				break
-			}
-			if peers = t.checkPeers(peers, now, &batch); len(peers) == 0 {
-				wake = m.wake
-				continue
-			}
 		}
-		wake = nil
-		timer.Reset(tickInterval)
+		if p.isIdle(now) {
+			p.stopAwaitingPong()
+		} else {
+			m.duePeers = append(m.duePeers, p)
+		}
 	}
+	slices.SortFunc(m.duePeers, func(a, b *peer) int { return cmp.Compare(a.repairTime, b.repairTime) })
+	for _, p := range m.duePeers {
+		if budget := p.getBudget(now); budget.availableTime <= now {
+			budget.takeToken(now)
+			p.repairLink(now)
+		}
+	}
+	m.updateCheckTime(now)
+	return m.checkTime
 }
 
-// checkPeers returns the peers that need further checks.
-func (t *Transport) checkPeers(peers []*peer, now time.Duration, batch *sendBatch) []*peer {
-	var suspectCount int64
-	for _, p := range peers {
-		p.mutex.Lock()
-		if p.isRepairLimited && p.isSuspectLocked(now) {
-			suspectCount++
+func (m *monitor) updateCheckTime(now time.Duration) {
+	m.checkTime = m.idleCheckTime
+	awaiting := m.peers[:0]
+	for _, p := range m.peers {
+		p.isMonitored = p.isAwaitingPong
+		if p.isMonitored {
+			awaiting = append(awaiting, p)
+			m.checkTime = min(m.checkTime, max(p.repairTime, p.getBudget(now).availableTime))
 		}
-		p.mutex.Unlock()
 	}
-	t.monitor.limitedSuspectCount.Store(suspectCount)
-	remaining, dialingPeerCount := peers[:0], int64(0)
-	for _, p := range peers {
-		p.mutex.Lock()
-		if p.checkLinkLocked(now, batch) {
-			dialingPeerCount++
-		}
-		if p.monitored {
-			remaining = append(remaining, p)
-		}
-		p.mutex.Unlock()
-		p.flush(now)
-	}
-	t.monitor.dialingPeerCount.Store(dialingPeerCount)
-	t.sendBatch(batch)
-	return remaining
+	m.peers = awaiting
 }
 
-// checkLinkLocked pings, probes and dials as needed, and reports whether the peer needs a new connection.
-func (p *peer) checkLinkLocked(now time.Duration, batch *sendBatch) bool {
+func (p *peer) getBudget(now time.Duration) *repairBudget {
+	if now-p.lastReplicaMessageTime < outageTimeout {
+		return &p.transport.monitor.replicaBudget
+	}
+	return &p.transport.monitor.gatewayBudget
+}
+
+func (p *peer) isIdle(now time.Duration) bool {
 	// Only a pong ends the use of a relay, which may have failed by the time of the next message.
-	if idleTime := now - p.lastTrafficTime; len(p.queue) == 0 && idleTime > trafficTimeout && (p.relay.Load() == nil || idleTime > idleTimeout) {
-		p.monitored, p.carriesStream, p.queue = false, false, nil
-		p.clearRelayLocked()
-		return false
+	if p.relay != nil {
+		return now-p.lastTrafficTime > idleTimeout
 	}
-	if p.isSuspectLocked(now) {
-		if now-max(p.unansweredSince, p.lastRepairTime) < p.getRepairInterval() {
-			return false
-		}
-		if p.lastRepairTime = now; now-p.lastPingTime >= suspectPingInterval {
-			p.lastPingTime, p.urgentPingPending = now, true
-		}
-		p.probeRelaysLocked(now, batch)
-	}
-	if !p.needsConnectionLocked(now) {
-		return false
-	}
-	overloaded := p.transport.monitor.isOverloaded(now)
-	if p.handshakeCount == 0 && !overloaded {
-		p.expireFramesLocked(now)
-	}
-	if p.handshakeCount == 0 || !overloaded {
-		p.dialIfDueLocked(now)
-	}
-	return true
+	return len(p.queue) == 0 && now-p.lastTrafficTime > outageTimeout
 }
 
-func (p *peer) needsConnectionLocked(now time.Duration) bool {
+func (p *peer) repairLink(now time.Duration) {
+	if c := p.connection; c != nil {
+		c.silence += p.getRepairDelay()
+		p.isUrgentPingPending = true
+		c.writePending(now)
+	}
+	p.timeoutCount++
+	p.repairTime = now + p.getRepairDelay()
+	if p.timeoutCount > 1 {
+		p.probeRelays(now)
+	}
+	if p.needsConnection() {
+		p.startDial(now)
+	}
+}
+
+// getRepairDelay doubles the timeout once a repair includes probes, which cross two links.
+func (p *peer) getRepairDelay() time.Duration {
+	if p.timeoutCount > 1 {
+		return 2 * p.getTimeout()
+	}
+	return p.getTimeout()
+}
+
+func (p *peer) needsConnection() bool {
 	c := p.connection
-	if c == nil {
-		return len(p.queue) > 0 || p.unansweredSince != 0
+	if c == nil || !p.isAwaitingPong {
+		return p.isAwaitingPong
 	}
-	if p.unansweredSince == 0 || p.hasInjectedFault() {
+	if p.transport.isCut(p.id) {
 		return false
 	}
-	silence := now - max(p.unansweredSince, time.Duration(c.lastReadTime.Load()))
-	return silence > silenceTimeout && !p.transport.monitor.isOverloaded(now) ||
-		silence > stallTimeout && c.socket.isRetransmitting()
+	return c.silence > outageTimeout || c.silence > stallTimeoutCount*p.getTimeout() && isRetransmitting(c.conn.GetDescriptor())
 }
 
-func (t *Transport) closeIdleConnections(now time.Duration) {
-	for _, p := range t.peers {
-		p.mutex.Lock()
-		if c := p.connection; c != nil && now-max(p.lastTrafficTime, time.Duration(c.lastReadTime.Load())) > idleTimeout {
-			p.retireLocked(c)
-			p.unansweredSince = 0
-			p.clearRelayLocked()
+// closeUndrainedConnections ends the retired connections whose peers do not answer the closeFrame.
+func (t *Transport) closeUndrainedConnections(now time.Duration) {
+	for c := range t.connections {
+		if c.isRetired && now-c.lastReadTime > idleTimeout {
+			c.close()
 		}
-		p.mutex.Unlock()
+	}
+}
+
+func (t *Transport) retireIdleConnections(now time.Duration) {
+	for c := range t.connections {
+		if now-max(c.lastReadTime, c.peer.lastTrafficTime) > idleTimeout {
+			c.retire()
+		}
 	}
 }

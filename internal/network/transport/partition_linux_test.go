@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -48,10 +47,11 @@ func applyFirewallRules(t testing.TB, rules string) {
 
 // startPartition silently discards all connection attempts, and the packets of the connection that from dialed.
 func startPartition(t testing.TB, from, to *testNode) {
-	p := from.peers[to.options.Self]
-	p.mutex.Lock()
-	port := p.connection.socket.LocalAddr().(*net.TCPAddr).Port
-	p.mutex.Unlock()
+	var descriptor int
+	from.options.Loop.Call(func() { descriptor = from.peers[to.options.Self].connection.conn.GetDescriptor() })
+	address, err := syscall.Getsockname(descriptor)
+	requireNoError(t, err)
+	port := address.(*syscall.SockaddrInet4).Port
 	applyFirewallRules(t, fmt.Sprintf(`table inet partition { chain input { type filter hook input priority 0;
 		tcp flags syn drop; tcp sport %d drop; tcp dport %[1]d drop; }; }`, port))
 }
@@ -84,7 +84,7 @@ func BenchmarkRecovery(b *testing.B) {
 	}
 	for name, setUpFault := range map[string]func(b *testing.B, nodes []*testNode, duration time.Duration){
 		"injected cut": func(_ *testing.B, nodes []*testNode, _ time.Duration) {
-			nodes[0].SetFaults([]layout.NodeID{1}, []layout.NodeID{1})
+			nodes[0].cutLinks([]layout.NodeID{1}, []layout.NodeID{1})
 		},
 		"packet cut": func(b *testing.B, nodes []*testNode, _ time.Duration) {
 			sendUntilDelivered(b, nodes[2], nodes[0])
@@ -110,7 +110,7 @@ func BenchmarkRecovery(b *testing.B) {
 			for i := range b.N {
 				nodes, _ := createNodes(b, "abc")
 				for _, node := range nodes {
-					node.options.ZoneDelay = time.Millisecond
+					node.options.ZoneRoundTrip = 2 * time.Millisecond
 				}
 				startNodes(b, nodes...)
 				duration := time.Duration(200+i%10*13) * time.Millisecond // varies the phase of the periodic checks
@@ -128,6 +128,24 @@ func BenchmarkRecovery(b *testing.B) {
 			b.ReportMetric(total.Seconds()*1e3/float64(b.N), "mean-ms")
 			b.ReportMetric(longest.Seconds()*1e3, "max-ms")
 			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// BenchmarkPacketLoss reports the round trips of one link that loses packets in both directions.
+func BenchmarkPacketLoss(b *testing.B) {
+	if !enterNetworkNamespace(b, "-test.run=^$", "-test.bench="+b.Name(), "-test.benchtime=500x") {
+		return
+	}
+	for _, percent := range []int{3, 10} {
+		b.Run(fmt.Sprint("percent=", percent), func(b *testing.B) {
+			nodes, _ := createNodes(b, "ab")
+			nodes[0].options.ZoneRoundTrip = 2 * time.Millisecond
+			defer applyFirewallRules(b, "")
+			reportPercentiles(b, runRounds(b, nodes, 8000, b.N, func() {
+				applyFirewallRules(b, fmt.Sprintf(`table inet loss { chain input { type filter hook input priority 0;
+					numgen random mod 100 < %d drop; }; }`, percent))
+			}))
 		})
 	}
 }

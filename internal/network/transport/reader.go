@@ -1,150 +1,99 @@
 package transport
 
-import (
-	"errors"
-	"io"
-	"sync"
+import "time"
 
-	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/network/rawsocket"
-)
-
-// readBuffers is the scratch space of one read. A reader holds none while it waits.
-type readBuffers struct {
-	ciphertext [256 << 10]byte
-	plaintext  [maxRecordSize]byte
-	frames     []frame
-	messages   []message.Message
-	outgoing   sendBatch
-}
-
-var readBufferPool = sync.Pool{New: func() any { return new(readBuffers) }}
-
-// readFrames is the connection's reader goroutine.
-func (c *connection) readFrames() {
-	p := c.peer
-	t := p.transport
-	parser := frameParser{nodeCount: len(t.peers)}
-	var (
-		size    int
-		readErr error
-	)
-	// The first iteration decodes what crypto/tls read beyond the handshake.
-	buffers := readBufferPool.Get().(*readBuffers)
-	readOnce := func(descriptor uintptr) bool {
-		buffers = readBufferPool.Get().(*readBuffers)
-		if size, readErr = rawsocket.ReadDescriptor(descriptor, buffers.ciphertext[:]); errors.Is(readErr, errWouldBlock) {
-			readBufferPool.Put(buffers)
-			buffers = nil
-			return false
-		}
-		if size == 0 && readErr == nil {
-			readErr = io.EOF
-		}
-		return true
-	}
-	for {
-		c.socket.input = buffers.ciphertext[:size]
-		err := c.decryptFrames(&parser, buffers)
-		closed := c.handleFrames(buffers)
-		readBufferPool.Put(buffers)
-		buffers = nil
-		if err != nil {
-			t.options.Logger.Warn("closing a peer connection after invalid input", "peer", p.name, "error", err)
-		}
-		if closed || err != nil {
-			p.mutex.Lock()
-			p.retireLocked(c)
-			p.mutex.Unlock()
-			c.finishDirection()
-			return
-		}
-		if err = c.socket.raw.Read(readOnce); err == nil {
-			err = readErr
-		}
-		if err != nil {
-			p.removeConnection(c, err)
-			return
-		}
-		t.counters.readCalls.Add(1)
-		t.counters.bytesReceived.Add(uint64(size))
-	}
-}
-
-// decryptFrames consumes the socket's input and appends the completed frames to b.frames.
-func (c *connection) decryptFrames(parser *frameParser, b *readBuffers) error {
-	for {
-		size, readErr := c.tls.Read(b.plaintext[:])
-		var err error
-		if b.frames, err = parser.parseFrames(b.frames, b.plaintext[:size]); err != nil {
-			return err
-		}
-		if errors.Is(readErr, errWouldBlock) {
-			return nil
-		}
-		if readErr != nil {
-			return readErr
-		}
-	}
-}
-
-// handleFrames consumes b.frames and reports whether the connection must be read no further.
-func (c *connection) handleFrames(b *readBuffers) (closed bool) {
-	p := c.peer
-	t := p.transport
+// HandleInput implements eventloop.Handler.
+func (c *connection) HandleInput(data []byte) {
+	t := c.peer.transport
 	now := t.readClock()
-	c.lastReadTime.Store(int64(now))
-	if len(b.frames) == 0 {
-		return false
+	c.lastReadTime, c.silence, c.isConfirmed = now, 0, true
+	if c.hasInputEnded {
+		return
 	}
-	c.confirmed.Store(true)
-	discard, mustFlush := p.dropFrom.Load(), false
-	for _, f := range b.frames {
-		if f.origin == p.id {
-			f.originGeneration = c.remote.Generation
-		}
-		switch {
-		case f.kind == closeFrame:
-			closed = true
-		case t.checkGeneration(t.generations.Load(), t.self, c.remote) != nil:
-			t.counters.countDrop(&f)
-			closed = true
-		case f.kind == generationsFrame:
-			if err := t.adoptGenerations(f.Payload); err != nil {
-				t.options.Logger.Warn("closing a peer connection", "peer", p.name, "error", err)
-				closed, discard = true, true
-			}
-		case discard:
-			t.counters.countDrop(&f)
-		case f.kind == pingFrame || f.kind == urgentPingFrame:
-			p.handlePing()
-			mustFlush = mustFlush || f.kind == urgentPingFrame
-		case f.kind == pongFrame:
-			p.handlePong(now)
-		case t.checkGeneration(t.generations.Load(), machine{f.origin, f.originGeneration}) != nil:
-			t.counters.countDrop(&f)
-		case f.To.Node != t.options.Self:
-			p.forwardFrame(f, &b.outgoing)
-		case f.origin == t.options.Self:
-			t.counters.countDrop(&f)
-		default:
-			if f.origin != p.id {
-				t.peers[f.origin].handleRelayedFrame(f.kind, p, now, &b.outgoing)
-			}
-			if f.kind == messageFrame {
-				b.messages = append(b.messages, f.Message)
-			}
-		}
+	t.emulator.limitInput(c, len(data), now)
+	frames, err := c.parser.parseFrames(t.frames, data)
+	c.handleFrames(frames, now)
+	clear(frames)
+	t.frames = frames[:0]
+	if err != nil {
+		c.rejectInput(err)
 	}
-	if len(b.messages) > 0 {
-		t.counters.messagesReceived.Add(uint64(len(b.messages)))
-		t.options.Deliver(b.messages)
-	}
-	b.frames = removePrefix(b.frames, len(b.frames))
-	b.messages = removePrefix(b.messages, len(b.messages))
-	t.sendBatch(&b.outgoing)
-	if mustFlush {
-		p.flush(now)
-	}
-	return closed
 }
+
+func (c *connection) handleFrames(frames []frame, now time.Duration) {
+	t := c.peer.transport
+	for i := range frames {
+		if c.isSaving {
+			c.heldFrames = append(c.heldFrames, frames[i:]...)
+			break
+		}
+		c.handleFrame(&frames[i], now)
+	}
+	if len(t.messages) > 0 {
+		t.counters.messagesReceived.Add(uint64(len(t.messages)))
+		t.options.Deliver(t.messages)
+		clear(t.messages)
+		t.messages = t.messages[:0]
+	}
+}
+
+func (c *connection) handleFrame(f *frame, now time.Duration) {
+	p := c.peer
+	t := p.transport
+	if f.origin.Node == p.id {
+		f.origin = c.remote
+	}
+	table := t.generations.Load()
+	replacedErr := t.checkGeneration(table, t.self, c.remote)
+	switch {
+	case c.hasInputEnded || c.isClosed:
+		t.counters.countDrop(f)
+	case replacedErr != nil:
+		t.counters.countDrop(f)
+		c.rejectInput(replacedErr)
+	case f.kind == closeFrame:
+		c.endInput()
+	case f.kind == generationsFrame:
+		c.handleGenerations(f.Payload)
+	case t.faults.Load().DropFrom[p.id]:
+		t.counters.countDrop(f)
+	case f.kind == pingFrame || f.kind == urgentPingFrame:
+		p.handlePing(f, now)
+	case f.kind == pongFrame:
+		p.handlePong(f, now)
+	case f.origin.Node == t.self.Node || t.checkGeneration(table, f.origin) != nil:
+		t.counters.countDrop(f)
+	case f.To.Node != t.self.Node:
+		p.forwardFrame(f, now)
+	default:
+		if f.origin.Node != p.id {
+			t.peers[f.origin.Node].handleRelayedFrame(f.kind, p, now)
+		}
+		if f.kind == messageFrame {
+			t.messages = append(t.messages, f.Message)
+		}
+	}
+}
+
+// handleGenerations holds the connection's further frames until the announced generations are saved.
+func (c *connection) handleGenerations(encoded []byte) {
+	t := c.peer.transport
+	c.isSaving = true
+	c.updateReadPause()
+	t.startGoroutine(func() {
+		err := t.adoptGenerations(encoded)
+		t.options.Loop.Post(func() { c.finishSaving(err) })
+	})
+}
+
+func (c *connection) finishSaving(err error) {
+	frames := c.heldFrames
+	c.isSaving, c.heldFrames = false, nil
+	c.updateReadPause()
+	if err != nil {
+		c.rejectInput(err)
+	}
+	c.handleFrames(frames, c.peer.transport.readClock())
+}
+
+func (c *connection) updateReadPause() { c.conn.SetReadPaused(c.isSaving || c.resumeTime != 0) }

@@ -9,7 +9,7 @@ import (
 )
 
 // refusalLifetime spans several handshakes of a peer that keeps dialing. One that has stopped is no longer reported.
-const refusalLifetime = 5 * maxHandshakeBackoff
+const refusalLifetime = 5 * outageTimeout
 
 // incompatibilityError says why an authenticated peer cannot work with this node until an operator changes one of them.
 type incompatibilityError string

@@ -5,155 +5,130 @@ import (
 	"slices"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-const (
-	// The probe interval grows from minProbeInterval to maxProbeInterval while no candidate replies.
-	minProbeInterval = 35 * time.Millisecond
-	maxProbeInterval = 150 * time.Millisecond
-	// relayTimeout is how long a relay may yield no reply before another one can replace it.
-	relayTimeout = 100 * time.Millisecond
-	// probesPerRound includes the best candidate; the others take turns.
-	probesPerRound = 3
-)
+// probeCount is the number of candidates that one repair probes: the best one, and others in turn.
+const probeCount = 3
 
 // relayState tracks the search for a relay to one peer.
 type relayState struct {
-	// probeRound counts the rounds of probes since the last reply.
-	probeRound                   int
-	nextProbeTime, lastRelayTime time.Duration
+	// relay is nil while messages take the direct link.
+	relay *peer
+	// unansweredProbeCount counts the repairs that have sent probes since the last reply.
+	unansweredProbeCount int
 }
 
-// selectNextHop returns the peer whose connection carries the next message for p.
-func (p *peer) selectNextHop() *peer {
-	relay := p.relay.Load()
-	if relay == nil {
-		return p
-	}
-	now := p.transport.readClock()
-	p.transport.counters.messagesRelayed.Add(1)
-	p.mutex.Lock()
-	p.lastMessageTime = now
-	p.recordTrafficLocked(now)
-	p.mutex.Unlock()
-	return relay
+func (p *peer) newProbeFrame(kind frameKind) frame {
+	return frame{kind: kind, origin: p.transport.self, Message: message.Message{To: message.Address{Node: p.id}}}
 }
 
-func (p *peer) clearRelayLocked() {
-	p.relay.Store(nil)
-	p.relayState = relayState{}
-}
-
-func (p *peer) newControlFrame(kind frameKind) frame {
+// isReachable reports whether the peer's machine refuses or accepts TCP connections. Probing for it would only add handshakes
+// when nodes are already slow to complete them.
+func (p *peer) isReachable(now time.Duration) bool {
 	t := p.transport
-	return frame{kind: kind, origin: t.options.Self, originGeneration: t.self.Generation, Message: message.Message{To: message.Address{Node: p.id}}}
+	// The address of a replaced machine says nothing about its replacement.
+	if now-p.lastConnectTime > outageTimeout || p.addressGeneration < t.generations.Load().byNode[p.id] || t.isCut(p.id) {
+		return false
+	}
+	return p.isDown || p.relay == nil && p.connection == nil && p.handshakeCount > 0
 }
 
-func (p *peer) probeRelaysLocked(now time.Duration, batch *sendBatch) {
-	relay := p.relay.Load()
-	// A peer that refuses or accepts TCP connections is reachable. Probing for it would only add handshakes when
-	// nodes are already slow to complete them.
-	isReachable := p.down || relay == nil && p.connection == nil && p.handshakeCount > 0
-	// The address of a replaced machine says nothing about its replacement.
-	isAddressCurrent := p.addressGeneration >= p.transport.generations.Load().byNode[p.id]
-	if isReachable && isAddressCurrent && !p.hasInjectedFault() && now-p.lastConnectTime < silenceTimeout {
+func (p *peer) probeRelays(now time.Duration) {
+	if now-p.lastMessageTime > outageTimeout || p.isReachable(now) {
 		return
 	}
-	if now < p.nextProbeTime || now-p.lastMessageTime > trafficTimeout {
-		return
+	for _, candidate := range p.selectProbedPeers() {
+		candidate.sendFrame(p.newProbeFrame(probeFrame), now)
 	}
-	p.nextProbeTime = now + min(minProbeInterval*time.Duration(1+p.probeRound/2), maxProbeInterval)
-	probe := p.newControlFrame(probeFrame)
-	if relay != nil && now-p.lastRelayTime < relayTimeout+p.getRepairInterval() {
-		batch.addFrame(relay, probe)
-		return
+	p.unansweredProbeCount++
+}
+
+func (p *peer) selectProbedPeers() []*peer {
+	if p.relay != nil && p.unansweredProbeCount == 0 {
+		return []*peer{p.relay}
 	}
-	if candidates := p.listRelayCandidates(); len(candidates) > 0 {
-		batch.addFrame(candidates[0], probe)
-		others := candidates[1:]
-		for i := range min(probesPerRound-1, len(others)) {
-			candidate := others[(p.probeRound*(probesPerRound-1)+i)%len(others)]
-			// A short pause of the peer is not worth several handshakes.
-			if candidate.connected.Load() || p.probeRound > 0 {
-				batch.addFrame(candidate, probe)
-			}
+	candidates := p.listRelayCandidates()
+	if len(candidates) == 0 {
+		return nil
+	}
+	selected, others := []*peer{candidates[0]}, candidates[1:]
+	for i := range min(probeCount-1, len(others)) {
+		candidate := others[(p.unansweredProbeCount*(probeCount-1)+i)%len(others)]
+		// A short pause of the peer is not worth several handshakes.
+		if candidate.connection != nil || p.unansweredProbeCount > 0 {
+			selected = append(selected, candidate)
 		}
 	}
-	p.probeRound++
+	return selected
 }
 
 // listRelayCandidates orders the neighbors of both ends: third zone first, then those already connected.
 func (p *peer) listRelayCandidates() []*peer {
 	t := p.transport
-	self := t.peers[t.options.Self]
+	self := t.peers[t.self.Node]
 	var candidates []*peer
-	costs := map[*peer]int{}
-	for _, end := range []layout.NodeID{p.id, self.id} {
-		for _, id := range t.options.Peers[end].Neighbors {
-			candidate := t.peers[id]
-			if candidate == p || candidate == self || slices.Contains(candidates, candidate) {
-				continue
-			}
+	for _, id := range slices.Concat(t.options.Peers[p.id].Neighbors, t.options.Peers[self.id].Neighbors) {
+		if candidate := t.peers[id]; candidate != p && candidate != self && !slices.Contains(candidates, candidate) {
 			candidates = append(candidates, candidate)
-			if candidate.zone == p.zone || candidate.zone == self.zone {
-				costs[candidate] += 2
-			}
-			if !candidate.connected.Load() {
-				costs[candidate]++
-			}
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *peer) int { return cmp.Compare(costs[a], costs[b]) })
+	computeCost := func(candidate *peer) (cost int) {
+		if candidate.zone == p.zone || candidate.zone == self.zone {
+			cost += 2
+		}
+		if candidate.connection == nil {
+			cost++
+		}
+		return cost
+	}
+	slices.SortStableFunc(candidates, func(a, b *peer) int { return cmp.Compare(computeCost(a), computeCost(b)) })
 	return candidates
 }
 
 // forwardFrame relays a frame received from p. Requiring p to be its origin limits a route to one relay.
-func (p *peer) forwardFrame(f frame, batch *sendBatch) {
+func (p *peer) forwardFrame(f *frame, now time.Duration) {
 	t := p.transport
-	if f.origin != p.id || f.To.Node == p.id {
-		t.counters.countDrop(&f)
+	if f.origin.Node != p.id || f.To.Node == p.id {
+		t.counters.countDrop(f)
 		return
 	}
 	if f.kind == messageFrame {
 		t.counters.messagesForwarded.Add(1)
 	}
-	batch.addFrame(t.peers[f.To.Node], f)
+	t.peers[f.To.Node].sendFrame(*f, now)
 }
 
 // handleRelayedFrame processes the routing information in a frame that p sent through relay.
-func (p *peer) handleRelayedFrame(kind frameKind, relay *peer, now time.Duration, batch *sendBatch) {
-	if kind == probeFrame {
-		batch.addFrame(relay, p.newControlFrame(probeReplyFrame))
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	current := p.relay.Load()
+func (p *peer) handleRelayedFrame(kind frameKind, relay *peer, now time.Duration) {
 	switch {
-	case current == relay:
+	case kind == probeFrame:
+		relay.sendFrame(p.newProbeFrame(probeReplyFrame), now)
+	case relay == p.relay:
 		if kind == probeReplyFrame {
-			p.lastRelayTime, p.probeRound = now, 0
+			p.unansweredProbeCount = 0
 		}
-		return
-	case current != nil && now-p.lastRelayTime < relayTimeout, now-p.lastPongTime < suspectTimeout:
-		return
-	case kind == probeReplyFrame && p.unansweredSince == 0:
-		return
+	case p.relay != nil && p.unansweredProbeCount <= 1: // The current relay has not missed a probe.
+	case now-p.pongReceiveTime < 2*p.getTimeout(): // The frame predates the direct link's recovery.
+	case kind == messageFrame || p.isAwaitingPong:
+		// The sender of a relayed message has verified this route in both directions, and the answer would be lost on the
+		// direct link.
+		p.useRelay(relay, now)
 	}
-	// A relayed message also selects the relay: its sender has verified this route in both directions, and the
-	// response would otherwise be lost on the direct link.
-	p.relay.Store(relay)
-	p.lastRelayTime, p.probeRound = now, 0
-	p.recordTrafficLocked(now)
-	p.queue = slices.DeleteFunc(p.queue, func(queued queuedFrame) bool {
-		if !p.isLocalMessage(&queued.frame) {
-			return false
+}
+
+func (p *peer) useRelay(relay *peer, now time.Duration) {
+	t := p.transport
+	p.relayState = relayState{relay: relay}
+	p.lastTrafficTime = now
+	p.awaitPong(now)
+	for len(p.queue) > 0 {
+		f := p.dequeueFrame()
+		if f.kind == messageFrame && f.origin == t.self && f.To.Node == p.id {
+			t.counters.messagesRelayed.Add(1)
+			relay.sendFrame(f, now)
+		} else {
+			t.counters.countDrop(&f) // It would pass through two relays.
 		}
-		p.queuedBytes -= queued.getSize()
-		p.transport.counters.messagesRelayed.Add(1)
-		batch.addFrame(relay, queued.frame)
-		return true
-	})
+	}
 }

@@ -20,7 +20,7 @@ func TestRelayBypassesCutLink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			nodes := startCluster(t, "aabbc")
 			for _, node := range nodes[:2] {
-				node.SetFaults(faults.dropTo, faults.dropFrom)
+				node.cutLinks(faults.dropTo, faults.dropFrom)
 			}
 			sendUntilDelivered(t, nodes[0], nodes[2])
 			sendUntilDelivered(t, nodes[2], nodes[0])
@@ -28,12 +28,12 @@ func TestRelayBypassesCutLink(t *testing.T) {
 				t.Fatal("the node in the third zone forwarded no message")
 			}
 			for _, node := range nodes[:2] {
-				node.SetFaults(nil, nil)
+				node.cutLinks(nil, nil)
 			}
 			requireCondition(t, "both ends use the direct link", func() bool {
 				nodes[0].sendSequence(nodes[2], 8)
 				nodes[2].sendSequence(nodes[0], 8)
-				return nodes[0].peers[2].relay.Load() == nil && nodes[2].peers[0].relay.Load() == nil
+				return nodes[0].getRelay(2) == nil && nodes[2].getRelay(0) == nil
 			})
 			requireNoDuplicatesOrFailures(t, nodes...)
 		})
@@ -42,15 +42,15 @@ func TestRelayBypassesCutLink(t *testing.T) {
 
 func TestFailedRelayIsReplaced(t *testing.T) {
 	nodes := startCluster(t, "abcc")
-	nodes[0].SetFaults([]layout.NodeID{1}, []layout.NodeID{1})
+	nodes[0].cutLinks([]layout.NodeID{1}, []layout.NodeID{1})
 	sendUntilDelivered(t, nodes[0], nodes[1])
-	requireNoError(t, nodes[nodes[0].peers[1].relay.Load().id].Close())
+	requireNoError(t, nodes[nodes[0].getRelay(1).id].Close())
 	sendUntilDelivered(t, nodes[0], nodes[1])
 }
 
 func TestIsolatedNodeExchangesNothing(t *testing.T) {
 	nodes := startCluster(t, "abc")
-	nodes[0].SetFaults([]layout.NodeID{1, 2}, []layout.NodeID{1, 2})
+	nodes[0].cutLinks([]layout.NodeID{1, 2}, []layout.NodeID{1, 2})
 	requireCondition(t, "many messages are dropped", func() bool {
 		nodes[0].sendSequence(nodes[1], 8)
 		nodes[1].sendSequence(nodes[0], 8)
@@ -68,7 +68,7 @@ func TestIsolatedNodeExchangesNothing(t *testing.T) {
 func TestStreamCarriesDataAndOrigin(t *testing.T) {
 	for _, cut := range [][]layout.NodeID{nil, {0}} {
 		nodes := startCluster(t, "abc")
-		nodes[1].SetFaults(cut, cut)
+		nodes[1].cutLinks(cut, cut)
 		sendUntilDelivered(t, nodes[1], nodes[0])
 		opened, err := nodes[1].OpenStream(t.Context(), 0)
 		requireNoError(t, err)
@@ -82,7 +82,7 @@ func TestStreamCarriesDataAndOrigin(t *testing.T) {
 		if !bytes.Equal(actual, expected) {
 			t.Fatalf("cut %v: the echoed data differs", cut)
 		}
-		nodes[1].SetFaults([]layout.NodeID{0, 2}, nil)
+		nodes[1].cutLinks([]layout.NodeID{0, 2}, nil)
 		if _, err = opened.Write(expected); err == nil {
 			t.Fatal("Write succeeded on a cut link")
 		}
@@ -93,14 +93,14 @@ func TestStreamCarriesDataAndOrigin(t *testing.T) {
 // The link heals while it has no traffic. The next message may be the one that replaces the failed relay as a leader.
 func TestIdleLinkDoesNotKeepItsRelay(t *testing.T) {
 	nodes := startCluster(t, "abc")
-	nodes[0].SetFaults([]layout.NodeID{1}, []layout.NodeID{1})
+	nodes[0].cutLinks([]layout.NodeID{1}, []layout.NodeID{1})
 	sendUntilDelivered(t, nodes[0], nodes[1])
-	time.Sleep(trafficTimeout * 5 / 4)
-	nodes[0].SetFaults(nil, nil)
+	time.Sleep(outageTimeout * 5 / 4)
+	nodes[0].cutLinks(nil, nil)
 	requireCondition(t, "both ends use the direct link", func() bool {
-		return nodes[0].peers[1].relay.Load() == nil && nodes[1].peers[0].relay.Load() == nil
+		return nodes[0].getRelay(1) == nil && nodes[1].getRelay(0) == nil
 	})
-	nodes[2].SetFaults([]layout.NodeID{0, 1}, []layout.NodeID{0, 1})
+	nodes[2].cutLinks([]layout.NodeID{0, 1}, []layout.NodeID{0, 1})
 	expected := len(nodes[1].getReceived()) + 1
 	nodes[0].sendSequence(nodes[1], 8)
 	requireReceivedCount(t, nodes[1], expected)

@@ -1,84 +1,63 @@
 package transport
 
 import (
-	"errors"
-	"io"
+	"context"
 	"net"
-	"sync"
-	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
-// socket is the TCP connection beneath a tls.Conn. In buffered mode the tls.Conn only encrypts and decrypts in
-// memory, so one system call carries many records, and an idle connection holds none of this package's buffers.
+// minRetransmissionTimeout replaces TCP's 200 ms. The kernel delays an acknowledgement for at most one timer tick less, so a
+// value below two rounds would add acknowledgement packets to a busy link.
+const minRetransmissionTimeout = 20 * time.Millisecond
+
+// socket is a TCP connection outside the Loop. Transport.Close closes it.
 type socket struct {
-	net.Conn
-	transport *Transport
-	raw       syscall.RawConn
-	buffered  bool
-	// input is received ciphertext that crypto/tls has not consumed. Only the reader uses it.
-	input []byte
-	// outputMutex is needed because crypto/tls can write an alert from the reader's goroutine.
-	outputMutex sync.Mutex
-	output      []byte
+	*eventloop.Socket
+	unregister func() bool
 }
 
-// errWouldBlock is temporary, which makes crypto/tls keep a partial record and resume on the next Read.
-var errWouldBlock error = syscall.EAGAIN
-
-// registerSocket makes Close responsible for conn. It closes conn on failure.
-func (t *Transport) registerSocket(conn net.Conn) (*socket, error) {
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.sockets == nil {
-		return nil, errors.Join(net.ErrClosed, conn.Close())
-	}
-	s := &socket{Conn: conn, transport: t, raw: raw}
-	t.sockets[s] = struct{}{}
-	return s, nil
+func (t *Transport) registerSocket(conn *net.TCPConn) *socket {
+	s := &socket{Socket: eventloop.NewSocket(conn), unregister: context.AfterFunc(t.ctx, func() { _ = conn.Close() })}
+	// Before Linux 6.15 the first option is missing. The ping after a timeout then reveals a lost packet to TCP.
+	s.setOption(unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
+	s.setOption(unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	return s
 }
 
 func (s *socket) Close() error {
-	s.transport.mutex.Lock()
-	delete(s.transport.sockets, s)
-	s.transport.mutex.Unlock()
-	return s.Conn.Close()
+	s.unregister()
+	return s.Socket.Close()
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
-	if !s.buffered {
-		return s.Conn.Read(buffer)
+// useDescriptor does nothing if the socket is closed.
+func (s *socket) useDescriptor(use func(descriptor int)) {
+	if raw, err := s.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
 	}
-	if len(s.input) == 0 {
-		s.input = nil
-		return 0, errWouldBlock
-	}
-	count := copy(buffer, s.input)
-	s.input = s.input[count:]
-	return count, nil
 }
 
-func (s *socket) Write(data []byte) (int, error) {
-	if !s.buffered {
-		return s.Conn.Write(data)
-	}
-	s.outputMutex.Lock()
-	s.output = append(s.output, data...)
-	s.outputMutex.Unlock()
-	return len(data), nil
+// setOption sets a TCP option that affects only timing, if the kernel has it.
+func (s *socket) setOption(option, value int) {
+	s.useDescriptor(func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, option, value) })
 }
 
-// swapOutput returns the ciphertext written so far, and collects further output in buffer.
-func (s *socket) swapOutput(buffer []byte) []byte {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	buffer, s.output = s.output, buffer
-	return buffer
+// readRoundTrips returns TCP's moving average and minimum, or zeros if the socket is closed.
+func (s *socket) readRoundTrips() (recent, shortest time.Duration) {
+	s.useDescriptor(func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			recent, shortest = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
+		}
+	})
+	return recent, shortest
 }
 
-func isConnectionReset(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+// isRetransmitting distinguishes a lossy path from a slow process, whose kernel still acknowledges data.
+func isRetransmitting(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	// With an open window, Probes counts retries of data that could not be sent at all, as when the local interface is down.
+	return err == nil && info.Snd_wnd > 0 && (info.Retransmits > 0 || info.Probes > 0)
 }

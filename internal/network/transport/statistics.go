@@ -9,8 +9,8 @@ type Statistics struct {
 	Handshakes uint64
 	// MessagesSent counts the messages passed to Send, and MessagesReceived those passed to Deliver.
 	MessagesSent, MessagesReceived uint64
-	BytesSent, BytesReceived       uint64
-	WriteCalls, ReadCalls          uint64
+	// WriteCalls counts a backlog as one write.
+	BytesSent, WriteCalls uint64
 	// MessagesDropped counts messages that were invalid, expired, over a queue limit, from a replaced node or discarded by SetFaults.
 	MessagesDropped uint64
 	// MessagesRelayed counts this node's messages sent through a relay.
@@ -23,8 +23,7 @@ type counters struct {
 	connections                                         atomic.Int64
 	handshakes                                          atomic.Uint64
 	messagesSent, messagesReceived                      atomic.Uint64
-	bytesSent, bytesReceived                            atomic.Uint64
-	writeCalls, readCalls                               atomic.Uint64
+	bytesSent, writeCalls                               atomic.Uint64
 	messagesDropped, messagesRelayed, messagesForwarded atomic.Uint64
 }
 
@@ -37,9 +36,7 @@ func (t *Transport) GetStatistics() Statistics {
 		MessagesSent:      c.messagesSent.Load(),
 		MessagesReceived:  c.messagesReceived.Load(),
 		BytesSent:         c.bytesSent.Load(),
-		BytesReceived:     c.bytesReceived.Load(),
 		WriteCalls:        c.writeCalls.Load(),
-		ReadCalls:         c.readCalls.Load(),
 		MessagesDropped:   c.messagesDropped.Load(),
 		MessagesRelayed:   c.messagesRelayed.Load(),
 		MessagesForwarded: c.messagesForwarded.Load(),

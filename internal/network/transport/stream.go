@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -17,6 +19,8 @@ const (
 	streamTimeout = 5 * time.Second
 	// relayedStreamTimeout is how long a relay keeps a stream that is idle in both directions.
 	relayedStreamTimeout = time.Minute
+	// maxRecordSize is the plaintext limit of a TLS record.
+	maxRecordSize = 16 << 10
 )
 
 var (
@@ -27,8 +31,8 @@ var (
 // stream is a connection of its own, so bulk data does not delay messages.
 type stream struct {
 	*session
-	peer  *peer
-	pacer streamPacer
+	transport *Transport
+	pacer     streamPacer
 }
 
 // OpenStream connects to the HandleStream callback of a node, through a relay if messages currently use one.
@@ -38,10 +42,12 @@ func (t *Transport) OpenStream(ctx context.Context, to layout.NodeID) (io.ReadWr
 	if int(to) >= len(t.peers) || to == t.options.Self {
 		return nil, fmt.Errorf("transport: node %d is not a peer", to)
 	}
-	nextHop := t.peers[to]
-	if relay := nextHop.relay.Load(); relay != nil {
-		nextHop = relay
-	}
+	nextHop := to
+	t.options.Loop.Call(func() {
+		if relay := t.peers[to].relay; relay != nil {
+			nextHop = relay.id
+		}
+	})
 	opened, err := t.dialStream(ctx, nextHop, hello{IsStream: true, Destination: to})
 	if err != nil {
 		return nil, fmt.Errorf("transport: open a stream to %q: %w", t.peers[to].name, err)
@@ -49,38 +55,37 @@ func (t *Transport) OpenStream(ctx context.Context, to layout.NodeID) (io.ReadWr
 	return opened, nil
 }
 
-func (t *Transport) dialStream(ctx context.Context, nextHop *peer, local hello) (*stream, error) {
-	if nextHop.hasInjectedFault() {
+func (t *Transport) dialStream(ctx context.Context, nextHop layout.NodeID, local hello) (*stream, error) {
+	if t.isCut(nextHop) {
 		return nil, errInjectedFault
 	}
-	nextHop.mutex.Lock()
-	address := nextHop.address
-	nextHop.mutex.Unlock()
-	s, err := t.dialSocket(ctx, address, streamTimeout)
+	var address string
+	t.options.Loop.Call(func() { address = t.peers[nextHop].address })
+	s, err := t.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	established, err := t.performClientHandshake(ctx, s, nextHop.id, local)
+	established, err := t.performClientHandshake(ctx, s, nextHop, local)
 	if err != nil {
 		return nil, err
 	}
-	return &stream{session: established, peer: nextHop}, nil
+	return &stream{session: established, transport: t}, nil
 }
 
 // dialRelayedStream opens the second hop of a stream.
 func (t *Transport) dialRelayedStream(origin machine, destination layout.NodeID) (*stream, error) {
-	return t.dialStream(t.ctx, t.peers[destination], hello{IsStream: true, Destination: destination, RelayedFrom: &origin})
+	return t.dialStream(t.ctx, destination, hello{IsStream: true, Destination: destination, RelayedFrom: &origin})
 }
 
 func (t *Transport) serveStream(incoming *stream) {
 	origin, destination := incoming.getOrigin(), incoming.received.Destination
 	switch {
-	case incoming.peer.hasInjectedFault():
+	case t.isCut(incoming.remote.Node):
 	case destination != t.options.Self:
 		if outgoing, err := t.dialRelayedStream(origin, destination); err == nil {
 			var lastProgressTime atomic.Int64
 			lastProgressTime.Store(int64(t.readClock()))
-			t.startGoroutine(func() { t.forwardStream(incoming, outgoing, &lastProgressTime) })
+			t.goroutines.Go(func() { t.forwardStream(incoming, outgoing, &lastProgressTime) })
 			t.forwardStream(outgoing, incoming, &lastProgressTime)
 		}
 	case t.options.HandleStream != nil:
@@ -110,10 +115,10 @@ func (t *Transport) forwardStream(destination, source *stream, lastProgressTime 
 
 // checkUsable fails after any change of generations, because a stream can announce them only in its handshake.
 func (s *stream) checkUsable() error {
-	if s.peer.hasInjectedFault() {
+	if s.transport.isCut(s.remote.Node) {
 		return errInjectedFault
 	}
-	if s.peer.transport.generations.Load() != s.announced {
+	if s.transport.generations.Load() != s.announced {
 		return errGenerationsChanged
 	}
 	return nil
@@ -122,7 +127,8 @@ func (s *stream) checkUsable() error {
 func (s *stream) Read(buffer []byte) (int, error) {
 	_ = s.socket.SetReadDeadline(time.Now().Add(streamTimeout))
 	count, err := s.tls.Read(buffer)
-	s.socket.acknowledgeNow()
+	// An acknowledgement that waited for a slow stream's next record would look like a queue, and keep the stream slow.
+	s.socket.setOption(unix.TCP_QUICKACK, 1)
 	if err := s.checkUsable(); err != nil {
 		_ = s.Close()
 		return 0, err

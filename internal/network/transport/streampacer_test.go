@@ -51,7 +51,7 @@ func TestSlowStreamAcceleratesOnIdlePath(t *testing.T) {
 	// An echo would carry the acknowledgements.
 	nodes[0].options.HandleStream = func(_ layout.NodeID, stream io.ReadWriteCloser) { _, _ = io.Copy(io.Discard, stream) }
 	startNodes(t, nodes...)
-	opened, err := nodes[1].dialStream(t.Context(), nodes[1].peers[0], hello{IsStream: true, Destination: 0})
+	opened, err := nodes[1].dialStream(t.Context(), 0, hello{IsStream: true, Destination: 0})
 	requireNoError(t, err)
 	defer func() { _ = opened.Close() }()
 	// TCP acknowledges a connection's first segments at once, so the rate stays at its limit for many more.

@@ -3,6 +3,9 @@
 // Each pair of nodes shares one lazily dialed connection. A message is delivered at most once, and in order
 // unless its connection or route changes. A link whose pings go unanswered is bypassed through a relay and,
 // if it appears stalled, replaced.
+//
+// Peers and their established connections belong to an event loop. Whatever blocks runs in goroutines: dials,
+// handshakes, streams and the saving of generations.
 package transport
 
 import (
@@ -13,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -22,10 +26,15 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
-// closeTimeout bounds each phase of Close: the flush, and the wait for the peers to read it.
-const closeTimeout = 250 * time.Millisecond
+const (
+	// closeTimeout bounds each phase of Close: the flush, and the wait for the peers to read it.
+	closeTimeout = 250 * time.Millisecond
+	// never is the deadline of a timer that is not set.
+	never time.Duration = math.MaxInt64
+)
 
 // Peer describes one node of the cluster.
 type Peer struct {
@@ -40,6 +49,7 @@ type Peer struct {
 
 // Options configures a Transport.
 type Options struct {
+	Loop *eventloop.Loop
 	// Fingerprint must be the same on all nodes.
 	Fingerprint layout.Fingerprint
 	Self        layout.NodeID
@@ -49,54 +59,62 @@ type Options struct {
 	// It is signed by Authority.
 	Certificate tls.Certificate
 	Authority   *x509.CertPool
-	// ZoneDelay is added to each message sent to another zone, to emulate distance. Streams are not delayed.
-	ZoneDelay time.Duration
-	Logger    *slog.Logger
-	// Deliver receives the messages of one read, on a reader goroutine. It must not block or retain the
-	// slice; it may retain the payloads.
+	// ZoneRoundTrip is added to each round trip between two zones, to emulate distance. It must be the same on all
+	// nodes. Streams are not delayed.
+	ZoneRoundTrip time.Duration
+	Logger        *slog.Logger
+	// Deliver receives the messages of one read, in Loop. It may retain the payloads, but not the slice.
 	Deliver func([]message.Message)
-	// OnPeerDown is called once per outage on evidence that a peer's process is gone: EOF, a reset or a refused
-	// connection. It must not block.
+	// OnPeerDown is called in Loop, once per outage, on evidence that a peer's process is gone: EOF, a reset or a
+	// refused connection.
 	OnPeerDown func(layout.NodeID)
 	// HandleStream runs on its own goroutine and must close stream. Close closes stream but does not wait for it.
 	HandleStream func(from layout.NodeID, stream io.ReadWriteCloser)
-	// SaveGenerations must make generations, indexed by NodeID, durable for the Peers of the next start. Calls do not
-	// overlap. It may be nil on a node that has no replicas.
+	// SaveGenerations must make generations, indexed by NodeID, durable for the Peers of the next start. Calls are outside
+	// Loop and do not overlap. It may be nil on a node that has no replicas.
 	SaveGenerations func(generations []uint32) error
 	// OnReplaced is called when Self has a later generation. From then on the transport carries nothing. It must not block.
 	OnReplaced func(cause error)
 }
 
-// Transport is one node's endpoint. Its methods are safe for concurrent use.
+// Transport is one node's endpoint. Send must be called in its Loop. Close, OpenStream and RaiseGenerations block, so no
+// Loop may call them. Any goroutine may call the other methods.
 type Transport struct {
 	options Options
+	self    machine
 	// incarnation distinguishes this process from earlier ones with the same NodeID.
 	incarnation uint64
 	epoch       time.Time
-	peers       []*peer
 	listener    net.Listener
-	delayQueue  *delayQueue // nil without ZoneDelay
+
+	// These fields belong to the Loop.
+	peers []*peer
+	// connections includes the retired ones.
+	connections map[*connection]struct{}
 	monitor     monitor
-	counters    counters
-	ctx         context.Context
-	cancel      context.CancelFunc
-	closing     atomic.Bool
-	closeOnce   sync.Once
-	goroutines  sync.WaitGroup
+	emulator    emulator
+	// frames and messages are the scratch space of one read.
+	frames   []frame
+	messages []message.Message
+	// isClosing refuses new messages, and isClosed also new connections and goroutines.
+	isClosing, isClosed bool
 
-	self     machine
-	refusals refusalTable
-	// generationMutex serializes the writers of generations.
+	// These fields are shared with goroutines.
+	ctx             context.Context
+	cancel          context.CancelFunc
+	closeOnce       sync.Once
+	goroutines      sync.WaitGroup
+	counters        counters
+	refusals        refusalTable
+	unauthenticated socketList
+	faults          atomic.Pointer[Faults]
 	generations     atomic.Pointer[generationTable]
+	// generationMutex serializes the writers of generations.
 	generationMutex sync.Mutex
-
-	mutex           sync.Mutex
-	sockets         map[*socket]struct{} // nil once closed
-	unauthenticated []*socket            // oldest first
 }
 
 // Listen starts a transport on the port of its own Address. It binds that address's host if the host is an IP
-// literal or localhost, and all interfaces otherwise.
+// literal or localhost, and all interfaces otherwise. The Loop may start later.
 func Listen(options Options) (*Transport, error) {
 	if err := validateOptions(&options); err != nil {
 		return nil, err
@@ -115,15 +133,15 @@ func Listen(options Options) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("transport: %w", err)
 	}
-	return startTransport(options, listener)
+	return startTransport(options, listener), nil
 }
 
 func validateOptions(options *Options) error {
 	if int(options.Self) >= len(options.Peers) {
 		return fmt.Errorf("transport: Self is %d, but Peers has %d entries", options.Self, len(options.Peers))
 	}
-	if options.Deliver == nil || options.Authority == nil || len(options.Certificate.Certificate) == 0 {
-		return errors.New("transport: Deliver, Authority and Certificate are required")
+	if options.Loop == nil || options.Deliver == nil || options.Authority == nil || len(options.Certificate.Certificate) == 0 {
+		return errors.New("transport: Loop, Deliver, Authority and Certificate are required")
 	}
 	for _, description := range options.Peers {
 		for _, neighbor := range description.Neighbors {
@@ -136,107 +154,98 @@ func validateOptions(options *Options) error {
 	return nil
 }
 
-func startTransport(options Options, listener net.Listener) (*Transport, error) {
+func startTransport(options Options, listener net.Listener) *Transport {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	t := &Transport{
 		options:     options,
+		self:        machine{options.Self, options.Peers[options.Self].Generation},
 		incarnation: rand.Uint64(),
 		epoch:       time.Now().Add(-time.Hour),
 		listener:    listener,
-		monitor:     monitor{wake: make(chan struct{}, 1)},
+		connections: map[*connection]struct{}{},
 		refusals:    refusalTable{byNode: map[layout.NodeID]refusal{}},
-		sockets:     map[*socket]struct{}{},
 	}
+	t.emulator.initialize(t)
+	t.faults.Store(&Faults{})
 	generations := make([]uint32, len(options.Peers))
 	for id, description := range options.Peers {
 		t.peers = append(t.peers, newPeer(t, layout.NodeID(id)))
 		generations[id] = description.Generation
 	}
-	t.self = machine{options.Self, generations[options.Self]}
 	t.generations.Store(newGenerationTable(generations))
-	if options.ZoneDelay > 0 {
-		timer, err := newPreciseTimer()
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("transport: create the ZoneDelay timer: %w", err), listener.Close())
-		}
-		t.delayQueue = &delayQueue{transport: t, timer: timer}
-		t.goroutines.Go(t.delayQueue.run)
-	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	options.Loop.Post(func() { options.Loop.AddFlusher(t.runTimers) })
 	t.goroutines.Go(t.acceptConnections)
-	t.goroutines.Go(t.runMonitor)
-	return t, nil
+	return t
 }
 
 // readClock returns monotonic time. The epoch is an hour before the start, so a zero timestamp has always expired.
 func (t *Transport) readClock() time.Duration { return time.Since(t.epoch) }
 
-// SetFaults replaces the injected faults: direct traffic to dropTo and from dropFrom is silently discarded, as on
-// a cut link. Relays still apply.
-func (t *Transport) SetFaults(dropTo, dropFrom []layout.NodeID) {
-	for _, p := range t.peers {
-		p.dropTo.Store(slices.Contains(dropTo, p.id))
-		p.dropFrom.Store(slices.Contains(dropFrom, p.id))
-	}
+func (t *Transport) runTimers(stepTime time.Time) time.Time {
+	now := stepTime.Sub(t.epoch)
+	releaseTime := t.emulator.releaseDueTraffic(now)
+	return t.epoch.Add(min(releaseTime, t.monitorLinks(now)))
+}
+
+// scheduleTimers makes runTimers run no later than deadline.
+func (t *Transport) scheduleTimers(deadline time.Duration) {
+	t.options.Loop.ScheduleWake(t.epoch.Add(deadline))
 }
 
 // UpdateAddresses sets the peers' addresses and the generations to which they belong, both indexed by NodeID, and
-// reconnects to those that changed.
+// reconnects to those that changed. It retains both slices.
 func (t *Transport) UpdateAddresses(addresses []string, generations []uint32) {
-	for id, address := range addresses[:min(len(addresses), len(t.peers))] {
-		t.peers[id].setAddress(address, generations[id])
-	}
+	t.options.Loop.Post(func() {
+		for id, address := range addresses[:min(len(addresses), len(t.peers))] {
+			t.peers[id].setAddress(address, generations[id])
+		}
+	})
 }
 
 // Close briefly flushes queued messages and closes all connections, which the peers report through OnPeerDown.
-// Deliver and OnPeerDown are not called after it returns.
+// Deliver and OnPeerDown are not called after it returns. The Loop must be running.
 func (t *Transport) Close() (err error) {
 	t.closeOnce.Do(func() {
-		t.closing.Store(true)
+		loop := t.options.Loop
+		loop.Call(func() { t.isClosing = true })
 		err = t.listener.Close()
-		waitUntil(closeTimeout+t.options.ZoneDelay, t.isFlushed)
-		t.cancel()
+		t.waitUntil(func() bool { return !slices.ContainsFunc(t.peers, (*peer).hasPendingOutput) })
 		// Closing a socket that has unread input sends a reset, which can discard the flushed output.
-		for _, p := range t.peers {
-			p.closeWrite()
-		}
-		waitUntil(closeTimeout, func() bool { return t.counters.connections.Load() == 0 })
-
-		t.mutex.Lock()
-		sockets := t.sockets
-		t.sockets = nil
-		t.mutex.Unlock()
-		for s := range sockets {
-			_ = s.Close()
-		}
-		if t.delayQueue != nil {
-			t.delayQueue.timer.close()
-		}
+		loop.Call(func() {
+			t.isClosed = true
+			for c := range t.connections {
+				c.conn.CloseWrite()
+			}
+		})
+		t.cancel()
+		t.waitUntil(func() bool { return len(t.connections) == 0 })
+		loop.Call(func() {
+			for c := range t.connections {
+				c.close()
+			}
+		})
 		t.goroutines.Wait()
 	})
 	return err
 }
 
-func (t *Transport) isFlushed() bool {
-	if t.delayQueue != nil && t.delayQueue.byteCount.Load() > 0 {
-		return false
-	}
-	return !slices.ContainsFunc(t.peers, (*peer).hasPendingOutput)
-}
-
-func waitUntil(timeout time.Duration, condition func() bool) {
-	for start := time.Now(); !condition() && time.Since(start) < timeout; {
-		time.Sleep(time.Millisecond)
+// waitUntil evaluates condition in the Loop until it holds, for at most closeTimeout.
+func (t *Transport) waitUntil(condition func() bool) {
+	for start := time.Now(); time.Since(start) < closeTimeout; time.Sleep(time.Millisecond) {
+		isMet := true
+		t.options.Loop.Call(func() { isMet = condition() })
+		if isMet {
+			return
+		}
 	}
 }
 
-// startGoroutine runs function on a goroutine that Close waits for. It does nothing once the transport is closed.
+// startGoroutine runs function on a goroutine that Close waits for, unless the transport is closed. Only the Loop calls it.
 func (t *Transport) startGoroutine(function func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.sockets != nil {
+	if !t.isClosed {
 		t.goroutines.Go(function)
 	}
 }

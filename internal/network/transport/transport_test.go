@@ -16,19 +16,19 @@ import (
 func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Millisecond} {
 		nodes, _ := createNodes(t, "ab")
-		nodes[0].options.ZoneDelay = delay
+		nodes[0].options.ZoneRoundTrip = delay
 		startNodes(t, nodes...)
 		var expected []message.Message
-		for _, size := range []int{0, 1, 100, maxRecordSize, 2 * maxRecordSize, maxWriteSize + 1, MaxPayloadSize, 5, 0} {
+		for _, size := range []int{0, 1, 100, maxRecordSize, 2 * maxRecordSize, maxUnsentBytes + 1, MaxPayloadSize, 5, 0} {
 			payload := make([]byte, size)
 			_, _ = rand.Read(payload)
 			expected = append(expected, nodes[0].newMessage(nodes[1], payload))
 		}
-		nodes[0].Send(expected)
+		nodes[0].sendMessages(expected)
 		requireReceivedCount(t, nodes[1], len(expected))
 		for i, actual := range nodes[1].getReceived() {
 			if actual.From != expected[i].From || actual.To != expected[i].To || !bytes.Equal(actual.Payload, expected[i].Payload) {
-				t.Errorf("ZoneDelay %v: message %d differs", delay, i)
+				t.Errorf("ZoneRoundTrip %v: message %d differs", delay, i)
 			}
 		}
 	}
@@ -36,7 +36,7 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 
 func TestInvalidMessagesAreDropped(t *testing.T) {
 	nodes := startCluster(t, "aa")
-	nodes[0].Send([]message.Message{
+	nodes[0].sendMessages([]message.Message{
 		nodes[0].newMessage(nodes[1], make([]byte, MaxPayloadSize+1)),
 		nodes[0].newMessage(nodes[0], nil),
 		{To: message.Address{Node: 2}},
@@ -81,14 +81,13 @@ func TestIdleCloseLosesNothing(t *testing.T) {
 		nodes[1].sendSequence(nodes[0], 8)
 		if i%20 == 0 {
 			requireReceivedCount(t, nodes[0], i+1)
-			node := nodes[i/20%2]
-			node.closeIdleConnections(node.readClock() + 2*idleTimeout)
+			nodes[i/20%2].retireConnections()
 		}
 	}
 	requireReceivedCount(t, nodes[0], messageCount)
 	requireReceivedCount(t, nodes[1], messageCount)
 	requireCondition(t, "all connections are closed", func() bool {
-		nodes[0].closeIdleConnections(nodes[0].readClock() + 2*idleTimeout)
+		nodes[0].retireConnections()
 		return nodes[0].GetStatistics().Connections+nodes[1].GetStatistics().Connections == 0
 	})
 	requireNoDuplicatesOrFailures(t, nodes...)
@@ -97,7 +96,7 @@ func TestIdleCloseLosesNothing(t *testing.T) {
 func TestZoneDelayIsALowerBound(t *testing.T) {
 	const delay, messageCount = 3 * time.Millisecond, 300
 	nodes, _ := createNodes(t, "ab")
-	nodes[0].options.ZoneDelay = delay
+	nodes[0].options.ZoneRoundTrip = delay
 	start := time.Now()
 	nodes[1].options.Deliver = func(messages []message.Message) {
 		for _, m := range messages {
@@ -110,7 +109,7 @@ func TestZoneDelayIsALowerBound(t *testing.T) {
 	startNodes(t, nodes...)
 	for range messageCount {
 		payload := binary.LittleEndian.AppendUint64(nil, uint64(time.Since(start)))
-		nodes[0].Send([]message.Message{nodes[0].newMessage(nodes[1], payload)})
+		nodes[0].sendMessages([]message.Message{nodes[0].newMessage(nodes[1], payload)})
 		time.Sleep(100 * time.Microsecond)
 	}
 	requireReceivedCount(t, nodes[1], messageCount)
@@ -118,8 +117,8 @@ func TestZoneDelayIsALowerBound(t *testing.T) {
 
 func TestCloseFlushesAndPeerRestarts(t *testing.T) {
 	nodes, _ := createNodes(t, "ab")
-	nodes[1].options.ZoneDelay = 5 * time.Millisecond
 	startNodes(t, nodes...)
+	nodes[1].SetFaults(Faults{Delay: 5 * time.Millisecond})
 	sendUntilDelivered(t, nodes[0], nodes[1])
 	nodes[1].sendSequence(nodes[0], 8)
 	requireNoError(t, nodes[1].Close())
@@ -170,11 +169,11 @@ func TestBlockedReceiverBoundsTheQueue(t *testing.T) {
 	}
 	startNodes(t, nodes...)
 	m := []message.Message{nodes[0].newMessage(nodes[1], make([]byte, 1<<20))}
-	nodes[0].Send(m)
+	nodes[0].sendMessages(m)
 	requireCondition(t, "the first message arrives", func() bool { return receivedCount.Load() == 1 })
 	gate.Lock()
 	for range messageCount {
-		nodes[0].Send(m)
+		nodes[0].sendMessages(m)
 	}
 	time.Sleep(300 * time.Millisecond)
 	gate.Unlock()
@@ -240,9 +239,9 @@ func TestIdlePeerIsNotMonitored(t *testing.T) {
 	for i, node := range nodes {
 		p := node.peers[1-i]
 		requireCondition(t, "monitoring stops", func() bool {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			return !p.monitored
+			var isMonitored bool
+			node.options.Loop.Call(func() { isMonitored = p.isMonitored })
+			return !isMonitored
 		})
 	}
 	sendUntilDelivered(t, nodes[1], nodes[0])

@@ -1,163 +1,128 @@
 package transport
 
 import (
-	"errors"
-	"slices"
-	"sync"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
-const (
-	// maxWriteSize is the plaintext size at which a write stops taking frames from the queue.
-	maxWriteSize = 256 << 10
-	// maxRecordSize is the plaintext limit of a TLS record.
-	maxRecordSize = 16 << 10
-)
+// maxUnsentBytes bounds a connection's output buffer, and so what one step of the Loop copies for it. Further frames stay
+// in the peer's queue, from which they can still take another connection or a relay.
+const maxUnsentBytes = 1 << 20
 
-// writeBuffers is the scratch space of one write.
-type writeBuffers struct {
-	frames                []frame
-	plaintext, ciphertext []byte
-	// writtenSize is the length of the prefix of ciphertext that the socket has accepted.
-	writtenSize int
-	// writeOnce is a RawConn callback, kept here to avoid allocating a closure for each write.
-	writeOnce func(descriptor uintptr) bool
-	err       error
+func (c *connection) countUnsentBytes() int { return c.conn.CountUnsentBytes() + c.delayedOutput.Len() }
+
+func (c *connection) hasRoom() bool {
+	return !c.isClosed && len(c.remainder) == 0 && c.countUnsentBytes() < maxUnsentBytes
 }
 
-var writeBufferPool = sync.Pool{New: func() any {
-	b := new(writeBuffers)
-	b.writeOnce = func(descriptor uintptr) bool {
-		b.writtenSize, b.err = rawsocket.WriteDescriptor(descriptor, b.ciphertext)
-		return true
-	}
-	return b
-}}
+// HandleDrain implements eventloop.Handler.
+func (c *connection) HandleDrain() { c.writePending(c.peer.transport.readClock()) }
 
-func (b *writeBuffers) release() {
-	if cap(b.ciphertext) <= 8*maxWriteSize {
-		writeBufferPool.Put(b)
+// writePending writes whatever waits for c, as far as there is room.
+func (c *connection) writePending(now time.Duration) {
+	if c.isClosed {
+		return
+	}
+	c.writeRemainder()
+	if !c.hasRoom() {
+		return
+	}
+	if c.isRetired {
+		c.writeEnd()
+		return
+	}
+	p := c.peer
+	if p.isUrgentPingPending || p.isPongUrgent || len(p.queue) > 0 {
+		c.writeLinkFrames(now)
+	}
+	for len(p.queue) > 0 && c.hasRoom() {
+		f := p.dequeueFrame()
+		c.writeFrame(&f)
 	}
 }
 
-// encryptFrames moves b.frames into b.ciphertext.
-func (c *connection) encryptFrames(b *writeBuffers) error {
-	// The table is loaded after the frames were produced, so it is at least as new as their content.
+// writeEnd sends EOF only after the peer's closeFrame. A peer that has not retired c would take it for this process's end.
+func (c *connection) writeEnd() {
+	if !c.hasSentClose {
+		c.hasSentClose = true
+		c.encodeFrame(&frame{kind: closeFrame})
+	}
+	if c.hasInputEnded && c.delayedOutput.Len() == 0 {
+		c.conn.CloseWrite()
+	}
+}
+
+// writeLinkFrames writes the pending ping and pong.
+func (c *connection) writeLinkFrames(now time.Duration) {
+	p := c.peer
+	if p.isUrgentPingPending {
+		c.writeFrame(&frame{kind: urgentPingFrame, timestamp: encodeTimestamp(now)})
+	} else if p.isPingPending {
+		c.writeFrame(&frame{kind: pingFrame, timestamp: encodeTimestamp(now)})
+	}
+	if p.isPongPending {
+		c.writeFrame(&frame{kind: pongFrame, timestamp: p.receivedTimestamp + encodeTimestamp(now-p.pingReceiveTime)})
+	}
+	p.isPingPending, p.isUrgentPingPending, p.isPongPending, p.isPongUrgent = false, false, false, false
+}
+
+func (c *connection) writeFrame(f *frame) {
 	t := c.peer.transport
+	// The table is loaded after the frame was produced, so it is at least as new as the frame's content.
 	table := t.generations.Load()
-	if err := t.checkGeneration(table, t.self, c.remote); err != nil {
-		b.frames = removePrefix(b.frames, len(b.frames))
-		return err
+	if t.checkGeneration(table, t.self, c.remote) != nil {
+		c.close()
 	}
-	if table != c.announced && len(b.frames) > 0 {
+	if c.isClosed || t.faults.Load().DropTo[c.peer.id] {
+		t.counters.countDrop(f)
+		return
+	}
+	if table != c.announced {
 		c.announced = table
-		b.frames = slices.Insert(b.frames, 0, frame{kind: generationsFrame, Message: message.Message{Payload: table.encoded}})
+		c.writeHeader(&frame{kind: generationsFrame, Message: message.Message{Payload: table.encoded}})
+		c.writeBytes(table.encoded)
 	}
-	c.socket.swapOutput(b.ciphertext[:0])
-	var err error
-	plaintext := b.plaintext[:0]
-	for i := range b.frames {
-		payload := b.frames[i].Payload
-		plaintext = appendFrameHeader(plaintext, &b.frames[i])
-		if len(payload) < 2*maxRecordSize {
-			plaintext = append(plaintext, payload...)
-			continue
-		}
-		// For a large payload, an extra record is cheaper than a copy.
-		if _, err = c.tls.Write(plaintext); err != nil {
-			break
-		}
-		if _, err = c.tls.Write(payload); err != nil {
-			break
-		}
-		plaintext = plaintext[:0]
-	}
-	if err == nil && len(plaintext) > 0 {
-		_, err = c.tls.Write(plaintext)
-	}
-	b.frames = removePrefix(b.frames, len(b.frames))
-	b.plaintext, b.ciphertext, b.writtenSize, b.err = plaintext, c.socket.swapOutput(nil), 0, nil
-	t.counters.bytesSent.Add(uint64(len(b.ciphertext)))
-	return err
+	c.encodeFrame(f)
 }
 
-// writeWithoutBlocking writes b.frames with one system call and leaves any backlog to a goroutine.
-func (c *connection) writeWithoutBlocking(b *writeBuffers) {
-	p := c.peer
-	err := c.encryptFrames(b)
-	if err == nil && len(b.ciphertext) > 0 {
-		p.transport.counters.writeCalls.Add(1)
-		if err = c.socket.raw.Write(b.writeOnce); err == nil && !errors.Is(b.err, errWouldBlock) {
-			err = b.err
-		}
+func (c *connection) encodeFrame(f *frame) {
+	c.writeHeader(f)
+	c.remainder = f.Payload
+	c.writeRemainder()
+}
+
+func (c *connection) writeHeader(f *frame) {
+	if len(c.remainder) > 0 {
+		panic("transport: a frame starts inside the previous frame's payload")
 	}
-	if err != nil {
-		p.transport.startGoroutine(func() { c.handleWriteError(err) })
-		return
+	var header [frameHeaderSize]byte
+	c.writeBytes(appendFrameHeader(header[:0], f))
+}
+
+func (c *connection) writeRemainder() {
+	if size := min(len(c.remainder), maxUnsentBytes-c.countUnsentBytes()); size > 0 {
+		c.writeBytes(c.remainder[:size])
+		c.remainder = c.remainder[size:]
 	}
-	p.mutex.Lock()
-	hasBacklog := b.writtenSize < len(b.ciphertext) || c.retired || p.hasFramesLocked() && !p.flushPending
-	c.writing = hasBacklog
-	p.mutex.Unlock()
-	if hasBacklog {
-		p.transport.startGoroutine(func() { c.drainQueue(b) })
+	if len(c.remainder) == 0 {
+		c.remainder = nil
+	}
+}
+
+func (c *connection) writeBytes(data []byte) {
+	if emulator := &c.peer.transport.emulator; emulator.isDelayed(c) {
+		emulator.delayOutput(c, data)
 	} else {
-		b.release()
+		c.writeToSocket(data)
 	}
 }
 
-// drainQueue writes the rest of b, if any, and then the queue until it is empty or the connection is retired.
-func (c *connection) drainQueue(b *writeBuffers) {
-	p := c.peer
-	var err error
-	if b == nil {
-		b = writeBufferPool.Get().(*writeBuffers)
-	} else {
-		err = c.writeCiphertext(b)
+func (c *connection) writeToSocket(data []byte) {
+	counters := &c.peer.transport.counters
+	if c.conn.CountUnsentBytes() == 0 {
+		counters.writeCalls.Add(1)
 	}
-	defer b.release()
-	for err == nil {
-		p.mutex.Lock()
-		retired := c.retired
-		switch {
-		case retired:
-			b.frames = append(b.frames, frame{kind: closeFrame})
-		case p.hasFramesLocked():
-			b.frames = p.takeFramesLocked(b.frames)
-		default:
-			c.writing = false
-			p.mutex.Unlock()
-			return
-		}
-		p.mutex.Unlock()
-		if err = c.encryptFrames(b); err == nil {
-			err = c.writeCiphertext(b)
-		}
-		if err == nil && retired {
-			c.finishDirection()
-			return
-		}
-	}
-	c.handleWriteError(err)
-}
-
-func (c *connection) writeCiphertext(b *writeBuffers) error {
-	if b.writtenSize == len(b.ciphertext) {
-		return nil
-	}
-	c.peer.transport.counters.writeCalls.Add(1)
-	_, err := c.socket.Conn.Write(b.ciphertext[b.writtenSize:])
-	return err
-}
-
-// handleWriteError leaves writing set, so that nothing else is written to c.
-func (c *connection) handleWriteError(err error) {
-	if isConnectionReset(err) {
-		// The reader reports the reset after any unread input, which may include a closeFrame.
-		c.finishDirection()
-		return
-	}
-	c.peer.removeConnection(c, err)
+	counters.bytesSent.Add(uint64(len(data)))
+	c.conn.Write(data)
 }

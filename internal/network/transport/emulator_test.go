@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+func TestEveryCycleTakesHalfARoundTripPerZoneCrossing(t *testing.T) {
+	const roundTrip = 2 * time.Millisecond
+	peers := []Peer{{Zone: "a"}, {Zone: "b"}, {Zone: "c"}, {Zone: "a"}}
+	for cycle := range 1 << 8 {
+		var actual, expected time.Duration
+		for hop := range 4 {
+			from, to := layout.NodeID(cycle>>(2*hop)%4), layout.NodeID(cycle>>(2*((hop+1)%4))%4)
+			actual += computeZoneDelay(&Options{Peers: peers, Self: from, ZoneRoundTrip: roundTrip}, to)
+			if peers[from].Zone != peers[to].Zone {
+				expected += roundTrip / 2
+			}
+		}
+		if actual != expected {
+			t.Errorf("cycle %08b takes %v, expected %v", cycle, actual, expected)
+		}
+	}
+}
+
+func TestSlowNetworkDelaysMessagesAndLosesNone(t *testing.T) {
+	const messageCount, size = 20, 50_000
+	for name, test := range map[string]struct {
+		faultyNode  int
+		faults      Faults
+		minDuration time.Duration
+	}{
+		"delay":            {0, Faults{Delay: 10 * time.Millisecond}, 200 * time.Millisecond},
+		"loss":             {0, Faults{LossProbability: 0.5}, messageCount / 2 * minRetransmissionTimeout},
+		"output bandwidth": {0, Faults{BytesPerSecond: 2e6}, 400 * time.Millisecond},
+		"input bandwidth":  {1, Faults{BytesPerSecond: 2e6}, 400 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := startCluster(t, "aa")
+			nodes[test.faultyNode].SetFaults(test.faults)
+			start := time.Now()
+			for i := range messageCount {
+				nodes[0].sendSequence(nodes[1], size)
+				requireReceivedCount(t, nodes[1], i+1)
+			}
+			if elapsed := time.Since(start); elapsed < test.minDuration {
+				t.Errorf("the messages took %v, expected at least %v", elapsed, test.minDuration)
+			}
+			requireNoDuplicatesOrFailures(t, nodes...)
+		})
+	}
+}
