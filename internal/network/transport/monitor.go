@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/rtt"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	// minTimeout lets TCP repair a lost packet first, and exceeds the usual time that a request waits for its answer.
-	minTimeout = minRetransmissionTimeout + 5*time.Millisecond
+	minTimeout = minRetransmissionTimeout * 3 / 2
 	// stallTimeoutCount is the number of silent timeouts after which TCP's backoff makes a new connection the quicker way.
 	stallTimeoutCount = 6
 	// outageTimeout is the silence after which a connection or handshake is replaced although the peer's kernel, or a proxy,
@@ -52,8 +53,8 @@ type linkState struct {
 	// repairTime is when the wait for a pong times out, and timeoutCount how often it has.
 	repairTime   time.Duration
 	timeoutCount int
-	// roundTrip is the moving average of the time from ping to pong, without the time for which the pong was deferred.
-	roundTrip time.Duration
+	// roundTrip is the time from ping to pong, without the time for which the pong was deferred.
+	roundTrip rtt.Estimator
 	// receivedTimestamp is that of the peer's last ping.
 	receivedTimestamp                uint32
 	pingReceiveTime, pongReceiveTime time.Duration
@@ -66,7 +67,9 @@ type linkState struct {
 func encodeTimestamp(now time.Duration) uint32 { return uint32(now.Microseconds()) }
 
 // getTimeout returns the time after which silence is unusual on this link.
-func (p *peer) getTimeout() time.Duration { return minTimeout + 2*p.roundTrip }
+func (p *peer) getTimeout() time.Duration {
+	return p.roundTrip.GetTimeout(minTimeout, outageTimeout/stallTimeoutCount)
+}
 
 func (p *peer) recordMessage(m *message.Message, now time.Duration) {
 	p.lastTrafficTime, p.lastMessageTime = now, now
@@ -123,9 +126,8 @@ func (p *peer) handlePing(f *frame, now time.Duration) {
 
 func (p *peer) handlePong(f *frame, now time.Duration) {
 	sample := time.Duration(int32(encodeTimestamp(now)-f.timestamp)) * time.Microsecond
-	// The limits keep one outage from delaying the detection of the next.
-	sample = min(max(sample, 0), p.getTimeout(), outageTimeout/stallTimeoutCount)
-	p.roundTrip += (sample - p.roundTrip) / 8
+	// The limit keeps one outage from delaying the detection of the next.
+	p.roundTrip.Observe(min(max(sample, 0), p.getTimeout()))
 	p.pongReceiveTime = now
 	if p.relay != nil {
 		p.transport.options.Logger.Debug("direct link recovered", "peer", p.name)
