@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -96,5 +97,33 @@ func TestNodeSurvivesSIGHUPDuringInitialization(t *testing.T) {
 	}
 	if err := command.Wait(); err != nil || signalCount == 0 {
 		t.Fatalf("the node ended with %v after %d signals, expected a clean exit on SIGTERM", err, signalCount)
+	}
+}
+
+// The first release's disks have no record of their settings, so their rows are the only evidence.
+func TestReleaseDiskRefusesOtherSettings(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	archive := filepath.Join(fixtureDirectory, "format-1"+fixtureSuffix)
+	if err := errors.Join(extractArchive(archive, directory), createFixtureConfig(t, directory)); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(directory, "config", config.FileName)
+	original, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	firstBoundary := regexp.MustCompile(`end_slot = (\d+)`).FindSubmatch(original)[1]
+	for _, test := range []struct{ pattern, replacement, expected string }{
+		{`hash_seed = .*`, `hash_seed = "1"`, "hash_seed in cluster.toml differs"},
+		{fmt.Sprintf(`_slot = %s\b`, firstBoundary), "_slot = 1", "first_slot, end_slot are 0, 1 in cluster.toml"},
+		{"^", "", "node started"},
+	} {
+		if err := os.WriteFile(path, regexp.MustCompile(test.pattern).ReplaceAll(original, []byte(test.replacement)), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		node := clustertest.StartProgram(t, directory, clustertest.BuildBinary(t), "node", "--config", "config", "--name", "order-1", "--data", "data/order-1")
+		node.WaitForOutput(test.expected)
+		node.Stop(syscall.SIGKILL)
 	}
 }

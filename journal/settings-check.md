@@ -11,5 +11,9 @@
 | **One digest per setting, compared with the disk, with each peer and at a reload** | Chosen. |
 
 The disk's record is written only after the stores have opened. A disk from before the record existed is therefore compared
-through its data first, and a wrong file at that start does not pin the wrong values. A corrupt record is rewritten, because
+through its data first, and a wrong file at that start does not pin the wrong values. The first version of the record
+covered all groups; a wrong boundary between order groups, which the order nodes refused, was then pinned on all payment nodes. It
+now covers only the hosted groups.
+
+A corrupt record is rewritten, because
 refusing to start would turn one flipped bit into an outage, and the peers still check.

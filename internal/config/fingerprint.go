@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -12,15 +13,25 @@ import (
 const ClusterIDSetting = "cluster_id"
 
 // ComputeFingerprint covers every setting of the cluster file that decides where data is stored or how it is encoded.
-// Data directories store the result, so the encoding of a setting must not change.
 func (c *Config) ComputeFingerprint() layout.Fingerprint {
+	return c.computeFingerprint(c.Layout.Groups)
+}
+
+// ComputeDiskFingerprint omits the groups that node does not host, for which its data is no evidence.
+func (c *Config) ComputeDiskFingerprint(node Node) layout.Fingerprint {
+	isRemote := func(group layout.Group) bool { return group.FindMember(node.ID) < 0 }
+	return c.computeFingerprint(slices.DeleteFunc(slices.Clone(c.Layout.Groups), isRemote))
+}
+
+// computeFingerprint must keep its encoding, because data directories store the result.
+func (c *Config) computeFingerprint(groups []layout.Group) layout.Fingerprint {
 	values := map[string][]byte{}
 	add := func(setting string, fields ...any) { values[setting] = fmt.Appendln(values[setting], fields...) }
 	add(ClusterIDSetting, c.ClusterID)
 	add("hash_seed", c.Layout.HashSeed)
 	isMember := make([]bool, len(c.Nodes))
-	for _, group := range c.Layout.Groups {
-		add("groups.name", group.Name)
+	for _, group := range groups {
+		add("groups.name", group.ID, group.Name)
 		add("groups.kind", group.Kind)
 		add("groups.first_slot", group.FirstSlot)
 		add("groups.end_slot", group.EndSlot)

@@ -33,13 +33,13 @@ func (n *node) checkStoredSettings() error {
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
-	differences := n.config.ComputeFingerprint().ListDifferences(stored)
+	differences := n.config.ComputeDiskFingerprint(n.self).ListDifferences(stored)
 	// The directory's identity check refuses another cluster's data, and names both clusters.
 	if len(differences) == 0 || slices.Contains(differences, config.ClusterIDSetting) {
 		return nil
 	}
 	return fmt.Errorf("%s differs in %s from the settings with which %s was written; restore the original values, "+
-		"or, if the other nodes have this file's values, empty the directory",
+		"or, if this node has never joined its cluster, empty the directory",
 		filepath.Join(n.ConfigDirectory, config.FileName), strings.Join(differences, ", "), n.DataDirectory)
 }
 
@@ -50,7 +50,7 @@ func (n *node) saveSettings() error {
 	if err == nil || n.directory == nil {
 		return nil
 	}
-	content, err := json.Marshal(n.config.ComputeFingerprint())
+	content, err := json.Marshal(n.config.ComputeDiskFingerprint(n.self))
 	if err != nil {
 		return err
 	}
