@@ -49,9 +49,9 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 	}
 	n.router.transport, err = transport.Listen(transport.Options{
 		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
-		ZoneDelay: n.ZoneRoundTrip / 2, Logger: n.Logger, Deliver: n.router.deliver, SaveGenerations: n.saveGenerations, OnReplaced: onReplaced,
-		// The Host would run inside this callback, and call the transport.
-		OnPeerDown: func(peer layout.NodeID) { go n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
+		Loop: n.router.scheduler.GetPrimaryLoop(), ZoneRoundTrip: n.ZoneRoundTrip, Logger: n.Logger,
+		Deliver: n.router.deliver, SaveGenerations: n.saveGenerations, OnReplaced: onReplaced,
+		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
 		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
 			if err := errors.Join(n.serveStream(from, stream), stream.Close()); err != nil {
 				n.Logger.Warn("a snapshot or repair stream failed", "from", peers[from].Name, "error", err)

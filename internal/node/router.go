@@ -86,18 +86,10 @@ func (r *router) send(m message.Message) {
 
 func (r *router) sendRemote(time.Time) time.Time {
 	r.remoteMutex.Lock()
-	wasEmpty := len(r.sending) == 0
-	r.sending = append(r.sending, r.remote...)
-	clear(r.remote)
-	r.remote = r.remote[:0]
+	r.sending, r.remote = r.remote, r.sending[:0]
 	r.remoteMutex.Unlock()
-	if wasEmpty && len(r.sending) > 0 {
-		r.scheduler.GetPrimaryLoop().Defer(func() {
-			r.transport.Send(r.sending)
-			clear(r.sending)
-			r.sending = r.sending[:0]
-		})
-	}
+	r.transport.Send(r.sending)
+	clear(r.sending)
 	return time.Time{}
 }
 

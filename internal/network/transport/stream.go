@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	errInjectedFault      = errors.New("transport: the link is cut by SetFaults")
+	errInjectedFault      = errors.New("transport: the link is cut by InjectFaults")
 	errGenerationsChanged = errors.New("transport: a node was replaced after the stream was opened")
 )
 
