@@ -118,6 +118,7 @@ type Call struct {
 	// StatusCode is 0 if no response arrived.
 	StatusCode int
 	IsReplayed bool `json:",omitzero"`
+	IsHTTP2    bool `json:",omitzero"`
 	// Body is kept only for keyed writes and unexpected responses.
 	Body     string   `json:",omitzero"`
 	Response Response `json:",omitzero"`

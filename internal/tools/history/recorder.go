@@ -26,10 +26,11 @@ const (
 
 // Recorder sends requests and records them. It is safe for concurrent use.
 type Recorder struct {
-	config    client.Config
-	store     *client.Client
-	transport *http.Transport
-	origin    time.Time
+	config client.Config
+	store  *client.Client
+	// transports has one for each HTTP version. They are net/http's, so that a record does not depend on package client.
+	transports []*http.Transport
+	origin     time.Time
 
 	mutex   sync.Mutex
 	history History
@@ -50,17 +51,31 @@ func ResumeRecorder(config client.Config, history History) (*Recorder, error) {
 		return nil, err
 	}
 	r := &Recorder{config: config, store: store, origin: time.Now(), history: history}
-	r.transport = &http.Transport{TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 64}
+	r.transports = []*http.Transport{newTransport(config, false), newTransport(config, !config.DisableHTTP2)}
 	if len(history.Calls) > 0 {
 		r.origin = r.origin.Add(-history.Calls[len(history.Calls)-1].End)
 	}
 	return r, nil
 }
 
+func newTransport(config client.Config, isHTTP2 bool) *http.Transport {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(!isHTTP2)
+	protocols.SetHTTP2(isHTTP2)
+	protocols.SetUnencryptedHTTP2(isHTTP2)
+	return &http.Transport{
+		TLSClientConfig: config.TLS.Clone(), MaxIdleConnsPerHost: 64, Protocols: protocols,
+		// A timeout leaves an HTTP/2 connection open, even one to a machine that is gone.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: maxAttemptTimeout},
+	}
+}
+
 // Close releases the connections.
 func (r *Recorder) Close() {
 	r.store.Close()
-	r.transport.CloseIdleConnections()
+	for _, transport := range r.transports {
+		transport.CloseIdleConnections()
+	}
 }
 
 // AddPrefix returns the name of a row of this history.
@@ -91,7 +106,7 @@ func (r *Recorder) selectEndpoint() string {
 	return r.config.Endpoints[rand.IntN(len(r.config.Endpoints))]
 }
 
-// Send sends request to endpoint once, and disconnects after timeout.
+// Send sends request to endpoint once, over a random HTTP version, and cancels it after timeout.
 func (r *Recorder) Send(ctx context.Context, endpoint string, request Request, timeout time.Duration) *Call {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -145,13 +160,14 @@ func (r *Recorder) exchange(ctx context.Context, call *Call) ([]byte, error) {
 	if request.Operation.hasStoredResponse() {
 		httpRequest.Header.Set("Idempotency-Key", request.Key)
 	}
-	response, err := r.transport.RoundTrip(httpRequest)
+	response, err := r.transports[rand.IntN(len(r.transports))].RoundTrip(httpRequest)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if body, err = io.ReadAll(response.Body); err == nil {
 		call.StatusCode, call.IsReplayed = response.StatusCode, response.Header.Get("Idempotent-Replayed") == "true"
+		call.IsHTTP2 = response.ProtoMajor == 2
 	}
 	return body, err
 }
