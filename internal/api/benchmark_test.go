@@ -14,6 +14,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 // committingBackend commits every call without allocating.
@@ -59,15 +60,17 @@ func newRequestPath(t testing.TB) *requestPath {
 	return p
 }
 
-// blockLoop lets the test's goroutine act as the Loop until the test ends.
+// blockLoop lets the test's goroutine act as the worker's Loop until the test ends. Nothing then wakes the gateway's.
 func (p *requestPath) blockLoop(t testing.TB) {
-	isBlocked := make(chan struct{})
-	p.connection.worker.loop.Post(func() {
-		isBlocked <- struct{}{}
-		isBlocked <- struct{}{}
-	})
-	<-isBlocked
-	t.Cleanup(func() { <-isBlocked })
+	for _, loop := range []*eventloop.Loop{p.connection.worker.loop, p.connection.worker.server.gatewayLoop} {
+		isBlocked := make(chan struct{})
+		loop.Post(func() {
+			isBlocked <- struct{}{}
+			isBlocked <- struct{}{}
+		})
+		<-isBlocked
+		t.Cleanup(func() { <-isBlocked })
+	}
 }
 
 func (p *requestPath) runIteration(input []byte) {

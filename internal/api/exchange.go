@@ -94,16 +94,14 @@ func (e *exchange) fillResponse(response *protocol.Response) {
 	response.StatusCode, response.Fields, response.Body = cmp.Or(e.statusCode, http.StatusOK), e.fields, e.output
 }
 
-func (e *exchange) observeRequest(latency time.Duration) {
-	e.route.metrics.Outcomes[e.outcome].Add(1)
-	e.route.metrics.Latency.Observe(latency, 1)
-	if e.isReplayed {
-		e.route.metrics.Replays.Add(1)
+func (e *exchange) observeRequest(buffer *metrics.Buffer, latency time.Duration) {
+	buffer.ObserveRequest(e.route.metrics, e.outcome, e.isReplayed, latency)
+	switch {
+	case len(e.itemErrors) > 0:
+		buffer.ObserveBatch(&e.checkouts, latency)
+	case e.route.isCheckout && e.outcome != render.Unauthorized && e.outcome != render.Forbidden:
+		buffer.ObserveCheckouts(e.outcome, e.isReplayed, latency, 1)
 	}
-	if e.route.isCheckout && e.outcome != render.Unauthorized && e.outcome != render.Forbidden {
-		e.checkouts.Add(e.outcome, e.isReplayed)
-	}
-	e.server.metrics.ObserveCheckouts(&e.checkouts, latency)
 }
 
 // addCall encodes e.request for a group. If that reallocates e.text, the earlier calls keep the previous array.

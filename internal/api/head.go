@@ -27,7 +27,7 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		return false
 	}
 	if e.route.isCheckout {
-		e.server.metrics.CheckoutArrivals.Add(1)
+		e.worker.metrics.ArrivalCount++
 	}
 	if e.shedIfOverloaded() {
 		return false

@@ -11,6 +11,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/http1"
 	"heathmoor.example/checkoutdb/internal/api/http2"
+	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
@@ -29,6 +30,7 @@ type worker struct {
 	// exchange is the scratch space of every step that runs in the Loop, so it stays in the CPU cache.
 	exchange     exchange
 	response     protocol.Response
+	metrics      metrics.Buffer
 	freeRequests []*pendingRequest
 	submissions  []*gateway.Submission
 	finishing    []*pendingRequest
@@ -56,6 +58,7 @@ type worker struct {
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
 	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), wakeFunction: loop.Wake}
 	w.exchange.server, w.updateFunction, w.maxHeldBytes = s, w.updateConnections, maxHeldBytes/len(s.loops)
+	w.metrics = s.metrics.NewBuffer()
 	return w
 }
 
@@ -81,6 +84,7 @@ func (w *worker) flush(now time.Time) time.Time {
 	if !now.Before(w.sweepAt) {
 		w.sweepConnections(now)
 	}
+	w.metrics.Publish()
 	resumeAt := w.renewLimits(now)
 	if len(w.touched) > 0 {
 		w.deferredCount++
@@ -110,7 +114,7 @@ func (w *worker) finishCompleted() {
 // sendResponse ends a request. onRelease, if set, lets the session keep e.output until it calls that function.
 func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
-	e.observeRequest(now.Sub(r.startedAt))
+	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
 	if second := now.Unix(); second != w.dateSecond {
 		w.date, w.dateSecond = now.UTC().Format(http.TimeFormat), second
 	}

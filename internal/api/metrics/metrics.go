@@ -1,4 +1,4 @@
-// Package metrics counts requests with a few atomic additions each, and writes the Prometheus text format.
+// Package metrics counts requests, and writes the Prometheus text format.
 package metrics
 
 import (
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/render"
-	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // LatencyBounds are the inclusive upper bounds of a Histogram's buckets. One more bucket follows them.
@@ -25,16 +24,6 @@ type Histogram struct {
 	sumMicroseconds atomic.Uint64
 }
 
-// Observe adds count observations of latency.
-func (h *Histogram) Observe(latency time.Duration, count uint64) {
-	index := 0
-	for index < len(LatencyBounds) && latency > LatencyBounds[index] {
-		index++
-	}
-	h.buckets[index].Add(count)
-	h.sumMicroseconds.Add(uint64(latency.Microseconds()) * count)
-}
-
 // LoadBuckets returns the current counts.
 func (h *Histogram) LoadBuckets() (counts BucketCounts) {
 	for i := range counts {
@@ -46,6 +35,7 @@ func (h *Histogram) LoadBuckets() (counts BucketCounts) {
 // Operation has the metrics of one endpoint.
 type Operation struct {
 	Name     string
+	index    int
 	Outcomes [render.OutcomeCount]atomic.Uint64
 	// Replays counts the responses, included in Outcomes, that repeated a stored outcome.
 	Replays atomic.Uint64
@@ -64,40 +54,22 @@ type Registry struct {
 
 // AddOperation registers an endpoint. It must precede any concurrent use of r.
 func (r *Registry) AddOperation(name string) *Operation {
-	operation := &Operation{Name: name}
+	operation := &Operation{Name: name, index: len(r.Operations)}
 	r.Operations = append(r.Operations, operation)
 	return operation
 }
 
-// Tally sums the checkouts of one request, so that a batch costs as few atomic additions as a single checkout.
+// Tally sums the checkouts of one batch.
 type Tally struct {
-	outcomes           [render.OutcomeCount]uint16
-	replayCount, count uint16
+	outcomes    [render.OutcomeCount]uint16
+	replayCount uint16
 }
 
 // Add counts one checkout.
 func (t *Tally) Add(outcome render.Outcome, isReplayed bool) {
-	if t.count++; isReplayed {
+	if isReplayed {
 		t.replayCount++
 	} else {
 		t.outcomes[outcome]++
 	}
-}
-
-// ObserveCheckouts adds the checkouts of a request that took latency.
-func (r *Registry) ObserveCheckouts(tally *Tally, latency time.Duration) {
-	if tally.count == 0 {
-		return
-	}
-	for outcome, count := range tally.outcomes {
-		if count > 0 {
-			r.Checkouts.Outcomes[outcome].Add(uint64(count))
-		}
-	}
-	if tally.replayCount > 0 {
-		r.Checkouts.Replays.Add(uint64(tally.replayCount))
-	}
-	// An immediate refusal would make an overloaded node look fast.
-	refusedCount := tally.outcomes[schema.Overloaded] + tally.outcomes[schema.InvalidRequest]
-	r.Checkouts.Latency.Observe(latency, uint64(tally.count-refusedCount))
 }

@@ -29,11 +29,13 @@ func TestHotSKUSurvivesManyRareSKUs(t *testing.T) {
 }
 
 func TestHistogramBoundsAreInclusive(t *testing.T) {
-	var histogram Histogram
-	histogram.Observe(500*time.Millisecond, 2)
-	histogram.Observe(501*time.Millisecond, 1)
-	histogram.Observe(time.Minute, 1)
-	if actual, expected := histogram.LoadBuckets(), (BucketCounts{9: 2, 10: 1, 13: 1}); actual != expected {
+	var registry Registry
+	buffer := registry.NewBuffer()
+	for latency, count := range map[time.Duration]uint32{500 * time.Millisecond: 2, 501 * time.Millisecond: 1, time.Minute: 1} {
+		buffer.ObserveCheckouts(0, false, latency, count)
+		buffer.Publish()
+	}
+	if actual, expected := registry.Checkouts.Latency.LoadBuckets(), (BucketCounts{9: 2, 10: 1, 13: 1}); actual != expected {
 		t.Errorf("expected %v, got %v", expected, actual)
 	}
 }

@@ -73,8 +73,19 @@ func (o Outcome) String() string {
 // GetStatusCode returns the HTTP status of a problem.
 func (o Outcome) GetStatusCode() int { return problems[o].statusCode }
 
+// defaultDocuments makes a refusal under overload a copy.
+var defaultDocuments = func() (documents [OutcomeCount][]byte) {
+	for outcome := range OutcomeCount {
+		documents[outcome] = append(appendProblemMembers(nil, outcome, ""), '}')
+	}
+	return documents
+}()
+
 // AppendProblem appends an RFC 9457 document. An empty detail selects the outcome's default.
 func AppendProblem(buffer []byte, outcome Outcome, detail string) []byte {
+	if detail == "" {
+		return append(buffer, defaultDocuments[outcome]...)
+	}
 	return append(appendProblemMembers(buffer, outcome, detail), '}')
 }
 
