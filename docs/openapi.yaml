@@ -779,6 +779,10 @@ components:
         hold_delivery: {type: boolean}
         stall_disk: {type: boolean}
         full_disk: {type: boolean}
+        delay_ms: {type: number, minimum: 0, maximum: 10000}
+        loss_percent: {type: number, minimum: 0, maximum: 90}
+        mbit_per_second: {type: number, minimum: 0, maximum: 100000}
+        disk_iops: {type: number, minimum: 0, maximum: 1000000}
     OK:
       type: object
       required: [status]

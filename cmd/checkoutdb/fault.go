@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
@@ -17,7 +20,7 @@ type faultCommand struct {
 	Stop             processFaultCommand     `cmd:"" help:"Stop nodes gracefully with SIGTERM."`
 	Pause            processFaultCommand     `cmd:"" help:"Send SIGSTOP to nodes."`
 	Resume           processFaultCommand     `cmd:"" help:"Continue paused nodes."`
-	Restart          restartCommand          `cmd:"" help:"Kill nodes if they run, and start them again."`
+	Restart          restartCommand          `cmd:"" help:"Kill nodes if they run, start them again, and wait until they listen."`
 	SaveDisk         processFaultCommand     `cmd:"" help:"Copy data directories for a later restart --disk old."`
 	Reload           reloadCommand           `cmd:"" help:"Send SIGHUP to all nodes."`
 	Partition        partitionCommand        `cmd:"" help:"Discard the peer traffic between nodes and the rest of the cluster."`
@@ -25,7 +28,8 @@ type faultCommand struct {
 	ReleaseDecisions releaseDecisionsCommand `cmd:"" help:"End hold-decisions."`
 	StallDisk        stallDiskCommand        `cmd:"" help:"Block the log writes of nodes."`
 	FillDisk         fillDiskCommand         `cmd:"" help:"Make the log writes of nodes fail with ENOSPC."`
-	Heal             healCommand             `cmd:"" help:"End all partitions, holds and disk faults."`
+	Slow             slowCommand             `cmd:"" help:"Give nodes a slow network, disk or CPU."`
+	Heal             healCommand             `cmd:"" help:"End all partitions, holds, disk faults and slowness."`
 }
 
 func (*faultCommand) Help() string {
@@ -145,6 +149,42 @@ func (c *fillDiskCommand) Run(ctx context.Context, injector *devcluster.Injector
 	return c.injectFault(ctx, injector, injector.FillDisk)
 }
 
+type slowCommand struct {
+	nodeSelectors
+	Delay     time.Duration `help:"Delay every message to a peer by this time."`
+	Loss      float64       `placeholder:"PERCENT" help:"Emulate the loss of this share of the packets to peers."`
+	Bandwidth float64       `placeholder:"MBIT" help:"Limit messages to and from peers to this many Mbit/s each way."`
+	IOPS      float64       `name:"iops" placeholder:"N" help:"Limit the log to this many disk operations per second. A synced write takes two."`
+	CPU       int           `name:"cpu" placeholder:"PERCENT" help:"Let the process run for only this share of every 100 ms."`
+}
+
+func (c *slowCommand) getSlowness() control.Slowness {
+	return control.Slowness{DelayMilliseconds: c.Delay.Seconds() * 1000, LossPercent: c.Loss, MegabitsPerSecond: c.Bandwidth, DiskIOPS: c.IOPS}
+}
+
+func (c *slowCommand) Validate() error {
+	if c.CPU == 0 && c.getSlowness() == (control.Slowness{}) {
+		return errors.New("expected at least one of --delay, --loss, --bandwidth, --iops and --cpu, with a value above 0")
+	}
+	return c.getSlowness().Validate()
+}
+
+func (c *slowCommand) Run(ctx context.Context, injector *devcluster.Injector) error {
+	return c.injectFault(ctx, injector, func(ctx context.Context, names ...string) error {
+		if c.CPU != 0 {
+			if err := throttleCPU(ctx, injector, c.CPU, names); err != nil {
+				return err
+			}
+		}
+		return injector.SlowDown(ctx, c.getSlowness(), names...)
+	})
+}
+
+func throttleCPU(ctx context.Context, injector *devcluster.Injector, percent int, names []string) error {
+	request := devcluster.Request{Action: devcluster.ActionThrottleCPU, Nodes: names, CPUPercent: percent}
+	return devcluster.SendRequest(ctx, injector.GetConfig().Directory, request)
+}
+
 type healCommand struct {
 	Network bool `help:"End only the partitions."`
 }
@@ -152,6 +192,11 @@ type healCommand struct {
 func (c *healCommand) Run(ctx context.Context, injector *devcluster.Injector) error {
 	if c.Network {
 		return injector.HealNetwork(ctx)
+	}
+	// Only a supervisor throttles, so there is nothing to end without one.
+	err := throttleCPU(ctx, injector, 100, injector.ListNodes())
+	if err != nil && !errors.Is(err, devcluster.ErrNoSupervisor) {
+		return err
 	}
 	return injector.Heal(ctx)
 }

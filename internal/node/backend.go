@@ -77,22 +77,20 @@ func (n *node) GetFaults() control.Faults {
 }
 
 func (n *node) SetFaults(faults control.Faults) error {
-	var dropped [2][]layout.NodeID
-	for i, names := range [][]string{faults.DropTo, faults.DropFrom} {
-		for _, name := range names {
-			peer, err := n.config.FindNode(name)
-			if err != nil {
-				return err
-			}
-			dropped[i] = append(dropped[i], peer.ID)
-		}
+	if err := faults.Validate(); err != nil {
+		return err
+	}
+	networkFaults, err := n.buildNetworkFaults(faults)
+	if err != nil {
+		return err
 	}
 	n.faultMutex.Lock()
 	defer n.faultMutex.Unlock()
 	n.faults = faults
-	n.router.transport.SetFaults(dropped[0], dropped[1])
+	n.router.transport.SetFaults(networkFaults)
 	n.log.isStalled.Store(faults.StallDisk)
 	n.log.isFull.Store(faults.FullDisk)
+	n.log.limitIOPS(faults.DiskIOPS)
 	n.isHolding.Store(faults.HoldDecisions || faults.HoldDelivery)
 	for _, replica := range n.engine.Replicas {
 		n.router.post(message.GetGroupPort(replica.Group.ID), coordinator.Hold{Decisions: faults.HoldDecisions, Delivery: faults.HoldDelivery})

@@ -28,6 +28,8 @@ type monitoredLog struct {
 	stallTimer        *time.Timer
 	lastError         atomic.Pointer[error]
 	isStalled, isFull atomic.Bool
+	// injectedDelay precedes each Append.
+	injectedDelay     atomic.Int64
 	appendCount       atomic.Int64
 	appendNanoseconds atomic.Int64
 }
@@ -54,6 +56,15 @@ func (l *monitoredLog) countSegments() int {
 	return l.CountSegments()
 }
 
+// limitIOPS emulates a disk on which an Append takes two operations, a write and a flush. Zero removes the limit.
+func (l *monitoredLog) limitIOPS(iops float64) {
+	var delay time.Duration
+	if iops > 0 {
+		delay = time.Duration(2 * float64(time.Second) / iops)
+	}
+	l.injectedDelay.Store(int64(delay))
+}
+
 // Append implements replication.Log.
 func (l *monitoredLog) Append(records []raftlog.Record) error {
 	if len(records) == 0 {
@@ -65,6 +76,10 @@ func (l *monitoredLog) Append(records []raftlog.Record) error {
 	}
 	if l.startedAt.IsZero() {
 		l.startedAt = l.loop.Now()
+	}
+	if wait := time.Duration(l.injectedDelay.Load()) - l.loop.Now().Sub(l.startedAt); wait > 0 {
+		l.stallTimer.Reset(wait)
+		return raftlog.ErrInProgress
 	}
 	var err error = syscall.ENOSPC
 	if !l.isFull.Load() {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -59,4 +61,28 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 		},
 	})
 	return err
+}
+
+func (n *node) buildNetworkFaults(faults control.Faults) (transport.Faults, error) {
+	dropTo, dropToErr := n.findNodeSet(faults.DropTo)
+	dropFrom, dropFromErr := n.findNodeSet(faults.DropFrom)
+	return transport.Faults{
+		DropTo:          dropTo,
+		DropFrom:        dropFrom,
+		Delay:           time.Duration(faults.DelayMilliseconds * float64(time.Millisecond)),
+		LossProbability: faults.LossPercent / 100,
+		BytesPerSecond:  faults.MegabitsPerSecond * 1e6 / 8,
+	}, cmp.Or(dropToErr, dropFromErr)
+}
+
+func (n *node) findNodeSet(names []string) (map[layout.NodeID]bool, error) {
+	set := map[layout.NodeID]bool{}
+	for _, name := range names {
+		peer, err := n.config.FindNode(name)
+		if err != nil {
+			return nil, err
+		}
+		set[peer.ID] = true
+	}
+	return set, nil
 }

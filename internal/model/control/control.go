@@ -57,4 +57,5 @@ type Faults struct {
 	// StallDisk blocks log writes, and FullDisk makes them fail with ENOSPC.
 	StallDisk bool `json:"stall_disk"`
 	FullDisk  bool `json:"full_disk"`
+	Slowness
 }

@@ -138,7 +138,7 @@ func (n *testNode) cutLinks(dropTo, dropFrom []layout.NodeID) {
 	for _, id := range dropFrom {
 		faults.DropFrom[id] = true
 	}
-	n.InjectFaults(faults)
+	n.SetFaults(faults)
 }
 
 func (n *testNode) getRelay(to layout.NodeID) (relay *peer) {

@@ -26,20 +26,8 @@ type Faults struct {
 	BytesPerSecond float64
 }
 
-// SetFaults is InjectFaults for cut links only.
-func (t *Transport) SetFaults(dropTo, dropFrom []layout.NodeID) {
-	faults := Faults{DropTo: map[layout.NodeID]bool{}, DropFrom: map[layout.NodeID]bool{}}
-	for _, id := range dropTo {
-		faults.DropTo[id] = true
-	}
-	for _, id := range dropFrom {
-		faults.DropFrom[id] = true
-	}
-	t.InjectFaults(faults)
-}
-
-// InjectFaults replaces the injected faults. It retains the maps.
-func (t *Transport) InjectFaults(faults Faults) { t.faults.Store(&faults) }
+// SetFaults replaces the injected faults. It retains the maps.
+func (t *Transport) SetFaults(faults Faults) { t.faults.Store(&faults) }
 
 func (t *Transport) isCut(node layout.NodeID) bool {
 	faults := t.faults.Load()

@@ -39,7 +39,7 @@ func TestSlowNetworkDelaysMessagesAndLosesNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := startCluster(t, "aa")
-			nodes[test.faultyNode].InjectFaults(test.faults)
+			nodes[test.faultyNode].SetFaults(test.faults)
 			start := time.Now()
 			for i := range messageCount {
 				nodes[0].sendSequence(nodes[1], size)

@@ -28,7 +28,7 @@ func TestAnsweredMessagesCauseNoOtherWrite(t *testing.T) {
 func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
 	const delay = 3 * minTimeout
 	nodes := startCluster(t, "aa")
-	nodes[1].InjectFaults(Faults{Delay: delay})
+	nodes[1].SetFaults(Faults{Delay: delay})
 	requireCondition(t, "the timeout exceeds the round trip", func() bool {
 		nodes[0].sendSequence(nodes[1], 8)
 		var timeout time.Duration

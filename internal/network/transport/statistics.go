@@ -11,7 +11,7 @@ type Statistics struct {
 	MessagesSent, MessagesReceived uint64
 	// WriteCalls counts a backlog as one write.
 	BytesSent, WriteCalls uint64
-	// MessagesDropped counts messages that were invalid, expired, over a queue limit, from a replaced node or discarded by InjectFaults.
+	// MessagesDropped counts messages that were invalid, expired, over a queue limit, from a replaced node or discarded by SetFaults.
 	MessagesDropped uint64
 	// MessagesRelayed counts this node's messages sent through a relay.
 	MessagesRelayed uint64

@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	errInjectedFault      = errors.New("transport: the link is cut by InjectFaults")
+	errInjectedFault      = errors.New("transport: the link is cut by SetFaults")
 	errGenerationsChanged = errors.New("transport: a node was replaced after the stream was opened")
 )
 

@@ -118,7 +118,7 @@ func TestZoneDelayIsALowerBound(t *testing.T) {
 func TestCloseFlushesAndPeerRestarts(t *testing.T) {
 	nodes, _ := createNodes(t, "ab")
 	startNodes(t, nodes...)
-	nodes[1].InjectFaults(Faults{Delay: 5 * time.Millisecond})
+	nodes[1].SetFaults(Faults{Delay: 5 * time.Millisecond})
 	sendUntilDelivered(t, nodes[0], nodes[1])
 	nodes[1].sendSequence(nodes[0], 8)
 	requireNoError(t, nodes[1].Close())

@@ -20,6 +20,8 @@ const (
 	maxExitLogBytes = 2048
 )
 
+var errNotRunning = errors.New("not running")
+
 // supervisedNode is the sequence of processes of one node. Methods that say nothing else need mutex.
 type supervisedNode struct {
 	cluster *Cluster
@@ -31,6 +33,8 @@ type supervisedNode struct {
 	isClosed bool
 	// deferredUpdates holds the fault updates that arrived during a pause.
 	deferredUpdates []faultUpdate
+	// stopThrottling is nil while the CPU is not throttled.
+	stopThrottling func()
 }
 
 type process struct {
@@ -112,7 +116,7 @@ func (n *supervisedNode) reportUnexpectedExit(state *os.ProcessState) {
 
 func (n *supervisedNode) sendSignal(signal syscall.Signal) error {
 	if !n.isRunning() {
-		return errors.New("not running")
+		return errNotRunning
 	}
 	return n.process.command.Process.Signal(signal)
 }
@@ -120,6 +124,7 @@ func (n *supervisedNode) sendSignal(signal syscall.Signal) error {
 // stop sends signal, waits for the exit, and kills the process after stopTimeout. It returns an error if SIGTERM did
 // not cause a clean exit.
 func (n *supervisedNode) stop(signal syscall.Signal) error {
+	n.endThrottling()
 	n.isPaused, n.deferredUpdates = false, nil
 	if !n.isRunning() {
 		return nil
@@ -141,6 +146,7 @@ func (n *supervisedNode) stop(signal syscall.Signal) error {
 }
 
 func (n *supervisedNode) pause() error {
+	n.endThrottling()
 	if err := n.sendSignal(syscall.SIGSTOP); err != nil {
 		return err
 	}

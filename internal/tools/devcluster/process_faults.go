@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -128,6 +129,32 @@ func (c *Cluster) Restart(options RestartOptions, names ...string) error {
 			return nil // A concurrent Restart has started it.
 		}
 		return node.start()
+	})
+}
+
+// WaitForListeners waits until the nodes' APIs accept connections. A node listens for its peers before that.
+func (c *Cluster) WaitForListeners(ctx context.Context, names ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, listenTimeout)
+	defer cancel()
+	return c.applyToNodes(names, func(node *supervisedNode) error {
+		description, err := c.GetConfig().FindNode(node.name)
+		if err != nil {
+			return err
+		}
+		err = operator.WaitUntil(ctx, func() error {
+			if !node.isRunning() {
+				return nil
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", description.APIAddress)
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		})
+		if !node.isRunning() {
+			return fmt.Errorf("exited before it listened; end of %s:\n%s", c.GetLogPath(node.name), c.ReadLogEnd(node.name, maxExitLogBytes))
+		}
+		return err
 	})
 }
 

@@ -19,25 +19,30 @@ import (
 // socketName is in the run directory, whose mode restricts it to the user and whose path is short enough for a socket.
 const socketName = ".supervisor.sock"
 
+// ErrNoSupervisor means that SendRequest has reached no supervisor.
+var ErrNoSupervisor = errors.New("needs a running `checkoutdb dev`")
+
 // Action names a Cluster method that another process can call.
 type Action string
 
 // Each action calls the Cluster method of the same name.
 const (
-	ActionKill     Action = "kill"
-	ActionStop     Action = "stop"
-	ActionPause    Action = "pause"
-	ActionResume   Action = "resume"
-	ActionRestart  Action = "restart"
-	ActionSaveDisk Action = "save-disk"
-	ActionReload   Action = "reload"
+	ActionKill        Action = "kill"
+	ActionStop        Action = "stop"
+	ActionPause       Action = "pause"
+	ActionResume      Action = "resume"
+	ActionRestart     Action = "restart"
+	ActionSaveDisk    Action = "save-disk"
+	ActionReload      Action = "reload"
+	ActionThrottleCPU Action = "throttle-cpu"
 )
 
 // Request is a process fault for the supervisor of a running cluster.
 type Request struct {
-	Action  Action
-	Nodes   []string
-	Restart RestartOptions
+	Action     Action
+	Nodes      []string
+	Restart    RestartOptions
+	CPUPercent int
 }
 
 func (c *Cluster) startServer() error {
@@ -54,7 +59,7 @@ func (c *Cluster) startServer() error {
 		var request Request
 		err := json.NewDecoder(httpRequest.Body).Decode(&request)
 		if err == nil {
-			err = c.executeRequest(request)
+			err = c.executeRequest(httpRequest.Context(), request)
 		}
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -64,7 +69,7 @@ func (c *Cluster) startServer() error {
 	return nil
 }
 
-func (c *Cluster) executeRequest(request Request) error {
+func (c *Cluster) executeRequest(ctx context.Context, request Request) error {
 	switch request.Action {
 	case ActionKill:
 		return c.Kill(request.Nodes...)
@@ -75,7 +80,12 @@ func (c *Cluster) executeRequest(request Request) error {
 	case ActionResume:
 		return c.Resume(request.Nodes...)
 	case ActionRestart:
-		return c.Restart(request.Restart, request.Nodes...)
+		if err := c.Restart(request.Restart, request.Nodes...); err != nil {
+			return err
+		}
+		return c.WaitForListeners(ctx, request.Nodes...)
+	case ActionThrottleCPU:
+		return c.ThrottleCPU(request.CPUPercent, request.Nodes...)
 	case ActionSaveDisk:
 		return c.SaveDisk(request.Nodes...)
 	case ActionReload:
@@ -104,7 +114,7 @@ func SendRequest(ctx context.Context, configDirectory string, request Request) e
 	}}
 	response, err := transport.RoundTrip(httpRequest)
 	if err != nil {
-		return fmt.Errorf("%s needs a running `checkoutdb dev` for %s, started by the same user: %w", request.Action, configDirectory, err)
+		return fmt.Errorf("%s %w for %s, started by the same user: %w", request.Action, ErrNoSupervisor, configDirectory, err)
 	}
 	defer response.Body.Close()
 	message, err := io.ReadAll(response.Body)

@@ -21,7 +21,9 @@ const (
 // load is a workload that runs in the background.
 type load struct {
 	sampleLog
-	runner     *runner
+	runner *runner
+	// startedAt counts from runner.startedAt.
+	startedAt  time.Duration
 	isStopping atomic.Bool
 	done       chan struct{}
 	result     *bench.Result
@@ -38,20 +40,36 @@ func (r *runner) newLoadOptions() bench.Options {
 	return o
 }
 
+// newGoClientOptions returns the standard workload for the Go client with its defaults.
+func (r *runner) newGoClientOptions() bench.Options {
+	o := r.newLoadOptions()
+	o.HTTP1, o.RandomNodes = false, false
+	return o
+}
+
 // startLoad returns after the warm-up. The load records every checkout, and ends with the case at the latest.
 func (r *runner) startLoad(options bench.Options) *load {
+	return r.startLoadWithHandler(options, func(l *load, s sample, _ *client.CheckoutRequest, _ *client.Reply) { l.add(s) })
+}
+
+// startLoadWithHandler leaves the recording to handleReply, which must not block or keep request and reply.
+func (r *runner) startLoadWithHandler(options bench.Options, handleReply func(*load, sample, *client.CheckoutRequest, *client.Reply)) *load {
 	l := &load{runner: r, done: make(chan struct{})}
 	nodesByURL := map[string]layout.NodeID{}
 	for _, node := range r.GetConfig().Nodes {
 		nodesByURL[r.GetConfig().GetAPIURL(node)] = node.ID
 	}
 	groups, started := r.getLayout(), make(chan struct{})
-	options.Stop, options.OnStart = &l.isStopping, func(time.Time) { close(started) }
+	options.Stop = &l.isStopping
+	options.OnStart = func(startedAt time.Time) {
+		l.startedAt = startedAt.Sub(r.startedAt)
+		close(started)
+	}
 	options.OnReply = func(request *client.CheckoutRequest, reply *client.Reply, scheduledAt time.Time, latency time.Duration) {
-		l.add(sample{
+		handleReply(l, sample{
 			scheduledAt: scheduledAt.Sub(r.startedAt), latency: latency, groups: findNeededGroups(groups, request),
 			node: nodesByURL[reply.FirstEndpoint], hasFailed: reply.Err != nil || reply.AttemptCount > 1,
-		})
+		}, request, reply)
 	}
 	r.background.Go(func() {
 		defer close(l.done)
@@ -77,11 +95,17 @@ func findNeededGroups(groups *layout.Layout, request *client.CheckoutRequest) ui
 
 // stop waits for the requests in flight, each of which must get a correct answer.
 func (l *load) stop() error {
-	l.isStopping.Store(true)
-	if <-l.done; l.err != nil {
-		return l.err
+	if err := l.waitForEnd(); err != nil {
+		return err
 	}
 	return l.runner.acceptCompleteLoad(l.result)
+}
+
+// waitForEnd stops the load without judging its result.
+func (l *load) waitForEnd() error {
+	l.isStopping.Store(true)
+	<-l.done
+	return l.err
 }
 
 // acceptLoad fails on a wrong answer, and passes the other answers on to the audit.

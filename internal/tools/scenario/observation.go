@@ -69,10 +69,14 @@ func (r *runner) observeFault(f fault, names []string, duration time.Duration) (
 		probes.checkEverywhere)
 }
 
-// measureFault is observeFault for faultDuration, with the figures that f must meet.
 func (r *runner) measureFault(f fault, names []string) error {
+	return r.measureFaultFor(f, names, faultDuration)
+}
+
+// measureFaultFor is observeFault with the figures that f must meet.
+func (r *runner) measureFaultFor(f fault, names []string, duration time.Duration) error {
 	initialTerms := r.sumTerms()
-	o, err := r.observeFault(f, names, faultDuration)
+	o, err := r.observeFault(f, names, duration)
 	if err != nil {
 		return err
 	}

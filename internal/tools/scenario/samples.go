@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -39,20 +40,31 @@ type summary struct {
 	count, failedCount, p50, p99, longest float64
 }
 
+// selectSamples yields the samples that match all filters.
+func (l *sampleLog) selectSamples(filters ...sampleFilter) iter.Seq[sample] {
+	return func(yield func(sample) bool) {
+		for i := range l {
+			l[i].Lock()
+			samples := l[i].samples
+			l[i].Unlock()
+			for _, s := range samples {
+				isExcluded := slices.ContainsFunc(filters, func(matches sampleFilter) bool { return !matches(s) })
+				if !isExcluded && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // summarize covers the samples that match all filters.
 func (l *sampleLog) summarize(filters ...sampleFilter) (result summary) {
 	var histogram bench.Histogram
-	for i := range l {
-		l[i].Lock()
-		for _, s := range l[i].samples {
-			if slices.ContainsFunc(filters, func(matches sampleFilter) bool { return !matches(s) }) {
-				continue
-			}
-			if histogram.Record(s.latency); s.hasFailed {
-				result.failedCount++
-			}
+	for s := range l.selectSamples(filters...) {
+		histogram.Record(s.latency)
+		if s.hasFailed {
+			result.failedCount++
 		}
-		l[i].Unlock()
 	}
 	result.count, result.longest = float64(histogram.GetCount()), float64(histogram.MaxMicroseconds)/1000
 	result.p50, result.p99 = histogram.GetPercentile(50), histogram.GetPercentile(99)
@@ -73,4 +85,28 @@ func (r *runner) matchOtherNodes(names ...string) sampleFilter {
 		isOther = append(isOther, !slices.Contains(names, name))
 	}
 	return func(s sample) bool { return isOther[s.node] }
+}
+
+// matchScheduled selects the requests that were scheduled from start until end.
+func matchScheduled(start, end time.Duration) sampleFilter {
+	return func(s sample) bool { return s.scheduledAt >= start && s.scheduledAt < end }
+}
+
+// findWorstP99 returns the highest p99 of the whole seconds from start until end.
+func (l *sampleLog) findWorstP99(start, end time.Duration, filters ...sampleFilter) (worst float64) {
+	for ; start+time.Second <= end; start += time.Second {
+		worst = max(worst, l.summarize(append(slices.Clip(filters), matchScheduled(start, start+time.Second))...).p99)
+	}
+	return worst
+}
+
+// findFirstAnswer returns the earliest time, from start on, at which a matching request was answered.
+func (l *sampleLog) findFirstAnswer(start time.Duration, matches sampleFilter) time.Duration {
+	first := start + progressTimeout
+	for s := range l.selectSamples(matches) {
+		if answeredAt := s.scheduledAt + s.latency; answeredAt >= start {
+			first = min(first, answeredAt)
+		}
+	}
+	return first
 }
