@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -74,8 +75,8 @@ func (*fakeBackend) ProbeReadiness() control.Readiness                { return c
 func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }
 func (*fakeBackend) SetFaults(control.Faults) error                   { return nil }
 func (*fakeBackend) TrustDisk(group string) error                     { return errors.New(group + " is not waiting") }
-func (*fakeBackend) WriteMetrics(output io.Writer) {
-	_, _ = io.WriteString(output, "backend_metric 1\ncheckoutdb_group_store_runs{group=\"order-1\"} 0\n")
+func (*fakeBackend) WriteMetrics(output *bytes.Buffer) {
+	output.WriteString("backend_metric 1\ncheckoutdb_group_store_runs{group=\"order-1\"} 0\n")
 }
 
 func (*fakeBackend) GetStatus() control.Status {

@@ -6,12 +6,12 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -46,7 +46,7 @@ type Backend interface {
 	// TrustDisk ends a replica's wait for disk verification.
 	TrustDisk(groupName string) error
 	// WriteMetrics writes Prometheus text, which follows this package's own.
-	WriteMetrics(io.Writer)
+	WriteMetrics(*bytes.Buffer)
 }
 
 // Options configures a Server.

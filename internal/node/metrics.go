@@ -1,15 +1,15 @@
 package node
 
 import (
-	"fmt"
-	"io"
+	"bytes"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // WriteMetrics implements api.Backend.
-func (n *node) WriteMetrics(w io.Writer) {
+func (n *node) WriteMetrics(output *bytes.Buffer) {
 	peers := n.router.transport.GetStatistics()
 	for _, metric := range []struct {
 		name, metricType, help string
@@ -26,18 +26,15 @@ func (n *node) WriteMetrics(w io.Writer) {
 		{"peer_writes_total", "counter", "Socket writes to other nodes.", peers.WriteCalls},
 		{"peer_bytes_sent_total", "counter", "Bytes sent to other nodes.", peers.BytesSent},
 	} {
-		// A failed write means that the scraper has disconnected.
-		_, _ = fmt.Fprintf(w, "# HELP checkoutdb_%[1]s %[2]s\n# TYPE checkoutdb_%[1]s %[3]s\ncheckoutdb_%[1]s %[4]v\n", metric.name, metric.help, metric.metricType, metric.value)
+		metrics.WriteScalar(output, "checkoutdb_"+metric.name, metric.metricType, metric.help, metric.value)
 	}
-	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_busy_seconds_total Time that a replica has spent working. A rate near 1 means that the group is the bottleneck.\n",
-		"# TYPE checkoutdb_group_busy_seconds_total counter\n")
+	family := metrics.StartFamily(output, "checkoutdb_group_busy_seconds_total", "counter", "Time that a replica has spent working. A rate near 1 means that the group is the bottleneck.")
 	for _, replica := range n.engine.Replicas {
 		busy := n.router.drivers[message.GetGroupPort(replica.Group.ID)].loop.GetBusyTime()
-		_, _ = fmt.Fprintf(w, "checkoutdb_group_busy_seconds_total{group=%q} %v\n", replica.Group.Name, busy.Seconds())
+		family.WriteSample(busy.Seconds(), metrics.FormatLabel("group", replica.Group.Name))
 	}
-	_, _ = fmt.Fprint(w, "# HELP checkoutdb_group_store_runs Files that a lookup in a replica's store must consider.\n",
-		"# TYPE checkoutdb_group_store_runs gauge\n")
+	family = metrics.StartFamily(output, "checkoutdb_group_store_runs", "gauge", "Files that a lookup in a replica's store must consider.")
 	for _, replica := range n.engine.Replicas {
-		_, _ = fmt.Fprintf(w, "checkoutdb_group_store_runs{group=%q} %d\n", replica.Group.Name, n.stores[replica.Group.ID].CountRuns())
+		family.WriteSample(n.stores[replica.Group.ID].CountRuns(), metrics.FormatLabel("group", replica.Group.Name))
 	}
 }

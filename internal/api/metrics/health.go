@@ -9,13 +9,13 @@ import (
 )
 
 func writeProblems(output *bytes.Buffer, problems []control.Problem) {
-	f := startFamily(output, "checkoutdb_problems", "gauge", "1 for each problem that GET /v1/status lists.")
+	f := StartFamily(output, "checkoutdb_problems", "gauge", "1 for each problem that GET /v1/status lists.")
 	isWritten := map[control.Problem]bool{}
 	for _, problem := range problems {
 		// A node and its replica can report the same kind, and Prometheus refuses a repeated series.
 		problem.Detail = ""
 		if !isWritten[problem] {
-			f.writeSample(1, formatLabel("kind", string(problem.Kind)), formatLabel("group", problem.Group), formatLabel("repaired", strconv.FormatBool(problem.IsRepaired)))
+			f.WriteSample(1, FormatLabel("kind", string(problem.Kind)), FormatLabel("group", problem.Group), FormatLabel("repaired", strconv.FormatBool(problem.IsRepaired)))
 		}
 		isWritten[problem] = true
 	}
@@ -30,9 +30,9 @@ func writeDiskSpace(output *bytes.Buffer, disk *control.DiskSpace) {
 
 // WriteLayout writes the configured group counts, by which an alert notices a group whose replicas are all down.
 func WriteLayout(output *bytes.Buffer, l *layout.Layout) {
-	f := startFamily(output, "checkoutdb_cluster_groups", "gauge", "Groups in cluster.toml.")
+	f := StartFamily(output, "checkoutdb_cluster_groups", "gauge", "Groups in cluster.toml.")
 	for _, kind := range []layout.Kind{layout.Order, layout.Inventory, layout.Payment} {
-		f.writeSample(len(l.ListGroups(kind)), formatLabel("kind", kind.String()))
+		f.WriteSample(len(l.ListGroups(kind)), FormatLabel("kind", kind.String()))
 	}
 }
 

@@ -13,20 +13,23 @@ import (
 
 var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
-func formatLabel(name, value string) string { return name + `="` + labelEscaper.Replace(value) + `"` }
+// FormatLabel escapes value.
+func FormatLabel(name, value string) string { return name + `="` + labelEscaper.Replace(value) + `"` }
 
-// family writes the samples of one metric.
-type family struct {
+// Family writes the samples of one metric.
+type Family struct {
 	output *bytes.Buffer
 	name   string
 }
 
-func startFamily(output *bytes.Buffer, name, metricType, help string) family {
+// StartFamily writes the description of a metric.
+func StartFamily(output *bytes.Buffer, name, metricType, help string) Family {
 	fmt.Fprintf(output, "# HELP %s %s\n# TYPE %s %s\n", name, help, name, metricType)
-	return family{output, name}
+	return Family{output, name}
 }
 
-func (f family) writeSample(value any, labels ...string) {
+// WriteSample takes results of FormatLabel.
+func (f Family) WriteSample(value any, labels ...string) {
 	if len(labels) == 0 {
 		fmt.Fprintf(f.output, "%s %v\n", f.name, value)
 		return
@@ -34,7 +37,7 @@ func (f family) writeSample(value any, labels ...string) {
 	fmt.Fprintf(f.output, "%s{%s} %v\n", f.name, strings.Join(labels, ","), value)
 }
 
-func (f family) writeHistogram(histogram *Histogram, labels ...string) {
+func (f Family) writeHistogram(histogram *Histogram, labels ...string) {
 	var count uint64
 	for i, bucketCount := range histogram.LoadBuckets() {
 		bound := "+Inf"
@@ -42,49 +45,49 @@ func (f family) writeHistogram(histogram *Histogram, labels ...string) {
 			bound = fmt.Sprint(LatencyBounds[i].Seconds())
 		}
 		count += bucketCount
-		family{f.output, f.name + "_bucket"}.writeSample(count, append(labels, formatLabel("le", bound))...)
+		Family{f.output, f.name + "_bucket"}.WriteSample(count, append(labels, FormatLabel("le", bound))...)
 	}
-	family{f.output, f.name + "_sum"}.writeSample(float64(histogram.sumMicroseconds.Load())/1e6, labels...)
-	family{f.output, f.name + "_count"}.writeSample(count, labels...)
+	Family{f.output, f.name + "_sum"}.WriteSample(float64(histogram.sumMicroseconds.Load())/1e6, labels...)
+	Family{f.output, f.name + "_count"}.WriteSample(count, labels...)
 }
 
 // WriteScalar writes a metric that has one sample and no labels.
 func WriteScalar(output *bytes.Buffer, name, metricType, help string, value any) {
-	startFamily(output, name, metricType, help).writeSample(value)
+	StartFamily(output, name, metricType, help).WriteSample(value)
 }
 
 // WriteRequests writes the request metrics. It omits unused endpoints and outcomes, except those that alerts use:
 // rate() misses the first increase of a series that did not start at zero.
 func (r *Registry) WriteRequests(output *bytes.Buffer) {
-	f := startFamily(output, "checkoutdb_checkouts_total", "counter", "Single and batched checkouts by outcome, without replays.")
+	f := StartFamily(output, "checkoutdb_checkouts_total", "counter", "Single and batched checkouts by outcome, without replays.")
 	for outcome := range render.Outcome(schema.NotLeader) {
 		if outcome != render.Outcome(schema.NotFound) && outcome != render.Outcome(schema.AlreadyRefunded) {
-			f.writeSample(r.Checkouts.Outcomes[outcome].Load(), formatLabel("outcome", outcome.String()))
+			f.WriteSample(r.Checkouts.Outcomes[outcome].Load(), FormatLabel("outcome", outcome.String()))
 		}
 	}
 	WriteScalar(output, "checkoutdb_checkout_arrivals_total", "counter", "Checkouts received, answered or not.", r.CheckoutArrivals.Load())
 	WriteScalar(output, "checkoutdb_checkout_replays_total", "counter", "Checkouts answered with a stored outcome.", r.Checkouts.Replays.Load())
-	startFamily(output, "checkoutdb_checkout_duration_seconds", "histogram", "Latency of checkouts, except shed and invalid ones; each batch item has its batch's.").writeHistogram(&r.Checkouts.Latency)
+	StartFamily(output, "checkoutdb_checkout_duration_seconds", "histogram", "Latency of checkouts, except shed and invalid ones; each batch item has its batch's.").writeHistogram(&r.Checkouts.Latency)
 
-	f = startFamily(output, "checkoutdb_http_requests_total", "counter", "HTTP requests by operation and outcome.")
+	f = StartFamily(output, "checkoutdb_http_requests_total", "counter", "HTTP requests by operation and outcome.")
 	for _, operation := range r.Operations {
 		for outcome := range render.OutcomeCount {
 			isAlerted := outcome == render.Outcome(schema.Overloaded) && strings.HasPrefix(operation.Name, "checkout")
 			if count := operation.Outcomes[outcome].Load(); count > 0 || isAlerted {
-				f.writeSample(count, formatLabel("operation", operation.Name), formatLabel("outcome", outcome.String()))
+				f.WriteSample(count, FormatLabel("operation", operation.Name), FormatLabel("outcome", outcome.String()))
 			}
 		}
 	}
-	f = startFamily(output, "checkoutdb_http_replays_total", "counter", "HTTP responses with Idempotent-Replayed: true.")
+	f = StartFamily(output, "checkoutdb_http_replays_total", "counter", "HTTP responses with Idempotent-Replayed: true.")
 	for _, operation := range r.Operations {
 		if count := operation.Replays.Load(); count > 0 {
-			f.writeSample(count, formatLabel("operation", operation.Name))
+			f.WriteSample(count, FormatLabel("operation", operation.Name))
 		}
 	}
-	f = startFamily(output, "checkoutdb_http_request_duration_seconds", "histogram", "Time from a request's headers to its response.")
+	f = StartFamily(output, "checkoutdb_http_request_duration_seconds", "histogram", "Time from a request's headers to its response.")
 	for _, operation := range r.Operations {
 		if operation.Latency.LoadBuckets() != (BucketCounts{}) {
-			f.writeHistogram(&operation.Latency, formatLabel("operation", operation.Name))
+			f.writeHistogram(&operation.Latency, FormatLabel("operation", operation.Name))
 		}
 	}
 }
@@ -103,21 +106,21 @@ var groupMetrics = []struct {
 
 // WriteStatus writes the state of the node and its replicas.
 func WriteStatus(output *bytes.Buffer, status *control.Status) {
-	startFamily(output, "checkoutdb_node_info", "gauge", "The node's identity; always 1.").writeSample(1,
-		formatLabel("node", status.Node), formatLabel("role", status.Role), formatLabel("zone", status.Zone), formatLabel("version", status.Version))
+	StartFamily(output, "checkoutdb_node_info", "gauge", "The node's identity; always 1.").WriteSample(1,
+		FormatLabel("node", status.Node), FormatLabel("role", status.Role), FormatLabel("zone", status.Zone), FormatLabel("version", status.Version))
 	WriteScalar(output, "checkoutdb_node_storage_error", "gauge", "1 while a storage error blocks writes.", convertBool(status.StorageError != ""))
 	writeProblems(output, status.Problems)
 	writeDiskSpace(output, status.Disk)
-	f := startFamily(output, "checkoutdb_group_state", "gauge", "1 for the replica's current state, 0 for the others.")
+	f := StartFamily(output, "checkoutdb_group_state", "gauge", "1 for the replica's current state, 0 for the others.")
 	for _, group := range status.Groups {
 		for _, state := range []string{"leader", "follower", "candidate", "recovering"} {
-			f.writeSample(convertBool(group.State == state), formatLabel("group", group.Group), formatLabel("kind", group.Kind), formatLabel("state", state))
+			f.WriteSample(convertBool(group.State == state), FormatLabel("group", group.Group), FormatLabel("kind", group.Kind), FormatLabel("state", state))
 		}
 	}
 	for _, metric := range groupMetrics {
-		f = startFamily(output, "checkoutdb_group_"+metric.name, metric.metricType, metric.help)
+		f = StartFamily(output, "checkoutdb_group_"+metric.name, metric.metricType, metric.help)
 		for _, group := range status.Groups {
-			f.writeSample(metric.getValue(&group), formatLabel("group", group.Group), formatLabel("kind", group.Kind))
+			f.WriteSample(metric.getValue(&group), FormatLabel("group", group.Group), FormatLabel("kind", group.Kind))
 		}
 	}
 }
