@@ -462,6 +462,15 @@ components:
         shipping: {$ref: "#/components/schemas/Amount"}
         discount: {$ref: "#/components/schemas/Amount"}
         metadata: {$ref: "#/components/schemas/Metadata"}
+        payment: {$ref: "#/components/schemas/Payment"}
+    Payment:
+      type: object
+      description: A card authorization for at least the total. It pays for one order of the customer, who needs no account.
+      additionalProperties: false
+      required: [authorization, amount]
+      properties:
+        authorization: {$ref: "#/components/schemas/Key"}
+        amount: {$ref: "#/components/schemas/Amount"}
     Batch:
       type: object
       additionalProperties: false
@@ -482,6 +491,7 @@ components:
               shipping: {$ref: "#/components/schemas/Amount"}
               discount: {$ref: "#/components/schemas/Amount"}
               metadata: {$ref: "#/components/schemas/Metadata"}
+              payment: {$ref: "#/components/schemas/Payment"}
     BatchResults:
       type: object
       required: [results]
@@ -508,9 +518,11 @@ components:
         shipping: {$ref: "#/components/schemas/Amount"}
         discount: {$ref: "#/components/schemas/Amount"}
         metadata: {$ref: "#/components/schemas/Metadata"}
+        payment: {$ref: "#/components/schemas/Payment"}
         total: {$ref: "#/components/schemas/Amount"}
         created_at: {$ref: "#/components/schemas/Timestamp"}
         status: {$ref: "#/components/schemas/OrderStatus"}
+        refunded_at: {$ref: "#/components/schemas/Timestamp"}
     Charge:
       type: object
       required: [order_id, customer_id, amount, created_at, status]
@@ -519,7 +531,9 @@ components:
         customer_id: {$ref: "#/components/schemas/Name"}
         amount: {$ref: "#/components/schemas/Amount"}
         created_at: {$ref: "#/components/schemas/Timestamp"}
+        authorization: {$ref: "#/components/schemas/Key"}
         status: {$ref: "#/components/schemas/OrderStatus"}
+        refunded_at: {$ref: "#/components/schemas/Timestamp"}
     CheckoutOutcome:
       type: object
       description: A commit has order_id. A decline has code, and sku if a SKU caused it.
@@ -633,6 +647,7 @@ components:
               price: {$ref: "#/components/schemas/Amount"}
               stock: {$ref: "#/components/schemas/Amount"}
               purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
+              on_sale: {type: boolean, default: true}
     NewAccounts:
       type: object
       additionalProperties: false
@@ -792,7 +807,7 @@ components:
       type: string
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
-        cancelled, already_refunded, limit_exceeded, not_found, idempotency_key_reused, invalid_request, precondition_failed,
+        cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
         cursor_invalidated, overloaded,
         unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, internal_error]
     Problem:

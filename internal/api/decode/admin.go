@@ -10,7 +10,7 @@ var (
 	refundShape   = shape{[]string{"restock"}, 1}
 	patchShape    = shape{[]string{"price", "purchase_limit", "on_sale"}, 0}
 	skusShape     = shape{[]string{"skus"}, 1}
-	skuShape      = shape{[]string{"sku", "price", "stock", "purchase_limit"}, 3}
+	skuShape      = shape{[]string{"sku", "price", "stock", "purchase_limit", "on_sale"}, 3}
 	accountsShape = shape{[]string{"accounts"}, 1}
 	accountShape  = shape{[]string{"customer_id", "balance"}, 2}
 )
@@ -101,6 +101,8 @@ func (d *Decoder) readRow(members *shape, row schema.Row) schema.Row {
 			row.Price = d.readInteger(0)
 		case "purchase_limit":
 			row.PurchaseLimit = d.readPurchaseLimit()
+		case "on_sale":
+			row.OnSale = d.readBool()
 		}
 	}
 	return row

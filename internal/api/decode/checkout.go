@@ -15,9 +15,10 @@ const (
 )
 
 var (
-	checkoutShape  = shape{[]string{"lines", "tax", "shipping", "discount", "metadata"}, 1}
+	checkoutShape  = shape{[]string{"lines", "tax", "shipping", "discount", "metadata", "payment"}, 1}
 	batchItemShape = shape{append([]string{"customer_id", "idempotency_key"}, checkoutShape.names...), 3}
 	lineShape      = shape{[]string{"sku", "quantity", "unit_price"}, 3}
+	paymentShape   = shape{[]string{"authorization", "amount"}, 2}
 	batchShape     = shape{[]string{"checkouts"}, 1}
 )
 
@@ -74,11 +75,25 @@ func (d *Decoder) readCheckout(members *shape, request *schema.Request) {
 			cart.Discount = d.readInteger(0)
 		case "metadata":
 			d.readMetadata(cart)
+		case "payment":
+			d.readPayment(&cart.Payment)
 		}
 	}
 	if d.err == nil {
 		d.checkTotal(cart)
 		d.checkQuantities(cart.Lines)
+	}
+}
+
+func (d *Decoder) readPayment(payment *schema.Payment) {
+	d.openObject()
+	for o := (object{shape: &paymentShape}); d.advanceToMember(&o); {
+		switch o.name {
+		case "authorization":
+			payment.Authorization = d.readChecked(CheckKey)
+		case "amount":
+			payment.Amount = d.readInteger(0)
+		}
 	}
 }
 
@@ -147,6 +162,8 @@ func (d *Decoder) checkTotal(cart *schema.Cart) {
 		d.fail("has lines + tax + shipping = %d, which exceeds %d", sum, int64(schema.MaxAmount))
 	case sum < cart.Discount:
 		d.fail("has a negative total: discount %d exceeds lines + tax + shipping = %d", cart.Discount, sum)
+	case cart.Payment.IsCard() && cart.Payment.Amount < sum-cart.Discount:
+		d.fail("has payment.amount %d, which is less than the total %d", cart.Payment.Amount, sum-cart.Discount)
 	}
 }
 

@@ -42,9 +42,13 @@ func appendTimestamp(buffer []byte, prefix string, unixMilliseconds int64) []byt
 	return append(buffer[:len(buffer)-len("Z")], '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z', '"')
 }
 
-func appendStatus(buffer []byte, isRefunded bool) []byte {
-	if isRefunded {
-		return append(buffer, `,"status":"refunded"`...)
+func appendStatus(buffer []byte, status schema.RefundStatus) []byte {
+	if !status.IsRefunded {
+		return append(buffer, `,"status":"committed"`...)
 	}
-	return append(buffer, `,"status":"committed"`...)
+	buffer = append(buffer, `,"status":"refunded"`...)
+	if status.RefundedAt != 0 {
+		buffer = appendTimestamp(buffer, `,"refunded_at":`, status.RefundedAt)
+	}
+	return buffer
 }

@@ -28,7 +28,7 @@ func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, e
 		return appendDecline(buffer, record), nil
 	}
 	if schema.PeekOperation(record.Request) == schema.Checkout {
-		return r.appendOrder(buffer, record, false)
+		return r.appendOrder(buffer, record, schema.RefundStatus{})
 	}
 	request := &r.request
 	if err := request.Decode(record.Request); err != nil {
@@ -96,10 +96,10 @@ func (r *Renderer) AppendOrder(buffer, item []byte) ([]byte, error) {
 	if err != nil {
 		return buffer, err
 	}
-	return r.appendOrder(buffer, &view.Record, view.IsRefunded)
+	return r.appendOrder(buffer, &view.Record, view.RefundStatus)
 }
 
-func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, isRefunded bool) ([]byte, error) {
+func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status schema.RefundStatus) ([]byte, error) {
 	if err := r.request.Decode(record.Request); err != nil {
 		return buffer, err
 	}
@@ -126,8 +126,12 @@ func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, isRefunded 
 		buffer = appendString(appendString(buffer, "", entry.Name), ":", entry.Value)
 	}
 	buffer = AppendInteger(buffer, `},"total":`, cart.GetTotal())
+	if cart.Payment.IsCard() {
+		buffer = appendString(buffer, `,"payment":{"authorization":`, cart.Payment.Authorization)
+		buffer = append(AppendInteger(buffer, `,"amount":`, cart.Payment.Amount), '}')
+	}
 	buffer = appendTimestamp(buffer, `,"created_at":`, record.CreatedAt)
-	return append(appendStatus(buffer, isRefunded), '}'), nil
+	return append(appendStatus(buffer, status), '}'), nil
 }
 
 // AppendEvent appends an encoded Event. Its order has the status that the event gave it.
@@ -144,7 +148,7 @@ func (r *Renderer) AppendEvent(buffer, item []byte) ([]byte, error) {
 		buffer = append(buffer, `-committed","type":"order.committed"`...)
 	}
 	buffer = append(appendOrderID(buffer, `,"order_id":`, id), `,"order":`...)
-	buffer, err = r.appendOrder(buffer, &event.Record, event.IsRefunded)
+	buffer, err = r.appendOrder(buffer, &event.Record, event.RefundStatus)
 	return append(buffer, '}'), err
 }
 
@@ -153,7 +157,10 @@ func (*Renderer) AppendCharge(buffer, item []byte) ([]byte, error) {
 	charge, err := schema.DecodeCharge(item)
 	buffer = appendString(appendOrderID(buffer, `{"order_id":`, charge.GetOrderID()), `,"customer_id":`, charge.Customer)
 	buffer = appendTimestamp(AppendInteger(buffer, `,"amount":`, charge.Amount), `,"created_at":`, charge.CreatedAt)
-	return append(appendStatus(buffer, charge.IsRefunded), '}'), err
+	if len(charge.Authorization) > 0 {
+		buffer = appendString(buffer, `,"authorization":`, charge.Authorization)
+	}
+	return append(appendStatus(buffer, charge.RefundStatus), '}'), err
 }
 
 // AppendAccount appends an encoded Row of a payment group.

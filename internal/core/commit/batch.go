@@ -59,12 +59,14 @@ type ChangeKind uint8
 
 // The values are stored on disk.
 const (
-	Purchase ChangeKind = iota + 1 // debit; checks a SKU's price and sale status; creates an account's charge
-	Withdraw                       // debit
-	Return                         // credit for a refund; marks an account's charge as refunded
-	Supply                         // credit; opens an absent account
-	Create                         // opens an absent account with a balance, and ignores an existing one
-	WriteOff                       // counts the units of a refund without restock
+	Purchase     ChangeKind = iota + 1 // debit; checks a SKU's price and sale status; creates an account's charge
+	Withdraw                           // debit
+	Return                             // credit for a refund; marks an account's charge as refunded
+	Supply                             // credit; opens an absent account
+	Create                             // opens an absent account with a balance, and ignores an existing one
+	WriteOff                           // counts the units of a refund without restock
+	CardPurchase                       // creates a charge and uses its authorization; needs no account
+	CardReturn                         // marks a card's charge as refunded
 	changeKindEnd
 )
 
@@ -82,6 +84,8 @@ type Prepare struct {
 	CreatedAt int64
 	Order     schema.AttemptID
 	Changes   []Change
+	// Authorization is that of a CardPurchase, which is then the only change.
+	Authorization []byte
 }
 
 // Append appends the encoding of p.
@@ -89,6 +93,9 @@ func (p *Prepare) Append(buffer []byte) []byte {
 	buffer = p.Order.Append(codec.AppendInt(codec.AppendUint(buffer, p.Sequence), p.CreatedAt))
 	for _, change := range p.Changes {
 		buffer = codec.AppendInt(codec.AppendInt(codec.AppendBytes(append(buffer, byte(change.Kind)), change.Name), change.Amount), change.Price)
+		if change.Kind == CardPurchase {
+			buffer = codec.AppendBytes(buffer, p.Authorization)
+		}
 	}
 	return buffer
 }
@@ -103,6 +110,9 @@ func (p *Prepare) Decode(data []byte) error {
 			return fmt.Errorf("unknown change kind %d", kind)
 		}
 		p.Changes = append(p.Changes, Change{Kind: kind, Name: reader.ReadBytes(), Amount: reader.ReadInt(), Price: reader.ReadInt()})
+		if kind == CardPurchase {
+			p.Authorization = reader.ReadBytes()
+		}
 	}
 	return reader.Err()
 }

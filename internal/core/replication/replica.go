@@ -155,6 +155,7 @@ func (r *Replica) getDurableCheckpoint() checkpointDurable {
 }
 
 func (r *Replica) pollStore(now time.Time) {
+	r.machine.Receive(now, message.Message{Event: CheckpointSaved{}}) // The callbacks of its reads need the time.
 	r.Store.Poll()
 	r.installSnapshots()
 	if durable := r.getDurableCheckpoint(); durable.position != r.reportedCheckpoint {

@@ -62,8 +62,8 @@ func FuzzDecodeResponseBody(f *testing.F) {
 	record := (&Record{Attempt: AttemptID{2, 300}, Code: OutOfStock, CreatedAt: 1 << 40, SKU: []byte("a"), Request: []byte{1, 0, 0}}).Append(nil)
 	addWithTruncations(f, record)
 	addWithTruncations(f, (&Availability{exampleRow, 1, 2}).Append(nil))
-	f.Add(AppendOrderView(nil, true, record))
-	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, true}).Append(nil))
+	f.Add(AppendOrderView(nil, RefundStatus{IsRefunded: true, RefundedAt: 1}, record))
+	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, []byte("auth_81"), RefundStatus{true, 1}}).Append(nil))
 	encodePage := func(page *Page, _ []byte) []byte {
 		var builder PageBuilder
 		for _, item := range page.Items {
@@ -79,7 +79,7 @@ func FuzzDecodeResponseBody(f *testing.F) {
 		checkRoundTrip(t, data, DecodeAvailability, (*Availability).Append)
 		checkRoundTrip(t, data, DecodePage, encodePage)
 		checkRoundTrip(t, data, DecodeOrderView, func(view *OrderView, buffer []byte) []byte {
-			return AppendOrderView(buffer, view.IsRefunded, view.Record.Append(nil))
+			return AppendOrderView(buffer, view.RefundStatus, view.Record.Append(nil))
 		})
 	})
 }

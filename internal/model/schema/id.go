@@ -59,11 +59,22 @@ type OrderID struct {
 	Attempt AttemptID
 }
 
-const orderIDSize = 2 + AttemptKeySize
+// NewOrderID returns the ID of a customer's attempt.
+func NewOrderID(customer []byte, attempt AttemptID) OrderID {
+	return OrderID{Slot: layout.HashSlot(customer), Attempt: attempt}
+}
+
+// OrderKeySize is the size of an OrderID in a storage key.
+const OrderKeySize = AttemptKeySize + 2
+
+// AppendKey appends the attempt's key and the slot.
+func (id OrderID) AppendKey(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint16(id.Attempt.AppendKey(buffer), uint16(id.Slot))
+}
 
 // AppendText appends the public order_id: 24 lowercase hexadecimal digits.
 func (id OrderID) AppendText(buffer []byte) ([]byte, error) {
-	var raw [orderIDSize]byte
+	var raw [OrderKeySize]byte
 	return hex.AppendEncode(buffer, id.Attempt.AppendKey(binary.BigEndian.AppendUint16(raw[:0], uint16(id.Slot)))), nil
 }
 
@@ -74,8 +85,8 @@ func (id OrderID) String() string {
 
 // ParseOrderID decodes a public order_id. It returns false for text that AppendText cannot have produced.
 func ParseOrderID(text []byte) (OrderID, bool) {
-	var raw [orderIDSize]byte
-	if len(text) != 2*orderIDSize {
+	var raw [OrderKeySize]byte
+	if len(text) != 2*OrderKeySize {
 		return OrderID{}, false
 	}
 	if _, err := hex.Decode(raw[:], text); err != nil {

@@ -4,6 +4,7 @@ package schema
 
 import (
 	"fmt"
+	"iter"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
@@ -80,7 +81,17 @@ type Cart struct {
 	Tax, Shipping, Discount int64
 	// Metadata is sorted by name, so that equal metadata has one encoding.
 	Metadata []MetadataEntry
+	Payment  Payment
 }
+
+// Payment is a card authorization for at least a cart's total. The zero value pays from the account's balance.
+type Payment struct {
+	Authorization []byte
+	Amount        int64
+}
+
+// IsCard reports whether p is not the zero value.
+func (p *Payment) IsCard() bool { return len(p.Authorization) > 0 }
 
 // GetTotal returns the amount to charge.
 func (c *Cart) GetTotal() int64 {
@@ -112,6 +123,23 @@ func PeekOperation(request []byte) Operation {
 func PeekKey(request []byte) (operation Operation, owner, key []byte) {
 	reader := codec.NewReader(request)
 	return Operation(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
+}
+
+// PeekLines yields the lines of an encoded checkout without decoding the rest.
+func PeekLines(request []byte) iter.Seq[Line] {
+	return func(yield func(Line) bool) {
+		reader := codec.NewReader(request)
+		_, _, _ = reader.ReadUint8(), reader.ReadBytes(), reader.ReadBytes()
+		for range reader.ReadCount() {
+			if !yield(readLine(&reader)) {
+				return
+			}
+		}
+	}
+}
+
+func readLine(reader *codec.Reader) Line {
+	return Line{SKU: reader.ReadBytes(), Quantity: reader.ReadInt(), UnitPrice: reader.ReadInt()}
 }
 
 // Append appends the encoding of r.
@@ -201,15 +229,24 @@ func (c *Cart) append(buffer []byte) []byte {
 	for _, entry := range c.Metadata {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, entry.Name), entry.Value)
 	}
+	if c.Payment.IsCard() {
+		buffer = codec.AppendInt(codec.AppendBytes(buffer, c.Payment.Authorization), c.Payment.Amount)
+	}
 	return buffer
 }
 
 func (c *Cart) read(reader *codec.Reader) {
 	for range reader.ReadCount() {
-		c.Lines = append(c.Lines, Line{SKU: reader.ReadBytes(), Quantity: reader.ReadInt(), UnitPrice: reader.ReadInt()})
+		c.Lines = append(c.Lines, readLine(reader))
 	}
 	c.Tax, c.Shipping, c.Discount = reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
 	for range reader.ReadCount() {
 		c.Metadata = append(c.Metadata, MetadataEntry{Name: reader.ReadBytes(), Value: reader.ReadBytes()})
+	}
+	if reader.HasMore() {
+		c.Payment = Payment{Authorization: reader.ReadBytes(), Amount: reader.ReadInt()}
+		if !c.Payment.IsCard() {
+			reader.Fail()
+		}
 	}
 }

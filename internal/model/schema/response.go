@@ -18,6 +18,7 @@ const (
 	Cancelled
 	AlreadyRefunded
 	LimitExceeded
+	AuthorizationUsed
 
 	// The remaining codes are never stored.
 	NotFound
@@ -34,7 +35,7 @@ const (
 
 var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
-	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded",
+	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded", "authorization_used",
 	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated",
 	"overloaded", "unavailable", "not_leader", "expired",
 }
@@ -56,4 +57,12 @@ type Response struct {
 	// IsReplayed is set if another request created the Record in Body.
 	IsReplayed bool
 	Body       []byte
+}
+
+// NewResponse returns a response with body, or NotFound if body is nil.
+func NewResponse(body []byte) Response {
+	if body == nil {
+		return Response{Code: NotFound}
+	}
+	return Response{Body: body}
 }

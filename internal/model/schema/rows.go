@@ -1,8 +1,9 @@
 package schema
 
 import (
+	"slices"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // Record is a coordinator's decision, the idempotency record and (for a committed checkout) the order, all in one.
@@ -21,7 +22,7 @@ type Record struct {
 // GetOrderID returns the ID of the order that a committed checkout created.
 func (r *Record) GetOrderID() OrderID {
 	_, customer, _ := PeekKey(r.Request)
-	return OrderID{Slot: layout.HashSlot(customer), Attempt: r.Attempt}
+	return NewOrderID(customer, r.Attempt)
 }
 
 // Append appends the encoding of r.
@@ -38,24 +39,50 @@ func DecodeRecord(data []byte) (Record, error) {
 	return record, reader.Err()
 }
 
+// RefundStatus is that of an order or a charge.
+type RefundStatus struct {
+	IsRefunded bool
+	// RefundedAt is the refund's CreatedAt. It is 0 for a charge that was refunded in format 1.
+	RefundedAt int64
+}
+
 // OrderView is a committed checkout with its refund status.
 type OrderView struct {
-	IsRefunded bool
-	Record     Record
+	RefundStatus
+	Record Record
 }
 
 // AppendOrderView appends an OrderView, given its encoded Record.
-func AppendOrderView(buffer []byte, isRefunded bool, record []byte) []byte {
-	return append(codec.AppendBool(buffer, isRefunded), record...)
+func AppendOrderView(buffer []byte, status RefundStatus, record []byte) []byte {
+	buffer = slices.Grow(buffer, len(record)+8)
+	return append(codec.AppendInt(codec.AppendBool(buffer, status.IsRefunded), status.RefundedAt), record...)
 }
 
 // DecodeOrderView decodes the output of AppendOrderView.
-func DecodeOrderView(data []byte) (OrderView, error) {
-	if len(data) == 0 {
-		return OrderView{}, codec.ErrMalformed
-	}
-	record, err := DecodeRecord(data[1:])
-	return OrderView{IsRefunded: data[0] != 0, Record: record}, err
+func DecodeOrderView(data []byte) (view OrderView, err error) {
+	reader := codec.NewReader(data)
+	view.IsRefunded, view.RefundedAt = reader.ReadBool(), reader.ReadInt()
+	view.Record, err = DecodeRecord(reader.PeekRest())
+	return view, err
+}
+
+// RefundRow is the stored refund of an order. Attempt and CreatedAt are zero for a charge that was refunded in format 1.
+type RefundRow struct {
+	Attempt   AttemptID
+	Order     OrderID
+	CreatedAt int64
+}
+
+// Append appends the encoding of r.
+func (r *RefundRow) Append(buffer []byte) []byte {
+	return codec.AppendInt(r.Order.append(r.Attempt.Append(buffer)), r.CreatedAt)
+}
+
+// DecodeRefundRow decodes the output of RefundRow.Append.
+func DecodeRefundRow(data []byte) (RefundRow, error) {
+	reader := codec.NewReader(data)
+	refund := RefundRow{Attempt: ReadAttemptID(&reader), Order: readOrderID(&reader), CreatedAt: reader.ReadInt()}
+	return refund, reader.Err()
 }
 
 // Event is an entry of the feed: a commit, or a refund if IsRefunded is set. An order has at most one of each,
@@ -67,18 +94,33 @@ type Charge struct {
 	Attempt           AttemptID
 	Customer          []byte
 	Amount, CreatedAt int64
-	IsRefunded        bool
+	// Authorization is empty for a charge of the account's balance.
+	Authorization []byte
+	RefundStatus
 }
+
+// The flags of an encoded Charge say which optional fields follow.
+const refundedFlag, authorizationFlag = 1, 2
 
 // GetOrderID returns the ID of the charge's order.
 func (c *Charge) GetOrderID() OrderID {
-	return OrderID{Slot: layout.HashSlot(c.Customer), Attempt: c.Attempt}
+	return NewOrderID(c.Customer, c.Attempt)
 }
 
 // Append appends the encoding of c.
 func (c *Charge) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(c.Attempt.Append(buffer), c.Customer)
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, c.Amount), c.CreatedAt), c.IsRefunded)
+	buffer = append(codec.AppendInt(codec.AppendInt(buffer, c.Amount), c.CreatedAt), 0)
+	flagsIndex := len(buffer) - 1
+	if c.IsRefunded {
+		buffer[flagsIndex] |= refundedFlag
+		buffer = codec.AppendInt(buffer, c.RefundedAt)
+	}
+	if len(c.Authorization) > 0 {
+		buffer[flagsIndex] |= authorizationFlag
+		buffer = codec.AppendBytes(buffer, c.Authorization)
+	}
+	return buffer
 }
 
 // DecodeCharge decodes the output of Charge.Append.
@@ -86,7 +128,17 @@ func DecodeCharge(data []byte) (Charge, error) {
 	reader := codec.NewReader(data)
 	charge := Charge{
 		Attempt: ReadAttemptID(&reader), Customer: reader.ReadBytes(),
-		Amount: reader.ReadInt(), CreatedAt: reader.ReadInt(), IsRefunded: reader.ReadBool(),
+		Amount: reader.ReadInt(), CreatedAt: reader.ReadInt(),
+	}
+	flags := reader.ReadUint8()
+	if flags&refundedFlag != 0 {
+		charge.RefundStatus = RefundStatus{IsRefunded: true, RefundedAt: reader.ReadInt()}
+	}
+	if flags&authorizationFlag != 0 {
+		charge.Authorization = reader.ReadBytes()
+	}
+	if flags&^(refundedFlag|authorizationFlag) != 0 {
+		reader.Fail()
 	}
 	return charge, reader.Err()
 }
@@ -191,6 +243,15 @@ func (b *PageBuilder) IsFull() bool { return b.itemCount >= b.Limit || len(b.ite
 func (b *PageBuilder) Finish(cursor []byte, hasMore bool) []byte {
 	buffer := make([]byte, 0, len(cursor)+len(b.items)+4)
 	return append(codec.AppendBool(codec.AppendBytes(buffer, cursor), hasMore), b.items...)
+}
+
+// Encode returns the encoding of p.
+func (p *Page) Encode() []byte {
+	var builder PageBuilder
+	for _, item := range p.Items {
+		builder.Add(item)
+	}
+	return builder.Finish(p.Cursor, p.HasMore)
 }
 
 // DecodePage decodes the output of PageBuilder.Finish.

@@ -10,15 +10,16 @@ type Table uint8
 
 // The tables.
 const (
-	Outcomes Table = iota + 1 // attempt key -> schema.Record
-	Events                    // 8-byte log index -> the entry's events
-	Charges                   // 2-byte order group, attempt key -> schema.Charge
-	KeyIndex
-	CustomerIndex // one hash can have millions of keys
-	RefundIndex
+	Outcomes      Table = iota + 1 // attempt key -> schema.Record
+	Events                         // 8-byte log index -> the entry's events
+	Charges                        // 2-byte order group, attempt key -> schema.Charge
+	KeyIndex                       // idempotency keys, or card authorizations
+	CustomerIndex                  // one hash can have millions of keys
+	RefundIndex                    // only in format 1
 	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
 	// overwrites. All values of one store have the same size.
 	Rows
+	Refunds // order key -> schema.RefundRow
 
 	// TableCount is one more than the last table.
 	TableCount
@@ -47,6 +48,7 @@ var tableSpecs = [TableCount]struct {
 	KeyIndex:      {kind: IndexKind, isFiltered: true},
 	CustomerIndex: {kind: IndexKind},
 	RefundIndex:   {kind: IndexKind, isFiltered: true},
+	Refunds:       {kind: MutableKind, isFiltered: true},
 	Rows:          {kind: MutableKind, isFiltered: true},
 }
 

@@ -28,7 +28,7 @@ func (c *checker) checkConservation(kind layout.Kind, row schema.Row) {
 	for _, order := range c.orders {
 		if order.refund == nil && kind == layout.Inventory {
 			total += order.sumQuantity(row.Name)
-		} else if order.refund == nil && bytes.Equal(order.request.Owner, row.Name) {
+		} else if order.refund == nil && !order.request.Cart.Payment.IsCard() && bytes.Equal(order.request.Owner, row.Name) {
 			total += order.request.Cart.GetTotal()
 		}
 	}

@@ -84,7 +84,7 @@ func (r *request) String() string {
 	}
 	switch r.Operation {
 	case schema.Checkout:
-		text += fmt.Sprint(" total ", r.Cart.GetTotal())
+		text += fmt.Sprintf(" total %d %s", r.Cart.GetTotal(), r.Cart.Payment.Authorization)
 	case schema.Deposit, schema.Withdrawal, schema.Adjustment:
 		text += fmt.Sprint(" ", r.Amount)
 	case schema.Refund, schema.GetOrder, schema.GetCharge:

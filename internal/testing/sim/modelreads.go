@@ -78,21 +78,24 @@ type orderItem struct {
 // observeItem checks that an item belongs to a committed order, and records that a client has seen it.
 func (c *checker) observeItem(r *request, encoded []byte, returnTime int64) orderItem {
 	var item orderItem
+	var refundedAt int64
 	if r.Operation == schema.GetCharge || r.Operation == schema.ListCharges {
 		charge := mustDecode(schema.DecodeCharge(encoded))
-		item = orderItem{c.orders[charge.GetOrderID()], charge.IsRefunded}
-		if o := item.order; o == nil || charge.Amount != o.request.Cart.GetTotal() || charge.CreatedAt != o.CreatedAt || !bytes.Equal(charge.Customer, o.request.Owner) {
+		item, refundedAt = orderItem{c.orders[charge.GetOrderID()], charge.IsRefunded}, charge.RefundedAt
+		if o := item.order; o == nil || charge.Amount != o.request.Cart.GetTotal() || charge.CreatedAt != o.CreatedAt || !bytes.Equal(charge.Customer, o.request.Owner) ||
+			!bytes.Equal(charge.Authorization, o.request.Cart.Payment.Authorization) {
 			failf("charge without an order: %v returned %+v, and the order is %v", r, charge, o)
 		}
 	} else {
 		view := mustDecode(schema.DecodeOrderView(encoded))
-		if item = (orderItem{c.orders[view.Record.GetOrderID()], view.IsRefunded}); item.order == nil || !bytes.Equal(encoded[1:], item.order.encoded) {
+		item, refundedAt = orderItem{c.orders[view.Record.GetOrderID()], view.IsRefunded}, view.RefundedAt
+		if item.order == nil || !bytes.Equal(view.Record.Append(nil), item.order.encoded) {
 			failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
 		}
 	}
 	if item.order.observeAt(returnTime); item.isRefunded {
-		if item.order.refund == nil {
-			failf("wrong answer: %v shows %v as refunded, and it has no refund", r, item.order)
+		if item.order.refund == nil || item.order.refund.CreatedAt != refundedAt {
+			failf("wrong answer: %v shows %v as refunded at %d, and it has no such refund", r, item.order, refundedAt)
 		}
 		item.order.refund.observeAt(returnTime)
 	}

@@ -142,6 +142,8 @@ func (c *checker) newCustomerTransition(customer *object, o *outcome) transition
 			return s.changeQuantity(o.Code, r.Amount, true)
 		case r.Operation == schema.Withdrawal:
 			return s.changeQuantity(o.Code, -r.Amount, true)
+		case r.Cart.Payment.IsCard():
+			return s.payByCard(customer, o)
 		case r.Operation == schema.Checkout:
 			if o.Code == schema.OK {
 				s.orders.add(o)
@@ -152,8 +154,22 @@ func (c *checker) newCustomerTransition(customer *object, o *outcome) transition
 		case o.Code == schema.OK:
 			s.refundedOrders.add(o.order)
 		}
+		if o.getCart().Payment.IsCard() {
+			return s.orders.contains(o.order) && o.Code == schema.OK
+		}
 		return s.orders.contains(o.order) && s.changeQuantity(o.Code, o.getCart().GetTotal(), false)
 	}
+}
+
+func (s *objectState) payByCard(customer *object, o *outcome) bool {
+	isUsed := slices.ContainsFunc(customer.outcomes, func(earlier *outcome) bool {
+		return s.orders.contains(earlier) && bytes.Equal(earlier.getCart().Payment.Authorization, o.getCart().Payment.Authorization)
+	})
+	if isUsed {
+		return o.Code == schema.AuthorizationUsed
+	}
+	s.orders.add(o)
+	return o.Code == schema.OK
 }
 
 // newLimitCheck returns whether an outcome agrees with the customer's earlier orders, for a purchase limit that

@@ -76,7 +76,7 @@ var mutations = []mutation{
 	{"a vote for another campaign", "replication/election.go", `m.GetCommit\(\) != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
 	{
 		"an unconfirmed read at a coordinator", "commit/coordinator/request.go",
-		`l.confirmRead\(caller, func\(time.Time\) \{ (l.responder.Respond\(caller, l.table.Read\(encoded\)\)) \}\)`, `${1}`, wrongResult,
+		`l.confirmRead\(caller, func\(\) \{ (l.serveRead\(caller, encoded\)) \}\)`, `${1}`, wrongResult,
 	},
 	{
 		"an unconfirmed read at a participant", "commit/participant/reads.go",
@@ -96,7 +96,7 @@ var secondParts = map[string]mutation{
 		var attemptTransactions = map[attemptName]*transaction{}
 		func (l *leader) isKeyCommitted(id schema.AttemptID) bool {
 			t := attemptTransactions[attemptName{l.layout, id}]
-			record, err := schema.DecodeRecord(l.table.FindOutcome(t.keyHash, t.request))
+			record, err := schema.DecodeRecord(l.table.NewView(l.store).FindOutcome(t.keyHash, t.request))
 			return t.operation != schema.CreateAccounts && err == nil && record.Code == schema.OK
 		}`,
 	},

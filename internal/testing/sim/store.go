@@ -36,7 +36,7 @@ func hashRow(table state.Table, key, value []byte) uint64 {
 
 func (s *observedStore) computeHash() {
 	s.hash = 0
-	for table := state.Outcomes; table <= state.Rows; table++ {
+	for table := state.Outcomes; table < state.TableCount; table++ {
 		s.MemoryStore.Scan(table, nil, func(key, value []byte) bool {
 			s.hash += hashRow(table, key, value)
 			return true

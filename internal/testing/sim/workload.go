@@ -29,6 +29,8 @@ type workload struct {
 	idleWriterCount, idleReaderCount int
 	// extremePercent is the share of amounts near schema.MaxAmount.
 	extremePercent int
+	// cardPercent is the share of checkouts that pay by card.
+	cardPercent int
 	// isReadHeavy adds readers, and aims them at the first customer, to expose the order of that customer's commits.
 	isReadHeavy bool
 
@@ -54,6 +56,7 @@ type feed struct {
 func newWorkload(s *simulation) *workload {
 	w := &workload{
 		simulation: s, idleWriterCount: 2 + s.random.IntN(5), idleReaderCount: 1 + s.random.IntN(3),
+		cardPercent:    drawElement(s.random, 0, 30, 90),
 		extremePercent: drawElement(s.random, 0, 0, 0, 30), feeds: make([]feed, s.groupCounts[layout.Order]),
 	}
 	if w.isReadHeavy = s.drawChance(20); w.isReadHeavy {
@@ -233,6 +236,10 @@ func (w *workload) newKeyedRequest() *request {
 		body.Operation, body.Owner, body.Order, body.Restock = schema.Refund, order.customer, order.id, w.drawChance(70)
 	default:
 		body.Operation, body.Cart = schema.Checkout, w.drawCart()
+		if w.drawChance(w.cardPercent) {
+			// Consecutive keys share an authorization, so that they compete for it.
+			body.Cart.Payment = schema.Payment{Authorization: fmt.Appendf(nil, "card-%d", len(w.keyed)/4), Amount: body.Cart.GetTotal()}
+		}
 	}
 	return w.newOwnedRequest(layout.Order, body)
 }

@@ -19,6 +19,15 @@ const (
 	applied
 )
 
+// checkState is the progress of checkOrderRules, if it reads the store.
+type checkState uint8
+
+const (
+	unchecked checkState = iota
+	checking
+	checked
+)
+
 // abortAttempt is the code of a decision that stores no outcome.
 const abortAttempt = schema.Unavailable
 
@@ -40,6 +49,7 @@ type attempt struct {
 	createdAt int64
 	startedAt time.Time
 	phase     phase
+	ruleCheck checkState
 	// code and sku are the decision, from the phase concluded on.
 	code schema.Code
 	sku  []byte
@@ -119,7 +129,7 @@ func (l *leader) sendPrepares(now time.Time, a *attempt, stage int) {
 			l.prepare.Changes = append(l.prepare.Changes, change.Change)
 		}
 		if leg.stream.isPayment {
-			l.prepare.CreatedAt, l.prepare.Order = a.createdAt, t.refundedOrder.Attempt
+			l.prepare.CreatedAt, l.prepare.Order, l.prepare.Authorization = a.createdAt, t.refundedOrder.Attempt, t.authorization
 			for _, change := range leg.changes {
 				l.enqueueBehindCustomer(a, l.table.HashName(change.Name))
 			}

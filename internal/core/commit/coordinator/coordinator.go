@@ -52,13 +52,18 @@ func (h Hold) isActive() bool { return h.Decisions || h.Delivery }
 type Coordinator struct {
 	layout    *layout.Layout
 	group     *layout.Group
+	store     state.Store
 	table     *orders.Table
+	reads     *commit.ReadServer
 	outbox    message.Outbox
 	responder *rpc.Responder
 	tracker   *leaders.Tracker
 	random    *rand.Rand
 	hold      Hold
 	rate      rateMeter
+	// now is the time of the last input, for the callbacks of reads.
+	now       time.Time
+	purchases purchaseCache
 	metadata
 	terms commit.ReconciliationTerms
 	// proposer is nil on a follower. leader is also nil while a termCommand is proposed.
@@ -70,9 +75,10 @@ type Coordinator struct {
 func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox, random *rand.Rand) *Coordinator {
 	tracker := leaders.NewTracker(l, outbox)
 	tracker.IsFirstHintChange = true
+	responder := rpc.NewResponder(outbox)
 	return &Coordinator{
-		layout: l, group: group, table: orders.NewTable(store, l.HashSeed), outbox: outbox,
-		responder: rpc.NewResponder(outbox), tracker: tracker, random: random,
+		layout: l, group: group, store: store, table: orders.NewTable(store.Put, l.HashSeed), outbox: outbox,
+		responder: responder, reads: commit.NewReadServer(store, responder), tracker: tracker, random: random,
 	}
 }
 
@@ -149,7 +155,7 @@ func (c *Coordinator) StopLeading() {
 func (c *Coordinator) endTerm() {
 	c.leader.refuseWaiters()
 	c.leader = nil
-	c.table.ClearCache()
+	c.purchases = purchaseCache{}
 }
 
 // ListProblems implements replication.ProblemReporter.
@@ -178,6 +184,7 @@ func (c *Coordinator) CountInDoubt() (int, time.Time) {
 
 // Receive implements message.Actor.
 func (c *Coordinator) Receive(now time.Time, m message.Message) {
+	c.now = now
 	switch event := m.Event.(type) {
 	case Hold:
 		if c.hold = event; c.leader != nil {

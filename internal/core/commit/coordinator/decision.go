@@ -49,13 +49,14 @@ func (l *leader) proposeDecision(a *attempt) {
 		return
 	}
 	t := a.transaction
-	if a.code == schema.OK {
-		a.code, a.sku = l.checkEarlierOrders(a)
+	if a.code == schema.OK && !l.checkOrderRules(a) {
+		return
 	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
 	t.isDecided = t.isDecided || a.code != abortAttempt
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
 		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
+		l.purchases.addCommit(t)
 	}
 	l.proposer.Propose(l.buffer)
 	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)

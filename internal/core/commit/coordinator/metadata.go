@@ -29,7 +29,6 @@ func (c *Coordinator) EncodeMetadata() []byte {
 
 // Restore implements replication.StateMachine.
 func (c *Coordinator) Restore(encoded []byte) error {
-	c.table.ClearCache()
 	c.metadata, c.terms.Reconciled = metadata{tallies: make([]commit.Tally, len(c.layout.Groups))}, 0
 	if len(encoded) == 0 {
 		return nil

@@ -6,23 +6,39 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // lostBatchTimeout is how long a participant may ask for an answered batch before it is presumed to have lost it.
 // A delayed reply or a deposed leader asks only briefly.
 const lostBatchTimeout = 2 * time.Second
 
-// receiveOpening compares a participant's tally and resolves its attempts of earlier terms. After a rollback it resolves
-// nothing, so that the latest disks can still return, and leaves the opening batch unanswered, so that probes repeat it.
-func (s *outgoingStream) receiveOpening(now time.Time, from message.Address, reader *codec.Reader) {
-	l, opening := s.leader, commit.ReadOpening(reader)
-	if s.isOpen || reader.Err() != nil {
+// receiveOpening looks up the decisions of a participant's unresolved attempts.
+func (s *outgoingStream) receiveOpening(from message.Address, reply *codec.Reader) {
+	l, opening := s.leader, commit.ReadOpening(reply)
+	if s.isOpen || s.isResolving || reply.Err() != nil {
 		return
 	}
+	s.isResolving = true
 	isCommitted := make([]bool, len(opening.Unresolved))
+	l.store.StartRead(func(reader state.Reader) {
+		for i, id := range opening.Unresolved {
+			// The attempt's key may have committed in a later attempt, so a lookup by key would charge it twice.
+			isCommitted[i] = l.table.NewView(reader).IsCommitted(id)
+		}
+	}, func(isComplete bool) {
+		s.isResolving = false
+		if isComplete && l.leader == l {
+			s.open(l.now, from, &opening, isCommitted)
+		}
+	})
+}
+
+// open compares the tallies and resolves the attempts of earlier terms. After a rollback it resolves nothing, so that
+// the latest disks can still return, and leaves the opening batch unanswered, so that probes repeat it.
+func (s *outgoingStream) open(now time.Time, from message.Address, opening *commit.Opening, isCommitted []bool) {
+	l := s.leader
 	for i, id := range opening.Unresolved {
-		// The attempt's key may have committed in a later attempt, so a lookup by key would charge it twice.
-		isCommitted[i] = l.table.IsCommitted(id)
 		if isCommitted[i] {
 			opening.Tally.Add(id)
 		}

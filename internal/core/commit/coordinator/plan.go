@@ -19,27 +19,34 @@ type plannedChange struct {
 	stream *outgoingStream
 }
 
-// planChanges translates a request into changes of accounts and SKUs. checkout is the order of a refund.
-func (l *leader) planChanges(t *transaction, request, checkout *schema.Request) {
+// planChanges translates a request into changes of accounts and SKUs. order is that of a refund.
+func (l *leader) planChanges(t *transaction, request *schema.Request, order *schema.OrderView) {
 	addChange := func(kind layout.Kind, change commit.Change) {
 		t.changes = append(t.changes, plannedChange{change, l.findStream(kind, change.Name)})
 	}
-	addCart := func(paymentKind, inventoryKind commit.ChangeKind) {
-		addChange(layout.Payment, commit.Change{Kind: paymentKind, Name: request.Owner, Amount: checkout.Cart.GetTotal()})
-		for _, line := range checkout.Cart.Lines {
+	addCart := func(cart *schema.Cart, paymentKind, cardKind, inventoryKind commit.ChangeKind) {
+		if cart.Payment.IsCard() {
+			paymentKind = cardKind
+		}
+		addChange(layout.Payment, commit.Change{Kind: paymentKind, Name: request.Owner, Amount: cart.GetTotal()})
+		for _, line := range cart.Lines {
 			addChange(layout.Inventory, commit.Change{Kind: inventoryKind, Name: line.SKU, Amount: line.Quantity, Price: line.UnitPrice})
 		}
 		t.changes = t.changes[:1+len(mergeLines(t.changes[1:]))]
 	}
 	switch request.Operation {
 	case schema.Checkout:
-		addCart(commit.Purchase, commit.Purchase)
+		t.authorization = request.Cart.Payment.Authorization
+		addCart(&request.Cart, commit.Purchase, commit.CardPurchase, commit.Purchase)
 	case schema.Refund:
-		if t.refundedOrder = request.Order; request.Restock {
-			addCart(commit.Return, commit.Return)
-		} else {
-			addCart(commit.Return, commit.WriteOff)
+		var checkout schema.Request
+		_ = checkout.Decode(order.Record.Request) // It was decoded before it was stored.
+		t.refundedOrder = request.Order
+		inventoryKind := commit.WriteOff
+		if request.Restock {
+			inventoryKind = commit.Return
 		}
+		addCart(&checkout.Cart, commit.Return, commit.CardReturn, inventoryKind)
 	case schema.Deposit:
 		addChange(layout.Payment, commit.Change{Kind: commit.Supply, Name: request.Owner, Amount: request.Amount})
 	case schema.Withdrawal:

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ func (l *leader) prefetchKey(encoded []byte) {
 		keyHash := l.table.HashKey(ownerHash, key)
 		l.lastByCustomer.PrefetchSlot(ownerHash)
 		l.transactions.PrefetchSlot(keyHash)
-		l.table.PrefetchHash(state.KeyIndex, keyHash)
+		l.store.PrefetchHash(state.KeyIndex, keyHash)
 	}
 }
 
@@ -58,7 +57,7 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 	case operation == schema.Ping:
 		l.receivePing(now, caller)
 	case !operation.IsKeyed() && operation != schema.CreateAccounts:
-		l.confirmRead(caller, func(time.Time) { l.responder.Respond(caller, l.table.Read(encoded)) })
+		l.confirmRead(caller, func() { l.serveRead(caller, encoded) })
 	case l.load >= maxLoad && !l.hold.isActive():
 		l.responder.RespondCode(caller, schema.Overloaded)
 	case request.Decode(encoded) != nil:
@@ -66,28 +65,10 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 	case operation == schema.CreateAccounts:
 		l.startCreation(now, caller, request)
 	case operation == schema.Refund:
-		if !l.startRefund(now, caller, request) {
-			// The order is absent here, which only a confirmed read may report.
-			refund := schema.Request{Operation: schema.Refund, Key: request.Key, Order: request.Order, Restock: request.Restock}
-			l.confirmRead(caller, func(now time.Time) {
-				if !l.startRefund(now, caller, &refund) {
-					l.responder.RespondCode(caller, schema.NotFound)
-				}
-			})
-		}
+		l.startRefund(waiter{caller, encoded}, *request, false)
 	default:
-		l.startKeyed(now, waiter{caller, encoded}, request, request)
+		l.startKeyed(now, waiter{caller, encoded}, request, nil)
 	}
-}
-
-func (l *leader) confirmRead(caller rpc.Caller, serve func(now time.Time)) {
-	l.proposer.ConfirmRead(func(now time.Time, isConfirmed bool) {
-		if isConfirmed && l.leader == l {
-			serve(now)
-		} else {
-			l.responder.RespondCode(caller, schema.NotLeader)
-		}
-	})
 }
 
 func (l *leader) isOwner(name []byte) bool {
@@ -95,20 +76,8 @@ func (l *leader) isOwner(name []byte) bool {
 	return l.group.FirstSlot <= slot && slot < l.group.EndSlot
 }
 
-// startRefund returns false if the order does not exist.
-func (l *leader) startRefund(now time.Time, caller rpc.Caller, request *schema.Request) bool {
-	record, err := schema.DecodeRecord(bytes.Clone(l.table.FindOrder(request.Order)))
-	var checkout schema.Request
-	if err != nil || checkout.Decode(record.Request) != nil {
-		return false
-	}
-	request.Owner = checkout.Owner
-	l.startKeyed(now, waiter{caller, request.Append(nil)}, request, &checkout)
-	return true
-}
-
-// startKeyed joins the key's transaction, replays its outcome, or starts a transaction. checkout is the order of a refund.
-func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.Request) {
+// startKeyed joins the key's transaction, replays its outcome, or starts a transaction. order is that of a refund.
+func (l *leader) startKeyed(now time.Time, w waiter, request *schema.Request, order *schema.OrderView) {
 	if !l.isOwner(request.Owner) {
 		l.responder.RespondCode(w.caller, schema.InvalidRequest)
 		return
@@ -119,23 +88,26 @@ func (l *leader) startKeyed(now time.Time, w waiter, request, checkout *schema.R
 		l.joinTransaction(now, t, w)
 		return
 	}
-	// A stored outcome never changes, so even a deposed leader may replay it.
-	if stored := l.table.FindOutcome(keyHash, w.request); stored != nil {
-		l.responder.Respond(w.caller, orders.Replay(w.request, stored))
-		return
-	}
 	t := l.newTransaction(now, w, request.Operation)
 	t.ownerHash, t.keyHash = ownerHash, keyHash
 	l.transactions.Add(keyHash, t)
-	l.planChanges(t, request, checkout)
+	if l.store.MayContainHash(state.KeyIndex, keyHash) {
+		l.lookUpOutcome(t, order)
+	} else {
+		l.startTransaction(now, t, request, order)
+	}
+}
+
+// startTransaction runs a transaction whose key has no outcome.
+func (l *leader) startTransaction(now time.Time, t *transaction, request *schema.Request, order *schema.OrderView) {
+	l.planChanges(t, request, order)
 	switch {
 	case request.Operation == schema.Cancel:
 		l.declineTransaction(now, t, schema.Cancelled, nil)
-	case request.Operation == schema.Refund && l.table.IsRefunded(request.Order):
+	case request.Operation == schema.Refund && order.IsRefunded:
 		l.declineTransaction(now, t, schema.AlreadyRefunded, nil)
 	case !l.hold.isActive() && slices.ContainsFunc(t.changes, func(c plannedChange) bool { return c.stream.mustShed(now) }):
-		l.responder.RespondCode(w.caller, schema.Overloaded)
-		l.removeTransaction(t)
+		l.refuseTransaction(t, schema.Overloaded)
 	default:
 		l.startAttempt(now, t)
 	}
@@ -148,8 +120,14 @@ func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 	}
 	t.waiters = append(t.waiters, w)
 	l.load++
-	if schema.PeekOperation(w.request) == schema.Cancel && t.operation == schema.Checkout && !t.isDecided {
-		t.operation, t.request = schema.Cancel, w.request
+	if schema.PeekOperation(w.request) == schema.Cancel && !t.isLookingUp {
+		l.cancelTransaction(now, t, w.request)
+	}
+}
+
+func (l *leader) cancelTransaction(now time.Time, t *transaction, cancel []byte) {
+	if t.operation == schema.Checkout && !t.isDecided {
+		t.operation, t.request = schema.Cancel, cancel
 		l.declineTransaction(now, t, schema.Cancelled, nil)
 	}
 }

@@ -30,6 +30,8 @@ type outgoingStream struct {
 	isPayment bool
 	// isOpen is set once the decisions for earlier terms are in the stream, ahead of every prepare of this term.
 	isOpen bool
+	// isResolving is set while those decisions are read.
+	isResolving bool
 
 	// items will form the next batch, at flushAt.
 	items           []byte
@@ -172,7 +174,7 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 			s.observeLostBatch(now)
 		}
 	case header.Number == commit.OpeningNumber:
-		s.receiveOpening(now, from, reader)
+		s.receiveOpening(from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
 		s.markAnswered(now, index)
 		for reader.HasMore() {

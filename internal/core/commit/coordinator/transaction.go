@@ -35,7 +35,10 @@ type transaction struct {
 	// changes has each participant's changes together, payment first.
 	changes       []plannedChange
 	refundedOrder schema.OrderID
+	authorization []byte
 	attempt       *attempt
+	// isLookingUp is set until the store has shown that the key has no outcome.
+	isLookingUp bool
 	// isDecided is set once the outcome is fixed, at the latest when it is proposed.
 	isDecided    bool
 	retryCount   int
@@ -113,13 +116,18 @@ func (l *leader) answerWaiters(t *transaction, record []byte) {
 // expireTransaction ends a transaction that has no attempt, if its deadline has passed. It reports whether t has ended.
 func (l *leader) expireTransaction(now time.Time, t *transaction) bool {
 	if !t.isDecided && now.After(t.deadline) && !l.hold.isActive() {
-		for _, w := range t.waiters {
-			l.responder.RespondCode(w.caller, schema.Unavailable)
-		}
-		t.isDecided = true
-		l.removeTransaction(t)
+		l.refuseTransaction(t, schema.Unavailable)
 	}
 	return t.isDecided
+}
+
+// refuseTransaction ends a transaction that has no attempt, without an outcome.
+func (l *leader) refuseTransaction(t *transaction, code schema.Code) {
+	for _, w := range t.waiters {
+		l.responder.RespondCode(w.caller, code)
+	}
+	t.isDecided = true
+	l.removeTransaction(t)
 }
 
 func (l *leader) removeTransaction(t *transaction) {

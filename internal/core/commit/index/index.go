@@ -1,10 +1,9 @@
-// Package index maintains the hash indexes from keys, customers and refunds to attempts.
-// Hashes can collide, so callers compare the rows that an index leads to.
+// Package index has the tables that order and payment groups have in common: the hash indexes from keys and customers
+// to attempts, and the refunds. Hashes can collide, so callers compare the rows that an index leads to.
 package index
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,89 +11,103 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// Index reads and writes the index tables of one store.
-type Index struct {
-	store state.Store
-	seed  uint64
-	key   []byte
-	// The remaining fields let List use one closure for all calls.
-	found   []schema.AttemptID
-	limit   int
-	collect func(key []byte) bool
-}
-
-// New returns an Index whose hashes are keyed by seed.
-func New(store state.Store, seed uint64) *Index {
-	x := &Index{store: store, seed: seed}
-	x.collect = func(key []byte) bool {
-		x.found = append(x.found, schema.ParseAttemptKey(key))
-		return len(x.found) < x.limit
-	}
-	return x
-}
+// Hasher is the seed of a cluster's indexes.
+type Hasher uint64
 
 // HashName returns the hash of a customer ID or SKU.
-func (x *Index) HashName(name []byte) uint64 { return xxh3.HashSeed(name, x.seed) }
+func (h Hasher) HashName(name []byte) uint64 { return xxh3.HashSeed(name, uint64(h)) }
 
-// HashKey returns the hash of an idempotency key, given the hash of its owner.
-func (*Index) HashKey(ownerHash uint64, key []byte) uint64 { return xxh3.HashSeed(key, ownerHash) }
+// HashKey returns the hash of an idempotency key or a card authorization, given the hash of its owner.
+func (Hasher) HashKey(ownerHash uint64, key []byte) uint64 { return xxh3.HashSeed(key, ownerHash) }
 
-func (x *Index) encodeKey(hash uint64, id schema.AttemptID) []byte {
-	x.key = id.AppendKey(binary.BigEndian.AppendUint64(x.key[:0], hash))
-	return x.key
+// SKUFilter is a Bloom filter of an order's SKUs. It follows the attempt in an order group's state.CustomerIndex, so
+// that a purchase limit reads about 2% of the customer's orders of other SKUs.
+type SKUFilter uint16
+
+// HashSKU returns the filter of one SKU.
+func (h Hasher) HashSKU(sku []byte) SKUFilter {
+	hash := h.HashName(sku)
+	return 1<<(hash&15) | 1<<(hash>>4&15) | 1<<(hash>>8&15)
+}
+
+// HashCart returns the filter of an encoded checkout.
+func (h Hasher) HashCart(request []byte) (filter SKUFilter) {
+	for line := range schema.PeekLines(request) {
+		filter |= h.HashSKU(line.SKU)
+	}
+	return filter
+}
+
+// MayContain reports whether f has all bits of other.
+func (f SKUFilter) MayContain(other SKUFilter) bool { return f&other == other }
+
+// Writer adds index entries and refunds.
+type Writer struct {
+	Hasher
+	put    state.PutFunc
+	buffer []byte
+}
+
+// NewWriter returns a Writer whose hashes are keyed by seed.
+func NewWriter(put state.PutFunc, seed uint64) *Writer {
+	return &Writer{Hasher: Hasher(seed), put: put}
+}
+
+func appendEntry(buffer []byte, hash uint64, id schema.AttemptID) []byte {
+	return id.AppendKey(binary.BigEndian.AppendUint64(buffer, hash))
 }
 
 // Add records an attempt under a hash.
-func (x *Index) Add(table state.Table, hash uint64, id schema.AttemptID) {
-	x.store.Put(table, x.encodeKey(hash, id), nil)
+func (w *Writer) Add(table state.Table, hash uint64, id schema.AttemptID) {
+	w.buffer = appendEntry(w.buffer[:0], hash, id)
+	w.put(table, w.buffer, nil)
 }
 
-// PrefetchHash announces a call of List.
-func (x *Index) PrefetchHash(table state.Table, hash uint64) { x.store.PrefetchHash(table, hash) }
-
-// List returns up to limit attempts under a hash, from first upward. The result is valid until the next List or IsRefunded.
-func (x *Index) List(table state.Table, hash uint64, first schema.AttemptID, limit int) []schema.AttemptID {
-	x.found, x.limit = x.found[:0], limit
-	x.store.ScanHash(table, x.encodeKey(hash, first), x.collect)
-	return x.found
+// AddOrder records an encoded checkout under its customer's hash.
+func (w *Writer) AddOrder(customerHash uint64, id schema.AttemptID, request []byte) {
+	w.buffer = binary.BigEndian.AppendUint16(appendEntry(w.buffer[:0], customerHash, id), uint16(w.HashCart(request)))
+	w.put(state.CustomerIndex, w.buffer, nil)
 }
 
-// hashOrder differs for any two orders with the same attempt, so the refund index is exact.
-func (x *Index) hashOrder(id schema.OrderID) uint64 {
-	x.key = id.Attempt.AppendKey(x.key[:0])
-	return xxh3.HashSeed(x.key, x.seed) ^ uint64(id.Slot)
+// Query selects the attempts under a hash.
+type Query struct {
+	Table state.Table
+	Hash  uint64
+	First schema.AttemptID
+	// Limit 0 selects all attempts, and SKUs 0 all orders.
+	Limit int
+	SKUs  SKUFilter
 }
 
-// MarkRefunded records the refund of an order.
-func (x *Index) MarkRefunded(id schema.OrderID) {
-	x.Add(state.RefundIndex, x.hashOrder(id), id.Attempt)
+// List returns the attempts that q selects, in ascending order.
+func (q Query) List(reader state.Reader) (attempts []schema.AttemptID) {
+	const entrySize = state.HashSize + schema.AttemptKeySize
+	reader.ScanHash(q.Table, appendEntry(make([]byte, 0, entrySize), q.Hash, q.First), func(key []byte) bool {
+		if q.SKUs == 0 || SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain(q.SKUs) {
+			attempts = append(attempts, schema.ParseAttemptKey(key[:entrySize]))
+		}
+		return q.Limit == 0 || len(attempts) < q.Limit
+	})
+	return attempts
 }
 
-// IsRefunded reports whether MarkRefunded was called for an order.
-func (x *Index) IsRefunded(id schema.OrderID) bool {
-	found := x.List(state.RefundIndex, x.hashOrder(id), id.Attempt, 1)
-	return len(found) == 1 && found[0] == id.Attempt
-}
-
-// ListCustomerPage returns a page of a customer's rows, oldest first. readItem returns the item of an attempt,
-// or nil if it belongs to another customer. The result is nil for an invalid cursor.
-func (x *Index) ListCustomerPage(request *schema.Request, readItem func(schema.AttemptID) []byte) []byte {
-	var first schema.AttemptID
+// ListCustomerPage returns a page of a customer's rows, oldest first. readItem returns the item of an order,
+// or nil if it belongs to another customer.
+func (h Hasher) ListCustomerPage(reader state.Reader, request *schema.Request, readItem func(schema.OrderID) []byte) schema.Response {
+	query := Query{Table: state.CustomerIndex, Hash: h.HashName(request.Owner), Limit: request.Limit + 1}
 	if len(request.Cursor) == schema.AttemptKeySize {
-		first = schema.ParseAttemptKey(request.Cursor)
+		query.First = schema.ParseAttemptKey(request.Cursor)
 	} else if len(request.Cursor) > 0 {
-		return nil
+		return schema.Response{Code: schema.InvalidRequest}
 	}
 	page := schema.PageBuilder{Limit: request.Limit}
-	// readItem may call List.
-	ids := slices.Clone(x.List(state.CustomerIndex, x.HashName(request.Owner), first, request.Limit+1))
-	for i, id := range ids {
+	for i, id := range query.List(reader) {
 		if page.IsFull() || i == request.Limit {
-			return page.Finish(id.AppendKey(nil), true)
+			return schema.Response{Body: page.Finish(id.AppendKey(nil), true)}
 		}
-		if item := readItem(id); item != nil {
+		if item := readItem(schema.NewOrderID(request.Owner, id)); item != nil {
 			page.Add(item)
 		}
 	}
-	return page.Finish(nil, false)
+	return schema.Response{Body: page.Finish(nil, false)}
 }

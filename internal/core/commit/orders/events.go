@@ -6,6 +6,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -22,45 +24,70 @@ const (
 	format1RefundEvent
 	// A refundEvent also has the refund's attempt.
 	refundEvent
+
+	// slotFlag marks an event that ends with the slot, which the key of a restored order needs.
+	slotFlag = 4
 )
 
 // event is the commit or the refund of an order. refund is unknown for a refund of format 1.
 type event struct {
-	order, refund schema.AttemptID
-	isRefund      bool
+	order             schema.OrderID
+	refund            schema.AttemptID
+	isRefund, hasSlot bool
 }
 
 func (e event) isFromFormat1() bool {
 	if e.isRefund {
 		return e.refund.IsFromFormat1()
 	}
-	return e.order.IsFromFormat1()
+	return e.order.Attempt.IsFromFormat1()
 }
 
 func (e event) append(buffer []byte) []byte {
+	kindIndex := len(buffer)
+	buffer = e.order.Attempt.Append(append(buffer, commitEvent))
 	switch {
 	case !e.isRefund:
-		return e.order.Append(append(buffer, commitEvent))
 	case e.isFromFormat1():
-		return e.order.Append(append(buffer, format1RefundEvent))
+		buffer[kindIndex] = format1RefundEvent
+	default:
+		buffer[kindIndex] = refundEvent
+		buffer = e.refund.Append(buffer)
 	}
-	return e.refund.Append(e.order.Append(append(buffer, refundEvent)))
+	// A refund's order may be a restored one.
+	if e.hasSlot || buffer[kindIndex] == refundEvent {
+		buffer[kindIndex] |= slotFlag
+		buffer = codec.AppendUint(buffer, uint64(e.order.Slot))
+	}
+	return buffer
 }
 
 func readEvent(reader *codec.Reader) event {
-	kind := reader.ReadUint8()
-	e := event{order: schema.ReadAttemptID(reader), isRefund: kind != commitEvent}
+	header := reader.ReadUint8()
+	kind := header &^ slotFlag
+	e := event{order: schema.OrderID{Attempt: schema.ReadAttemptID(reader)}, isRefund: kind != commitEvent, hasSlot: header&slotFlag != 0}
 	if kind == refundEvent {
 		e.refund = schema.ReadAttemptID(reader)
 	}
+	if e.hasSlot {
+		e.order.Slot = layout.Slot(reader.ReadUint())
+	}
 	return e
+}
+
+func (v View) getOrderID(e event) schema.OrderID {
+	if e.hasSlot {
+		return e.order
+	}
+	record := mustDecodeRecord(v.getRecord(e.order))
+	return record.GetOrderID()
 }
 
 // FinishEntry stores the events of the records that were added since the last call.
 func (t *Table) FinishEntry(logIndex uint64) {
 	if len(t.events) > 0 {
 		t.key = binary.BigEndian.AppendUint64(t.key[:0], logIndex)
-		t.store.Put(state.Events, t.key, t.events)
+		t.put(state.Events, t.key, t.events)
 		t.events = t.events[:0]
 	}
 }
@@ -80,7 +107,7 @@ func computeFingerprint(events []byte) uint64 {
 	return xxh3.Hash(events)>>(64-fingerprintBits) | 1
 }
 
-func (t *Table) parseEventCursor(encoded []byte) (cursor eventCursor, code schema.Code) {
+func (v View) parseEventCursor(encoded []byte) (cursor eventCursor, code schema.Code) {
 	reader := codec.NewReader(encoded)
 	if reader.HasMore() {
 		cursor.logIndex, cursor.returnedCount = reader.ReadUint(), reader.ReadUint()
@@ -94,15 +121,15 @@ func (t *Table) parseEventCursor(encoded []byte) (cursor eventCursor, code schem
 	if cursor.logIndex == 0 {
 		return cursor, schema.OK
 	}
-	events, isFound := t.store.Get(state.Events, binary.BigEndian.AppendUint64(nil, cursor.logIndex))
+	events, isFound := v.Get(state.Events, binary.BigEndian.AppendUint64(nil, cursor.logIndex))
 	if !isFound || computeFingerprint(events) != cursor.fingerprint {
 		return cursor, schema.CursorInvalidated
 	}
 	return cursor, schema.OK
 }
 
-func (t *Table) listEvents(request *schema.Request) schema.Response {
-	cursor, code := t.parseEventCursor(request.Cursor)
+func (v View) listEvents(request *schema.Request) schema.Response {
+	cursor, code := v.parseEventCursor(request.Cursor)
 	if code != schema.OK {
 		return schema.Response{Code: code}
 	}
@@ -114,7 +141,7 @@ func (t *Table) listEvents(request *schema.Request) schema.Response {
 	var item []byte
 	for start := binary.BigEndian.AppendUint64(nil, cursor.logIndex); start != nil; {
 		var entries []state.Pair
-		entries, start = state.ScanPage(t.store, state.Events, start, maxEventEntryCount, nil)
+		entries, start = state.ScanPage(v.Reader, state.Events, start, maxEventEntryCount, nil)
 		for _, entry := range entries {
 			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != cursor.logIndex {
 				cursor = eventCursor{logIndex: entryIndex, fingerprint: computeFingerprint(entry.Value)}
@@ -128,7 +155,11 @@ func (t *Table) listEvents(request *schema.Request) schema.Response {
 				if page.IsFull() {
 					return finishPage(true)
 				}
-				item = schema.AppendOrderView(item[:0], e.isRefund, t.GetRecord(e.order))
+				var status schema.RefundStatus
+				if e.isRefund {
+					status = index.GetRefundStatus(v.Reader, v.getOrderID(e))
+				}
+				item = schema.AppendOrderView(item[:0], status, v.getRecord(e.order))
 				page.Add(item)
 				cursor.returnedCount++
 			}

@@ -3,9 +3,9 @@ package orders
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -18,10 +18,11 @@ func HaveSameKey(a, b []byte) bool {
 }
 
 // FindOutcome returns the encoded record for the key of an encoded request, or nil.
-func (t *Table) FindOutcome(keyHash uint64, request []byte) []byte {
-	for _, id := range t.List(state.KeyIndex, keyHash, schema.AttemptID{}, math.MaxInt) {
-		if encoded := t.GetRecord(id); HaveSameKey(mustDecodeRecord(encoded).Request, request) {
-			return encoded
+func (v View) FindOutcome(keyHash uint64, request []byte) []byte {
+	_, owner, _ := schema.PeekKey(request)
+	for _, id := range (index.Query{Table: state.KeyIndex, Hash: keyHash}).List(v.Reader) {
+		if encoded := v.getRecord(schema.NewOrderID(owner, id)); encoded != nil && HaveSameKey(mustDecodeRecord(encoded).Request, request) {
+			return bytes.Clone(encoded)
 		}
 	}
 	return nil

@@ -3,68 +3,93 @@ package orders
 import (
 	"bytes"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// Read answers an encoded read request from the applied state. The Body is valid until the next call.
-func (t *Table) Read(encoded []byte) schema.Response {
-	var request schema.Request
-	if request.Decode(encoded) != nil {
-		return schema.Response{Code: schema.InvalidRequest}
+// View reads the applied state of one order group. It has no state of its own, so it can run in any goroutine.
+// Returned records are copies.
+type View struct {
+	state.Reader
+	index.Hasher
+}
+
+// NewView returns a View of what t has written to the store of reader. Any goroutine may call it.
+func (t *Table) NewView(reader state.Reader) View { return View{reader, t.Hasher} }
+
+// getRecord returns the encoded decision of an attempt, or nil. It is valid until the next call of the Reader.
+func (v View) getRecord(id schema.OrderID) []byte {
+	return index.GetRow(v.Reader, state.Outcomes, id.AppendKey(make([]byte, 0, schema.OrderKeySize)))
+}
+
+// IsCommitted reports whether a stored commit names exactly this attempt, which this cluster made.
+func (v View) IsCommitted(id schema.AttemptID) bool {
+	encoded, isFound := v.Get(state.Outcomes, id.AppendKey(make([]byte, 0, schema.AttemptKeySize)))
+	return isFound && mustDecodeRecord(encoded).Code == schema.OK
+}
+
+func isOrder(encoded []byte) bool {
+	record := mustDecodeRecord(encoded)
+	return record.Code == schema.OK && schema.PeekOperation(record.Request) == schema.Checkout
+}
+
+// FindOrder returns the encoded record of an order, or nil.
+func (v View) FindOrder(id schema.OrderID) []byte {
+	encoded := v.getRecord(id)
+	if encoded == nil || !isOrder(encoded) {
+		return nil
 	}
+	if record := mustDecodeRecord(encoded); record.GetOrderID() != id {
+		return nil
+	}
+	return bytes.Clone(encoded)
+}
+
+// Read answers a read request.
+func (v View) Read(request *schema.Request) schema.Response {
 	switch request.Operation {
 	case schema.GetOutcome:
-		return newResponse(t.FindOutcome(t.HashKey(t.HashName(request.Owner), request.Key), encoded), schema.NotFound)
+		return schema.NewResponse(v.FindOutcome(v.HashKey(v.HashName(request.Owner), request.Key), request.Append(nil)))
 	case schema.GetOrder:
-		return newResponse(t.getOrderView(request.Order), schema.NotFound)
+		return schema.NewResponse(v.appendOrderView(nil, v.FindOrder(request.Order)))
 	case schema.ListOrders:
-		return newResponse(t.listOrders(&request), schema.InvalidRequest)
+		return v.listOrders(request)
 	case schema.ListEvents:
-		return t.listEvents(&request)
+		return v.listEvents(request)
 	}
 	return schema.Response{Code: schema.InvalidRequest}
 }
 
-func newResponse(body []byte, codeIfNil schema.Code) schema.Response {
-	if body == nil {
-		return schema.Response{Code: codeIfNil}
+// appendOrderView returns nil for a nil record, which must not alias the store.
+func (v View) appendOrderView(buffer, encoded []byte) []byte {
+	if encoded == nil {
+		return nil
 	}
-	return schema.Response{Body: body}
-}
-
-func (t *Table) getOrderView(id schema.OrderID) []byte {
-	if encoded := t.FindOrder(id); encoded != nil {
-		return t.encodeOrderView(encoded)
-	}
-	return nil
-}
-
-func (t *Table) encodeOrderView(encoded []byte) []byte {
 	record := mustDecodeRecord(encoded)
-	id := record.GetOrderID()
-	// IsRefunded invalidates encoded, so copy it first.
-	view := schema.AppendOrderView(make([]byte, 0, 1+len(encoded)), false, encoded)
-	if t.IsRefunded(id) {
-		return schema.AppendOrderView(nil, true, view[1:])
-	}
-	return view
+	return schema.AppendOrderView(buffer, index.GetRefundStatus(v.Reader, record.GetOrderID()), encoded)
 }
 
-func (t *Table) listOrders(request *schema.Request) []byte {
+func (v View) listOrders(request *schema.Request) schema.Response {
+	var item []byte
 	if len(request.Owner) > 0 {
-		return t.ListCustomerPage(request, func(id schema.AttemptID) []byte {
-			encoded := t.GetRecord(id)
+		return v.ListCustomerPage(v.Reader, request, func(id schema.OrderID) []byte {
+			encoded := v.FindOrder(id)
+			if encoded == nil {
+				return nil
+			}
 			if _, customer, _ := schema.PeekKey(mustDecodeRecord(encoded).Request); !bytes.Equal(customer, request.Owner) {
 				return nil
 			}
-			return t.encodeOrderView(encoded)
+			item = v.appendOrderView(item[:0], encoded)
+			return item
 		})
 	}
 	var page schema.PageBuilder
-	pairs, next := state.ScanPage(t.store, state.Outcomes, request.Cursor, request.Limit, isOrder)
+	pairs, next := state.ScanPage(v.Reader, state.Outcomes, request.Cursor, request.Limit, isOrder)
 	for _, pair := range pairs {
-		page.Add(t.encodeOrderView(pair.Value))
+		item = v.appendOrderView(item[:0], pair.Value)
+		page.Add(item)
 	}
-	return page.Finish(next, next != nil)
+	return schema.Response{Body: page.Finish(next, next != nil)}
 }

@@ -6,24 +6,23 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// Table is the applied state of one order group. Returned records are valid until the next call.
+// Table writes the applied state of one order group.
 type Table struct {
-	*index.Index
-	store state.Store
+	*index.Writer
+	put state.PutFunc
 	// events has the events of the entry that is being applied.
-	events    []byte
-	purchases purchaseCache
-	key       []byte
-	request   schema.Request
+	events []byte
+	key    []byte
 }
 
-// NewTable returns the Table in store.
-func NewTable(store state.Store, hashSeed uint64) *Table {
-	return &Table{Index: index.New(store, hashSeed), store: store}
+// NewTable returns a Table that writes through put.
+func NewTable(put state.PutFunc, hashSeed uint64) *Table {
+	return &Table{Writer: index.NewWriter(put, hashSeed), put: put}
 }
 
 // mustDecodeRecord decodes bytes that this cluster wrote and that a checksum has covered since.
@@ -35,70 +34,43 @@ func mustDecodeRecord(encoded []byte) schema.Record {
 	return record
 }
 
-func (t *Table) mustDecodeRequest(encoded []byte) *schema.Request {
-	if err := t.request.Decode(encoded); err != nil {
+func mustDecodeRequest(encoded []byte) (request schema.Request) {
+	if err := request.Decode(encoded); err != nil {
 		panic(fmt.Sprintf("stored request %x: %v", encoded, err))
 	}
-	return &t.request
+	return request
 }
 
 // AddRecord stores a decision with everything that derives from it.
-func (t *Table) AddRecord(encoded []byte) {
+func (t *Table) AddRecord(encoded []byte) { t.addRecord(encoded, false) }
+
+func (t *Table) addRecord(encoded []byte, isRestored bool) {
 	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)
 	operation, owner, key := schema.PeekKey(record.Request)
 	if !record.Code.IsOutcome() || !operation.IsKeyed() && operation != schema.CreateAccounts {
 		panic(fmt.Sprintf("committed record of attempt %v: unknown outcome %d or operation %d", record.Attempt, record.Code, operation))
 	}
-	t.key = record.Attempt.AppendKey(t.key[:0])
-	t.store.Put(state.Outcomes, t.key, encoded)
+	t.key = index.AppendRowKey(t.key[:0], owner, record.Attempt, isRestored)
+	t.put(state.Outcomes, t.key, encoded)
 	if !operation.IsKeyed() {
 		return
 	}
 	ownerHash := t.HashName(owner)
 	t.Add(state.KeyIndex, t.HashKey(ownerHash, key), record.Attempt)
+	e := event{order: schema.OrderID{Attempt: record.Attempt}, hasSlot: isRestored}
+	if isRestored {
+		e.order.Slot = layout.HashSlot(owner)
+	}
 	switch {
 	case record.Code != schema.OK:
 	case operation == schema.Checkout:
-		t.Add(state.CustomerIndex, ownerHash, record.Attempt)
-		t.events = event{order: record.Attempt}.append(t.events)
-		t.updatePurchases(owner, record.Attempt, +1)
+		t.AddOrder(ownerHash, record.Attempt, record.Request)
+		t.events = e.append(t.events)
 	case operation == schema.Refund:
-		orderID := t.mustDecodeRequest(record.Request).Order
-		t.MarkRefunded(orderID)
-		t.events = event{order: orderID.Attempt, isRefund: true, refund: record.Attempt}.append(t.events)
-		t.updatePurchases(owner, orderID.Attempt, -1)
+		orderID := mustDecodeRequest(record.Request).Order
+		t.AddRefund(schema.RefundRow{Order: orderID, Attempt: record.Attempt, CreatedAt: record.CreatedAt})
+		e.order, e.isRefund, e.refund = orderID, true, record.Attempt
+		t.events = e.append(t.events)
 	}
-}
-
-// GetRecord returns the encoded decision of an attempt, or nil.
-func (t *Table) GetRecord(id schema.AttemptID) []byte {
-	t.key = id.AppendKey(t.key[:0])
-	if encoded, isFound := t.store.Get(state.Outcomes, t.key); isFound {
-		return encoded
-	}
-	return nil
-}
-
-// IsCommitted reports whether a stored commit names exactly this attempt.
-func (t *Table) IsCommitted(id schema.AttemptID) bool {
-	encoded := t.GetRecord(id)
-	return encoded != nil && mustDecodeRecord(encoded).Code == schema.OK
-}
-
-func isOrder(encoded []byte) bool {
-	record := mustDecodeRecord(encoded)
-	return record.Code == schema.OK && schema.PeekOperation(record.Request) == schema.Checkout
-}
-
-// FindOrder returns the encoded record of an order, or nil.
-func (t *Table) FindOrder(id schema.OrderID) []byte {
-	encoded := t.GetRecord(id.Attempt)
-	if encoded == nil || !isOrder(encoded) {
-		return nil
-	}
-	if record := mustDecodeRecord(encoded); record.GetOrderID() != id {
-		return nil
-	}
-	return encoded
 }

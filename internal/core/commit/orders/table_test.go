@@ -11,10 +11,15 @@ import (
 
 type testTable struct {
 	*Table
+	view     View
 	sequence uint64
 }
 
-func newTestTable() *testTable { return &testTable{Table: NewTable(state.NewMemoryStore(), 1)} }
+func newTestTable() *testTable {
+	store := state.NewMemoryStore()
+	table := NewTable(store.Put, 1)
+	return &testTable{Table: table, view: table.NewView(store)}
+}
 
 func (t *testTable) addDecision(code schema.Code, request *schema.Request) schema.OrderID {
 	t.sequence++
@@ -64,11 +69,11 @@ func TestCustomerAndSKUWithOneNameHaveSeparateKeys(t *testing.T) {
 	requests := []*schema.Request{newRequest(schema.Deposit, "k"), newRequest(schema.Adjustment, "k")}
 	keyHash := table.HashKey(table.HashName(requests[0].Owner), requests[0].Key)
 	for _, request := range requests {
-		if stored := table.FindOutcome(keyHash, request.Append(nil)); stored != nil {
+		if stored := table.view.FindOutcome(keyHash, request.Append(nil)); stored != nil {
 			t.Fatalf("operation %d: expected no outcome, got %x", request.Operation, stored)
 		}
 		expected := table.addDecision(schema.OK, request).Attempt
-		if actual := mustDecodeRecord(table.FindOutcome(keyHash, request.Append(nil))).Attempt; actual != expected {
+		if actual := mustDecodeRecord(table.view.FindOutcome(keyHash, request.Append(nil))).Attempt; actual != expected {
 			t.Errorf("operation %d: expected attempt %v, got %v", request.Operation, expected, actual)
 		}
 	}
@@ -82,7 +87,7 @@ func TestFindOrderNeedsCommittedCheckoutInItsSlot(t *testing.T) {
 		table.addDecision(schema.OutOfStock, newRequest(schema.Checkout, "declined", "a")),
 		table.addDecision(schema.OK, newRequest(schema.Deposit, "deposit")),
 	} {
-		if isFound := table.FindOrder(id) != nil; isFound != (id == order) {
+		if isFound := table.view.FindOrder(id) != nil; isFound != (id == order) {
 			t.Errorf("FindOrder(%v) has found=%t; the only order is %v", id, isFound, order)
 		}
 	}
@@ -95,28 +100,43 @@ func TestReadOrderShowsItsRefund(t *testing.T) {
 		if isRefunded {
 			table.addDecision(schema.OK, newRefund(request.Order))
 		}
-		view, err := schema.DecodeOrderView(table.Read(request.Append(nil)).Body)
+		view, err := schema.DecodeOrderView(table.view.Read(&request).Body)
 		if err != nil || view.IsRefunded != isRefunded || view.Record.GetOrderID() != request.Order {
 			t.Errorf("expected order %v with refunded=%t, got %+v and error %v", request.Order, isRefunded, view, err)
 		}
 	}
-	if request.Order.Slot++; table.Read(request.Append(nil)).Code != schema.NotFound {
+	if request.Order.Slot++; table.view.Read(&request).Code != schema.NotFound {
 		t.Errorf("expected NotFound for order %v", request.Order)
 	}
 }
 
-func TestPurchasesCountUnrefundedOrdersWithAndWithoutCache(t *testing.T) {
+func TestPurchasesCountUnrefundedOrdersUpToTheLimit(t *testing.T) {
+	const orderCount = 10
 	table := newTestTable()
-	for orderCount := range int64(2 * minCachedOrderCount) {
-		table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint("kept", orderCount), "a", "b", "a"))
-		table.addDecision(schema.OutOfStock, newRequest(schema.Checkout, fmt.Sprint("declined", orderCount), "a"))
-		table.addDecision(schema.OK, newRefund(table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint("refunded", orderCount), "a"))))
-		if actual, expected := table.GetPurchases([]byte("ann"))["a"], (Count{}).Add(4*(orderCount+1)); actual != expected {
-			t.Fatalf("after %d orders: expected %v units, got %v", orderCount+1, expected, actual)
+	for i := range orderCount {
+		table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint("kept", i), "a", "b", "a"))
+		table.addDecision(schema.OutOfStock, newRequest(schema.Checkout, fmt.Sprint("declined", i), "a"))
+		table.addDecision(schema.OK, newRefund(table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint("refunded", i), "a"))))
+	}
+	for limit, expected := range map[int64]Purchases{
+		4 * orderCount: {Count: Count{}.Add(4 * orderCount)},
+		5:              {Count: Count{}.Add(8), IsLowerBound: true},
+	} {
+		if actual, _ := table.view.CountPurchases([]byte("ann"), []byte("a"), Count{}, limit); actual != expected {
+			t.Errorf("with the limit %d: expected %+v, got %+v", limit, expected, actual)
 		}
 	}
-	if len(table.purchases.byCustomer) != 1 {
-		t.Errorf("expected 1 cached customer, got %d", len(table.purchases.byCustomer))
+}
+
+func TestPurchaseCountSkipsMostOrdersOfOtherSKUs(t *testing.T) {
+	const orderCount = 2000
+	table := newTestTable()
+	for i := range orderCount {
+		table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint(i), fmt.Sprint("sku", i)))
+	}
+	purchases, candidateCount := table.view.CountPurchases([]byte("ann"), []byte("sku7"), Count{}, schema.MaxAmount)
+	if purchases.Count != (Count{}).Add(2) || candidateCount > orderCount/20 {
+		t.Errorf("expected 2 units in at most %d candidates, got %+v in %d", orderCount/20, purchases, candidateCount)
 	}
 }
 
@@ -142,7 +162,7 @@ func TestEventCursorResumesWithinAndAfterAnEntry(t *testing.T) {
 	request := schema.Request{Operation: schema.ListEvents, Limit: 2}
 	expectPage := func(expected ...string) {
 		t.Helper()
-		page, err := schema.DecodePage(table.Read(request.Append(nil)).Body)
+		page, err := schema.DecodePage(table.view.Read(&request).Body)
 		var actual []string
 		for _, item := range page.Items {
 			event, _ := schema.DecodeOrderView(item)

@@ -6,70 +6,85 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-func appendChargeKey(buffer []byte, coordinator layout.GroupID, id schema.AttemptID) []byte {
-	return id.AppendKey(binary.BigEndian.AppendUint16(buffer, uint16(coordinator)))
+// A charge's key starts with its order group, so that each coordinator's charges ascend.
+const chargePrefixSize = 2
+
+func appendChargePrefix(buffer []byte, coordinator layout.GroupID) []byte {
+	return binary.BigEndian.AppendUint16(buffer, uint16(coordinator))
 }
 
 // recordCharge writes what a committed hold means for the charges.
-func (p *Participant) recordCharge(coordinator layout.GroupID, id schema.AttemptID, r *reservation, h *hold) {
+func (p *Participant) recordCharge(coordinator layout.GroupID, r *reservation, h *hold) {
 	switch h.kind {
-	case commit.Purchase:
-		charge := schema.Charge{Attempt: id, Customer: h.row.Name, Amount: h.amount, CreatedAt: r.createdAt}
-		p.buffer = appendChargeKey(p.buffer[:0], coordinator, id)
-		keySize := len(p.buffer)
-		p.buffer = charge.Append(p.buffer)
-		p.store.Put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
-		p.index.Add(state.CustomerIndex, p.index.HashName(h.row.Name), id)
-	case commit.Return:
+	case commit.Purchase, commit.CardPurchase:
+		charge := schema.Charge{Attempt: r.id, Customer: h.row.Name, Amount: h.amount, CreatedAt: r.createdAt, Authorization: r.authorization}
+		p.storeCharge(coordinator, &charge, false)
+	case commit.Return, commit.CardReturn:
 		var prepare commit.Prepare
 		_ = prepare.Decode(r.encoded) // It was decoded before it was reserved.
-		p.index.MarkRefunded(schema.OrderID{Slot: layout.HashSlot(h.row.Name), Attempt: prepare.Order})
+		refund := schema.RefundRow{Order: schema.NewOrderID(h.row.Name, prepare.Order)}
+		if !r.id.IsFromFormat1() { // Otherwise another replica may have applied it in format 1, which stored neither.
+			refund.Attempt, refund.CreatedAt = r.id, r.createdAt
+		}
+		p.index.AddRefund(refund)
+		p.refundCount++
 	}
+}
+
+func (p *Participant) storeCharge(coordinator layout.GroupID, charge *schema.Charge, isRestored bool) {
+	p.buffer = index.AppendRowKey(appendChargePrefix(p.buffer[:0], coordinator), charge.Customer, charge.Attempt, isRestored)
+	keySize := len(p.buffer)
+	p.buffer = charge.Append(p.buffer)
+	p.store.Put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
+	customerHash := p.index.HashName(charge.Customer)
+	p.index.Add(state.CustomerIndex, customerHash, charge.Attempt)
+	if len(charge.Authorization) > 0 {
+		p.index.Add(state.KeyIndex, p.index.HashKey(customerHash, charge.Authorization), charge.Attempt)
+	}
+}
+
+// chargeView reads charges. It has no state of its own, so it can run in any goroutine.
+type chargeView struct {
+	state.Reader
+	index.Hasher
+	layout *layout.Layout
+}
+
+func (p *Participant) newChargeView(reader state.Reader) chargeView {
+	return chargeView{reader, p.index.Hasher, p.layout}
 }
 
 // decodeCharge adds the refund status to a copy of a stored charge.
-func (p *Participant) decodeCharge(stored []byte) schema.Charge {
+func (v chargeView) decodeCharge(stored []byte) schema.Charge {
 	charge, err := schema.DecodeCharge(stored)
 	if err != nil {
-		panic(fmt.Sprintf("group %s: stored charge %x: %v", p.group.Name, stored, err))
+		panic(fmt.Sprintf("stored charge %x: %v", stored, err))
 	}
-	charge.IsRefunded = p.index.IsRefunded(charge.GetOrderID())
+	charge.RefundStatus = index.GetRefundStatus(v.Reader, charge.GetOrderID())
 	return charge
 }
 
-func (p *Participant) findCharge(id schema.OrderID) (charge schema.Charge, isFound bool) {
-	p.buffer = appendChargeKey(p.buffer[:0], p.layout.FindGroup(layout.Order, id.Slot), id.Attempt)
-	stored, isFound := p.store.Get(state.Charges, p.buffer)
-	if !isFound {
+func (v chargeView) findCharge(id schema.OrderID) (charge schema.Charge, isFound bool) {
+	key := appendChargePrefix(make([]byte, 0, chargePrefixSize+schema.OrderKeySize), v.layout.FindGroup(layout.Order, id.Slot))
+	stored := index.GetRow(v.Reader, state.Charges, id.AppendKey(key))
+	if stored == nil {
 		return charge, false
 	}
-	charge = p.decodeCharge(bytes.Clone(stored))
+	charge = v.decodeCharge(bytes.Clone(stored))
 	return charge, charge.GetOrderID() == id
 }
 
-// findChargedCustomer returns the customer of a stored or reserved charge, or nil.
-func (p *Participant) findChargedCustomer(id schema.OrderID) []byte {
-	if s := p.escrow.sources[p.layout.FindGroup(layout.Order, id.Slot)]; s != nil {
-		if r := s.reservations.find(id.Attempt); r != nil && len(r.holds) > 0 {
-			return r.holds[0].row.Name
-		}
-	}
-	charge, _ := p.findCharge(id)
-	return charge.Customer
-}
-
-// listCharges returns an encoded page, or nil for an invalid cursor.
-func (p *Participant) listCharges(request *schema.Request) []byte {
+func (v chargeView) listCharges(request *schema.Request) schema.Response {
 	var item []byte
 	if len(request.Owner) > 0 {
-		slot := layout.HashSlot(request.Owner)
-		return p.index.ListCustomerPage(request, func(id schema.AttemptID) []byte {
-			charge, isFound := p.findCharge(schema.OrderID{Slot: slot, Attempt: id})
+		return v.ListCustomerPage(v.Reader, request, func(id schema.OrderID) []byte {
+			charge, isFound := v.findCharge(id)
 			if !isFound || !bytes.Equal(charge.Customer, request.Owner) {
 				return nil
 			}
@@ -78,11 +93,11 @@ func (p *Participant) listCharges(request *schema.Request) []byte {
 		})
 	}
 	var page schema.PageBuilder
-	pairs, next := state.ScanPage(p.store, state.Charges, request.Cursor, request.Limit, nil)
+	pairs, next := state.ScanPage(v.Reader, state.Charges, request.Cursor, request.Limit, nil)
 	for _, pair := range pairs {
-		charge := p.decodeCharge(pair.Value)
+		charge := v.decodeCharge(pair.Value)
 		item = charge.Append(item[:0])
 		page.Add(item)
 	}
-	return page.Finish(next, next != nil)
+	return schema.Response{Body: page.Finish(next, next != nil)}
 }

@@ -16,6 +16,9 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 	if isCommit {
 		s.tally.Add(id)
 	}
+	if len(r.authorization) > 0 {
+		p.escrow.authorizations.Remove(p.hashAuthorization(r.holds[0].row.Name, r.authorization), r)
+	}
 	var complete []*waiter
 	for i := range r.holds {
 		h := &r.holds[i]
@@ -24,11 +27,12 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 			complete = h.row.notify(r.serial, nil, complete)
 			continue
 		}
-		commitHold(&h.row.Row, h)
-		h.row.exists = true
-		p.storeRow(&h.row.Row, &h.row.hint)
+		if commitHold(&h.row.Row, h) {
+			h.row.exists = true
+			p.storeRow(&h.row.Row, &h.row.hint)
+		}
 		if p.isPayment {
-			p.recordCharge(coordinator, id, r, h)
+			p.recordCharge(coordinator, r, h)
 		}
 		complete = h.row.notify(r.serial, h, complete)
 	}
@@ -42,9 +46,11 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 	}
 }
 
-// commitHold changes row as the commit of h does.
-func commitHold(row *schema.Row, h *hold) {
+// commitHold changes row as the commit of h does. A card's hold leaves the account alone: it only makes the customer's reads wait.
+func commitHold(row *schema.Row, h *hold) (isRowChanged bool) {
 	switch h.kind {
+	case commit.CardPurchase, commit.CardReturn:
+		return false
 	case commit.Purchase:
 		row.Quantity -= h.amount
 	case commit.Return:
@@ -56,4 +62,5 @@ func commitHold(row *schema.Row, h *hold) {
 	case commit.WriteOff:
 		row.WrittenOff = (row.WrittenOff + h.amount) & schema.MaxAmount
 	}
+	return true
 }

@@ -15,6 +15,8 @@ type escrow struct {
 	sources map[layout.GroupID]*source
 	// rows has exactly the rows with reservations.
 	rows hashmap.Map[reservedRow]
+	// authorizations has the reservations of card payments.
+	authorizations hashmap.Map[reservation]
 	// all covers the reservations on every row.
 	all waitList
 	// serial numbers the reservations in the order of their prepares.
@@ -34,7 +36,6 @@ type source struct {
 	reservations   reservationTable
 }
 
-// reservation fits in three cache lines.
 type reservation struct {
 	id     schema.AttemptID
 	serial uint64
@@ -42,6 +43,7 @@ type reservation struct {
 	next *reservation
 	// encoded is the stream.Prepare, and detail that of its Yes vote.
 	encoded, detail []byte
+	authorization   []byte
 	createdAt       int64
 	holds           []hold
 	// firstHolds backs holds for a typical cart.
@@ -65,7 +67,7 @@ type reservedRow struct {
 	// hint is that of Name, which aliases the prepare that first reserved the row.
 	hint   state.RowHint
 	exists bool
-	// isBeingCreated is set by a Create. An absent row's other reservations are deposits that would open it.
+	// isBeingCreated is set by a Create. An absent row's credit is deposits that would open it.
 	isBeingCreated bool
 	poolIndex      uint32
 }

@@ -43,6 +43,7 @@ func (p *Participant) EncodeMetadata() []byte {
 // Restore implements replication.StateMachine. Waiting reads are dropped; their gateways send them again.
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
+	p.refundCount++ // A snapshot can contain refunds.
 	reader := codec.NewReader(slices.Clone(metadata))
 	version := uint64(1)
 	p.terms.Reconciled = 0

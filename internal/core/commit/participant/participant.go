@@ -31,10 +31,11 @@ type Participant struct {
 	group     *layout.Group
 	isPayment bool
 	store     state.Store
-	index     *index.Index
+	index     *index.Writer
 	outbox    message.Outbox
 	responder *rpc.Responder
 	random    *rand.Rand
+	reads     *commit.ReadServer
 	escrow    escrow
 	chunk     chunk
 	terms     commit.ReconciliationTerms
@@ -44,6 +45,11 @@ type Participant struct {
 	// rowNames and prefetched are scratch space for the rows to load.
 	rowNames   [][]byte
 	prefetched commit.Prepare
+	// refundCount increases whenever a charge may have become refunded.
+	refundCount uint64
+	// hasCardPayments is set by the first one, from which on PrefetchCommands collects authorizationLookups.
+	hasCardPayments      bool
+	authorizationLookups []authorizationLookup
 }
 
 // leadership is the state of one term as leader.
@@ -60,9 +66,10 @@ type leadership struct {
 
 // New returns the state machine of a payment or inventory group.
 func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox, random *rand.Rand) *Participant {
+	responder := rpc.NewResponder(outbox)
 	return &Participant{
-		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.New(store, l.HashSeed),
-		outbox: outbox, responder: rpc.NewResponder(outbox), random: random,
+		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.NewWriter(store.Put, l.HashSeed),
+		outbox: outbox, responder: responder, reads: commit.NewReadServer(store, responder), random: random,
 	}
 }
 

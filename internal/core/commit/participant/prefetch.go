@@ -9,19 +9,21 @@ import (
 
 var _ replication.Prefetcher = (*Participant)(nil)
 
-// PrefetchCommands implements replication.Prefetcher. It loads the rows of all prepares, and leaves errors to Apply.
+// PrefetchCommands implements replication.Prefetcher. It loads what the prepares will read, and leaves errors to Apply.
 func (p *Participant) PrefetchCommands(commands [][]byte) {
-	if !p.store.MayMissRows() {
+	if !p.store.MayMissRows() && !p.hasCardPayments {
 		return
 	}
 	for _, command := range commands {
 		if items := codec.NewReader(command); message.Type(items.ReadUint8()) == message.StreamBatch {
 			for commit.ReadHeader(&items); p.prefetched.DecodeNext(&items); {
 				p.queueRows(&p.prefetched)
+				p.queueAuthorization(&p.prefetched)
 			}
 		}
 	}
 	p.loadQueuedRows()
+	p.loadQueuedAuthorizations()
 }
 
 func (p *Participant) queueRows(prepare *commit.Prepare) {

@@ -9,7 +9,13 @@ import (
 )
 
 // evaluateChange returns the verdict on one change, with the decline of a No.
-func (p *Participant) evaluateChange(change *commit.Change, row *reservedRow) (commit.Verdict, schema.Code) {
+func (p *Participant) evaluateChange(change *commit.Change, row *reservedRow, authorization []byte) (commit.Verdict, schema.Code) {
+	switch change.Kind {
+	case commit.CardPurchase:
+		return p.evaluateAuthorization(change.Name, authorization)
+	case commit.CardReturn:
+		return commit.Yes, schema.OK
+	}
 	absentCode, shortageCode := schema.UnknownSKU, schema.OutOfStock
 	if p.isPayment {
 		absentCode, shortageCode = schema.UnknownAccount, schema.InsufficientFunds
@@ -17,7 +23,7 @@ func (p *Participant) evaluateChange(change *commit.Change, row *reservedRow) (c
 	isOpening := p.isPayment && change.Kind == commit.Supply
 	switch {
 	case row.exists:
-	case row.reservationCount > 0 && (!isOpening || row.isBeingCreated):
+	case row.isBeingCreated || row.credit > 0 && !isOpening:
 		return commit.Contended, schema.OK
 	case !isOpening && change.Kind != commit.Create:
 		return commit.No, absentCode
@@ -54,6 +60,7 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (commit
 func (p *Participant) openReservation(prepare *decodedPrepare) *reservation {
 	r, poolIndex := p.escrow.reservationPool.take()
 	r.encoded, r.createdAt, r.poolIndex, r.holds = prepare.encoded, prepare.CreatedAt, poolIndex, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
+	r.authorization = prepare.Authorization
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		r.holds = append(r.holds, hold{p.openRow(change.Name, prepare.hints[i]), change.Kind, change.Amount})
@@ -88,6 +95,9 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 	e.all.reservationCount++
 	r.id, r.holds, r.serial = id, kept, e.serial
 	s.reservations.add(r)
+	if len(r.authorization) > 0 {
+		e.authorizations.Add(p.hashAuthorization(r.holds[0].row.Name, r.authorization), r)
+	}
 }
 
 // applyPrepare reserves all changes of a prepare or none.
@@ -96,7 +106,7 @@ func (p *Participant) applyPrepare(s *source, prepare *decodedPrepare) commit.Vo
 	vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Yes}
 	for i := 0; i < len(prepare.Changes) && vote.Verdict != commit.No; i++ {
 		change, row := &prepare.Changes[i], r.holds[i].row
-		if verdict, code := p.evaluateChange(change, row); verdict != commit.Yes {
+		if verdict, code := p.evaluateChange(change, row, prepare.Authorization); verdict != commit.Yes {
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
 			isDebit := change.Kind == commit.Purchase || change.Kind == commit.Withdraw
 			vote.IsShortage, vote.MaxQuantity = isDebit && row.exists && change.Amount > row.Quantity-row.debit, row.Quantity+row.credit

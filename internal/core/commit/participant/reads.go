@@ -4,12 +4,16 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // maxWaitingReadCount bounds the reads that wait on one row, or on all rows, for a coordinator that has no quorum.
 const maxWaitingReadCount = 1 << 16
+
+// maxSKUPageSize keeps rereadSKUs, which runs in the replica, under a millisecond.
+const maxSKUPageSize = 1000
 
 func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 	request := new(schema.Request)
@@ -20,8 +24,6 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
 	case request.Decode(encoded) != nil:
 		p.responder.RespondCode(caller, schema.InvalidRequest)
-	case request.Operation == schema.Ping:
-		p.responder.RespondCode(caller, schema.OK)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeCatalogWrite(caller, encoded)
 	case p.escrow.waitingReadCount >= maxWaitingReadCount && request.Operation != schema.GetAvailability:
@@ -44,31 +46,21 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 	case schema.GetRow:
 		p.respondWithRow(caller, request.Owner)
 	case schema.GetAvailability:
-		row := p.openRow(request.Owner, state.NewRowHint(request.Owner))
-		availability := schema.Availability{Row: row.Row, MinStock: row.Quantity - row.debit, MaxStock: row.Quantity + row.credit}
-		p.respond(caller, availability.Append(nil), row.exists)
-		p.closeRow(row)
+		p.respondWithAvailability(caller, request.Owner)
 	case schema.GetCharge:
-		p.readRow(p.findChargedCustomer(request.Order), func(*schema.Row, bool) {
-			charge, isFound := p.findCharge(request.Order)
-			p.respond(caller, charge.Append(nil), isFound)
-		})
+		p.respondWithCharge(caller, request.Order)
 	case schema.ListCharges:
-		respondWithPage := func(*schema.Row, bool) {
-			if page := p.listCharges(request); page != nil {
-				p.respond(caller, page, true)
-			} else {
-				p.responder.RespondCode(caller, schema.InvalidRequest)
-			}
+		respondWithPage := func() {
+			p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response { return p.newChargeView(reader).listCharges(request) })
 		}
 		if len(request.Owner) > 0 {
-			p.readRow(request.Owner, respondWithPage)
+			p.waitForRow(request.Owner, respondWithPage)
 		} else {
 			p.waitForAllRows(respondWithPage)
 		}
 	case schema.ListRows:
 		if p.isPayment { // A reservation can open an account, but cannot create a SKU.
-			p.waitForAllRows(func(*schema.Row, bool) { p.listRows(caller, request) })
+			p.waitForAllRows(func() { p.listRows(caller, request) })
 		} else {
 			p.listRows(caller, request)
 		}
@@ -86,30 +78,94 @@ func (p *Participant) respond(caller rpc.Caller, body []byte, isFound bool) {
 }
 
 func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
-	p.readRow(name, func(row *schema.Row, exists bool) {
-		p.buffer = row.Append(p.buffer[:0])
-		p.respond(caller, p.buffer, exists)
-	})
+	p.readRow(name, func(response schema.Response) { p.responder.Respond(caller, response) })
 }
 
-// readRow passes callback the row's current value with those of its current reservations that commit.
+// readRow passes done the row's current value with those of its current reservations that commit.
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
-func (p *Participant) readRow(name []byte, callback func(row *schema.Row, exists bool)) {
+func (p *Participant) readRow(name []byte, done func(schema.Response)) {
 	if reserved := p.findRow(name); reserved != nil {
-		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, callback)
-	} else if len(name) == 0 {
-		callback(&schema.Row{}, false)
+		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, func(row *schema.Row, exists bool) {
+			done(encodeRow(row, exists, (*schema.Row).Append))
+		})
 	} else {
-		row := &schema.Row{Name: name}
-		callback(row, p.loadRow(row, new(state.NewRowHint(name))))
+		p.readStoredRow(name, (*schema.Row).Append, done)
 	}
 }
 
-func (p *Participant) waitForAllRows(callback func(*schema.Row, bool)) {
-	if p.escrow.all.reservationCount == 0 {
-		callback(nil, false)
+type rowEncoder func(row *schema.Row, buffer []byte) []byte
+
+func encodeRow(row *schema.Row, exists bool, encode rowEncoder) schema.Response {
+	const typicalFieldSize = 32
+	if !exists {
+		return schema.Response{Code: schema.NotFound}
+	}
+	return schema.Response{Body: encode(row, make([]byte, 0, len(row.Name)+typicalFieldSize))}
+}
+
+func (p *Participant) readStoredRow(name []byte, encode rowEncoder, done func(schema.Response)) {
+	p.reads.Start(0, func(reader state.Reader) schema.Response {
+		row := schema.Row{Name: name}
+		value, exists := reader.Get(state.Rows, name)
+		if exists {
+			decodeRow(&row, value)
+		}
+		return encodeRow(&row, exists, encode)
+	}, done)
+}
+
+func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
+	var debit, credit int64
+	encode := func(row *schema.Row, buffer []byte) []byte {
+		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit}
+		return availability.Append(buffer)
+	}
+	if row := p.findRow(sku); row != nil {
+		debit, credit = row.debit, row.credit
+		p.responder.Respond(caller, encodeRow(&row.Row, row.exists, encode))
 	} else {
-		p.waitFor(&p.escrow.all, &schema.Row{}, false, callback)
+		p.readStoredRow(sku, encode, func(response schema.Response) { p.responder.Respond(caller, response) })
+	}
+}
+
+// respondWithCharge waits for the reservations of the charge's customer, whom only its reservation or its row names.
+func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
+	read := func(reader state.Reader) schema.Response {
+		if charge, isFound := p.newChargeView(reader).findCharge(id); isFound {
+			return schema.Response{Body: charge.Append(nil)}
+		}
+		return schema.Response{Code: schema.NotFound}
+	}
+	readLater := func() { p.reads.Serve(caller, 0, read) }
+	if r := p.escrow.peekSource(p.layout.FindGroup(layout.Order, id.Slot)).reservations.find(id.Attempt); r != nil && len(r.holds) > 0 {
+		p.waitForRow(r.holds[0].row.Name, readLater)
+		return
+	}
+	refundCount := p.refundCount
+	p.reads.Start(0, read, func(response schema.Response) {
+		charge, err := schema.DecodeCharge(response.Body)
+		// A refund may be reserved, or may have been decided during the read.
+		if err == nil && !charge.IsRefunded && (p.refundCount != refundCount || p.findRow(charge.Customer) != nil) {
+			p.waitForRow(charge.Customer, readLater)
+		} else {
+			p.responder.Respond(caller, response)
+		}
+	})
+}
+
+func (p *Participant) waitForRow(name []byte, callback func()) {
+	if row := p.findRow(name); row != nil {
+		p.waitFor(&row.waitList, &row.Row, row.exists, func(*schema.Row, bool) { callback() })
+	} else {
+		callback()
+	}
+}
+
+func (p *Participant) waitForAllRows(callback func()) {
+	if p.escrow.all.reservationCount == 0 {
+		callback()
+	} else {
+		p.waitFor(&p.escrow.all, &schema.Row{}, false, func(*schema.Row, bool) { callback() })
 	}
 }
 
@@ -121,30 +177,51 @@ func (p *Participant) waitFor(list *waitList, row *schema.Row, exists bool, call
 	})
 }
 
+// listRows returns stored accounts as they are, because one coordinator decides each account's changes in order.
 func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
-	pairs, next := state.ScanPage(p.store, state.Rows, request.Cursor, request.Limit, nil)
-	rows := make([]schema.Row, len(pairs))
-	remainingCount := 1
-	finishRow := func() {
-		if remainingCount--; remainingCount > 0 {
-			return
-		}
+	read := func(reader state.Reader) schema.Response {
 		var page schema.PageBuilder
-		for i := range rows {
-			p.buffer = rows[i].Append(p.buffer[:0])
-			page.Add(p.buffer)
+		var item []byte
+		pairs, next := state.ScanPage(reader, state.Rows, request.Cursor, request.Limit, nil)
+		for _, pair := range pairs {
+			row := schema.Row{Name: pair.Key}
+			decodeRow(&row, pair.Value)
+			item = row.Append(item[:0])
+			page.Add(item)
 		}
-		p.respond(caller, page.Finish(next, next != nil), true)
+		return schema.Response{Body: page.Finish(next, next != nil)}
 	}
-	for i, pair := range pairs {
-		rows[i].Name = pair.Key
-		if decodeRow(&rows[i], pair.Value); p.findRow(pair.Key) != nil {
-			remainingCount++
-			p.readRow(pair.Key, func(row *schema.Row, _ bool) {
-				rows[i] = *row
-				finishRow()
-			})
+	if p.isPayment {
+		p.reads.Serve(caller, request.Limit, read)
+		return
+	}
+	request.Limit = min(request.Limit, maxSKUPageSize)
+	p.reads.Start(request.Limit, read, func(response schema.Response) {
+		if page, err := schema.DecodePage(response.Body); err == nil {
+			p.rereadSKUs(caller, &page)
+		} else {
+			p.responder.Respond(caller, response)
 		}
+	})
+}
+
+// rereadSKUs replaces each item of page by the result of readRow, and then responds with it.
+func (p *Participant) rereadSKUs(caller rpc.Caller, page *schema.Page) {
+	remainingCount, code := len(page.Items)+1, schema.OK
+	finishRow := func() {
+		remainingCount--
+		if remainingCount == 0 && code == schema.OK {
+			p.responder.Respond(caller, schema.Response{Body: page.Encode()})
+		} else if remainingCount == 0 {
+			p.responder.RespondCode(caller, code)
+		}
+	}
+	for i, item := range page.Items {
+		row, _ := schema.DecodeRow(item) // listRows has just encoded it.
+		p.readRow(row.Name, func(response schema.Response) {
+			page.Items[i], code = response.Body, max(code, response.Code)
+			finishRow()
+		})
 	}
 	finishRow()
 }

@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 )
 
 // sendPositions asks the coordinators that have not confirmed this leader's history; an idle one would not notice a
-// rollback. Their leaders are unknown here, so each round tries the next member.
+// rollback. Their leaders are unknown here, so each round tries the next member, or all while requests wait.
 func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 	l := p.leader
 	if l == nil || len(l.reconciliation.ListPending()) == 0 {
@@ -27,9 +28,14 @@ func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 		return l.positionsAt
 	}
 	for _, coordinator := range l.reconciliation.ListPending() {
-		to := message.Address{Node: p.layout.Groups[coordinator].Members[l.positionRound%layout.ReplicaCount], Port: message.GetGroupPort(coordinator)}
 		applied := p.escrow.peekSource(coordinator)
-		p.sendReply(to, applied.term, applied.position+1, commit.Position, nil)
+		members := p.layout.Groups[coordinator].Members[:]
+		if l.reconciliation.GetRefusal() == schema.OK {
+			members = members[l.positionRound%layout.ReplicaCount:][:1]
+		}
+		for _, member := range members {
+			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.Position, nil)
+		}
 	}
 	l.positionsAt, l.positionRound = now.Add(positionInterval), l.positionRound+1
 	return l.positionsAt

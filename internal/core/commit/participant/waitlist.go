@@ -35,8 +35,7 @@ func (l *waitList) notify(serial uint64, committed *hold, complete []*waiter) []
 	for i := len(l.waiters) - 1; i >= 0 && l.waiters[i].maxSerial >= serial; i-- {
 		w := l.waiters[i]
 		if w.remainingCount--; committed != nil {
-			commitHold(&w.row, committed)
-			w.exists = true
+			w.exists = commitHold(&w.row, committed) || w.exists
 		}
 	}
 	for len(l.waiters) > 0 && l.waiters[0].remainingCount == 0 {

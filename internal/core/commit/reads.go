@@ -1,0 +1,78 @@
+package commit
+
+import (
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+const (
+	// minScanLimit is the page size from which a list is a scan. A storefront's default page is smaller.
+	minScanLimit = 101
+	// maxQueuedScanCount is a few hundred milliseconds of full pages.
+	maxQueuedScanCount = 128
+)
+
+// ReadFunc computes a response, with the restrictions of state.Store's StartRead. The Body must not alias the store.
+type ReadFunc func(state.Reader) schema.Response
+
+// ReadServer answers reads without blocking its replica. It runs one scan at a time, so that any number of consumers
+// take at most one core and leave the disk to point reads.
+type ReadServer struct {
+	store     state.Store
+	responder *rpc.Responder
+	// queuedScans wait while isScanning.
+	queuedScans []queuedScan
+	isScanning  bool
+}
+
+type queuedScan struct {
+	read ReadFunc
+	done func(schema.Response)
+}
+
+// NewReadServer returns a ReadServer of store.
+func NewReadServer(store state.Store, responder *rpc.Responder) *ReadServer {
+	return &ReadServer{store: store, responder: responder}
+}
+
+// Serve responds to caller with the result of read. limit is the size of the requested page, or 0.
+func (s *ReadServer) Serve(caller rpc.Caller, limit int, read ReadFunc) {
+	s.Start(limit, read, func(response schema.Response) { s.responder.Respond(caller, response) })
+}
+
+// Start passes done the result of read, or a refusal. A scan may see a later state than that of this call.
+func (s *ReadServer) Start(limit int, read ReadFunc, done func(schema.Response)) {
+	switch {
+	case limit < minScanLimit:
+		s.startRead(read, done)
+	case len(s.queuedScans) == maxQueuedScanCount:
+		done(schema.Response{Code: schema.Overloaded})
+	default:
+		s.queuedScans = append(s.queuedScans, queuedScan{read, done})
+		s.startNextScan()
+	}
+}
+
+func (s *ReadServer) startNextScan() {
+	if s.isScanning || len(s.queuedScans) == 0 {
+		return
+	}
+	scan := s.queuedScans[0]
+	s.queuedScans[0], s.queuedScans, s.isScanning = queuedScan{}, s.queuedScans[1:], true
+	s.startRead(scan.read, func(response schema.Response) {
+		s.isScanning = false
+		scan.done(response)
+		s.startNextScan()
+	})
+}
+
+func (s *ReadServer) startRead(read ReadFunc, done func(schema.Response)) {
+	var response schema.Response
+	s.store.StartRead(func(reader state.Reader) { response = read(reader) }, func(isComplete bool) {
+		if !isComplete {
+			response = schema.Response{Code: schema.Unavailable}
+		}
+		done(response)
+	})
+}
