@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Sourced by the scripts that measure a fresh local cluster with 2 ms between zones. They set binary before they start it.
-# BASE_PORT and TMPDIR choose the ports and the disk. The cluster and its directory are removed when the script exits.
+# BASE_PORT and TMPDIR choose the ports and the disk, and NODE_CPUS the nodes' CPUs. The cluster and its directory are removed when the script exits.
 base_port=${BASE_PORT:-17100}
 directory=$(mktemp -d)
 config=$directory/config
@@ -10,7 +10,7 @@ trap 'stop_cluster; rm -rf "$directory"' EXIT
 
 # start_cluster passes dev_flags to `checkoutdb dev`, and does not wait. A second call restarts the same cluster.
 start_cluster() {
-  "${binary:?}" dev --dir "$directory" --base-port "$base_port" --zone-rtt 2ms "${dev_flags[@]}" >>"$directory/dev.log" 2>&1 &
+  ${NODE_CPUS:+taskset -c "$NODE_CPUS"} "${binary:?}" dev --dir "$directory" --base-port "$base_port" --zone-rtt 2ms "${dev_flags[@]}" >>"$directory/dev.log" 2>&1 &
   dev_pid=$!
 }
 
