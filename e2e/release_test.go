@@ -55,8 +55,10 @@ func TestReleaseFixturesReplayTheirKeys(t *testing.T) {
 				t.Error("the fixture lacks a kind of transaction")
 			}
 			// A discarded store could be rebuilt from the log, which would hide an incompatible format.
-			if paths, _ := filepath.Glob(filepath.Join(directory, "data", "*", "corrupt")); len(paths) > 0 {
-				t.Errorf("stores were rejected as corrupt: %v", paths)
+			for _, name := range c.ListNodes() {
+				if log := c.ReadLogEnd(name, maxFixtureBytes); strings.Contains(log, "damaged store") || strings.Contains(log, "damaged_store") {
+					t.Errorf("node %s rejected a store as damaged:\n%s", name, log)
+				}
 			}
 		})
 	}

@@ -2,20 +2,16 @@ package node
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"golang.org/x/sync/errgroup"
 
 	"heathmoor.example/checkoutdb/internal/core"
-	"heathmoor.example/checkoutdb/internal/core/commit/migration"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -27,7 +23,7 @@ import (
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
-func (n *node) openDisk(options *core.Options) (err error) {
+func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Group) error) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
 	if len(groups) == 0 {
 		return nil
@@ -40,7 +36,7 @@ func (n *node) openDisk(options *core.Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := n.migrateStores(groups); err != nil {
+	if err := migrateStores(groups); err != nil {
 		return err
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
@@ -96,20 +92,8 @@ func (n *node) closeDisk() (err error) {
 	if n.directory != nil {
 		err = errors.Join(err, n.directory.Close())
 	}
+	n.log.AsyncLog = nil
 	return err
-}
-
-// migrateStores converts the stores of an earlier format, side by side. A signal ends it, and loses nothing.
-func (n *node) migrateStores(groups []*layout.Group) error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	migrations, ctx := errgroup.WithContext(ctx)
-	for _, group := range groups {
-		migrations.Go(func() error {
-			return n.directory.MigrateStore(ctx, group.Name, migration.NewConverter(n.layout, group).ConvertStore)
-		})
-	}
-	return migrations.Wait()
 }
 
 // restartProcess replaces this process.

@@ -105,7 +105,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, n.closeDisk()) }()
 	actorContext, stopActors := context.WithCancel(context.Background())
 	defer stopActors()
-	if err := n.createEngine(actorContext); err != nil {
+	if err := n.createEngine(ctx, actorContext); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	replaced, setReplaced := context.WithCancelCause(context.Background())
@@ -152,7 +154,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 }
 
-func (n *node) createEngine(ctx context.Context) (err error) {
+func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
 		Layout: n.layout, Node: n.self.ID, CoreCount: n.coreCount, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
@@ -161,10 +163,7 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 	if err := n.checkStoredSettings(); err != nil {
 		return err
 	}
-	if err := n.openDisk(&options); err != nil {
-		return err
-	}
-	if err := n.saveSettings(); err != nil {
+	if err := n.waitForDisk(ctx, &options); err != nil {
 		return err
 	}
 	options.RetainedLogBytes = retainedLogBytes / max(len(n.stores), 1)
@@ -174,7 +173,7 @@ func (n *node) createEngine(ctx context.Context) (err error) {
 	if n.engine, err = core.New(options); err != nil {
 		return err
 	}
-	for _, binding := range append(n.engine.Bindings, core.Binding{Port: message.SnapshotPort, Actor: snapshotSender{ctx, n}}) {
+	for _, binding := range append(n.engine.Bindings, core.Binding{Port: message.SnapshotPort, Actor: snapshotSender{actorContext, n}}) {
 		if d := n.router.drivers[binding.Port]; binding.Port == message.LogPort {
 			d.startDeferred(binding.Actor) // One sync then covers the whole iteration.
 		} else {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -19,8 +20,8 @@ type ConvertFunc func(old state.Reader, metadata []byte, put state.PutFunc) (new
 
 // MigrateStore converts a group's store if it has format version 1, which it leaves unchanged until the new one is
 // durable. A damaged store is not converted, so it opens without a manifest and needs a snapshot.
-// Calls for different groups may overlap.
-func (d *Directory) MigrateStore(ctx context.Context, groupName string, convert ConvertFunc) error {
+// onProgress is called every second. Calls for different groups may overlap.
+func (d *Directory) MigrateStore(ctx context.Context, groupName string, convert ConvertFunc, onProgress func(percent int)) error {
 	path := d.getPath(stateDirectoryName, groupName)
 	names, err := d.fileSystem.List(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -38,13 +39,15 @@ func (d *Directory) MigrateStore(ctx context.Context, groupName string, convert 
 			return checkpoint, err
 		}
 		defer old.Close()
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
 		reporting, stopReporting := context.WithCancel(ctx)
 		defer stopReporting()
-		go func() {
+		reporter.Go(func() {
 			for background.Sleep(reporting, time.Second) == nil {
-				logger.Info("migration in progress", "percent", old.GetReadPercent())
+				onProgress(old.GetReadPercent())
 			}
-		}()
+		})
 		checkpoint = old.ReadCheckpoint()
 		checkpoint.Metadata, err = convert(old, checkpoint.Metadata, put)
 		return checkpoint, err

@@ -63,7 +63,7 @@ func copyRows(old state.Reader, metadata []byte, put state.PutFunc) ([]byte, err
 func requireMigrated(t *testing.T, disk vfs.FS, model state.Store) {
 	t.Helper()
 	directory := openTestDirectory(t, disk, Options{})
-	requireNoError(t, directory.MigrateStore(t.Context(), "group", copyRows))
+	requireNoError(t, directory.MigrateStore(t.Context(), "group", copyRows, func(int) {}))
 	store, err := directory.OpenStore("group", func() {})
 	requireNoError(t, err)
 	requireEqualStores(t, store, model)
@@ -100,7 +100,7 @@ func TestMigrationSurvivesFullDiskAtEveryWrite(t *testing.T) {
 			}
 			return nil
 		}), Options{})
-		err := directory.MigrateStore(t.Context(), "group", copyRows)
+		err := directory.MigrateStore(t.Context(), "group", copyRows, func(int) {})
 		if err == nil && writeCount > 0 {
 			return
 		}
@@ -121,7 +121,7 @@ func TestFailedMigrationChangesNothing(t *testing.T) {
 		err := directory.MigrateStore(ctx, "group", func(old state.Reader, metadata []byte, put state.PutFunc) ([]byte, error) {
 			_, _ = copyRows(old, metadata, put)
 			return nil, io.ErrNoProgress
-		})
+		}, func(int) {})
 		identity, _ := readFile(disk, "/data/"+identityFileName)
 		if !errors.Is(err, expected) || disk.String() != before || string(identity) != format1Identity {
 			t.Fatalf("error %v, identity %s and files\n%s\nexpected %v, version 1 and\n%s", err, identity, disk, expected, before)
@@ -142,7 +142,7 @@ func TestDamagedFormat1StoreIsKeptAndNotMigrated(t *testing.T) {
 	for i, edit := range edits {
 		disk := cloneDisk(original)
 		editFile(t, disk, name, edit)
-		requireNoError(t, openTestDirectory(t, disk, Options{}).MigrateStore(t.Context(), "group", copyRows))
+		requireNoError(t, openTestDirectory(t, disk, Options{}).MigrateStore(t.Context(), "group", copyRows, func(int) {}))
 		store := openTestStore(t, disk, Options{})
 		_, err := disk.Stat(testStorePath + "/" + name)
 		if err != nil || store.GetCheckpoint().Index != 0 || store.GetDamage() == nil {
