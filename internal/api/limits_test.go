@@ -3,10 +3,13 @@ package api
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 )
@@ -70,4 +73,27 @@ func TestFullEndpointRefusesOnlyItsOwnRequests(t *testing.T) {
 	route.backgroundCount.Add(maxBackgroundCount)
 	f.send("GET /readyz", "").expectResponse(429)
 	f.send("GET /v1/status", "").expectResponse(200)
+}
+
+func TestConcurrentUploadsAllFinish(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	request := formatRawRequest("POST /v1/checkouts/batch", f.tokens.Admin[0], maxBulkBodySize/4, padBody(formatBatch("c"), maxBulkBodySize/4))
+	for _, w := range f.server.workers {
+		// Each iteration then starts without an input budget, so every large read waits for a turn.
+		w.loop.Call(func() {
+			w.loop.AddFlusher(func(time.Time) time.Time {
+				w.inputBytes = maxInputBytes
+				return time.Time{}
+			})
+		})
+	}
+	var clients sync.WaitGroup
+	for range testConnectionLimit {
+		conn := f.dial()
+		clients.Go(func() {
+			statusCode, err := f.exchangeRaw(conn, request)
+			expectEqual(t, "status and error", "200 <nil>", fmt.Sprint(statusCode, err))
+		})
+	}
+	clients.Wait()
 }

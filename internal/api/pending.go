@@ -10,9 +10,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// maxFreeRequestCount exceeds the requests that a worker has in progress, except during a failover.
-const maxFreeRequestCount = 16 << 10
-
 // pendingRequest is what a request keeps from its head to its response. It is the request's protocol.Receiver.
 // A typical checkout needs no memory outside of it.
 type pendingRequest struct {
@@ -52,28 +49,23 @@ type requestState struct {
 	itemErrors []error
 }
 
-func (w *worker) takeRequest() (r *pendingRequest) {
-	if last := len(w.freeRequests) - 1; last >= 0 {
-		r, w.freeRequests = w.freeRequests[last], w.freeRequests[:last]
-	} else {
-		r = &pendingRequest{worker: w}
-		r.OnDone = r.resume
+func (w *worker) takeRequest() *pendingRequest {
+	r := w.freeRequests.Take()
+	if r.worker == nil {
+		r.worker, r.OnDone = w, r.resume
 	}
 	r.Calls, r.text, r.Timeout, r.startedAt = r.callArray[:0], r.textArray[:0], gateway.DefaultTimeout, w.loop.Now()
 	return r
 }
 
 func (r *pendingRequest) release() {
-	w := r.worker
 	r.setHeldBytes(0)
 	r.reduceReservation(0)
 	if r.IsCancelled.Load() {
 		r.IsCancelled.Store(false)
 	}
 	r.requestState, r.Calls, r.callArray, r.IsUrgent = requestState{}, nil, [1]gateway.Call{}, false
-	if len(w.freeRequests) < maxFreeRequestCount {
-		w.freeRequests = append(w.freeRequests, r)
-	}
+	r.worker.freeRequests.Put(r)
 }
 
 // copyText returns a copy, which is not nil. If that reallocates r.text, the earlier copies keep the previous array.

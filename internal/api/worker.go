@@ -13,6 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
@@ -31,7 +32,7 @@ type worker struct {
 	exchange     exchange
 	response     protocol.Response
 	metrics      metrics.Buffer
-	freeRequests []*pendingRequest
+	freeRequests protocol.FreeList[pendingRequest]
 	submissions  []*gateway.Submission
 	finishing    []*pendingRequest
 
@@ -103,12 +104,27 @@ func (w *worker) finishCompleted() {
 	w.mutex.Lock()
 	w.finishing, w.completed = w.completed, w.finishing[:0]
 	w.mutex.Unlock()
-	for _, r := range w.finishing {
+	for i, r := range w.finishing {
+		prefetchRequests(w.finishing[i:])
 		e := w.exchange.bindRequest(r)
 		e.runStep(r.route.finish)
 		w.sendResponse(e, nil)
 	}
 	clear(w.finishing)
+}
+
+// prefetchRequests overlaps the cache misses of the next requests, which another core has written since they started.
+func prefetchRequests(requests []*pendingRequest) {
+	const requestDistance, responseDistance = 2, 1
+	if len(requests) > requestDistance {
+		cpucache.PrefetchValue(requests[requestDistance])
+	}
+	if len(requests) > responseDistance {
+		r := requests[responseDistance]
+		r.stream.Prefetch()
+		cpucache.PrefetchValue(r.connection)
+		cpucache.PrefetchBytes(r.Calls[0].Response.Body)
+	}
 }
 
 // sendResponse ends a request. onRelease, if set, lets the session keep e.output until it calls that function.

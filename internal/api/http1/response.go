@@ -5,7 +5,11 @@ import (
 	"strconv"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
+
+// Prefetch implements protocol.Stream.
+func (s *Session) Prefetch() { cpucache.PrefetchValue(s) }
 
 // Respond implements protocol.Stream.
 func (s *Session) Respond(response *protocol.Response) {

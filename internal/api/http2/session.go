@@ -27,7 +27,7 @@ type Pool struct {
 	head   parsedHead
 	// decoded holds the Huffman-coded strings of the current header block.
 	decoded     []byte
-	freeStreams []*stream
+	freeStreams protocol.FreeList[stream]
 }
 
 // NewPool returns a Pool whose Sessions enforce limits.
@@ -52,9 +52,8 @@ type Session struct {
 	encoder      headerEncoder
 	flood        floodLimiter
 
-	// streams has the open and half-closed streams. newest is nil or one of them, and saves the lookup for most DATA frames.
-	streams map[uint32]*stream
-	newest  *stream
+	// streams has the open and half-closed streams.
+	streams streamTable
 	// lastStreamID is the highest ID that the client has used, and lastResetID the highest that the Session has reset.
 	lastStreamID, lastResetID uint32
 	// receivingCount counts the streams whose request is incomplete.
@@ -223,12 +222,12 @@ func (s *Session) CheckTimeouts(now time.Time) {
 		s.startDraining()
 	}
 	if s.receivingCount > 0 || len(s.blockedIDs) > 0 {
-		for _, st := range s.streams {
+		for st := range s.streams.iterate() {
 			st.checkTimeout(now)
 		}
 	}
-	if len(s.streams) == 0 && len(s.partialFrame) == 0 {
-		s.streams, s.partialFrame, s.blockedIDs = nil, nil, nil
+	if s.streams.count == 0 && len(s.partialFrame) == 0 {
+		s.streams, s.partialFrame, s.blockedIDs = streamTable{}, nil, nil
 	}
 }
 
@@ -238,7 +237,7 @@ func (s *Session) EndInput() { s.Close() }
 // Close implements protocol.Session.
 func (s *Session) Close() {
 	s.isFinished = true
-	for _, st := range s.streams {
+	for st := range s.streams.iterate() {
 		st.abandon()
 	}
 	s.partialFrame, s.partialHeaders, s.blockedIDs = nil, frame{}, nil
@@ -250,7 +249,7 @@ func (s *Session) GetState() protocol.State {
 	const stalledStreamSize = 1 << 10
 	return protocol.State{
 		BufferedBytes: cap(s.partialFrame) + cap(s.partialHeaders.payload) + s.copiedSize + (s.receivingCount+len(s.blockedIDs))*stalledStreamSize,
-		IsIdle:        len(s.streams) == 0,
-		IsFinished:    s.isFinished || s.isDraining && len(s.streams) == 0,
+		IsIdle:        s.streams.count == 0,
+		IsFinished:    s.isFinished || s.isDraining && s.streams.count == 0,
 	}
 }

@@ -6,9 +6,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 )
 
-// maxFreeStreamCount exceeds the requests that a thread has in progress, except during a failover.
-const maxFreeStreamCount = 16 << 10
-
 // stream implements protocol.Stream. It returns to the Pool once it is closed and the Handler has responded.
 type stream struct {
 	session *Session
@@ -32,29 +29,18 @@ type stream struct {
 }
 
 func (s *Session) openStream(id uint32) *stream {
-	var st *stream
-	if last := len(s.pool.freeStreams) - 1; last >= 0 {
-		st, s.pool.freeStreams = s.pool.freeStreams[last], s.pool.freeStreams[:last]
-	} else {
-		st = new(stream)
-	}
+	st := s.pool.freeStreams.Take()
 	*st = stream{session: s, id: id}
-	if s.streams == nil {
-		s.streams = map[uint32]*stream{}
-	}
-	s.streams[id], s.newest = st, st
+	s.streams.add(st)
 	return st
 }
 
 // findStream returns nil for a closed stream, and an error for one that the client has never opened.
 func (s *Session) findStream(f *frame) (*stream, *connectionError) {
-	switch {
-	case s.newest != nil && s.newest.id == f.streamID:
-		return s.newest, nil
-	case f.streamID > s.lastStreamID || f.streamID%2 == 0:
+	if f.streamID > s.lastStreamID || f.streamID%2 == 0 {
 		return nil, newError(protocolError, "a frame of type %d is on the idle stream %d", f.frameType, f.streamID)
 	}
-	return s.streams[f.streamID], nil
+	return s.streams.find(f.streamID), nil
 }
 
 func (s *Session) sendReset(id uint32, code errorCode) {
@@ -158,13 +144,9 @@ func (st *stream) abandon() {
 }
 
 func (st *stream) close() {
-	s := st.session
 	st.stopReceiving()
 	st.isClosed = true
-	delete(s.streams, st.id)
-	if s.newest == st {
-		s.newest = nil
-	}
+	st.session.streams.remove(st.id)
 	if st.hasResponse {
 		st.release()
 	}
@@ -175,7 +157,5 @@ func (st *stream) release() {
 	st.session.copiedSize -= st.unsentBody.CopiedSize
 	st.unsentBody.Release()
 	st.session = nil
-	if len(pool.freeStreams) < maxFreeStreamCount {
-		pool.freeStreams = append(pool.freeStreams, st)
-	}
+	pool.freeStreams.Put(st)
 }

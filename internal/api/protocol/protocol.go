@@ -57,6 +57,8 @@ type Receiver interface {
 type Stream interface {
 	// Respond must be called exactly once, even after Cancel. If it precedes the end of the body, the rest is discarded.
 	Respond(response *Response)
+	// Prefetch starts to load what Respond needs into the CPU cache.
+	Prefetch()
 }
 
 // Output is the buffer of a connection's socket.
