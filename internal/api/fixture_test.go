@@ -20,6 +20,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -69,7 +70,9 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 	b.respond = respond
 }
 
-func (b *fakeBackend) IsOverloaded() bool                             { return b.isOverloaded.Load() }
+func (b *fakeBackend) IsShedding(admission.Priority, layout.GroupID) bool {
+	return b.isOverloaded.Load()
+}
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
 func (*fakeBackend) ProbeReadiness() control.Readiness                { return control.Readiness{{Group: "order-0"}} }
 func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }

@@ -4,6 +4,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -29,15 +30,12 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 	if e.route.isCheckout {
 		e.worker.metrics.ArrivalCount++
 	}
-	if e.shedIfOverloaded() {
-		return false
-	}
 	e.keyHeader, e.keyHeaderCount = e.copyText(head.IdempotencyKey.Value), int32(head.IdempotencyKey.Count)
 	if head.IfMatch.Count > 0 {
 		e.ifMatch = e.copyText(head.IfMatch.Value)
 	}
 	e.setHeldBytes(len(e.text) + len(head.Query))
-	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments)
+	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(head.ContentLength > maxOrdinaryBatchSize)
 }
 
 func (e *exchange) authorize(header protocol.FieldValue) bool {
@@ -58,8 +56,19 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 	return true
 }
 
-func (e *exchange) shedIfOverloaded() bool {
-	isShed := (e.route.class == write || e.route.class == bulkWrite) && e.server.backend.IsOverloaded()
+// maxOrdinaryBatchSize is about the body size from which a batch has the priority admission.Bulk.
+const maxOrdinaryBatchSize = 1 << 20
+
+// shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse.
+func (e *exchange) shedIfOverloaded(isLarge bool) (isShed bool) {
+	switch backend := e.server.backend; {
+	case e.route.class == write:
+		isShed = backend.IsShedding(admission.Write, e.server.layout.FindGroup(layout.Order, e.slot))
+	case e.route.class == bulkWrite && e.route.finish != nil && !isLarge:
+		isShed = backend.IsShedding(admission.Batch, 0)
+	case e.route.class == bulkWrite:
+		isShed = backend.IsShedding(admission.Bulk, 0)
+	}
 	if isShed {
 		e.failCode(schema.Overloaded)
 	}

@@ -21,6 +21,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/statuspage"
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -34,8 +35,8 @@ const shutdownPollInterval = 5 * time.Millisecond
 type Backend interface {
 	// Submit starts the calls of submissions without blocking. It routes, batches and resends.
 	Submit(submissions ...*gateway.Submission)
-	// IsOverloaded reports whether a new write would be shed. It precedes the parsing of every write.
-	IsOverloaded() bool
+	// IsShedding is gateway.Gateway.IsShedding.
+	IsShedding(admission.Priority, layout.GroupID) bool
 	GetStatus() control.Status
 	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)

@@ -2,7 +2,6 @@
 package core
 
 import (
-	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -21,10 +20,6 @@ import (
 type Options struct {
 	Layout *layout.Layout
 	Node   layout.NodeID
-	// CoreCount is the number of cores that the node may use.
-	CoreCount int
-	// MinRelayNodeCount, if not 0, replaces gateway.MinRelayNodeCount, which a simulated cluster does not reach.
-	MinRelayNodeCount int
 	// Log, StoredLogs and Stores cover the groups that the node hosts, if any.
 	Log        replication.Log
 	StoredLogs map[layout.GroupID]raftlog.GroupLog
@@ -60,10 +55,7 @@ func New(o Options) (*Engine, error) {
 	}
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
 	e := new(Engine)
-	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom(), o.CoreCount)
-	if o.Layout.CountStorageNodes() >= cmp.Or(o.MinRelayNodeCount, gateway.MinRelayNodeCount) {
-		e.Gateway.EnableRelays()
-	}
+	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom())
 	e.Bindings = []Binding{{message.GatewayPort, e.Gateway}}
 	groups := o.Layout.ListHostedGroups(o.Node)
 	if len(groups) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
@@ -23,7 +24,9 @@ func (n *node) Submit(submissions ...*gateway.Submission) {
 	n.gatewayDriver.enqueue(message.Message{Event: slices.Clone(submissions)})
 }
 
-func (n *node) IsOverloaded() bool { return n.engine.Gateway.IsSaturated() && !n.isHolding.Load() }
+func (n *node) IsShedding(priority admission.Priority, group layout.GroupID) bool {
+	return n.engine.Gateway.IsShedding(priority, group) && !n.isHolding.Load()
+}
 
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {

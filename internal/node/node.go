@@ -156,7 +156,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
-		Layout: n.layout, Node: n.self.ID, CoreCount: n.coreCount, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Layout: n.layout, Node: n.self.ID, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
 	}

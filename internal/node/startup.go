@@ -13,6 +13,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api"
 	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/commit/migration"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -138,8 +139,8 @@ func (s *startup) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	return s.node.layout.Groups[group].Members[0], 0
 }
 
-func (*startup) IsOverloaded() bool             { return false }
-func (*startup) GetFaults() control.Faults      { return control.Faults{} }
-func (*startup) SetFaults(control.Faults) error { return errStarting }
-func (*startup) TrustDisk(string) error         { return errStarting }
-func (*startup) WriteMetrics(*bytes.Buffer)     {}
+func (*startup) IsShedding(admission.Priority, layout.GroupID) bool { return false }
+func (*startup) GetFaults() control.Faults                          { return control.Faults{} }
+func (*startup) SetFaults(control.Faults) error                     { return errStarting }
+func (*startup) TrustDisk(string) error                             { return errStarting }
+func (*startup) WriteMetrics(*bytes.Buffer)                         {}

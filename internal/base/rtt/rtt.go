@@ -6,7 +6,7 @@ import "time"
 // Estimator smooths round-trip times. Its zero value has no sample.
 type Estimator struct{ mean, deviation time.Duration }
 
-// Observe adds a sample. An answer to a message that was sent twice is none, because it may belong to either copy.
+// Observe adds a sample.
 func (e *Estimator) Observe(sample time.Duration) {
 	if e.mean == 0 {
 		e.mean, e.deviation = sample, sample/2
@@ -23,4 +23,11 @@ func (e *Estimator) GetMean() time.Duration { return e.mean }
 // one batch are equal and hide the deviation.
 func (e *Estimator) GetTimeout(minTimeout, maxTimeout time.Duration) time.Duration {
 	return min(max(e.mean+max(4*e.deviation, e.mean), minTimeout), maxTimeout)
+}
+
+// GetResendTimeout returns the time after which requests and batches are sent again. TCP repairs lost packets, so a resend
+// is needed only after a broken connection. That comes with stalls, which is why the deviation does not count here.
+func (e *Estimator) GetResendTimeout() time.Duration {
+	const minTimeout, maxTimeout = 100 * time.Millisecond, time.Second
+	return min(max(2*e.mean, minTimeout), maxTimeout)
 }

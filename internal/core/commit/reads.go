@@ -6,12 +6,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-const (
-	// minScanLimit is the page size from which a list is a scan. A storefront's default page is smaller.
-	minScanLimit = 101
-	// maxQueuedScanCount is a few hundred milliseconds of full pages.
-	maxQueuedScanCount = 128
-)
+// minScanLimit is the page size from which a list is a scan. A storefront's default page is smaller.
+const minScanLimit = 101
 
 // ReadFunc computes a response, with the restrictions of state.Store's StartRead. The Body must not alias the store.
 type ReadFunc func(state.Reader) schema.Response
@@ -21,7 +17,7 @@ type ReadFunc func(state.Reader) schema.Response
 type ReadServer struct {
 	store     state.Store
 	responder *rpc.Responder
-	// queuedScans wait while isScanning.
+	// queuedScans wait while isScanning. Admission bounds their number.
 	queuedScans []queuedScan
 	isScanning  bool
 }
@@ -43,15 +39,12 @@ func (s *ReadServer) Serve(caller rpc.Caller, limit int, read ReadFunc) {
 
 // Start passes done the result of read, or a refusal. A scan may see a later state than that of this call.
 func (s *ReadServer) Start(limit int, read ReadFunc, done func(schema.Response)) {
-	switch {
-	case limit < minScanLimit:
+	if limit < minScanLimit {
 		s.startRead(read, done)
-	case len(s.queuedScans) == maxQueuedScanCount:
-		done(schema.Response{Code: schema.Overloaded})
-	default:
-		s.queuedScans = append(s.queuedScans, queuedScan{read, done})
-		s.startNextScan()
+		return
 	}
+	s.queuedScans = append(s.queuedScans, queuedScan{read, done})
+	s.startNextScan()
 }
 
 func (s *ReadServer) startNextScan() {

@@ -1,9 +1,16 @@
 package gateway
 
 import (
+	"sync/atomic"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
+
+// DefaultTimeout is the time after which an unanswered call completes as Unavailable.
+const DefaultTimeout = 5 * time.Second
 
 // Call is one request to one group.
 type Call struct {
@@ -12,4 +19,44 @@ type Call struct {
 	Request []byte
 	// Response is set on completion. Its Code is Overloaded if the call was shed, and Unavailable after a timeout.
 	Response schema.Response
+}
+
+// Submission is a set of calls that complete together. The event that starts calls is a []*Submission.
+type Submission struct {
+	Calls   []Call
+	Timeout time.Duration
+	// OnDone runs in the gateway when every call has its Response.
+	OnDone func()
+	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.
+	IsUrgent bool
+	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
+	// sent again, and complete as Unavailable.
+	IsCancelled atomic.Bool
+	// parent is the patch of which this is a step, or nil.
+	parent         *Submission
+	remainingCount int
+	deadline       instant
+}
+
+// isAbandoned reports whether the client has stopped waiting.
+func (s *Submission) isAbandoned(now instant) bool {
+	return now > s.deadline || s.IsCancelled.Load() || s.parent != nil && s.parent.IsCancelled.Load()
+}
+
+func (s *Submission) getPriority() admission.Priority {
+	if s.IsUrgent || len(s.Calls) == 0 {
+		return admission.Urgent
+	}
+	work := admission.Work(0)
+	for i := range s.Calls {
+		work += admission.MeasureWork(s.Calls[i].Request)
+	}
+	return admission.Classify(s.Calls[0].Request, len(s.Calls), work)
+}
+
+func (s *Submission) finishCall() {
+	s.remainingCount--
+	if s.remainingCount == 0 {
+		s.OnDone()
+	}
 }

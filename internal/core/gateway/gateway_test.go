@@ -5,77 +5,98 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const baseLatency = 10 * time.Millisecond
+const (
+	baseLatency = 10 * time.Millisecond
+	leaderNode  = 1
+)
 
 type senderFunc func(message.Message)
 
 func (f senderFunc) Send(m message.Message) { f(m) }
 
-type queuedRequest struct {
-	caller     rpc.Caller
-	receivedAt time.Time
+type startedRequest struct {
+	caller    rpc.Caller
+	startedAt time.Time
 }
 
-// queueModel is a gateway and one group that answers in order, at a limited rate, on a simulated clock.
+// queueModel is a gateway and one leader that answers the requests that it has started in order, at a limited rate, on
+// a simulated clock.
 type queueModel struct {
 	gateway   *Gateway
+	server    *rpc.Server
 	responder *rpc.Responder
 	now       time.Time
-	queue     []queuedRequest
-	isQueued  map[rpc.Caller]bool
+	started   []startedRequest
+	isStarted map[uint64]bool
 
-	countsByCode map[schema.Code]int
-	maxLatency   time.Duration
+	countsByCode                map[schema.Code]int
+	maxLatency                  time.Duration
+	earlyShedCount, resendCount int
 }
 
 func newQueueModel() *queueModel {
-	m := &queueModel{now: time.Unix(1000, 0), isQueued: map[rpc.Caller]bool{}, countsByCode: map[schema.Code]int{}}
-	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount}}, 0)
+	m := &queueModel{now: time.Unix(1000, 0), isStarted: map[uint64]bool{}, countsByCode: map[schema.Code]int{}}
+	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{leaderNode}}}, 0)
 	m.gateway = New(l, message.Outbox{Sender: senderFunc(func(sent message.Message) {
 		if messageType, reader := sent.Open(); messageType == message.Requests {
-			for request := range rpc.ReadRequests(0, &reader) {
-				caller := request.Caller
-				if !m.isQueued[caller] {
-					m.isQueued[caller], m.queue = true, append(m.queue, queuedRequest{caller, m.now})
-				}
-			}
+			m.server.Receive(m.now, 0, &reader)
 		}
-	})}, rand.New(rand.NewPCG(1, 1)), 1)
-	m.responder = rpc.NewResponder(message.Outbox{Sender: senderFunc(func(sent message.Message) { m.gateway.Receive(m.now, sent) })})
+	})}, rand.New(rand.NewPCG(1, 1)))
+	m.responder = rpc.NewResponder(message.Outbox{
+		Self: message.Address{Node: leaderNode}, Sender: senderFunc(func(sent message.Message) { m.gateway.Receive(m.now, sent) }),
+	})
+	m.server = rpc.NewServer(&l.Groups[0], m.responder, func(now time.Time, request rpc.Request) {
+		if m.isStarted[request.Caller.ID] {
+			m.resendCount++
+			request.Caller.Discard()
+			return
+		}
+		m.isStarted[request.Caller.ID], m.started = true, append(m.started, startedRequest{request.Caller, now})
+	})
 	return m
 }
 
-func (m *queueModel) submitCheckouts(count int) {
+func (m *queueModel) submitCheckouts(count int) *Submission {
+	const typicalSize = 64
 	submission, start := &Submission{Calls: make([]Call, count), Timeout: DefaultTimeout}, m.now
 	for i := range submission.Calls {
-		submission.Calls[i].Request = []byte{byte(schema.Checkout)}
+		submission.Calls[i].Request = []byte{byte(schema.Checkout), typicalSize - 1: 0}
 	}
 	submission.OnDone = func() {
-		m.countsByCode[submission.Calls[0].Response.Code] += count
+		for _, call := range submission.Calls {
+			m.countsByCode[call.Response.Code]++
+		}
 		m.maxLatency = max(m.maxLatency, m.now.Sub(start))
 	}
+	if m.gateway.IsShedding(submission.getPriority(), 0) {
+		m.earlyShedCount += count
+	}
 	m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+	return submission
 }
 
 // run clears the counters and advances the clock. Rates are per millisecond.
 func (m *queueModel) run(duration time.Duration, offeredRate, capacity int) {
-	m.countsByCode, m.maxLatency = map[schema.Code]int{}, 0
+	m.countsByCode, m.maxLatency, m.earlyShedCount, m.resendCount = map[schema.Code]int{}, 0, 0, 0
 	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
 		for range offeredRate {
 			m.submitCheckouts(1)
 		}
-		for i := 0; i < capacity && len(m.queue) > 0 && m.now.Sub(m.queue[0].receivedAt) >= baseLatency; i++ {
-			m.responder.RespondCode(m.queue[0].caller, schema.OK)
-			m.queue = m.queue[1:]
+		for i := 0; i < capacity && len(m.started) > 0 && m.now.Sub(m.started[0].startedAt) >= baseLatency; i++ {
+			m.responder.RespondCode(m.started[0].caller, schema.OK)
+			m.started = m.started[1:]
 		}
-		m.responder.Flush(m.now)
 		m.gateway.Flush(m.now)
+		m.gateway.StartRound(m.now)
+		m.server.Flush(m.now)
+		m.responder.Flush(m.now)
 	}
 }
 
@@ -92,21 +113,47 @@ func TestStallShedsNothingEvenWithRetries(t *testing.T) {
 	}
 }
 
+func TestShrinkingBacklogIsNeitherShedNorSentAgain(t *testing.T) {
+	m := newQueueModel()
+	m.run(350*time.Millisecond, 90, 0)
+	m.run(time.Second, 90, 100)
+	if m.countsByCode[schema.Overloaded] > 0 || m.countsByCode[schema.OK] < 95_000 || m.resendCount > 1000 {
+		t.Errorf("the results are %v, with %d resends", m.countsByCode, m.resendCount)
+	}
+}
+
 func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 	m := newQueueModel()
 	m.run(time.Second, 5, 10)
 	if m.run(2*time.Second, 100, 10); m.maxLatency > 500*time.Millisecond {
 		t.Errorf("the longest wait at the start of the overload is %v", m.maxLatency)
 	}
-	if m.run(time.Second, 100, 10); m.countsByCode[schema.OK] < 9900 || m.maxLatency > overloadHorizon+baseLatency {
+	if m.run(3*time.Second, 100, 10); m.countsByCode[schema.OK] < 29_700 || m.maxLatency > 450*time.Millisecond {
 		t.Errorf("a lasting overload has the results %v and the longest wait %v", m.countsByCode, m.maxLatency)
 	}
-	if m.run(time.Millisecond, 100, 0); !m.gateway.IsSaturated() {
-		t.Error("IsSaturated is false while the only group is full")
+	if 100*m.earlyShedCount < 95*m.countsByCode[schema.Overloaded] {
+		t.Errorf("IsShedding predicted %d of %d refusals", m.earlyShedCount, m.countsByCode[schema.Overloaded])
 	}
 	m.run(time.Second, 5, 10)
-	if m.run(time.Second, 5, 10); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency || m.gateway.IsSaturated() {
-		t.Errorf("after the overload the results are %v, the longest wait is %v and IsSaturated is %t", m.countsByCode, m.maxLatency, m.gateway.IsSaturated())
+	if m.run(time.Second, 5, 10); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency || m.gateway.IsShedding(admission.Write, 0) {
+		t.Errorf("after the overload the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
+	}
+}
+
+func TestSingleCheckoutsPassBatches(t *testing.T) {
+	m := newQueueModel()
+	for range 20 {
+		for range 30 {
+			m.submitCheckouts(1000)
+		}
+		single := m.submitCheckouts(1)
+		m.run(100*time.Millisecond, 0, 40)
+		if single.remainingCount > 0 || single.Calls[0].Response.Code != schema.OK {
+			t.Fatalf("a single checkout is unanswered after 100 ms, or has the code %v", single.Calls[0].Response.Code)
+		}
+	}
+	if count := m.gateway.CountPending(); count > 20_000 {
+		t.Errorf("%d calls are pending, so the batches were not shed", count)
 	}
 }
 
@@ -126,9 +173,26 @@ func TestUnansweredCallTimesOut(t *testing.T) {
 	}
 }
 
+func TestCancelledCallLeavesQueueWithoutStarting(t *testing.T) {
+	m := newQueueModel()
+	m.submitCheckouts(1)
+	m.run(time.Second, 0, 1) // The response tells the leader's clock.
+	clear(m.isStarted)
+	for range 10 {
+		m.submitCheckouts(1000)
+	}
+	cancelled := m.submitCheckouts(1000)
+	m.run(baseLatency, 0, 0)
+	cancelled.IsCancelled.Store(true)
+	m.run(copyLifetime, 0, 0)
+	m.run(time.Second, 0, 100)
+	if len(m.isStarted) != 10_000 || m.countsByCode[schema.OK] != 10_000 {
+		t.Errorf("%d calls started with the results %v, expected the 10000 that were not cancelled", len(m.isStarted), m.countsByCode)
+	}
+}
+
 func TestNewLeaderAcceptsItsGroupsBacklog(t *testing.T) {
 	m := newQueueModel()
-	m.gateway.Receive(m.now, message.Message{Event: message.TrafficExpected{CallsPerSecond: 30_000, IsFailover: true}})
 	for range 100 {
 		m.submitCheckouts(100)
 	}
@@ -143,7 +207,7 @@ func TestIsolatedNodeRefusesCallsToSilentGroupOnly(t *testing.T) {
 	if m.run(time.Second, 5, 100); m.countsByCode[schema.Overloaded] > 0 {
 		t.Errorf("%d calls to a group that answers were refused", m.countsByCode[schema.Overloaded])
 	}
-	m.run(firstResendDelay+time.Millisecond, 5, 0)
+	m.run(250*time.Millisecond, 5, 0)
 	if m.run(time.Second, 5, 0); m.countsByCode[schema.Overloaded] != 5000 {
 		t.Errorf("%d of 5000 calls to a silent group were refused", m.countsByCode[schema.Overloaded])
 	}

@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
+
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -18,7 +20,7 @@ type patchOperation struct {
 }
 
 func (g *Gateway) startPatch(submission *Submission) {
-	submission.startedAt = g.now
+	submission.deadline = g.now + submission.Timeout
 	o := &patchOperation{gateway: g, submission: submission}
 	if o.request.Decode(submission.Calls[0].Request) != nil {
 		o.finish(schema.Response{Code: schema.InvalidRequest})
@@ -52,12 +54,10 @@ func (o *patchOperation) writePatch(read schema.Response) {
 }
 
 func (o *patchOperation) startStep(request *schema.Request, onResponse func(schema.Response)) {
-	parent, now := o.submission, o.gateway.now
+	parent := o.submission
 	calls := []Call{{Group: parent.Calls[0].Group, Request: request.Append(nil)}}
-	o.gateway.startCalls(now, &Submission{
-		Calls: calls, Timeout: parent.Timeout - now.Sub(parent.startedAt), IsUrgent: parent.IsUrgent, parent: parent,
-		OnDone: func() { onResponse(calls[0].Response) },
-	})
+	step := &Submission{Calls: calls, Timeout: parent.deadline - o.gateway.now, parent: parent, OnDone: func() { onResponse(calls[0].Response) }}
+	o.gateway.startCalls(step, admission.Urgent)
 }
 
 func (o *patchOperation) finish(response schema.Response) {

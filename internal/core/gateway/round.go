@@ -20,7 +20,7 @@ type round struct {
 
 // selectRequester returns the Requester for the next copy of a call.
 func (g *Gateway) selectRequester(p *pendingCall) *rpc.Requester {
-	if g.GetLeader(p.call.Group) == g.relay.self {
+	if g.GetLeader(p.call.Group) == g.self {
 		return g.requester
 	}
 	r := &g.round

@@ -16,7 +16,7 @@ type bodyRecorder struct{ body []byte }
 func (r *bodyRecorder) Send(m message.Message) {
 	messageType, reader := m.Open()
 	if messageType == message.Responses {
-		ReadClock(&reader)
+		ReadResponseHeader(&reader)
 	}
 	r.body = append(r.body, reader.PeekRest()...)
 }
@@ -40,10 +40,10 @@ func checkRoundTrip(f *testing.F, example []byte, forward func(*codec.Reader, me
 }
 
 func FuzzReadRequests(f *testing.F) {
-	checkRoundTrip(f, []byte{0xac, 0x02, 9, 3, 'a', 'b', 'c', 7, 0, 0}, func(reader *codec.Reader, outbox message.Outbox) (items []string) {
+	checkRoundTrip(f, []byte{0xac, 0x02, 1, 2, 9, 3, 'a', 'b', 'c', 7, 0, 9, 0, 0}, func(reader *codec.Reader, outbox message.Outbox) (items []string) {
 		requester := NewRequester(outbox)
 		for request := range ReadRequests(0, reader) {
-			requester.Request(message.Address{}, request.Caller.ID, request.Deadline, request.Body)
+			requester.Request(message.Address{}, request)
 			items = append(items, fmt.Sprint(request))
 		}
 		requester.Flush()

@@ -7,9 +7,11 @@ package rpc
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -22,7 +24,19 @@ const maxMessageBytes = 256 << 10
 type Caller struct {
 	Node layout.NodeID
 	ID   uint64
+	// ticket differs between the copies of one request, so the next field forbids ==.
+	_      [0]func()
+	ticket admission.Ticket
 }
+
+// IsSame reports whether two Callers are copies of one request.
+func (c Caller) IsSame(other Caller) bool { return c.Node == other.Node && c.ID == other.ID }
+
+// Discard ends a copy that gets no response, because an earlier copy will.
+func (c Caller) Discard() { c.ticket.Cancel() }
+
+// Suspend makes room for other requests while this one waits for an unavailable group.
+func (c *Caller) Suspend() { c.ticket.Suspend() }
 
 // Timestamp is a reading of one node's clock, in milliseconds.
 type Timestamp uint64
@@ -36,9 +50,19 @@ func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) }
 // Request is one item of a Requests message.
 type Request struct {
 	Caller   Caller
+	Group    layout.GroupID
+	Priority admission.Priority
 	Deadline Timestamp
 	// Body is an encoded schema.Request.
 	Body []byte
+}
+
+// GetRemainingTime is negative once the deadline has passed.
+func (r *Request) GetRemainingTime(now time.Time) time.Duration {
+	if r.Deadline == NoDeadline {
+		return math.MaxInt64
+	}
+	return time.Duration(r.Deadline-NewTimestamp(now)) * time.Millisecond
 }
 
 // batcher accumulates one message for each destination.
@@ -96,17 +120,22 @@ func NewRequester(outbox message.Outbox) *Requester {
 	return &Requester{batcher{outbox: outbox, header: []byte{byte(message.Requests)}}}
 }
 
-// Request queues an encoded schema.Request.
-func (r *Requester) Request(to message.Address, id uint64, deadline Timestamp, request []byte) {
+// Request queues a request. Its Caller has only an ID.
+func (r *Requester) Request(to message.Address, request Request) {
 	payload := r.getPayload(to)
-	*payload = codec.AppendBytes(codec.AppendUint(codec.AppendUint(*payload, id), uint64(deadline)), request)
+	buffer := codec.AppendUint(codec.AppendUint(*payload, request.Caller.ID), uint64(request.Group))
+	buffer = codec.AppendUint(append(buffer, byte(request.Priority)), uint64(request.Deadline))
+	*payload = codec.AppendBytes(buffer, request.Body)
 }
 
 // ReadRequests yields the requests of a Requests message, up to the first malformed one.
 func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 	return func(yield func(Request) bool) {
 		for reader.HasMore() {
-			request := Request{Caller{from, reader.ReadUint()}, Timestamp(reader.ReadUint()), reader.ReadBytes()}
+			request := Request{
+				Caller: Caller{Node: from, ID: reader.ReadUint()}, Group: layout.GroupID(reader.ReadUint()),
+				Priority: min(admission.Priority(reader.ReadUint8()), admission.Bulk), Deadline: Timestamp(reader.ReadUint()), Body: reader.ReadBytes(),
+			}
 			if reader.Err() != nil || !yield(request) {
 				return
 			}
@@ -115,38 +144,32 @@ func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 }
 
 // Responder batches a group's responses.
-type Responder struct{ batcher }
+type Responder struct {
+	batcher
+	needsRelay bool
+}
 
 // NewResponder returns a Responder that sends through outbox.
 func NewResponder(outbox message.Outbox) *Responder {
-	header := binary.LittleEndian.AppendUint64([]byte{byte(message.Responses)}, 0)
-	return &Responder{batcher{outbox: outbox, header: header}}
+	header := binary.LittleEndian.AppendUint64([]byte{byte(message.Responses), 0}, 0)
+	return &Responder{batcher: batcher{outbox: outbox, header: header}}
 }
 
-// AcceptRequests is ReadRequests without the requests whose deadline has passed, which it answers.
-func (r *Responder) AcceptRequests(now time.Time, from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
-	return func(yield func(Request) bool) {
-		clock := NewTimestamp(now)
-		for request := range ReadRequests(from, reader) {
-			if request.Deadline != NoDeadline && clock > request.Deadline {
-				r.RespondCode(request.Caller, schema.Expired)
-			} else if !yield(request) {
-				return
-			}
-		}
-	}
-}
-
-// Flush sends the accumulated messages.
+// Flush fills in the headers of the accumulated messages, and sends them.
 func (r *Responder) Flush(now time.Time) {
 	for i := range r.batches {
-		binary.LittleEndian.PutUint64(r.batches[i].payload[1:], uint64(NewTimestamp(now)))
+		binary.LittleEndian.AppendUint64(codec.AppendBool(r.batches[i].payload[:1], r.needsRelay), uint64(NewTimestamp(now)))
 	}
 	r.batcher.Flush()
 }
 
 // Respond queues a copy of response.
 func (r *Responder) Respond(caller Caller, response schema.Response) {
+	if response.Code == schema.Unavailable {
+		caller.ticket.Cancel()
+	} else {
+		caller.ticket.Finish()
+	}
 	payload := r.getPayload(message.Address{Node: caller.Node, Port: message.GatewayPort})
 	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
@@ -157,16 +180,24 @@ func (r *Responder) RespondCode(caller Caller, code schema.Code) {
 	r.Respond(caller, schema.Response{Code: code})
 }
 
-// ReadClock reads the sender's clock, with which a Responses message starts.
-func ReadClock(reader *codec.Reader) Timestamp {
+// ResponseHeader starts a Responses message.
+type ResponseHeader struct {
+	// NeedsRelay asks the gateway to send its next requests through a follower.
+	NeedsRelay bool
+	Clock      Timestamp
+}
+
+// ReadResponseHeader precedes ReadResponses.
+func ReadResponseHeader(reader *codec.Reader) ResponseHeader {
+	needsRelay := reader.ReadBool()
 	var encoded [8]byte
 	for i := range encoded {
 		encoded[i] = reader.ReadUint8()
 	}
-	return Timestamp(binary.LittleEndian.Uint64(encoded[:]))
+	return ResponseHeader{needsRelay, Timestamp(binary.LittleEndian.Uint64(encoded[:]))}
 }
 
-// ReadResponses yields the request IDs and responses that follow the clock, up to the first malformed one.
+// ReadResponses yields the request IDs and responses that follow the header, up to the first malformed one.
 func ReadResponses(reader *codec.Reader) iter.Seq2[uint64, schema.Response] {
 	return func(yield func(uint64, schema.Response) bool) {
 		for reader.HasMore() {

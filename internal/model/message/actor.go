@@ -75,15 +75,6 @@ type PeerDown struct{ Node layout.NodeID }
 // IsolationChanged is the event that tells a gateway whether its node has lost the majority of its replica set.
 type IsolationChanged struct{ IsIsolated bool }
 
-// TrafficExpected is the event that tells a gateway the rate of one of its node's groups. Clients that batch
-// per leader can move all of that traffic to any member, which has no history of it.
-type TrafficExpected struct {
-	Group          layout.GroupID
-	CallsPerSecond float64
-	// IsFailover means that the clients will also bring a backlog.
-	IsFailover bool
-}
-
 // GetEarlier returns the earlier of two results of Flush.
 func GetEarlier(a, b time.Time) time.Time {
 	if a.IsZero() || (!b.IsZero() && b.Before(a)) {

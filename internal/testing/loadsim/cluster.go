@@ -23,9 +23,11 @@ type Options struct {
 	OrderNodeCount, PaymentNodeCount int // 5 each
 	GatewayNodeCount                 int
 	GroupCounts                      config.GroupCounts
-	CoreCount                        int   // 2 per machine
-	Costs                            Costs // NewLoopbackCosts
-	GeneratorCount                   int   // 1
+	CoreCount                        int // 2 per machine
+	// SharedCoreCount, unless it is 0, puts a small cluster on one machine with that many cores.
+	SharedCoreCount int
+	Costs           Costs // NewLoopbackCosts
+	GeneratorCount  int   // 1
 	// Rows cost the same however many there are, so few suffice.
 	AccountCount, SKUCount int // 2,000 per node; 10,000
 	// Log receives the nodes' log records.
@@ -50,6 +52,7 @@ type Cluster struct {
 	machines   []*machine
 	generators []*generator
 	timelines  []*timeline
+	cores      corePool
 	// leaders has the last element of leaderChanges for each group.
 	leaders, leaderChanges []LeaderChange
 }
@@ -57,6 +60,7 @@ type Cluster struct {
 // Start returns an idle cluster that has its accounts and SKUs.
 func Start(options Options) *Cluster {
 	c := &Cluster{Options: options}
+	c.cores.freeAt = make([]time.Duration, c.SharedCoreCount)
 	c.placeNodes()
 	c.CoreCount, c.Costs = cmp.Or(c.CoreCount, 2), cmp.Or(c.Costs, NewLoopbackCosts())
 	c.AccountCount, c.SKUCount = cmp.Or(c.AccountCount, 2000*len(c.Nodes)), cmp.Or(c.SKUCount, 10_000)

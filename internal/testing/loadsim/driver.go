@@ -10,13 +10,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// maxStepDuration is the time after which an actor or a server with a backlog lets the rest of its thread run.
+// maxStepDuration is the time after which an actor with a backlog lets the rest of its thread run.
 const maxStepDuration = 2 * time.Millisecond
-
-type batcher interface {
-	StartRound(now time.Time) bool
-	GetRoundDeadline() time.Time
-}
 
 // driver runs one actor in a loop, and charges for its work.
 type driver struct {
@@ -24,14 +19,14 @@ type driver struct {
 	port              message.Port
 	loop              *loop
 	actor             message.Actor
-	batcher           batcher // actor or nil
+	batcher           message.Batcher // actor or nil
 	mailbox, outgoing []message.Message
 	wakeAt            time.Duration
 }
 
 func (d *driver) start(actor message.Actor, l *loop) {
 	d.actor, d.loop = actor, l
-	d.batcher, _ = actor.(batcher)
+	d.batcher, _ = actor.(message.Batcher)
 	if d.port != message.LogPort { // The log is written at the end of each iteration.
 		l.drivers = append(l.drivers, d)
 	}
@@ -115,7 +110,7 @@ func (c *Costs) getReceiveCost(m *message.Message) time.Duration {
 			cost += c.RPC
 		}
 	case message.Responses:
-		rpc.ReadClock(&reader)
+		rpc.ReadResponseHeader(&reader)
 		for range rpc.ReadResponses(&reader) {
 			cost += c.RPC
 		}

@@ -55,6 +55,7 @@ type generator struct {
 	records []record
 	// shedTimes and timeoutTimes have an element for each failed attempt of the standard workload.
 	shedTimes, timeoutTimes []time.Duration
+	bulkTimes               []time.Duration
 }
 
 // operation is a request that is repeated until it is answered.
@@ -198,11 +199,19 @@ func (g *generator) receiveResponse(a *attempt) {
 		return
 	}
 	a.isFinished = true
-	isRefused := slices.ContainsFunc(a.Calls, func(call gateway.Call) bool {
-		return call.Response.Code == schema.Overloaded || call.Response.Code == schema.Unavailable
-	})
-	if !isRefused {
-		checkResponses(a.Calls)
+	var refused []gateway.Call
+	for _, call := range a.Calls {
+		if call.Response.Code == schema.Overloaded || call.Response.Code == schema.Unavailable {
+			refused = append(refused, call)
+			continue
+		}
+		checkResponse(call)
+		if !a.operation.kind.isStandard() {
+			g.bulkTimes = append(g.bulkTimes, g.now)
+		}
+	}
+	a.operation.calls = refused
+	if len(refused) == 0 {
 		g.finishOperation(a.operation, answered)
 		return
 	}

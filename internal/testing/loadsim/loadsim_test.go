@@ -17,6 +17,7 @@ var (
 	paymentCount    = flag.Int("payment-nodes", 0, "how many of them are payment nodes; 0 means half")
 	inventoryGroups = flag.Int("inventory-groups", 0, "the number of inventory groups; 0 means the default")
 	coreCount       = flag.Int("cores", 2, "cores per machine")
+	sharedCoreCount = flag.Int("shared-cores", 0, "the cores of one machine that has all nodes; 0 means a machine each")
 	generatorCount  = flag.Int("generators", 1, "the number of client machines")
 	rate            = flag.Float64("rate", 15_000, "checkouts per second")
 	isUnrouted      = flag.Bool("unrouted", false, "send HTTP/1.1 requests to random nodes")
@@ -38,7 +39,7 @@ func TestPrediction(t *testing.T) {
 	}
 	options := Options{
 		Seed: *seed, PaymentNodeCount: cmp.Or(*paymentCount, *nodeCount/10*5), CoreCount: *coreCount, GeneratorCount: *generatorCount,
-		GroupCounts: config.GroupCounts{InventoryGroups: *inventoryGroups},
+		SharedCoreCount: *sharedCoreCount, GroupCounts: config.GroupCounts{InventoryGroups: *inventoryGroups},
 	}
 	options.OrderNodeCount = *nodeCount - options.PaymentNodeCount
 	if *isSmallVM {

@@ -55,7 +55,7 @@ func (m *machine) convertTime(now time.Duration) time.Time { return m.clockEpoch
 func (m *machine) startProcess() {
 	p := &process{machine: m, drivers: map[message.Port]*driver{}, connections: map[layout.NodeID]*connection{}}
 	options := core.Options{
-		Layout: m.cluster.Layout, Node: m.ID, CoreCount: m.cluster.CoreCount,
+		Layout: m.cluster.Layout, Node: m.ID,
 		Log: (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Random:    rand.New(rand.NewPCG(m.random.Uint64(), 0)),

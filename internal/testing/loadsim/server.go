@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
+
+// One poll reads a bounded number of sockets, and one buffer from each of the few with HTTP/2.
+const maxPolledSocketCount, maxPolledFrameCount = 256, 4096
 
 // server models one loop of the HTTP layer.
 type server struct {
@@ -44,11 +48,15 @@ func (m *machine) receiveFrames(g *generator, connectionIndex int, frames []fram
 }
 
 func (s *server) readRequests() {
-	p, t := s.process, s.loop.thread
+	p := s.process
 	var submissions []*gateway.Submission
 	var readGenerators []*generator
-	for end := t.now + maxStepDuration; len(s.input) > 0 && t.now < end; s.input = s.input[1:] {
-		a := s.input[0].attempt
+	count := min(len(s.input), maxPolledSocketCount)
+	if s.input[0].attempt.isMultiplexed {
+		count = min(len(s.input), maxPolledFrameCount)
+	}
+	for _, f := range s.input[:count] {
+		a := f.attempt
 		if !a.isMultiplexed {
 			p.charge(p.costs.SocketRead)
 		} else if !slices.Contains(readGenerators, a.generator) {
@@ -56,18 +64,21 @@ func (s *server) readRequests() {
 			readGenerators = append(readGenerators, a.generator)
 		}
 		switch {
-		case s.input[0].isCancellation:
+		case f.isCancellation:
 			p.charge(p.costs.RPC)
 			a.IsCancelled.Store(true)
-		case p.engine.Gateway.IsSaturated() && a.operation.kind != read:
+		case p.engine.Gateway.IsShedding(priorities[a.operation.kind], a.Calls[0].Group):
 			p.charge(p.costs.Refusal)
-			a.Calls[0].Response.Code = schema.Overloaded
+			for i := range a.Calls {
+				a.Calls[i].Response.Code = schema.Overloaded
+			}
 			s.completed = append(s.completed, a)
 		default:
 			s.startRequest(a)
 			submissions = append(submissions, &a.Submission)
 		}
 	}
+	s.input = s.input[count:]
 	s.hasBacklog = len(s.input) > 0
 	if len(submissions) > 0 {
 		m := message.Message{To: message.Address{Node: p.ID, Port: message.GatewayPort}, Event: submissions}
@@ -117,4 +128,10 @@ func (s *server) writeResponses() {
 			}
 		})
 	}
+}
+
+// priorities is what the HTTP layer can tell from the head of a request.
+var priorities = [kindCount]admission.Priority{
+	checkout: admission.Write, duplicate: admission.Write, read: admission.Read,
+	creation: admission.Bulk, feedPage: admission.Bulk, largeBatch: admission.Bulk,
 }

@@ -43,9 +43,9 @@ type Summary struct {
 	P50, P99, Max time.Duration
 	// ShedCount counts the attempts that got 429 or 503.
 	ShedCount, TimeoutCount int
-	// LargeRequestCount counts the answered feed pages and batches.
-	LargeRequestCount int
-	LeaderChanges     []LeaderChange
+	// BulkCount counts the answered feed pages and items of batches.
+	BulkCount     int
+	LeaderChanges []LeaderChange
 	// Total is the usage of all machines, and BusiestNode used the most CPU.
 	Total                       Usage
 	BusiestNode                 layout.NodeID
@@ -73,6 +73,7 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 	s := Summary{FirstCommit: duration}
 	var latencies []time.Duration
 	for _, g := range p.cluster.generators {
+		s.BulkCount += p.countTimes(g.bulkTimes)
 		s.ShedCount += p.countTimes(g.shedTimes)
 		s.TimeoutCount += p.countTimes(g.timeoutTimes)
 		for _, r := range g.records {
@@ -82,13 +83,9 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 			if r.kind.isStandard() && p.contains(r.scheduledAt) && !slices.Contains(excludedNodes, r.firstNode) {
 				latencies = append(latencies, r.finishedAt-r.scheduledAt)
 			}
-			switch {
-			case r.result != answered || !p.contains(r.finishedAt):
-			case r.kind == checkout:
+			if r.kind == checkout && r.result == answered && p.contains(r.finishedAt) {
 				s.CommitRate += 1 / duration.Seconds()
 				s.FirstCommit = min(s.FirstCommit, r.finishedAt-p.Start)
-			case !r.kind.isStandard():
-				s.LargeRequestCount++
 			}
 		}
 	}

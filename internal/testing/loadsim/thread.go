@@ -17,7 +17,7 @@ const (
 	never time.Duration = math.MaxInt64
 )
 
-// scheduler has at most one thread per core, so threads never wait for each other.
+// scheduler has at most one thread per core.
 type scheduler struct {
 	primary                  *loop
 	shared, running          *thread
@@ -104,6 +104,11 @@ func (t *thread) iterate() {
 		t.scheduleIteration(resumeAt)
 		return
 	}
+	core, retryAt := p.cluster.cores.acquireCore(t)
+	if core == nil {
+		t.scheduleIteration(retryAt)
+		return
+	}
 	p.running = t
 	if t.now < p.now {
 		t.now = p.now
@@ -123,7 +128,7 @@ func (t *thread) iterate() {
 	for _, l := range t.loops {
 		t.runStep(l, (*loop).writeOutput)
 	}
-	p.running = nil
+	p.running, *core = nil, t.now
 	if t.now-t.windowStart >= loadWindow {
 		t.balanceLoad()
 	}

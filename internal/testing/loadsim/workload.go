@@ -133,16 +133,14 @@ func (g *generator) startArrivals() {
 	}
 }
 
-// checkResponses relies on unlimited stock and balances: every checkout must commit.
-func checkResponses(calls []gateway.Call) {
-	for _, call := range calls {
-		isCorrect := call.Response.Code == schema.OK
-		if isCorrect && schema.PeekOperation(call.Request) == schema.Checkout {
-			record, err := schema.DecodeRecord(call.Response.Body)
-			isCorrect = err == nil && record.Code == schema.OK && bytes.Equal(record.Request, call.Request)
-		}
-		if !isCorrect {
-			panic(fmt.Sprintf("loadsim: the request %q has the wrong response %+v", call.Request, call.Response))
-		}
+// checkResponse relies on unlimited stock and balances: every checkout must commit.
+func checkResponse(call gateway.Call) {
+	isCorrect := call.Response.Code == schema.OK
+	if isCorrect && schema.PeekOperation(call.Request) == schema.Checkout {
+		record, err := schema.DecodeRecord(call.Response.Body)
+		isCorrect = err == nil && record.Code == schema.OK && bytes.Equal(record.Request, call.Request)
+	}
+	if !isCorrect {
+		panic(fmt.Sprintf("loadsim: the request %q has the wrong response %+v", call.Request, call.Response))
 	}
 }

@@ -160,7 +160,7 @@ func TestRefusalAfterLostAnswerIsNotADecline(t *testing.T) {
 		isRefused := false
 		s.network.intercept = func(m message.Message) bool {
 			messageType, reader := m.Open()
-			rpc.ReadClock(&reader)
+			rpc.ReadResponseHeader(&reader)
 			if reader.ReadUint(); messageType == message.Responses && schema.Code(reader.ReadUint8()) == schema.NotLeader {
 				isRefused = true
 			}

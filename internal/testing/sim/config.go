@@ -19,7 +19,9 @@ type config struct {
 	checkpointInterval               time.Duration
 	linkDelay, syncDelay, actorDelay time.Duration
 	// isReordering lets the messages of one link pass each other even without a fault.
-	isReordering   bool
+	isReordering bool
+	// needsRelays makes every response ask its gateway to use a relay, as a leader does only under load.
+	needsRelays    bool
 	gatewayTimeout time.Duration
 	roundCount     int
 	// faults are those that the run draws from. A small subset reaches deeper states than a mix of all.
@@ -42,6 +44,7 @@ func drawConfig(random *rand.Rand) config {
 		gatewayTimeout:     drawElement(random, clientTimeout, gateway.DefaultTimeout),
 		roundCount:         3 + random.IntN(drawElement(random, 8, 8, 25)),
 	}
+	c.needsRelays = c.orderSetCount > 1
 	for range drawElement(random, 2, 3, 5, 20) {
 		c.faults = append(c.faults, random.IntN(len(faultTypes)))
 	}

@@ -104,9 +104,9 @@ func (s *simulation) observeMessage(m message.Message) {
 // transport never duplicating.
 func canDuplicate(m message.Message) bool {
 	if messageType, reader := m.Open(); messageType == message.Responses {
-		rpc.ReadClock(&reader)
+		rpc.ReadResponseHeader(&reader)
 		for _, response := range rpc.ReadResponses(&reader) {
-			if response.Code == schema.NotLeader {
+			if response.Code == schema.NotLeader || response.Code == schema.Expired {
 				return false
 			}
 		}

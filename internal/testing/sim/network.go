@@ -61,6 +61,9 @@ func (p *process) sendMessage(m message.Message) {
 		p.deliver(m)
 		return
 	}
+	if p.needsRelays && message.Type(m.Payload[0]) == message.Responses {
+		m.Payload[1] = 1 // rpc.ResponseHeader.NeedsRelay
+	}
 	p.observeMessage(m)
 	switch {
 	case p.network.intercept != nil && p.network.intercept(m):

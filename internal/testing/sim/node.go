@@ -64,7 +64,6 @@ func (n *node) startProcess() {
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Logger:    n.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },
 		RetainedLogBytes: n.retainedLogBytes, CheckpointLogBytes: n.checkpointLogBytes, CheckpointInterval: n.checkpointInterval,
-		MinRelayNodeCount: 3 * layout.ReplicaCount,
 	}
 	if err := p.openDisk(&options); errors.Is(err, syscall.ENOSPC) {
 		n.scheduleRepair(100*time.Millisecond, n.startProcess)

@@ -5,44 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
-
-// sendThroughRelay submits a checkout at a node that hosts neither its group nor the relay.
-func (s *scenario) sendThroughRelay(key string) *request {
-	checkout := s.newCheckout(key, 1)
-	s.sendCall(checkout, s.listMembers(inventoryGroup)[1])
-	return checkout
-}
-
-func TestCheckoutTakesEffectOnceIfItsRelayLosesTheAnswer(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		relay := s.getLeader(paymentGroup)
-		s.holdMessages(func(m message.Message) bool {
-			messageType, _ := m.Open()
-			return messageType == message.Responses && m.From.Node == relay.id
-		})
-		s.awaitOutcome(s.sendThroughRelay("key"), schema.OK)
-		requireEqual("the number of answers that the relay sent", len(s.held), 1)
-		s.releaseMessages()
-		s.requireSold(1)
-	})
-}
-
-func TestGatewayReplacesStoppedRelay(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		source, relay := s.listMembers(inventoryGroup)[1], s.getLeader(paymentGroup)
-		relay.stopProcess(true)
-		first, second := s.newCheckout("first", 1), s.newCheckout("second", 1)
-		s.sendCall(first, source)
-		s.awaitOutcome(first, schema.OK)
-		s.holdMessages(func(m message.Message) bool { return isRelayedRequest(m) && m.To.Node == relay.id })
-		s.sendCall(second, source)
-		s.awaitOutcome(second, schema.OK)
-		requireEqual("the number of requests for the stopped relay", len(s.held), 0)
-	})
-}
 
 func TestLeadersLeaveContendedMachinesAndReturn(t *testing.T) {
 	runScenario(t, func(s *scenario) {

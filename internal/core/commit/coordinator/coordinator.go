@@ -60,7 +60,6 @@ type Coordinator struct {
 	tracker   *leaders.Tracker
 	random    *rand.Rand
 	hold      Hold
-	rate      rateMeter
 	// now is the time of the last input, for the callbacks of reads.
 	now       time.Time
 	purchases purchaseCache
@@ -84,9 +83,6 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 
 // Apply implements replication.StateMachine.
 func (c *Coordinator) Apply(now time.Time, command []byte) {
-	if c.rate.countDecision(now) {
-		c.announceTraffic(now, false)
-	}
 	reader := codec.NewReader(command[1:])
 	switch command[0] {
 	case commitCommand:
@@ -138,10 +134,6 @@ func (c *Coordinator) FinishEntry(index uint64) { c.table.FinishEntry(index) }
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
 	c.proposer = proposer
 	c.leader = newLeader(now, c)
-}
-
-func (c *Coordinator) announceTraffic(now time.Time, isFailover bool) {
-	c.outbox.Post(message.GatewayPort, message.TrafficExpected{Group: c.group.ID, CallsPerSecond: c.rate.getRecentRate(now), IsFailover: isFailover})
 }
 
 // StopLeading implements replication.StateMachine.
@@ -196,12 +188,10 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		if c.leader != nil {
 			c.leader.reconciliation.AcceptLoss()
 		}
-	case replication.LeaderChanged:
-		c.announceTraffic(now, true)
 	}
 	switch messageType, reader := m.Open(); {
 	case messageType == message.Requests && c.getRefusal() == schema.OK:
-		c.leader.receiveRequests(now, m.From.Node, &reader)
+		c.leader.server.Receive(now, m.From.Node, &reader)
 	case messageType == message.Requests:
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {
 			c.responder.RespondCode(request.Caller, c.getRefusal())
@@ -217,6 +207,7 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 
 // Flush implements message.Actor.
 func (c *Coordinator) Flush(now time.Time) (wakeAt time.Time) {
+	c.now = now
 	if c.leader != nil {
 		wakeAt = c.leader.flush(now)
 	}

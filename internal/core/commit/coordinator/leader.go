@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -22,14 +24,14 @@ const (
 // leader is the state of one term as coordinator. None of it survives the term: the log and the participants have what matters.
 type leader struct {
 	*Coordinator
+	server         *rpc.Server
 	reconciliation *commit.Reconciliation
 	term           uint64
 	electedAt      time.Time
 
-	// transactions has the keyed transactions by the hash of their key. load counts waiters and the rows of creations.
+	// transactions has the keyed transactions by the hash of their key.
 	transactions     hashmap.Map[transaction]
 	creations        []*transaction
-	load             int
 	freeTransactions []*transaction
 	// retries wait for their backoff, in no order.
 	retries        []*transaction
@@ -74,6 +76,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 		reconciliation: commit.NewReconciliation(c.layout, c.group, c.terms, c.proposer.GetTerm()),
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
+	l.server = rpc.NewServer(c.group, c.responder, l.addToChunk)
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {
 		s := newOutgoingStream(now, l, participant)
 		l.streams, l.streamsByGroup[participant] = append(l.streams, s), s
@@ -86,6 +89,8 @@ func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
 }
 
 func (l *leader) flush(now time.Time) (wakeAt time.Time) {
+	wakeAt = l.server.Flush(now)
+	l.startChunk(now)
 	if len(l.retries) > 0 && !now.Before(l.retryAt) {
 		l.startRetries(now)
 	}
@@ -154,6 +159,10 @@ func (l *leader) releaseHeld(now time.Time) {
 
 // refuseWaiters sends every waiting request back to its gateway, which asks the next leader for the outcome.
 func (l *leader) refuseWaiters() {
+	l.server.Close()
+	for _, w := range l.received {
+		l.responder.RespondCode(w.caller, schema.NotLeader)
+	}
 	for _, t := range slices.AppendSeq(l.creations, l.transactions.All()) {
 		for _, w := range t.waiters {
 			l.responder.RespondCode(w.caller, schema.NotLeader)

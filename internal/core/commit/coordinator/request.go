@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -13,9 +12,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// maxLoad bounds a leader's waiting requests, and with them its memory and its queueing delay.
-const maxLoad = 100_000
-
 // maxComparedWaiterCount keeps a key with very many duplicates from costing quadratic time. A resent request beyond it
 // is answered twice, and its gateway ignores the second answer.
 const maxComparedWaiterCount = 64
@@ -23,20 +19,20 @@ const maxComparedWaiterCount = 64
 // requestChunkSize is the number of requests whose cache misses overlap.
 const requestChunkSize = 32
 
-func (l *leader) receiveRequests(now time.Time, from layout.NodeID, reader *codec.Reader) {
-	for reader.HasMore() {
-		l.received = l.received[:0]
-		for request := range l.responder.AcceptRequests(now, from, reader) {
-			l.prefetchKey(request.Body)
-			l.received = append(l.received, waiter{request.Caller, request.Body})
-			if len(l.received) == requestChunkSize {
-				break
-			}
-		}
-		for _, w := range l.received {
-			l.receiveRequest(now, w.caller, w.request)
-		}
+// addToChunk takes an admitted request.
+func (l *leader) addToChunk(now time.Time, request rpc.Request) {
+	l.prefetchKey(request.Body)
+	l.received = append(l.received, waiter{request.Caller, request.Body})
+	if len(l.received) == requestChunkSize {
+		l.startChunk(now)
 	}
+}
+
+func (l *leader) startChunk(now time.Time) {
+	for _, w := range l.received {
+		l.receiveRequest(now, w.caller, w.request)
+	}
+	l.received = l.received[:0]
 }
 
 // prefetchKey starts to load what startKeyed looks up.
@@ -58,8 +54,6 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 		l.receivePing(now, caller)
 	case !operation.IsKeyed() && operation != schema.CreateAccounts:
 		l.confirmRead(caller, func() { l.serveRead(caller, encoded) })
-	case l.load >= maxLoad && !l.hold.isActive():
-		l.responder.RespondCode(caller, schema.Overloaded)
 	case request.Decode(encoded) != nil:
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 	case operation == schema.CreateAccounts:
@@ -106,8 +100,6 @@ func (l *leader) startTransaction(now time.Time, t *transaction, request *schema
 		l.declineTransaction(now, t, schema.Cancelled, nil)
 	case request.Operation == schema.Refund && order.IsRefunded:
 		l.declineTransaction(now, t, schema.AlreadyRefunded, nil)
-	case !l.hold.isActive() && slices.ContainsFunc(t.changes, func(c plannedChange) bool { return c.stream.mustShed(now) }):
-		l.refuseTransaction(t, schema.Overloaded)
 	default:
 		l.startAttempt(now, t)
 	}
@@ -115,11 +107,11 @@ func (l *leader) startTransaction(now time.Time, t *transaction, request *schema
 
 func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 	t.deadline = now.Add(transactionTimeout)
-	if slices.ContainsFunc(t.waiters[:min(len(t.waiters), maxComparedWaiterCount)], func(other waiter) bool { return other.caller == w.caller }) {
+	if slices.ContainsFunc(t.waiters[:min(len(t.waiters), maxComparedWaiterCount)], func(other waiter) bool { return other.caller.IsSame(w.caller) }) {
+		w.caller.Discard()
 		return
 	}
 	t.waiters = append(t.waiters, w)
-	l.load++
 	if schema.PeekOperation(w.request) == schema.Cancel && !t.isLookingUp {
 		l.cancelTransaction(now, t, w.request)
 	}
@@ -137,7 +129,8 @@ func (l *leader) startCreation(now time.Time, caller rpc.Caller, request *schema
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 		return
 	}
-	if slices.ContainsFunc(l.creations, func(t *transaction) bool { return t.waiters[0].caller == caller }) {
+	if slices.ContainsFunc(l.creations, func(t *transaction) bool { return t.waiters[0].caller.IsSame(caller) }) {
+		caller.Discard()
 		return
 	}
 	// The record only has to name the attempt; the payment database has the rows.
@@ -145,6 +138,5 @@ func (l *leader) startCreation(now time.Time, caller rpc.Caller, request *schema
 	t := l.newTransaction(now, waiter{caller, record.Append(nil)}, schema.CreateAccounts)
 	l.planChanges(t, request, nil)
 	l.creations = append(l.creations, t)
-	l.load += len(t.changes)
 	l.startAttempt(now, t)
 }

@@ -11,7 +11,7 @@ var _ message.Batcher = (*Coordinator)(nil)
 // StartRound implements message.Batcher for a leader's streams.
 func (c *Coordinator) StartRound(now time.Time) (hasSent bool) {
 	for _, s := range c.listStreams() {
-		if len(s.items) > 0 && !now.Before(s.flushAt) && !s.hasMaxBatchCount() {
+		if len(s.items) > 0 && !now.Before(s.flushAt) {
 			s.sendBatch(now)
 			hasSent = true
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/rtt"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -14,11 +15,6 @@ const (
 	maxBatchBytes = 128 << 10
 	// decisionDelay is how long decisions wait for a prepare to travel with.
 	decisionDelay = time.Millisecond
-	// unreachableTimeout is the silence after which no new attempt uses the participant.
-	unreachableTimeout = 100 * time.Millisecond
-	probeInterval      = 100 * time.Millisecond
-	maxProbeShift      = 2
-	minResendInterval  = 20 * time.Millisecond
 	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
 	maxStartCount = 2048
 )
@@ -37,13 +33,14 @@ type outgoingStream struct {
 	items           []byte
 	flushAt, sentAt time.Time
 	// unanswered[i] is the payload of batch firstNumber+i, or nil if it is answered. unanswered[0] is not nil.
-	unanswered      [][]byte
-	firstNumber     uint64
-	unansweredBytes int
-	window          window
+	unanswered  [][]byte
+	firstNumber uint64
 	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
 	progressAt, resentAt, probedAt time.Time
-	probeCount                     int
+	// The batch timedNumber, unless that is 0, was sent once, at timedAt.
+	timedNumber uint64
+	timedAt     time.Time
+	roundTrip   rtt.Estimator
 	// lostSince is when the participant began to ask for an answered batch, or zero.
 	lostSince time.Time
 	// parked has the transactions that wait for the participant to be reachable.
@@ -52,7 +49,6 @@ type outgoingStream struct {
 
 func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
 	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
-	s.window = newWindow(l.layout, s.isPayment)
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
 	l.tracker.Query(now, group)
@@ -60,7 +56,7 @@ func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoing
 }
 
 func (s *outgoingStream) isReachable(now time.Time) bool {
-	return s.isOpen && !s.isWindowFull() && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < unreachableTimeout)
+	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < s.roundTrip.GetResendTimeout())
 }
 
 func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
@@ -88,7 +84,9 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 	l := s.leader
 	header := commit.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
 	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
-	s.unansweredBytes += len(payload)
+	if s.timedNumber == 0 {
+		s.timedNumber, s.timedAt = header.Number, now
+	}
 	if len(s.unanswered) == 0 {
 		s.progressAt = now
 	}
@@ -103,6 +101,7 @@ func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
 }
 
 func (s *outgoingStream) sendPayloads(payloads [][]byte) {
+	s.timedNumber = 0
 	for _, payload := range payloads {
 		if payload != nil {
 			s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), payload)
@@ -110,16 +109,15 @@ func (s *outgoingStream) sendPayloads(payloads [][]byte) {
 	}
 }
 
-// mayResend limits the rate of resends, because each later batch reports the same loss.
+// mayResend allows one resend per round trip, because each later batch reports the same loss.
 func (s *outgoingStream) mayResend(now time.Time) bool {
-	elapsed := now.Sub(s.resentAt)
-	return elapsed >= minResendInterval && (!s.hasWindow() || elapsed >= scaledOutResendInterval)
+	return now.Sub(s.resentAt) >= s.roundTrip.GetTimeout(sweepInterval, attemptTimeout)
 }
 
 // sendProbe resends only the newest unanswered batch, whose reply shows what was lost. Usually the participant is only slow,
 // and the whole backlog would slow it further (journal/overload.md).
 func (s *outgoingStream) sendProbe(now time.Time) {
-	s.probeCount, s.probedAt, s.resentAt = s.probeCount+1, now, time.Time{}
+	s.probedAt, s.resentAt = now, time.Time{}
 	end := len(s.unanswered)
 	for s.unanswered[end-1] == nil {
 		end--
@@ -136,7 +134,7 @@ func (s *outgoingStream) sweep(now time.Time) {
 	}
 	silence := now.Sub(s.progressAt)
 	s.leader.tracker.ObserveSilence(now, s.group, silence)
-	if silence >= probeInterval && now.Sub(s.probedAt) >= probeInterval<<min(s.probeCount/2, maxProbeShift)/2 {
+	if min(silence, 2*now.Sub(s.probedAt)) >= s.roundTrip.GetResendTimeout() {
 		s.sendProbe(now)
 	}
 }
@@ -187,7 +185,10 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 
 // markAnswered forgets the batch s.unanswered[index].
 func (s *outgoingStream) markAnswered(now time.Time, index uint64) {
-	s.unansweredBytes -= len(s.unanswered[index])
+	if s.firstNumber+index == s.timedNumber {
+		s.roundTrip.Observe(now.Sub(s.timedAt))
+		s.timedNumber = 0
+	}
 	s.unanswered[index], s.lostSince = nil, time.Time{}
 	// A participant replies in order, so the earlier replies are lost.
 	if index > 0 && s.mayResend(now) {
@@ -195,6 +196,6 @@ func (s *outgoingStream) markAnswered(now time.Time, index uint64) {
 		s.sendPayloads(s.unanswered[:index])
 	}
 	for len(s.unanswered) > 0 && s.unanswered[0] == nil {
-		s.unanswered, s.firstNumber, s.progressAt, s.probeCount = s.unanswered[1:], s.firstNumber+1, now, 0
+		s.unanswered, s.firstNumber, s.progressAt = s.unanswered[1:], s.firstNumber+1, now
 	}
 }

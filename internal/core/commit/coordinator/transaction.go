@@ -57,7 +57,6 @@ func (l *leader) newTransaction(now time.Time, w waiter, operation schema.Operat
 	t := l.allocateTransaction()
 	t.operation, t.request, t.arrivedAt, t.deadline, t.arrivalSequence = operation, w.request, now, now.Add(transactionTimeout), l.getNextSequence()
 	t.waiters, t.changes = append(t.firstWaiter[:0], w), t.firstChanges[:0]
-	l.load++
 	return t
 }
 
@@ -131,9 +130,7 @@ func (l *leader) refuseTransaction(t *transaction, code schema.Code) {
 }
 
 func (l *leader) removeTransaction(t *transaction) {
-	l.load -= len(t.waiters)
 	if t.operation == schema.CreateAccounts {
-		l.load -= len(t.changes)
 		l.creations = slices.DeleteFunc(l.creations, func(other *transaction) bool { return other == t })
 		return
 	}

@@ -54,6 +54,7 @@ type Participant struct {
 
 // leadership is the state of one term as leader.
 type leadership struct {
+	server         *rpc.Server
 	proposer       *replication.Proposer
 	streams        map[layout.GroupID]*streamView
 	reconciliation *commit.Reconciliation
@@ -76,6 +77,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 // StartLeading implements replication.StateMachine.
 func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) {
 	p.leader = &leadership{
+		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
 		proposer: proposer, streams: map[layout.GroupID]*streamView{},
 		reconciliation: commit.NewReconciliation(p.layout, p.group, p.terms, proposer.GetTerm()),
 	}
@@ -83,6 +85,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 
 // StopLeading implements replication.StateMachine.
 func (p *Participant) StopLeading() {
+	p.leader.server.Close()
 	p.abandonWrites()
 	p.leader = nil
 }
@@ -103,8 +106,12 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:
-		for request := range p.responder.AcceptRequests(now, m.From.Node, &reader) {
-			p.receiveRequest(request.Caller, request.Body)
+		if p.leader != nil {
+			p.leader.server.Receive(now, m.From.Node, &reader)
+			return
+		}
+		for request := range rpc.ReadRequests(m.From.Node, &reader) {
+			p.responder.RespondCode(request.Caller, schema.NotLeader)
 		}
 	}
 }
@@ -134,10 +141,13 @@ func (p *Participant) Apply(_ time.Time, command []byte) {
 func (*Participant) FinishEntry(uint64) {}
 
 // Flush implements message.Actor.
-func (p *Participant) Flush(now time.Time) time.Time {
+func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
+	if p.leader != nil {
+		wakeAt = p.leader.server.Flush(now)
+	}
 	p.responder.Flush(now)
 	p.escrow.trackAge(now)
-	return p.sendPositions(now)
+	return message.GetEarlier(wakeAt, p.sendPositions(now))
 }
 
 // CountInDoubt implements replication.StateMachine.

@@ -18,8 +18,6 @@ const maxSKUPageSize = 1000
 func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 	request := new(schema.Request)
 	switch {
-	case p.leader == nil:
-		p.responder.RespondCode(caller, schema.NotLeader)
 	case p.leader.reconciliation.GetRefusal() != schema.OK:
 		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
 	case request.Decode(encoded) != nil:
@@ -44,6 +42,7 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 	switch request.Operation {
 	case schema.GetRow:
+		caller.Suspend() // A popular SKU waits for every coordinator, which must not delay the reads of other rows.
 		p.respondWithRow(caller, request.Owner)
 	case schema.GetAvailability:
 		p.respondWithAvailability(caller, request.Owner)

@@ -1,0 +1,70 @@
+// Package admission decides which requests start, which wait and which are shed.
+//
+// Only a group's leader sees all of its load, so it has the Queue that decides. A gateway's Credit follows those
+// decisions, which lets the HTTP layer refuse the excess before parsing it. Replication, votes and decisions never pass
+// through this package. journal/admission.md has the alternatives.
+package admission
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// Priority is a class of requests. The values are in descending order, and part of the wire format.
+type Priority uint8
+
+// The priorities.
+const (
+	Urgent Priority = iota // never queued or shed
+	Read                   // one row, or a short list of one customer
+	Write                  // one keyed write
+	Batch                  // the checkouts of an ordinary batch
+	Bulk                   // other lists, the feed, creations and oversized batches
+	PriorityCount
+)
+
+// delays has what distinguishes the priorities. Each starts only as much as completes within its serviceTime, so as the
+// latency that they share rises, the one with the shorter time yields. queueTime is the wait under overload.
+var delays = [PriorityCount]struct{ serviceTime, queueTime time.Duration }{
+	Read:  {100 * time.Millisecond, 100 * time.Millisecond},
+	Write: {100 * time.Millisecond, 100 * time.Millisecond},
+	Batch: {50 * time.Millisecond, 100 * time.Millisecond},
+	Bulk:  {2 * time.Millisecond, 500 * time.Millisecond},
+}
+
+// Work is the cost of requests: their encoded bytes, which follow the number of lines or rows, plus the constants below.
+type Work int
+
+const (
+	// requestWork makes a checkout of one line about 128.
+	requestWork Work = 64
+	// pageItemWork is counted for each item that a page can have.
+	pageItemWork Work = 16
+	// maxBatchWork is the largest Batch: 1,000 checkouts of about ten lines.
+	maxBatchWork Work = 320 << 10
+)
+
+// MeasureWork returns the Work of an encoded schema.Request.
+func MeasureWork(request []byte) Work {
+	const minPageItemBytes = 64
+	itemCount := min(schema.PeekLimit(request), schema.MaxPageBytes/minPageItemBytes)
+	return requestWork + Work(len(request)) + pageItemWork*Work(itemCount)
+}
+
+// Classify returns the Priority of a client's requests, given the first of them, their number and their sum of Work.
+func Classify(first []byte, count int, work Work) Priority {
+	const maxReadItemCount = 100
+	operation, owner, _ := schema.PeekKey(first)
+	switch limit := schema.PeekLimit(first); {
+	case work > maxBatchWork || limit > maxReadItemCount || limit > 0 && len(owner) == 0:
+		return Bulk
+	case operation == schema.CreateAccounts || operation == schema.CreateSKUs:
+		return Bulk
+	case !operation.IsKeyed():
+		return Read
+	case count > 1:
+		return Batch
+	}
+	return Write
+}

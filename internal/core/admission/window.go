@@ -1,0 +1,91 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minWindow is what an idle group starts at once: about 1,000 checkouts. The window doubles with each round trip.
+	minWindow Work = 128 << 10
+	// A request stops counting after one to two rotationIntervals. By then it waits for something other than capacity.
+	rotationInterval = 500 * time.Millisecond
+	// maxSuspendedWork bounds the memory of the requests that wait outside the window.
+	maxSuspendedWork Work = 4 << 20
+)
+
+// window limits the work in progress to what completed within the last service time. By Little's law, that bounds the
+// sum of all queues behind the leader: its own CPU, the log, the network, the followers and the participants.
+type window struct {
+	// current and previous count the work in progress by the interval of its start.
+	current, previous *account
+	rotateAt          time.Time
+	suspended         account
+	// completedWork is counted since advancedAt, and recentWork decays exponentially.
+	completedWork Work
+	recentWork    float64
+	advancedAt    time.Time
+}
+
+type account struct {
+	window *window
+	work   Work
+}
+
+// Ticket is a started request's share of a window. The zero value has none.
+type Ticket struct {
+	account *account
+	work    Work
+}
+
+// Finish returns the Ticket of a request that has been answered.
+func (t Ticket) Finish() {
+	if t.account != nil {
+		t.account.work -= t.work
+		t.account.window.completedWork += t.work
+	}
+}
+
+// Cancel returns the Ticket of a request that needed no work, and so says nothing about the capacity.
+func (t Ticket) Cancel() {
+	if t.account != nil {
+		t.account.work -= t.work
+	}
+}
+
+// Suspend makes room for other requests while this one waits for an unavailable group.
+func (t *Ticket) Suspend() {
+	if t.account == nil || t.account.window.suspended.work >= maxSuspendedWork {
+		return
+	}
+	t.Cancel()
+	t.account = &t.account.window.suspended
+	t.account.work += t.work
+}
+
+// advance returns the work that has completed since its last call.
+func (w *window) advance(now time.Time, serviceTime time.Duration) Work {
+	if !now.Before(w.rotateAt) {
+		w.previous, w.current = w.current, &account{window: w}
+		if now.Sub(w.rotateAt) >= rotationInterval {
+			w.previous = &account{}
+		}
+		w.rotateAt, w.suspended.window = now.Add(rotationInterval), w
+	}
+	completedWork := w.completedWork
+	if w.recentWork > 1 {
+		w.recentWork *= math.Exp(-float64(now.Sub(w.advancedAt)) / float64(serviceTime))
+	}
+	w.recentWork += float64(completedWork)
+	w.completedWork, w.advancedAt = 0, now
+	return completedWork
+}
+
+func (w *window) hasRoom() bool {
+	return w.current.work+w.previous.work < minWindow+Work(w.recentWork)
+}
+
+func (w *window) issueTicket(work Work) Ticket {
+	w.current.work += work
+	return Ticket{w.current, work}
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/admission"
+
+	"heathmoor.example/checkoutdb/internal/base/rtt"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	sweepInterval = 20 * time.Millisecond
+	// refusalDelay leaves time for the query that a refusal causes.
+	refusalDelay = 2 * sweepInterval
+	// maxProbeCount bounds the overdue calls that one sweep sends again without evidence of their loss.
+	maxProbeCount = 8
+	// copyLifetime is how long a copy of a request may wait to start. Only a call whose client still waits gets another,
+	// so a cancellation needs no message.
+	copyLifetime = time.Second
+)
+
+// flow is the calls of one priority to one group, which its leader starts in order.
+type flow struct {
+	credit    admission.Credit
+	roundTrip rtt.Estimator
+	// answeredSentAt is when the newest answered call was sent.
+	answeredSentAt, sampledAt, sweptAt instant
+}
+
+func (g *Gateway) getFlow(p *pendingCall) *flow { return &g.groups[p.call.Group].flows[p.priority] }
+
+func (f *flow) getResendTimeout() time.Duration { return f.roundTrip.GetResendTimeout() }
+
+// observeAnswer takes one bounded sample per round trip, so that one stall does not lengthen the timeout.
+// For a call that was sent again, the time since its last copy is a lower bound.
+func (f *flow) observeAnswer(now instant, p *pendingCall) {
+	if !p.isResent {
+		f.answeredSentAt = max(f.answeredSentAt, p.sentAt)
+	}
+	if p.sentAt >= f.sampledAt {
+		f.sampledAt = now
+		f.roundTrip.Observe(min(now-p.sentAt, f.getResendTimeout()))
+	}
+}
+
+func (p *pendingCall) getStart() instant { return p.submission.deadline - p.submission.Timeout }
+
+func (p *pendingCall) getOperation() schema.Operation { return schema.PeekOperation(p.call.Request) }
+
+func (p *pendingCall) getCopyDeadline() instant {
+	return min(p.sentAt+copyLifetime, p.submission.deadline)
+}
+
+// receiveRefusal schedules another copy. If an outdated clock offset made it expire, the response has corrected that.
+func (g *Gateway) receiveRefusal(p *pendingCall, code schema.Code) {
+	if code == schema.NotLeader {
+		g.tracker.Query(g.clock, p.call.Group)
+	}
+	if !p.isRefused {
+		p.isRefused, p.sentAt = true, g.now
+	}
+}
+
+// isOverdue reports whether another copy may be sent.
+func (g *Gateway) isOverdue(p *pendingCall) bool {
+	age, timeout := g.now-p.sentAt, g.getFlow(p).getResendTimeout()
+	if p.isRefused {
+		return age >= refusalDelay
+	}
+	backoff := min((p.sentAt-p.getStart())/3, copyLifetime)
+	if age < max(timeout, backoff) {
+		return false
+	}
+	switch p.getOperation() {
+	case schema.PatchSKU: // A second copy would fail its condition, although the first has applied.
+		return false
+	case schema.CreateAccounts, schema.CreateSKUs: // A second copy counts the rows of the first as existing.
+		return age >= 2*copyLifetime
+	}
+	return true
+}
+
+// isLost follows TCP's RACK (RFC 8985): an overdue call counts as lost once a much later one is answered. Age alone
+// proves nothing while the leader works through a backlog, to which resends would add.
+func (g *Gateway) isLost(p *pendingCall) bool {
+	f := g.getFlow(p)
+	return p.isRefused || p.isRelayed || max(f.answeredSentAt, g.now-copyLifetime)-p.sentAt >= f.getResendTimeout()
+}
+
+func (g *Gateway) sweepCalls() {
+	probeCount := 0
+	for i := range g.pending {
+		p := &g.pending[i]
+		if p.call == nil {
+			continue
+		}
+		g.observeWait(p)
+		switch {
+		case p.submission.isAbandoned(g.now):
+			g.completeCall(p, schema.Response{Code: schema.Unavailable})
+		case !g.isOverdue(p):
+		case g.isLost(p):
+			g.resendCall(i)
+		case probeCount < maxProbeCount:
+			probeCount++
+			g.resendCall(i)
+		}
+	}
+}
+
+func (g *Gateway) resendCall(index int) {
+	p := &g.pending[index]
+	if p.isRelayed {
+		g.groups[p.call.Group].relay.abandon(g.now, p.sentAt)
+	}
+	p.isResent = p.isResent || !p.isRefused
+	g.sendCall(index)
+}
+
+// observeWait acts on the oldest call of each flow.
+func (g *Gateway) observeWait(p *pendingCall) {
+	if f := g.getFlow(p); f.sweptAt != g.now {
+		f.sweptAt = g.now
+		g.getCredit(p.priority, p.call.Group).Advance(g.clock)
+		g.tracker.ObserveWait(g.clock, p.call.Group, g.now-p.getStart(), &f.roundTrip)
+	}
+}
+
+func (g *Gateway) sendToNewLeader(group layout.GroupID) {
+	for i := range g.pending {
+		p := &g.pending[i]
+		if p.call != nil && p.call.Group == group && (p.isRefused || p.getOperation() != schema.PatchSKU) {
+			p.isResent = false
+			g.sendCall(i)
+		}
+	}
+}

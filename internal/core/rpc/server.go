@@ -1,0 +1,70 @@
+package rpc
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// A leader asks gateways to send through its followers once maxDirectCount messages have come from outside its group
+// within a fanInInterval. Reading and answering them takes a quarter of a small machine's core (journal/fan-in.md).
+const (
+	fanInInterval  = 100 * time.Millisecond
+	maxDirectCount = 300
+)
+
+// Server admits the requests to a group's leader, for one term.
+type Server struct {
+	group       *layout.Group
+	responder   *Responder
+	queue       admission.Queue[Request]
+	directCount int
+	intervalEnd time.Time
+}
+
+// NewServer returns a Server that passes each admitted request to start, from Receive or Flush. The request counts as in
+// progress until responder answers its Caller, or until Caller.Discard.
+func NewServer(group *layout.Group, responder *Responder, start func(now time.Time, request Request)) *Server {
+	s := &Server{group: group, responder: responder}
+	s.queue.Shed = func(request Request) { responder.RespondCode(request.Caller, schema.Overloaded) }
+	s.queue.DropIfExpired = func(now time.Time, request Request) bool {
+		isExpired := request.GetRemainingTime(now) < 0
+		if isExpired {
+			responder.RespondCode(request.Caller, schema.Expired)
+		}
+		return isExpired
+	}
+	s.queue.Start = func(now time.Time, request Request, ticket admission.Ticket) {
+		request.Caller.ticket = ticket
+		start(now, request)
+	}
+	return s
+}
+
+// Receive takes the rest of a Requests message.
+func (s *Server) Receive(now time.Time, from layout.NodeID, reader *codec.Reader) {
+	if !now.Before(s.intervalEnd) {
+		s.intervalEnd, s.directCount = now.Add(fanInInterval), 0
+	}
+	if s.group.FindMember(from) < 0 {
+		s.directCount++
+	}
+	s.responder.needsRelay = s.directCount > maxDirectCount
+	for request := range ReadRequests(from, reader) {
+		s.queue.Add(now, request.Priority, admission.MeasureWork(request.Body), request)
+	}
+}
+
+// Flush starts the requests for which there is room. Its result is as for message.Actor.
+func (s *Server) Flush(now time.Time) time.Time { return s.queue.Flush(now) }
+
+// Close sends the waiting requests back to their gateways.
+func (s *Server) Close() {
+	s.responder.needsRelay = false
+	for request := range s.queue.All() {
+		s.responder.RespondCode(request.Caller, schema.NotLeader)
+	}
+}
