@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/audit"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
@@ -76,7 +77,7 @@ func (p plantedMismatch) startProxy(t *testing.T, nodeURL string) string {
 func TestAuditCatchesPlantedMismatches(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
-	store, ctx := createShop(t, c, 10, 1000), t.Context()
+	store, ctx := createShop(t, c, 12, 1000), t.Context()
 	var orderIDs []string
 	for i := range 3 {
 		order, err := store.Checkout(ctx, newTentCheckout(fmt.Sprint(i), 1))
@@ -89,9 +90,16 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 	}
 	_, err := store.Deposit(ctx, "alice", "deposit", 50)
 	c.RequireNoError(err)
+	for _, authorization := range []string{"auth_1", "auth_2"} {
+		checkout := newTentCheckout(authorization, 1)
+		checkout.Payment = client.Payment{Authorization: authorization, Amount: 100}
+		order, err := store.Checkout(ctx, checkout)
+		c.RequireNoError(err)
+		orderIDs = append(orderIDs, order.OrderID)
+	}
 	_, err = store.AdjustStock(ctx, "tent", "adjustment", -2)
 	c.RequireNoError(err)
-	if output := c.RequireCommand("audit"); !strings.Contains(output, "clean: 3 orders (2 refunded), 3 charges") {
+	if output := c.RequireCommand("audit"); !strings.Contains(output, "clean: 5 orders (2 refunded), 5 charges") {
 		t.Fatalf("unexpected output: %s", output)
 	}
 
@@ -100,7 +108,7 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 	set := func(field string, value any) func(jsonRow) []jsonRow {
 		return func(row jsonRow) []jsonRow { row[field] = value; return []jsonRow{row} }
 	}
-	refunded, committed := orderIDs[0], orderIDs[2]
+	refunded, committed, paidByCard := orderIDs[0], orderIDs[2], orderIDs[3]
 	for _, test := range []struct {
 		name, expectedKind string
 		plantedMismatch
@@ -113,6 +121,9 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 		{"only the order refunded", audit.ChargeDiffers, plantedMismatch{"charges", "order_id", refunded, set("status", "committed")}},
 		{"only the charge refunded", audit.ChargeDiffers, plantedMismatch{"orders", "order_id", refunded, set("status", "committed")}},
 		{"order total", audit.InvalidRow, plantedMismatch{"orders", "order_id", committed, set("tax", 1)}},
+		{"authorization", audit.ChargeDiffers, plantedMismatch{"charges", "order_id", paidByCard, set("authorization", "auth_3")}},
+		{"reused authorization", audit.ReusedAuthorization, plantedMismatch{"charges", "order_id", paidByCard, set("authorization", "auth_2")}},
+		{"authorized amount", audit.InvalidRow, plantedMismatch{"orders", "order_id", paidByCard, set("payment", jsonRow{"authorization": "auth_1", "amount": 99})}},
 		{"stock too high", audit.StockImbalance, plantedMismatch{"skus", "sku", "tent", set("stock", 7)}},
 		{"stock too low", audit.StockImbalance, plantedMismatch{"skus", "sku", "tent", set("stock", 5)}},
 		{"negative stock", audit.InvalidRow, plantedMismatch{"skus", "sku", "tent", set("stock", -1)}},
@@ -137,7 +148,7 @@ func TestAuditIsCleanUnderMixedLoad(t *testing.T) {
 	options := bench.NewOptions()
 	options.Rate, options.Duration, options.SKUs, options.Accounts, options.Batch = 300, 4*time.Second, 50, 200, 20
 	options.Refunds, options.Replays, options.Duplicates, options.Unfunded, options.Reads = 0.3, 0.1, 0.1, 0.1, 0.3
-	options.SelloutSKUs, options.SelloutStock, options.HotAccountShare, options.NodeTimeline = 2, 20, 0.2, true
+	options.SelloutSKUs, options.SelloutStock, options.HotAccountShare, options.Cards, options.NodeTimeline = 2, 20, 0.2, 0.3, true
 	options.ReadKinds = []string{"sku", "hot-sku", "availability", "account", "order", "charge", "outcome", "orders", "charges"}
 	started, finished := make(chan struct{}), make(chan struct{})
 	options.OnStart = func(time.Time) { close(started) }

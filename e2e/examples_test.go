@@ -1,12 +1,19 @@
 package e2e
 
 import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
@@ -17,10 +24,11 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := clustertest.Start(t, clustertest.Options{})
-	store := createShop(t, c, 2, 0)
+	store := createShop(t, c, 3, 100)
 	runExample := func(name, token string, arguments ...string) string {
 		t.Helper()
-		command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, name), append(arguments, "-endpoints", strings.Join(c.ListAPIURLs(), ","))...)
+		arguments = append([]string{"-endpoints", strings.Join(c.ListAPIURLs(), ",")}, arguments...)
+		command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, name), arguments...)
 		command.Env = append(os.Environ(), "CHECKOUTDB_TOKEN="+token)
 		output, err := command.CombinedOutput()
 		if err != nil {
@@ -28,8 +36,15 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 		}
 		return string(output)
 	}
-	buyTent := func(cartID string) string {
-		return runExample("checkout", c.Tokens.Admin[0], "-card", "-customer", "alice", "-sku", "tent", "-cart", cartID)
+	buyTent := func(customerID, cartID, authorization string, arguments ...string) string {
+		arguments = append(arguments, "-customer", customerID, "-sku", "tent", "-cart", cartID, "-authorization", authorization)
+		return runExample("checkout", c.Tokens.Storefront[0], arguments...)
+	}
+	requireOutput := func(actual, expected string) {
+		t.Helper()
+		if actual != expected {
+			t.Fatalf("the example printed %q, expected %q", actual, expected)
+		}
 	}
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
 	requireSettlements := func(expected ...string) {
@@ -47,25 +62,54 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	}
 	parseOrderID := func(output string) string { return strings.TrimSuffix(strings.Fields(output)[1], ",") }
 
-	firstID := parseOrderID(buyTent("cart-1"))
-	if output := buyTent("cart-1"); output != "order "+firstID+", total 100, replayed true\n" {
-		t.Fatalf("the second press of Buy printed %q", output)
+	firstID := parseOrderID(buyTent("guest", "cart-1", "auth_1"))
+	requireOutput(buyTent("guest", "cart-1", "auth_1"), "order "+firstID+", total 100, replayed true\n")
+	requireOutput(buyTent("guest", "cart-2", "auth_1"), "declined: authorization_used\n")
+	requireSettlements("capture 100 on auth_1 for order " + firstID)
+
+	requireOutput(buyTent("alice", "cart-3", "auth_3", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\nvoid auth_3\n")
+	output := buyTent("alice", "cart-4", "auth_4", "-endpoints", startLossyProxy(t, c, true))
+	secondID := parseOrderID(output)
+	requireOutput(output, "order "+secondID+", found by its key\n")
+	balanceOrderID := parseOrderID(buyTent("alice", "cart-5", ""))
+	requireOutput(buyTent("guest", "cart-6", "auth_6"), "declined: out_of_stock\nvoid auth_6\n")
+
+	for _, orderID := range []string{secondID, balanceOrderID} {
+		_, err := store.RefundOrder(t.Context(), orderID, "refund-"+orderID, false)
+		c.RequireNoError(err)
 	}
-	requireSettlements("capture 100 for order " + firstID)
-	secondID := parseOrderID(buyTent("cart-2"))
-	if output := buyTent("cart-3"); output != "declined: out_of_stock\n" {
-		t.Fatalf("buying a sold-out SKU printed %q", output)
-	}
-	_, err := store.RefundOrder(t.Context(), firstID, "refund", false)
-	c.RequireNoError(err)
-	requireSettlements("capture 100 for order "+secondID, "refund 100 for order "+firstID)
+	requireSettlements("capture 100 on auth_4 for order "+secondID, "refund 100 on auth_4 for order "+secondID)
 	requireSettlements()
-	// A consumer that has lost its cursor repeats every event, and a shopper repeats a declined cart.
-	c.RequireNoError(os.Remove(cursorPath))
-	requireSettlements("capture", "capture", "refund 100 for order "+firstID)
-	buyTent("cart-3")
-	account, err := store.GetAccount(t.Context(), "alice")
-	if err != nil || account.Balance != 0 {
-		t.Fatalf("got the account %+v and error %v after a decline and a refund, expected the balance 0", account, err)
+	// Each refund went either to the card or to the balance.
+	if account, err := store.GetAccount(t.Context(), "alice"); err != nil || account.Balance != 100 {
+		t.Errorf("got the account %+v and error %v, expected the initial balance 100", account, err)
 	}
+	if account, err := store.GetAccount(t.Context(), "guest"); !errors.Is(err, client.NotFound) {
+		t.Errorf("got the guest's account %+v and error %v, expected %v", account, err, client.NotFound)
+	}
+}
+
+// startLossyProxy leaves a checkout's outcome unknown: it answers the first attempt with 504, and the next with 401.
+func startLossyProxy(t *testing.T, c *clustertest.Cluster, isCheckoutDelivered bool) string {
+	nodeURL, err := url.Parse(c.ListAPIURLs()[0])
+	c.RequireNoError(err)
+	node, routes := httputil.NewSingleHostReverseProxy(nodeURL), http.NewServeMux()
+	var hasAttempt atomic.Bool
+	routes.Handle("/", node)
+	routes.Handle("/v1/routing", http.NotFoundHandler())
+	routes.HandleFunc("/v1/customers/{customer_id}/checkouts", func(w http.ResponseWriter, r *http.Request) {
+		if hasAttempt.Load() {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		response := httptest.NewRecorder()
+		if isCheckoutDelivered {
+			node.ServeHTTP(response, r)
+		}
+		hasAttempt.CompareAndSwap(false, !isCheckoutDelivered || response.Code == http.StatusCreated)
+		w.WriteHeader(http.StatusGatewayTimeout)
+	})
+	proxy := httptest.NewServer(routes)
+	t.Cleanup(proxy.Close)
+	return proxy.URL
 }

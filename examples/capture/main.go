@@ -1,8 +1,7 @@
 // Command capture follows the event feed and captures or refunds a card payment for each event.
 //
-// A checkoutdb charge debits a stored balance and calls no card network. A storefront that takes cards deposits
-// the authorized amount before checkout, and withdraws it again after a decline (see examples/checkout).
-// A consumer like this one settles with the processor afterwards.
+// checkoutdb calls no card network. The storefront authorizes the card and names that authorization in its checkout
+// (see examples/checkout), and a consumer like this one settles with the processor afterwards.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/admin.token)
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
@@ -45,11 +44,17 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 	}
 	for cursor := string(saved); ; {
 		page, err := store.GetEvents(context.Background(), client.ListOptions{Cursor: cursor})
+		if errors.Is(err, client.CursorInvalidated) {
+			// Repeated events move no money, so reading the feed again is safe.
+			log.Print("the database was rolled back: reading the feed from its start; refund any captured order that it no longer has")
+			cursor = ""
+			continue
+		}
 		if err != nil {
 			return err
 		}
 		for _, event := range page.Data {
-			if err := settlePayment(store, event); err != nil {
+			if err := settlePayment(event); err != nil {
 				return err
 			}
 		}
@@ -69,21 +74,17 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 
 // settlePayment stands in for the call to a card processor. Pass EventID as that call's idempotency key,
 // so that a repeated event moves no money.
-func settlePayment(store *client.Client, event client.Event) error {
+func settlePayment(event client.Event) error {
+	order := event.Order
+	if order.Payment.Authorization == "" {
+		return nil // The order was paid from a stored balance, which also gets its refund.
+	}
 	action := "capture"
 	if event.Type == client.EventOrderRefunded {
 		action = "refund"
-		// The refund credited the stored balance. The money goes back to the card only once it has left that balance.
-		if event.Order.Total > 0 {
-			_, err := store.Withdraw(context.Background(), event.Order.CustomerID, "refund-"+event.EventID, event.Order.Total)
-			if errors.Is(err, client.InsufficientFunds) {
-				action = "already spent:"
-			} else if err != nil {
-				return err
-			}
-		}
 	}
-	_, err := fmt.Printf("%s %d for order %s of customer %q (key %s)\n", action, event.Order.Total, event.OrderID, event.Order.CustomerID, event.EventID)
+	// The total can be less than the authorized amount.
+	_, err := fmt.Printf("%s %d on %s for order %s (key %s)\n", action, order.Total, order.Payment.Authorization, order.OrderID, event.EventID)
 	return err
 }
 

@@ -2,7 +2,7 @@
 // the second run returns the same order and charges nothing.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/storefront.token)
-//	go run ./examples/checkout -endpoints URL,URL -customer alice -sku TENT-2P -cart cart-1
+//	go run ./examples/checkout -endpoints URL,URL -customer alice -sku TENT-2P -cart cart-1 -authorization auth_81
 package main
 
 import (
@@ -23,15 +23,15 @@ func main() {
 	customerID := flag.String("customer", "", "customer ID")
 	skuName := flag.String("sku", "", "SKU to buy")
 	cartID := flag.String("cart", "cart-1", "cart ID, which is the idempotency key")
-	isCardPayment := flag.Bool("card", false, "deposit the price first, as for a card authorization; needs the admin token")
+	authorization := flag.String("authorization", "", "the card processor's authorization of the price; default: pay from the stored balance")
 	flag.Parse()
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("CHECKOUTDB_TOKEN")}
-	if err := buySKU(config, *customerID, *skuName, *cartID, *isCardPayment); err != nil {
+	if err := buySKU(config, *customerID, *skuName, *cartID, *authorization); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func buySKU(config client.Config, customerID, skuName, cartID string, isCardPayment bool) error {
+func buySKU(config client.Config, customerID, skuName, cartID, authorization string) error {
 	store, err := client.New(config)
 	if err != nil {
 		return err
@@ -44,33 +44,50 @@ func buySKU(config client.Config, customerID, skuName, cartID string, isCardPaym
 	if err != nil {
 		return err
 	}
-	if isCardPayment {
-		if _, err := store.Deposit(ctx, customerID, "deposit-"+cartID, sku.Price); err != nil {
-			return err
-		}
-	}
-	order, err := store.Checkout(ctx, client.CheckoutRequest{
+	checkout := client.CheckoutRequest{
 		CustomerID: customerID,
 		// The key comes from the cart, not from a random source, so a second press of Buy is a retry.
 		IdempotencyKey: cartID,
 		Lines:          []client.Line{{SKU: skuName, Quantity: 1, UnitPrice: sku.Price}},
-	})
+	}
+	if authorization != "" {
+		checkout.Payment = client.Payment{Authorization: authorization, Amount: sku.Price}
+	}
+	order, err := store.Checkout(ctx, checkout)
 	var decline *client.DeclineError
 	switch {
 	case err == nil:
+		// The consumer of the event feed captures the card (see examples/capture).
 		fmt.Printf("order %s, total %d, replayed %t\n", order.OrderID, order.Total, order.IsReplayed)
 	case errors.As(err, &decline):
-		// A decline is final for this key. Another try needs a new cart ID.
-		fmt.Printf("declined: %s\n", decline.Code)
-		if isCardPayment {
-			// The card will not be captured, so its deposit must not stay spendable.
-			_, err := store.Withdraw(ctx, customerID, "release-"+cartID, sku.Price)
-			return err
-		}
+		handleDecline(checkout, decline.Code)
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return fmt.Errorf("the order may have been placed; retry with the same cart ID: %w", err)
+		return resolveOutcome(store, checkout)
 	default:
 		return err
+	}
+	return nil
+}
+
+// handleDecline ends a cart. Another try needs a new cart ID and a new authorization.
+func handleDecline(checkout client.CheckoutRequest, code client.Code) {
+	fmt.Printf("declined: %s\n", code)
+	// An authorization that is already used pays for another order, which still has to be captured.
+	if checkout.Payment.Authorization != "" && code != client.AuthorizationUsed {
+		fmt.Printf("void %s\n", checkout.Payment.Authorization) // This stands in for the call to the card processor.
+	}
+}
+
+// resolveOutcome gives up on a checkout without an answer. Cancelling its key either finds the order or prevents it.
+func resolveOutcome(store *client.Client, checkout client.CheckoutRequest) error {
+	outcome, err := store.CancelCheckout(context.Background(), checkout.CustomerID, checkout.IdempotencyKey)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the order may have been placed; keep the authorization, and retry with the same cart ID: %w", err)
+	case outcome.Status == client.StatusCommitted:
+		fmt.Printf("order %s, found by its key\n", outcome.OrderID)
+	default:
+		handleDecline(checkout, outcome.Code)
 	}
 	return nil
 }

@@ -71,6 +71,60 @@ func newScript() *script {
 	return s
 }
 
+// newCardScript is a valid history of a customer without an account.
+func newCardScript() *script {
+	s := &script{calls: map[string]*Call{}, History: History{SKUs: []client.NewSKU{{SKU: "tent", Price: 10, Stock: 5}}}}
+	payment, refundedAt := client.Payment{Authorization: "auth", Amount: 100}, time.Unix(1, 0)
+	newCardCheckout := func(key string, quantity int64) Request {
+		request := newCheckout("guest", key, quantity)
+		request.Payment = payment
+		return request
+	}
+	checkout := newCardCheckout("second", 1)
+	order := Item{OrderID: "order-1", CustomerID: "guest", Status: client.StatusCommitted, Total: 10, Payment: payment}
+	charge := Item{OrderID: "order-1", CustomerID: "guest", Status: client.StatusRefunded, Amount: 10, Authorization: "auth", RefundedAt: refundedAt}
+	refundedOrder := order
+	refundedOrder.Status, refundedOrder.RefundedAt = client.StatusRefunded, refundedAt
+
+	s.addCall("sold out", newCardCheckout("first", 6), http.StatusConflict, Response{Code: client.OutOfStock, SKU: "tent"})
+	s.addCall("checkout", checkout, http.StatusCreated, Response{Item: order, Lines: checkout.Lines})
+	s.addCall("refund", Request{Operation: Refund, Owner: "guest", Key: "refund", OrderID: "order-1"}, http.StatusCreated, Response{Item: Item{CreatedAt: refundedAt}})
+	s.addCall("reuse", newCardCheckout("third", 1), http.StatusPaymentRequired, Response{Code: client.AuthorizationUsed})
+	s.addCall("charge", Request{Operation: GetCharge, Owner: "guest", OrderID: "order-1"}, http.StatusOK, Response{Item: charge})
+	s.addCall("account", Request{Operation: GetAccount, Owner: "guest"}, http.StatusNotFound, Response{})
+	s.addCall("events", Request{Operation: ListEvents}, http.StatusOK, Response{Items: []Item{order, refundedOrder}})
+	return s
+}
+
+func TestCheckFindsViolationsOfCardPayments(t *testing.T) {
+	if report := Check(newCardScript().History); !report.IsClean() {
+		t.Fatal(report.FormatText())
+	}
+	for name, test := range map[string]struct {
+		expectedKind string
+		plant        func(calls map[string]*Call)
+	}{
+		"unused authorization is declined": {NotLinearizable, func(calls map[string]*Call) { calls["sold out"].Response = Response{Code: client.AuthorizationUsed} }},
+		"card needs an account":            {NotLinearizable, func(calls map[string]*Call) { calls["sold out"].Response = Response{Code: client.UnknownAccount} }},
+		"refund opens an account":          {NotLinearizable, func(calls map[string]*Call) { calls["account"].StatusCode = http.StatusOK }},
+		"charge lacks its authorization":   {WrongRow, func(calls map[string]*Call) { calls["charge"].Response.Authorization = "" }},
+		"charge lacks refunded_at":         {WrongRow, func(calls map[string]*Call) { calls["charge"].Response.RefundedAt = time.Time{} }},
+		"event lacks its payment":          {WrongRow, func(calls map[string]*Call) { calls["events"].Response.Items[0].Payment = client.Payment{} }},
+		"authorization pays twice": {NotLinearizable, func(calls map[string]*Call) {
+			reuse, events := calls["reuse"], &calls["events"].Response
+			reuse.StatusCode, reuse.Response = http.StatusCreated, calls["checkout"].Response
+			reuse.Response.OrderID = "order-2"
+			events.Items = append(events.Items, reuse.Response.Item)
+		}},
+	} {
+		s := newCardScript()
+		test.plant(s.calls)
+		if report := Check(s.History); report.IsClean() || report.Violations[0].Kind != test.expectedKind {
+			t.Errorf("%s: expected the violation %s, got: %s", name, test.expectedKind, report.FormatText())
+		}
+	}
+}
+
 func TestCheckAcceptsValidHistory(t *testing.T) {
 	if report := Check(newScript().History); !report.IsClean() || report.UnknownCount != 1 {
 		t.Fatal(report.FormatText())

@@ -15,6 +15,8 @@ const (
 	accountsPerDataset = 10
 	skusPerDataset     = 8
 	recentCount        = 12
+	// Authorizations are few, so that keys compete for them. Their amount covers any generated cart.
+	authorizationsPerCustomer, authorizedAmount = 8, 10_000
 )
 
 // dataset is the few rows on which all clients contend for a while. Replacing it keeps each row's history short, which
@@ -95,6 +97,9 @@ func (d *dataset) generateWrite(random *rand.Rand) Request {
 			}
 			request.Lines = append(request.Lines, client.Line{SKU: sku.SKU, Quantity: 1 + random.Int64N(2), UnitPrice: sku.Price})
 		}
+		if random.IntN(4) == 0 {
+			request.Payment = client.Payment{Authorization: fmt.Sprint("auth-", random.IntN(authorizationsPerCustomer)), Amount: authorizedAmount}
+		}
 		appendRecent(d, &d.checkouts, request)
 	}
 	return request
@@ -107,6 +112,8 @@ func generateCompetitor(random *rand.Rand, request Request) Request {
 		return Request{Operation: Cancel, Owner: request.Owner, Key: request.Key}
 	case draw < 4 && request.Operation == Refund:
 		request.Restock = !request.Restock
+	case draw < 3 && request.isCardPayment():
+		request.Payment.Authorization += "-other"
 	case draw < 4:
 		request.Amount = 2*request.Amount + 3
 	default:

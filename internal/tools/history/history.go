@@ -45,10 +45,11 @@ func (o Operation) isWrite() bool { return o == Cancel || o.hasStoredResponse() 
 type Request struct {
 	Operation Operation
 	// Owner is the SKU of Adjustment, GetSKU and GetAvailability, and otherwise the customer.
-	Owner   string        `json:",omitzero"`
-	Key     string        `json:",omitzero"`
-	OrderID string        `json:",omitzero"`
-	Lines   []client.Line `json:",omitzero"`
+	Owner   string         `json:",omitzero"`
+	Key     string         `json:",omitzero"`
+	OrderID string         `json:",omitzero"`
+	Lines   []client.Line  `json:",omitzero"`
+	Payment client.Payment `json:",omitzero"`
 	// Amount is the tax of a checkout, the delta of an adjustment, or the amount of a deposit or withdrawal.
 	Amount  int64  `json:",omitzero"`
 	Restock bool   `json:",omitzero"`
@@ -62,6 +63,8 @@ func (r Request) formatCanonical() string {
 	})
 	return fmt.Sprint(r)
 }
+
+func (r *Request) isCardPayment() bool { return r.Payment.Authorization != "" }
 
 func (r *Request) getTotal() int64 {
 	total := r.Amount
@@ -93,6 +96,10 @@ type Item struct {
 	Total      int64         `json:"total,omitzero"`
 	Amount     int64         `json:"amount,omitzero"`
 	CreatedAt  time.Time     `json:"created_at,omitzero"`
+	RefundedAt time.Time     `json:"refunded_at,omitzero"`
+	// An order has Payment, and a charge has Authorization.
+	Payment       client.Payment `json:"payment,omitzero"`
+	Authorization string         `json:"authorization,omitzero"`
 }
 
 // Response is the union of the fields that the checker uses from all response bodies.

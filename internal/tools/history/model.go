@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -84,7 +85,10 @@ func (c *checker) newCustomerTransition(o *outcome) transition {
 			limit := c.skus[sku].PurchaseLimit
 			return limit != nil && customer.sumPurchases(s, sku)+o.Request.sumQuantity(sku) > *limit
 		}
-		switch s.keys = replaceByte(s.keys, o.index, committed); {
+		s.keys = replaceByte(s.keys, o.index, committed)
+		switch {
+		case code == client.AuthorizationUsed:
+			return customer.isAuthorizationUsed(s, &o.Request)
 		case code == client.PurchaseLimitExceeded:
 			return exceedsLimit(o.Response.SKU)
 		case code == client.Cancelled || o.Response.SKU != "":
@@ -97,15 +101,26 @@ func (c *checker) newCustomerTransition(o *outcome) transition {
 			}
 			s.orders = replaceByte(s.orders, o.order.index, refunded)
 		case o.isOrder():
-			if slices.ContainsFunc(o.Request.Lines, func(line client.Line) bool { return exceedsLimit(line.SKU) }) {
+			if slices.ContainsFunc(o.Request.Lines, func(line client.Line) bool { return exceedsLimit(line.SKU) }) ||
+				customer.isAuthorizationUsed(s, &o.Request) {
 				return false
 			}
 			s.orders = replaceByte(s.orders, o.index, committed)
 		case o.Request.Operation == Deposit:
 			s.exists = true
 		}
+		if cmp.Or(o.order, o).Request.isCardPayment() {
+			return o.IsCommitted() // No state of the account can cause a decline.
+		}
 		return s.applyDelta(code, delta)
 	}
+}
+
+// isAuthorizationUsed reports whether an order of the customer, refunded or not, has the authorization of request.
+func (customer *object) isAuthorizationUsed(s *objectState, request *Request) bool {
+	return request.isCardPayment() && slices.ContainsFunc(customer.outcomes, func(o *outcome) bool {
+		return s.orders[o.index] != absent && o.Request.Payment.Authorization == request.Payment.Authorization
+	})
 }
 
 // sumPurchases returns the units of a SKU in the customer's unrefunded orders.

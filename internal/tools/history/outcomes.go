@@ -47,6 +47,8 @@ func (o *outcome) getDelta(name string) int64 {
 	switch request := &o.Request; {
 	case request.Operation == Refund:
 		return -o.order.getDelta(name)
+	case request.isCardPayment() && name == request.Owner:
+		return 0
 	case request.Operation == Checkout && name == request.Owner:
 		return -request.getTotal()
 	case request.Operation == Checkout:

@@ -177,7 +177,11 @@ func (r *Request) encode() (path string, fields map[string]any) {
 	customer, sku := "customers/"+r.Owner, "skus/"+r.Owner
 	switch r.Operation {
 	case Checkout:
-		return customer + "/checkouts", map[string]any{"lines": r.Lines, "tax": r.Amount}
+		fields = map[string]any{"lines": r.Lines, "tax": r.Amount}
+		if r.isCardPayment() {
+			fields["payment"] = r.Payment
+		}
+		return customer + "/checkouts", fields
 	case Cancel:
 		return customer + "/checkouts/" + r.Key + "/cancel", nil
 	case Refund:

@@ -22,6 +22,23 @@ func (c *Call) isCompleteList() bool {
 	return (c.Request.Operation == ListOrders || c.Request.Operation == ListCharges) && c.Response.NextCursor == ""
 }
 
+// hasPayment reports whether the item, from a response to operation, repeats a checkout's payment.
+func (item *Item) hasPayment(operation Operation, expected client.Payment) bool {
+	if operation == GetCharge || operation == ListCharges {
+		return item.Authorization == expected.Authorization
+	}
+	return item.Payment == expected
+}
+
+// hasRefundTime reports whether the item's refunded_at agrees with its status and with the order's refund.
+func (item *Item) hasRefundTime(order *outcome) bool {
+	if item.Status != client.StatusRefunded || order.refund == nil {
+		return item.RefundedAt.IsZero()
+	}
+	// A history can begin on the first release, which had neither refunded_at nor card payments.
+	return item.RefundedAt.Equal(order.refund.Response.CreatedAt) || item.RefundedAt.IsZero() && !order.Request.isCardPayment()
+}
+
 // checkRows checks that each order and charge in a response belongs to a committed key, and records that it was seen.
 func (c *checker) checkRows() {
 	for _, call := range c.history.Calls {
@@ -32,7 +49,8 @@ func (c *checker) checkRows() {
 				c.addViolation(RepeatedEffect, "%v: no key has %+v as its outcome", call, item)
 				continue
 			case item.CustomerID != o.Request.Owner || item.Total+item.Amount != o.Request.getTotal() || !item.CreatedAt.Equal(o.Response.CreatedAt),
-				request.Owner != "" && request.Owner != item.CustomerID, request.OrderID != "" && request.OrderID != item.OrderID:
+				request.Owner != "" && request.Owner != item.CustomerID, request.OrderID != "" && request.OrderID != item.OrderID,
+				!item.hasPayment(request.Operation, o.Request.Payment), !item.hasRefundTime(o):
 				c.addViolation(WrongRow, "%v: %+v differs from %v", call, item, o.Call)
 			case item.Status == client.StatusRefunded && o.refund != nil:
 				o.refund.observeAt(call.End)
