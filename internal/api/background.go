@@ -47,7 +47,7 @@ func (e *exchange) runBackground() {
 	e.acquireCPU()
 	if e.IsCancelled.Load() {
 		e.failCode(schema.Unavailable)
-	} else {
+	} else if !e.shedIfOverloaded() { // The requests ahead of this one may have used the credit.
 		e.runStep((*exchange).startHandler)
 	}
 	if e.isWaiting() {
@@ -77,8 +77,8 @@ func (e *exchange) finishBackground() {
 
 // executeCalls blocks until every call has its Response, so only a request in a goroutine may use it.
 func (e *exchange) executeCalls() {
-	e.releaseCPU()
 	e.server.backend.Submit(&e.Submission)
+	e.releaseCPU()
 	<-e.done
 	e.acquireCPU()
 }

@@ -35,7 +35,7 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		e.ifMatch = e.copyText(head.IfMatch.Value)
 	}
 	e.setHeldBytes(len(e.text) + len(head.Query))
-	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(head.ContentLength > maxOrdinaryBatchSize)
+	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded()
 }
 
 func (e *exchange) authorize(header protocol.FieldValue) bool {
@@ -60,11 +60,11 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 const maxOrdinaryBatchSize = 1 << 20
 
 // shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse.
-func (e *exchange) shedIfOverloaded(isLarge bool) (isShed bool) {
+func (e *exchange) shedIfOverloaded() (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
 		isShed = backend.IsShedding(admission.Write, e.server.layout.FindGroup(layout.Order, e.slot))
-	case e.route.class == bulkWrite && e.route.finish != nil && !isLarge:
+	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= maxOrdinaryBatchSize:
 		isShed = backend.IsShedding(admission.Batch, 0)
 	case e.route.class == bulkWrite:
 		isShed = backend.IsShedding(admission.Bulk, 0)
