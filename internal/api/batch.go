@@ -1,13 +1,20 @@
 package api
 
 import (
+	"slices"
+
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
+// typicalBatchItemSize is that of a checkout with one line.
+const typicalBatchItemSize = 120
+
 func (e *exchange) startBatch() {
+	expectedCount := min(len(e.content), maxBodySize) / typicalBatchItemSize
+	e.Calls, e.itemErrors = slices.Grow(e.Calls, expectedCount), make([]error, 0, expectedCount)
 	e.request.Operation = schema.Checkout
 	if err := e.decoder.DecodeBatch(e.content, &e.request, e.addBatchItem); err != nil {
 		e.failInvalid(err.Error())

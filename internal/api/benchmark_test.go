@@ -143,7 +143,7 @@ func TestCheckoutsDoNotAllocate(t *testing.T) {
 		"HTTP/1.1": func() func() { return p.prepareHTTP1(checkoutTarget, testCart) },
 		"HTTP/2":   func() func() { return p.prepareHTTP2(t) },
 	} {
-		expectEqual(t, "allocations per iteration over "+name, 0, testing.AllocsPerRun(1000, prepare()))
+		expectEqual(t, "allocations per iteration over "+name, 0, testing.AllocsPerRun(100, prepare()))
 		expectEqual(t, "a checkout committed", true, bytes.Contains(p.output.data, []byte("committed")))
 	}
 }

@@ -97,3 +97,16 @@ func TestConcurrentUploadsAllFinish(t *testing.T) {
 	}
 	clients.Wait()
 }
+
+func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
+	runWithBothProtocols(t, func(t *testing.T) {
+		f := newFixture(t, respondWithCommit)
+		const usedBytes = maxBufferedBytes - 2*maxBulkBodySize
+		f.server.bufferedBytes.Add(usedBytes)
+		defer f.server.bufferedBytes.Add(-usedBytes)
+		f.send("POST /v1/checkouts/batch", padBody(formatBatch("c"), maxBulkBodySize/2)).expectResponse(429)
+		f.send("GET /v1/events?limit=10000", "").expectResponse(429)
+		expectEqual(t, "calls of refused requests", 0, f.backend.callCount.Load())
+		f.send("POST /v1/checkouts/batch", padBody(formatBatch("c"), 4*maxBodySize)).expectResponse(200)
+	})
+}
