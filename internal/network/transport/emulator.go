@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,19 +37,6 @@ func (f *Faults) getTransferTime(size int) time.Duration {
 	return time.Duration(float64(size) / f.BytesPerSecond * float64(time.Second))
 }
 
-// drawLossDelay returns the time until every packet of a write has been retransmitted often enough.
-func (f *Faults) drawLossDelay(size int) (delay time.Duration) {
-	if f.LossProbability == 0 {
-		return 0
-	}
-	probability := 1 - math.Pow(1-f.LossProbability, float64(1+size/packetSize))
-	for rand.Float64() < probability {
-		delay += minRetransmissionTimeout
-		probability = f.LossProbability
-	}
-	return delay
-}
-
 // computeZoneDelay returns the delay of what this node sends to a peer. A delay costs its sender a wake-up that a real
 // network would not. The first zone, where the leaders prefer to be and one wake-up serves many peers, therefore delays by
 // the whole round trip, and nothing is delayed on its way there. This equals half a round trip on every hop with that zone's
@@ -80,6 +66,26 @@ type emulatedPath struct {
 	delayedWrites []delayedWrite
 	// resumeTime is the end of a pause in reading, or zero.
 	resumeTime time.Duration
+	// packetCount and lostPacketCount grow only while loss is emulated.
+	packetCount, lostPacketCount uint64
+}
+
+// drawLossDelay returns the time until every packet of a write has been retransmitted often enough.
+func (p *emulatedPath) drawLossDelay(size int, probability float64) time.Duration {
+	if probability == 0 {
+		return 0
+	}
+	var maxLossCount uint64
+	for range 1 + size/packetSize {
+		var lossCount uint64
+		for rand.Float64() < probability {
+			lossCount++
+		}
+		p.packetCount += 1 + lossCount
+		p.lostPacketCount += lossCount
+		maxLossCount = max(maxLossCount, lossCount)
+	}
+	return time.Duration(maxLossCount) * minRetransmissionTimeout
 }
 
 // emulator applies ZoneRoundTrip and Faults to the bytes of message connections, so that pings measure them too.
@@ -122,7 +128,7 @@ func (e *emulator) scheduleWrites() {
 	faults, now := e.transport.faults.Load(), e.transport.readClock()
 	for _, c := range e.delayed {
 		if last := &c.delayedWrites[len(c.delayedWrites)-1]; last.releaseTime == never {
-			last.releaseTime = now + c.peer.zoneDelay + faults.Delay + faults.drawLossDelay(last.size)
+			last.releaseTime = now + c.peer.zoneDelay + faults.Delay + c.drawLossDelay(last.size, faults.LossProbability)
 			e.transport.scheduleTimers(last.releaseTime)
 		}
 	}

@@ -48,6 +48,11 @@ func TestSlowNetworkDelaysMessagesAndLosesNone(t *testing.T) {
 			if elapsed := time.Since(start); elapsed < test.minDuration {
 				t.Errorf("the messages took %v, expected at least %v", elapsed, test.minDuration)
 			}
+			var sent, lost uint64
+			nodes[0].options.Loop.Call(func() { sent, lost = nodes[0].CountSegments(1) })
+			if sent < messageCount || (lost > sent/3) != (name == "loss") {
+				t.Errorf("%d of %d segments were lost, expected about %v of them", lost, sent, test.faults.LossProbability)
+			}
 			requireNoDuplicatesOrFailures(t, nodes...)
 		})
 	}

@@ -94,7 +94,7 @@ func BenchmarkRecovery(b *testing.B) {
 		"healed partition": func(b *testing.B, nodes []*testNode, duration time.Duration) {
 			requireNoError(b, nodes[2].Close())
 			startPartition(b, nodes[0], nodes[1])
-			sendForDuration(nodes[0], nodes[1], 1800*time.Millisecond+duration)
+			sendForDuration(nodes[0], nodes[1], 3*time.Second+duration)
 			applyFirewallRules(b, "")
 		},
 		"restart": func(b *testing.B, nodes []*testNode, duration time.Duration) {

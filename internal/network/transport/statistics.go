@@ -1,6 +1,13 @@
 package transport
 
-import "sync/atomic"
+import (
+	"cmp"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
 
 // Statistics holds one gauge, Connections, and counters since Listen. Bytes and calls exclude handshakes and streams.
 type Statistics struct {
@@ -41,6 +48,22 @@ func (t *Transport) GetStatistics() Statistics {
 		MessagesRelayed:   c.messagesRelayed.Load(),
 		MessagesForwarded: c.messagesForwarded.Load(),
 	}
+}
+
+// CountSegments returns how many TCP data segments the connection that carries messages to a peer has sent, and how many
+// of them were lost. Both restart with each connection, and lost can fall. It must be called in the Loop.
+func (t *Transport) CountSegments(to layout.NodeID) (sent, lost uint64) {
+	c := cmp.Or(t.peers[to].relay, t.peers[to]).connection
+	if c == nil {
+		return 0, 0
+	}
+	info, err := unix.GetsockoptTCPInfo(c.conn.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	// A retransmission that arrived as a duplicate shows no loss.
+	spuriousCount := min(info.Dsack_dups, info.Total_retrans)
+	return c.packetCount + uint64(info.Data_segs_out), c.lostPacketCount + uint64(info.Total_retrans-spuriousCount)
 }
 
 func (c *counters) countDrop(f *frame) {
