@@ -115,8 +115,7 @@ func (s *Session) readHead(now time.Time, data []byte) int {
 	data = data[:min(len(data), limits.MaxHeadSize)]
 	var size int
 	var refusal *protocol.Refusal
-	// A head that arrives in many parts is parsed only twice.
-	if s.scannedSize == 0 || hasEmptyLine(data[max(s.scannedSize-len("\n\r"), 0):]) || len(data) == limits.MaxHeadSize {
+	if bytes.IndexByte(data[s.scannedSize:], '\n') >= 0 { // Only a new line can change the result.
 		size, refusal = head.parse(data)
 	}
 	switch {
@@ -135,10 +134,6 @@ func (s *Session) readHead(now time.Time, data []byte) int {
 		s.scannedSize = len(data)
 	}
 	return size
-}
-
-func hasEmptyLine(data []byte) bool {
-	return bytes.Contains(data, []byte("\n\r\n")) || bytes.Contains(data, []byte("\n\n"))
 }
 
 func (s *Session) startRequest(now time.Time, head *parsedHead) {
