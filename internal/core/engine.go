@@ -63,7 +63,6 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
-		IsScaledOut: o.Layout.IsScaledOut(),
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {

@@ -116,7 +116,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.router.start()
-	n.goroutines.Go(func() { n.reportPressure(actorContext) })
+	n.goroutines.Go(func() { n.verifyLog(actorContext) })
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {

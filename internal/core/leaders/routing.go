@@ -2,6 +2,7 @@
 //
 // A node learns of a leader only for the groups that it uses, and only when one stops answering. It then asks the
 // members, which also tell it about changes for a while, so that no node polls or broadcasts to the whole cluster.
+// A new leader also announces itself to its own replica set and to the one that shares its customers.
 package leaders
 
 import (
@@ -16,19 +17,19 @@ import (
 )
 
 const (
-	// suspicionTimeout is the silence after which a sender asks for the leader.
-	suspicionTimeout = 60 * time.Millisecond
-	// A scaled-out cluster answers a checkout in about suspicionTimeout, and a query costs more messages than the checkout.
-	scaledOutSuspicionTimeout = 160 * time.Millisecond
-	queryInterval             = 100 * time.Millisecond
-	watchDuration             = time.Second
-	// In a scaled-out cluster, congestion makes every group suspect at once, and unlimited queries would sustain it.
-	// A Tracker then sends one query per querySpacing, after a burst of queryBurst.
-	scaledOutQueryInterval = 250 * time.Millisecond
-	querySpacing           = 30 * time.Millisecond
-	queryBurst             = 16
-	// Besides the presumed leader, scaledOutAskedCount members are asked. They include a live one if the group has a quorum.
-	scaledOutAskedCount = 2
+	// A sender asks for the leader after a timeout within these bounds. The upper one precedes the end of an election.
+	minQueryTimeout, maxQueryTimeout = 60 * time.Millisecond, 160 * time.Millisecond
+	// A query subscribes to changes for watchDuration, so it is repeated only in case it was lost.
+	watchDuration = time.Second
+	queryInterval = watchDuration / 4
+	// Congestion delays the answers of every group at once, and unlimited queries would sustain it.
+	// A Tracker sends one query per querySpacing, after a burst of queryBurst.
+	querySpacing = 30 * time.Millisecond
+	queryBurst   = 16
+	// Besides the presumed leader, askedCount members are asked. They include a live one if the group has a quorum.
+	askedCount = 2
+	// maxUnconfirmedCount queries ask every member twice.
+	maxUnconfirmedCount = 4
 )
 
 type leaderView struct {
@@ -36,6 +37,8 @@ type leaderView struct {
 	term       uint64
 	queriedAt  time.Time
 	queryCount int
+	// confirmedCount is queryCount when a hint last named this leader and term.
+	confirmedCount int
 }
 
 // Tracker is one actor's view of the leaders.
@@ -67,15 +70,13 @@ func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
 
 // ObserveSilence calls Query if a group has left messages unanswered for too long.
 func (t *Tracker) ObserveSilence(now time.Time, group layout.GroupID, silence time.Duration) {
-	if silence >= scaledOutSuspicionTimeout || silence >= suspicionTimeout && !t.layout.IsScaledOut() {
-		t.Query(now, group)
-	}
+	t.ObserveWait(now, group, silence, new(rtt.Estimator))
 }
 
 // ObserveWait calls Query if the oldest unanswered message to a group has waited longer than roundTrips explains.
 // Its age also reveals a replaced leader whose earlier answers still trickle in.
 func (t *Tracker) ObserveWait(now time.Time, group layout.GroupID, oldestAge time.Duration, roundTrips *rtt.Estimator) {
-	if oldestAge >= roundTrips.GetTimeout(suspicionTimeout, scaledOutSuspicionTimeout) {
+	if oldestAge >= roundTrips.GetTimeout(minQueryTimeout, maxQueryTimeout) {
 		t.Query(now, group)
 	}
 }
@@ -83,10 +84,7 @@ func (t *Tracker) ObserveWait(now time.Time, group layout.GroupID, oldestAge tim
 // Query asks the members of a group for its leader, unless it did so recently.
 func (t *Tracker) Query(now time.Time, group layout.GroupID) {
 	view := &t.leaders[group]
-	if now.Sub(view.queriedAt) < queryInterval {
-		return
-	}
-	if t.layout.IsScaledOut() && (now.Sub(view.queriedAt) < scaledOutQueryInterval || !t.spendBudget(now)) {
+	if now.Sub(view.queriedAt) < queryInterval || !t.spendBudget(now) {
 		return
 	}
 	view.queriedAt = now
@@ -96,17 +94,16 @@ func (t *Tracker) Query(now time.Time, group layout.GroupID) {
 	}
 }
 
-// selectAskedMembers saves a scaled-out cluster's messages and connections. Its queries take turns, because a live member may not know the leader.
+// selectAskedMembers saves messages and connections. Its queries take turns, because a live member may not know the leader.
 func (t *Tracker) selectAskedMembers(group layout.GroupID) []layout.NodeID {
-	members, view := t.layout.Groups[group].Members, &t.leaders[group]
-	if !t.layout.IsScaledOut() {
-		return members[:]
+	g, view, asked := &t.layout.Groups[group], &t.leaders[group], []layout.NodeID{t.GetLeader(group).Node}
+	leader := g.FindMember(asked[0])
+	for i := range askedCount {
+		offset := 1 + (view.queryCount*askedCount+i)%(layout.ReplicaCount-1)
+		asked = append(asked, g.Members[(leader+offset)%layout.ReplicaCount])
 	}
-	leader := t.GetLeader(group).Node
-	others := slices.DeleteFunc(members[:], func(id layout.NodeID) bool { return id == leader })
-	first := view.queryCount * scaledOutAskedCount % len(others)
 	view.queryCount++
-	return append(others[first:first+scaledOutAskedCount], leader)
+	return asked
 }
 
 func (t *Tracker) spendBudget(now time.Time) bool {
@@ -121,10 +118,19 @@ func (t *Tracker) spendBudget(now time.Time) bool {
 // ReceiveHint processes a LeaderHint. If isChanged is true, unanswered messages to the group must be sent again.
 func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isChanged bool) {
 	index, term, member := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
-	if reader.Err() != nil || index >= uint64(len(t.leaders)) || member >= layout.ReplicaCount || term <= t.leaders[index].term {
+	if reader.Err() != nil || index >= uint64(len(t.leaders)) || member >= layout.ReplicaCount {
 		return 0, false
 	}
 	view, node := &t.leaders[index], uint32(t.layout.Groups[index].Members[member])
+	// A restored group has lower terms than before, so a term that no member confirms any more hides no hint.
+	isKnown, isOutdated := term == view.term && node == view.node.Load(), view.queryCount-view.confirmedCount > maxUnconfirmedCount
+	if term <= view.term && !isKnown && !isOutdated {
+		return 0, false
+	}
+	view.confirmedCount = view.queryCount
+	if isKnown {
+		return 0, false
+	}
 	isChanged = view.node.Swap(node) != node || view.term != 0 || t.IsFirstHintChange
 	view.term = term
 	return layout.GroupID(index), isChanged
@@ -134,7 +140,10 @@ func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isCha
 type Announcer struct {
 	outbox message.Outbox
 	group  layout.GroupID
-	hint   []byte // nil while no leader is known
+	// self is this node's index in the group's members, and neighbors are the addresses that it notifies when it leads.
+	self      int
+	neighbors []message.Address
+	hint      []byte // nil while no leader is known
 	// watchers is in order of expiry, and can list an address several times.
 	watchers []watcher
 }
@@ -145,8 +154,27 @@ type watcher struct {
 }
 
 // NewAnnouncer returns an Announcer that knows no leader.
-func NewAnnouncer(group layout.GroupID, outbox message.Outbox) *Announcer {
-	return &Announcer{outbox: outbox, group: group}
+func NewAnnouncer(l *layout.Layout, group *layout.Group, outbox message.Outbox) *Announcer {
+	a := &Announcer{outbox: outbox, group: group.ID, self: group.FindMember(outbox.Self.Node)}
+	addNeighbors := func(members [layout.ReplicaCount]layout.NodeID, port message.Port) {
+		for _, node := range members {
+			a.neighbors = append(a.neighbors, message.Address{Node: node, Port: port})
+		}
+	}
+	addNeighbors(group.Members, message.GatewayPort)
+	for i := range l.Groups {
+		other := &l.Groups[i]
+		if other.Kind == layout.Inventory || group.FirstSlot < other.FirstSlot || group.FirstSlot >= other.EndSlot {
+			continue
+		}
+		addNeighbors(other.Members, message.GatewayPort)
+		for _, hosted := range l.ListHostedGroups(other.Members[0]) {
+			if hosted.Kind == layout.Order && slices.Contains(l.ListParticipants(hosted.ID), group.ID) {
+				addNeighbors(hosted.Members, message.GetGroupPort(hosted.ID))
+			}
+		}
+	}
+	return a
 }
 
 // AnswerQuery replies to a LeaderQuery and subscribes its sender to changes.
@@ -165,11 +193,18 @@ func (a *Announcer) SetLeader(now time.Time, term uint64, member int) {
 	}
 	a.hint = codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{byte(message.LeaderHint)}, uint64(a.group)), term), uint64(member))
 	a.removeExpired(now)
-	isNotified := map[message.Address]bool{}
+	var addresses []message.Address
+	if member == a.self {
+		addresses = slices.Clone(a.neighbors)
+	}
 	for _, w := range a.watchers {
-		if !isNotified[w.address] {
-			isNotified[w.address] = true
-			a.outbox.Send(w.address, a.hint)
+		addresses = append(addresses, w.address)
+	}
+	isNotified := map[message.Address]bool{}
+	for _, address := range addresses {
+		if !isNotified[address] {
+			isNotified[address] = true
+			a.outbox.Send(address, a.hint)
 		}
 	}
 }

@@ -32,9 +32,29 @@ func newLayout(groupCount int) *layout.Layout {
 	return layout.New(groups, 0)
 }
 
+func newFollowerAnnouncer(sender message.Sender) *Announcer {
+	l := newLayout(1)
+	return NewAnnouncer(l, &l.Groups[0], message.Outbox{Self: message.Address{Node: 4}, Sender: sender})
+}
+
+func TestNewLeaderNotifiesOnlyItsNeighbors(t *testing.T) {
+	groups := newLayout(5).Groups
+	for i, kind := range []layout.Kind{layout.Order, layout.Order, layout.Payment, layout.Payment, layout.Inventory} {
+		groups[i].ID, groups[i].Kind = layout.GroupID(i), kind
+		groups[i].FirstSlot, groups[i].EndSlot = layout.Slot(i%2*layout.SlotCount/2), layout.Slot((i%2+1)*layout.SlotCount/2)
+	}
+	sender := &recordingSender{}
+	NewAnnouncer(layout.New(groups, 0), &groups[3], message.Outbox{Self: message.Address{Node: groups[3].Members[0]}, Sender: sender}).SetLeader(startTime, 2, 0)
+	for _, m := range sender.takeMessages(t, "hints to two sets' gateways and one order group", 3*layout.ReplicaCount) {
+		if groups[1].FindMember(m.To.Node) < 0 && groups[3].FindMember(m.To.Node) < 0 {
+			t.Errorf("node %d was notified, although it shares no customer with the group", m.To.Node)
+		}
+	}
+}
+
 func TestTrackerFollowsOnlyNewerTerms(t *testing.T) {
 	sender := &recordingSender{}
-	tracker, announcer := NewTracker(newLayout(1), message.Outbox{}), NewAnnouncer(0, message.Outbox{Sender: sender})
+	tracker, announcer := NewTracker(newLayout(1), message.Outbox{}), newFollowerAnnouncer(sender)
 	announcer.AnswerQuery(startTime, message.Address{})
 	for _, step := range []struct {
 		term           uint64
@@ -59,7 +79,7 @@ func TestTrackerFollowsOnlyNewerTerms(t *testing.T) {
 
 func TestFirstHintCanCountAsChange(t *testing.T) {
 	sender := &recordingSender{}
-	tracker, announcer := NewTracker(newLayout(1), message.Outbox{}), NewAnnouncer(0, message.Outbox{Sender: sender})
+	tracker, announcer := NewTracker(newLayout(1), message.Outbox{}), newFollowerAnnouncer(sender)
 	tracker.IsFirstHintChange = true
 	announcer.AnswerQuery(startTime, message.Address{})
 	for _, expected := range []bool{true, false} {
@@ -73,7 +93,7 @@ func TestFirstHintCanCountAsChange(t *testing.T) {
 
 func TestAnnouncerNotifiesEachWatcherOnceUntilExpiry(t *testing.T) {
 	sender := &recordingSender{}
-	announcer := NewAnnouncer(0, message.Outbox{Sender: sender})
+	announcer := newFollowerAnnouncer(sender)
 	for _, node := range []layout.NodeID{7, 8, 7} {
 		announcer.AnswerQuery(startTime, message.Address{Node: node})
 	}
@@ -93,7 +113,7 @@ func TestQueriesAreRateLimited(t *testing.T) {
 	for _, elapsed := range []time.Duration{0, queryInterval - 1, queryInterval} {
 		tracker.Query(startTime.Add(elapsed), 0)
 	}
-	sender.takeMessages(t, "queries of one group", 2*layout.ReplicaCount)
+	sender.takeMessages(t, "queries of one group", 2*(1+askedCount))
 
 	const groupCount = 3 * queryBurst
 	tracker = NewTracker(newLayout(groupCount), message.Outbox{Sender: sender})
@@ -101,6 +121,6 @@ func TestQueriesAreRateLimited(t *testing.T) {
 		for group := range layout.GroupID(groupCount) {
 			tracker.Query(startTime.Add(time.Duration(step)*querySpacing), group)
 		}
-		sender.takeMessages(t, "queries of a scaled-out cluster", expectedCount*(1+scaledOutAskedCount))
+		sender.takeMessages(t, "queries of many groups", expectedCount*(1+askedCount))
 	}
 }

@@ -61,7 +61,7 @@ func (g *raftGroup) tickCatchUp() {
 				}
 				c.releasedIndex = m.GetIndex()
 			}
-			g.receiveRaftMessage(m)
+			g.receiveRaftMessage(m, 0)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -21,19 +20,14 @@ const (
 	maxBackoffShift  = 4
 	// preVoteTimeoutTicks is the time in which a pre-candidate that can win asks for votes.
 	preVoteTimeoutTicks = 2
-	// hasHeardReceiver, in the otherwise unused field RejectHint of a repeated pre-vote request, confirms the receiver's reply.
-	hasHeardReceiver = 1
 	// maxYieldCount bounds a member's consecutive pre-vote requests that postpone a campaign, because a member that
 	// reaches no quorum sends them forever. It outlasts leaderTimeoutTicks, for which another follower may ignore them.
 	maxYieldCount = 12
-	// diskStallTicks and applyStallTicks are the stalls after which a leader hands over to a follower.
-	diskStallTicks  = 6
-	applyStallTicks = 40
-	// longDiskStallTicks is the stall after which it does so although its followers cannot commit. Another leader may
-	// reach more of them, or have the disk space to send a snapshot.
-	longDiskStallTicks = 80
-	// replicaProbeTicks spaces a leader's probes. A blocked Replica proposes nothing, so its backlog can stay empty.
-	replicaProbeTicks = 8
+	// heartbeatTicks is the interval of an idle leader's heartbeats.
+	heartbeatTicks = 2
+	// exclusionTicks is the time that the other members get to replace a degraded leader. If they fail, they follow it
+	// for as long before they try again, so that the detector can never cost a group its progress.
+	exclusionTicks = 80
 )
 
 type election struct {
@@ -42,28 +36,31 @@ type election struct {
 	campaignTick int
 	failedCount  int // rounds of votes since a leader was last known
 	// yieldedToID is the member in whose favor this replica has ended its pre-vote. Two that pass together split the votes.
-	yieldedToID       uint64
-	rebalance         rebalance
-	lastAppliedIndex  uint64
-	applyProgressTick int
-	abdicatedTerm     uint64
-	lastTransfereeID  uint64
+	yieldedToID uint64
+	// leaderlessTicks counts the ticks since the group last had a leader that is not degraded.
+	leaderlessTicks int
 	// leaderCommit is the highest commit index that a leader has announced.
 	leaderCommit uint64
 }
 
 func (g *raftGroup) resetElection() {
-	g.election = election{campaignTick: g.host.tickCount + 2*g.GetRank(g.self), applyProgressTick: g.host.tickCount}
+	g.election = election{campaignTick: g.host.tickCount + 2*g.GetRank(g.self)}
 }
 
-// getCampaignID returns the value that a vote request carries and its votes must repeat, in the otherwise unused field
-// Commit. A replica with an old disk can campaign twice in one term, and a vote for the first campaign can be a forgotten one.
+// getCampaignID returns the value that a vote request carries and its votes must repeat.
+// A replica with an old disk can campaign twice in one term, and a vote for the first campaign can be a forgotten one.
 func (g *raftGroup) getCampaignID(term uint64) uint64 { return g.host.incarnation + term }
 
 // admitElectionMessage reports whether raft may process m.
-func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
+func (g *raftGroup) admitElectionMessage(m *pb.Message, campaignID uint64) bool {
 	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		// A deposed leader's message is answered, so that it steps down.
+		return !g.isExcluded(m.GetFrom()) || m.GetTerm() < g.leaderTerm
 	case pb.MsgPreVote, pb.MsgVote:
+		if m.GetType() == pb.MsgPreVote && g.isExcluded(m.GetFrom()) {
+			return false
+		}
 		// Raft would ignore these requests for leaderTimeoutTicks. But a leader that campaigns no longer leads, and a
 		// candidate's higher term deposes the leader anyway.
 		isVote, status := m.GetType() == pb.MsgVote, g.node.BasicStatus()
@@ -71,24 +68,25 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message) bool {
 			g.forgetLeader(status.Lead, preVoteTimeoutTicks)
 		}
 		if isVote {
-			g.peers[m.GetFrom()-1].campaignID = m.GetCommit()
+			g.peers[m.GetFrom()-1].campaignID = campaignID
 		}
 	case pb.MsgPreVoteResp:
 		// Raft would count a late grant for the current term, and let a late rejection hide its sender's grant.
 		return m.GetTerm() > g.node.BasicStatus().GetTerm() && (m.GetReject() || g.election.yieldedToID == raft.None)
 	case pb.MsgVoteResp:
-		if !m.GetReject() && m.GetCommit() != g.getCampaignID(m.GetTerm()) {
+		if !m.GetReject() && campaignID != g.getCampaignID(m.GetTerm()) {
 			return false
 		}
-	case pb.MsgTransferLeader:
-		if member := int(m.GetFrom()) - 1; g.mayReturnTo(member) {
-			g.scheduleTransfer(member)
-		}
-		return false
 	case pb.MsgTimeoutNow:
 		return !g.host.isDraining
 	}
 	return true
+}
+
+// isExcluded reports whether this replica refuses to follow or elect a member.
+func (g *raftGroup) isExcluded(id uint64) bool {
+	member := g.getSetMember(int(id) - 1)
+	return g.set.isDegraded(member) && g.election.leaderlessTicks/exclusionTicks%2 == 0
 }
 
 // observeElectionMessage runs after raft has processed m.
@@ -121,18 +119,11 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 	}
 	p := &g.peers[m.GetFrom()-1]
 	if g.host.tickCount-p.preVoteTick > voteTimeoutTicks {
-		p.preVoteCount, p.unconfirmedCount = 0, 0
+		p.preVoteCount = 0
 	}
-	if p.unconfirmedCount++; status.Lead != raft.None || m.GetRejectHint() == hasHeardReceiver {
-		p.unconfirmedCount = 0
-	}
-	switch p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.host.tickCount; {
+	p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.host.tickCount
+	switch {
 	case status.Lead != raft.None || p.preVoteCount > maxYieldCount:
-	case p.unconfirmedCount > preVoteTimeoutTicks:
-		// The sender cannot receive, or is so distant that its request for votes will still come first.
-		if e.yieldedToID == m.GetFrom() {
-			e.campaignTick = min(e.campaignTick, g.host.tickCount)
-		}
 	case g.isPreferred(m):
 		g.yieldCampaign(m.GetFrom())
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
@@ -146,7 +137,7 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 
 func (g *raftGroup) observeLeader(m *pb.Message) {
 	if m.GetTerm() >= g.leaderTerm {
-		g.election.silentTicks, g.election.failedCount = int(min(m.GetRejectHint(), leaderTimeoutTicks)), 0
+		g.election.silentTicks, g.election.failedCount = 0, 0
 		g.election.leaderCommit = max(g.election.leaderCommit, m.GetCommit())
 	}
 }
@@ -162,7 +153,7 @@ func (g *raftGroup) yieldCampaign(candidateID uint64) {
 }
 
 func (g *raftGroup) campaign() {
-	if g.recovery != nil || g.host.isDraining || g.host.countStalledTicks() >= diskStallTicks || g.isBootstrapPending() {
+	if g.recovery != nil || g.host.isDraining || g.host.countStalledTicks() >= leaderTimeoutTicks || g.isBootstrapPending() {
 		return
 	}
 	if g.node.BasicStatus().RaftState == raft.StateCandidate {
@@ -176,49 +167,55 @@ func (g *raftGroup) campaign() {
 // repeatPreVote reaches the followers that had not yet forgotten the leader. A new campaign would discard the grants so far.
 func (g *raftGroup) repeatPreVote(term uint64) {
 	last := g.log.getLast()
+	payload := encodeRaftMessage(g.ID, &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.term, Index: &last.index}, 0)
 	for member := range g.peers {
-		request := &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.term, Index: &last.index}
-		if g.host.tickCount-g.peers[member].heardTick <= voteTimeoutTicks {
-			request.RejectHint = new(uint64(hasHeardReceiver))
-		}
 		if member != g.self {
-			g.sendToMember(member, encodeRaftMessage(g.ID, request))
+			g.sendToMember(member, payload)
 		}
 	}
 }
 
-// forgetLeader schedules this replica's campaign by its rank among the other members.
+// forgetLeader schedules this replica's campaign after those of the other members with better scores.
 func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
-	rank := g.GetRank(g.self)
-	if g.isOutrankedBy(leaderID) {
-		rank--
+	for member := range g.Members {
+		if getRaftID(member) != leaderID && g.getScore(member) < g.getScore(g.self) {
+			delayTicks++
+		}
 	}
-	g.election.campaignTick = g.host.tickCount + delayTicks + rank
+	g.election.campaignTick, g.election.yieldedToID = g.host.tickCount+delayTicks, raft.None
 	_ = g.node.ForgetLeader() // It never fails for a follower.
-	if delayTicks+rank == 0 {
+	if delayTicks == 0 {
 		g.campaign()
 	}
 }
 
-func (g *raftGroup) handlePeerDown(node layout.NodeID) {
-	if member := g.FindMember(node); g.node != nil && member >= 0 && member != g.self && g.node.BasicStatus().Lead == getRaftID(member) {
-		g.forgetLeader(getRaftID(member), 0)
+// handleFailedMember stops waiting for a node that has ended or is degraded, whether as the leader or as a candidate.
+func (g *raftGroup) handleFailedMember(node layout.NodeID) {
+	id := getRaftID(g.FindMember(node))
+	if g.node == nil || id == getRaftID(g.self) {
+		return
+	}
+	status, yieldedToID := g.node.BasicStatus(), g.election.yieldedToID
+	isAwaited := yieldedToID == id || (yieldedToID == raft.None && status.RaftState == raft.StateFollower)
+	if status.Lead == id || (status.Lead == raft.None && isAwaited) {
+		g.forgetLeader(id, 0)
 	}
 }
 
 func (g *raftGroup) tickElection() {
-	e := &g.election
-	appliedIndex := g.replica.GetAppliedIndex()
-	if appliedIndex != e.lastAppliedIndex || (appliedIndex >= g.deliveredIndex && !g.replica.isProbePending.Load()) {
-		e.lastAppliedIndex, e.applyProgressTick = appliedIndex, g.host.tickCount
+	e, status := &g.election, g.node.BasicStatus()
+	e.leaderlessTicks++
+	if status.Lead != raft.None && !g.set.isDegraded(g.getSetMember(int(status.Lead)-1)) {
+		e.leaderlessTicks = 0
 	}
-	status := g.node.BasicStatus()
-	g.tickRebalance(status)
 	switch {
 	case status.RaftState == raft.StateLeader:
-		g.tickLeader(status)
+		g.tickTransfer(status)
+		g.node.Tick()
 	case status.Lead != raft.None:
-		if e.silentTicks++; e.silentTicks > leaderTimeoutTicks {
+		// The detector covers nodes. This also covers a leader that has stepped down, and a set without a quorum of suspicions.
+		e.silentTicks++
+		if e.silentTicks > leaderTimeoutTicks {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.forgetLeader(status.Lead, 1)
 		}
@@ -226,41 +223,5 @@ func (g *raftGroup) tickElection() {
 		g.campaign()
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
 		g.repeatPreVote(status.GetTerm())
-	}
-}
-
-func (g *raftGroup) tickLeader(status raft.BasicStatus) {
-	if g.host.tickCount%replicaProbeTicks == 0 && !g.replica.isProbePending.Swap(true) {
-		g.postToReplica(replicaProbe{})
-	}
-	// If followers have committed what this node cannot write, its own disk is at fault, not the load.
-	stalledTicks := g.host.countStalledTicks()
-	isDiskStalled := (stalledTicks >= diskStallTicks && status.GetCommit() > g.deliveredIndex) || stalledTicks >= longDiskStallTicks
-	if status.LeadTransferee == raft.None && (g.host.isDraining || isDiskStalled || g.isApplyStalled()) {
-		g.transferLeadership()
-	}
-	g.abdicateIfUnheard()
-	g.node.Tick()
-}
-
-func (g *raftGroup) isApplyStalled() bool {
-	return g.host.tickCount-g.election.applyProgressTick >= applyStallTicks
-}
-
-// transferLeadership hands over to the follower with the longest log, if this node leads.
-func (g *raftGroup) transferLeadership() {
-	if g.node == nil || g.role != raft.StateLeader {
-		return
-	}
-	var bestID, bestMatch uint64
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != getRaftID(g.self) && id != g.election.lastTransfereeID && progress.State == tracker.StateReplicate && progress.Match > bestMatch {
-			bestID, bestMatch = id, progress.Match
-		}
-	})
-	// If this transfer fails, the next one goes to another follower.
-	if g.election.lastTransfereeID = bestID; bestID != raft.None {
-		g.logger.Info("transferring leadership", "to_member", bestID-1, "is_draining", g.host.isDraining, "stalled_ticks", g.host.countStalledTicks())
-		g.node.TransferLeader(bestID)
 	}
 }

@@ -51,6 +51,9 @@ type raftGroup struct {
 	proposals              []proposal
 	peers                  [layout.ReplicaCount]peer
 	election               election
+	set                    *replicaSet
+	transfer               transfer
+	applyProgress          applyProgress
 	recovery               *recovery // nil once the disk is verified
 	detached               *detachedLog
 	bootstrap              bootstrap
@@ -62,29 +65,25 @@ type raftGroup struct {
 
 // appendKey identifies the contents of an append.
 type appendKey struct {
-	term, index, commit, unheardTicks uint64
-	firstEntry                        *pb.Entry
-	entryCount                        int
+	term, index, commit uint64
+	firstEntry          *pb.Entry
+	entryCount          int
 }
 
 // peer is the state for one other member.
 type peer struct {
 	// canProbe allows one append without entries; see routeRaftMessage.
 	canProbe          bool
-	hasAcknowledged   bool
 	isSendingSnapshot bool
 	snapshotRetryTick int
-	// heardTick is when its last Raft message arrived, or when this replica was elected.
-	heardTick int
-	catchUp   catchUp
-	pressure  pressureReport
-	fence     fence
+	// appendTick and acknowledgedTick are when entries were last sent and acknowledged.
+	appendTick, acknowledgedTick int
+	catchUp                      catchUp
+	fence                        fence
 	// campaignID is that of the member's last vote request.
 	campaignID uint64
 	// preVoteCount counts its consecutive pre-vote requests, the last of which arrived at preVoteTick.
 	preVoteCount, preVoteTick int
-	// unconfirmedCount counts the latest of those that this replica answered, and that confirmed no earlier answer.
-	unconfirmedCount int
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }
@@ -93,10 +92,11 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	checkpoint := replica.applied
 	g := &raftGroup{
 		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
-		announcer: leaders.NewAnnouncer(replica.Group.ID, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
+		announcer: leaders.NewAnnouncer(h.Layout, replica.Group, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
 		log:       memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
 		bootstrap: bootstrap{witnesses: listWitnesses(h.Layout, replica.Group)},
 	}
+	g.set = h.joinReplicaSet(g)
 	if stored.HardState.Term == 0 {
 		g.log.hardState.Damage = max(stored.HardState.Damage, raftlog.Empty)
 	}
@@ -188,8 +188,8 @@ func (g *raftGroup) startRaft() {
 // step ignores errors, which only report a message that raft discarded.
 func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
 
-func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
-	if g.node == nil || !g.admitDuringRecovery(m) || !g.admitElectionMessage(m) {
+func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
+	if g.node == nil || !g.admitDuringRecovery(m) || !g.admitElectionMessage(m, campaignID) {
 		return
 	}
 	switch m.GetType() {
@@ -202,8 +202,9 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message) {
 			return
 		}
 	case pb.MsgAppResp:
-		g.peers[m.GetFrom()-1].hasAcknowledged = !m.GetReject()
-		if m.GetReject() {
+		if !m.GetReject() {
+			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
+		} else {
 			g.peers[m.GetFrom()-1].canProbe = true
 			g.discardForgottenMatch(m)
 		}
@@ -232,7 +233,7 @@ func (g *raftGroup) processReady(now time.Time) {
 			case pb.MsgStorageAppend:
 				g.appendToLog(m)
 			case pb.MsgStorageApply:
-				g.deliverEntries(m)
+				g.acknowledgeApply(m)
 			case pb.MsgVote:
 				// Recovery relies on a candidate remembering every term in which it asked for votes.
 				voteRequests = append(voteRequests, m)
@@ -243,6 +244,10 @@ func (g *raftGroup) processReady(now time.Time) {
 		if voteRequests != nil {
 			g.host.runAfterSync(g, voteRequests)
 		}
+		if g.role == raft.StateLeader {
+			// Raft would wait for this node's own sync, although a quorum's disks have the entries.
+			g.deliverEntries(g.log.hardState.Commit)
+		}
 		g.confirmFences()
 	}
 	g.finishRecovery()
@@ -250,19 +255,23 @@ func (g *raftGroup) processReady(now time.Time) {
 
 func (g *raftGroup) updateRole(now time.Time) {
 	status := g.node.BasicStatus()
-	wasLeader := g.role == raft.StateLeader
+	wasLeader, previousTerm := g.role == raft.StateLeader, g.leaderTerm
 	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
 	if g.role == raft.StateLeader {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
-		for i := range g.peers {
-			g.peers[i].heardTick = g.host.tickCount
-		}
+		g.transfer = transfer{}
 		g.postToReplica(leadershipChanged{g.leaderTerm})
 	} else if wasLeader {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
 		g.postToReplica(leadershipChanged{})
 		g.election.silentTicks = 0
 		g.election.campaignTick = max(g.election.campaignTick, g.host.tickCount+preVoteTimeoutTicks)
+		if g.transfer.attemptCount > 0 { // It was not replaced for being slow.
+			g.set.own.leaderExpiryTick = 0
+		}
+		if g.leaderTerm == previousTerm { // No quorum answered, so the followers campaign first.
+			g.election.campaignTick += leaderTimeoutTicks + layout.ReplicaCount
+		}
 	}
 	if g.role == raft.StateCandidate {
 		g.election.campaignTick = g.host.tickCount + g.getVoteTimeoutTicks()
@@ -315,15 +324,24 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 	}
 }
 
-// deliverEntries tells raft at once that the entries are applied. Only configuration changes would depend on that.
-func (g *raftGroup) deliverEntries(m *pb.Message) {
-	g.deliveredIndex = m.Entries[len(m.Entries)-1].GetIndex()
-	// Nobody waits for a follower's state, so it saves wake-ups by applying many entries at once.
-	if g.committed = appendEntries(g.committed, m.Entries); g.role == raft.StateLeader || len(g.committed) >= followerApplyCount {
-		g.postCommitted()
-	}
+// acknowledgeApply tells raft at once that the entries are applied. Only configuration changes would depend on that.
+func (g *raftGroup) acknowledgeApply(m *pb.Message) {
+	g.deliverEntries(m.Entries[len(m.Entries)-1].GetIndex())
 	for _, response := range m.Responses {
 		g.step(response)
+	}
+}
+
+// deliverEntries gives the Replica the entries up to the committed index last.
+func (g *raftGroup) deliverEntries(last uint64) {
+	if last <= g.deliveredIndex {
+		return
+	}
+	base := g.log.base.index
+	g.committed, g.deliveredIndex = appendEntries(g.committed, g.log.entries[g.deliveredIndex-base:last-base]), last
+	// Nobody waits for a follower's state, so it saves wake-ups by applying many entries at once.
+	if g.role == raft.StateLeader || len(g.committed) >= followerApplyCount {
+		g.postCommitted()
 	}
 }
 
@@ -334,15 +352,15 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		g.step(m)
 		return
 	case m.GetType() == pb.MsgVote:
-		m.Commit = new(g.getCampaignID(m.GetTerm()))
+		g.sendToMember(member, encodeRaftMessage(g.ID, m, g.getCampaignID(m.GetTerm())))
+		return
 	case m.GetType() == pb.MsgVoteResp:
-		m.Commit = new(p.campaignID)
-	case m.GetType() == pb.MsgHeartbeat && g.host.IsScaledOut && p.hasAcknowledged:
-		// An append since the last tick did this heartbeat's job. With entries far apart, that saves a quarter of the messages.
-		p.hasAcknowledged = false
+		g.sendToMember(member, encodeRaftMessage(g.ID, m, p.campaignID))
 		return
-	case g.hasAbdicated() && m.GetTerm() == g.leaderTerm:
+	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):
 		return
+	case m.GetType() == pb.MsgApp && len(m.Entries) > 0:
+		p.appendTick = g.host.tickCount
 	case m.GetType() == pb.MsgSnap:
 		g.startSnapshot(member, m.GetTerm())
 		return
@@ -354,26 +372,27 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		}
 		p.canProbe = false
 	}
-	if m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat {
-		if unheardTicks := g.countUnheardTicks(); unheardTicks > 0 {
-			m.RejectHint = new(uint64(unheardTicks))
-		}
-	}
 	g.sendToMember(member, g.encodeMessage(m))
+}
+
+// needsHeartbeat is false while appends and their acknowledgements do a heartbeat's job.
+func (g *raftGroup) needsHeartbeat(p *peer) bool {
+	return g.host.tickCount%heartbeatTicks == 0 && min(p.appendTick, p.acknowledgedTick) < g.host.tickCount-1
 }
 
 // encodeMessage shares one payload among the followers that get the same append.
 func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
 	if len(m.Entries) == 0 {
-		return encodeRaftMessage(g.ID, m)
+		return encodeRaftMessage(g.ID, m, 0)
 	}
-	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
-		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m)
+	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
+		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m, 0)
 	}
 	return g.lastAppendPayload
 }
 
 func (g *raftGroup) sendToMember(member int, payload []byte) {
+	g.set.links[g.getSetMember(member)].hasTraffic = true
 	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
 }
 
@@ -386,11 +405,11 @@ func (g *raftGroup) tick() {
 	g.tickBootstrap()
 	g.tickRecovery()
 	g.tickCatchUp()
-	if g.host.IsScaledOut {
-		g.tickHandover()
-	}
+	g.tickApplyProgress()
 	if g.node != nil {
 		g.tickElection()
-		g.truncateLog()
+		if g.node.BasicStatus().Applied >= min(g.log.checkpoint.index, g.deliveredIndex) {
+			g.truncateLog()
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
-// TickInterval is the heartbeat interval and the unit of all Raft timeouts.
+// TickInterval is the unit of all Raft timeouts.
 // A late tick counts once, so a node that was paused does not suspect its peers.
 const TickInterval = 25 * time.Millisecond
 
@@ -25,8 +25,6 @@ type HostOptions struct {
 	FormatNodes NodeFormatter
 	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
 	RetainedLogBytes int
-	// IsScaledOut selects fewer heartbeats and later rebalancing (journal/scaling.md).
-	IsScaledOut bool
 }
 
 // Host is the actor at message.ReplicationPort.
@@ -38,11 +36,11 @@ type Host struct {
 	tickCount   int
 	tickAt      time.Time
 	isDraining  bool
-	// pressurePercent is that of the last Pressure.
-	pressurePercent int
-	// quorumContactTick is the last tick at which a group had contact with its quorum.
-	quorumContactTick int
-	isIsolated        bool
+	sets        []*replicaSet
+	syncTimer   syncTimer
+	// startedAt is the zero of readClock.
+	startedAt  time.Time
+	isIsolated bool
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []raftlog.Record
@@ -90,7 +88,7 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		g.proposals = append(g.proposals, event)
 	case resignation:
 		if g := h.findGroup(event.group); g.isLeaderInTerm(event.term) {
-			g.transferLeadership()
+			g.resign()
 		}
 	case logSynced:
 		h.syncedSequence, h.syncProgressTick = event.sequence, h.tickCount
@@ -110,13 +108,11 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 	case Drain:
 		h.isDraining = true
 		for _, g := range h.groups {
-			g.transferLeadership()
+			g.resign()
 		}
-	case Pressure:
-		h.pressurePercent = event.Percent
 	case message.PeerDown:
-		for _, g := range h.groups {
-			g.handlePeerDown(event.Node)
+		for _, s := range h.sets {
+			s.handlePeerDown(event.Node)
 		}
 	}
 }
@@ -141,15 +137,15 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	}
 	switch messageType {
 	case message.Raft:
-		g.peers[member].heardTick = h.tickCount
-		if raftMessage := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self)); raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
+		raftMessage, campaignID := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self))
+		if raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
 			if raftMessage.GetType() == pb.MsgPreVote {
 				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
 			}
-			g.receiveRaftMessage(raftMessage)
+			g.receiveRaftMessage(raftMessage, campaignID)
 		}
-	case message.PressureReport:
-		g.receivePressureReport(member, &reader)
+	case message.Probe:
+		g.set.receiveProbe(now, m.From.Node, &reader)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:
@@ -211,6 +207,9 @@ func (h *Host) Flush(now time.Time) time.Time {
 		}
 	}
 	if isTick {
+		for _, s := range h.sets {
+			s.tickDetector()
+		}
 		for _, g := range h.groups {
 			g.tick()
 		}
@@ -227,5 +226,17 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records = nil
 	}
+	h.syncTimer.update(now, h.sentSequence, h.syncedSequence, isTick)
+	for _, s := range h.sets {
+		s.sendProbes(now)
+	}
 	return h.tickAt
+}
+
+// readClock returns the microseconds since its first call.
+func (h *Host) readClock(now time.Time) uint64 {
+	if h.startedAt.IsZero() {
+		h.startedAt = now
+	}
+	return uint64(now.Sub(h.startedAt).Microseconds())
 }

@@ -10,8 +10,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
 
+const testCampaignID = 1 << 60
+
 // encodeBody omits the payload's type and group, which the Host reads before it calls decodeRaftMessage.
-func encodeBody(m *pb.Message) []byte { return encodeRaftMessage(0, m)[2:] }
+func encodeBody(m *pb.Message) []byte { return encodeRaftMessage(0, m, testCampaignID)[2:] }
 
 func FuzzDecodeRaftMessage(f *testing.F) {
 	example := &pb.Message{
@@ -26,7 +28,7 @@ func FuzzDecodeRaftMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := codec.NewReader(data)
-		m := decodeRaftMessage(&reader, 1, 2)
+		m, _ := decodeRaftMessage(&reader, 1, 2)
 		if m == nil {
 			return
 		}
@@ -39,7 +41,8 @@ func FuzzDecodeRaftMessage(f *testing.F) {
 			}
 		}
 		reader = codec.NewReader(encodeBody(m))
-		if again := decodeRaftMessage(&reader, 1, 2); again == nil || again.String() != m.String() || !bytes.Equal(encodeBody(again), encodeBody(m)) {
+		again, campaignID := decodeRaftMessage(&reader, 1, 2)
+		if again == nil || hasCampaignID(m) != (campaignID == testCampaignID) || again.String() != m.String() || !bytes.Equal(encodeBody(again), encodeBody(m)) {
 			t.Fatalf("%x decodes to %v, whose encoding decodes to %v", data, m, again)
 		}
 	})

@@ -27,7 +27,7 @@ const (
 	StreamBatch
 	StreamReply
 	// replication
-	PressureReport
+	Probe
 	BootstrapQuery
 	BootstrapReply
 	CheckpointRequest

@@ -285,10 +285,11 @@ func TestDuplicatesDuringFailoverHaveOneEffect(t *testing.T) {
 func TestOneKeyAtTwoCoordinatorsKeepsTheAcceptedAttempt(t *testing.T) {
 	for _, staleQuantity := range []int64{1, 5} {
 		runScenario(t, func(s *scenario) {
+			s.network.intercept = func(m message.Message) bool { return m.To.Port == message.GatewayPort } // Gateways miss the new leader's hint.
+			staleLeader := s.freezeLeader(orderGroup)
 			s.holdMessages(func(m message.Message) bool {
 				return hasItem(m, commit.PrepareItem) && m.From.Node != s.getLeader(orderGroup).id
 			})
-			staleLeader := s.freezeLeader(orderGroup)
 			s.sendCall(s.newCheckout("key", staleQuantity), staleLeader)
 			s.splitNetwork([]*node{staleLeader}, s.listMembers(orderGroup), forever)
 			s.runUntil("the stale prepares", func() bool { return len(s.held) >= 2 })

@@ -285,8 +285,9 @@ func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 		preferred := f.nodes[group.GetPreferredLeader()]
 		f.victims, f.requestInterval = []*node{preferred}, 4*time.Millisecond
 		f.sendRequests()
-		preferred.blockActors(clientTimeout)
+		preferred.stopProcess(false) // A paused leader would be demoted, and not get its groups back.
 		f.runFor(clientTimeout)
+		preferred.startProcess()
 
 		delayAcknowledgements, intercept := true, f.network.intercept
 		f.network.intercept = func(m message.Message) bool {
@@ -321,19 +322,34 @@ func TestFollowersDoNotWaitForCandidateThatCannotReceive(t *testing.T) {
 	})
 }
 
-func TestLeaderThatWaitsForCPUToleratesSlowLogWrite(t *testing.T) {
-	runFailoverSeeds(t, 2, func(f *failover) {
+func TestLeaderWithStalledDiskAnswersUntilItIsReplaced(t *testing.T) {
+	runFailoverSeeds(t, 5, func(f *failover) {
+		f.syncDelay = time.Millisecond
 		f.createRows()
 		group := f.layout.ListGroups(layout.Inventory)[0].ID
 		leader := f.getLeader(group)
 		f.requestInterval = 4 * time.Millisecond
 		f.sendRequests()
-		for range 100 {
-			leader.blockActors(15*time.Millisecond, message.ReplicationPort)
-			f.runFor(20 * time.Millisecond)
+		leader.blockActors(time.Second, message.LogPort)
+		f.runFor(clientTimeout)
+		f.finishRequests()
+		requireEqual("whether the leader was replaced", f.getLeader(group) != leader, true)
+		if wait := f.longestWaits[f.phase]; wait > 100*time.Millisecond {
+			failf("slow answer: a request waited %v for the leader's disk", wait)
 		}
-		leader.blockActors(250*time.Millisecond, message.LogPort)
-		f.runFor(300 * time.Millisecond)
-		requireEqual("the leader", f.getLeader(group).id, leader.id)
+	})
+}
+
+func TestStallOfAllDisksReplacesNoLeader(t *testing.T) {
+	runFailoverSeeds(t, 5, func(f *failover) {
+		f.createRows()
+		electionCount := f.counters["elections"]
+		f.requestInterval = 4 * time.Millisecond
+		f.sendRequests()
+		for _, n := range f.nodes {
+			n.blockActors(250*time.Millisecond, message.LogPort)
+		}
+		f.runFor(2 * time.Second)
+		requireEqual("the number of elections", f.counters["elections"], electionCount)
 	})
 }

@@ -146,7 +146,9 @@ func describeMessage(m message.Message) string {
 	default:
 		name := map[message.Type]string{
 			message.RecoveryRequest: "RecoveryRequest", message.RecoveryReport: "RecoveryReport", message.RecoveryFence: "RecoveryFence",
-			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint", message.PressureReport: "PressureReport",
+			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint", message.Probe: "Probe",
+			message.BootstrapQuery: "BootstrapQuery", message.BootstrapReply: "BootstrapReply",
+			message.CheckpointRequest: "CheckpointRequest", message.CheckpointReply: "CheckpointReply",
 		}[messageType]
 		group, fields := r.ReadUint(), []uint64{}
 		for r.HasMore() {

@@ -73,7 +73,7 @@ var mutations = []mutation{
 		`case s.silentMembers != nil:`, `case len(s.silentMembers) > 2:`, `early verification`,
 	},
 	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations`, `true`, `early verification`},
-	{"a vote for another campaign", "replication/election.go", `m.GetCommit\(\) != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
+	{"a vote for another campaign", "replication/election.go", `campaignID != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
 	{
 		"an unconfirmed read at a coordinator", "commit/coordinator/request.go",
 		`l.confirmRead\(caller, func\(\) \{ (l.serveRead\(caller, encoded\)) \}\)`, `${1}`, wrongResult,

@@ -19,6 +19,8 @@ const (
 	// progressTimeout only ends a case that hangs. It is not a bound on the expected duration.
 	progressTimeout  = 2 * time.Minute
 	rebalanceTimeout = 10 * time.Second
+	// stableLeaderDuration exceeds the time in which a returned node gets its groups back.
+	stableLeaderDuration = 2 * time.Second
 	// The requirements on latency, in milliseconds. maxWait is the clients' timeout.
 	maxP99  = 50
 	maxWait = 500
@@ -82,19 +84,22 @@ func (r *runner) waitUntilReady() error {
 	return nil
 }
 
-// waitUntilSettled also waits for the preferred leaders to take their groups back, so that a transfer falls into
-// the case that caused it. A node that lost leadership repeatedly backs off, which is not an error.
+// waitUntilSettled also waits until the leaders stay the same, so that a transfer falls into the case that caused it.
 func (r *runner) waitUntilSettled() error {
 	if err := r.waitUntilReady(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, rebalanceTimeout)
 	defer cancel()
+	leadersByGroup, changedAt := map[int]string{}, time.Now()
 	if err := operator.WaitUntil(ctx, func() error {
 		for i, group := range r.CollectStatus(ctx).Groups {
-			if preferred := r.GetConfig().Nodes[r.getLayout().Groups[i].GetPreferredLeader()].Name; group.Leader != preferred {
-				return fmt.Errorf("%s is led by %q, not by its preferred leader %s", group.Name, group.Leader, preferred)
+			if group.Leader != leadersByGroup[i] {
+				leadersByGroup[i], changedAt = group.Leader, time.Now()
 			}
+		}
+		if age := time.Since(changedAt); age < stableLeaderDuration {
+			return fmt.Errorf("a leader changed %v ago", age)
 		}
 		return nil
 	}); err != nil {

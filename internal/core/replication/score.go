@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// condition is a node's own assessment of how well it would lead, from best to worst. Its probes carry it, so all
+// members of a set order each other alike.
+type condition uint8
+
+const (
+	healthy condition = iota
+	// demoted has been degraded as a leader. A lack of bandwidth or CPU may not show under a follower's load.
+	demoted
+	// lagging is catching up, which is load that a leader must not have.
+	lagging
+	degraded
+	// ineligible is recovering, draining, blocked or silent.
+	ineligible
+)
+
+const (
+	// demotionTicks is long because the return of a group gains little, and a failed return costs an election.
+	demotionTicks = int(5 * time.Minute / TickInterval)
+	// recentLeaderTicks covers the time until a leader on a congested link learns why it was replaced.
+	recentLeaderTicks = 80
+	// applyStallTicks without an applied entry make a replica blocked. Shorter stalls follow the leader's work to any node.
+	applyStallTicks = 40
+	// applyCheckTicks is the interval of the checks of each Replica, and the time in which it must apply a commit.
+	applyCheckTicks = 8
+)
+
+type ownCondition struct {
+	condition condition
+	isLeading bool
+	// The node counts as a recent leader until leaderExpiryTick, and as demoted until demotionExpiryTick.
+	leaderExpiryTick, demotionExpiryTick int
+}
+
+// applyProgress tracks whether one group's Replica keeps up.
+type applyProgress struct {
+	// index is the applied index at progressTick, when the Replica last applied an entry or had none to apply.
+	index        uint64
+	progressTick int
+	// dueIndex was committed at the last check.
+	dueIndex  uint64
+	isLagging bool
+}
+
+// getScore orders a group's members for elections and transfers. The lowest score should lead.
+func (g *raftGroup) getScore(member int) int {
+	return int(g.getCondition(member))*layout.ReplicaCount + g.GetRank(member)
+}
+
+func (g *raftGroup) getCondition(member int) condition {
+	s := g.set
+	switch member = g.getSetMember(member); {
+	case member == s.self:
+		return s.own.condition
+	case s.isSilent(member):
+		return ineligible
+	case s.suspects.contains(member) || s.isDegraded(member):
+		return max(s.links[member].last.condition, degraded)
+	}
+	return s.links[member].last.condition
+}
+
+// getSetMember converts an index in the group's Members to one in its set's members.
+func (g *raftGroup) getSetMember(member int) int { return g.set.findMember(g.Members[member]) }
+
+func (s *replicaSet) tickCondition() {
+	own, tick := &s.own, s.host.tickCount
+	own.isLeading = slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.role == raft.StateLeader })
+	if own.isLeading {
+		own.leaderExpiryTick = tick + recentLeaderTicks
+	}
+	if s.isDegraded(s.self) && tick < own.leaderExpiryTick {
+		own.demotionExpiryTick = tick + demotionTicks
+	}
+	switch {
+	case s.host.isDraining || slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.recovery != nil || g.detached != nil || g.isApplyStalled() }):
+		own.condition = ineligible
+	case s.isDegraded(s.self):
+		own.condition = degraded
+	case slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
+		own.condition = lagging
+	case tick < own.demotionExpiryTick:
+		own.condition = demoted
+	default:
+		own.condition = healthy
+	}
+}
+
+// getLocalDelay returns the part of this node's latency that a round trip does not show.
+func (s *replicaSet) getLocalDelay() time.Duration {
+	if slices.ContainsFunc(s.groups, (*raftGroup).isApplyStalled) {
+		return maxLatency
+	}
+	return min(s.host.syncTimer.delay, maxLatency)
+}
+
+func (g *raftGroup) tickApplyProgress() {
+	p, appliedIndex := &g.applyProgress, g.replica.GetAppliedIndex()
+	if appliedIndex != p.index || (appliedIndex >= g.deliveredIndex && !g.replica.isProbePending.Load()) {
+		p.index, p.progressTick = appliedIndex, g.host.tickCount
+	}
+	if g.host.tickCount%applyCheckTicks != 0 {
+		return
+	}
+	p.isLagging, p.dueIndex = appliedIndex < p.dueIndex, g.election.leaderCommit
+	// A blocked leader proposes nothing, so its backlog can stay empty.
+	if g.role == raft.StateLeader && !g.replica.isProbePending.Load() {
+		g.replica.isProbePending.Store(true)
+		g.postToReplica(replicaProbe{})
+	}
+}
+
+func (g *raftGroup) isApplyStalled() bool {
+	return g.host.tickCount-g.applyProgress.progressTick >= applyStallTicks
+}
+
+// Pressure is an event that the Host ignores.
+type Pressure struct{ Percent int }

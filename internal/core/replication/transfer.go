@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// successorTicks is the time for which a member must have the best score before a working leader transfers to it.
+// It doubles with each transfer that fails, because such a transfer stops the group for quorumCheckTicks.
+const successorTicks = 20
+
+// transfer is a leader's state for moving its group to the member with the best score.
+type transfer struct {
+	// successorID has been the best member for successorAge ticks.
+	successorID  uint64
+	successorAge int
+	// previousCommit is the commit index at the previous tick.
+	previousCommit uint64
+	// attemptCount counts this term's transfers, the last of which went to transfereeID.
+	attemptCount int
+	transfereeID uint64
+}
+
+// selectSuccessor returns the follower with the best score among those that receive appends and satisfy isAllowed.
+func (g *raftGroup) selectSuccessor(isAllowed func(member int) bool) (successorID uint64) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member := int(id) - 1
+		if member == g.self || progress.State != tracker.StateReplicate || !isAllowed(member) {
+			return
+		}
+		if successorID == raft.None || g.getScore(member) < g.getScore(int(successorID)-1) {
+			successorID = id
+		}
+	})
+	return successorID
+}
+
+// isBetterLeader accepts a demoted member only to replace a failing leader, or to join the set's other groups.
+func (g *raftGroup) isBetterLeader(member int) bool {
+	worst := healthy
+	if g.set.own.condition >= degraded || g.set.links[g.getSetMember(member)].last.isLeading {
+		worst = demoted
+	}
+	return g.getCondition(member) <= worst && g.getScore(member) < g.getScore(g.self)
+}
+
+func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
+	t := &g.transfer
+	successorID, previousCommit := g.selectSuccessor(g.isBetterLeader), t.previousCommit
+	if successorID != t.successorID {
+		t.successorID, t.successorAge = successorID, 0
+	}
+	t.successorAge++
+	t.previousCommit = status.GetCommit()
+	switch {
+	case status.LeadTransferee != raft.None:
+	case g.host.isDraining:
+		g.resign()
+	case successorID == raft.None || t.successorAge < successorTicks<<min(t.attemptCount, maxBackoffShift):
+	case g.getMatchIndex(successorID) >= previousCommit: // The group commits nothing until the successor has the whole log.
+		g.startTransfer(successorID)
+	}
+}
+
+// resign transfers to any follower, if this node leads. If the transfer fails, the next one goes to another follower.
+func (g *raftGroup) resign() {
+	if g.node == nil || g.role != raft.StateLeader {
+		return
+	}
+	failedID := g.transfer.transfereeID
+	g.transfer.transfereeID = raft.None
+	if successorID := g.selectSuccessor(func(member int) bool { return getRaftID(member) != failedID }); successorID != raft.None {
+		g.startTransfer(successorID)
+	}
+}
+
+func (g *raftGroup) startTransfer(successorID uint64) {
+	g.logger.Info("transferring leadership", "to", g.host.FormatNodes(g.Members[successorID-1:successorID]),
+		"score", g.getScore(g.self), "successor_score", g.getScore(int(successorID)-1))
+	t := &g.transfer
+	t.transfereeID, t.successorAge = successorID, 0
+	t.attemptCount++
+	g.node.TransferLeader(successorID)
+}
