@@ -32,6 +32,7 @@ type Options struct {
 	FormatNodes replication.NodeFormatter
 	// See replication.HostOptions and replication.ReplicaOptions.
 	RetainedLogBytes, CheckpointLogBytes int
+	CountSegments                        replication.SegmentCounter
 	CheckpointInterval                   time.Duration
 }
 
@@ -63,6 +64,7 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
+		CountSegments: o.CountSegments,
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {

@@ -11,7 +11,7 @@ import (
 
 // The failure detector treats dead and slow nodes alike (journal/failure-detector.md). The members of a replica set
 // exchange probes, from which each measures the others' latency: the round trip, which includes waits for CPU and for
-// bandwidth, plus the duration of their log writes, plus the time by which a probe is overdue.
+// bandwidth, plus the duration of their log writes, plus an allowance for packet loss, plus the time by which a probe is overdue.
 //
 // Every tick adds to the evidence against a member by how much its latency exceeds that of a quorum without it. So
 // silence is suspect after about 200 ms, milder slowness takes longer, and uniform slowness is not suspect at all.
@@ -41,7 +41,7 @@ type probe struct {
 	// echoTime is the sendTime of one of the receiver's probes, which arrived holdTime before this one was sent.
 	echoIncarnation, echoTime uint64
 	holdTime                  time.Duration
-	// localDelay is the sender's wait for its own disk or replicas.
+	// localDelay is the sender's wait for its own disk or replicas, plus the latency of the segments that it loses.
 	localDelay time.Duration
 	suspects   memberMask
 	condition  condition
@@ -57,6 +57,7 @@ type link struct {
 	// isUp is false from the end of the member's process until a probe arrives.
 	isUp      bool
 	roundTrip time.Duration
+	loss      lossEstimate
 	// The next probe echoes echoTime, which arrived at echoArrival. It is the first that arrived since the previous
 	// probe, which has waited the longest, or else the latest.
 	echoTime    uint64
@@ -125,7 +126,7 @@ func (s *replicaSet) getLatency(member int) time.Duration {
 	if l.last.holdTime > interval+TickInterval { // The member has not received this node's later probes.
 		silence += l.last.holdTime
 	}
-	return min(l.roundTrip+l.last.localDelay+max(silence-interval, 0), maxLatency)
+	return min(l.roundTrip+l.loss.getLatency()+l.last.localDelay+max(silence-interval, 0), maxLatency)
 }
 
 // getQuorumLatency returns the latency of the fastest quorum that has this node and not the member excluded.
@@ -141,6 +142,7 @@ func (s *replicaSet) getQuorumLatency(excluded int) time.Duration {
 }
 
 func (s *replicaSet) tickDetector() {
+	s.tickLossEstimates()
 	for member := range s.links {
 		l := &s.links[member]
 		if member == s.self {
@@ -227,7 +229,7 @@ func (s *replicaSet) sendProbes(now time.Time) {
 
 func (s *replicaSet) sendProbe(now time.Time, member int, p probe) {
 	l := &s.links[member]
-	p.incarnation, p.sendTime, p.localDelay = s.host.incarnation, s.host.readClock(now), s.getLocalDelay()
+	p.incarnation, p.sendTime, p.localDelay = s.host.incarnation, s.host.readClock(now), s.getLocalDelay()+l.loss.getLatency()
 	if !l.echoArrival.IsZero() {
 		p.echoIncarnation, p.echoTime, p.holdTime = l.last.incarnation, l.echoTime, now.Sub(l.echoArrival)
 	}

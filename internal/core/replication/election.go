@@ -215,10 +215,13 @@ func (g *raftGroup) tickElection() {
 	case status.Lead != raft.None:
 		// The detector covers nodes. This also covers a leader that has stepped down, and a set without a quorum of suspicions.
 		e.silentTicks++
-		if e.silentTicks > leaderTimeoutTicks {
+		quorumLatency := g.set.getQuorumLatency(g.getSetMember(int(status.Lead) - 1))
+		if e.silentTicks > leaderTimeoutTicks+int(quorumLatency/TickInterval) {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.forgetLeader(status.Lead, 1)
 		}
+	case g.isBootstrapPending(): // The members learn of its end at different times.
+		e.campaignTick = g.host.tickCount + 2*bootstrapQueryTicks*g.GetRank(g.self)
 	case g.host.tickCount >= e.campaignTick:
 		g.campaign()
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:

@@ -25,6 +25,8 @@ type HostOptions struct {
 	FormatNodes NodeFormatter
 	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
 	RetainedLogBytes int
+	// CountSegments is nil for a network without such counts.
+	CountSegments SegmentCounter
 }
 
 // Host is the actor at message.ReplicationPort.

@@ -33,6 +33,7 @@ type connection struct {
 	// blocked starts with a lost packet, which is sent again at retransmitAt.
 	blocked                   []packet
 	retransmitAt, lastArrival time.Duration
+	sentCount, lostCount      uint64 // segments
 }
 
 // link is one direction of a machine's network interface. The connections that have a backlog share it equally.
@@ -116,6 +117,13 @@ func (p *process) readPeerSockets() {
 	p.ingress.received = received[:0]
 }
 
+func (p *process) countSegments(peer layout.NodeID) (sentCount, lostCount uint64) {
+	if c := p.connections[peer]; c != nil {
+		return c.sentCount, c.lostCount
+	}
+	return 0, 0
+}
+
 func (c *connection) getLossProbability() float64 {
 	return (c.process.conditions.LossPercent + c.peer.conditions.LossPercent) / 100
 }
@@ -134,6 +142,10 @@ func (c *connection) getRoundTrip() time.Duration {
 
 func (c *connection) write(now time.Duration, p packet) {
 	p.isLost = c.drawLoss(1 + p.size/segmentBytes)
+	c.sentCount += uint64(1 + p.size/segmentBytes)
+	if p.isLost {
+		c.lostCount++
+	}
 	if !p.isLost && len(c.blocked) == 0 {
 		c.transmit(now, p)
 		return

@@ -1,0 +1,51 @@
+package replication
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Most lost segments cost a round trip, and a few cost TCP's timeout of 200 ms. Those few decide the p99, but are too
+// rare for probes to find in a second. So a link's latency includes its share of lost segments times fullLossLatency.
+const (
+	fullLossLatency = 2 * time.Second
+	lossSampleTicks = 4
+	// The counts decay with each sample, and start from priorSegmentCount, so that one loss on an idle link weighs little.
+	lossDecay         = 7.0 / 8
+	priorSegmentCount = 100
+)
+
+// SegmentCounter returns the numbers of segments that the current connection to peer has sent and lost.
+type SegmentCounter func(peer layout.NodeID) (sentCount, lostCount uint64)
+
+// lossEstimate has the last reading of a SegmentCounter, and decaying sums of its increases.
+type lossEstimate struct {
+	sentCount, lostCount uint64
+	sentSum, lostSum     float64
+}
+
+func (e *lossEstimate) observeCounts(sentCount, lostCount uint64) {
+	e.sentSum, e.lostSum = e.sentSum*lossDecay, e.lostSum*lossDecay
+	if sentCount >= e.sentCount { // Otherwise the connection is new.
+		e.sentSum += float64(sentCount - e.sentCount)
+		// lostCount falls when a retransmission proves to have been needless.
+		e.lostSum = max(e.lostSum+float64(lostCount)-float64(e.lostCount), 0)
+	}
+	e.sentCount, e.lostCount = sentCount, lostCount
+}
+
+func (e *lossEstimate) getLatency() time.Duration {
+	return time.Duration(e.lostSum / (e.sentSum + priorSegmentCount) * float64(fullLossLatency))
+}
+
+func (s *replicaSet) tickLossEstimates() {
+	if s.host.CountSegments == nil || s.host.tickCount%lossSampleTicks != 0 {
+		return
+	}
+	for member, node := range s.members {
+		if member != s.self {
+			s.links[member].loss.observeCounts(s.host.CountSegments(node))
+		}
+	}
+}
