@@ -68,11 +68,6 @@ func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
 	return message.Address{Node: layout.NodeID(t.leaders[group].node.Load()), Port: message.GetGroupPort(group)}
 }
 
-// ObserveSilence calls Query if a group has left messages unanswered for too long.
-func (t *Tracker) ObserveSilence(now time.Time, group layout.GroupID, silence time.Duration) {
-	t.ObserveWait(now, group, silence, new(rtt.Estimator))
-}
-
 // ObserveWait calls Query if the oldest unanswered message to a group has waited longer than roundTrips explains.
 // Its age also reveals a replaced leader whose earlier answers still trickle in.
 func (t *Tracker) ObserveWait(now time.Time, group layout.GroupID, oldestAge time.Duration, roundTrips *rtt.Estimator) {

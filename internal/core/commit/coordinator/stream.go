@@ -133,8 +133,12 @@ func (s *outgoingStream) sweep(now time.Time) {
 		return
 	}
 	silence := now.Sub(s.progressAt)
-	s.leader.tracker.ObserveSilence(now, s.group, silence)
-	if min(silence, 2*now.Sub(s.probedAt)) >= s.roundTrip.GetResendTimeout() {
+	oldestAge := silence
+	if s.timedNumber != 0 {
+		oldestAge = max(silence, now.Sub(s.timedAt))
+	}
+	s.leader.tracker.ObserveWait(now, s.group, oldestAge, &s.roundTrip)
+	if timeout := s.roundTrip.GetResendTimeout(); silence >= timeout && now.Sub(s.probedAt) >= timeout/2 {
 		s.sendProbe(now)
 	}
 }
