@@ -77,7 +77,7 @@ func (e *exchange) finishBackground() {
 
 // executeCalls blocks until every call has its Response, so only a request in a goroutine may use it.
 func (e *exchange) executeCalls() {
-	e.server.backend.Submit(&e.Submission)
+	e.server.backend.Submit(e.worker.index, &e.Submission)
 	e.releaseCPU()
 	<-e.done
 	e.acquireCPU()

@@ -14,7 +14,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 // committingBackend commits every call without allocating.
@@ -23,7 +22,7 @@ type committingBackend struct {
 	bodies []byte
 }
 
-func (b *committingBackend) Submit(submissions ...*gateway.Submission) {
+func (b *committingBackend) Submit(_ int, submissions ...*gateway.Submission) {
 	b.bodies = b.bodies[:0]
 	for _, submission := range submissions {
 		for i := range submission.Calls {
@@ -60,17 +59,16 @@ func newRequestPath(t testing.TB) *requestPath {
 	return p
 }
 
-// blockLoop lets the test's goroutine act as the worker's Loop until the test ends. Nothing then wakes the gateway's.
+// blockLoop lets the test's goroutine act as the worker's Loop until the test ends.
 func (p *requestPath) blockLoop(t testing.TB) {
-	for _, loop := range []*eventloop.Loop{p.connection.worker.loop, p.connection.worker.server.gatewayLoop} {
-		isBlocked := make(chan struct{})
-		loop.Post(func() {
-			isBlocked <- struct{}{}
-			isBlocked <- struct{}{}
-		})
-		<-isBlocked
-		t.Cleanup(func() { <-isBlocked })
-	}
+	loop := p.connection.worker.loop
+	isBlocked := make(chan struct{})
+	loop.Post(func() {
+		isBlocked <- struct{}{}
+		isBlocked <- struct{}{}
+	})
+	<-isBlocked
+	t.Cleanup(func() { <-isBlocked })
 }
 
 func (p *requestPath) runIteration(input []byte) {

@@ -39,7 +39,7 @@ type fakeBackend struct {
 	onSubmit atomic.Pointer[func(*gateway.Submission)]
 }
 
-func (b *fakeBackend) Submit(submissions ...*gateway.Submission) {
+func (b *fakeBackend) Submit(_ int, submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
 		go func() {
 			if onSubmit := b.onSubmit.Load(); onSubmit != nil {
@@ -70,7 +70,7 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 	b.respond = respond
 }
 
-func (b *fakeBackend) IsShedding(admission.Priority, layout.GroupID) bool {
+func (b *fakeBackend) IsShedding(int, admission.Priority, layout.GroupID) bool {
 	return b.isOverloaded.Load()
 }
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
@@ -159,7 +159,7 @@ func TestMain(m *testing.M) {
 func startServer(t testing.TB, clusterConfig *config.Config, backend Backend, timeouts timeouts) *Server {
 	scheduler, err := eventloop.NewScheduler(2)
 	requireNoError(t, err)
-	options := Options{Config: clusterConfig, Backend: backend, Logger: slog.New(slog.DiscardHandler), GatewayLoop: scheduler.GetPrimaryLoop()}
+	options := Options{Config: clusterConfig, Backend: backend, Logger: slog.New(slog.DiscardHandler)}
 	for range 2 {
 		loop, err := scheduler.AddLoop()
 		requireNoError(t, err)

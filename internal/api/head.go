@@ -63,11 +63,11 @@ const maxOrdinaryBatchSize = 1 << 20
 func (e *exchange) shedIfOverloaded() (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
-		isShed = backend.IsShedding(admission.Write, e.server.layout.FindGroup(layout.Order, e.slot))
+		isShed = backend.IsShedding(e.worker.index, admission.Write, e.server.layout.FindGroup(layout.Order, e.slot))
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= maxOrdinaryBatchSize:
-		isShed = backend.IsShedding(admission.Batch, 0)
+		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0)
 	case e.route.class == bulkWrite:
-		isShed = backend.IsShedding(admission.Bulk, 0)
+		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0)
 	}
 	if isShed {
 		e.failCode(schema.Overloaded)

@@ -43,7 +43,7 @@ func (s *Server) readStock(skus []string) map[string]statuspage.Stock {
 		request := schema.Request{Operation: schema.GetAvailability, Owner: []byte(sku)}
 		r.Calls = append(r.Calls, gateway.Call{Group: s.layout.FindGroup(layout.Inventory, layout.HashSlot(request.Owner)), Request: request.Append(nil)})
 	}
-	s.backend.Submit(r)
+	s.backend.Submit(0, r)
 	<-done
 	stock := map[string]statuspage.Stock{}
 	for i, call := range r.Calls {

@@ -33,10 +33,10 @@ const shutdownPollInterval = 5 * time.Millisecond
 
 // Backend is the rest of the node. All methods are called concurrently.
 type Backend interface {
-	// Submit starts the calls of submissions without blocking. It routes, batches and resends.
-	Submit(submissions ...*gateway.Submission)
+	// Submit starts the calls of submissions without blocking. The gateway of one of Options.Loops routes, batches and resends them.
+	Submit(loopIndex int, submissions ...*gateway.Submission)
 	// IsShedding is gateway.Gateway.IsShedding.
-	IsShedding(admission.Priority, layout.GroupID) bool
+	IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID) bool
 	GetStatus() control.Status
 	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
@@ -58,9 +58,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// Problems receives the problems of the API. It may be nil.
 	Problems *control.ProblemSet
-	// Loops serve the connections, and GatewayLoop is the one in which submissions complete. All are running.
-	Loops       []*eventloop.Loop
-	GatewayLoop *eventloop.Loop
+	// Loops serve the connections. They are running.
+	Loops []*eventloop.Loop
 	// CoreCount is the number of cores that the node may use.
 	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
@@ -83,13 +82,12 @@ type Server struct {
 	// bufferedBytes is the sum of all requests' reservations against maxBufferedBytes.
 	bufferedBytes atomic.Int64
 
-	listener    *listener
-	loops       []*eventloop.Loop
-	gatewayLoop *eventloop.Loop
-	workers     []*worker
-	cpuSlots    cpuSlots
-	timeouts    timeouts
-	isStopping  atomic.Bool
+	listener   *listener
+	loops      []*eventloop.Loop
+	workers    []*worker
+	cpuSlots   cpuSlots
+	timeouts   timeouts
+	isStopping atomic.Bool
 	// stopped is closed when the listener has closed.
 	stopped chan struct{}
 }
@@ -124,7 +122,7 @@ func newServer(options Options) (*Server, error) {
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
-		loops: options.Loops, gatewayLoop: options.GatewayLoop,
+		loops: options.Loops,
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

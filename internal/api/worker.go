@@ -24,8 +24,10 @@ const sweepStepCount = 10
 // worker serves the connections of one Loop. In each iteration it submits all new requests together, takes all
 // completed ones together, and leaves one write per connection to the Loop. Workers share no memory that a request writes.
 type worker struct {
-	server    *Server
-	loop      *eventloop.Loop
+	server *Server
+	loop   *eventloop.Loop
+	// index is that of loop in Options.Loops.
+	index     int
 	http1Pool *http1.Pool
 	http2Pool *http2.Pool
 	// exchange is the scratch space of every step that runs in the Loop, so it stays in the CPU cache.
@@ -51,33 +53,32 @@ type worker struct {
 	// The remaining fields are for other threads too.
 	_             cpu.CacheLinePad
 	assignedCount atomic.Int64
-	wakeFunction  func()
 	mutex         sync.Mutex
 	completed     []*pendingRequest
 }
 
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
-	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), wakeFunction: loop.Wake}
+	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), index: slices.Index(s.loops, loop)}
 	w.exchange.server, w.updateFunction, w.maxHeldBytes = s, w.updateConnections, maxHeldBytes/len(s.loops)
 	w.metrics = s.metrics.NewBuffer()
 	return w
 }
 
-// addCompleted runs in the gateway. The worker wakes after the gateway's step, and so gets the whole batch at once.
+// addCompleted runs in the gateway.
 func (w *worker) addCompleted(r *pendingRequest) {
 	w.mutex.Lock()
 	isFirst := len(w.completed) == 0
 	w.completed = append(w.completed, r)
 	w.mutex.Unlock()
 	if isFirst {
-		w.server.gatewayLoop.Post(w.wakeFunction)
+		w.loop.Wake()
 	}
 }
 
 // flush is the Loop's flusher.
 func (w *worker) flush(now time.Time) time.Time {
 	if len(w.submissions) > 0 {
-		w.server.backend.Submit(w.submissions...)
+		w.server.backend.Submit(w.index, w.submissions...)
 		clear(w.submissions)
 		w.submissions = w.submissions[:0]
 	}

@@ -20,7 +20,9 @@ func TestFingerprintNamesEachChangedSetting(t *testing.T) {
 		{func(c *Config) { c.Layout.Groups[0].EndSlot-- }, []string{"groups.end_slot"}},
 		{func(c *Config) { slices.Reverse(c.Layout.Groups[0].Members[:]) }, []string{"groups.members"}},
 		{func(c *Config) { c.Nodes[0].Name = "other" }, []string{"groups.members", "nodes.name"}},
-		{func(c *Config) { c.Nodes[0].PeerAddress, c.Nodes[0].Generation, c.isAPITLSDisabled = "other:1", 7, true }, nil},
+		{func(c *Config) {
+			c.Nodes[0].PeerAddress, c.Nodes[0].Generation, c.isAPITLSDisabled = "other:1", 7, true
+		}, nil},
 	} {
 		config := createTestConfig(t)
 		original := config.ComputeFingerprint()

@@ -65,7 +65,9 @@ func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone str
 // all, also after a failover, so that they share its messages and syncs (journal/leader-placement.md).
 // Without this call, each group follows the order of its own Members, which spreads the leaders.
 func rankLeaders(nodes []Node, groups []layout.Group) {
-	getSet := func(group *layout.Group) replicaSet { return replicaSet(slices.Sorted(slices.Values(group.Members[:]))) }
+	getSet := func(group *layout.Group) replicaSet {
+		return replicaSet(slices.Sorted(slices.Values(group.Members[:])))
+	}
 	rankingsBySet := map[replicaSet][]layout.NodeID{}
 	for i := range slices.Backward(groups) {
 		rankingsBySet[getSet(&groups[i])] = slices.Clone(groups[i].Members[:])

@@ -20,6 +20,8 @@ import (
 type Options struct {
 	Layout *layout.Layout
 	Node   layout.NodeID
+	// GatewayCount is at most message.MaxGatewayCount. The default is 1.
+	GatewayCount int
 	// Log, StoredLogs and Stores cover the groups that the node hosts, if any.
 	Log        replication.Log
 	StoredLogs map[layout.GroupID]raftlog.GroupLog
@@ -45,7 +47,7 @@ type Binding struct {
 // Engine is one node's actors. Its driver flushes each of them once at the start, and serves message.SnapshotPort.
 type Engine struct {
 	Bindings []Binding
-	Gateway  *gateway.Gateway
+	Gateways []*gateway.Gateway
 	Replicas []*replication.Replica
 }
 
@@ -56,8 +58,10 @@ func New(o Options) (*Engine, error) {
 	}
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
 	e := new(Engine)
-	e.Gateway = gateway.New(o.Layout, newOutbox(message.GatewayPort), newRandom())
-	e.Bindings = []Binding{{message.GatewayPort, e.Gateway}}
+	for index := range message.Port(max(o.GatewayCount, 1)) {
+		g := gateway.New(o.Layout, newOutbox(message.GatewayPort+index), newRandom())
+		e.Gateways, e.Bindings = append(e.Gateways, g), append(e.Bindings, Binding{message.GatewayPort + index, g})
+	}
 	groups := o.Layout.ListHostedGroups(o.Node)
 	if len(groups) == 0 {
 		return e, nil

@@ -17,15 +17,15 @@ import (
 
 // This file implements api.Backend.
 
-func (n *node) Submit(submissions ...*gateway.Submission) {
+func (n *node) Submit(loopIndex int, submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
 		submission.IsUrgent = submission.IsUrgent || n.isHolding.Load()
 	}
-	n.gatewayDriver.enqueue(message.Message{Event: slices.Clone(submissions)})
+	n.router.getGatewayDriver(loopIndex).enqueue(message.Message{Event: slices.Clone(submissions)})
 }
 
-func (n *node) IsShedding(priority admission.Priority, group layout.GroupID) bool {
-	return n.engine.Gateway.IsShedding(priority, group) && !n.isHolding.Load()
+func (n *node) IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID) bool {
+	return n.engine.Gateways[loopIndex].IsShedding(priority, group) && !n.isHolding.Load()
 }
 
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
@@ -37,7 +37,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 			}
 		}
 	}
-	return n.engine.Gateway.GetLeader(group), 0
+	return n.engine.Gateways[0].GetLeader(group), 0
 }
 
 func (n *node) GetStatus() control.Status {

@@ -15,7 +15,7 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 		name, metricType, help string
 		value                  any
 	}{
-		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.engine.Gateway.CountPending()},
+		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.countPendingCalls()},
 		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
 		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
 		{"log_segments", "gauge", "Log segments that checkpoints have not released.", n.log.countSegments()},
@@ -37,4 +37,11 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 	for _, replica := range n.engine.Replicas {
 		family.WriteSample(n.stores[replica.Group.ID].CountRuns(), metrics.FormatLabel("group", replica.Group.Name))
 	}
+}
+
+func (n *node) countPendingCalls() (count int64) {
+	for _, gateway := range n.engine.Gateways {
+		count += gateway.CountPending()
+	}
+	return count
 }

@@ -59,10 +59,9 @@ type node struct {
 	// generations holds the highest generation of each node that was known at the start.
 	generations []uint32
 
-	engine        *core.Engine
-	router        *router
-	gatewayDriver *driver
-	goroutines    sync.WaitGroup
+	engine     *core.Engine
+	router     *router
+	goroutines sync.WaitGroup
 
 	directory  *store.Directory
 	stores     map[layout.GroupID]*hostedStore
@@ -130,7 +129,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = errors.Join(err, n.router.transport.Close(), n.router.scheduler.Stop())
 	}()
 	server, err := api.Listen(api.Options{
-		Loops: n.router.clientLoops, GatewayLoop: n.router.scheduler.GetPrimaryLoop(),
+		Loops:  n.router.clientLoops,
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 	})
 	if err != nil {
@@ -156,7 +155,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
-		Layout: n.layout, Node: n.self.ID, Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Layout: n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
 	}
@@ -186,7 +185,6 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	for _, replica := range n.engine.Replicas {
 		n.router.drivers[message.GetGroupPort(replica.Group.ID)].logger = n.Logger.With("actor", "replica", "group", replica.Group.Name)
 	}
-	n.gatewayDriver = n.router.drivers[message.GatewayPort]
 	return nil
 }
 

@@ -41,7 +41,7 @@ func (n *node) ProbeReadiness() control.Readiness {
 		calls = append(calls, gateway.Call{Group: group, Request: ping})
 	}
 	done := make(chan struct{})
-	n.Submit(&gateway.Submission{Calls: calls, Timeout: pingTimeout, IsUrgent: true, OnDone: func() { close(done) }})
+	n.Submit(0, &gateway.Submission{Calls: calls, Timeout: pingTimeout, IsUrgent: true, OnDone: func() { close(done) }})
 	<-done
 	cache.checkedAt, cache.readiness = time.Now(), nil
 	for _, call := range calls {

@@ -11,9 +11,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/network/transport"
 )
 
-// maxClientLoopCount is enough for the requests that the groups of one node can commit.
-const maxClientLoopCount = 4
-
 // router has a node's Loops, and carries messages between their drivers and the transport.
 type router struct {
 	self        layout.NodeID
@@ -34,32 +31,34 @@ func newRouter(self layout.NodeID, groups []*layout.Group, coreCount int) (*rout
 		return nil, err
 	}
 	r := &router{self: self, scheduler: scheduler, drivers: map[message.Port]*driver{}}
-	if err := r.addLoops(groups, min(max(coreCount/2, 1), maxClientLoopCount)); err != nil {
+	if err := r.addLoops(groups, min(max(coreCount/2, 1), message.MaxGatewayCount)); err != nil {
 		return nil, errors.Join(err, scheduler.Stop())
 	}
 	return r, nil
 }
 
-func (r *router) addLoops(groups []*layout.Group, clientLoopCount int) error {
-	primaryPorts := []message.Port{message.GatewayPort, message.SnapshotPort}
-	var ownLoopPorts []message.Port
+// addLoops creates the Loops in the order in which a request passes them.
+func (r *router) addLoops(groups []*layout.Group, gatewayCount int) error {
+	primary := r.scheduler.GetPrimaryLoop()
+	r.drivers[message.SnapshotPort] = &driver{router: r, loop: primary}
+	var ports []message.Port
 	if len(groups) > 0 {
-		primaryPorts, ownLoopPorts = append(primaryPorts, message.ReplicationPort), append(ownLoopPorts, message.LogPort)
+		r.drivers[message.ReplicationPort] = &driver{router: r, loop: primary}
+		ports = append(ports, message.LogPort)
+	}
+	for index := range message.Port(gatewayCount) {
+		ports = append(ports, message.GatewayPort+index)
 	}
 	for _, group := range groups {
-		ownLoopPorts = append(ownLoopPorts, message.GetGroupPort(group.ID))
+		ports = append(ports, message.GetGroupPort(group.ID))
 	}
-	for _, port := range primaryPorts {
-		r.drivers[port] = &driver{router: r, loop: r.scheduler.GetPrimaryLoop()}
-	}
-	for i := range len(ownLoopPorts) + clientLoopCount {
+	for _, port := range ports {
 		loop, err := r.scheduler.AddLoop()
 		if err != nil {
 			return err
 		}
-		if i < len(ownLoopPorts) {
-			r.drivers[ownLoopPorts[i]] = &driver{router: r, loop: loop}
-		} else {
+		r.drivers[port] = &driver{router: r, loop: loop}
+		if port.IsGateway() {
 			r.clientLoops = append(r.clientLoops, loop)
 		}
 	}
@@ -100,9 +99,17 @@ func (r *router) deliver(messages []message.Message) {
 }
 
 func (r *router) deliverMessage(m message.Message) {
-	if d := r.drivers[m.To.Port]; d != nil {
+	if m.To.Port == message.GatewayPort && m.Event != nil {
+		for index := range r.clientLoops {
+			r.getGatewayDriver(index).enqueue(m)
+		}
+	} else if d := r.drivers[m.To.Port]; d != nil {
 		d.enqueue(m)
 	}
+}
+
+func (r *router) getGatewayDriver(loopIndex int) *driver {
+	return r.drivers[message.GatewayPort+message.Port(loopIndex)]
 }
 
 // post sends an event to an actor, if the node has one at port.

@@ -95,7 +95,7 @@ func (s *startup) startServer() error {
 	}
 	scheduler.Start()
 	n, loop := s.node, scheduler.GetPrimaryLoop()
-	server, err := api.Listen(api.Options{Loops: []*eventloop.Loop{loop}, GatewayLoop: loop, Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1})
+	server, err := api.Listen(api.Options{Loops: []*eventloop.Loop{loop}, Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1})
 	if err != nil {
 		return errors.Join(err, scheduler.Stop())
 	}
@@ -113,7 +113,7 @@ func (s *startup) stopServing() {
 	}
 }
 
-func (*startup) Submit(submissions ...*gateway.Submission) {
+func (*startup) Submit(_ int, submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
 		for i := range submission.Calls {
 			submission.Calls[i].Response = schema.Response{Code: schema.Unavailable}
@@ -139,8 +139,8 @@ func (s *startup) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	return s.node.layout.Groups[group].Members[0], 0
 }
 
-func (*startup) IsShedding(admission.Priority, layout.GroupID) bool { return false }
-func (*startup) GetFaults() control.Faults                          { return control.Faults{} }
-func (*startup) SetFaults(control.Faults) error                     { return errStarting }
-func (*startup) TrustDisk(string) error                             { return errStarting }
-func (*startup) WriteMetrics(*bytes.Buffer)                         {}
+func (*startup) IsShedding(int, admission.Priority, layout.GroupID) bool { return false }
+func (*startup) GetFaults() control.Faults                               { return control.Faults{} }
+func (*startup) SetFaults(control.Faults) error                          { return errStarting }
+func (*startup) TrustDisk(string) error                                  { return errStarting }
+func (*startup) WriteMetrics(*bytes.Buffer)                              {}

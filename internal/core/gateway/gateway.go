@@ -17,6 +17,9 @@ import (
 // instant is the time since Gateway.epoch. It is a third of the size of a time.Time.
 type instant = time.Duration
 
+// sweepIntervalPerCall keeps the sweeps of a backlog from taking the time that would drain it.
+const sweepIntervalPerCall = 2 * time.Microsecond
+
 type pendingCall struct {
 	call       *Call // nil once it has completed
 	submission *Submission
@@ -40,7 +43,7 @@ type groupState struct {
 	answeredAt instant
 }
 
-// Gateway is the actor at message.GatewayPort.
+// Gateway is the actor at one of a node's gateway ports.
 type Gateway struct {
 	layout    *layout.Layout
 	self      layout.NodeID
@@ -72,8 +75,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 		layout: l, self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
 		requester: rpc.NewRequester(outbox), round: round{requester: rpc.NewRequester(outbox)}, responder: rpc.NewResponder(outbox),
 		groups: make([]groupState, len(l.Groups)), clockOffsets: map[layout.NodeID]rpc.Timestamp{},
-		// A response to an earlier process of this node must not match a request of this one.
-		firstID: random.Uint64() >> 2,
+		firstID: rpc.DrawFirstID(outbox.Self.Port, random),
 	}
 }
 
@@ -227,7 +229,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 func (g *Gateway) Flush(now time.Time) time.Time {
 	g.setTime(now)
 	if g.now >= g.sweepAt {
-		g.sweepAt = g.now + sweepInterval
+		g.sweepAt = g.now + max(sweepInterval, time.Duration(len(g.pending))*sweepIntervalPerCall)
 		g.sweepCalls()
 	}
 	for len(g.pending) > 0 && g.pending[0].call == nil {

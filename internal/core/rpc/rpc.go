@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -27,6 +28,19 @@ type Caller struct {
 	// ticket differs between the copies of one request, so the next field forbids ==.
 	_      [0]func()
 	ticket admission.Ticket
+}
+
+// gatewayShift is the position in a request ID of the gateway's index within its node.
+const gatewayShift = 60
+
+// DrawFirstID returns the first request ID of the gateway at port. It is random, because a response to an earlier process
+// must not match a request of this one.
+func DrawFirstID(port message.Port, random *rand.Rand) uint64 {
+	return uint64(port-message.GatewayPort)%message.MaxGatewayCount<<gatewayShift | random.Uint64N(1<<(gatewayShift-1))
+}
+
+func (c Caller) getAddress() message.Address {
+	return message.Address{Node: c.Node, Port: message.GatewayPort + message.Port(c.ID>>gatewayShift%message.MaxGatewayCount)}
 }
 
 // IsSame reports whether two Callers are copies of one request.
@@ -170,7 +184,7 @@ func (r *Responder) Respond(caller Caller, response schema.Response) {
 	} else {
 		caller.ticket.Finish()
 	}
-	payload := r.getPayload(message.Address{Node: caller.Node, Port: message.GatewayPort})
+	payload := r.getPayload(caller.getAddress())
 	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
 }

@@ -11,11 +11,18 @@ type Port uint16
 // The ports from firstGroupPort upward belong to the groups.
 const (
 	ReplicationPort Port = iota
-	GatewayPort
 	LogPort
 	SnapshotPort
-	firstGroupPort
+	// GatewayPort is that of the gateway that every node has. An event that is posted to it reaches all of the node's gateways.
+	GatewayPort
+	firstGroupPort = GatewayPort + MaxGatewayCount
 )
+
+// MaxGatewayCount bounds a node's gateways, which have consecutive ports. Each event loop with client connections has one.
+const MaxGatewayCount = 8
+
+// IsGateway reports whether p is the port of a gateway.
+func (p Port) IsGateway() bool { return GatewayPort <= p && p < firstGroupPort }
 
 // GetGroupPort returns the port of a group's replica.
 func GetGroupPort(group layout.GroupID) Port { return firstGroupPort + Port(group) }

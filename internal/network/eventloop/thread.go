@@ -14,7 +14,7 @@ import (
 const (
 	// maxWait only gives the wait a finite timeout.
 	maxWait = time.Second
-	// dedicatedPollInterval replaces the rounds of a Loop with sockets that has its own thread, and so no Batcher to wait for.
+	// dedicatedPollInterval replaces the rounds of a Loop with sockets that has its own thread, where it cannot see those of the replicas.
 	dedicatedPollInterval = time.Millisecond
 )
 
@@ -57,7 +57,7 @@ func (t *thread) run() {
 		t.waitForEvents()
 		t.runDueLoops()
 		t.roundCheckedAt = t.now
-		t.pollSockets(!t.now.Before(t.getRoundDeadline()))
+		t.pollSockets(!t.now.Before(t.getPollTime()))
 		t.startRound()
 		for _, l := range t.loops {
 			if len(l.deferred) > 0 {
@@ -70,8 +70,11 @@ func (t *thread) run() {
 	}
 }
 
-func (t *thread) getRoundDeadline() time.Time {
-	deadline := t.pollAt
+// getPollTime returns when gated sockets may be read again.
+func (t *thread) getPollTime() (deadline time.Time) {
+	if !t.isShared() {
+		return t.pollAt
+	}
 	for _, l := range t.loops {
 		deadline = message.GetLater(deadline, l.roundDeadline)
 	}
@@ -82,7 +85,7 @@ func (t *thread) getRoundDeadline() time.Time {
 func (t *thread) isGated(l *Loop) bool { return l.sockets != t.waiter && len(l.sockets.handlers) > 0 }
 
 func (t *thread) waitForEvents() {
-	wakeAt, isInRound := t.now.Add(maxWait), t.now.Before(t.getRoundDeadline())
+	wakeAt, isInRound := t.now.Add(maxWait), t.now.Before(t.getPollTime())
 	if t.pollAt.After(t.roundCheckedAt) {
 		wakeAt = t.pollAt
 	}

@@ -73,7 +73,7 @@ func (p *peer) getTimeout() time.Duration {
 
 func (p *peer) recordMessage(m *message.Message, now time.Duration) {
 	p.lastTrafficTime, p.lastMessageTime = now, now
-	if m.From.Port != message.GatewayPort && m.To.Port != message.GatewayPort {
+	if !m.From.Port.IsGateway() && !m.To.Port.IsGateway() {
 		p.lastReplicaMessageTime = now
 	}
 }

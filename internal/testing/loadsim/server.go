@@ -67,7 +67,7 @@ func (s *server) readRequests() {
 		case f.isCancellation:
 			p.charge(p.costs.RPC)
 			a.IsCancelled.Store(true)
-		case p.engine.Gateway.IsShedding(priorities[a.operation.kind], a.Calls[0].Group):
+		case p.engine.Gateways[0].IsShedding(priorities[a.operation.kind], a.Calls[0].Group):
 			p.charge(p.costs.Refusal)
 			for i := range a.Calls {
 				a.Calls[i].Response.Code = schema.Overloaded
