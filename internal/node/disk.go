@@ -59,7 +59,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	options.Stores = map[layout.GroupID]state.Store{}
 	for _, group := range groups {
 		d := n.router.drivers[message.GetGroupPort(group.ID)]
-		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.CheckpointSaved{}}) })
+		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.StoreProgressed{}}) })
 		if err != nil {
 			return fmt.Errorf("open the store of group %s: %w", group.Name, err)
 		}

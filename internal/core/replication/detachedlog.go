@@ -58,12 +58,12 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
-	case last.term+trustedTermGap/2 < term: // This replica may have writes that the group has given up by trust-disk.
+	case MayHaveLostWrites(last.term, term):
 	case g.log.checkpoint.index >= minIndex:
 		p.isSendingSnapshot = true
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})
 	case g.deliveredIndex >= minIndex:
-		g.postToReplica(checkpointRequested{})
+		g.postToReplica(CheckpointRequested{})
 	case g.node == nil && g.detached == nil:
 		g.deliverStoredEntries()
 	}

@@ -38,8 +38,10 @@ type (
 		LeaderTerm uint64
 		Snapshot   state.Snapshot
 	}
-	// CheckpointSaved reports that the store has a new durable checkpoint.
-	CheckpointSaved struct{}
+	// StoreProgressed reports that the store has finished background work, and needs a call of Poll.
+	StoreProgressed struct{}
+	// CheckpointRequested makes a Replica save its next checkpoint now.
+	CheckpointRequested struct{}
 )
 
 // EntriesCommitted passes entries from the Host to a Replica. The simulator compares them across replicas.
@@ -92,8 +94,6 @@ type (
 		index uint64
 	}
 	logSynced struct{ sequence uint64 }
-	// checkpointRequested makes a Replica save its next checkpoint now.
-	checkpointRequested struct{}
 	// replicaProbe shows whether a Replica without entries to apply is idle or blocked.
 	replicaProbe struct{}
 )

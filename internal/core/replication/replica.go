@@ -133,9 +133,9 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 		}
 	case replicaProbe:
 		r.isProbePending.Store(false)
-	case checkpointRequested:
+	case CheckpointRequested:
 		r.checkpointAt = now
-	case CheckpointSaved:
+	case StoreProgressed:
 		r.pollStore(now)
 	case SnapshotReceived:
 		r.snapshots = append(r.snapshots, event)
@@ -155,7 +155,7 @@ func (r *Replica) getDurableCheckpoint() checkpointDurable {
 }
 
 func (r *Replica) pollStore(now time.Time) {
-	r.machine.Receive(now, message.Message{Event: CheckpointSaved{}}) // The callbacks of its reads need the time.
+	r.machine.Receive(now, message.Message{Event: StoreProgressed{}}) // The callbacks of its reads need the time.
 	r.Store.Poll()
 	r.installSnapshots()
 	if durable := r.getDurableCheckpoint(); durable.position != r.reportedCheckpoint {
@@ -314,7 +314,7 @@ func (r *Replica) Flush(now time.Time) time.Time {
 	if r.unsavedBytes > 0 && !now.Before(r.checkpointAt) && !r.Store.IsSaving() {
 		r.saveCheckpoint()
 	}
-	// While a checkpoint is being written, CheckpointSaved will cause the next Flush.
+	// While a checkpoint is being written, StoreProgressed will cause the next Flush.
 	if r.unsavedBytes > 0 && now.Before(r.checkpointAt) {
 		wakeAt = message.GetEarlier(wakeAt, r.checkpointAt)
 	}

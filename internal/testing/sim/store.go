@@ -131,7 +131,7 @@ func (s *observedStore) scheduleCompletion(saveCount int) {
 func (s *observedStore) finishSaving() {
 	if s.IsSaving() {
 		s.CompleteCheckpoint()
-		s.process.postEvent(message.GetGroupPort(s.group), replication.CheckpointSaved{})
+		s.process.postEvent(message.GetGroupPort(s.group), replication.StoreProgressed{})
 	}
 }
 
