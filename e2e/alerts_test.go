@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -52,5 +53,31 @@ func TestAlertRulesUseServedMetrics(t *testing.T) {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[{ ]`).Match(metrics) {
 			t.Errorf("%s is not in %.200q", name, metrics)
 		}
+	}
+}
+
+func TestProblemReachesStatusMetricsAndLog(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.RequireNoError(c.StallDisk(t.Context(), "order-1"))
+	clustertest.WaitUntil(t, "status fails with the problem", func() error {
+		// A readiness probe makes the idle cluster write.
+		sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[1]+"/readyz", "", "", "")
+		if output, err := c.RunCommand("status"); err == nil || !strings.Contains(output, "node order-1: stalled_disk: ") {
+			return fmt.Errorf("status printed %q with the error %w", output, err)
+		}
+		return nil
+	})
+	if _, err := c.RunCommand("status", "--wait", "200ms"); err == nil {
+		t.Error("status --wait passed")
+	}
+	_, metrics := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/metrics", c.Tokens.Metrics[0], "", "")
+	if expected := `checkoutdb_problems{kind="stalled_disk",group="",repaired="false"} 1`; !strings.Contains(metrics, expected) {
+		t.Errorf("the metrics lack %s", expected)
+	}
+	c.RequireNoError(c.Heal(t.Context()))
+	c.RequireCommand("status", "--wait", "2m")
+	if log := c.ReadLogEnd("order-1", 1<<20); !strings.Contains(log, "kind=stalled_disk") {
+		t.Errorf("the log lacks the problem:\n%s", log)
 	}
 }

@@ -137,7 +137,10 @@ func TestStatusPageAndReadinessDuringOutages(t *testing.T) {
 			func() error { return c.Isolate(ctx, paymentNodes...) },
 			`^Checkouts fail\n.*order groups get no commits from payment group`, allNodes,
 		},
-		{func() error { return c.StallDisk(ctx, paymentNodes[:3]...) }, `^Checkouts fail\n.*payment group`, allNodes},
+		{
+			func() error { return c.StallDisk(ctx, paymentNodes[:3]...) },
+			`^Checkouts fail\n.*payment group.*At nodes payment-1, payment-2, payment-3: stalled_disk`, allNodes,
+		},
 		{
 			func() error { return c.PartitionOneWay(ctx, zoneNodes, c.ListOtherNodes(zoneNodes...)) },
 			`^Checkouts fail at zone b\n.*No commits of order group.* reach zone b\.`, zoneNodes,

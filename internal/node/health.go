@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"syscall"
@@ -10,7 +11,28 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
-const problemLogInterval = 250 * time.Millisecond
+const (
+	problemLogInterval = 250 * time.Millisecond
+	diskStallTimeout   = 2 * time.Second
+
+	stalledDiskProblem control.ProblemKind = "stalled_disk"
+)
+
+// stallDetector counts samples and not elapsed time, so that a paused process does not blame its disk.
+type stallDetector struct {
+	appendCount int64
+	duration    time.Duration
+}
+
+func (d *stallDetector) sampleLog(log *monitoredLog, problems *control.ProblemSet) {
+	d.duration += problemLogInterval
+	if appendCount := log.appendCount.Load(); appendCount != d.appendCount || !log.isAppending.Load() {
+		*d = stallDetector{appendCount: appendCount}
+		problems.Clear(stalledDiskProblem, "")
+	} else if d.duration >= diskStallTimeout {
+		problems.Set(control.Problem{Kind: stalledDiskProblem, Detail: fmt.Sprintf("a log write has taken more than %v; check the data directory's disk", diskStallTimeout)})
+	}
+}
 
 // readDiskSpace returns nil if the node stores nothing or its data directory is missing.
 func (n *node) readDiskSpace() *control.DiskSpace {
@@ -21,15 +43,18 @@ func (n *node) readDiskSpace() *control.DiskSpace {
 	return &control.DiskSpace{FreeBytes: fileSystem.Bavail * uint64(fileSystem.Frsize), SizeBytes: fileSystem.Blocks * uint64(fileSystem.Frsize)}
 }
 
-// logProblems logs each problem of the node or its replicas when it appears and when it ends.
+// logProblems logs each problem of the node or its replicas when it appears and when it ends. It also detects a stalled
+// disk, which causes no event.
 func (n *node) logProblems(ctx context.Context) {
 	var previous []control.Problem
+	var detector stallDetector
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(problemLogInterval):
 		}
+		detector.sampleLog(&n.log, &n.problems)
 		current := n.GetStatus().Problems
 		logProblemChanges(n.Logger, previous, current)
 		previous = current

@@ -30,6 +30,7 @@ type monitoredLog struct {
 	isStalled, isFull atomic.Bool
 	// injectedDelay precedes each Append.
 	injectedDelay     atomic.Int64
+	isAppending       atomic.Bool
 	appendCount       atomic.Int64
 	appendNanoseconds atomic.Int64
 }
@@ -70,6 +71,7 @@ func (l *monitoredLog) Append(records []raftlog.Record) error {
 	if len(records) == 0 {
 		return l.AsyncLog.Append(nil)
 	}
+	l.isAppending.Store(true)
 	if l.isStalled.Load() {
 		l.stallTimer.Reset(stallPollInterval)
 		return raftlog.ErrInProgress
@@ -92,6 +94,7 @@ func (l *monitoredLog) Append(records []raftlog.Record) error {
 }
 
 func (l *monitoredLog) recordResult(err error) {
+	l.isAppending.Store(false)
 	l.appendCount.Add(1)
 	l.appendNanoseconds.Add(int64(l.loop.Now().Sub(l.startedAt)))
 	l.startedAt = time.Time{}

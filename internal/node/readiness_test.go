@@ -1,0 +1,56 @@
+package node
+
+import (
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// buildProbedLayout takes the numbers of order, inventory and payment groups.
+func buildProbedLayout(groupCounts ...int) *layout.Layout {
+	var groups []layout.Group
+	for kind, count := range groupCounts {
+		for i := range count {
+			groups = append(groups, layout.Group{
+				ID: layout.GroupID(len(groups)), Kind: layout.Kind(kind),
+				FirstSlot: layout.Slot(i * layout.SlotCount / count), EndSlot: layout.Slot((i + 1) * layout.SlotCount / count),
+			})
+		}
+	}
+	return layout.New(groups, 0)
+}
+
+func TestProbesOfAllNodesCoverEveryOrderGroup(t *testing.T) {
+	for _, nodeCount := range []int{10, 11, 100} {
+		for groupCount := 1; groupCount <= 350; groupCount++ {
+			l, isProbed := buildProbedLayout(groupCount, 1, 1), map[layout.GroupID]bool{}
+			for node := range nodeCount {
+				for _, group := range listProbedGroups(l, layout.NodeID(node), nodeCount) {
+					isProbed[group] = true
+				}
+			}
+			if len(isProbed) != groupCount {
+				t.Fatalf("%d nodes probe %d of %d groups", nodeCount, len(isProbed), groupCount)
+			}
+		}
+	}
+}
+
+func TestNodeIsReadyWhileMostCheckoutsCanCommit(t *testing.T) {
+	l := buildProbedLayout(1, 4, 1)
+	for _, test := range []struct {
+		failedGroups []uint64
+		isReady      bool
+	}{{nil, true}, {[]uint64{1}, true}, {[]uint64{1, 2}, false}, {[]uint64{5}, false}} {
+		var response schema.Response
+		for _, group := range test.failedGroups {
+			response.Body = codec.AppendUint(response.Body, group)
+		}
+		if err := (control.Readiness{decodeProbe(l, 0, response)}).Check(); (err == nil) != test.isReady {
+			t.Errorf("%+v gave the error %v", test, err)
+		}
+	}
+}
