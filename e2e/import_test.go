@@ -108,6 +108,10 @@ func TestImportOverExistingRows(t *testing.T) {
 			arguments: "skus --update", content: "sku,limit,on sale\ncaf\u00e9,,yes\n\"tent \",4,FALSE\nnew,,1",
 			expectedOutput: "2 updated", newCatalog: `"café" 25 7 -1 true; "new" 1 3 -1 true; "tent " 100 5 4 false`,
 		},
+		{
+			arguments: "skus", content: "sku,price,stock,on_sale\nstaged,9,8,no",
+			newCatalog: `"café" 25 7 -1 true; "new" 1 3 -1 true; "staged" 9 8 -1 false; "tent " 100 5 4 false`,
+		},
 	} {
 		output, err := c.RunCommand(append(strings.Fields("import "+step.arguments), writeCSV(t, step.content))...)
 		if (err != nil) != (step.expectedError != "") || !strings.Contains(fmt.Sprint(err), step.expectedError) || !strings.Contains(output, step.expectedOutput) {

@@ -10,7 +10,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -222,12 +221,7 @@ func writeSelfSignedAPICertificate(c *clustertest.Cluster) *x509.CertPool {
 
 func TestUserSuppliedAPICertificate(t *testing.T) {
 	t.Parallel()
-	// Only the lowercase name is exempt from TLS, while the hosts file ignores case.
-	const host = "LOCALHOST"
-	hostsFileResolver := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported }}
-	if _, err := hostsFileResolver.LookupHost(t.Context(), host); err != nil {
-		t.Skipf("the hosts file does not resolve %s: %v", host, err)
-	}
+	host := clustertest.GetTLSHost(t)
 	c := clustertest.Start(t, clustertest.Options{})
 	node := c.GetConfig().Nodes[0]
 	address := strings.Replace(node.APIAddress, "127.0.0.1", host, 1)

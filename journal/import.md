@@ -1,0 +1,16 @@
+# Importing over existing rows
+
+An import of sale prices printed them, changed nothing and succeeded. A cell `"tent "` was trimmed, and became a second SKU.
+
+| Option | Decision |
+|---|---|
+| Create first, and compare only if some rows existed | Cheapest, but leaves a half-applied file and cannot see `tent ` when it creates `tent` |
+| A point read per row | Has no `supplied`, so a rerun after the first sale would fail; also blind to similar names |
+| **One scan, then a plan, then the writes** | Chosen. Its cost is the table's size even for a small file. |
+
+Keeping the spaces inside quotes would fix only the reported input: spreadsheets do not quote a trailing space, and files that relied on
+trimming would create new SKUs. So names are matched after trimming and Unicode composition. The exact cell wins, then the trimmed name,
+and any other similar name is an error. Letter case is not folded, because opaque customer IDs can differ only in case.
+
+Of 124 generated variants of two files, none was misread; the others were refused with the row and the cause. Scientific notation stays
+refused, since spreadsheets round it. An empty `on_sale` cell is an error: people leave it empty for "no", while the default is "yes".
