@@ -312,6 +312,16 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PageData"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/maintenance:
+    parameters: [{name: group, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: maintainGroup
+      tags: [admin]
+      summary: Send a request of the commands backup, restore, stop-writes and resume-writes; the format is internal
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}/trust-disk:
     parameters: [{$ref: "#/components/parameters/group"}]
     post:
@@ -808,7 +818,7 @@ components:
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
         cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
-        cursor_invalidated, overloaded,
+        cursor_invalidated, writes_stopped, overloaded,
         unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, internal_error]
     Problem:
       type: object

@@ -30,6 +30,11 @@ type commandLine struct {
 	RotateToken rotateTokenCommand `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
 	TrustDisk   trustDiskCommand   `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
 
+	Backup       backupCommand       `cmd:"" group:"Back up and resize" help:"Copy one consistent point of both databases into a directory, while the cluster serves."`
+	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`
+	StopWrites   stopWritesCommand   `cmd:"" group:"Back up and resize" help:"Refuse new writes, also after restarts, and wait until no transaction is in doubt."`
+	ResumeWrites resumeWritesCommand `cmd:"" group:"Back up and resize" help:"Accept writes again after stop-writes."`
+
 	Fault    faultCommand    `cmd:"" group:"Test" help:"Inject a fault into a dev cluster."`
 	Scenario scenarioCommand `cmd:"" group:"Test" help:"Run failure scenarios under load on local clusters, and compare the figures with the requirements."`
 	Check    checkCommand    `cmd:"" group:"Test" help:"Record a mixed workload, also during faults, and check it against the guarantees."`

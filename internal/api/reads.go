@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -55,10 +56,10 @@ type pageWriter struct {
 
 // startPage parses the query. It returns false after it has set a problem.
 func (e *exchange) startPage(groupCount, positionCount int, appendItem render.AppendFunc) (pageWriter, bool) {
-	name := fmt.Appendf(nil, "%v/%s/%s/%s", e.server.settings.Load().config.ClusterID, e.route.operation, e.request.Owner, e.query.Get("group"))
+	name := fmt.Appendf(nil, "/%s/%s/%s", e.route.operation, e.request.Owner, e.query.Get("group"))
 	w := pageWriter{
 		exchange: e, appendItem: appendItem, limit: defaultPageSize,
-		list: cursor.List{Name: name, GroupCount: groupCount, PositionCount: positionCount},
+		list: cursor.List{ClusterID: fmt.Append(nil, e.server.settings.Load().config.ClusterID), Name: name, GroupCount: groupCount, PositionCount: positionCount},
 	}
 	var err error
 	if e.query.Has("limit") {
@@ -68,7 +69,11 @@ func (e *exchange) startPage(groupCount, positionCount int, appendItem render.Ap
 		}
 	}
 	if w.cursor, err = w.list.Parse([]byte(e.query.Get("cursor"))); err != nil {
-		w.failPage(schema.InvalidRequest)
+		code := schema.InvalidRequest
+		if errors.Is(err, cursor.ErrOtherCluster) { // This cluster may be a restored backup of that one.
+			code = schema.CursorInvalidated
+		}
+		w.failPage(code)
 		return w, false
 	}
 	e.output = append(e.output, `{"data":[`...)

@@ -1,7 +1,8 @@
 // Package cursor encodes the opaque cursors of the HTTP API's lists.
 //
-// A cursor is unpadded base64url of: a version byte, a group index, length-prefixed positions, and a CRC-32C that also
-// covers the list's name. The checksum detects mistakes; it is no signature, and the groups validate each position.
+// A cursor is unpadded base64url of: a version byte, a hash of the cluster's ID, a group index, length-prefixed positions,
+// and a CRC-32C that also covers the list's name. Version 1 has no hash, and its checksum covers the cluster's ID.
+// The checksum detects mistakes; it is no signature, and the groups validate each position.
 package cursor
 
 import (
@@ -13,10 +14,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
 
-const version = 1
+const version = 2
 
-// ErrInvalid reports a cursor that is damaged, or that another list or cluster issued.
+// ErrInvalid reports a cursor that is damaged, or that another list issued.
 var ErrInvalid = errors.New("was not issued by this list")
+
+// ErrOtherCluster reports a cursor of this list that another cluster issued.
+var ErrOtherCluster = errors.New("was issued by another cluster")
 
 var (
 	encoding      = base64.RawURLEncoding.Strict()
@@ -25,7 +29,8 @@ var (
 
 // List describes the cursors of one list.
 type List struct {
-	// Name is distinct for each cluster, endpoint and customer.
+	ClusterID []byte
+	// Name is distinct for each endpoint and customer.
 	Name          []byte
 	GroupCount    int
 	PositionCount int
@@ -40,12 +45,18 @@ type Cursor struct {
 }
 
 func (l *List) computeChecksum(payload []byte) uint32 {
-	return crc32.Update(crc32.Checksum(l.Name, checksumTable), checksumTable, payload)
+	var checksum uint32
+	if len(payload) > 0 && payload[0] == 1 {
+		checksum = l.hashClusterID()
+	}
+	return crc32.Update(crc32.Update(checksum, checksumTable, l.Name), checksumTable, payload)
 }
+
+func (l *List) hashClusterID() uint32 { return crc32.Checksum(l.ClusterID, checksumTable) }
 
 // Append appends the text of c.
 func (l *List) Append(buffer []byte, c Cursor) []byte {
-	payload := codec.AppendUint([]byte{version}, uint64(c.GroupIndex))
+	payload := codec.AppendUint(codec.AppendUint([]byte{version}, uint64(l.hashClusterID())), uint64(c.GroupIndex))
 	for _, position := range c.Positions {
 		payload = codec.AppendBytes(payload, position)
 	}
@@ -64,7 +75,16 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 	}
 	payload, checksum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
 	reader := codec.NewReader(payload)
-	if binary.BigEndian.Uint32(checksum) != l.computeChecksum(payload) || reader.ReadUint8() != version {
+	if binary.BigEndian.Uint32(checksum) != l.computeChecksum(payload) {
+		return Cursor{}, ErrInvalid
+	}
+	switch reader.ReadUint8() {
+	case 1:
+	case version:
+		if reader.ReadUint() != uint64(l.hashClusterID()) {
+			return Cursor{}, ErrOtherCluster
+		}
+	default:
 		return Cursor{}, ErrInvalid
 	}
 	groupIndex := reader.ReadUint()

@@ -3,6 +3,7 @@ package cursor
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"testing"
 )
@@ -39,7 +40,7 @@ func TestOnlyTheIssuingListAcceptsAnIntactCursor(t *testing.T) {
 
 // FuzzParse also gives its input a valid checksum, which the fuzzer would not find.
 func FuzzParse(f *testing.F) {
-	f.Add([]byte{version, 2, 2, 1, 2, 0, 1, 0xff})
+	f.Add([]byte{1, 2, 2, 1, 2, 0, 1, 0xff})
 	f.Add(testList.Append(nil, testCursor))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		checksummed := encoding.AppendEncode(nil, binary.BigEndian.AppendUint32(bytes.Clone(input), testList.computeChecksum(input)))
@@ -54,4 +55,14 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestVersion1CursorStaysValid(t *testing.T) {
+	list := List{ClusterID: []byte("cluster"), Name: []byte("/list_events//"), GroupCount: 2, PositionCount: 1}
+	payload := []byte{1, 1, 2, 7, 9}
+	checksum := crc32.Checksum(append([]byte("cluster/list_events//"), payload...), checksumTable)
+	parsed, err := list.Parse(encoding.AppendEncode(nil, binary.BigEndian.AppendUint32(payload, checksum)))
+	if expected := (Cursor{GroupIndex: 1, Positions: [][]byte{{7, 9}}}); err != nil || !areEqual(parsed, expected) {
+		t.Errorf("got %v with the error %v, expected %v", parsed, err, expected)
+	}
 }

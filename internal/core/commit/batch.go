@@ -44,6 +44,8 @@ const (
 	AbortItem
 	// A TallyItem continues with the Tally that the participant adopts after an accepted loss.
 	TallyItem
+	// A BarrierItem continues with a schema.Barrier.
+	BarrierItem
 )
 
 // AppendDecision appends a CommitItem or an AbortItem.
@@ -120,10 +122,16 @@ func (p *Prepare) Decode(data []byte) error {
 // DecodeNext skips to the next prepare among a batch's items and decodes it. It returns false if there is none.
 func (p *Prepare) DecodeNext(items *codec.Reader) bool {
 	for items.HasMore() {
-		if ItemType(items.ReadUint8()) == PrepareItem {
+		switch ItemType(items.ReadUint8()) {
+		case PrepareItem:
 			return p.Decode(items.ReadBytes()) == nil
+		case TallyItem:
+			ReadTally(items)
+		case BarrierItem:
+			schema.ReadBarrier(items)
+		default:
+			schema.ReadAttemptID(items)
 		}
-		schema.ReadAttemptID(items) // Every other item has two varints.
 	}
 	return false
 }

@@ -57,6 +57,8 @@ const (
 	No
 	// Contended means neither. It is never stored or reported as an outcome.
 	Contended
+	// BarrierPassed answers no prepare. It precedes votes from after the barrier whose epoch is its Sequence.
+	BarrierPassed
 )
 
 // Vote is the verdict on one prepare.

@@ -44,11 +44,17 @@ const (
 	ListEvents  // order group; items are Event; Page.Cursor is always set
 
 	Ping // any group: OK from a leader that can serve
+
+	Maintain // any group: Argument; GroupState
+	Export   // any group: Argument, Cursor, Limit; Page
 	operationEnd
 )
 
 // IsKeyed reports whether the operation stores an outcome under an idempotency key.
 func (o Operation) IsKeyed() bool { return o >= Checkout && o <= Cancel }
+
+// IsMaintenance reports whether the operation has a Maintenance as its Argument.
+func (o Operation) IsMaintenance() bool { return o == Maintain || o == Export }
 
 // Request is the union of all operations' parameters.
 type Request struct {
@@ -64,6 +70,8 @@ type Request struct {
 	// Cursor is empty for the first page, and otherwise a Page.Cursor from the same group.
 	Cursor []byte
 	Limit  int
+	// Argument is an encoded Maintenance.
+	Argument []byte
 }
 
 // Line is one line of a cart.
@@ -168,8 +176,11 @@ func (r *Request) Append(buffer []byte) []byte {
 		for _, version := range p.ExpectedVersions {
 			buffer = codec.AppendUint(buffer, uint64(version))
 		}
-	case ListOrders, ListCharges, ListRows, ListEvents:
+	case ListOrders, ListCharges, ListRows, ListEvents, Export:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
+	}
+	if r.Operation.IsMaintenance() {
+		buffer = codec.AppendBytes(buffer, r.Argument)
 	}
 	return buffer
 }
@@ -206,12 +217,15 @@ func (r *Request) Decode(data []byte) error {
 				r.Patch.ExpectedVersions = append(r.Patch.ExpectedVersions, Version(reader.ReadUint()))
 			}
 		}
-	case ListOrders, ListCharges, ListRows, ListEvents:
+	case ListOrders, ListCharges, ListRows, ListEvents, Export:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
 	default:
 		if r.Operation == 0 || r.Operation >= operationEnd {
 			return fmt.Errorf("unknown operation %d", r.Operation)
 		}
+	}
+	if r.Operation.IsMaintenance() {
+		r.Argument = reader.ReadBytes()
 	}
 	if reader.HasMore() {
 		return fmt.Errorf("operation %d has %d bytes of unknown fields", r.Operation, len(reader.PeekRest()))

@@ -26,6 +26,7 @@ const (
 	InvalidRequest // includes a cursor that the group did not issue
 	PreconditionFailed
 	CursorInvalidated
+	WritesStopped
 	Overloaded
 	Unavailable // the outcome is unknown
 	NotLeader   // consumed by the gateway
@@ -36,7 +37,7 @@ const (
 var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded", "authorization_used",
-	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated",
+	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated", "writes_stopped",
 	"overloaded", "unavailable", "not_leader", "expired",
 }
 

@@ -32,7 +32,7 @@ func createFormat1Disk(t *testing.T) (*vfs.MemFS, *state.MemoryStore) {
 	comparer.Name = "checkoutdb.v1"
 	db, err := pebble.Open(testStorePath+"/db-3", &pebble.Options{FS: disk, Comparer: &comparer, DisableWAL: true, FormatMajorVersion: pebble.FormatFlushableIngestExcises})
 	requireNoError(t, err)
-	for table := state.Outcomes; table <= state.Rows; table++ {
+	for table := state.Outcomes; table < state.TableCount; table++ {
 		model.Scan(table, nil, func(key, value []byte) bool {
 			requireNoError(t, db.Set(append([]byte{byte(table)}, key...), value, pebble.NoSync))
 			return true
@@ -51,7 +51,7 @@ func cloneDisk(disk *vfs.MemFS) *vfs.MemFS {
 }
 
 func copyRows(old state.Reader, metadata []byte, put state.PutFunc) ([]byte, error) {
-	for table := state.Outcomes; table <= state.Rows; table++ {
+	for table := state.Outcomes; table < state.TableCount; table++ {
 		old.Scan(table, nil, func(key, value []byte) bool {
 			put(table, key, value)
 			return true

@@ -45,10 +45,17 @@ func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
 	}
 	for header = commit.ReadHeader(&reader); reader.HasMore(); {
 		item := batchItem{itemType: commit.ItemType(reader.ReadUint8())}
-		if item.itemType != commit.PrepareItem {
-			item.attempt = schema.ReadAttemptID(&reader)
-		} else if prepare := new(commit.Prepare); prepare.Decode(reader.ReadBytes()) == nil {
+		switch item.itemType {
+		case commit.PrepareItem:
+			var prepare commit.Prepare
+			_ = prepare.Decode(reader.ReadBytes()) // A malformed one stops its participant.
 			item.attempt = schema.AttemptID{Term: header.Term, Sequence: prepare.Sequence}
+		case commit.TallyItem:
+			commit.ReadTally(&reader)
+		case commit.BarrierItem:
+			item.attempt = schema.ReadBarrier(&reader).Boundary
+		default:
+			item.attempt = schema.ReadAttemptID(&reader)
 		}
 		items = append(items, item)
 	}
@@ -89,7 +96,7 @@ func (s *simulation) observeMessage(m message.Message) {
 	for _, item := range items {
 		if item.attempt.Term < header.Term && item.itemType == commit.CommitItem {
 			s.counters["recovered commits"]++
-		} else if item.attempt.Term < header.Term {
+		} else if item.attempt.Term < header.Term && item.itemType == commit.AbortItem {
 			s.counters["recovered aborts"]++
 		}
 	}

@@ -82,6 +82,7 @@ var mutations = []mutation{
 		"an unconfirmed read at a participant", "commit/participant/reads.go",
 		`p.leader.proposer.ConfirmRead\(`, `func(callback func(time.Time, bool)) { callback(time.Time{}, true) }(`, wrongResult,
 	},
+	{"votes that pass a barrier", "commit/participant/streams.go", `s.barrier.Epoch < epoch`, `false`, `inconsistent backup`},
 	{"a decline on contention", "commit/participant/prepare.go", `case amount > possible:`, `case amount > certain:`, `not linearizable`},
 	{"commits out of customer order", "commit/coordinator/decision.go", `\(a.code != schema.OK \|\| a.predecessorCount == 0\)`, `true`, `not linearizable`},
 }

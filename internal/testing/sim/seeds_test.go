@@ -94,7 +94,8 @@ func TestFixedSeedsKeepGuarantees(t *testing.T) {
 		"runs with a lasting minority failure", "damaged disks", "power losses during a write", "orders across inventory groups", "orders in groups that span payment groups",
 		"outcome ok", "outcome insufficient_funds", "outcome unknown_account", "outcome out_of_stock", "outcome unknown_sku",
 		"outcome price_changed", "outcome not_on_sale", "outcome purchase_limit_exceeded", "outcome cancelled", "outcome already_refunded",
-		"outcome limit_exceeded", "outcome authorization_used", "relayed requests",
+		"outcome limit_exceeded", "outcome authorization_used", "restarted backups", "outcomes after a backup",
+		"relayed requests",
 	} {
 		if counters[name] == 0 {
 			t.Errorf("the fixed seeds never reached %q", name)

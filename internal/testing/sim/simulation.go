@@ -62,7 +62,11 @@ func Run(seed uint64, trace io.Writer) Result {
 		if w.createRows(); !s.drawChance(10) { // Otherwise the faults also disturb the founding of the groups.
 			s.runUntil("the initial rows", s.history.isAnswered)
 		}
-		for range s.roundCount {
+		b, backupRound := &backup{simulation: s}, s.random.IntN(s.roundCount)
+		for round := range s.roundCount {
+			if round == backupRound {
+				b.start()
+			}
 			w.startRound()
 			s.injectRound(w)
 		}
@@ -70,6 +74,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			s.checkMajorityProgress(w)
 		}
 		s.healAndSettle()
+		b.check()
 		w.startProbes()
 		s.checkGuarantees()
 	})

@@ -171,6 +171,10 @@ func (l *leader) prefetchAttempts(queue []*attempt) {
 }
 
 func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.Vote) {
+	if vote.Verdict == commit.BarrierPassed {
+		l.startBarrier(vote.Sequence)
+		return
+	}
 	index := vote.Sequence - l.firstSequence
 	if index >= uint64(len(l.attempts)) || l.attempts[index] == nil || l.attempts[index].phase != voting {
 		return

@@ -50,16 +50,17 @@ func (h Hold) isActive() bool { return h.Decisions || h.Delivery }
 
 // Coordinator implements replication.StateMachine.
 type Coordinator struct {
-	layout    *layout.Layout
-	group     *layout.Group
-	store     state.Store
-	table     *orders.Table
-	reads     *commit.ReadServer
-	outbox    message.Outbox
-	responder *rpc.Responder
-	tracker   *leaders.Tracker
-	random    *rand.Rand
-	hold      Hold
+	layout     *layout.Layout
+	group      *layout.Group
+	store      state.Store
+	table      *orders.Table
+	reads      *commit.ReadServer
+	maintainer *commit.Maintainer
+	outbox     message.Outbox
+	responder  *rpc.Responder
+	tracker    *leaders.Tracker
+	random     *rand.Rand
+	hold       Hold
 	// now is the time of the last input, for the callbacks of reads.
 	now       time.Time
 	purchases purchaseCache
@@ -75,9 +76,10 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	tracker := leaders.NewTracker(l, outbox)
 	tracker.IsFirstHintChange = true
 	responder := rpc.NewResponder(outbox)
+	reads := commit.NewReadServer(store, responder)
 	return &Coordinator{
 		layout: l, group: group, store: store, table: orders.NewTable(store.Put, l.HashSeed), outbox: outbox,
-		responder: responder, reads: commit.NewReadServer(store, responder), tracker: tracker, random: random,
+		responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), tracker: tracker, random: random,
 	}
 }
 
@@ -94,10 +96,12 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 			c.leader.finishAttempt(now, nil)
 		}
 	case termCommand:
-		c.termOffset = reader.ReadUint()
+		c.termOffset = max(c.termOffset, reader.ReadUint())
 		if c.proposer != nil {
 			c.leader = newLeader(now, c)
 		}
+	case commit.MaintenanceCommand:
+		c.applyMaintenance(now, reader.PeekRest())
 	case reconciledCommand:
 		c.terms.Reconciled = reader.ReadUint()
 	default:
@@ -155,7 +159,7 @@ func (c *Coordinator) ListProblems() []control.Problem {
 	if c.leader == nil {
 		return nil
 	}
-	return c.leader.reconciliation.ListProblems()
+	return c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems())
 }
 
 // getRefusal returns the answer to every request, or schema.OK if this replica serves.

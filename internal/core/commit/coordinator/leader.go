@@ -62,6 +62,9 @@ type leader struct {
 	// probe is the latest probe, or nil.
 	probe *pathProbe
 
+	// proposedEpoch is that of the last barrier proposed in this term.
+	proposedEpoch uint64
+
 	// Scratch space.
 	received []waiter
 	request  schema.Request

@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // metadataVersion starts the metadata. In format 1 the metadata is empty.
@@ -24,12 +25,13 @@ func (c *Coordinator) EncodeMetadata() []byte {
 	for _, participant := range c.layout.ListPeers(c.group.ID) {
 		buffer = c.tallies[participant].Append(buffer)
 	}
-	return buffer
+	return c.maintainer.Append(buffer)
 }
 
 // Restore implements replication.StateMachine.
 func (c *Coordinator) Restore(encoded []byte) error {
 	c.metadata, c.terms.Reconciled = metadata{tallies: make([]commit.Tally, len(c.layout.Groups))}, 0
+	c.maintainer.MaintenanceState = schema.MaintenanceState{}
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -41,5 +43,6 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	for _, participant := range c.layout.ListPeers(c.group.ID) {
 		c.tallies[participant] = commit.ReadTally(&reader)
 	}
+	c.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
 	return reader.Err()
 }

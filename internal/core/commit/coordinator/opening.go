@@ -49,6 +49,7 @@ func (s *outgoingStream) open(now time.Time, from message.Address, opening *comm
 		return
 	}
 	s.markAnswered(now, 0)
+	s.addBarrier(now)
 	for i, id := range opening.Unresolved {
 		s.addDecision(now, id, isCommitted[i])
 	}

@@ -50,6 +50,12 @@ func (l *leader) prefetchKey(encoded []byte) {
 func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte) {
 	request := &l.request
 	switch operation := schema.PeekOperation(encoded); {
+	case operation.IsMaintenance() && request.Decode(encoded) == nil:
+		l.receiveMaintenance(caller, request)
+	case l.maintainer.Mode == schema.Restoring:
+		l.responder.RespondCode(caller, schema.Unavailable)
+	case l.maintainer.Mode == schema.ReadOnly && (operation == schema.Ping || operation == schema.CreateAccounts):
+		l.responder.RespondCode(caller, schema.WritesStopped)
 	case operation == schema.Ping:
 		l.receivePing(now, caller)
 	case !operation.IsKeyed() && operation != schema.CreateAccounts:
@@ -96,6 +102,8 @@ func (l *leader) startKeyed(now time.Time, w waiter, request *schema.Request, or
 func (l *leader) startTransaction(now time.Time, t *transaction, request *schema.Request, order *schema.OrderView) {
 	l.planChanges(t, request, order)
 	switch {
+	case l.maintainer.Mode != schema.Serving:
+		l.refuseTransaction(t, schema.WritesStopped)
 	case request.Operation == schema.Cancel:
 		l.declineTransaction(now, t, schema.Cancelled, nil)
 	case request.Operation == schema.Refund && order.IsRefunded:

@@ -101,7 +101,8 @@ type eventCursor struct {
 
 // computeFingerprint returns 0 exactly for events of format 1, whose cursors have no fingerprint.
 func computeFingerprint(events []byte) uint64 {
-	if reader := codec.NewReader(events); readEvent(&reader).isFromFormat1() {
+	reader := codec.NewReader(events)
+	if first := readEvent(&reader); first.isFromFormat1() && !first.hasSlot {
 		return 0
 	}
 	return xxh3.Hash(events)>>(64-fingerprintBits) | 1

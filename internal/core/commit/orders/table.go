@@ -44,6 +44,9 @@ func mustDecodeRequest(encoded []byte) (request schema.Request) {
 // AddRecord stores a decision with everything that derives from it.
 func (t *Table) AddRecord(encoded []byte) { t.addRecord(encoded, false) }
 
+// RestoreRecord is AddRecord for a record of another cluster.
+func (t *Table) RestoreRecord(encoded []byte) { t.addRecord(encoded, true) }
+
 func (t *Table) addRecord(encoded []byte, isRestored bool) {
 	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)

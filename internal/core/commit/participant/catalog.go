@@ -38,10 +38,14 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	if !p.isCatalogWrite(request.Operation) {
 		return fmt.Errorf("operation %d is not a write of this group", request.Operation)
 	}
-	createdCount := p.createSKUs(request.Rows, version)
-	code := schema.OK
-	if request.Operation == schema.PatchSKU {
+	createdCount, code := uint64(0), schema.OK
+	switch {
+	case p.maintainer.Mode != schema.Serving:
+		code = schema.WritesStopped
+	case request.Operation == schema.PatchSKU:
 		code = p.patchSKU(request.Owner, &request.Patch, version)
+	default:
+		createdCount = p.createSKUs(request.Rows, version)
 	}
 	if p.leader == nil {
 		return nil
@@ -71,6 +75,7 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 	for i := range rows {
 		hint := new(state.NewRowHint(rows[i].Name))
 		if !p.loadRow(&schema.Row{Name: rows[i].Name}, hint) {
+			p.saveRow(&rows[i], false)
 			rows[i].Supplied, rows[i].WrittenOff = rows[i].Quantity, 0
 			setVersion(&rows[i], version)
 			p.storeRow(&rows[i], hint)
@@ -89,6 +94,7 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	if len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version) {
 		return schema.PreconditionFailed
 	}
+	p.saveRow(&row.Row, true)
 	if patch.HasPrice {
 		row.Price = patch.Price
 	}

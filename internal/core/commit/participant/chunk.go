@@ -26,10 +26,11 @@ type chunk struct {
 	readRows, writtenRows []state.RowHint
 }
 
-// chunkItem is a prepare, a tally, or else the decision of an attempt.
+// chunkItem is a prepare, a tally, a barrier, or else the decision of an attempt.
 type chunkItem struct {
 	prepare  *decodedPrepare
 	tally    *commit.Tally
+	barrier  *schema.Barrier
 	id       schema.AttemptID
 	isCommit bool
 }
@@ -57,6 +58,8 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 		switch itemType {
 		case commit.CommitItem, commit.AbortItem:
 			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == commit.CommitItem})
+		case commit.BarrierItem:
+			c.items = append(c.items, chunkItem{barrier: new(schema.ReadBarrier(items))})
 		case commit.TallyItem:
 			c.items = append(c.items, chunkItem{tally: new(commit.ReadTally(items))})
 		case commit.PrepareItem:
@@ -114,12 +117,18 @@ func (p *Participant) prefetchChunk(s *source) {
 
 func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 	for _, item := range p.chunk.items {
-		if item.tally != nil {
+		switch {
+		case item.prepare != nil:
+			vote := p.applyPrepare(s, item.prepare)
+			if p.leader != nil {
+				p.votes = vote.Append(p.votes)
+			}
+		case item.tally != nil:
 			s.tally = *item.tally
-		} else if item.prepare == nil {
+		case item.barrier != nil:
+			p.applyBarrier(s, *item.barrier)
+		default:
 			p.applyDecision(coordinator, s, item.id, item.isCommit)
-		} else if vote := p.applyPrepare(s, item.prepare); p.leader != nil {
-			p.votes = vote.Append(p.votes)
 		}
 	}
 }

@@ -27,6 +27,9 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 			complete = h.row.notify(r.serial, nil, complete)
 			continue
 		}
+		if p.saved.values != nil && !h.isCard() {
+			p.saveBeforeCommit(s, id, h)
+		}
 		if commitHold(&h.row.Row, h) {
 			h.row.exists = true
 			p.storeRow(&h.row.Row, &h.row.hint)
@@ -49,8 +52,6 @@ func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id sc
 // commitHold changes row as the commit of h does. A card's hold leaves the account alone: it only makes the customer's reads wait.
 func commitHold(row *schema.Row, h *hold) (isRowChanged bool) {
 	switch h.kind {
-	case commit.CardPurchase, commit.CardReturn:
-		return false
 	case commit.Purchase:
 		row.Quantity -= h.amount
 	case commit.Return:
@@ -62,5 +63,5 @@ func commitHold(row *schema.Row, h *hold) (isRowChanged bool) {
 	case commit.WriteOff:
 		row.WrittenOff = (row.WrittenOff + h.amount) & schema.MaxAmount
 	}
-	return true
+	return !h.isCard()
 }

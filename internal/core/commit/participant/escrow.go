@@ -33,6 +33,7 @@ type escrow struct {
 type source struct {
 	term, position uint64
 	tally          commit.Tally
+	barrier        schema.Barrier
 	reservations   reservationTable
 }
 
@@ -57,6 +58,8 @@ type hold struct {
 	kind   commit.ChangeKind
 	amount int64
 }
+
+func (h *hold) isCard() bool { return h.kind == commit.CardPurchase || h.kind == commit.CardReturn }
 
 // reservedRow is a row's committed value with the sums of its reservations.
 // Its true quantity is between Quantity-debit and Quantity+credit.

@@ -26,11 +26,13 @@ const (
 func (p *Participant) EncodeMetadata() []byte {
 	buffer := make([]byte, 0, typicalReservationSize*p.escrow.all.reservationCount)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, versionBase+metadataVersion), p.terms.Reconciled)
+	buffer = p.maintainer.Append(buffer)
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
-		for _, field := range []uint64{uint64(group), s.term, s.position, s.tally.Count, s.tally.Checksum, uint64(s.reservations.count)} {
+		for _, field := range []uint64{uint64(group), s.term, s.position} {
 			buffer = codec.AppendUint(buffer, field)
 		}
+		buffer = codec.AppendUint(s.barrier.Append(s.tally.Append(buffer)), uint64(s.reservations.count))
 		reservations := s.listReservations()
 		for i, r := range reservations {
 			cpucache.PrefetchBytes(reservations[min(i+prefetchDistance, len(reservations)-1)].encoded)
@@ -46,9 +48,10 @@ func (p *Participant) Restore(metadata []byte) error {
 	p.refundCount++ // A snapshot can contain refunds.
 	reader := codec.NewReader(slices.Clone(metadata))
 	version := uint64(1)
-	p.terms.Reconciled = 0
+	p.terms.Reconciled, p.maintainer.MaintenanceState, p.saved = 0, schema.MaintenanceState{}, savedRows{}
 	if lookahead := reader; lookahead.ReadUint() > versionBase {
 		version, p.terms.Reconciled = reader.ReadUint()-versionBase, reader.ReadUint()
+		p.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
 	}
 	if version > metadataVersion {
 		return fmt.Errorf("unknown metadata version %d", version)
@@ -57,7 +60,7 @@ func (p *Participant) Restore(metadata []byte) error {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
 		if version > 1 {
-			s.tally = commit.ReadTally(&reader)
+			s.tally, s.barrier = commit.ReadTally(&reader), schema.ReadBarrier(&reader)
 		}
 		for count := reader.ReadCount(); count > 0; count -= restoredChunkSize {
 			if err := p.restoreReservations(s, &reader, min(count, restoredChunkSize)); err != nil {

@@ -2,7 +2,7 @@
 // transactions hold reservations instead of locks.
 //
 // Every replica evaluates each prepare when it applies it, so a vote is durable on a quorum before the leader sends it.
-// Only a decision from the coordinator's group releases a reservation; nothing here has a timer.
+// Only a decision from the coordinator's group releases a reservation; no timer does.
 //
 // A batch passes through streams.go (ordering and replies) and chunk.go (decoding and prefetching), then each item through
 // prepare.go or decision.go. escrow.go has the state in memory, and rows.go loads and stores the rows; prefetch.go reads them ahead.
@@ -27,19 +27,21 @@ import (
 
 // Participant implements replication.StateMachine.
 type Participant struct {
-	layout    *layout.Layout
-	group     *layout.Group
-	isPayment bool
-	store     state.Store
-	index     *index.Writer
-	outbox    message.Outbox
-	responder *rpc.Responder
-	random    *rand.Rand
-	reads     *commit.ReadServer
-	escrow    escrow
-	chunk     chunk
-	terms     commit.ReconciliationTerms
-	leader    *leadership // nil on a follower
+	layout     *layout.Layout
+	group      *layout.Group
+	isPayment  bool
+	store      state.Store
+	index      *index.Writer
+	outbox     message.Outbox
+	responder  *rpc.Responder
+	random     *rand.Rand
+	reads      *commit.ReadServer
+	maintainer *commit.Maintainer
+	saved      savedRows
+	escrow     escrow
+	chunk      chunk
+	terms      commit.ReconciliationTerms
+	leader     *leadership // nil on a follower
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
 	buffer, votes []byte
 	// rowNames and prefetched are scratch space for the rows to load.
@@ -68,9 +70,10 @@ type leadership struct {
 // New returns the state machine of a payment or inventory group.
 func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox, random *rand.Rand) *Participant {
 	responder := rpc.NewResponder(outbox)
+	reads := commit.NewReadServer(store, responder)
 	return &Participant{
 		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.NewWriter(store.Put, l.HashSeed),
-		outbox: outbox, responder: responder, reads: commit.NewReadServer(store, responder), random: random,
+		outbox: outbox, responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), random: random,
 	}
 }
 
@@ -122,6 +125,8 @@ func (p *Participant) Apply(_ time.Time, command []byte) {
 	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
 	case message.StreamBatch:
 		err = p.applyBatch(&reader)
+	case commit.MaintenanceCommand:
+		p.applyMaintenance(reader.PeekRest())
 	case reconciledCommand:
 		p.terms.Reconciled = reader.ReadUint()
 	case catalogCommand:
@@ -147,6 +152,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	}
 	p.responder.Flush(now)
 	p.escrow.trackAge(now)
+	p.saved.expire(now)
 	return message.GetEarlier(wakeAt, p.sendPositions(now))
 }
 

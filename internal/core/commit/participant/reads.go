@@ -22,6 +22,10 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
 	case request.Decode(encoded) != nil:
 		p.responder.RespondCode(caller, schema.InvalidRequest)
+	case request.Operation.IsMaintenance():
+		p.receiveMaintenance(caller, request)
+	case p.maintainer.Mode == schema.Restoring:
+		p.responder.RespondCode(caller, schema.Unavailable)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeCatalogWrite(caller, encoded)
 	case p.escrow.waitingReadCount >= maxWaitingReadCount && request.Operation != schema.GetAvailability:
@@ -178,18 +182,7 @@ func (p *Participant) waitFor(list *waitList, row *schema.Row, exists bool, call
 
 // listRows returns stored accounts as they are, because one coordinator decides each account's changes in order.
 func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
-	read := func(reader state.Reader) schema.Response {
-		var page schema.PageBuilder
-		var item []byte
-		pairs, next := state.ScanPage(reader, state.Rows, request.Cursor, request.Limit, nil)
-		for _, pair := range pairs {
-			row := schema.Row{Name: pair.Key}
-			decodeRow(&row, pair.Value)
-			item = row.Append(item[:0])
-			page.Add(item)
-		}
-		return schema.Response{Body: page.Finish(next, next != nil)}
-	}
+	read := func(reader state.Reader) schema.Response { return listStoredRows(reader, request) }
 	if p.isPayment {
 		p.reads.Serve(caller, request.Limit, read)
 		return
@@ -223,4 +216,17 @@ func (p *Participant) rereadSKUs(caller rpc.Caller, page *schema.Page) {
 		})
 	}
 	finishRow()
+}
+
+func listStoredRows(reader state.Reader, request *schema.Request) schema.Response {
+	var page schema.PageBuilder
+	var item []byte
+	pairs, next := state.ScanPage(reader, state.Rows, request.Cursor, request.Limit, nil)
+	for _, pair := range pairs {
+		row := schema.Row{Name: pair.Key}
+		decodeRow(&row, pair.Value)
+		item = row.Append(item[:0])
+		page.Add(item)
+	}
+	return schema.Response{Body: page.Finish(next, next != nil)}
 }

@@ -56,5 +56,5 @@ func (p *Participant) ListProblems() []control.Problem {
 	if p.leader == nil {
 		return nil
 	}
-	return p.leader.reconciliation.ListProblems()
+	return p.maintainer.AppendProblems(p.leader.reconciliation.ListProblems())
 }

@@ -68,13 +68,18 @@ func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
 	if row.Quantity < 0 || row.Quantity > schema.MaxAmount {
 		panic(fmt.Sprintf("group %s: row %q has the quantity %d", p.group.Name, row.Name, row.Quantity))
 	}
+	p.store.PutRow(row.Name, hint, p.encodeValue(row))
+}
+
+// encodeValue returns the stored form of row in p.buffer.
+func (p *Participant) encodeValue(row *schema.Row) []byte {
 	if p.isPayment {
 		p.buffer = binary.LittleEndian.AppendUint64(p.buffer[:0], uint64(row.Quantity))
 		p.buffer = binary.LittleEndian.AppendUint64(p.buffer, uint64(row.Supplied))
 	} else {
 		p.buffer = appendSKUValue(p.buffer[:0], row)
 	}
-	p.store.PutRow(row.Name, hint, p.buffer)
+	return p.buffer
 }
 
 // findRow returns a row that has reservations, or nil.

@@ -82,6 +82,9 @@ func (p *Participant) sendApplied(to message.Address, header commit.Header, s *s
 			}
 		}
 		body = opening.Append(nil)
+	} else if epoch := p.maintainer.Barrier.Epoch; s.barrier.Epoch < epoch {
+		marker := commit.Vote{Sequence: epoch, Verdict: commit.BarrierPassed}
+		body = append(marker.Append(nil), votes...)
 	}
 	p.sendReply(to, header.Term, header.Number, commit.Applied, body)
 }

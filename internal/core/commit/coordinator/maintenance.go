@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"math"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) {
+	action, isValid := l.maintainer.Decode(request)
+	switch {
+	case !isValid || action.Action == schema.StartRestore && action.Number > math.MaxInt32: // A key has 32 bits for the term.
+		l.responder.RespondCode(caller, schema.InvalidRequest)
+		return
+	case action.Action == schema.ExportItems:
+		l.exportRecords(caller, *request, &action)
+		return
+	case action.Action == schema.StartBackup:
+		l.startBarrier(action.Number)
+	case action.Action == schema.StartRestore && (l.maintainer.Mode != schema.ReadOnly || l.countTransactions() > 0):
+		// A transaction could commit after the command has found the store empty.
+	default:
+		l.maintainer.Propose(l.proposer, &action)
+	}
+	l.maintainer.RespondWithState(l.proposer, caller, func(result *schema.GroupState) {
+		result.PendingCount = uint64(l.countTransactions())
+		for _, s := range l.streams {
+			if s.isPayment {
+				result.CommitCount += l.tallies[s.group].Count
+			}
+		}
+	})
+}
+
+func (l *leader) countTransactions() int { return l.transactions.Len() + len(l.creations) }
+
+// startBarrier puts all attempts so far into the backup with epoch, and all later ones outside it. Those that are still
+// voting are retried, since their next vote could depend on another coordinator's commit from after its barrier.
+func (l *leader) startBarrier(epoch uint64) {
+	if epoch <= max(l.proposedEpoch, l.maintainer.Barrier.Epoch) {
+		return
+	}
+	l.proposedEpoch = epoch
+	for _, a := range l.attempts {
+		if a != nil && a.phase == voting {
+			l.concludeAttempt(a, abortAttempt)
+		}
+	}
+	boundary := schema.AttemptID{Term: l.term, Sequence: l.getNextSequence()}
+	l.maintainer.Propose(l.proposer, &schema.Maintenance{Action: schema.StartBackup, Number: epoch, To: boundary})
+}
+
+// addBarrier must precede the decision of every attempt from the boundary on.
+func (s *outgoingStream) addBarrier(now time.Time) {
+	if barrier := s.leader.maintainer.Barrier; barrier.Epoch > 0 {
+		s.addItem(now, barrier.Append([]byte{byte(commit.BarrierItem)}))
+	}
+}
+
+func (l *leader) exportRecords(caller rpc.Caller, request schema.Request, action *schema.Maintenance) {
+	if firstUndecided := (schema.AttemptID{Term: l.term, Sequence: l.firstSequence}); firstUndecided.Compare(action.To) < 0 {
+		l.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again, and this leader may be deposed.
+		return
+	}
+	isKeyed := func(encoded []byte) bool {
+		record, _ := schema.DecodeRecord(encoded) // It was decoded before it was stored.
+		return schema.PeekOperation(record.Request).IsKeyed()
+	}
+	l.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
+		return commit.ExportRange(reader, state.Outcomes, action.From.AppendKey(nil), action.To.AppendKey(nil), &request, isKeyed)
+	})
+}
+
+func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
+	switch action := c.maintainer.Apply(encoded); {
+	case action.Action == schema.StartBackup && c.leader != nil:
+		for _, s := range c.leader.streams {
+			if s.isOpen {
+				s.addBarrier(now)
+			}
+		}
+	case action.Action == schema.StartRestore:
+		// New attempts must sort after the restored ones.
+		c.termOffset += action.Number
+		if c.leader != nil {
+			c.leader.advanceTerm(c.proposer.GetTerm() + c.termOffset + 1)
+		}
+	case action.Action == schema.ImportItems:
+		for reader := codec.NewReader(action.Items); reader.HasMore(); {
+			c.table.RestoreRecord(reader.ReadBytes())
+		}
+	}
+}

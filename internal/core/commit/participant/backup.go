@@ -1,0 +1,194 @@
+package participant
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// A backup is a Chandy-Lamport snapshot. Its markers are the coordinators' barriers, and in the other direction a
+// commit.BarrierPassed ahead of the votes. It has the rows as of the first barrier to arrive, plus the later commits of
+// attempts before their own coordinator's boundary.
+
+// These limits bound the cost of a backup whose client has ended.
+const (
+	maxSavedRowCount = 1 << 20
+	savedRowLifetime = 10 * time.Minute
+)
+
+// savedRows has the backup's values of the rows that have changed since, with "" for an absent row. It is not in
+// checkpoints: a replica that has lost it refuses to export rows, and the client starts another backup.
+type savedRows struct {
+	values    map[string]string
+	expiresAt time.Time
+}
+
+func (r *savedRows) expire(now time.Time) {
+	switch {
+	case r.values == nil:
+	case r.expiresAt.IsZero():
+		r.expiresAt = now.Add(savedRowLifetime)
+	case now.After(r.expiresAt) || len(r.values) > maxSavedRowCount:
+		*r = savedRows{}
+	}
+}
+
+func (p *Participant) applyBarrier(s *source, barrier schema.Barrier) {
+	s.barrier = barrier
+	if barrier.Epoch > p.maintainer.Barrier.Epoch {
+		p.maintainer.Barrier.Epoch, p.saved = barrier.Epoch, savedRows{values: map[string]string{}}
+	}
+}
+
+// saveRow precedes a change of row that is not in the backup.
+func (p *Participant) saveRow(row *schema.Row, exists bool) {
+	if _, isSaved := p.saved.values[string(row.Name)]; isSaved || p.saved.values == nil {
+		return
+	}
+	var value []byte
+	if exists {
+		value = p.encodeValue(row)
+	}
+	p.saved.values[string(row.Name)] = string(value)
+}
+
+// saveBeforeCommit precedes the commit of an attempt's hold.
+func (p *Participant) saveBeforeCommit(s *source, id schema.AttemptID, h *hold) {
+	if s.barrier.Epoch == p.maintainer.Barrier.Epoch && id.Compare(s.barrier.Boundary) >= 0 {
+		p.saveRow(&h.row.Row, h.row.exists)
+	} else if value, isSaved := p.saved.values[string(h.row.Name)]; isSaved {
+		row := schema.Row{Name: h.row.Name}
+		if value != "" {
+			decodeRow(&row, []byte(value))
+		}
+		commitHold(&row, h)
+		p.saved.values[string(row.Name)] = string(p.encodeValue(&row))
+	}
+}
+
+// listBoundaries returns each coordinator's boundary, or nil unless every attempt before them is resolved here.
+func (p *Participant) listBoundaries(epoch uint64) map[layout.GroupID]schema.AttemptID {
+	boundaries := map[layout.GroupID]schema.AttemptID{}
+	for _, coordinator := range p.layout.ListPeers(p.group.ID) {
+		s := p.escrow.peekSource(coordinator)
+		if !s.isResolvedBefore(epoch, s.barrier.Boundary) {
+			return nil
+		}
+		boundaries[coordinator] = s.barrier.Boundary
+	}
+	return boundaries
+}
+
+func (s *source) isResolvedBefore(epoch uint64, boundary schema.AttemptID) bool {
+	for r := range s.reservations.listAll() {
+		if r.id.Compare(boundary) < 0 {
+			return false
+		}
+	}
+	return s.barrier.Epoch >= epoch
+}
+
+func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Request) {
+	switch action, isValid := p.maintainer.Decode(request); {
+	case !isValid:
+		p.responder.RespondCode(caller, schema.InvalidRequest)
+	case action.Action != schema.ExportItems:
+		p.maintainer.Propose(p.leader.proposer, &action)
+		p.maintainer.RespondWithState(p.leader.proposer, caller, func(result *schema.GroupState) { result.PendingCount = uint64(p.escrow.all.reservationCount) })
+	case action.Section == schema.ChargeSection:
+		p.exportCharges(caller, request, &action)
+	default:
+		p.exportState(caller, request, &action)
+	}
+}
+
+// exportCharges and exportState answer NotLeader until they have all decisions: the gateway asks again, and this
+// leader may be deposed.
+func (p *Participant) exportCharges(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
+	if !p.escrow.peekSource(action.Coordinator).isResolvedBefore(action.Number, action.To) {
+		p.responder.RespondCode(caller, schema.NotLeader)
+		return
+	}
+	start, end := action.From.AppendKey(appendChargePrefix(nil, action.Coordinator)), action.To.AppendKey(appendChargePrefix(nil, action.Coordinator))
+	p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
+		return commit.ExportRange(reader, state.Charges, start, end, request, nil)
+	})
+}
+
+func (p *Participant) exportState(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
+	switch boundaries := p.listBoundaries(action.Number); {
+	case action.Number < p.maintainer.Barrier.Epoch:
+		p.responder.RespondCode(caller, schema.CursorInvalidated)
+	case boundaries == nil:
+		p.responder.RespondCode(caller, schema.NotLeader)
+	case action.Section == schema.RefundSection:
+		isInBackup := func(value []byte) bool {
+			refund, _ := schema.DecodeRefundRow(value) // A checksum has covered it since it was encoded.
+			return refund.Attempt.Compare(boundaries[p.layout.FindGroup(layout.Order, refund.Order.Slot)]) < 0
+		}
+		p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
+			return commit.ExportRange(reader, state.Refunds, nil, nil, request, isInBackup)
+		})
+	default:
+		request.Limit = min(request.Limit, maxExportedRowCount)
+		p.reads.Start(request.Limit, func(reader state.Reader) schema.Response { return listStoredRows(reader, request) }, func(stored schema.Response) {
+			p.responder.Respond(caller, p.substituteSavedRows(action.Number, stored))
+		})
+	}
+}
+
+// maxExportedRowCount keeps substituteSavedRows, which runs in the replica, under a millisecond.
+const maxExportedRowCount = 5000
+
+func (p *Participant) substituteSavedRows(epoch uint64, stored schema.Response) schema.Response {
+	page, err := schema.DecodePage(stored.Body)
+	if err != nil {
+		return stored
+	}
+	if epoch != p.maintainer.Barrier.Epoch || p.saved.values == nil {
+		return schema.Response{Code: schema.CursorInvalidated}
+	}
+	var builder schema.PageBuilder
+	for _, item := range page.Items {
+		row, _ := schema.DecodeRow(item) // listStoredRows has just encoded it.
+		if value, isSaved := p.saved.values[string(row.Name)]; !isSaved {
+			builder.Add(item)
+		} else if value != "" {
+			decodeRow(&row, []byte(value))
+			p.buffer = row.Append(p.buffer[:0])
+			builder.Add(p.buffer)
+		}
+	}
+	return schema.Response{Body: builder.Finish(page.Cursor, page.HasMore)}
+}
+
+func (p *Participant) applyMaintenance(encoded []byte) {
+	switch action := p.maintainer.Apply(encoded); action.Action {
+	case schema.FinishBackup:
+		p.saved = savedRows{}
+	case schema.ImportItems:
+		for reader := codec.NewReader(action.Items); reader.HasMore(); {
+			p.importItem(action.Section, reader.ReadBytes())
+		}
+	}
+}
+
+// importItem requires that the leader has decoded item.
+func (p *Participant) importItem(section schema.Section, item []byte) {
+	switch section {
+	case schema.ChargeSection:
+		charge, _ := schema.DecodeCharge(item)
+		p.storeCharge(p.layout.FindGroup(layout.Order, charge.GetOrderID().Slot), &charge, true)
+	case schema.RefundSection:
+		refund, _ := schema.DecodeRefundRow(item)
+		p.index.AddRefund(refund)
+	case schema.RowSection:
+		row, _ := schema.DecodeRow(item)
+		p.storeRow(&row, new(state.NewRowHint(row.Name)))
+	}
+}

@@ -1,0 +1,172 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Mode says which requests a group serves.
+type Mode uint8
+
+// The values are stored on disk.
+const (
+	Serving   Mode = iota
+	ReadOnly       // reads and replays
+	Restoring      // only maintenance
+)
+
+// Action is the type of a Maintenance request. An action whose precondition fails changes nothing, so any may be repeated.
+type Action uint8
+
+// Each comment gives the Maintenance fields that are used. The values are stored in logs.
+const (
+	GetState      Action = iota + 1
+	StopWrites           // Number: the expected ModeVersion
+	ResumeWrites         // the same
+	StartBackup          // order group; Number: the new epoch. The leader sets To, the boundary.
+	FinishBackup         // participant; Number: the epoch
+	StartRestore         // BackupID; Number: the highest term in the backup
+	ImportItems          // BackupID, Section, Items; Number: the expected ImportCount
+	FinishRestore        // BackupID; Number: the expected ImportCount
+	// ExportItems is the action of the operation Export: Section; Number: the epoch. Records and charges are those from
+	// From to before To, charges also of one Coordinator.
+	ExportItems
+)
+
+// Section is one type of item in a backup.
+type Section uint8
+
+// The values are stored in logs and backups.
+const (
+	RecordSection Section = iota + 1 // Record, of an order group
+	ChargeSection                    // Charge, without its RefundStatus
+	RefundSection                    // RefundRow, of a payment group
+	RowSection                       // Row
+)
+
+// Maintenance is the Argument of the operations Maintain and Export.
+type Maintenance struct {
+	Action           Action
+	Section          Section
+	BackupID, Number uint64
+	Coordinator      layout.GroupID
+	From, To         AttemptID
+	// Items is a series of length-prefixed items.
+	Items []byte
+}
+
+// Append appends the encoding of m.
+func (m *Maintenance) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(m.Action), byte(m.Section))
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, m.BackupID), m.Number), uint64(m.Coordinator))
+	return append(m.To.Append(m.From.Append(buffer)), m.Items...)
+}
+
+// DecodeMaintenance decodes the output of Maintenance.Append.
+func DecodeMaintenance(data []byte) (Maintenance, error) {
+	reader := codec.NewReader(data)
+	m := Maintenance{
+		Action: Action(reader.ReadUint8()), Section: Section(reader.ReadUint8()), BackupID: reader.ReadUint(), Number: reader.ReadUint(),
+		Coordinator: layout.GroupID(reader.ReadUint()), From: ReadAttemptID(&reader), To: ReadAttemptID(&reader),
+	}
+	m.Items = reader.PeekRest()
+	if m.Action < GetState || m.Action > ExportItems || m.Section > RowSection {
+		return m, fmt.Errorf("unknown maintenance action %d or section %d", m.Action, m.Section)
+	}
+	return m, reader.Err()
+}
+
+// Barrier divides a coordinator's attempts: those before Boundary are in the backup with Epoch.
+type Barrier struct {
+	Epoch    uint64
+	Boundary AttemptID
+}
+
+// Append appends the encoding of b.
+func (b Barrier) Append(buffer []byte) []byte {
+	return b.Boundary.Append(codec.AppendUint(buffer, b.Epoch))
+}
+
+// ReadBarrier reads a value written by Barrier.Append.
+func ReadBarrier(reader *codec.Reader) Barrier {
+	return Barrier{Epoch: reader.ReadUint(), Boundary: ReadAttemptID(reader)}
+}
+
+// MaintenanceState is what the actions change in a group.
+type MaintenanceState struct {
+	Mode Mode
+	// ModeVersion counts the changes of Mode.
+	ModeVersion uint64
+	// BackupID is that of the backup that was or is being restored, or 0. RestoredTerm is its highest term.
+	BackupID, RestoredTerm, ImportCount uint64
+	// Barrier is the latest one. A participant's has no Boundary.
+	Barrier Barrier
+}
+
+// Append appends the encoding of s.
+func (s *MaintenanceState) Append(buffer []byte) []byte {
+	for _, field := range []uint64{uint64(s.Mode), s.ModeVersion, s.BackupID, s.RestoredTerm, s.ImportCount} {
+		buffer = codec.AppendUint(buffer, field)
+	}
+	return s.Barrier.Append(buffer)
+}
+
+// ReadMaintenanceState reads a value written by MaintenanceState.Append.
+func ReadMaintenanceState(reader *codec.Reader) MaintenanceState {
+	return MaintenanceState{
+		Mode: Mode(reader.ReadUint()), ModeVersion: reader.ReadUint(),
+		BackupID: reader.ReadUint(), RestoredTerm: reader.ReadUint(), ImportCount: reader.ReadUint(), Barrier: ReadBarrier(reader),
+	}
+}
+
+// GroupState is the response to Maintain.
+type GroupState struct {
+	MaintenanceState
+	// PendingCount is the number of running transactions, or of reservations.
+	PendingCount uint64
+	// CommitCount is about the number of an order group's records, for a progress bar.
+	CommitCount uint64
+	IsEmpty     bool
+}
+
+// Append appends the encoding of s.
+func (s *GroupState) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
+	return codec.AppendBool(buffer, s.IsEmpty)
+}
+
+// DecodeGroupState decodes the output of GroupState.Append.
+func DecodeGroupState(data []byte) (GroupState, error) {
+	reader := codec.NewReader(data)
+	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint(), IsEmpty: reader.ReadBool()}
+	return s, reader.Err()
+}
+
+// LocateItem returns the slot of a backup's item, with its attempt unless it is a row.
+func (s Section) LocateItem(item []byte) (OrderID, error) {
+	switch s {
+	case RecordSection:
+		record, err := DecodeRecord(item)
+		return record.GetOrderID(), err
+	case ChargeSection:
+		charge, err := DecodeCharge(item)
+		return charge.GetOrderID(), err
+	case RefundSection:
+		refund, err := DecodeRefundRow(item)
+		return OrderID{Slot: refund.Order.Slot, Attempt: refund.Attempt}, err
+	case RowSection:
+		row, err := DecodeRow(item)
+		return OrderID{Slot: layout.HashSlot(row.Name)}, err
+	}
+	return OrderID{}, errors.New("the item has no section")
+}
+
+// ListSections returns the sections that groups of a kind have.
+func ListSections(kind layout.Kind) []Section {
+	return [...][]Section{
+		layout.Order: {RecordSection}, layout.Inventory: {RowSection}, layout.Payment: {RowSection, RefundSection, ChargeSection},
+	}[kind]
+}

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// backup is a client that takes one backup. It starts the barrier in one order group at a time, so that transactions
+// run between them.
+type backup struct {
+	*simulation
+	// callTime precedes the barrier.
+	callTime   int64
+	epoch      uint64
+	boundaries map[layout.GroupID]schema.AttemptID
+	items      map[backupPart][][]byte
+	isComplete bool
+}
+
+type backupPart struct {
+	kind    layout.Kind
+	section schema.Section
+}
+
+// backupStep calls next when it has finished.
+type backupStep func(next func())
+
+func runSteps(steps []backupStep) {
+	steps[0](func() { runSteps(steps[1:]) })
+}
+
+func (b *backup) start() {
+	b.callTime, b.boundaries, b.items = b.history.advanceTime(), map[layout.GroupID]schema.AttemptID{}, map[backupPart][][]byte{}
+	b.epoch++
+	var steps []backupStep
+	for _, group := range b.layout.ListGroups(layout.Order) {
+		steps = append(steps, func(next func()) { b.startBarrier(group.ID, next) })
+	}
+	for _, group := range b.layout.Groups {
+		for _, section := range schema.ListSections(group.Kind) {
+			coordinators := []layout.GroupID{group.ID}
+			if section == schema.ChargeSection {
+				coordinators = b.layout.ListPeers(group.ID)
+			}
+			for _, coordinator := range coordinators {
+				steps = append(steps, func(next func()) { b.exportItems(&group, section, coordinator, nil, next) })
+			}
+		}
+	}
+	runSteps(append(steps, func(func()) { b.isComplete = true }))
+}
+
+func (b *backup) startBarrier(group layout.GroupID, next func()) {
+	action := schema.Maintenance{Action: schema.StartBackup, Number: b.epoch}
+	b.callGroup(group, schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)}, func(response schema.Response) {
+		b.boundaries[group] = mustDecode(schema.DecodeGroupState(response.Body)).Barrier.Boundary
+		b.schedule(b.drawDuration(20*b.getCommitTime()), next)
+	})
+}
+
+func (b *backup) exportItems(group *layout.Group, section schema.Section, coordinator layout.GroupID, cursor []byte, next func()) {
+	action := schema.Maintenance{Action: schema.ExportItems, Section: section, Number: b.epoch, Coordinator: coordinator, To: b.boundaries[coordinator]}
+	request := schema.Request{Operation: schema.Export, Cursor: cursor, Limit: drawElement(b.random, 2, schema.MaxPageSize), Argument: action.Append(nil)}
+	b.callGroup(group.ID, request, func(response schema.Response) {
+		if response.Code == schema.CursorInvalidated {
+			b.counters["restarted backups"]++
+			b.start()
+			return
+		}
+		page, part := mustDecode(schema.DecodePage(response.Body)), backupPart{group.Kind, section}
+		b.items[part] = append(b.items[part], page.Items...)
+		if page.HasMore {
+			b.exportItems(group, section, coordinator, page.Cursor, next)
+		} else {
+			next()
+		}
+	})
+}
+
+// callGroup sends a request that is not part of the history, until it has a definite response.
+func (s *simulation) callGroup(group layout.GroupID, request schema.Request, onResponse func(schema.Response)) {
+	isFinished := false
+	submission := &gateway.Submission{Calls: []gateway.Call{{Group: group, Request: request.Append(nil)}}, Timeout: s.gatewayTimeout}
+	submission.OnDone = func() {
+		if response := submission.Calls[0].Response; !isFinished && response.Code != schema.Unavailable && response.Code != schema.Overloaded {
+			isFinished = true
+			s.schedule(0, func() { onResponse(response) })
+		}
+	}
+	if !s.history.isSuspended {
+		drawElement(s.random, s.history.gateways...).postEvent(message.GatewayPort, []*gateway.Submission{submission})
+	}
+	s.schedule(clientTimeout, func() {
+		if !isFinished {
+			isFinished = true
+			s.callGroup(group, request, onResponse)
+		}
+	})
+}
+
+// check verifies that the backup has every outcome that was acknowledged before it, and that its parts agree.
+func (b *backup) check() {
+	b.runUntil("a complete backup", func() bool { return b.isComplete })
+	records := b.items[backupPart{layout.Order, schema.RecordSection}]
+	for _, c := range b.history.calls {
+		isInBackup := slices.ContainsFunc(records, func(record []byte) bool { return bytes.Equal(record, c.response.Body) })
+		if !c.Operation.IsKeyed() || c.response.Code != schema.OK || isInBackup {
+			continue
+		}
+		if c.returnTime < b.callTime {
+			failf("inconsistent backup: it lacks %v, which was acknowledged before it", c.request)
+		}
+		b.counters["outcomes after a backup"]++
+	}
+	b.checkCharges(records)
+}
+
+func (b *backup) checkCharges(records [][]byte) {
+	unrefunded := map[schema.OrderID]*schema.Request{}
+	expected := map[schema.Section][][]byte{}
+	for _, encoded := range records {
+		record, request := mustDecode(schema.DecodeRecord(encoded)), new(schema.Request)
+		mustDecode(request, request.Decode(record.Request))
+		switch {
+		case record.Code != schema.OK:
+		case request.Operation == schema.Checkout:
+			charge := schema.Charge{
+				Attempt: record.Attempt, Customer: request.Owner, Amount: request.Cart.GetTotal(), CreatedAt: record.CreatedAt, Authorization: request.Cart.Payment.Authorization,
+			}
+			expected[schema.ChargeSection], unrefunded[record.GetOrderID()] = append(expected[schema.ChargeSection], charge.Append(nil)), request
+		case request.Operation == schema.Refund:
+			refund := schema.RefundRow{Attempt: record.Attempt, Order: request.Order, CreatedAt: record.CreatedAt}
+			expected[schema.RefundSection] = append(expected[schema.RefundSection], refund.Append(nil))
+			delete(unrefunded, request.Order)
+		}
+	}
+	for _, section := range []schema.Section{schema.ChargeSection, schema.RefundSection} {
+		actual := b.items[backupPart{layout.Payment, section}]
+		slices.SortFunc(actual, bytes.Compare)
+		slices.SortFunc(expected[section], bytes.Compare)
+		if !slices.EqualFunc(actual, expected[section], bytes.Equal) {
+			failf("inconsistent backup: section %d of the payment database is %x, expected %x", section, actual, expected[section])
+		}
+	}
+	b.checkRows(layout.Inventory, unrefunded)
+	b.checkRows(layout.Payment, unrefunded)
+}
+
+func (b *backup) checkRows(kind layout.Kind, unrefunded map[schema.OrderID]*schema.Request) {
+	for _, item := range b.items[backupPart{kind, schema.RowSection}] {
+		row := mustDecode(schema.DecodeRow(item))
+		total := row.Quantity + row.WrittenOff
+		for _, order := range unrefunded {
+			total += sumDebits(kind, row.Name, order)
+		}
+		if row.Quantity < 0 || row.Quantity > schema.MaxAmount || total&schema.MaxAmount != row.Supplied {
+			failf("inconsistent backup: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)
+		}
+	}
+}
+
+// sumDebits returns what a checkout takes from an account or a SKU.
+func sumDebits(kind layout.Kind, name []byte, checkout *schema.Request) (sum int64) {
+	if kind == layout.Payment && bytes.Equal(checkout.Owner, name) && !checkout.Cart.Payment.IsCard() {
+		return checkout.Cart.GetTotal()
+	}
+	for _, line := range checkout.Cart.Lines {
+		if kind == layout.Inventory && bytes.Equal(line.SKU, name) {
+			sum += line.Quantity
+		}
+	}
+	return sum
+}

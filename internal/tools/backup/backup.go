@@ -1,0 +1,283 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	maxChunkBytes = 8 << 20
+	// meanChunkRowCount is the distance between chunk boundaries of rows. They depend only on the names, so a new row
+	// changes one chunk.
+	meanChunkRowCount = 1 << 14
+	// maxBarrierCount bounds the restarts after a barrier was lost to a node's restart or to another backup.
+	maxBarrierCount = 10
+)
+
+// backupRun is one call of Backup.
+type backupRun struct {
+	*Cluster
+	directory   *directory
+	progress    *Progress
+	manifest    *manifest
+	copiedBytes atomic.Int64
+	// epoch is that of the current barrier. states has, by group ID, the state at or just before it.
+	epoch  uint64
+	states []schema.GroupState
+}
+
+// Backup replaces the backup in the directory at path, if any, by a current one that reuses its files.
+func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (*Summary, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	d, err := openDirectory(path, syscall.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer d.close()
+	b := &backupRun{Cluster: c, directory: d, progress: progress}
+	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.copyAppendOnlyParts} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	summary := b.manifest.summarize()
+	summary.CopiedBytes = b.copiedBytes.Load()
+	return summary, d.commitManifest(b.manifest)
+}
+
+// planParts starts each append-only part from that of the previous backup.
+func (b *backupRun) planParts(context.Context) error {
+	b.manifest = &manifest{ID: 1 + rand.Uint64N(math.MaxUint64), ClusterID: fmt.Sprint(b.config.ClusterID)}
+	previous, err := b.directory.readManifest()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		previous = &manifest{}
+	case err != nil:
+		return fmt.Errorf("%w; use another directory", err)
+	case previous.ClusterID != b.manifest.ClusterID:
+		return fmt.Errorf("the directory has a backup of cluster_id %s, not %s; use another directory", previous.ClusterID, b.manifest.ClusterID)
+	}
+	for _, key := range b.listPartKeys() {
+		p := &part{partKey: key}
+		if i := slices.IndexFunc(previous.Parts, func(other *part) bool { return other.partKey == key }); i >= 0 && key.isAppendOnly() {
+			p = previous.Parts[i]
+		}
+		b.manifest.Parts = append(b.manifest.Parts, p)
+		if key.isAppendOnly() {
+			b.progress.update(key, 0, 0)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) listPartKeys() (keys []partKey) {
+	for _, group := range c.listAllGroups() {
+		for _, section := range schema.ListSections(group.Kind) {
+			coordinators := []layout.GroupID{group.ID}
+			if section == schema.ChargeSection {
+				coordinators = c.layout.ListPeers(group.ID)
+			}
+			for _, coordinator := range coordinators {
+				keys = append(keys, partKey{group.ID, group.Kind, group.FirstSlot, group.EndSlot, section, coordinator})
+			}
+		}
+	}
+	return keys
+}
+
+func (b *backupRun) listParts(isAppendOnly bool) []*part {
+	return slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p *part) bool { return p.isAppendOnly() != isAppendOnly })
+}
+
+// copyMutableParts comes first, because the participants keep old rows in memory until it ends.
+func (b *backupRun) copyMutableParts(ctx context.Context) (err error) {
+	for range maxBarrierCount {
+		if err := b.startBarrier(ctx); err != nil {
+			return err
+		}
+		err = runConcurrently(ctx, b.listParts(false), b.copyMutablePart)
+		if !hasStatusCode(err, func(statusCode int) bool { return statusCode == http.StatusGone }) {
+			return err
+		}
+	}
+	return fmt.Errorf("the backup's point was lost %d times, to restarting nodes, another backup, or too many changed accounts", maxBarrierCount)
+}
+
+func (b *backupRun) startBarrier(ctx context.Context) (err error) {
+	b.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
+	b.states, err = b.getStates(ctx)
+	if err != nil {
+		return err
+	}
+	for id, state := range b.states {
+		if state.Mode == schema.Restoring {
+			return newRestoringError(&b.layout.Groups[id])
+		}
+		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
+	}
+	err = runConcurrently(ctx, b.listGroups(layout.Order), func(ctx context.Context, group *layout.Group) (err error) {
+		b.states[group.ID], err = b.maintain(ctx, group, schema.Maintenance{Action: schema.StartBackup, Number: b.epoch})
+		if err == nil && b.states[group.ID].Barrier.Epoch != b.epoch {
+			return fmt.Errorf("another backup has started in group %s; run one at a time", group.Name)
+		}
+		return err
+	})
+	for _, state := range b.states {
+		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
+	}
+	return err
+}
+
+func (b *backupRun) copyMutablePart(ctx context.Context, p *part) error {
+	p.Chunks = nil
+	writer := chunkWriter{run: b, part: p}
+	err := b.exportPages(ctx, p, schema.Maintenance{}, func(items [][]byte) error {
+		for _, item := range items {
+			identity := item
+			if reader := codec.NewReader(item); p.Section == schema.RowSection {
+				identity = reader.ReadBytes()
+			}
+			if err := writer.add(item, xxh3.Hash(identity)%meanChunkRowCount == 0); err != nil {
+				return err
+			}
+		}
+		b.progress.addItems(len(items))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if p.Section == schema.RowSection {
+		_, err = b.maintain(ctx, &b.layout.Groups[p.Group], schema.Maintenance{Action: schema.FinishBackup, Number: b.epoch})
+	}
+	return errors.Join(err, writer.flush())
+}
+
+func (b *backupRun) copyAppendOnlyParts(ctx context.Context) error {
+	return runConcurrently(ctx, b.listParts(true), b.extendPart)
+}
+
+// extendPart appends the items after p.LastItem, or copies all of them again if one of the part's files is damaged.
+func (b *backupRun) extendPart(ctx context.Context, p *part) error {
+	coordinator := &b.states[p.Coordinator]
+	from, err := b.findContinuation(ctx, p)
+	if err != nil {
+		return err
+	}
+	var itemCount int64
+	for _, c := range p.Chunks {
+		if _, err := b.directory.readChunkFile(c); err != nil {
+			p.Chunks, from, itemCount = nil, schema.AttemptID{}, 0
+			break
+		}
+		itemCount += c.ItemCount
+	}
+	writer := chunkWriter{run: b, part: p}
+	err = b.exportPages(ctx, p, schema.Maintenance{From: from, To: coordinator.Barrier.Boundary}, func(items [][]byte) error {
+		for _, item := range items {
+			p.LastItem = item
+			if err := writer.add(item, false); err != nil {
+				return err
+			}
+		}
+		itemCount += int64(len(items))
+		b.progress.update(p.partKey, len(items), float64(itemCount)/float64(max(int64(coordinator.CommitCount), itemCount)+1))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	b.progress.update(p.partKey, 0, 1)
+	return writer.flush()
+}
+
+// findContinuation returns the attempt after p.LastItem. A group that lacks that item was rolled back, and the previous
+// backup may be the last copy of what it lost.
+func (b *backupRun) findContinuation(ctx context.Context, p *part) (next schema.AttemptID, err error) {
+	if p.LastItem == nil {
+		return next, nil
+	}
+	last, err := p.Section.LocateItem(p.LastItem)
+	if err != nil {
+		return next, err
+	}
+	next = schema.AttemptID{Term: last.Attempt.Term, Sequence: last.Attempt.Sequence + 1}
+	isFound := false
+	if next.Compare(b.states[p.Coordinator].Barrier.Boundary) <= 0 {
+		err = b.exportPages(ctx, p, schema.Maintenance{From: last.Attempt, To: next}, func(items [][]byte) error {
+			isFound = isFound || slices.ContainsFunc(items, func(item []byte) bool { return bytes.Equal(item, p.LastItem) })
+			return nil
+		})
+	}
+	if err == nil && !isFound {
+		err = fmt.Errorf("the directory's backup has writes that group %s has lost; keep it, and use another directory", b.layout.Groups[p.Group].Name)
+	}
+	return next, err
+}
+
+// exportPages passes visit each page of a part. Only From and To of action need to be set.
+func (b *backupRun) exportPages(ctx context.Context, p *part, action schema.Maintenance, visit func(items [][]byte) error) error {
+	action.Action, action.Section, action.Coordinator, action.Number = schema.ExportItems, p.Section, p.Coordinator, b.epoch
+	request := schema.Request{Operation: schema.Export, Limit: schema.MaxPageSize, Argument: action.Append(nil)}
+	for {
+		body, err := b.call(ctx, &b.layout.Groups[p.Group], &request)
+		if err != nil {
+			return err
+		}
+		page, err := schema.DecodePage(body)
+		if err != nil {
+			return err
+		}
+		if err := visit(page.Items); err != nil || !page.HasMore {
+			return err
+		}
+		request.Cursor = page.Cursor
+	}
+}
+
+// chunkWriter appends chunks to a part.
+type chunkWriter struct {
+	run       *backupRun
+	part      *part
+	items     []byte
+	itemCount int64
+}
+
+func (w *chunkWriter) add(item []byte, isBoundary bool) error {
+	w.items, w.itemCount = codec.AppendBytes(w.items, item), w.itemCount+1
+	if isBoundary || len(w.items) >= maxChunkBytes {
+		return w.flush()
+	}
+	return nil
+}
+
+func (w *chunkWriter) flush() error {
+	if w.itemCount == 0 {
+		return nil
+	}
+	c, isNew, err := w.run.directory.writeChunk(w.items, w.itemCount)
+	if isNew {
+		w.run.copiedBytes.Add(c.Size)
+	}
+	w.part.Chunks, w.items, w.itemCount = append(w.part.Chunks, c), w.items[:0], 0
+	return err
+}

@@ -1,0 +1,165 @@
+// Package backup copies one consistent point of a cluster into a directory, restores it into a cluster of any size,
+// and stops and resumes writes. docs/backup.md has the procedures and the directory's format.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+const (
+	// requestTimeout exceeds a node's own, so that only a silent node reaches it.
+	requestTimeout = 7 * time.Second
+	// progressTimeout is how long a group may be unavailable.
+	progressTimeout = time.Minute
+	retryInterval   = 50 * time.Millisecond
+	// maxConcurrency bounds the groups that are copied at a time, and so the memory.
+	maxConcurrency = 16
+)
+
+// Cluster sends maintenance requests to the groups of one cluster.
+type Cluster struct {
+	config     *config.Config
+	layout     *layout.Layout
+	adminToken string
+	httpClient *http.Client
+	// failureCounts selects, for each group, the member that gets the next request.
+	failureCounts []atomic.Uint32
+}
+
+// OpenCluster reads a configuration directory.
+func OpenCluster(configDirectory string) (*Cluster, error) {
+	clusterConfig, err := config.Load(configDirectory)
+	if err != nil {
+		return nil, err
+	}
+	tokens, err := clusterConfig.LoadTokens()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := clusterConfig.LoadAPIClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return &Cluster{
+		config: clusterConfig, layout: clusterConfig.Layout, adminToken: tokens.Admin[0],
+		httpClient:    &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxConcurrency}, Timeout: requestTimeout},
+		failureCounts: make([]atomic.Uint32, len(clusterConfig.Layout.Groups)),
+	}, nil
+}
+
+func hasStatusCode(err error, isMatch func(statusCode int) bool) bool {
+	responseErr, isResponse := errors.AsType[*operator.ResponseError](err)
+	return isResponse && isMatch(responseErr.StatusCode)
+}
+
+func isFinalStatusCode(statusCode int) bool {
+	return statusCode < http.StatusInternalServerError && statusCode != http.StatusTooManyRequests && statusCode != http.StatusRequestTimeout
+}
+
+// retry calls attempt until it is done or progressTimeout has passed, and returns its last error.
+func retry(ctx context.Context, attempt func() (isDone bool, err error)) error {
+	for deadline := time.Now().Add(progressTimeout); ; {
+		if isDone, err := attempt(); isDone || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// call returns the body of the group's response. It tries the group's members in turn.
+func (c *Cluster) call(ctx context.Context, group *layout.Group, request *schema.Request) (body []byte, err error) {
+	encoded := request.Append(nil)
+	err = retry(ctx, func() (bool, error) {
+		node := c.config.Nodes[group.Members[c.failureCounts[group.ID].Load()%layout.ReplicaCount]]
+		body, err = c.post(ctx, c.config.GetAPIURL(node)+"/v1/groups/"+group.Name+"/maintenance", encoded)
+		if err == nil {
+			return true, nil
+		}
+		c.failureCounts[group.ID].Add(1)
+		return hasStatusCode(err, isFinalStatusCode), fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
+	})
+	return body, err
+}
+
+func (c *Cluster) post(ctx context.Context, url string, content []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.adminToken)
+	request.Header.Set("Content-Type", "application/octet-stream")
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, errors.Unwrap(err) // The *url.Error only repeats the method and path.
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		responseErr := &operator.ResponseError{StatusCode: response.StatusCode}
+		_ = json.Unmarshal(body, responseErr) // A proxy's error body may not be JSON; the status code is enough then.
+		return nil, responseErr
+	}
+	return body, err
+}
+
+func (c *Cluster) maintain(ctx context.Context, group *layout.Group, action schema.Maintenance) (schema.GroupState, error) {
+	body, err := c.call(ctx, group, &schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)})
+	if err != nil {
+		return schema.GroupState{}, err
+	}
+	return schema.DecodeGroupState(body)
+}
+
+// runConcurrently calls run for each element, and cancels the others at the first error.
+func runConcurrently[T any](ctx context.Context, elements []T, run func(context.Context, T) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxConcurrency)
+	for _, element := range elements {
+		tasks.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return run(ctx, element)
+		})
+	}
+	return tasks.Wait()
+}
+
+func (c *Cluster) listGroups(kinds ...layout.Kind) (groups []*layout.Group) {
+	for _, kind := range kinds {
+		groups = append(groups, c.layout.ListGroups(kind)...)
+	}
+	return groups
+}
+
+func (c *Cluster) listAllGroups() []*layout.Group {
+	return c.listGroups(layout.Order, layout.Inventory, layout.Payment)
+}
+
+// getStates returns the state of each group, by its ID.
+func (c *Cluster) getStates(ctx context.Context) ([]schema.GroupState, error) {
+	states := make([]schema.GroupState, len(c.layout.Groups))
+	return states, runConcurrently(ctx, c.listAllGroups(), func(ctx context.Context, group *layout.Group) (err error) {
+		states[group.ID], err = c.maintain(ctx, group, schema.Maintenance{Action: schema.GetState})
+		return err
+	})
+}

@@ -1,0 +1,207 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	formatVersion    = 1
+	manifestFileName = "manifest.json"
+	chunkSuffix      = ".zst"
+	temporaryPrefix  = ".incomplete-"
+)
+
+// removablePattern matches only names that a backup writes.
+var removablePattern = regexp.MustCompile(`^([0-9a-f]{64}\.zst|\.incomplete-[0-9]+)$`)
+
+// manifest lists the chunks of one complete backup.
+type manifest struct {
+	ID        uint64    `json:"id,string"`
+	ClusterID string    `json:"cluster_id"`
+	CreatedAt time.Time `json:"created_at"`
+	// MaxTerm is at least the term of every attempt.
+	MaxTerm uint64  `json:"max_term"`
+	Parts   []*part `json:"parts"`
+}
+
+// part is one section of one group. Charges have one part for each coordinator.
+type part struct {
+	partKey
+	Chunks []chunk `json:"chunks"`
+	// LastItem is where the next backup continues a part of records or charges.
+	LastItem []byte `json:"last_item,omitempty"`
+}
+
+type partKey struct {
+	Group       layout.GroupID `json:"group"`
+	Kind        layout.Kind    `json:"kind"`
+	FirstSlot   layout.Slot    `json:"first_slot"`
+	EndSlot     layout.Slot    `json:"end_slot"`
+	Section     schema.Section `json:"section"`
+	Coordinator layout.GroupID `json:"coordinator"`
+}
+
+// isAppendOnly reports whether the part's items never change, and new ones sort last.
+func (k partKey) isAppendOnly() bool {
+	return k.Section == schema.RecordSection || k.Section == schema.ChargeSection
+}
+
+// chunk is a compressed file of length-prefixed items, named by its checksum.
+type chunk struct {
+	SHA256    string `json:"sha256"`
+	Size      int64  `json:"size"`
+	ItemCount int64  `json:"item_count"`
+}
+
+// manifestFile has the checksum of the compact form of Manifest.
+type manifestFile struct {
+	Version  int             `json:"version"`
+	SHA256   string          `json:"sha256"`
+	Manifest json.RawMessage `json:"manifest"`
+}
+
+func (m *manifest) listChunks() (chunks []chunk) {
+	for _, p := range m.Parts {
+		chunks = append(chunks, p.Chunks...)
+	}
+	return chunks
+}
+
+// directory is a locked backup directory.
+type directory struct {
+	file    *os.File
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+// openDirectory takes syscall.LOCK_EX or syscall.LOCK_SH.
+func openDirectory(path string, lockType int) (*directory, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), lockType|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another backup or restore may be using: %w", path, err), file.Close())
+	}
+	// Only invalid options make these fail.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+	return &directory{file, encoder, decoder}, nil
+}
+
+func (d *directory) close() {
+	d.decoder.Close()
+	_ = d.file.Close() // It was only read.
+}
+
+func (d *directory) getPath(name string) string { return filepath.Join(d.file.Name(), name) }
+
+func computeChecksum(content []byte) string {
+	checksum := sha256.Sum256(content)
+	return hex.EncodeToString(checksum[:])
+}
+
+// writeFile replaces a file atomically. The new name is durable after the next sync of the directory.
+func (d *directory) writeFile(name string, content []byte) error {
+	file, err := os.CreateTemp(d.file.Name(), temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), d.getPath(name))
+}
+
+// writeChunk writes nothing if the directory has an intact chunk with these items.
+func (d *directory) writeChunk(items []byte, itemCount int64) (c chunk, isNew bool, err error) {
+	content := d.encoder.EncodeAll(items, nil)
+	c = chunk{SHA256: computeChecksum(content), Size: int64(len(content)), ItemCount: itemCount}
+	if _, err := d.readChunkFile(c); err == nil {
+		return c, false, nil
+	}
+	return c, true, d.writeFile(c.SHA256+chunkSuffix, content)
+}
+
+func (d *directory) readChunkFile(c chunk) ([]byte, error) {
+	path := d.getPath(filepath.Base(c.SHA256 + chunkSuffix))
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("the backup is incomplete: %w", err)
+	}
+	if computeChecksum(content) != c.SHA256 {
+		return nil, fmt.Errorf("the backup is damaged: %s does not match its checksum", path)
+	}
+	return content, nil
+}
+
+func (d *directory) readItems(c chunk, buffer []byte) ([]byte, error) {
+	content, err := d.readChunkFile(c)
+	if err != nil {
+		return nil, err
+	}
+	return d.decoder.DecodeAll(content, buffer[:0])
+}
+
+func (d *directory) readManifest() (*manifest, error) {
+	path := d.getPath(manifestFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s has no complete backup: %w", d.file.Name(), err)
+	}
+	var file manifestFile
+	if err := json.Unmarshal(content, &file); err != nil {
+		return nil, fmt.Errorf("the backup is damaged: %s: %w", path, err)
+	}
+	if file.Version != formatVersion {
+		return nil, fmt.Errorf("%s has the format version %d, expected %d", path, file.Version, formatVersion)
+	}
+	var compact bytes.Buffer
+	if json.Compact(&compact, file.Manifest) != nil || computeChecksum(compact.Bytes()) != file.SHA256 {
+		return nil, fmt.Errorf("the backup is damaged: %s does not match its checksum", path)
+	}
+	m := new(manifest)
+	return m, json.Unmarshal(file.Manifest, m)
+}
+
+// commitManifest makes m the directory's backup, and then removes the files that it does not need.
+func (d *directory) commitManifest(m *manifest) error {
+	compact, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	content, err := json.MarshalIndent(manifestFile{formatVersion, computeChecksum(compact), compact}, "", " ")
+	if err := errors.Join(err, d.file.Sync()); err != nil {
+		return err
+	}
+	if err := errors.Join(d.writeFile(manifestFileName, content), d.file.Sync()); err != nil {
+		return err
+	}
+	isUsed := map[string]bool{}
+	for _, c := range m.listChunks() {
+		isUsed[c.SHA256+chunkSuffix] = true
+	}
+	entries, err := os.ReadDir(d.file.Name())
+	for _, entry := range entries {
+		if !isUsed[entry.Name()] && removablePattern.MatchString(entry.Name()) {
+			err = errors.Join(err, os.Remove(d.getPath(entry.Name())))
+		}
+	}
+	return err
+}
