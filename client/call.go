@@ -18,7 +18,7 @@ const maxFailoverCount = 2
 
 var (
 	errSilent        = errors.New("the node is silent")
-	errLeaderChanged = errors.New("the leader changed")
+	errLeaderChanged = fmt.Errorf("the leader changed: %w", httpclient.ErrTimeout)
 )
 
 type request struct {
@@ -96,15 +96,18 @@ func (c *call) checkCancellation() error {
 func (c *call) HandleStall(isSilent bool) error {
 	c.group.refreshes.request()
 	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
+	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy
 	switch {
-	case !isSilent && !isDeposed, c.isSentOnce, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
+	case !isSuspect, c.isSentOnce, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
 		return nil
-	case !isSilent:
-		return errLeaderChanged
-	case c.group.selectFollower(c.node) != nil || selectNode(c.client.endpoints, c.node, healthy) != nil:
+	case !isDeposed && c.group.selectFollower(c.node) == nil && selectNode(c.client.endpoints, c.node, healthy) == nil:
+		return nil
+	case isSilent:
 		return errSilent
+	case isDeposed:
+		return errLeaderChanged
 	}
-	return nil
+	return httpclient.ErrTimeout
 }
 
 // HandleResponse ends the call, or arranges its next attempt.
@@ -124,7 +127,7 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 	}
 	isShed := response.StatusCode == http.StatusTooManyRequests || errors.Is(err, httpclient.ErrRefused)
 	isDeposed := errors.Is(err, errLeaderChanged)
-	if !isShed && !isDeposed {
+	if !isShed {
 		c.node.recordFailure(c.exchange.StartedAt, err)
 	}
 	c.group.refreshes.request()

@@ -193,6 +193,29 @@ func TestCheckoutsLeaveFaultyLeader(t *testing.T) {
 	}
 }
 
+func TestUnroutedCallLeavesNodeThatOtherCallsFoundCutOff(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	old, successor := cluster.nodes[0], cluster.nodes[1]
+	// The old node leads only the inventory groups, so a checkout there is not one at its leader.
+	cluster.setRoutes(cluster.nodes, successor, old, successor)
+	c := newClient(t, client.Config{Endpoints: []string{old.URL, successor.URL}, AttemptTimeout: time.Hour, RetryTimeout: time.Hour, DisableHTTP2: true})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	old.isStalled.Store(true)
+	cluster.setRoutes(cluster.nodes, successor)
+	var commitCount atomic.Int64
+	c.Submit(&client.Submission{Request: newCheckout("key"), ExcludedEndpoint: successor.URL, OnReply: func(reply client.Reply) {
+		if reply.StatusCode == http.StatusCreated && reply.FirstEndpoint == old.URL {
+			commitCount.Add(1)
+		}
+	}})
+	if _, err := c.GetSKU(t.Context(), "tent"); err != nil {
+		t.Fatal(err)
+	}
+	waitForCount(t, &commitCount, 1)
+}
+
 func TestClientFollowsGroupToReplacedMachines(t *testing.T) {
 	cluster := startFakeCluster(t, 11)
 	gateway, old, replacements := cluster.nodes[0], cluster.nodes[1:6], cluster.nodes[6:]

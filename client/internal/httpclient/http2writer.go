@@ -9,11 +9,13 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// A write costs both ends far more than a request in it. While a connection awaits responses, its writes are therefore
-// at least 1/writesPerLatency of its response latency apart, at any rate and cluster size (journal/go-client.md).
+// A write costs both ends far more than a request in it. A server that answers within unloadedLatency can afford that.
+// Any further latency comes from load or from a cluster's size, and 1/writesPerLatency of it is spent on combining
+// requests (journal/go-client.md).
 const (
-	writesPerLatency = 8
-	maxWriteInterval = 10 * time.Millisecond
+	unloadedLatency  = 10 * time.Millisecond
+	writesPerLatency = 5
+	maxWriteInterval = 15 * time.Millisecond
 	// latencySmoothing is the number of responses over which the latency is averaged.
 	latencySmoothing = 16
 )
@@ -29,7 +31,7 @@ func (c *http2Connection) enqueue(e *Exchange) bool {
 	}
 	c.queue = append(c.queue, e)
 	c.load.Add(e.getLoad())
-	delay := c.lastWriteAt + min(c.smoothedLatency/writesPerLatency, maxWriteInterval) - e.StartedAt
+	delay := c.lastWriteAt + c.getWriteInterval() - e.StartedAt
 	switch {
 	case e.BatchSize > 0: // A batch has already waited for its items.
 		c.wakeWriter()
@@ -40,6 +42,11 @@ func (c *http2Connection) enqueue(e *Exchange) bool {
 		c.writeTimer.Reset(delay)
 	}
 	return true
+}
+
+func (c *http2Connection) getWriteInterval() time.Duration {
+	interval := min((c.smoothedLatency-unloadedLatency)/writesPerLatency, maxWriteInterval)
+	return interval.Truncate(time.Millisecond) // An idle process rounds a timer up to a millisecond.
 }
 
 func (c *http2Connection) wakeWriter() {

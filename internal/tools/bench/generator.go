@@ -16,7 +16,7 @@ import (
 
 const (
 	// A scheduler only queues an HTTP/2 request, but writes an HTTP/1.1 request to its socket.
-	ratePerScheduler, http1RatePerScheduler = 150_000, 15_000
+	ratePerScheduler, http1RatePerScheduler = 90_000, 15_000
 	// minSleep trades send delay against wake-ups.
 	minSleep = 200 * time.Microsecond
 	// maxOverrun is how long after the end a scheduler that has fallen behind keeps sending.

@@ -1,0 +1,92 @@
+# The Go client: HTTP/2, routing and one retry loop
+
+## Problem
+
+The first client sent each request over its own HTTP/1.1 connection to a random node, unless it batched. It had three retry
+loops (single, batch, queue), a retry budget only for automatic batches, and special cases for clusters of more than ten nodes.
+A paused node cost a single request its whole attempt timeout. net/http's HTTP/2 was not tried for the client: a prototype
+had measured about 80 µs per request.
+
+All figures are from `bench` on ten vCPUs of an AMD EPYC VM that it shared with the servers, while other jobs kept the
+machine's load average between 14 and 190. Steal time was under 1% where it was noted. Differences under 10% are noise.
+"Stub" is a server without state that answers after a fixed delay; it was not kept.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| One asynchronous `call` for every request; a batch is one attempt of several calls | One place decides about outcomes, health and retries. |
+| A sweep every 20 ms, not a timer and a context watcher per attempt | Timeouts of 500 ms need no finer resolution. The sweep also finds stalls. |
+| Silence is counted in sweeps | A pause of the client's own process must not condemn a node. |
+| Only moves to a healthy node bypass the budget, twice per call | They replace load and add none. A timeout at a leader that answers others is budgeted. |
+| The first request waits for the server's SETTINGS | One round trip per connection, and the fallback to HTTP/1.1 loses no request. |
+| Paths and keys are HPACK literals without Huffman coding | `hpack.Encoder` would put each into the dynamic table, and evict the token. |
+| Pages have their own connection | Otherwise 3 MB precede a checkout's answer. |
+| Polling a leader twice a second, not a "forwarded" response header | It needs nothing from the server, and shares the writes of other requests. The header was not built. |
+
+Removed, because a timeout now costs one frame and every retry has a budget: extended attempts, keeping late responses, slow
+dials to silent nodes, combined SKU reads, the limit of 32 retried reads, reads through followers, the stretched batch delay
+and the worker pool. None of these removals was measured on a large cluster.
+
+The code did not shrink. Package `client` has about 2,270 lines, 1,000 of them the public API, and the connections, now for two
+protocols, add 1,290.
+
+## Cost
+
+Ten nodes at 15,000 checkouts/s, single runs of 5 s:
+
+| Client | Generator, µs per checkout | Nodes, cores | p50, ms |
+|---|--:|--:|--:|
+| HTTP/1.1, random nodes | 68 | 2.7 | 17.9 |
+| Only routing | 63 | 1.9 | 16.0 |
+| Only HTTP/2 | 35 | 2.3 | 17.9 |
+| Both | 26 | 1.9 | 12.7 |
+
+At that rate wake-ups dominate. At 80,000/s the generator takes 15 µs. Against the stub at 300,000/s it takes 13.2 to 13.8 µs
+(4 cores; 14 to 18 in three runs that fell behind) and 270 bytes per checkout, with 3 ms of GC pauses in 8 s. **The aim of 10 µs
+is missed.** The profile is flat: reading and checking 41%, generating and submitting 24%, writing 15%, reads 9%, scheduling 9%.
+
+| Attempt, three alternating runs at 300,000/s | µs per checkout | Unchanged build | Verdict |
+|---|---|---|---|
+| Encode frames in the caller, while the request is in its cache | 15.9, 17.1, 15.3 | 13.5, 14.4, 13.8 | Worse: the schedulers fell behind. A wrong guess, from 7% of `memmove` in the profile. |
+| Inline buffers, and prefetching the pooled checkout | 15.6, 15.4, 15.7 | 13.3, 16.0, 17.6 | No gain; not kept |
+| `GOMAXPROCS` 4 instead of 7 (one run) | 11.0 | 13.5 | The send delay's p99 rose from 11 to 37 ms, and 3 cannot hold the rate. Not kept. |
+
+Two schedulers at 150,000/s each sometimes fell behind by hundreds of milliseconds, so there is one per 90,000/s.
+
+## Combining writes
+
+| Least interval between a busy connection's writes | p50 at 15,000/s, ms | Nodes, cores |
+|---|---|---|
+| None | 11.3, 11.9, 12.2 | 1.75, 1.98, 1.87 |
+| An eighth of the response time | 13.3, 12.8, 12.7 | 1.99, 1.97, 1.87 |
+| A quarter | 13.7, 13.3, 13.8 | 2.26, 1.94, 1.93 |
+| **A fifth of the response time beyond 10 ms** (later series; none: 14.3, 11.5, 11.9 ms) | 12.8, 11.4, 11.0 | 1.98, 2.10, 1.78 |
+
+The guess that fewer writes would save a small cluster's CPU was wrong on loopback: a node already reads its clients once per
+round. The interval only added latency there, so it now starts at a response time of 15 ms. It matters with many leaders. With
+90 stubs that answer after 60 ms, one generator at 30,000/s puts 3.4 checkouts into each read of a leader (2.7 with an
+eighth), for 6 ms of p50, and uses 0.9 cores. Between machines this is not measured.
+
+## Faults
+
+Ten nodes, 2 ms between zones, 15,000/s; one run each, without errors and with a clean audit.
+
+| Fault | Longest checkout, ms |
+|---|--:|
+| Order leader killed | 319 |
+| Order leader paused; a zone paused | 387; 359 |
+| A follower paused, `--random-nodes` | 435 |
+| Order leader, payment leader cut off from its peers | 530, 536 |
+
+The last two were probably duplicates, which are not routed and so waited for their attempt timeout. A deposed leader that
+answers nothing now counts as unready, and stalled calls leave any node that is not healthy.
+
+## Audit
+
+Long lists now request the next page while earlier ones are decoded in parallel. That gained little: 2.93 million orders and
+1.13 million other rows took 8.4 s, against 9.8 s, on ten vCPUs shared with the nodes. JSON decoding is 62% of the auditor's CPU.
+A leader needs 42 ms for a page of 10,000 orders and a cursor is sequential, so three order groups allow at most 700,000 orders/s.
+More needs cursors for parts of a group.
+
+To find an authorization that paid twice, the audit sorts 8 bytes per card charge. Sums in buckets cannot show a repetition.
