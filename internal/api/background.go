@@ -2,7 +2,9 @@ package api
 
 import (
 	"bytes"
+	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -11,6 +13,8 @@ const (
 	maxBackgroundCount = 1024
 	// largeRequestBytes is the reservation above which a request computes for milliseconds.
 	largeRequestBytes = 1 << 20
+	// minPartBytes keeps each part of a large submission at the priority admission.Bulk.
+	minPartBytes = 320 << 10
 )
 
 // cpuSlots are the semaphores that keep bulk writes and lists from taking the Loops' cores. Small and large requests
@@ -48,6 +52,7 @@ func (e *exchange) runBackground() {
 	if e.IsCancelled.Load() {
 		e.failCode(schema.Unavailable)
 	} else if !e.shedIfOverloaded() { // The requests ahead of this one may have used the credit.
+		e.joinChunks()
 		e.runStep((*exchange).startHandler)
 	}
 	if e.isWaiting() {
@@ -76,11 +81,39 @@ func (e *exchange) finishBackground() {
 }
 
 // executeCalls blocks until every call has its Response, so only a request in a goroutine may use it.
+//
+// Megabytes of calls go in consecutive parts. At once, they would stall every Loop that copies them, and fill the peer
+// connections ahead of the heartbeats.
 func (e *exchange) executeCalls() {
+	calls, timeout, start := e.Calls, e.Timeout, time.Now()
+	for rest := calls; len(rest) > 0; rest = rest[len(e.Calls):] {
+		e.Calls, e.Timeout = cutPart(rest), timeout-time.Since(start)
+		e.submitAndWait()
+	}
+	e.Calls, e.Timeout = calls, timeout
+	e.acquireCPU()
+}
+
+// cutPart returns the first calls that have minPartBytes, or all of them if the rest would have less.
+func cutPart(calls []gateway.Call) []gateway.Call {
+	partCount, size := 0, 0
+	for i := range calls {
+		size += len(calls[i].Request)
+		switch {
+		case size < minPartBytes:
+		case partCount > 0:
+			return calls[:partCount]
+		default:
+			partCount, size = i+1, 0
+		}
+	}
+	return calls
+}
+
+func (e *exchange) submitAndWait() {
 	e.server.backend.Submit(e.worker.index, &e.Submission)
 	e.releaseCPU()
 	<-e.done
-	e.acquireCPU()
 }
 
 func (e *exchange) acquireCPU() {

@@ -1,17 +1,17 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
+	"sync"
 
-	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
 	// maxBufferedBytes bounds the memory of the large bodies and the list pages that a node has in progress.
-	maxBufferedBytes = 256 << 20
+	maxBufferedBytes = 128 << 20
 	// smallBufferSize is exempt from that bound, since maxBackgroundCount covers it.
 	smallBufferSize = 4 << 10
 	// bodyCopyCount is how often a body's size is in memory at once: as the calls, as their responses, and as JSON.
@@ -63,41 +63,58 @@ func (e *exchange) acceptLength(length int64) bool {
 	return length <= maxBodySize || e.reserveBytes(bodyCopyCount*int(length))
 }
 
-// addBodyPart sets e.content after the last part. It returns false after it has set a problem.
+// chunkPool has the arrays in which large bodies arrive. One array for a whole body would stall the Loop for
+// milliseconds with page faults.
+var chunkPool = sync.Pool{New: func() any { return new([maxBodySize]byte) }}
+
+func (r *pendingRequest) getBufferedSize() int { return len(r.fullChunks)*maxBodySize + len(r.body) }
+
+// addBodyPart returns false after it has set a problem. After the last part, the body is e.fullChunks and e.content.
 func (e *exchange) addBodyPart(part []byte, isLast bool) bool {
-	size, limit := len(e.body)+len(part), e.route.getMaxBodySize()
-	if size > limit {
+	size, limit := e.getBufferedSize()+len(part), e.route.getMaxBodySize()
+	switch {
+	case size > limit:
 		e.fail(render.RequestTooLarge, fmt.Sprintf("the body must have at most %d bytes", limit))
 		return false
-	}
-	if isLast && e.body == nil {
+	case size > maxBodySize:
+		if !e.reserveBytes(bodyCopyCount * size) {
+			return false
+		}
+		e.appendToChunks(part)
+	case isLast && e.body == nil:
 		e.setHeldBytes(0)
 		e.content = part
 		return true
+	default:
+		previousCapacity := cap(e.body)
+		e.body = append(e.body, part...)
+		e.setHeldBytes(e.heldBytes + cap(e.body) - previousCapacity)
 	}
-	if size > cap(e.body) && !e.growBody(min(2*size, limit)) {
-		return false
-	}
-	e.body = append(e.body, part...)
 	if isLast {
-		e.content = e.body
 		e.setHeldBytes(0)
+		e.content = e.body
 	}
 	return true
 }
 
-// growBody allocates a large body of known length at once. It has its reservation already.
-func (e *exchange) growBody(capacity int) bool {
-	if e.contentLength > maxBodySize {
-		capacity = int(e.contentLength)
-	} else if e.contentLength != protocol.UnknownLength {
-		capacity = min(capacity, int(e.contentLength))
+func (r *pendingRequest) appendToChunks(part []byte) {
+	for len(part) > 0 {
+		if len(r.body) == maxBodySize {
+			r.fullChunks, r.body = append(r.fullChunks, r.body), chunkPool.Get().(*[maxBodySize]byte)[:0]
+		}
+		size := min(len(part), maxBodySize-len(r.body))
+		r.body, part = append(r.body, part[:size]...), part[size:]
 	}
-	if capacity <= maxBodySize {
-		e.setHeldBytes(e.heldBytes + capacity - cap(e.body))
-	} else if !e.reserveBytes(bodyCopyCount * capacity) {
-		return false
+}
+
+// joinChunks makes e.content the whole body.
+func (e *exchange) joinChunks() {
+	if len(e.fullChunks) == 0 {
+		return
 	}
-	e.body = slices.Grow(e.body, capacity-len(e.body))
-	return true
+	chunks := append(e.fullChunks, e.content)
+	e.content, e.fullChunks = bytes.Join(chunks, nil), nil
+	for _, chunk := range chunks {
+		chunkPool.Put((*[maxBodySize]byte)(chunk[:maxBodySize]))
+	}
 }

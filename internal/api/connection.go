@@ -71,15 +71,17 @@ func (c *connection) adopt(tlsSession *tls.Conn) {
 // HandleInput implements eventloop.Handler.
 func (c *connection) HandleInput(data []byte) {
 	defer c.recoverFromPanic()
-	c.worker.countInput(c, len(data))
+	now := c.worker.loop.Now()
 	if c.isLingering {
+		c.worker.discards.countRead(c, len(data), now)
 		return
 	}
+	c.worker.uploads.countRead(c, len(data), now)
 	if c.session == nil {
 		data = c.selectProtocol(data)
 	}
 	if len(data) > 0 {
-		c.session.Receive(c.worker.loop.Now(), data)
+		c.session.Receive(now, data)
 		c.markActive()
 		c.updateHeldBytes(c.session.GetState())
 	}

@@ -14,44 +14,72 @@ const (
 	maxHeldBytes = 128 << 20
 	// maxInlineBatchBytes bounds the batches that a Loop decodes in one iteration, to about half a millisecond.
 	maxInlineBatchBytes = 256 << 10
-	// Once a Loop has read maxInputBytes in one iteration, each connection with a read of largeReadSize waits for its turn.
-	// The turns are throttleInterval apart, so any number of uploads takes a bounded share of the Loop.
-	maxInputBytes    = 1 << 20
-	largeReadSize    = 32 << 10
-	throttleInterval = time.Millisecond
+	// A Loop spends about a tenth of its time on large reads at uploadBytesPerSecond, which exceeds what it can decode as
+	// checkouts. Refused bodies are discarded slowly, because most clients stop sending once they have read the refusal.
+	uploadBytesPerSecond  = 200 << 20
+	discardBytesPerSecond = 25 << 20
+	largeReadSize         = 32 << 10
 )
 
 // loopLimits is what a worker needs to keep some clients from taking the memory or the time of the others.
 type loopLimits struct {
-	heldBytes, maxHeldBytes      int
-	inputBytes, inlineBatchBytes int
-	// throttled is a queue, whose first connection is read again at resumeAt.
-	throttled []*connection
-	resumeAt  time.Time
+	heldBytes, maxHeldBytes int
+	inlineBatchBytes        int
+	uploads, discards       readThrottle
 }
 
-func (w *worker) countInput(c *connection, size int) {
-	w.inputBytes += size
-	if size >= largeReadSize && w.inputBytes > maxInputBytes && !c.isThrottled {
-		c.isThrottled = true
-		w.throttled = append(w.throttled, c)
+// readThrottle is a token bucket for large reads. Without tokens, connections are paused and resume one at a time.
+type readThrottle struct {
+	bytesPerSecond int
+	// emptyUntil is when the bucket has tokens again.
+	emptyUntil, resumeAt time.Time
+	paused               []*connection
+}
+
+func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
+	const burstDuration = 10 * time.Millisecond
+	if size < largeReadSize {
+		return
+	}
+	debt := max(t.emptyUntil.Sub(now), -burstDuration) + time.Duration(size)*time.Second/time.Duration(t.bytesPerSecond)
+	t.emptyUntil = now.Add(debt)
+	if debt > 0 && !c.isThrottled {
+		c.isThrottled, t.paused = true, append(t.paused, c)
 		c.touch()
 	}
 }
 
-// renewLimits ends an iteration. It returns when it must run again, or zero.
-func (w *worker) renewLimits(now time.Time) time.Time {
-	w.inputBytes, w.inlineBatchBytes = 0, 0
-	if len(w.throttled) == 0 {
+func (t *readThrottle) takeFirst() *connection {
+	c := t.paused[0]
+	t.paused[0], t.paused = nil, t.paused[1:]
+	return c
+}
+
+// resumeNext returns when it must run again, or zero.
+func (t *readThrottle) resumeNext(now time.Time) time.Time {
+	const minInterval = time.Millisecond
+	if len(t.paused) == 0 {
 		return time.Time{}
 	}
-	if !now.Before(w.resumeAt) {
-		c := w.throttled[0]
-		w.throttled[0], w.throttled, w.resumeAt = nil, w.throttled[1:], now.Add(throttleInterval)
-		c.isThrottled = false
+	if now.Before(t.emptyUntil) {
+		return t.emptyUntil
+	}
+	if !now.Before(t.resumeAt) {
+		c := t.takeFirst()
+		c.isThrottled, t.resumeAt = false, now.Add(minInterval)
 		c.touch()
 	}
-	return w.resumeAt
+	return t.resumeAt
+}
+
+// closeExcessDiscards bounds the kernel's memory, since each refused upload that waits for its turn has full socket
+// buffers. Only a client that reads nothing before it has sent everything can lose its refusal to the reset.
+func (w *worker) closeExcessDiscards(now time.Time) {
+	const maxDiscardCount, minLingerDuration = 4, 50 * time.Millisecond
+	t := &w.discards
+	for len(t.paused) > maxDiscardCount && now.Sub(t.paused[0].activeAt) > minLingerDuration {
+		t.takeFirst().close()
+	}
 }
 
 func (c *connection) updateHeldBytes(state protocol.State) {

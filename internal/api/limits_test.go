@@ -7,10 +7,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
-	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 )
 
@@ -79,13 +82,7 @@ func TestConcurrentUploadsAllFinish(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
 	request := formatRawRequest("POST /v1/checkouts/batch", f.tokens.Admin[0], maxBulkBodySize/4, padBody(formatBatch("c"), maxBulkBodySize/4))
 	for _, w := range f.server.workers {
-		// Each iteration then starts without an input budget, so every large read waits for a turn.
-		w.loop.Call(func() {
-			w.loop.AddFlusher(func(time.Time) time.Time {
-				w.inputBytes = maxInputBytes
-				return time.Time{}
-			})
-		})
+		w.loop.Call(func() { w.uploads.bytesPerSecond = discardBytesPerSecond }) // Even a slow machine is then throttled.
 	}
 	var clients sync.WaitGroup
 	for range testConnectionLimit {
@@ -109,4 +106,24 @@ func TestLargeRequestsLeaveMemoryForSmallOnes(t *testing.T) {
 		expectEqual(t, "calls of refused requests", 0, f.backend.callCount.Load())
 		f.send("POST /v1/checkouts/batch", padBody(formatBatch("c"), 4*maxBodySize)).expectResponse(200)
 	})
+}
+
+func TestLargeBatchIsSubmittedInBulkParts(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	f.backend.onSubmit.Store(new(func(submission *gateway.Submission) {
+		var work admission.Work
+		for _, call := range submission.Calls {
+			work += admission.MeasureWork(call.Request)
+		}
+		expectEqual(t, "priority", admission.Bulk, admission.Classify(submission.Calls[0].Request, len(submission.Calls), work))
+		expectEqual(t, "the part is bounded", true, work < 3*minPartBytes)
+	}))
+	lines := strings.Repeat(`,{"sku":"`+strings.Repeat("s", 128)+`","quantity":1,"unit_price":1}`, 30)[1:]
+	var items, expectedIDs []string
+	for i := range 500 {
+		expectedIDs = append(expectedIDs, fmt.Sprintf(`"customer_id":"%d"`, i))
+		items = append(items, fmt.Sprintf(`{%s,"idempotency_key":"k","lines":[%s]}`, expectedIDs[i], lines))
+	}
+	response := f.send("POST /v1/checkouts/batch", `{"checkouts":[`+strings.Join(items, ",")+"]}").expectResponse(200)
+	expectEqual(t, "results are complete and in order", true, slices.Equal(expectedIDs, regexp.MustCompile(`"customer_id":"\d+"`).FindAllString(response.body, -1)))
 }

@@ -41,8 +41,9 @@ type requestState struct {
 	slot           layout.Slot
 	keyHeaderCount int32
 
-	// body is the part of the body so far, unless all of it came at once. heldBytes is its share of connection.bodyBytes.
+	// fullChunks and body are the body so far, unless all of it came at once. heldBytes is its share of connection.bodyBytes.
 	body                     []byte
+	fullChunks               [][]byte
 	contentLength            int64
 	heldBytes, reservedBytes int
 	// itemErrors has one element for each item of a batch. Those that are nil correspond to Calls.
@@ -105,7 +106,7 @@ func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
 
 // admitInline reports whether the request is short enough to run in the Loop.
 func (w *worker) admitInline(e *exchange) bool {
-	if e.route.finish == nil || len(e.content) > maxBodySize {
+	if e.route.finish == nil || len(e.fullChunks) > 0 {
 		return false
 	}
 	if e.route.class != bulkWrite {

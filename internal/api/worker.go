@@ -15,6 +15,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -61,6 +62,7 @@ func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker 
 	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), index: slices.Index(s.loops, loop)}
 	w.exchange.server, w.updateFunction, w.maxHeldBytes = s, w.updateConnections, maxHeldBytes/len(s.loops)
 	w.metrics = s.metrics.NewBuffer()
+	w.uploads.bytesPerSecond, w.discards.bytesPerSecond = uploadBytesPerSecond, discardBytesPerSecond
 	return w
 }
 
@@ -87,18 +89,17 @@ func (w *worker) flush(now time.Time) time.Time {
 		w.sweepConnections(now)
 	}
 	w.metrics.Publish()
-	resumeAt := w.renewLimits(now)
+	w.inlineBatchBytes = 0
+	w.closeExcessDiscards(now)
+	resumeAt := message.GetEarlier(w.uploads.resumeNext(now), w.discards.resumeNext(now))
 	if len(w.touched) > 0 {
 		w.deferredCount++
 		w.loop.Defer(w.updateFunction)
 	}
-	switch {
-	case len(w.connections) == 0:
+	if len(w.connections) == 0 {
 		return time.Time{}
-	case !resumeAt.IsZero():
-		return resumeAt
 	}
-	return w.sweepAt
+	return message.GetEarlier(w.sweepAt, resumeAt)
 }
 
 func (w *worker) finishCompleted() {

@@ -14,7 +14,7 @@ const (
 	maxStreamCount = 10_000
 	// The Handler consumes or refuses a body as it arrives, so the windows bound no buffer. streamWindowSize bounds what
 	// a client sends in vain for a refused request.
-	streamWindowSize     = 1 << 20
+	streamWindowSize     = 256 << 10
 	connectionWindowSize = 16 << 20
 	// shutdownPingTimeout bounds the wait for the requests that a client sent before it saw GOAWAY.
 	shutdownPingTimeout = 250 * time.Millisecond
