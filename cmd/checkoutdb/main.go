@@ -25,6 +25,7 @@ type commandLine struct {
 	Node nodeCommand `cmd:"" group:"Run a cluster" help:"Run one node."`
 
 	Status      statusCommand      `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
+	HAProxy     haproxyCommand     `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`
 	ExportNode  exportNodeCommand  `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
 	ReplaceNode replaceNodeCommand `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
 	RotateToken rotateTokenCommand `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`

@@ -48,7 +48,7 @@ func (c *Cluster) NewHTTPClient() *http.Client {
 	c.t.Helper()
 	tlsConfig, err := c.GetConfig().LoadAPIClientTLS()
 	c.RequireNoError(err)
-	transport := &http.Transport{TLSClientConfig: tlsConfig}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: 100}
 	c.t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/tools/haproxy"
+)
+
+type haproxyCommand struct {
+	configFlag
+	Bind           string `default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"The address that storefronts connect to. Default: ${default}."`
+	Certificate    string `type:"path" placeholder:"FILE" help:"PEM file with the certificate chain and key that the proxy serves."`
+	PlainHTTP      bool   `name:"plain-http" help:"Serve plain HTTP although --bind is not a loopback address."`
+	MaxConnections int    `default:"4000" help:"The most client connections. HAProxy needs four file descriptors for each."`
+	SingleHop      bool   `help:"Use a third less CPU time, but leave it to clients to retry the requests in flight to a node that dies."`
+}
+
+func (*haproxyCommand) Help() string {
+	return "Example: checkoutdb haproxy --config DIR > haproxy.cfg && haproxy -f haproxy.cfg"
+}
+
+func (c *haproxyCommand) Run() error {
+	directory, err := filepath.Abs(c.Config)
+	if err != nil {
+		return err
+	}
+	clusterConfig, err := config.Load(directory)
+	if err != nil {
+		return err
+	}
+	text, err := haproxy.Generate(clusterConfig, haproxy.Options{
+		BindAddress: c.Bind, CertificateFile: c.Certificate, AllowPlainHTTP: c.PlainHTTP, MaxConnectionCount: c.MaxConnections, IsSingleHop: c.SingleHop,
+	})
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Print(text)
+	return err
+}
