@@ -17,13 +17,13 @@ const (
 	minPartBytes = 320 << 10
 )
 
-// cpuSlots are the semaphores that keep bulk writes and lists from taking the Loops' cores. Small and large requests
-// have separate ones, so that a customer's list does not wait behind pages of the event feed.
-type cpuSlots struct{ small, large chan struct{} }
+// cpuSlots are the semaphores that keep bulk writes, lists and TLS handshakes from taking the Loops' cores. Small and large
+// requests have separate ones, so that a customer's list does not wait behind pages of the event feed.
+type cpuSlots struct{ small, large, handshakes chan struct{} }
 
 func newCPUSlots(coreCount int) cpuSlots {
 	count := max(coreCount/4, 1)
-	return cpuSlots{make(chan struct{}, count), make(chan struct{}, count)}
+	return cpuSlots{make(chan struct{}, count), make(chan struct{}, count), make(chan struct{}, count)}
 }
 
 // startBackground moves a request that may block or take long from the Loop's exchange to a goroutine.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"container/list"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -79,7 +78,7 @@ func (l *listener) addConnection(accepted *net.TCPConn) {
 	c.element = l.unauthenticated.PushBack(c)
 	l.mutex.Unlock()
 	if config := l.server.settings.Load().serverTLS; config != nil {
-		go l.runHandshake(c, config)
+		go l.server.runHandshake(c, config)
 	} else {
 		c.worker.loop.Post(func() { c.adopt(nil) })
 	}
@@ -94,21 +93,6 @@ func (l *listener) selectWorker() *worker {
 		}
 	}
 	return selected
-}
-
-func (l *listener) runHandshake(c *connection, config *tls.Config) {
-	session := tls.Server(c.socket, config)
-	err := c.socket.SetDeadline(time.Now().Add(l.server.timeouts.transfer))
-	if err == nil {
-		err = session.Handshake()
-	}
-	if err != nil {
-		// Clients could flood the default log.
-		l.server.logger.Debug("TLS handshake failed", "error", err)
-		c.closeFromOutside()
-		return
-	}
-	c.worker.loop.Post(func() { c.adopt(session) })
 }
 
 func (l *listener) evictUnauthenticated() bool {
