@@ -161,6 +161,8 @@ func TestStatusPageAndReadinessDuringOutages(t *testing.T) {
 		})
 		c.RequireNoError(c.Heal(ctx))
 	}
+	c.RequireCommand("stop-writes")
+	page.waitForText("#verdict", `(?s)^Checkouts fail\n+A problem listed below stops order group.*writes_stopped`)
 }
 
 // The serving node's side is zone a. A paused node is as silent, on both of its ports, as one beyond a partition.

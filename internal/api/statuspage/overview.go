@@ -57,6 +57,8 @@ type GroupOverview struct {
 	ReportingReplicas         int    `json:"reporting_replicas"`
 	InDoubt                   int    `json:"in_doubt"`
 	OldestInDoubtMilliseconds int64  `json:"oldest_in_doubt_ms"`
+	// hasProblem means that the replica has a problem that is not repaired.
+	hasProblem bool
 }
 
 // NodeOverview is a node as the collecting node sees it.
@@ -201,6 +203,7 @@ func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 	}
 	if best != nil {
 		overview.Leader, overview.InDoubt, overview.OldestInDoubtMilliseconds = best.Leader, best.InDoubt, best.OldestInDoubtMilliseconds
+		overview.hasProblem = slices.ContainsFunc(best.Problems, func(problem control.Problem) bool { return !problem.IsRepaired })
 	}
 	return overview
 }

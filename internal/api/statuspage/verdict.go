@@ -35,13 +35,19 @@ type probeSummary struct {
 	silentParticipants nameSet
 	// leaderlessGroups failed a probe and have no known leader.
 	leaderlessGroups nameSet
+	// problemGroups failed a probe and report a problem, which explains it better than the network.
+	problemGroups nameSet
 }
 
 func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
-	s := &probeSummary{unreadyNodes: nameSet{}, unansweredNodes: nameSet{}, silentCoordinators: nameSet{}, silentParticipants: nameSet{}, leaderlessGroups: nameSet{}}
-	hasLeader := nameSet{}
+	s := &probeSummary{
+		unreadyNodes: nameSet{}, unansweredNodes: nameSet{}, silentCoordinators: nameSet{}, silentParticipants: nameSet{},
+		leaderlessGroups: nameSet{}, problemGroups: nameSet{},
+	}
+	hasLeader, hasProblem := nameSet{}, nameSet{}
 	for _, group := range o.Groups {
 		hasLeader[group.Group] = group.Leader != ""
+		hasProblem[group.Group] = group.hasProblem
 	}
 	for i, node := range nodes {
 		if node.latest == nil {
@@ -52,15 +58,22 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 			s.unreadyNodes[o.Nodes[i].Name] = true
 		}
 		for _, probe := range node.latest.Readiness {
-			if !probe.IsAnswered && hasLeader[probe.Group] {
+			switch {
+			case probe.IsAnswered:
+			case hasProblem[probe.Group]:
+				s.problemGroups[probe.Group] = true
+			case hasLeader[probe.Group]:
 				s.unansweredNodes[o.Nodes[i].Name], s.silentCoordinators[probe.Group] = true, true
-			} else if !probe.IsAnswered {
+			default:
 				s.leaderlessGroups[probe.Group] = true
 			}
 			for _, participant := range probe.FailedParticipants {
-				if hasLeader[participant] {
+				switch {
+				case hasProblem[participant]:
+					s.problemGroups[participant] = true
+				case hasLeader[participant]:
 					s.silentParticipants[participant] = true
-				} else {
+				default:
 					s.leaderlessGroups[participant] = true
 				}
 			}
@@ -91,6 +104,9 @@ func (o *Overview) buildVerdict(nodes []nodeState) Verdict {
 }
 
 func (o *Overview) listProbeCauses(probes *probeSummary) (causes []string) {
+	if len(probes.problemGroups) > 0 {
+		causes = append(causes, fmt.Sprintf("A problem listed below stops %s.", o.describeGroups(probes.problemGroups)))
+	}
 	if len(probes.leaderlessGroups) > 0 {
 		causes = append(causes, fmt.Sprintf("No leader is known for %s. A group needs %d of its %d nodes running, connected and able to write.",
 			o.describeGroups(probes.leaderlessGroups), layout.ReplicaCount/2+1, layout.ReplicaCount))
