@@ -215,6 +215,7 @@ func (f *fault) readFromDeposedLeader() {
 }
 
 func (f *fault) stallDisks() {
+	f.degradeStores()
 	for _, n := range f.drawVictims() {
 		if f.drawChance(60) {
 			n.blockActors(f.duration, message.LogPort)

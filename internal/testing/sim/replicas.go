@@ -67,13 +67,11 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 			replica.Receive(now, m)
 			p.checkReplicaState(replica)
 		}
-	case replication.SnapshotReceived:
+	default:
 		previousIndex := replica.GetAppliedIndex()
 		if replica.Receive(now, m); replica.GetAppliedIndex() != previousIndex {
 			p.checkReplicaState(replica)
 		}
-	default:
-		replica.Receive(now, m)
 	}
 }
 
@@ -95,8 +93,11 @@ func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry)
 func (p *process) checkReplicaState(replica *replication.Replica) {
 	group, index := replica.Group.ID, replica.GetAppliedIndex()
 	h, hash := &p.groups[group], xxh3.HashSeed(replica.EncodeMetadata(), p.stores[group].hash)
-	if index > uint64(len(h.stateHashes)) {
-		h.stateHashes = append(h.stateHashes, hash)
+	for index > uint64(len(h.stateHashes)) {
+		h.stateHashes = append(h.stateHashes, 0)
+	}
+	if index > 0 && h.stateHashes[index-1] == 0 { // A replica that has waited for its store applies several entries in one step.
+		h.stateHashes[index-1] = hash
 	}
 	if index > 0 && h.stateHashes[index-1] != hash {
 		failf("diverged replica: the state of group %d on node %d at index %d differs from that of the first replica there", group, p.id, index)

@@ -90,7 +90,7 @@ func TestSeedRange(t *testing.T) {
 func TestFixedSeedsKeepGuarantees(t *testing.T) {
 	counters := runSeeds(t, 1, fixedSeedCount)
 	for _, name := range []string{
-		"installed snapshots", "recoveries by a fence", "recoveries by reports", "contended votes", "recovered commits", "recovered aborts",
+		"installed snapshots", "deferred reads", "refused reads", "recoveries by a fence", "recoveries by reports", "contended votes", "recovered commits", "recovered aborts",
 		"runs with a lasting minority failure", "damaged disks", "power losses during a write", "orders across inventory groups", "orders in groups that span payment groups",
 		"outcome ok", "outcome insufficient_funds", "outcome unknown_account", "outcome out_of_stock", "outcome unknown_sku",
 		"outcome price_changed", "outcome not_on_sale", "outcome purchase_limit_exceeded", "outcome cancelled", "outcome already_refunded",

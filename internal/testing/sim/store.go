@@ -21,11 +21,14 @@ type observedStore struct {
 	saveCount  int
 	result     []byte
 	isScanning bool
+	// isCold makes reads wait for the disk, and hasBadBlocks makes some fail.
+	isCold, hasBadBlocks bool
 }
 
 func openObservedStore(p *process, group layout.GroupID, store *state.MemoryStore) *observedStore {
 	store.Crash()
 	s := &observedStore{MemoryStore: store, process: p, group: group}
+	store.ShouldDefer = s.deferRead
 	s.computeHash()
 	return s
 }
