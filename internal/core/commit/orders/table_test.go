@@ -185,3 +185,18 @@ func TestEventCursorResumesWithinAndAfterAnEntry(t *testing.T) {
 	table.FinishEntry(12)
 	expectPage("1 refunded=true")
 }
+
+func TestFormat1EventCursorIsValidOnlyAtFormat1Entries(t *testing.T) {
+	table := newTestTable()
+	table.addDecision(schema.OK, newRequest(schema.Checkout, "old", "a"))
+	table.FinishEntry(10)
+	table.sequence = schema.MinSequence
+	table.addDecision(schema.OK, newRequest(schema.Checkout, "new", "a"))
+	table.FinishEntry(12)
+	for logIndex, expected := range map[byte]schema.Code{10: schema.OK, 11: schema.CursorInvalidated, 12: schema.CursorInvalidated} {
+		request := schema.Request{Operation: schema.ListEvents, Cursor: []byte{logIndex, 1}, Limit: 1}
+		if actual := table.view.Read(&request).Code; actual != expected {
+			t.Errorf("the cursor at index %d returned %v, expected %v", logIndex, actual, expected)
+		}
+	}
+}
