@@ -1,18 +1,15 @@
 package admission
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// overloadIntervalCount is one more than the intervals that a stall can spoil: the one that it ends and the next.
 	overloadIntervalCount = 3
+	// An overload begins with a queue of overloadFactor times the wait that is then kept.
+	overloadFactor = 3
 	// overloadMemory is how long limits stay in force after the last shed request. It exceeds the time in which the
 	// gateways' credits grow back to the leader's limit.
 	overloadMemory = 2 * time.Second
-
-	unlimited Work = math.MaxInt
 )
 
 // overloadDetector tells the two causes of a queue apart. After a failover the queue shrinks, and its requests must wait.
@@ -21,39 +18,30 @@ const (
 type overloadDetector struct {
 	intervalStart              time.Time
 	arrivedWork, completedWork Work
-	// growingCount counts the consecutive intervals in which a long queue did not shrink.
-	growingCount int
-	// maxWork is the queue that the group can complete within one interval. It applies until overloadedUntil.
-	maxWork         Work
+	// growingCount counts the consecutive intervals in which the queue did not shrink.
+	growingCount    int
 	overloadedUntil time.Time
 }
 
-func (d *overloadDetector) admit(now time.Time, work, queuedWork Work) bool {
-	d.arrivedWork += work
-	if queuedWork < d.maxWork || !now.Before(d.overloadedUntil) {
-		return true
-	}
-	d.overloadedUntil = now.Add(overloadMemory)
-	return false
-}
+func (d *overloadDetector) isOverloaded(now time.Time) bool { return now.Before(d.overloadedUntil) }
 
-// observe counts completed work. It returns the size to which the queue must be cut.
-func (d *overloadDetector) observe(now time.Time, interval time.Duration, completedWork, queuedWork Work) Work {
+func (d *overloadDetector) markOverloaded(now time.Time) { d.overloadedUntil = now.Add(overloadMemory) }
+
+// observe counts completed work.
+func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, completedWork, queuedWork Work) {
 	d.completedWork += completedWork
 	elapsed := now.Sub(d.intervalStart)
-	if completedWork == 0 || elapsed < interval {
-		return unlimited
+	if completedWork == 0 || elapsed < queueTime/2 {
+		return
 	}
-	d.maxWork = minWindow + Work(float64(d.completedWork)*float64(interval)/float64(elapsed))
-	if queuedWork > d.maxWork && d.arrivedWork >= d.completedWork {
+	if queuedWork > 0 && d.arrivedWork >= d.completedWork {
 		d.growingCount++
 	} else {
 		d.growingCount = 0
 	}
-	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0
-	if d.growingCount < overloadIntervalCount {
-		return unlimited
+	expectedWait := float64(elapsed) * float64(queuedWork) / float64(d.completedWork)
+	if d.growingCount >= overloadIntervalCount && expectedWait > float64(overloadFactor*queueTime) {
+		d.markOverloaded(now)
 	}
-	d.overloadedUntil, d.growingCount = now.Add(overloadMemory), 0
-	return d.maxWork
+	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0
 }

@@ -19,7 +19,7 @@ const (
 	Urgent Priority = iota // never queued or shed
 	Read                   // one row, or a short list of one customer
 	Write                  // one keyed write
-	Batch                  // the checkouts of an ordinary batch
+	Batch                  // the checkouts of an ordinary batch, which a leader treats as Write
 	Bulk                   // other lists, the feed, creations and oversized batches
 	PriorityCount
 )
@@ -29,7 +29,6 @@ const (
 var delays = [PriorityCount]struct{ serviceTime, queueTime time.Duration }{
 	Read:  {100 * time.Millisecond, 100 * time.Millisecond},
 	Write: {100 * time.Millisecond, 100 * time.Millisecond},
-	Batch: {50 * time.Millisecond, 100 * time.Millisecond},
 	Bulk:  {2 * time.Millisecond, 500 * time.Millisecond},
 }
 

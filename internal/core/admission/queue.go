@@ -38,6 +38,7 @@ type lane[T any] struct {
 type queuedItem[T any] struct {
 	request T
 	work    Work
+	addedAt time.Time
 }
 
 // Add queues or sheds a request.
@@ -49,24 +50,30 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, work Work, request T) {
 		q.Start(now, request, Ticket{})
 		return
 	}
+	if priority == Batch {
+		priority = Write
+	}
 	l := &q.lanes[priority]
-	if l.queuedWork >= maxQueuedWork || !l.detector.admit(now, work, l.queuedWork) {
+	l.detector.arrivedWork += work
+	if l.queuedWork >= maxQueuedWork {
 		q.Shed(request)
 		return
 	}
-	l.items = append(l.items, queuedItem[T]{request, work})
+	l.items = append(l.items, queuedItem[T]{request, work, now})
 	l.queuedWork += work
 }
 
 // Flush starts the requests for which there is room, in the order of priority. Its result is as for message.Actor.
 func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	stepWork := Work(0)
-	for priority := Read; priority < PriorityCount; priority++ {
+	for _, priority := range [...]Priority{Read, Write, Bulk} {
 		l, times := &q.lanes[priority], delays[priority]
 		completedWork := l.window.advance(now, times.serviceTime)
-		maxWork := l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
+		l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
+		l.window.isOverloaded = l.detector.isOverloaded(now)
 		// The oldest requests are the closest to their clients' timeouts.
-		for l.queuedWork > maxWork {
+		for l.isLate(now, times.queueTime) {
+			l.detector.markOverloaded(now)
 			q.Shed(l.takeOldest().request)
 		}
 		for q.dropExpired(now, l); l.queuedWork > 0 && l.window.hasRoom() && stepWork < maxStepWork; q.dropExpired(now, l) {
@@ -87,6 +94,10 @@ func (q *Queue[T]) dropExpired(now time.Time, l *lane[T]) {
 	for l.queuedWork > 0 && q.DropIfExpired(now, l.items[l.head].request) {
 		l.takeOldest()
 	}
+}
+
+func (l *lane[T]) isLate(now time.Time, queueTime time.Duration) bool {
+	return l.queuedWork > 0 && l.detector.isOverloaded(now) && now.Sub(l.items[l.head].addedAt) > queueTime
 }
 
 func (l *lane[T]) takeOldest() queuedItem[T] {

@@ -8,6 +8,8 @@ import (
 const (
 	// minWindow is what an idle group starts at once: about 1,000 checkouts. The window doubles with each round trip.
 	minWindow Work = 128 << 10
+	// minOverloadedWindow replaces it where 1,000 checkouts may take much of a client's timeout.
+	minOverloadedWindow = minWindow / 8
 	// A request stops counting after one to two rotationIntervals. By then it waits for something other than capacity.
 	rotationInterval = 500 * time.Millisecond
 	// maxSuspendedWork bounds the memory of the requests that wait outside the window.
@@ -25,6 +27,7 @@ type window struct {
 	completedWork Work
 	recentWork    float64
 	advancedAt    time.Time
+	isOverloaded  bool
 }
 
 type account struct {
@@ -82,7 +85,8 @@ func (w *window) advance(now time.Time, serviceTime time.Duration) Work {
 }
 
 func (w *window) hasRoom() bool {
-	return w.current.work+w.previous.work < minWindow+Work(w.recentWork)
+	excess := w.current.work + w.previous.work - Work(w.recentWork)
+	return excess < minOverloadedWindow || excess < minWindow && !w.isOverloaded
 }
 
 func (w *window) issueTicket(work Work) Ticket {

@@ -140,23 +140,6 @@ func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 	}
 }
 
-func TestSingleCheckoutsPassBatches(t *testing.T) {
-	m := newQueueModel()
-	for range 20 {
-		for range 30 {
-			m.submitCheckouts(1000)
-		}
-		single := m.submitCheckouts(1)
-		m.run(100*time.Millisecond, 0, 40)
-		if single.remainingCount > 0 || single.Calls[0].Response.Code != schema.OK {
-			t.Fatalf("a single checkout is unanswered after 100 ms, or has the code %v", single.Calls[0].Response.Code)
-		}
-	}
-	if count := m.gateway.CountPending(); count > 20_000 {
-		t.Errorf("%d calls are pending, so the batches were not shed", count)
-	}
-}
-
 func TestIdleGatewayAcceptsLargestBatch(t *testing.T) {
 	m := newQueueModel()
 	m.submitCheckouts(1000)

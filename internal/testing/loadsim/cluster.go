@@ -60,7 +60,6 @@ type Cluster struct {
 // Start returns an idle cluster that has its accounts and SKUs.
 func Start(options Options) *Cluster {
 	c := &Cluster{Options: options}
-	c.cores.freeAt = make([]time.Duration, c.SharedCoreCount)
 	c.placeNodes()
 	c.CoreCount, c.Costs = cmp.Or(c.CoreCount, 2), cmp.Or(c.Costs, NewLoopbackCosts())
 	c.AccountCount, c.SKUCount = cmp.Or(c.AccountCount, 2000*len(c.Nodes)), cmp.Or(c.SKUCount, 10_000)

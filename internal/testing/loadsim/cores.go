@@ -1,35 +1,19 @@
 package loadsim
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
-// corePool is the cores that all nodes share. Threads get them in the order of arrival, for one iteration each.
-type corePool struct {
-	freeAt  []time.Duration
-	waiting []*thread
-}
+// corePool is the cores that all nodes share. The kernel divides them equally among the runnable threads.
+type corePool struct{ runnable []*thread }
 
-// acquireCore returns where to store the end of the iteration, or nil and the time of the next try.
-func (c *corePool) acquireCore(t *thread) (freeAt *time.Duration, retryAt time.Duration) {
-	if len(c.freeAt) == 0 {
-		return &t.now, 0
-	}
+// addRunnable returns the factor by which other threads lengthen an iteration of t that starts now.
+func (c *corePool) addRunnable(t *thread) float64 {
 	p := t.process
+	if p.cluster.SharedCoreCount == 0 {
+		return 1
+	}
 	if len(p.cluster.timelines) >= timelinesPerWorker {
 		panic("loadsim: SharedCoreCount needs a cluster that runs in one goroutine")
 	}
-	c.waiting = slices.DeleteFunc(c.waiting, func(other *thread) bool {
-		return other.process.process != other.process || other != t && other.process.conditions.StoppedPercent > 0
-	})
-	if !slices.Contains(c.waiting, t) {
-		c.waiting = append(c.waiting, t)
-	}
-	earliest := slices.Min(c.freeAt)
-	if c.waiting[0] != t || earliest > p.now {
-		return nil, max(earliest, p.now+p.costs.WakeUp)
-	}
-	c.waiting = c.waiting[1:]
-	return &c.freeAt[slices.Index(c.freeAt, earliest)], 0
+	c.runnable = append(slices.DeleteFunc(c.runnable, func(other *thread) bool { return other == t || other.now <= p.now }), t)
+	return max(1, float64(len(c.runnable))/float64(p.cluster.SharedCoreCount))
 }

@@ -29,9 +29,9 @@ type Costs struct {
 func NewLoopbackCosts() Costs {
 	const us = time.Microsecond
 	return Costs{
-		WakeUp: 20 * us, Iteration: 3 * us, SocketWrite: 20 * us, SocketRead: 6 * us, SocketKiB: 1200,
-		Message: 2 * us, RPC: 400, Request: 6 * us, Refusal: 2500, RequestKiB: 10 * us,
-		CoordinationKiB: 20 * us, ApplyKiB: 6 * us, StoreAccess: 150, Sync: 70 * us, LogKiB: 700,
+		WakeUp: 55 * us, Iteration: 8 * us, SocketWrite: 45 * us, SocketRead: 12 * us, SocketKiB: 1200,
+		Message: 5 * us, RPC: 300, Request: 3 * us, Refusal: 2 * us, RequestKiB: 10 * us,
+		CoordinationKiB: 20 * us, ApplyKiB: 8 * us, StoreAccess: 200, Sync: 160 * us, LogKiB: 700,
 		SyncLatency: 500 * us, LocalRoundTrip: 200 * us, ZoneRoundTrip: 2200 * us, NetworkMbitPerSecond: 10_000, DiskMiBPerSecond: 500,
 	}
 }

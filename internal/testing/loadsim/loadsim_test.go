@@ -24,6 +24,7 @@ var (
 	isSmallVM       = flag.Bool("small-vm", false, "use the costs of small virtual machines")
 	faultName       = flag.String("fault", "", "zone, kill, pause, delay, loss, bandwidth, iops or cpu, at the hot SKU's leader")
 	secondCount     = flag.Int("seconds", 2, "the duration of each of the phases before, during and after the fault")
+	interval        = flag.Duration("interval", time.Second, "the time that each line of the output covers")
 	seed            = flag.Uint64("seed", 1, "the seed of every test")
 )
 
@@ -68,8 +69,8 @@ func TestPrediction(t *testing.T) {
 		repair(faulty...)
 		phases = append(phases, runSeconds(c, *secondCount)...)
 	}
-	for i, phase := range phases {
-		t.Logf("second %d: %v", i, phase.Summarize(faulty...))
+	for _, phase := range phases {
+		t.Logf("%v: %v", phase.Start-phases[0].Start, phase.Summarize(faulty...))
 	}
 	for _, group := range []layout.GroupID{0, c.GetHotSKUGroup(), c.Layout.ListGroups(layout.Payment)[0].ID} {
 		usage, members := phases[*secondCount-1].Usage, c.Layout.Groups[group].Members
@@ -78,8 +79,8 @@ func TestPrediction(t *testing.T) {
 }
 
 func runSeconds(c *Cluster, count int) (phases []Phase) {
-	for range count {
-		phases = append(phases, c.Run(time.Second))
+	for range time.Duration(count) * time.Second / *interval {
+		phases = append(phases, c.Run(*interval))
 	}
 	return phases
 }

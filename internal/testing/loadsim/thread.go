@@ -42,7 +42,8 @@ type thread struct {
 	loops                    []*loop
 	now, pollAt, windowStart time.Duration
 	// runAt is the time of the next iteration.
-	runAt time.Duration
+	runAt      time.Duration
+	contention float64
 }
 
 func (p *process) startScheduler() {
@@ -64,7 +65,7 @@ func (p *process) charge(cost time.Duration) {
 	if p.conditions.Slowdown > 0 {
 		cost = time.Duration(float64(cost) * p.conditions.Slowdown)
 	}
-	p.running.now += cost
+	p.running.now += time.Duration(float64(cost) * p.running.contention)
 	p.usage.CPU += cost
 }
 
@@ -104,11 +105,7 @@ func (t *thread) iterate() {
 		t.scheduleIteration(resumeAt)
 		return
 	}
-	core, retryAt := p.cluster.cores.acquireCore(t)
-	if core == nil {
-		t.scheduleIteration(retryAt)
-		return
-	}
+	t.contention = p.cluster.cores.addRunnable(t)
 	p.running = t
 	if t.now < p.now {
 		t.now = p.now
@@ -128,7 +125,7 @@ func (t *thread) iterate() {
 	for _, l := range t.loops {
 		t.runStep(l, (*loop).writeOutput)
 	}
-	p.running, *core = nil, t.now
+	p.running = nil
 	if t.now-t.windowStart >= loadWindow {
 		t.balanceLoad()
 	}
