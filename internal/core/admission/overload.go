@@ -18,7 +18,7 @@ const (
 type overloadDetector struct {
 	intervalStart              time.Time
 	arrivedWork, completedWork Work
-	// growingCount counts the consecutive intervals in which the queue did not shrink.
+	// growingCount counts the consecutive intervals in which a long queue did not shrink.
 	growingCount    int
 	overloadedUntil time.Time
 }
@@ -34,13 +34,13 @@ func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, compl
 	if completedWork == 0 || elapsed < queueTime/2 {
 		return
 	}
-	if queuedWork > 0 && d.arrivedWork >= d.completedWork {
+	expectedWait := time.Duration(float64(elapsed) * float64(queuedWork) / float64(d.completedWork))
+	if queuedWork > minWindow && expectedWait > queueTime/2 && d.arrivedWork >= d.completedWork {
 		d.growingCount++
 	} else {
 		d.growingCount = 0
 	}
-	expectedWait := float64(elapsed) * float64(queuedWork) / float64(d.completedWork)
-	if d.growingCount >= overloadIntervalCount && expectedWait > float64(overloadFactor*queueTime) {
+	if d.growingCount >= overloadIntervalCount && expectedWait > overloadFactor*queueTime {
 		d.markOverloaded(now)
 	}
 	d.intervalStart, d.arrivedWork, d.completedWork = now, 0, 0
