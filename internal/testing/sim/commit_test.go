@@ -62,7 +62,7 @@ func TestSplitAfterBothPrepares(t *testing.T) {
 					}
 					record := s.awaitOutcome(checkout, schema.OK)
 					requireEqual("whether the first coordinator's attempt committed", record.Attempt.Term == term, holderCount >= quorumSize || !isLeaderInMinority)
-					requireEqual("the balance in the majority", decodeRowState(s.execute(s.newRead(paymentGroup))).quantity, initialBalance-unitPrice)
+					requireEqual("the balance in the majority", decodeRowState(s.execute(s.newRead(paymentGroup))).Quantity, initialBalance-unitPrice)
 					s.runFor(time.Second)
 					for _, r := range refused {
 						requireEqual("the minority's answer to "+r.String(), r.answer, nil)

@@ -51,7 +51,7 @@ func TestSoldOutBuyersAreDeclinedDuringRestockingRefunds(t *testing.T) {
 			s.runFor(refundInterval)
 		}
 		s.runUntil("the answers", s.history.isAnswered)
-		requireEqual("the stock", decodeRowState(s.execute(s.newRead(inventoryGroup))).quantity, refundCount-soldCount)
+		requireEqual("the stock", decodeRowState(s.execute(s.newRead(inventoryGroup))).Quantity, refundCount-soldCount)
 		if highestLatency > maxLatency {
 			failf("slow answer: a buyer or a refund waited %v, expected at most %v", highestLatency, maxLatency)
 		}

@@ -6,13 +6,14 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
-// This file is the sequential specification of reads.
+// This file translates reads into operations of the sequential specification.
 
-func decodeRowState(response schema.Response) rowState {
+func decodeRowState(response schema.Response) linearizability.Row {
 	if response.Code == schema.NotFound {
-		return rowState{}
+		return linearizability.Row{}
 	}
 	return newRowState(mustDecode(schema.DecodeRow(response.Body)))
 }
@@ -27,8 +28,8 @@ func (c *checker) addPointRead(call *call) {
 		if isFound {
 			a = mustDecode(schema.DecodeAvailability(body))
 		}
-		c.getObject(layout.Inventory, call.Owner).addOperation(call.callTime, call.returnTime, func(s *objectState) bool {
-			return s.exists == isFound && s.price == a.Row.Price && s.onSale == a.Row.OnSale && a.MinStock <= s.quantity && s.quantity <= a.MaxStock &&
+		c.getObject(layout.Inventory, call.Owner).AddOperation(call.callTime, call.returnTime, func(s *linearizability.State) bool {
+			return s.Exists == isFound && s.Price == a.Row.Price && s.OnSale == a.Row.OnSale && a.MinStock <= s.Quantity && s.Quantity <= a.MaxStock &&
 				a.MinStock >= 0 && a.MaxStock <= schema.MaxAmount
 		}, call.request, a)
 	case schema.GetOutcome:
@@ -40,8 +41,8 @@ func (c *checker) addPointRead(call *call) {
 			o.observeAt(call.returnTime)
 		}
 		if o != nil {
-			c.getObject(layout.Payment, call.Owner).addOperation(call.callTime, call.returnTime,
-				func(s *objectState) bool { return s.keys.contains(o) == isFound }, call.request, isFound)
+			c.getObject(layout.Payment, call.Owner).AddOperation(call.callTime, call.returnTime,
+				linearizability.NewOutcomeRead(&o.write, isFound), call.request, isFound)
 		}
 	case schema.GetOrder, schema.GetCharge:
 		order, seen := c.orders[call.Order], orderItem{}
@@ -51,18 +52,17 @@ func (c *checker) addPointRead(call *call) {
 			}
 		}
 		if order != nil {
-			c.getObject(layout.Payment, order.request.Owner).addOperation(call.callTime, call.returnTime, func(s *objectState) bool {
-				return s.orders.contains(order) == isFound && s.refundedOrders.contains(order) == seen.isRefunded
-			}, call.request, isFound, seen.isRefunded)
+			c.getObject(layout.Payment, order.request.Owner).AddOperation(call.callTime, call.returnTime,
+				linearizability.NewOrderRead(&order.write, isFound, seen.isRefunded), call.request, isFound, seen.isRefunded)
 		}
 	}
 }
 
-func (c *checker) addRowRead(r *request, name []byte, row rowState, callTime, returnTime int64) {
-	c.getObject(c.layout.Groups[r.group].Kind, name).addOperation(callTime, returnTime, func(s *objectState) bool { return s.rowState == row }, r, row)
-	if string(name) == markerSKU && row.exists {
+func (c *checker) addRowRead(r *request, name []byte, row linearizability.Row, callTime, returnTime int64) {
+	c.getObject(c.layout.Groups[r.group].Kind, name).AddOperation(callTime, returnTime, func(s *linearizability.State) bool { return s.Row == row }, r, row)
+	if string(name) == markerSKU && row.Exists {
 		for _, o := range c.outcomes {
-			if o.Code == schema.OK && o.request.Operation == schema.Checkout && o.sumQuantity(name)&^row.quantity != 0 {
+			if o.Code == schema.OK && o.request.Operation == schema.Checkout && o.sumQuantity(name)&^row.Quantity != 0 {
 				o.observeAt(returnTime)
 			}
 		}
@@ -125,19 +125,16 @@ func (c *checker) addListing(l *listing) {
 		if !l.isAtomic || customer.kind != layout.Payment || !c.isInScope(l, []byte(customer.name)) {
 			continue
 		}
-		var orders, refundedOrders outcomeSet
+		var listed linearizability.OrderList
 		var attempts []any
 		for _, item := range items {
 			if string(item.order.request.Owner) != customer.name {
 				continue
 			}
-			if orders.add(item.order); item.isRefunded {
-				refundedOrders.add(item.order)
-			}
+			listed.AddOrder(&item.order.write, item.isRefunded)
 			attempts = append(attempts, item.order.Attempt, item.isRefunded)
 		}
-		customer.addOperation(l.callTime, l.returnTime,
-			func(s *objectState) bool { return s.orders == orders && s.refundedOrders == refundedOrders }, l.request, attempts)
+		customer.AddOperation(l.callTime, l.returnTime, listed.IsCurrent, l.request, attempts)
 	}
 }
 
@@ -154,7 +151,7 @@ func (c *checker) addRowListing(l *listing) {
 	}
 	for _, o := range c.objects {
 		if name := []byte(o.name); o.kind == c.layout.Groups[l.group].Kind && c.isInScope(l, name) && !slices.Contains(names, o.name) {
-			c.addRowRead(l.request, name, rowState{}, l.callTime, l.returnTime)
+			c.addRowRead(l.request, name, linearizability.Row{}, l.callTime, l.returnTime)
 		}
 	}
 }

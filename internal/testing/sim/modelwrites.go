@@ -3,15 +3,15 @@ package sim
 import (
 	"bytes"
 	"math"
-	"slices"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
-// This file is the sequential specification of writes. A decline is an operation too, whose cause must be true
-// at its linearization point.
+// This file translates writes into operations of the sequential specification.
 
 func (r *request) getReturnTime() int64 {
 	if r.answer == nil {
@@ -26,7 +26,7 @@ func (c *checker) addUnkeyedWrite(r *request) {
 		return
 	}
 	if r.Operation == schema.PatchSKU {
-		c.getObject(layout.Inventory, r.Owner).addOperation(r.firstCallTime, r.getReturnTime(), newPatchTransition(r), r)
+		c.getObject(layout.Inventory, r.Owner).AddOperation(r.firstCallTime, r.getReturnTime(), newPatchTransition(r), r)
 	}
 	kind := layout.Inventory
 	if r.Operation == schema.CreateAccounts {
@@ -37,32 +37,32 @@ func (c *checker) addUnkeyedWrite(r *request) {
 		reader := codec.NewReader(r.answer.response.Body)
 		mustBeAbsent := reader.ReadUint() == uint64(len(r.Rows))
 		row.Supplied = row.Quantity
-		c.getObject(kind, row.Name).addOperation(r.firstCallTime, r.getReturnTime(), func(s *objectState) bool {
-			if s.exists {
+		c.getObject(kind, row.Name).AddOperation(r.firstCallTime, r.getReturnTime(), func(s *linearizability.State) bool {
+			if s.Exists {
 				return !mustBeAbsent
 			}
-			s.rowState = newRowState(row)
+			s.Row = newRowState(row)
 			return true
 		}, r, mustBeAbsent)
 	}
 }
 
-func newPatchTransition(r *request) transition {
-	var expected rowState
+func newPatchTransition(r *request) linearizability.Transition {
+	var expected linearizability.Row
 	if r.answer != nil {
 		expected = decodeRowState(r.answer.response)
 	}
-	return func(s *objectState) bool {
-		if s.exists && r.Patch.HasPrice {
-			s.price = r.Patch.Price
+	return func(s *linearizability.State) bool {
+		if s.Exists && r.Patch.HasPrice {
+			s.Price = r.Patch.Price
 		}
-		if s.exists && r.Patch.HasPurchaseLimit {
-			s.purchaseLimit = r.Patch.PurchaseLimit
+		if s.Exists && r.Patch.HasPurchaseLimit {
+			s.PurchaseLimit = r.Patch.PurchaseLimit
 		}
-		if s.exists && r.Patch.HasOnSale {
-			s.onSale = r.Patch.OnSale
+		if s.Exists && r.Patch.HasOnSale {
+			s.OnSale = r.Patch.OnSale
 		}
-		return r.answer == nil || s.rowState == expected
+		return r.answer == nil || s.Row == expected
 	}
 }
 
@@ -72,13 +72,14 @@ func (c *checker) addKeyedWrite(o *outcome) {
 	}
 	if o.request.Operation != schema.Adjustment {
 		customer := c.getObject(layout.Payment, o.request.Owner)
-		customer.addOperation(o.callTime, o.returnTime, c.newCustomerTransition(customer, o), o)
+		o.write.Limits = c.findLimits(o)
+		customer.AddOperation(o.callTime, o.returnTime, customer.NewCustomerTransition(&o.write), o)
 	}
 	isExplained := len(o.SKU) == 0 && (o.request.Operation != schema.Adjustment || o.Code == schema.OK)
 	for _, sku := range o.listSKUs() {
 		isCause := bytes.Equal(sku, o.SKU)
 		if isExplained = isExplained || isCause; o.Code == schema.OK || (isCause && o.Code != schema.PurchaseLimitExceeded) {
-			c.getObject(layout.Inventory, sku).addOperation(o.callTime, o.returnTime, newSKUTransition(sku, o), o)
+			c.getObject(layout.Inventory, sku).AddOperation(o.callTime, o.returnTime, linearizability.NewSKUTransition(&o.write, string(sku)), o)
 		}
 	}
 	if !isExplained {
@@ -86,123 +87,37 @@ func (c *checker) addKeyedWrite(o *outcome) {
 	}
 }
 
-// changeQuantity applies a commit's delta, or checks the reason for which a row declined it.
-func (s *rowState) changeQuantity(code schema.Code, delta int64, isSupply bool) bool {
-	switch code {
-	case schema.OK:
-		if s.quantity += delta; isSupply {
-			s.supplied = (s.supplied + delta) & schema.MaxAmount
-		}
-		return s.exists && s.quantity >= 0 && s.quantity <= schema.MaxAmount
-	case schema.UnknownAccount, schema.UnknownSKU:
-		return !s.exists
-	case schema.InsufficientFunds, schema.OutOfStock:
-		return s.exists && s.quantity+delta < 0
-	case schema.LimitExceeded:
-		return s.quantity+delta > schema.MaxAmount
-	}
-	return false
+var writeOperations = map[schema.Operation]linearizability.Operation{
+	schema.Checkout: linearizability.Checkout, schema.Cancel: linearizability.Cancel, schema.Refund: linearizability.Refund,
+	schema.Deposit: linearizability.Deposit, schema.Withdrawal: linearizability.Withdrawal, schema.Adjustment: linearizability.Adjustment,
 }
 
-func newSKUTransition(sku []byte, o *outcome) transition {
-	quantity := o.sumQuantity(sku)
-	return func(s *objectState) bool {
-		switch {
-		case o.request.Operation == schema.Adjustment:
-			return s.changeQuantity(o.Code, o.request.Amount, true)
-		case o.request.Operation == schema.Refund && o.request.Restock:
-			return s.changeQuantity(o.Code, quantity, false)
-		case o.request.Operation == schema.Refund:
-			s.writtenOff = (s.writtenOff + quantity) & schema.MaxAmount
-			return s.changeQuantity(o.Code, 0, false)
-		}
-		hasWrongPrice := slices.ContainsFunc(o.request.Cart.Lines, func(line schema.Line) bool { return bytes.Equal(line.SKU, sku) && line.UnitPrice != s.price })
-		switch o.Code {
-		case schema.NotOnSale:
-			return s.exists && !s.onSale
-		case schema.PriceChanged:
-			return s.exists && hasWrongPrice
-		}
-		return (o.Code != schema.OK || (s.onSale && !hasWrongPrice)) && s.changeQuantity(o.Code, -quantity, false)
+func (o *outcome) describeWrite() linearizability.Write {
+	r := o.request
+	w := linearizability.Write{
+		Operation: writeOperations[r.Operation], Amount: r.Amount, Authorization: string(r.Cart.Payment.Authorization),
+		Restock: r.Restock, CauseSKU: string(o.SKU),
 	}
+	if r.Operation == schema.Checkout {
+		w.Amount = r.Cart.GetTotal()
+	}
+	if o.Code != schema.OK {
+		w.Code = client.Code(o.Code.String())
+	}
+	for _, line := range r.Cart.Lines {
+		w.Lines = append(w.Lines, client.Line{SKU: string(line.SKU), Quantity: line.Quantity, UnitPrice: line.UnitPrice})
+	}
+	return w
 }
 
-func (c *checker) newCustomerTransition(customer *object, o *outcome) transition {
-	r, isWithinLimits := o.request, c.newLimitCheck(customer, o)
-	return func(s *objectState) bool {
-		switch s.keys.add(o); {
-		case r.Operation == schema.Cancel:
-			return o.Code == schema.Cancelled
-		case r.Operation == schema.Checkout && !isWithinLimits(s):
-			return false
-		case len(o.SKU) > 0:
-			return o.Code != schema.OK
-		case r.Operation == schema.Deposit:
-			s.exists = true
-			return s.changeQuantity(o.Code, r.Amount, true)
-		case r.Operation == schema.Withdrawal:
-			return s.changeQuantity(o.Code, -r.Amount, true)
-		case r.Cart.Payment.IsCard():
-			return s.payByCard(customer, o)
-		case r.Operation == schema.Checkout:
-			if o.Code == schema.OK {
-				s.orders.add(o)
-			}
-			return s.changeQuantity(o.Code, -r.Cart.GetTotal(), false)
-		case o.Code == schema.AlreadyRefunded:
-			return s.refundedOrders.contains(o.order)
-		case o.Code == schema.OK:
-			s.refundedOrders.add(o.order)
+func (c *checker) findLimits(o *outcome) map[string]linearizability.LimitRange {
+	limits := map[string]linearizability.LimitRange{}
+	for _, line := range o.request.Cart.Lines {
+		if lowest, highest := c.findLimitRange(line.SKU, o); lowest != math.MaxInt64 {
+			limits[string(line.SKU)] = linearizability.LimitRange{Lowest: lowest, Highest: highest}
 		}
-		if o.getCart().Payment.IsCard() {
-			return s.orders.contains(o.order) && o.Code == schema.OK
-		}
-		return s.orders.contains(o.order) && s.changeQuantity(o.Code, o.getCart().GetTotal(), false)
 	}
-}
-
-func (s *objectState) payByCard(customer *object, o *outcome) bool {
-	isUsed := slices.ContainsFunc(customer.outcomes, func(earlier *outcome) bool {
-		return s.orders.contains(earlier) && bytes.Equal(earlier.getCart().Payment.Authorization, o.getCart().Payment.Authorization)
-	})
-	if isUsed {
-		return o.Code == schema.AuthorizationUsed
-	}
-	s.orders.add(o)
-	return o.Code == schema.OK
-}
-
-// newLimitCheck returns whether an outcome agrees with the customer's earlier orders, for a purchase limit that
-// the SKU can have had during the request. The limit and the orders belong to different objects.
-func (c *checker) newLimitCheck(customer *object, o *outcome) transition {
-	var skus [][]byte
-	switch o.Code {
-	case schema.OK:
-		skus = o.listSKUs()
-	case schema.PurchaseLimitExceeded:
-		skus = [][]byte{o.SKU}
-	}
-	lowest, highest := make([]int64, len(skus)), make([]int64, len(skus))
-	for i, sku := range skus {
-		lowest[i], highest[i] = c.findLimitRange(sku, o)
-	}
-	return func(s *objectState) bool {
-		for i, sku := range skus {
-			if lowest[i] == math.MaxInt64 && o.Code == schema.OK {
-				continue
-			}
-			count := o.sumQuantity(sku)
-			for _, earlier := range customer.outcomes {
-				if s.orders.contains(earlier) && !s.refundedOrders.contains(earlier) {
-					count += earlier.sumQuantity(sku)
-				}
-			}
-			if (o.Code == schema.OK && count > highest[i]) || (o.Code != schema.OK && count <= lowest[i]) {
-				return false
-			}
-		}
-		return true
-	}
+	return limits
 }
 
 // findLimitRange returns the extremes of the limits that were set before o returned and not surely replaced before its call.

@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
 // never is the return time of an operation that no client saw finish.
@@ -21,8 +22,7 @@ type outcome struct {
 	encoded              []byte
 	request              *request
 	callTime, returnTime int64
-	// index is its position in its customer's outcomes.
-	index int
+	write                linearizability.Write
 	// order is set for a refund, and refund for a refunded order.
 	order, refund *outcome
 }
@@ -79,6 +79,7 @@ func newChecker(s *simulation) *checker {
 		if o.order = c.orders[o.request.Order]; o.order == nil || (o.Code == schema.OK && o.order.refund != nil) {
 			failf("repeated effect: %v refunds an absent or refunded order", o)
 		}
+		o.write.Order = &o.order.write
 		if o.Code == schema.OK {
 			o.order.refund = o
 		}
@@ -101,9 +102,9 @@ func (c *checker) addOutcome(group layout.GroupID, encoded []byte) {
 		c.orders[o.GetOrderID()] = o
 		c.countTopologyCoverage(o)
 	}
+	o.write = o.describeWrite()
 	if !key.isSKU {
-		customer := c.getObject(layout.Payment, o.request.Owner)
-		o.index, customer.outcomes = len(customer.outcomes), append(customer.outcomes, o)
+		c.getObject(layout.Payment, o.request.Owner).AddKey(&o.write)
 	}
 }
 

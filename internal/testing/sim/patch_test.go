@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
 func (s *scenario) newPricePatch(price int64) *request {
@@ -28,7 +29,7 @@ func TestUnansweredPatchAppliesAtMostOnce(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.execute(s.newRead(inventoryGroup)) // The client's gateway learns the leader, so the first copy is not refused.
 				leader, otherGateway := s.getLeader(inventoryGroup), s.listMembers(paymentGroup)[0]
-				executeElsewhere := func(r *request) rowState {
+				executeElsewhere := func(r *request) linearizability.Row {
 					s.sendCall(r, otherGateway)
 					return decodeRowState(s.await(r))
 				}
@@ -54,12 +55,12 @@ func TestUnansweredPatchAppliesAtMostOnce(t *testing.T) {
 				if test.isLeaderKilled || test.isLeaderDeposed {
 					s.awaitNewLeader(inventoryGroup, leader)
 				}
-				requireEqual("the price after the first patch", executeElsewhere(s.newRead(inventoryGroup)).price, firstPrice)
+				requireEqual("the price after the first patch", executeElsewhere(s.newRead(inventoryGroup)).Price, firstPrice)
 				executeElsewhere(s.newPricePatch(laterPrice))
 				s.runFor(gateway.DefaultTimeout / 2)
 				s.releaseMessages()
 				s.runFor(gateway.DefaultTimeout)
-				requireEqual("the final price", executeElsewhere(s.newRead(inventoryGroup)).price, laterPrice)
+				requireEqual("the final price", executeElsewhere(s.newRead(inventoryGroup)).Price, laterPrice)
 				requireEqual("whether the first patch was answered", first.answer != nil, false)
 			})
 		})
@@ -142,7 +143,7 @@ func TestConcurrentUnconditionalPatchesAllApply(t *testing.T) {
 			patches = append(patches, s.send(s.newPricePatch(unitPrice+i)))
 		}
 		for _, patch := range patches {
-			requireEqual("the answered price", decodeRowState(s.await(patch)).price, patch.Patch.Price)
+			requireEqual("the answered price", decodeRowState(s.await(patch)).Price, patch.Patch.Price)
 		}
 	})
 }

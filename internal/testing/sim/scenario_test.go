@@ -115,8 +115,8 @@ func (s *scenario) awaitOutcome(r *request, expected schema.Code) schema.Record 
 // requireSold heals the cluster, and checks the stock and the balance after the sale of a number of units.
 func (s *scenario) requireSold(quantity int64) {
 	s.healAndSettle()
-	requireEqual("the stock", decodeRowState(s.execute(s.newRead(inventoryGroup))).quantity, initialStock-quantity)
-	requireEqual("the balance", decodeRowState(s.execute(s.newRead(paymentGroup))).quantity, initialBalance-unitPrice*quantity)
+	requireEqual("the stock", decodeRowState(s.execute(s.newRead(inventoryGroup))).Quantity, initialStock-quantity)
+	requireEqual("the balance", decodeRowState(s.execute(s.newRead(paymentGroup))).Quantity, initialBalance-unitPrice*quantity)
 }
 
 func (s *scenario) countInDoubt(group layout.GroupID) int {

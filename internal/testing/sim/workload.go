@@ -13,7 +13,7 @@ const (
 	// A read of its stock therefore names the checkouts that it has seen.
 	markerSKU      = "marker"
 	markerBitCount = 53
-	// maxKeyCount leaves room in an outcomeSet for the probes.
+	// maxKeyCount bounds the history of one customer, and so the cost of its check.
 	maxKeyCount = 250
 	// These limits keep the number of concurrent operations on an object within reach of the linearizability search.
 	maxPatchCount, maxAbandonedCount = 5, 2

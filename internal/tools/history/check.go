@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
 type checker struct {
@@ -24,10 +25,11 @@ func Check(history History) *Report {
 		byKey: map[scopedKey]*outcome{}, orders: map[string]*outcome{}, skus: map[string]client.NewSKU{}, objects: map[string]*object{},
 	}
 	for _, account := range history.Accounts {
-		c.getObject(account.CustomerID).initial = objectState{exists: true, quantity: account.Balance}
+		c.getObject(account.CustomerID).Initial = linearizability.Row{Exists: true, Quantity: account.Balance}
 	}
 	for _, sku := range history.SKUs {
-		c.skus[sku.SKU], c.getObject(sku.SKU).initial = sku, objectState{exists: true, quantity: sku.Stock}
+		c.skus[sku.SKU] = sku
+		c.getObject(sku.SKU).Initial = linearizability.Row{Exists: true, OnSale: sku.OnSale == nil || *sku.OnSale, Quantity: sku.Stock, Price: sku.Price}
 	}
 	c.countCalls(history.Calls)
 	// Each step relies on the earlier ones having found nothing. The simple checks precede the search, which would
@@ -77,7 +79,7 @@ func (c *checker) checkConservation() {
 	}
 	for _, call := range c.history.Calls {
 		if name := call.Request.Owner; call.IsFinal && (call.Request.Operation == GetAccount || call.Request.Operation == GetSKU) {
-			actual, expected := call.Response.Balance+call.Response.Stock, c.getObject(name).initial.quantity+changes[name]
+			actual, expected := call.Response.Balance+call.Response.Stock, c.getObject(name).Initial.Quantity+changes[name]
 			if actual != expected {
 				c.addViolation(NotConserved, "%s ends with %d, expected %d", name, actual, expected)
 			}

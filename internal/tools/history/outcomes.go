@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
 // outcome is the one result of an idempotency key. It took effect between the first call that can have caused it and
@@ -17,8 +18,7 @@ type outcome struct {
 	// Call is the first call that returned the stored response.
 	*Call
 	earliest, latest time.Duration
-	// index is its position in its owner's outcomes.
-	index int
+	write            linearizability.Write
 	// order is set for a refund, and refund for a refunded order.
 	order, refund *outcome
 }
@@ -80,7 +80,7 @@ func (c *checker) checkKeys() {
 
 func (c *checker) addOutcome(call *Call) {
 	owner := c.getObject(call.Request.Owner)
-	o := &outcome{Call: call, earliest: math.MaxInt64, latest: call.End, index: len(owner.outcomes)}
+	o := &outcome{Call: call, earliest: math.MaxInt64, latest: call.End}
 	c.outcomes, c.byKey[call.Request.getScopedKey()], owner.outcomes = append(c.outcomes, o), o, append(owner.outcomes, o)
 	c.Outcomes[cmp.Or(string(call.Response.Code), string(call.Request.Operation))]++
 	if !o.isOrder() {

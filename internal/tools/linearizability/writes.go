@@ -1,0 +1,215 @@
+package linearizability
+
+import (
+	"cmp"
+	"slices"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+const maxAmount = 1<<53 - 1
+
+// Row is an account or a SKU. Quantity is the balance or the stock.
+type Row struct {
+	Exists, OnSale                                       bool
+	Quantity, Price, PurchaseLimit, Supplied, WrittenOff int64
+}
+
+// State is that of a customer or, using only Row, of a SKU.
+type State struct {
+	Row
+	// keys has the writes whose outcomes are stored.
+	keys writeSet
+	OrderList
+}
+
+// writeSet is a comparable bit set of one customer's writes.
+type writeSet struct{ bits string }
+
+func (s *writeSet) add(w *Write) {
+	bits := make([]byte, max(len(s.bits), w.index/8+1))
+	copy(bits, s.bits)
+	bits[w.index/8] |= 1 << (w.index % 8)
+	s.bits = string(bits)
+}
+
+func (s *writeSet) contains(w *Write) bool {
+	return w.index/8 < len(s.bits) && s.bits[w.index/8]&(1<<(w.index%8)) != 0
+}
+
+// Operation is the kind of a keyed write.
+type Operation int
+
+// A cancelled checkout is a Cancel.
+const (
+	Checkout Operation = iota
+	Cancel
+	Refund
+	Deposit
+	Withdrawal
+	Adjustment
+)
+
+// LimitRange has the extremes of the purchase limits that a SKU can have had during a request. The limit and the orders
+// that it counts belong to different objects.
+type LimitRange struct{ Lowest, Highest int64 }
+
+// Write is a keyed write with its outcome. A decline is an operation too, whose cause must be true at its linearization point.
+type Write struct {
+	Operation Operation
+	// Amount is the total of a checkout, the delta of an adjustment, or the amount of a deposit or withdrawal.
+	Amount        int64
+	Lines         []client.Line
+	Authorization string
+	// Limits has a checkout's SKUs that can have had a purchase limit.
+	Limits map[string]LimitRange
+	// Order and Restock belong to a refund.
+	Order   *Write
+	Restock bool
+	// Code is empty for a commit. CauseSKU is the SKU that a decline names.
+	Code     client.Code
+	CauseSKU string
+
+	index int
+}
+
+// AddKey gives w its position in the write sets of o, which is its customer.
+func (o *Object) AddKey(w *Write) {
+	w.index = len(o.writes)
+	o.writes = append(o.writes, w)
+}
+
+func (w *Write) isCommitted() bool { return w.Code == "" }
+
+// sumQuantity returns the units of a SKU in a checkout, or in a refund's order.
+func (w *Write) sumQuantity(sku string) (quantity int64) {
+	for _, line := range cmp.Or(w.Order, w).Lines {
+		if line.SKU == sku {
+			quantity += line.Quantity
+		}
+	}
+	return quantity
+}
+
+// changeQuantity applies a commit's delta, or checks the reason for which the row declined it.
+func (r *Row) changeQuantity(code client.Code, delta int64) bool {
+	switch code {
+	case "":
+		r.Quantity += delta
+		return r.Exists && r.Quantity >= 0 && r.Quantity <= maxAmount
+	case client.UnknownAccount, client.UnknownSKU:
+		return !r.Exists
+	case client.InsufficientFunds, client.OutOfStock:
+		return r.Exists && r.Quantity+delta < 0
+	case client.LimitExceeded:
+		return r.Quantity+delta > maxAmount
+	}
+	return false
+}
+
+func (r *Row) changeSupply(code client.Code, delta int64) bool {
+	if code == "" {
+		r.Supplied = (r.Supplied + delta) & maxAmount
+	}
+	return r.changeQuantity(code, delta)
+}
+
+// NewSKUTransition returns the effect of w on a SKU that it changed, or that declined it.
+func NewSKUTransition(w *Write, sku string) Transition {
+	quantity := w.sumQuantity(sku)
+	return func(s *State) bool {
+		switch {
+		case w.Operation == Adjustment:
+			return s.changeSupply(w.Code, w.Amount)
+		case w.Operation == Refund && w.Restock:
+			return s.changeQuantity(w.Code, quantity)
+		case w.Operation == Refund:
+			s.WrittenOff = (s.WrittenOff + quantity) & maxAmount
+			return s.changeQuantity(w.Code, 0)
+		}
+		hasWrongPrice := slices.ContainsFunc(w.Lines, func(line client.Line) bool { return line.SKU == sku && line.UnitPrice != s.Price })
+		switch w.Code {
+		case client.NotOnSale:
+			return s.Exists && !s.OnSale
+		case client.PriceChanged:
+			return s.Exists && hasWrongPrice
+		}
+		return (!w.isCommitted() || s.OnSale && !hasWrongPrice) && s.changeQuantity(w.Code, -quantity)
+	}
+}
+
+// NewCustomerTransition returns the effect of w on o, which is its customer.
+func (o *Object) NewCustomerTransition(w *Write) Transition {
+	return func(s *State) bool {
+		s.keys.add(w)
+		switch {
+		case w.Operation == Cancel:
+			return w.Code == client.Cancelled
+		case w.Code == client.PurchaseLimitExceeded:
+			limits, hasLimit := w.Limits[w.CauseSKU]
+			return hasLimit && o.sumPurchases(s, w, w.CauseSKU) > limits.Lowest
+		case w.Code == client.AuthorizationUsed:
+			return o.isAuthorizationUsed(s, w)
+		case w.CauseSKU != "":
+			return !w.isCommitted()
+		case w.Operation == Deposit:
+			s.Exists = true
+			return s.changeSupply(w.Code, w.Amount)
+		case w.Operation == Withdrawal:
+			return s.changeSupply(w.Code, -w.Amount)
+		case w.Operation == Checkout:
+			return o.applyCheckout(s, w)
+		}
+		return applyRefund(s, w)
+	}
+}
+
+func (o *Object) applyCheckout(s *State, w *Write) bool {
+	if w.isCommitted() {
+		for sku, limits := range w.Limits {
+			if o.sumPurchases(s, w, sku) > limits.Highest {
+				return false
+			}
+		}
+		if o.isAuthorizationUsed(s, w) {
+			return false
+		}
+		s.orders.add(w)
+	}
+	return s.changeBalance(w.Code, w, -w.Amount)
+}
+
+func applyRefund(s *State, w *Write) bool {
+	if s.refundedOrders.contains(w.Order) {
+		return w.Code == client.AlreadyRefunded
+	}
+	if w.isCommitted() {
+		s.refundedOrders.add(w.Order)
+	}
+	return s.orders.contains(w.Order) && s.changeBalance(w.Code, w.Order, w.Order.Amount)
+}
+
+// changeBalance is changeQuantity for the payment of a checkout. A card neither changes the account nor depends on it.
+func (s *State) changeBalance(code client.Code, checkout *Write, delta int64) bool {
+	if checkout.Authorization != "" {
+		return code == ""
+	}
+	return s.changeQuantity(code, delta)
+}
+
+// sumPurchases returns the units of a SKU in a checkout and in the customer's unrefunded orders.
+func (o *Object) sumPurchases(s *State, checkout *Write, sku string) int64 {
+	quantity := checkout.sumQuantity(sku)
+	for _, w := range o.writes {
+		if s.orders.contains(w) && !s.refundedOrders.contains(w) {
+			quantity += w.sumQuantity(sku)
+		}
+	}
+	return quantity
+}
+
+// isAuthorizationUsed reports whether an order of the customer, refunded or not, has the authorization of a checkout.
+func (o *Object) isAuthorizationUsed(s *State, checkout *Write) bool {
+	return checkout.Authorization != "" &&
+		slices.ContainsFunc(o.writes, func(w *Write) bool { return s.orders.contains(w) && w.Authorization == checkout.Authorization })
+}
