@@ -80,7 +80,12 @@ Ten nodes, 2 ms between zones, 15,000/s; one run each, without errors and with a
 | Order leader, payment leader cut off from its peers | 530, 536 |
 
 The last two were probably duplicates, which are not routed and so waited for their attempt timeout. A deposed leader that
-answers nothing now counts as unready, and stalled calls leave any node that is not healthy.
+answers nothing now counts as unready, and stalled calls leave any node that is not healthy. The two waits were then 292 and 258 ms,
+on a build whose nodes also had a new failure detector. On that build, a leader with 80 ms of delay or a fifth of its CPU gave
+317 and 298 ms. The machine was too busy to judge the p99 after a fault: it ranged from 28 to 223 ms before one.
+
+With `--random-nodes`, a follower with 80 ms of delay went from 500 checkouts per second to 2 within a second, and back within
+a second of healing.
 
 ## Audit
 

@@ -13,10 +13,11 @@ run_bench --duration 0
 
 profile_pids=()
 for node_index in {0..9}; do
-  call_api "$node_index" '/debug/pprof/profile?seconds=12' -o "$directory/$node_index.pprof" &
+  call_api "$node_index" '/debug/pprof/profile?seconds=18' -o "$directory/$node_index.pprof" &
   profile_pids+=($!)
 done
 run_bench --skip-load --duration 5s --rate 100000
+run_bench --skip-load --duration 5s --rate 50000 --http1 --random-nodes
 run_bench --skip-load --duration 5s --rate 200000 --batch 100
 wait "${profile_pids[@]}"
 go tool pprof -proto "$directory"/*.pprof >cmd/checkoutdb/default.pgo
