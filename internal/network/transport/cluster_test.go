@@ -63,6 +63,7 @@ type testNode struct {
 	*Transport
 	options   Options
 	authority *tls.Certificate
+	scheduler *eventloop.Scheduler
 	listener  net.Listener
 	downCount atomic.Int64
 	mutex     sync.Mutex
@@ -114,7 +115,7 @@ func startNodes(t testing.TB, nodes ...*testNode) {
 		requireNoError(t, err)
 		node.options.Loop = scheduler.GetPrimaryLoop()
 		started := startTransport(node.options, node.listener)
-		node.Transport = started
+		node.Transport, node.scheduler = started, scheduler
 		scheduler.Start()
 		t.Cleanup(func() { _, _ = started.Close(), scheduler.Stop() })
 	}

@@ -121,7 +121,7 @@ func BenchmarkRecovery(b *testing.B) {
 				elapsed := time.Since(start)
 				applyFirewallRules(b, "")
 				for _, node := range nodes {
-					_ = node.Close()
+					_, _ = node.Close(), node.scheduler.Stop()
 				}
 				total, longest = total+elapsed, max(longest, elapsed)
 			}

@@ -92,12 +92,12 @@ func matchScheduled(start, end time.Duration) sampleFilter {
 	return func(s sample) bool { return s.scheduledAt >= start && s.scheduledAt < end }
 }
 
-// findWorstP99 returns the highest p99 of the whole seconds from start until end.
-func (l *sampleLog) findWorstP99(start, end time.Duration, filters ...sampleFilter) (worst float64) {
-	for ; start+time.Second <= end; start += time.Second {
-		worst = max(worst, l.summarize(append(slices.Clip(filters), matchScheduled(start, start+time.Second))...).p99)
+// listP99s returns the p99 of each whole second from start until end, and at least of one.
+func (l *sampleLog) listP99s(start, end time.Duration, filters ...sampleFilter) (p99s []float64) {
+	for ; start+time.Second <= end || len(p99s) == 0; start += time.Second {
+		p99s = append(p99s, l.summarize(append(slices.Clip(filters), matchScheduled(start, start+time.Second))...).p99)
 	}
-	return worst
+	return p99s
 }
 
 // findFirstAnswer returns the earliest time, from start on, at which a matching request was answered.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -141,9 +142,11 @@ func (c slowCase) addFigures(r *runner, o *slowObservation, slowNode string) {
 		waitLimit, recovery = maxDegradedWait, maxDegradedRecovery
 	}
 	isHealthy, recoveredAt := r.matchOtherNodes(slowNode), o.injectedAt+recovery
+	r.narrate("p99 of each second of the fault: %.0f ms at healthy nodes, %.0f ms for the Go client",
+		o.stockLoad.listP99s(o.injectedAt, o.repairedAt, isHealthy), o.goLoad.listP99s(o.injectedAt, o.repairedAt))
 	r.requireFigure("longest wait", o.stockLoad.summarize(matchInterval(o.injectedAt, o.repairedAt), isHealthy).longest, "ms", "<", waitLimit)
-	r.requireFigure("worst p99 after "+recovery.String(), o.stockLoad.findWorstP99(recoveredAt, o.repairedAt, isHealthy), "ms", "<=", maxP99)
-	r.requireFigure("the same for the Go client", o.goLoad.findWorstP99(recoveredAt, o.repairedAt), "ms", "<=", maxP99)
+	r.requireFigure("worst p99 after "+recovery.String(), slices.Max(o.stockLoad.listP99s(recoveredAt, o.repairedAt, isHealthy)), "ms", "<=", maxP99)
+	r.requireFigure("the same for the Go client", slices.Max(o.goLoad.listP99s(recoveredAt, o.repairedAt)), "ms", "<=", maxP99)
 	isLate := matchScheduled(recoveredAt, o.repairedAt)
 	totalCount, healthyCount := o.goLoad.summarize(isLate).count, o.goLoad.summarize(isLate, isHealthy).count
 	r.requireFigure("its checkouts at the slow node", 100*(totalCount-healthyCount)/max(1, totalCount), "%", "<=", maxSlowNodePercent)

@@ -119,6 +119,7 @@ func (r *runner) cutDatabases(duration time.Duration) error {
 	if err := runSteps(traffic.waitForEnd, retries.waitForAnswers, func() error { return r.acceptLoad(traffic.result) }); err != nil {
 		return err
 	}
+	r.narrate("p99 of each second since then: %.0f ms", traffic.listP99s(healedAt, observedUntil))
 	resumedAt := healedAt
 	for _, group := range r.getLayout().ListGroups(layout.Order) {
 		resumedAt = max(resumedAt, traffic.findFirstAnswer(healedAt, func(s sample) bool { return s.groups&(1<<group.ID) != 0 }))
