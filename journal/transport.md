@@ -1,5 +1,7 @@
 # Peer transport
 
+The goroutines and timers below were later replaced: see `transport-event-loop.md`.
+
 ## Problem
 
 On the test machine (32-vCPU AMD EPYC VM) an unbatched message costs tens of microseconds in wake-ups and system
