@@ -12,6 +12,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
@@ -21,6 +22,8 @@ const (
 	markPathFileName = "mark-path"
 	// segmentVerificationInterval limits the reads to about 3 MiB/s.
 	segmentVerificationInterval = 5 * time.Second
+	// verificationPause spreads the reads of a segment, so that no log write queues behind all of them.
+	verificationPause = 50 * time.Millisecond
 )
 
 // switchMarkDirectory removes both marks if the previous process had another mark directory, or none. A mark that
@@ -53,6 +56,7 @@ func (n *node) verifyLog(ctx context.Context) {
 		n.reportLogDamage(err, "the replicas recover the lost entries from their groups")
 	}
 	verifier := n.log.NewVerifier()
+	verifier.Pause = func() { _ = background.Sleep(ctx, verificationPause) }
 	nameTicks, segmentTicks := time.Tick(time.Second), time.Tick(segmentVerificationInterval)
 	for {
 		var err error

@@ -16,6 +16,8 @@ type FileSystem interface {
 	ListFiles() ([]string, error)
 	// ReadFile returns at most maxSize bytes from the start of a file. The caller owns the result.
 	ReadFile(name string, maxSize int) ([]byte, error)
+	// ReadUncached fills as much of buffer as the file has from offset, from the disk itself. The caller aligns both to GetBlockSize.
+	ReadUncached(name string, buffer []byte, offset int) (size int, err error)
 	// OpenFile opens a file for writing, and creates it if it is missing. With isWriteThrough, the caller syncs after
 	// every write and aligns each write's address, offset and length to GetBlockSize.
 	OpenFile(name string, isWriteThrough bool) (File, error)
@@ -69,6 +71,24 @@ func (f osFileSystem) ReadFile(name string, maxSize int) ([]byte, error) {
 	// Cached pages would hide later corruption from the next read, and slow down direct writes.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	return data, err
+}
+
+func (f osFileSystem) ReadUncached(name string, buffer []byte, offset int) (int, error) {
+	path := filepath.Join(f.directory, name)
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECT, 0)
+	if errors.Is(err, syscall.EINVAL) { // See OpenFile.
+		file, err = os.Open(path)
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	// ReadAt would follow a short read with one at an unaligned offset.
+	size, err := syscall.Pread(int(file.Fd()), buffer, int64(offset))
+	if err != nil {
+		return 0, &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	return size, nil
 }
 
 func (f osFileSystem) OpenFile(name string, isWriteThrough bool) (File, error) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -256,11 +255,15 @@ func (l *Log) reserveBuffer(size int) []byte {
 	blockSize := l.options.Files.GetBlockSize()
 	size += min(maxPreallocation, l.offset) + 2*blockSize
 	if cap(l.buffer) < size {
-		buffer := slices.Grow([]byte(nil), size+size/2+blockSize)
-		skipCount := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & uintptr(blockSize-1))
-		l.buffer = buffer[skipCount:skipCount]
+		l.buffer = allocateAligned(size+size/2, blockSize)[:0]
 	}
 	return l.buffer
+}
+
+func allocateAligned(size, blockSize int) []byte {
+	buffer := make([]byte, size+blockSize)
+	skipCount := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & uintptr(blockSize-1))
+	return buffer[skipCount : skipCount+size]
 }
 
 // padToBlock appends zeros up to a block boundary, so that no later write touches a block with acknowledged data.

@@ -120,6 +120,12 @@ func (m *MemoryFileSystem) ReadFile(name string, maxSize int) ([]byte, error) {
 	return slices.Clone(contents.data[:min(maxSize, len(contents.data))]), m.checkCrashed()
 }
 
+// ReadUncached implements FileSystem.
+func (m *MemoryFileSystem) ReadUncached(name string, buffer []byte, offset int) (int, error) {
+	data, err := m.ReadFile(name, offset+len(buffer))
+	return copy(buffer, data[min(offset, len(data)):]), err
+}
+
 // OpenFile implements FileSystem.
 func (m *MemoryFileSystem) OpenFile(name string, _ bool) (File, error) {
 	if m.isCrashed {

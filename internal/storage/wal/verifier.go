@@ -53,11 +53,19 @@ func (l *extentList) listAfter(number uint64) []extent {
 
 func (l *extentList) getDamagedNumber() uint64 { return l.damagedNumber.Load() }
 
+// verifiedWindowSize is the size of one read, unless a frame is larger.
+const verifiedWindowSize = 256 << 10
+
+var errCorrupt = errors.New("corrupt")
+
 // Verifier checks the files of an open Log, concurrently with its writes. One goroutine calls it.
 //
 // After a method has returned an error, the Log continues in a new segment, and the earlier ones are not checked again.
 // The caller must append every needed entry again, in records that reset the groups' logs.
 type Verifier struct {
+	// Pause, if set, runs between the reads of a segment.
+	Pause   func()
+	buffer  []byte
 	files   FileSystem
 	extents *extentList
 	// verifiedNumber is the number of the segment that VerifyNextSegment read last.
@@ -85,13 +93,8 @@ func (v *Verifier) VerifyNextSegment() error {
 	}
 	next := extents[max(slices.IndexFunc(extents, func(e extent) bool { return e.number > v.verifiedNumber }), 0)]
 	v.verifiedNumber = next.number
-	data, err := v.files.ReadFile(next.name, next.size)
-	if err == nil {
-		err = verifyFrames(data, next)
-	} else if !isDamageError(err) {
-		return nil
-	}
-	if err != nil && v.markDamaged(next) {
+	err := v.verifyFrames(next)
+	if isDamageError(err) && v.markDamaged(next) {
 		return err
 	}
 	return nil
@@ -99,7 +102,7 @@ func (v *Verifier) VerifyNextSegment() error {
 
 // isDamageError is false for errors that say nothing about the file, such as a shortage of descriptors.
 func isDamageError(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, errCorrupt)
 }
 
 // markDamaged returns false if the segment was released meanwhile, because its file may have been reused or removed.
@@ -112,17 +115,42 @@ func (v *Verifier) markDamaged(damaged extent) bool {
 	return true
 }
 
-func verifyFrames(data []byte, expected extent) error {
-	current := frame{rest: data[min(preambleSize, len(data)):]}
-	if start, _ := parseSegmentStart(data); start == nil {
-		return fmt.Errorf("%s has a corrupt header", expected.name)
-	}
-	for current.position != expected.last {
-		next, isValid := parseFrame(current.rest, current.position.Checksum)
-		if !isValid {
-			return fmt.Errorf("%s has a corrupt frame at offset %d", expected.name, len(data)-len(current.rest))
+// verifyFrames reads one window at a time into the same buffer. Each window starts at a frame, and so at a block.
+func (v *Verifier) verifyFrames(expected extent) error {
+	var last position
+	for offset, windowSize := 0, verifiedWindowSize; last != expected.last; {
+		if len(v.buffer) < windowSize {
+			v.buffer = allocateAligned(windowSize, v.files.GetBlockSize())
 		}
-		current = next
+		size, err := v.files.ReadUncached(expected.name, v.buffer[:windowSize], offset)
+		if err != nil {
+			return err
+		}
+		isLastWindow := size < windowSize || offset+size > expected.size
+		rest, verifiedSize := v.buffer[:size], 0
+		if offset == 0 {
+			if start, _ := parseSegmentStart(rest); start == nil {
+				return fmt.Errorf("%s has a %w header", expected.name, errCorrupt)
+			}
+			rest = rest[preambleSize:]
+		}
+		for last != expected.last {
+			next, isValid := parseFrame(rest, last.Checksum)
+			if !isValid || len(next.rest) == 0 && !isLastWindow { // The padding may continue.
+				break
+			}
+			last, rest, verifiedSize = next.position, next.rest, size-len(next.rest)
+		}
+		offset += verifiedSize
+		switch {
+		case last == expected.last:
+		case isLastWindow:
+			return fmt.Errorf("%s has a %w frame at offset %d", expected.name, errCorrupt, offset)
+		case verifiedSize == 0:
+			windowSize *= 2
+		case v.Pause != nil:
+			v.Pause()
+		}
 	}
 	return nil
 }
