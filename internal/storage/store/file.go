@@ -12,7 +12,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
-const fileSuffix = ".sst"
+const (
+	fileSuffix = ".sst"
+	// maxPrefetchedTableSize is what prefetchMutableTables reads in the time of an election.
+	maxPrefetchedTableSize = 64 << 20
+)
 
 // logSpan relates a file to the log. The file has the writes of the entries after baseIndex, up to lastIndex.
 type logSpan struct {
@@ -79,9 +83,7 @@ func (t *tree) createFile(info fileInfo, write func(path string, info *fileInfo)
 // writeRows creates a file with the rows that addRows supplies, of which there must be at least one.
 func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dictionary, task *background.Task, addRows func(*sstable.Writer) error) (*file, error) {
 	return t.createFile(fileInfo{table: table, logSpan: span}, func(path string, info *fileInfo) error {
-		// Every replica reads a mutable table after a restart. The others are read only by a leader.
-		isCached := table.GetKind() == state.MutableKind || t.isReadOften[table].Load()
-		output, err := sstable.CreateOutput(t.directory.fileSystem, path, isCached, task)
+		output, err := sstable.CreateOutput(t.directory.fileSystem, path, t.isWorthCaching(table), task)
 		if err != nil {
 			return err
 		}
@@ -92,6 +94,17 @@ func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dic
 		}
 		return errors.Join(err, output.Close())
 	})
+}
+
+// isWorthCaching reports whether a table's new files go through the page cache, whose pages are expensive to allocate.
+// After a restart, every replica reads the mutable tables.
+func (t *tree) isWorthCaching(table state.Table) bool {
+	v, err := t.acquireVersion(&t.current)
+	if err != nil {
+		return false
+	}
+	defer v.release()
+	return t.isReadOften[table].Load() || table.GetKind() == state.MutableKind && sumFileSizes(v.files[table]) > maxPrefetchedTableSize
 }
 
 // loadFilter leaves at least as much of the budget as it takes, so that small files, which are the most, get their share.

@@ -26,8 +26,8 @@ const (
 
 	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs a third of the time.
 	mergeSpeedup = 3
-	// minTaskRate is in rows per second. It takes a few percent of a core.
-	minTaskRate = 400_000
+	// minTaskRate is in rows per second. It takes about 1% of a core.
+	minTaskRate = 50_000
 )
 
 // startMerges requires commitMutex. Each merge has its own task, so that a long one does not hold up the short ones.

@@ -53,6 +53,9 @@ func pollUntil(store *Store, isDone func() bool) {
 func waitForSave(store *Store) { pollUntil(store, func() bool { return !store.IsSaving() }) }
 
 func waitForMerges(store *Store) {
+	for table := range store.writeRates {
+		store.writeRates[table].Store(1e9)
+	}
 	waitForSave(store)
 	pollUntil(store, func() bool {
 		store.commitMutex.Lock()
