@@ -95,7 +95,11 @@ func matchScheduled(start, end time.Duration) sampleFilter {
 // listP99s returns the p99 of each whole second from start until end, and at least of one.
 func (l *sampleLog) listP99s(start, end time.Duration, filters ...sampleFilter) (p99s []float64) {
 	for ; start+time.Second <= end || len(p99s) == 0; start += time.Second {
-		p99s = append(p99s, l.summarize(append(slices.Clip(filters), matchScheduled(start, start+time.Second))...).p99)
+		second := l.summarize(append(slices.Clip(filters), matchScheduled(start, start+time.Second))...)
+		if second.count == 0 { // The generator was too late to send anything of this second.
+			second.p99 = convertToMilliseconds(end - start)
+		}
+		p99s = append(p99s, second.p99)
 	}
 	return p99s
 }
