@@ -35,6 +35,8 @@ The API's share of CPU profiles of a cluster, per request over HTTP/2, without s
   cost: its 100 requests stay in the cache, and a real node's thousands do not.
 - Counting requests per loop and copying prepared problem documents were within the noise of that one-thread benchmark. The
   first stays because it removes the last memory that two loops write per request.
+- With h2load, TLS and a backend that answers after 10 ms, one loop served 243,000, 249,000 and 265,000 checkouts/s, and three
+  loops 533,000 and 595,000/s. The whole process used 4.0 to 4.7 µs per checkout. The goal of 3 µs is not met.
 - The profile is now flat: Huffman decoding has 8%, and no other function over 5%.
 - HTTP/1.1 over TLS takes one `recvfrom` and one `sendto` per request.
 - An idle connection without TLS takes 1.2 KB of resident memory with HTTP/1.1, and 1.7 KB with HTTP/2 (15,000 connections).
@@ -55,7 +57,20 @@ on shared cores, each row on top of the previous one:
 
 Slow discarding alone made things worse. The guess was that TCP had run out of memory, but its pressure counter stayed at 0,
 and the cause was not found. The stall that remained was an election: a gateway copied 7 MB of calls in one step, and the
-leader fell silent. Parts removed that.
+leader fell silent. With parts, two of three runs had no election; over HTTP/2 the p99 was 311 ms.
+
+The reservations then went from 256 to 128 MiB. With all ten nodes on ten cores, peak memory was 654 to 821 MiB, but the p99 was
+120 to 1,638 ms in six runs, three of them with leader changes. 1,000 readers of the event feed gave a p99 of 89 and 143 ms, at
+about 215 MiB. The machine had a load average of up to 110, so a p99 of 100 ms is neither shown nor refuted for a quiet one.
+
+## TLS handshakes
+
+3,000 connections arrive at once at a server on two cores, beside one steady client. Two runs each:
+
+| Handshakes | The client's longest request, ms | All 3,000 served after, s |
+|---|---|---|
+| A goroutine each | 416, 1,210 | 1.4, 2.0 |
+| **Those share a quarter of the cores, at least one** | 316, 181 | 3.7, 2.8 |
 
 ## What the checks found
 
