@@ -5,50 +5,70 @@ import (
 	"time"
 )
 
-// maxPendingWork bounds the memory of the unanswered requests of one priority at one node.
-const maxPendingWork Work = 32 << 20
+const (
+	// maxPendingWork bounds the memory of the unanswered requests of one Credit.
+	maxPendingWork Work = 32 << 20
+	// creditTime is between a leader's service time and the latency at which it sheds, so that its queue is neither
+	// empty nor full.
+	creditTime = 150 * time.Millisecond
+	// minCredit is a few checkouts, because a leader can have a thousand gateways.
+	minCredit Work = 2 << 10
+)
 
-// Credit limits the unanswered work of one gateway. It is unlimited until a leader sheds a request, which shows that
-// the work that remains is this gateway's share. It then starts below that share and grows back, so the leader sheds little.
+// Credit limits the unanswered work of one gateway. It is unlimited until a leader sheds a request. It then allows what
+// was answered within the last creditTime, for as long as the demand exceeds that.
 type Credit struct {
-	pendingWork, limit Work
-	// limitedUntil is zero while only maxPendingWork applies.
-	limitedUntil time.Time
-	isExhausted  atomic.Bool
+	pendingWork Work
+	answered    recentWork
+	// limitedUntil is zero while only maxPendingWork applies. Since it was set, exhaustionCount requests that were at
+	// least creditTime apart have used the last of the credit.
+	limitedUntil, exhaustedAt time.Time
+	exhaustionCount           int
+	isExhausted               atomic.Bool
 }
 
 // IsExhausted reports whether new requests must be refused. Any goroutine may call it.
 func (c *Credit) IsExhausted() bool { return c.isExhausted.Load() }
 
 // Take counts a request that is sent.
-func (c *Credit) Take(work Work) {
+func (c *Credit) Take(now time.Time, work Work) {
+	c.advance(now)
 	c.pendingWork += work
 	c.publishState()
+	if c.IsExhausted() && now.Sub(c.exhaustedAt) >= creditTime {
+		c.exhaustedAt = now
+		c.exhaustionCount++
+	}
 }
 
-// Return undoes Take.
-func (c *Credit) Return(work Work) {
+// Return undoes Take. isAnswered is false for a request that was shed or abandoned.
+func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
+	c.advance(now)
 	c.pendingWork -= work
-	c.limit += work / 8
+	if isAnswered {
+		c.answered.add(work)
+	}
 	c.publishState()
 }
 
-// Reduce follows the Return of a request that a leader has shed.
-func (c *Credit) Reduce(now time.Time) {
-	c.limit, c.limitedUntil = c.pendingWork*3/4, now.Add(overloadMemory)
-	c.publishState()
+// Limit follows a request that a leader has shed.
+func (c *Credit) Limit(now time.Time) {
+	c.limitedUntil, c.exhaustionCount = now.Add(overloadMemory), 0
 }
 
-// Advance ends a limit that no leader has confirmed lately.
-func (c *Credit) Advance(now time.Time) {
-	if !c.limitedUntil.IsZero() && now.After(c.limitedUntil) {
+func (c *Credit) advance(now time.Time) {
+	c.answered.advance(now, creditTime)
+	switch {
+	case c.limitedUntil.IsZero() || now.Before(c.limitedUntil):
+	case c.exhaustionCount >= int(overloadMemory/creditTime/2):
+		c.Limit(now)
+	default:
 		c.limitedUntil = time.Time{}
-		c.publishState()
 	}
 }
 
 func (c *Credit) publishState() {
-	isExhausted := c.pendingWork >= maxPendingWork || c.pendingWork > c.limit && !c.limitedUntil.IsZero()
+	isExhausted := c.pendingWork >= maxPendingWork || !c.limitedUntil.IsZero() && c.pendingWork > minCredit+c.answered.get()
 	if isExhausted != c.isExhausted.Load() {
 		c.isExhausted.Store(isExhausted)
 	}

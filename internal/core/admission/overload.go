@@ -7,8 +7,7 @@ const (
 	overloadIntervalCount = 3
 	// An overload begins with a queue of overloadFactor times the wait that is then kept.
 	overloadFactor = 3
-	// overloadMemory is how long limits stay in force after the last shed request. It exceeds the time in which the
-	// gateways' credits grow back to the leader's limit.
+	// overloadMemory is how long limits stay in force after the last shed request. It exceeds a client's wait for its retry.
 	overloadMemory = 2 * time.Second
 )
 

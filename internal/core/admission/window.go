@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"time"
 )
 
@@ -23,10 +22,9 @@ type window struct {
 	current, previous *account
 	rotateAt          time.Time
 	suspended         account
-	// completedWork is counted since advancedAt, and recentWork decays exponentially.
+	// completedWork is counted since the last call of advance.
 	completedWork Work
-	recentWork    float64
-	advancedAt    time.Time
+	recent        recentWork
 	isOverloaded  bool
 }
 
@@ -76,16 +74,14 @@ func (w *window) advance(now time.Time, serviceTime time.Duration) Work {
 		w.rotateAt, w.suspended.window = now.Add(rotationInterval), w
 	}
 	completedWork := w.completedWork
-	if w.recentWork > 1 {
-		w.recentWork *= math.Exp(-float64(now.Sub(w.advancedAt)) / float64(serviceTime))
-	}
-	w.recentWork += float64(completedWork)
-	w.completedWork, w.advancedAt = 0, now
+	w.recent.advance(now, serviceTime)
+	w.recent.add(completedWork)
+	w.completedWork = 0
 	return completedWork
 }
 
 func (w *window) hasRoom() bool {
-	excess := w.current.work + w.previous.work - Work(w.recentWork)
+	excess := w.current.work + w.previous.work - w.recent.get()
 	return excess < minOverloadedWindow || excess < minWindow && !w.isOverloaded
 }
 

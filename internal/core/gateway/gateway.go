@@ -153,9 +153,7 @@ func (g *Gateway) addPending(p pendingCall) {
 	}
 	group.pendingCount++
 	g.pendingCount++
-	credit := g.getCredit(p.priority, p.call.Group)
-	credit.Advance(g.clock)
-	credit.Take(p.work)
+	g.getCredit(p.priority, p.call.Group).Take(g.clock, p.work)
 	if len(g.pending) == cap(g.pending) {
 		g.compactPending()
 	}
@@ -200,18 +198,17 @@ func (g *Gateway) receiveResponse(p *pendingCall, header rpc.ResponseHeader, res
 		g.receiveRefusal(p, response.Code)
 		return
 	}
-	group, credit := &g.groups[p.call.Group], g.getCredit(p.priority, p.call.Group)
+	group := &g.groups[p.call.Group]
 	group.answeredAt = g.now
 	if header.NeedsRelay {
 		group.relay.until = g.now + relayDuration
 	}
-	if response.Code != schema.Overloaded { // A refusal passes the leader's queue.
+	if response.Code == schema.Overloaded {
+		g.getCredit(p.priority, p.call.Group).Limit(g.clock)
+	} else {
 		g.getFlow(p).observeAnswer(g.now, p)
 	}
 	g.completeCall(p, response)
-	if response.Code == schema.Overloaded {
-		credit.Reduce(g.clock)
-	}
 }
 
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
@@ -219,7 +216,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	p.call.Response = response
 	g.groups[p.call.Group].pendingCount--
 	g.pendingCount--
-	g.getCredit(p.priority, p.call.Group).Return(p.work)
+	g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, response.Code != schema.Overloaded && response.Code != schema.Unavailable)
 	g.round.removeCall(p)
 	*p = pendingCall{}
 	submission.finishCall()

@@ -123,7 +123,6 @@ func (g *Gateway) resendCall(index int) {
 func (g *Gateway) observeWait(p *pendingCall) {
 	if f := g.getFlow(p); f.sweptAt != g.now {
 		f.sweptAt = g.now
-		g.getCredit(p.priority, p.call.Group).Advance(g.clock)
 		g.tracker.ObserveWait(g.clock, p.call.Group, g.now-p.getStart(), &f.roundTrip)
 	}
 }

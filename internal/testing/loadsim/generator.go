@@ -45,10 +45,10 @@ type generator struct {
 
 	leaders  []LeaderChange
 	routedAt time.Duration
-	// avoidedUntil and output are by node. written has the nodes with output.
-	avoidedUntil []time.Duration
-	output       [][]frame
-	written      []layout.NodeID
+	// avoidedUntil, answeredAt and output are by node. written has the nodes with output.
+	avoidedUntil, answeredAt []time.Duration
+	output                   [][]frame
+	written                  []layout.NodeID
 	// attempts is in the order of their timeouts.
 	attempts []*attempt
 
@@ -78,7 +78,7 @@ type attempt struct {
 func newGenerator(c *Cluster, index int) *generator {
 	g := &generator{
 		timeline: c.addTimeline(), cluster: c, index: index, leaders: slices.Clone(c.leaders),
-		avoidedUntil: make([]time.Duration, len(c.Nodes)), output: make([][]frame, len(c.Nodes)),
+		answeredAt: make([]time.Duration, len(c.Nodes)), avoidedUntil: make([]time.Duration, len(c.Nodes)), output: make([][]frame, len(c.Nodes)),
 	}
 	g.skuRanks = rand.NewZipf(g.random, 1.0001, 1, uint64(c.SKUCount-2))
 	g.schedule(time.Duration(g.random.Int64N(int64(tickInterval))), g.tick)
@@ -138,7 +138,10 @@ func (g *generator) resetConnection(node layout.NodeID) {
 }
 
 func (g *generator) failAttempt(a *attempt) {
-	a.isFinished, g.avoidedUntil[a.node] = true, g.now+routingLifetime
+	a.isFinished = true
+	if g.answeredAt[a.node] <= a.sentAt+AttemptTimeout/2 { // A node that answers other requests is only busy.
+		g.avoidedUntil[a.node] = g.now + routingLifetime
+	}
 	if g.routedAt < g.now {
 		g.refreshRouting()
 	}
@@ -195,6 +198,7 @@ func (g *generator) writeFrame(node layout.NodeID, f frame) {
 }
 
 func (g *generator) receiveResponse(a *attempt) {
+	g.answeredAt[a.node] = g.now
 	if a.isFinished {
 		return
 	}
