@@ -4,7 +4,7 @@ import "time"
 
 // RoundTimeout ends a round whose answers are late, so that a distant, slow or dead peer adds little to the latency of
 // work that does not need it. It exceeds two round trips between zones and a sync.
-const RoundTimeout = 8 * time.Millisecond
+const RoundTimeout = 6 * time.Millisecond
 
 // Batcher is an Actor that holds new work back until a round starts. It sends answers at once, in Flush.
 //
