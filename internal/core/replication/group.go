@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -57,6 +58,8 @@ type raftGroup struct {
 	recovery               *recovery // nil once the disk is verified
 	detached               *detachedLog
 	bootstrap              bootstrap
+	// announcedRecoveryTerm is the Term of the last RecoveredFromReports.
+	announcedRecoveryTerm uint64
 	// restoredTerm is the term of the floor that this replica took from five restored disks, or 0.
 	restoredTerm      uint64
 	lastAppend        appendKey
@@ -201,6 +204,9 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
 			g.observeLeader(m)
 			return
 		}
+	case pb.MsgVoteResp:
+		reader := codec.NewReader(m.Context)
+		g.raiseRecoveryTerm(reader.ReadUint())
 	case pb.MsgAppResp:
 		if !m.GetReject() {
 			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
@@ -222,6 +228,7 @@ func (g *raftGroup) isLeaderInTerm(term uint64) bool {
 }
 
 func (g *raftGroup) processReady(now time.Time) {
+	g.announceRecoveryTerm()
 	for g.node != nil && g.node.HasReady() {
 		ready := g.node.Ready()
 		if ready.SoftState != nil || (ready.HardState != nil && ready.GetTerm() != g.leaderTerm) {
@@ -355,6 +362,7 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		g.sendToMember(member, encodeRaftMessage(g.ID, m, g.getCampaignID(m.GetTerm())))
 		return
 	case m.GetType() == pb.MsgVoteResp:
+		m.Context = codec.AppendUint(nil, g.log.hardState.RecoveryTerm) // Raft does not use this field of a vote.
 		g.sendToMember(member, encodeRaftMessage(g.ID, m, p.campaignID))
 		return
 	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):

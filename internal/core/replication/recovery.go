@@ -135,14 +135,14 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	switch f := &g.peers[member].fence; {
 	case g.isWaitingForLogOf(member):
 		// Only that member can lead, so the operator's trust must cover it too.
-		g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, g.recovery.floor.term, g.recovery.floor.index))
+		g.sendFloor(member, nonce, g.recovery.floor)
 	case !report.isLeader:
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
 		if g.node.Propose(nil) == nil {
 			*f = fence{nonce: nonce, position: position{g.leaderTerm, report.last.index + 1}}
 		}
 	case f.isCommitted:
-		g.sendFence(member)
+		g.sendFloor(member, f.nonce, f.position)
 	}
 }
 
@@ -172,13 +172,12 @@ func (g *raftGroup) confirmFences() {
 		}
 		f.isCommitted = true
 		g.resetProgress(getRaftID(member))
-		g.sendFence(member)
+		g.sendFloor(member, f.nonce, f.position)
 	}
 }
 
-func (g *raftGroup) sendFence(member int) {
-	f := &g.peers[member].fence
-	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, f.nonce, f.position.term, f.position.index))
+func (g *raftGroup) sendFloor(member int, nonce uint64, floor position) {
+	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, g.log.hardState.RecoveryTerm))
 }
 
 func (g *raftGroup) getMatchIndex(id uint64) (match uint64) {
@@ -216,7 +215,9 @@ func (g *raftGroup) isAwaitingFloor(nonce uint64, reader *codec.Reader) bool {
 
 func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 	nonce, floor := reader.ReadUint(), position{reader.ReadUint(), reader.ReadUint()}
+	recoveryTerm := reader.ReadUint()
 	if g.isAwaitingFloor(nonce, reader) {
+		g.raiseRecoveryTerm(recoveryTerm)
 		g.adoptFloor(floor.term, floor)
 	}
 }
@@ -317,8 +318,8 @@ func (g *raftGroup) adoptReports() {
 			g.adoptFloor(summary.term+trustedTermGap, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations:
+		g.raiseRecoveryTerm(max(summary.floor.term, bootstrappedTerm))
 		g.adoptFloor(max(summary.term, bootstrappedTerm), summary.floor)
-		g.postToReplica(RecoveredFromReports{Term: g.log.hardState.Term})
 		if summary.isRestoredCopy() {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			g.restoredTerm = g.log.hardState.Term
@@ -327,6 +328,20 @@ func (g *raftGroup) adoptReports() {
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
 		*r = recovery{nonce: g.host.Random.Uint64(), previousIncarnations: r.incarnations}
 		g.requestReports()
+	}
+}
+
+// raiseRecoveryTerm takes effect on disk with the next record. Fences and votes carry the term, so every later leader
+// has it: its voters include a member of the majority that recovered.
+func (g *raftGroup) raiseRecoveryTerm(term uint64) {
+	g.log.hardState.RecoveryTerm = max(g.log.hardState.RecoveryTerm, term)
+}
+
+// announceRecoveryTerm must precede the event of an election.
+func (g *raftGroup) announceRecoveryTerm() {
+	if term := g.log.hardState.RecoveryTerm; term != g.announcedRecoveryTerm {
+		g.announcedRecoveryTerm = term
+		g.postToReplica(RecoveredFromReports{Term: term})
 	}
 }
 

@@ -23,6 +23,8 @@ type HardState struct {
 	IsVerified bool
 	// Damage is the evidence that an unverified replica has lost writes. It lasts until the replica is verified.
 	Damage Damage
+	// RecoveryTerm is the last log term at the group's latest known recovery without a leader, or 0.
+	RecoveryTerm uint64
 }
 
 // Damage says how a log is known to have lost writes. The values are stored on disk, in ascending order of severity.

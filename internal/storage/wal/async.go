@@ -117,7 +117,7 @@ func (a *AsyncLog) NewVerifier() *Verifier { return a.log.NewVerifier() }
 // Close waits for the write in progress, and closes the Log.
 func (a *AsyncLog) Close() error {
 	if a.background != nil {
-		<-a.background
+		_ = <-a.background // The write was not acknowledged.
 	}
 	return errors.Join(a.writer.close(), a.log.Close())
 }

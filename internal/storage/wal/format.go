@@ -13,7 +13,7 @@ import (
 
 // docs/storage.md describes the format.
 const (
-	formatVersion = 2
+	formatVersion = 3
 	segmentMagic  = "CKDB-WAL"
 	// preambleSize covers the magic, the version and their checksum. Every version keeps this layout.
 	preambleSize    = 16
@@ -57,6 +57,7 @@ type groupSummary struct {
 }
 
 // storedSummary is the encoding of a groupSummary. Version 1 has only flagVerified.
+// From version 3 on, each group's RecoveryTerm follows the last summary.
 type storedSummary struct {
 	Group              layout.GroupID
 	Term, Vote, Commit uint64
@@ -65,19 +66,33 @@ type storedSummary struct {
 }
 
 func appendSummaries(buffer []byte, groups []groupSummary) ([]byte, error) {
-	stored := make([]storedSummary, len(groups))
+	stored, recoveryTerms := make([]storedSummary, len(groups)), make([]uint64, len(groups))
 	for i, group := range groups {
 		state := group.HardState
 		stored[i] = storedSummary{group.Group, state.Term, state.Vote, state.Commit, uint8(encodeFlags(state)), group.LastIndex}
+		recoveryTerms[i] = state.RecoveryTerm
 	}
-	return binary.Append(buffer, byteOrder, stored)
+	buffer, err := binary.Append(buffer, byteOrder, stored)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(buffer, byteOrder, recoveryTerms)
 }
 
-func parseSummaries(data []byte) (groups []groupSummary, err error) {
-	stored := make([]storedSummary, len(data)/binary.Size(storedSummary{}))
-	_, err = binary.Decode(data, byteOrder, stored)
-	for _, s := range stored {
-		groups = append(groups, groupSummary{s.Group, decodeHardState(s.Term, s.Vote, s.Commit, uint64(s.Flags)), s.LastIndex})
+func parseSummaries(data []byte, version uint32) (groups []groupSummary, err error) {
+	groupSize, hasRecoveryTerms := binary.Size(storedSummary{}), version >= 3
+	if hasRecoveryTerms {
+		groupSize += 8
+	}
+	stored, recoveryTerms := make([]storedSummary, len(data)/groupSize), make([]uint64, len(data)/groupSize)
+	size, err := binary.Decode(data, byteOrder, stored)
+	if err == nil && hasRecoveryTerms {
+		_, err = binary.Decode(data[size:], byteOrder, recoveryTerms)
+	}
+	for i, s := range stored {
+		state := decodeHardState(s.Term, s.Vote, s.Commit, uint64(s.Flags))
+		state.RecoveryTerm = recoveryTerms[i]
+		groups = append(groups, groupSummary{s.Group, state, s.LastIndex})
 	}
 	return groups, err
 }
@@ -169,7 +184,7 @@ func parseSegmentStart(data []byte) (*segmentStart, error) {
 	start := &segmentStart{frame: first}
 	size, err := binary.Decode(first.payload, byteOrder, &start.segmentHeader)
 	if err == nil {
-		start.groups, err = parseSummaries(first.payload[size:])
+		start.groups, err = parseSummaries(first.payload[size:], version)
 	}
 	if err != nil {
 		start = nil
@@ -182,6 +197,9 @@ const (
 	flagReset
 	// damageShift is the position of the raftlog.Damage among the flags.
 	damageShift = iota
+	damageMask  = 3
+	// flagRecoveryTerm marks a record in which that field follows the commit index.
+	flagRecoveryTerm = 1 << 4
 )
 
 func encodeFlags(state raftlog.HardState) uint64 {
@@ -193,17 +211,17 @@ func encodeFlags(state raftlog.HardState) uint64 {
 }
 
 func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
-	return raftlog.HardState{Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, Damage: raftlog.Damage(flags >> damageShift)}
+	return raftlog.HardState{Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, Damage: raftlog.Damage(flags >> damageShift & damageMask)}
 }
 
 // The fixed fields of a record and of an entry are at most this long.
 const (
-	maxRecordOverhead = 8 * binary.MaxVarintLen64
+	maxRecordOverhead = 9 * binary.MaxVarintLen64
 	maxEntryOverhead  = 2 * binary.MaxVarintLen64
 )
 
 func appendRecord(buffer []byte, record *raftlog.Record) []byte {
-	flags, firstIndex := encodeFlags(record.HardState), uint64(0)
+	flags, firstIndex := encodeFlags(record.HardState)|flagRecoveryTerm, uint64(0)
 	if record.IsReset {
 		flags |= flagReset
 	}
@@ -212,7 +230,7 @@ func appendRecord(buffer []byte, record *raftlog.Record) []byte {
 	}
 	for _, field := range [...]uint64{
 		uint64(record.Group), flags, record.ResetIndex, record.HardState.Term, record.HardState.Vote,
-		record.HardState.Commit, firstIndex, uint64(len(record.Entries)),
+		record.HardState.Commit, record.HardState.RecoveryTerm, firstIndex, uint64(len(record.Entries)),
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
@@ -238,6 +256,9 @@ func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
 		flags := readField()
 		record.IsReset, record.ResetIndex = flags&flagReset != 0, readField()
 		record.HardState = decodeHardState(readField(), readField(), readField(), flags)
+		if flags&flagRecoveryTerm != 0 {
+			record.HardState.RecoveryTerm = readField()
+		}
 		firstIndex, entryCount := readField(), readField()
 		for i := uint64(0); isValid && i < entryCount; i++ {
 			entry := raftlog.Entry{Index: firstIndex + i, Term: readField()}

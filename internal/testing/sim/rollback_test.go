@@ -102,6 +102,25 @@ func TestRolledBackGroupRefusesUntilItsLatestDisksReturn(t *testing.T) {
 	})
 }
 
+func TestRestartedGroupStillWaitsForOtherDatabase(t *testing.T) {
+	for group, other := range map[layout.GroupID]layout.GroupID{orderGroup: paymentGroup, paymentGroup: orderGroup} {
+		runScript(t, func(s *scenario) {
+			old := s.copyGroup(group)
+			s.executeCheckouts("lost", 1)
+			s.healAndSettle()
+			for _, n := range s.listMembers(other) {
+				n.stopProcess(false)
+			}
+			s.restoreGroups(old)
+			s.runFor(3 * time.Second)
+			s.restartNodes(false, s.listMembers(group)...)
+			read := s.send(s.newRead(group))
+			s.runFor(5 * time.Second)
+			requireEqual("the answer to "+read.String(), read.answer, nil)
+		})
+	}
+}
+
 func TestAcceptedLossResumesCheckoutsButExcusesNoLaterRollback(t *testing.T) {
 	runForEachGroup(t, func(s *scenario, group layout.GroupID) {
 		for round := range 2 {
