@@ -1,0 +1,51 @@
+# One admission mechanism
+
+**Problem.** Eleven conditions gave a 429, and each gateway guessed a leader's capacity from its own history
+([overload](overload.md)). A step to 300,000/s shed a quarter of its first second, tenfold overload committed 58%, and large requests
+counted like small ones.
+
+## Where the queue is
+
+| Option | Assessment |
+|---|---|
+| A window and a queue at each gateway | One stalled inventory group blocks the others' checkouts, and 1,000 smallest windows exceed any capacity. Not built. |
+| Gateways limit their pending calls once latency rises | At tenfold load, 3 s of work is inside before the signal. Not built. |
+| Explicit credits from participants to coordinators to gateways | Three loops, and still blind to the leader's own CPU and log. Not built. |
+| **One window and queue per priority at the leader** | Completions include every stage behind it, so the participants need no credit of their own. |
+
+Priority is a shorter service time, as in LEDBAT. Cancellation is a lease: a copy lasts 1 s and is renewed only for a waiting client.
+
+## Failover or overload
+
+For 300 ms both are only a queue. The old code told them apart by a history that a new leader lacks. Now an interval ends only with a completion,
+so a stall is one interval, and an overload needs three in which a long queue grows.
+
+| Version | Result | Cause |
+|---|---|---|
+| Intervals of 100 ms; the queue limited to 1,000 checkouts plus 100 ms of work | Simulated, ten nodes on 2 cores, 90,000/s: the first 429 after 1.8 s, goodput 0 | On starved nodes the minimum queue and window took 600 ms |
+| Intervals of 50 ms; shedding by time in the queue; an eighth of the minimum window | The first 429 after 0.5 s | |
+| The same, counting any non-empty queue | A unit test shed a failover's backlog | Two ordinary intervals and the stall made three |
+| Credit: three quarters of what the leader did not shed, growing by an eighth per round trip | Real, with 24% steal time: 3 checkouts in progress, 4,500 commits/s | A mass drop left nothing to grow from |
+| **Credit: what was answered in the last 150 ms** | Doubles per round trip | |
+
+In the HTTP layer, hundreds of batches that were accepted together waited for a CPU slot, and each was then decoded and refused item by item.
+The credit is now checked again before decoding.
+
+**Batches below single checkouts.** With their own queue, a tenfold flood of batches shed no single checkout (102% of 30,000/s committed).
+`scenario overload` requires that single probes are shed too, and a storefront's batches are shoppers, so they share the queue.
+
+**Bulk work** with a service time of 10 ms let 1,000 feed consumers raise the simulated p99 to 122 ms, since a checkout passes several stages. It is 2 ms.
+
+**Not built: shedding by the age of unread input.** Refusing a single HTTP/2 request costs 1.8 µs and decoding it 2.2 µs, so it would
+hardly drain a socket faster, and a closed-loop client would be shed for ever.
+
+## Resends
+
+Resending by age doubles the backlog of a failover, and makes it look like an overload. A call is resent when a later one has been answered, as in RACK, apart from eight probes per sweep.
+
+| Timeout | Longest wait after a cut of 130 to 170 ms |
+|---|---|
+| The first release: 250 ms, doubling | 660 ms |
+| RFC 6298, doubling, with a resent call counted as a whole timeout | 780 ms |
+| The same with the time since the last copy | 420 ms: samples from the stall inflate the deviation |
+| **Twice the mean, with a backoff of a third of the call's age** | None over 410 ms in 1,000 seeds of the cuts |
