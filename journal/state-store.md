@@ -1,5 +1,7 @@
 # State store
 
+This is about format version 1. [format-2.md](format-2.md) has its replacement.
+
 ## Problem
 
 Every checkout writes rows on 15 replicas, and two of an order's three keys are random. Earlier measurements put tuned Pebble
