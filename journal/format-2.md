@@ -26,7 +26,24 @@ from each `Get` would have put that case into every state machine. A view of a w
 All are single runs on a 32-vCPU virtual machine whose load average was 25 to 250. CPU times are indicative, and elapsed times decide nothing.
 Steal time was not recorded.
 
-RESULTS
+One cluster with 10.2 million orders in one order group and one payment group, which is a group's share of 30 million. The release wrote them, and
+they were then migrated: 21 to 26 s on order nodes and 14 to 16 s on payment nodes, two of which were killed once meanwhile. The audit was clean.
+
+| | Version 1 | Version 2 |
+|---|--:|--:|
+| Load average | 30 to 105 | 25 to 120 |
+| Bytes per order on all replicas, with accounts | 754 | 498 |
+| Largest node, MiB | 995, after the load | 457, after migration and reads |
+| A customer's orders, p50 in ms | 7.4, 7.8, 11.1 | 11.3, 9.8, 14.5, 18.9, 16.8 |
+| 10,000 orders | 48, 40, 61 | 47, 40, 55, 82, 93 |
+| 10,000 events | 42, 39, 76 | 47, 48, 62, 51, 124 |
+| Replay of an old key | 0.7, 0.7, 3.1 | 1.3, 2.1, 1.6, 2.5, 2.9 |
+| `audit`, s | 122 | 83 |
+| `import` of 500,000 accounts, s | 1.5 | 9, 13, 19 |
+
+A customer's list is slower. It reads a block of every index file, and those were not in the page cache, where Pebble's compactions had left theirs.
+That is the price of merging less and of direct writes. The import's time grew with the number of stored accounts and was spent in the command too,
+which had just begun to compare the file with the stored rows; on an empty cluster it took 3.4 s.
 
 ## Steps, failures and wrong guesses
 

@@ -128,37 +128,39 @@ func (s *hostedStore) attemptRepair(ctx context.Context) error {
 // monitorRecovery reports a replica that cannot catch up, and tries the other members after a failed snapshot.
 func (s *hostedStore) monitorRecovery(ctx context.Context) {
 	var previous control.GroupStatus
-	var failure error
+	// failedAt is the time of the last failed transfer since the replica advanced. A sender repeats one that is still needed.
+	var failedAt time.Time
 	progressAt, interval := time.Now(), recoveryStallTimeout
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case transfer := <-s.failedTransfers:
-			previous, failure = s.getReplica().GetStatus(time.Now()), transfer.err
-			s.reportFailedTransfer(failure)
-			if transfer.event.LeaderTerm != 0 && !errors.Is(failure, syscall.ENOSPC) { // A replica that asked for it chooses the next source.
+			previous = s.getReplica().GetStatus(time.Now())
+			s.reportFailedTransfer(transfer.err)
+			if transfer.event.LeaderTerm != 0 && !errors.Is(transfer.err, syscall.ENOSPC) { // A replica that asked for it chooses the next source.
 				_ = s.pullSnapshot(ctx, transfer.event) // The problem stays until the replica advances.
 			}
+			failedAt = time.Now()
 		case <-time.After(interval):
 		}
 		status := s.getReplica().GetStatus(time.Now())
-		if status.AppliedIndex != previous.AppliedIndex {
-			failure = nil
+		hasAdvanced := status.AppliedIndex != previous.AppliedIndex
+		if hasAdvanced {
+			failedAt = time.Time{}
 		}
-		if status.State != "recovering" || status.AppliedIndex != previous.AppliedIndex || s.transferCount.Load() > 0 {
+		if hasAdvanced || status.State != "recovering" || previous.State != status.State || s.transferCount.Load() > 0 {
 			progressAt = time.Now()
 		}
-		interval = minRepairDelay
+		previous, interval = status, minRepairDelay
 		switch {
-		case failure != nil:
-		case time.Since(progressAt) >= recoveryStallTimeout && previous.State == status.State:
+		case time.Since(failedAt) < recoveryStallTimeout || !failedAt.IsZero() && s.transferCount.Load() > 0:
+		case time.Since(progressAt) >= recoveryStallTimeout:
 			s.node.problems.Set(control.Problem{Kind: stalledRecoveryProblem, Group: s.group.Name, Detail: "it waits for " + status.WaitingFor})
 		default:
 			s.node.problems.Clear(stalledRecoveryProblem, s.group.Name)
 			interval = recoveryStallTimeout
 		}
-		previous = status
 	}
 }
 
