@@ -18,6 +18,9 @@ const (
 	Failed Verdict = "FAILED"
 )
 
+// stealFigureName is that of each case's last figure. Above a few percent, the host causes misses by itself.
+const stealFigureName = "steal time"
+
 // Figure is one measurement.
 type Figure struct {
 	Name  string  `json:"name"`
@@ -52,7 +55,7 @@ func (c *CaseResult) setVerdict(err error, isSafetyOnly bool) {
 	}
 }
 
-// FormatLine renders the verdict, the first two figures and any missed ones.
+// FormatLine renders the verdict, the first two figures, any missed ones and the steal time.
 func (c *CaseResult) FormatLine() string {
 	var parts []string
 	if c.Error != "" {
@@ -61,7 +64,7 @@ func (c *CaseResult) FormatLine() string {
 	for i, f := range c.Figures {
 		if f.IsMissed {
 			parts = append(parts, fmt.Sprintf("%s %s (required %s)", f.Name, f.formatValue(), f.Requirement))
-		} else if i < 2 {
+		} else if i < 2 || f.Name == stealFigureName {
 			parts = append(parts, f.Name+" "+f.formatValue())
 		}
 	}

@@ -127,7 +127,9 @@ func (r *runner) runCase(scenarioName string, c testCase) *CaseResult {
 	ctx, cancel := context.WithCancel(parent)
 	r.ctx = ctx
 	r.narrate("case %s", c.name)
+	getStealPercent := bench.StartStealMeter()
 	err := c.run(r)
+	r.addFigure(stealFigureName, getStealPercent(), "%")
 	cancel()
 	r.background.Wait()
 	r.ctx = parent
