@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
@@ -34,17 +35,7 @@ func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 		c.RequireNoError(c.Kill(c.ListNodes()...))
 		c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
 
-		var reporter operator.ReplicaReport
-		clustertest.WaitUntil(t, "an order group reports the rollback", func() error {
-			for _, reporter = range listReplicas(c.CollectStatus(t.Context()), c.ListNodes()...) {
-				if reporter.Kind == "order" && slices.ContainsFunc(reporter.Problems, func(problem control.Problem) bool {
-					return problem.Kind == commit.RolledBack && strings.HasPrefix(problem.Detail, databases[0])
-				}) {
-					return nil
-				}
-			}
-			return errors.New("no replica has the problem")
-		})
+		reporter := waitForRollbackReport(t, c, databases[0])
 		for _, path := range []string{"orders", "charges", "account"} {
 			if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/customers/alice/"+path, c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusServiceUnavailable {
 				t.Fatalf("the read of %s returned %d %s, expected 503", path, response.StatusCode, body)
@@ -55,6 +46,58 @@ func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 	}
 	_, err := store.Checkout(t.Context(), newTentCheckout("after", 1))
 	c.RequireNoError(err)
+}
+
+// Only alice's groups lose a commit. What the others acknowledged on the old disks would be lost when the latest ones return.
+func TestAllGroupsOnRolledBackDisksRefuse(t *testing.T) {
+	t.Parallel()
+	for _, database := range []string{"order"} {
+		t.Run(database, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, clustertest.Options{})
+			store, nodes := createShop(t, c, 100, 10_000), c.RequireNodes("database:"+database)
+			c.RequireNoError(c.Kill(nodes...))
+			c.RequireNoError(c.SaveDisk(nodes...))
+			c.RequireNoError(c.Restart(restoredCopy, nodes...))
+			_, err := store.Checkout(t.Context(), newTentCheckout("lost", 1))
+			c.RequireNoError(err)
+			_, err = store.GetAccount(t.Context(), "alice") // The read waits for the decision.
+			c.RequireNoError(err)
+			c.RequireNoError(c.Kill(nodes...))
+			c.RequireNoError(c.Restart(restoredCopy, nodes...))
+			waitForRollbackReport(t, c, database)
+
+			var requests sync.WaitGroup
+			requireRefusal := func(method, path, key, body string) {
+				requests.Go(func() {
+					if response, body := sendAPIRequest(t, method, c.ListAPIURLs()[0]+path, c.Tokens.Admin[0], key, body); response.StatusCode != http.StatusServiceUnavailable {
+						t.Errorf("%s %s returned %d %s, expected 503", method, path, response.StatusCode, body)
+					}
+				})
+			}
+			for i := range 8 {
+				requireRefusal(http.MethodPost, fmt.Sprintf("/v1/customers/c%d/deposits", i), "key", `{"amount": 1}`)
+			}
+			if database == "order" {
+				requireRefusal(http.MethodGet, "/v1/skus/tent", "", "")
+			}
+			requests.Wait()
+		})
+	}
+}
+
+func waitForRollbackReport(t *testing.T, c *clustertest.Cluster, database string) (reporter operator.ReplicaReport) {
+	clustertest.WaitUntil(t, "an order group reports the rollback", func() error {
+		for _, reporter = range listReplicas(c.CollectStatus(t.Context()), c.ListNodes()...) {
+			if reporter.Kind == "order" && slices.ContainsFunc(reporter.Problems, func(problem control.Problem) bool {
+				return problem.Kind == commit.RolledBack && strings.HasPrefix(problem.Detail, database)
+			}) {
+				return nil
+			}
+		}
+		return errors.New("no replica has the problem")
+	})
+	return reporter
 }
 
 func TestConsistentCopyServesWithNewIDsAndInvalidatesLaterCursors(t *testing.T) {

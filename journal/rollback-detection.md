@@ -21,6 +21,18 @@ A leader that recovered without a leader serves nothing until the other database
 store a decline for a key that was charged. Making inventory wait too was rejected: after a power failure, one order group
 with a missing member would stop every other.
 
+## Three wrong answers that a review found
+
+| On ten processes with restored order disks | Cause | Fix |
+|---|---|---|
+| After a second start, with the payment nodes down, a charged key was cancelled. | The wait was in memory. | Its term is in the hard state. Fences and votes carry it, so no member leads without it. |
+| Stock read 99,970 instead of 99,940 without end. | Inventory was on the same disks, so its tallies matched. | Groups wait for the order and payment groups on their disks. |
+| With one lost commit, 3 of 6 checkouts were acknowledged, and then lost when the latest disks returned. | The other groups had lost nothing. | The same. |
+
+A log command for the wait would leave a window before it commits. A jump in the term, as for `trust-disk`, adds up over
+repeated recoveries until it looks like one. Refusing only once a neighbor has found a mismatch keeps more groups
+available, but clients that are retrying commit before that.
+
 ## IDs and cursors
 
 A consistent copy must serve unattended, so nothing may depend on noticing it. Each term starts its sequence at a random

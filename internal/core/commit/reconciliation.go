@@ -23,13 +23,21 @@ type ReconciliationTerms struct {
 	Reconciled uint64
 	// Unverified is local: the term up to which the group's disks may be old copies, or 0.
 	Unverified uint64
+	// Neighbors are on the same disks. If one was rolled back, so was this group, even if its own tallies match.
+	Neighbors []*replication.Replica
+}
+
+// IsUnconfirmed is false for a replica that is still catching up to Unverified, whose Reconciled says nothing.
+func (t *ReconciliationTerms) IsUnconfirmed(appliedTerm uint64) bool {
+	return t.Unverified > 0 && t.Reconciled <= t.Unverified && t.Unverified <= appliedTerm
 }
 
 // Reconciliation is a leader's comparison of its tallies with those of its peers, which are the participants of an
 // order group or the coordinators of a participant. Raft cannot detect a rollback of all replicas; only a peer can.
 type Reconciliation struct {
-	layout *layout.Layout
-	group  *layout.Group
+	layout    *layout.Layout
+	group     *layout.Group
+	neighbors []*replication.Replica
 	// pending has the peers whose tallies have not matched in this term.
 	pending    []layout.GroupID
 	mismatches map[layout.GroupID]mismatch
@@ -43,8 +51,8 @@ type mismatch struct{ own, peer Tally }
 // NewReconciliation starts the comparison of a leader in raftTerm.
 func NewReconciliation(l *layout.Layout, group *layout.Group, terms ReconciliationTerms, raftTerm uint64) *Reconciliation {
 	r := &Reconciliation{
-		layout: l, group: group, pending: l.ListPeers(group.ID), mismatches: map[layout.GroupID]mismatch{},
-		isUnverified:   terms.Unverified > 0 && terms.Reconciled <= terms.Unverified,
+		layout: l, group: group, neighbors: terms.Neighbors, pending: l.ListPeers(group.ID), mismatches: map[layout.GroupID]mismatch{},
+		isUnverified:   terms.IsUnconfirmed(raftTerm),
 		isLossAccepted: replication.WasDiskTrusted(terms.Reconciled, raftTerm),
 	}
 	r.refusal = r.computeRefusal()
@@ -85,7 +93,13 @@ func (r *Reconciliation) computeRefusal() schema.Code {
 }
 
 // GetRefusal returns the code with which the leader must answer every request, or schema.OK if it may serve.
-func (r *Reconciliation) GetRefusal() schema.Code { return r.refusal }
+func (r *Reconciliation) GetRefusal() schema.Code {
+	// A write to old disks would be lost when the latest ones return.
+	if r.refusal == schema.OK && slices.ContainsFunc(r.neighbors, (*replication.Replica).IsUnconfirmed) {
+		return schema.NotLeader
+	}
+	return r.refusal
+}
 
 // ListPending returns the peers whose tallies have not matched. The result is valid until the next Compare.
 func (r *Reconciliation) ListPending() []layout.GroupID { return r.pending }

@@ -68,7 +68,14 @@ func NewHost(options HostOptions) *Host {
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
 func (h *Host) AddGroup(replica *Replica, stored raftlog.GroupLog) {
-	h.groups = append(h.groups, newRaftGroup(h, replica, stored))
+	g := newRaftGroup(h, replica, stored)
+	for _, other := range h.groups {
+		if other.set == g.set {
+			replica.linkNeighbor(other.replica)
+			other.replica.linkNeighbor(replica)
+		}
+	}
+	h.groups = append(h.groups, g)
 }
 
 func (h *Host) findGroup(id layout.GroupID) *raftGroup {

@@ -162,6 +162,16 @@ func (c *Coordinator) ListProblems() []control.Problem {
 	return c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems())
 }
 
+// IsUnconfirmed implements replication.Reconciler.
+func (c *Coordinator) IsUnconfirmed(appliedTerm uint64) bool {
+	return c.terms.IsUnconfirmed(appliedTerm)
+}
+
+// AddNeighbor implements replication.Reconciler.
+func (c *Coordinator) AddNeighbor(neighbor *replication.Replica) {
+	c.terms.Neighbors = append(c.terms.Neighbors, neighbor)
+}
+
 // getRefusal returns the answer to every request, or schema.OK if this replica serves.
 func (c *Coordinator) getRefusal() schema.Code {
 	if c.leader == nil {
