@@ -46,7 +46,8 @@ func TestUnknownContentOfCommittedEntryStopsReplica(t *testing.T) {
 	}
 	newPrepare := func(kind commit.ChangeKind) []byte {
 		prepare := commit.Prepare{Sequence: 1, Changes: []commit.Change{{Kind: kind, Name: []byte("a"), Amount: 1}}}
-		return newBatch(codec.AppendBytes([]byte{byte(commit.PrepareItem)}, prepare.Append(nil))...)
+		items := codec.AppendBytes([]byte{byte(commit.PrepareItem)}, prepare.Append(nil))
+		return newBatch(commit.AppendDecision(items, schema.AttemptID{Term: 1, Sequence: 1}, true)...)
 	}
 	newWrite := func(operation schema.Operation, suffix ...byte) []byte {
 		request := schema.Request{Operation: operation}

@@ -31,7 +31,9 @@ func AppendBytes(buffer, value []byte) []byte {
 
 // Reader decodes a buffer without copying. After the first error every read returns zero, so callers check Err once.
 type Reader struct {
-	data     []byte
+	data []byte
+	// offset advances instead of data, which would cost three stores and a write barrier per field.
+	offset   int
 	isFailed bool
 }
 
@@ -47,23 +49,22 @@ func (r *Reader) Err() error {
 }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.data, r.isFailed = nil, true }
+func (r *Reader) Fail() { r.data, r.offset, r.isFailed = nil, 0, true }
 
 // HasMore reports whether unread input remains.
-func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
 
 // PeekRest returns the unread input without consuming it.
-func (r *Reader) PeekRest() []byte { return r.data }
+func (r *Reader) PeekRest() []byte { return r.data[r.offset:] }
 
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() byte {
-	if len(r.data) == 0 {
+	if !r.HasMore() {
 		r.Fail()
 		return 0
 	}
-	value := r.data[0]
-	r.data = r.data[1:]
-	return value
+	r.offset++
+	return r.data[r.offset-1]
 }
 
 // ReadBool reads a value written by AppendBool.
@@ -71,26 +72,28 @@ func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
 
 // ReadUint reads a value written by AppendUint.
 func (r *Reader) ReadUint() uint64 {
-	if len(r.data) > 0 && r.data[0] < 0x80 {
-		return uint64(r.ReadUint8())
+	rest := r.PeekRest()
+	if len(rest) > 0 && rest[0] < 0x80 {
+		r.offset++
+		return uint64(rest[0])
 	}
 	// The loop of binary.Uvarint has a branch per byte.
-	if len(r.data) >= 8 {
-		word := binary.LittleEndian.Uint64(r.data)
+	if len(rest) >= 8 {
+		word := binary.LittleEndian.Uint64(rest)
 		if lastBytes := ^word & 0x8080808080808080; lastBytes != 0 {
-			r.data = r.data[bits.TrailingZeros64(lastBytes)/8+1:]
+			r.offset += bits.TrailingZeros64(lastBytes)/8 + 1
 			word &= lastBytes ^ (lastBytes - 1)
 			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
 			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
 			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 		}
 	}
-	value, size := binary.Uvarint(r.data)
+	value, size := binary.Uvarint(rest)
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.data = r.data[size:]
+	r.offset += size
 	return value
 }
 
@@ -103,7 +106,7 @@ func (r *Reader) ReadInt() int64 {
 // ReadCount reads the number of following elements. Each takes at least one byte, which bounds allocations.
 func (r *Reader) ReadCount() int {
 	count := r.ReadUint()
-	if count > uint64(len(r.data)) {
+	if count > uint64(len(r.data)-r.offset) {
 		r.Fail()
 		return 0
 	}
@@ -113,7 +116,6 @@ func (r *Reader) ReadCount() int {
 // ReadBytes reads a value written by AppendBytes. The result aliases the input.
 func (r *Reader) ReadBytes() []byte {
 	size := r.ReadCount()
-	value := r.data[:size:size]
-	r.data = r.data[size:]
-	return value
+	r.offset += size
+	return r.data[r.offset-size : r.offset : r.offset]
 }

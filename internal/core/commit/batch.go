@@ -46,6 +46,8 @@ const (
 	TallyItem
 	// A BarrierItem continues with a schema.Barrier.
 	BarrierItem
+	// An AbortFormat1Item ends the remaining prepares of format 1, which sent no decision after a refusal.
+	AbortFormat1Item
 )
 
 // AppendDecision appends a CommitItem or an AbortItem.
@@ -125,6 +127,7 @@ func (p *Prepare) DecodeNext(items *codec.Reader) bool {
 		switch ItemType(items.ReadUint8()) {
 		case PrepareItem:
 			return p.Decode(items.ReadBytes()) == nil
+		case AbortFormat1Item:
 		case TallyItem:
 			ReadTally(items)
 		case BarrierItem:

@@ -25,7 +25,7 @@ const (
 type Opening struct {
 	Tally          Tally
 	IsLossAccepted bool
-	// Unresolved has the reservations of those terms, in the order of their prepares.
+	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
 

@@ -43,7 +43,7 @@ var mutations = []mutation{
 		`${1}
 		case 255:
 			for group := range layout.GroupID(len(p.layout.Groups)) {
-				if s := p.escrow.sources[group]; s != nil { for _, r := range s.listReservations() { p.applyDecision(group, s, r.id, false) } }
+				if s := p.escrow.sources[group]; s != nil { for _, r := range s.listPending() { p.abortPrepare(s, r.id) } }
 			}${2}p.escrow.trackAge(now)
 		if since := p.escrow.heldSince; p.leader != nil && !since.IsZero() && now.Sub(since) > 200*time.Millisecond { p.leader.proposer.Propose([]byte{255}) }`,
 		wrongResult,
@@ -83,8 +83,9 @@ var mutations = []mutation{
 		`p.leader.proposer.ConfirmRead\(`, `func(callback func(time.Time, bool)) { callback(time.Time{}, true) }(`, wrongResult,
 	},
 	{"votes that pass a barrier", "commit/participant/streams.go", `s.barrier.Epoch < epoch`, `false`, `inconsistent backup`},
+	{"a new leader that accepts all pending prepares", "commit/participant/takeover.go", `p.vote\(r, prepare\)`, `r.isAccepted = true`, wrongResult + `|has the quantity`},
 	{"a decline on contention", "commit/participant/prepare.go", `case amount > possible:`, `case amount > certain:`, `not linearizable`},
-	{"commits out of customer order", "commit/coordinator/decision.go", `\(a.code != schema.OK \|\| a.predecessorCount == 0\)`, `true`, `not linearizable`},
+	{"commits out of customer order", "commit/coordinator/decision.go", `\(!a.dependsOnEarlierOrders\(\) \|\| a.predecessorCount == 0\)`, `true`, `not linearizable`},
 }
 
 // secondParts has the edits of mutations that span two files.

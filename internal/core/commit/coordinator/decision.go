@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -18,7 +17,7 @@ func (l *leader) advanceAttempts(first *attempt) {
 	l.ready = append(l.ready[:0], first)
 	for i := 0; i < len(l.ready); i++ {
 		a := l.ready[i]
-		if a.phase == concluded && (a.code != schema.OK || a.predecessorCount == 0) {
+		if a.phase == concluded && (!a.dependsOnEarlierOrders() || a.predecessorCount == 0) {
 			l.proposeDecision(a)
 		}
 		if a.phase >= proposed && a.predecessorCount == 0 && !a.isCleared {
@@ -49,7 +48,7 @@ func (l *leader) proposeDecision(a *attempt) {
 		return
 	}
 	t := a.transaction
-	if a.code == schema.OK && !l.checkOrderRules(a) {
+	if a.dependsOnEarlierOrders() && !l.checkOrderRules(a) {
 		return
 	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
@@ -114,10 +113,10 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	}
 }
 
-// deliverDecision tells each participant that has, or may yet take, a reservation.
+// deliverDecision tells each participant that got a prepare. Its followers do not know whether it was refused.
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
 	for _, leg := range a.legs {
-		if leg.isSent && (leg.verdict == 0 || leg.verdict == commit.Yes) {
+		if leg.isSent {
 			leg.stream.addDecision(now, l.getAttemptID(a), a.code == schema.OK)
 		}
 	}

@@ -53,6 +53,9 @@ func (s *outgoingStream) open(now time.Time, from message.Address, opening *comm
 	for i, id := range opening.Unresolved {
 		s.addDecision(now, id, isCommitted[i])
 	}
+	if tally.Count == 0 {
+		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
+	}
 	if opening.Tally != tally {
 		s.addItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
 	}

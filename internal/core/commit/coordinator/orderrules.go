@@ -64,6 +64,11 @@ type limitCheck struct {
 	candidateCount int
 }
 
+// dependsOnEarlierOrders is also true of a refund that exceeds a limit, which the order's earlier refund may have caused.
+func (a *attempt) dependsOnEarlierOrders() bool {
+	return a.code == schema.OK || a.code == schema.LimitExceeded && a.transaction.operation == schema.Refund
+}
+
 // checkOrderRules may change a commit into a decline. It returns false while a read is running, and then advances a itself.
 func (l *leader) checkOrderRules(a *attempt) (isChecked bool) {
 	switch {
@@ -90,14 +95,14 @@ func (l *leader) checkRefund(a *attempt) {
 	order := a.transaction.refundedOrder
 	for earlier := range l.listProposedCommits(a.transaction.ownerHash) {
 		if earlier.operation == schema.Refund && earlier.refundedOrder == order {
-			a.code = schema.AlreadyRefunded
+			a.code, a.sku = schema.AlreadyRefunded, nil
 			return
 		}
 	}
 	var status schema.RefundStatus
 	l.readForRules(a, func(reader state.Reader) { status = index.GetRefundStatus(reader, order) }, func() {
 		if status.IsRefunded {
-			a.code = schema.AlreadyRefunded
+			a.code, a.sku = schema.AlreadyRefunded, nil
 		}
 	})
 }
@@ -143,11 +148,11 @@ func (l *leader) applyLimitChecks(a *attempt, checks []limitCheck) {
 
 // readForRules runs evaluate after read, unless the attempt was cancelled or the term has ended meanwhile.
 func (l *leader) readForRules(a *attempt, read func(state.Reader), evaluate func()) {
-	isInline := true
+	isInline, code := true, a.code
 	a.ruleCheck = checking
 	l.store.StartRead(read, func(isComplete bool) {
 		a.ruleCheck = checked
-		if l.leader != l || a.code != schema.OK {
+		if l.leader != l || a.code != code {
 			return
 		}
 		if isComplete {

@@ -57,17 +57,17 @@ func (p *Participant) saveRow(row *schema.Row, exists bool) {
 	p.saved.values[string(row.Name)] = string(value)
 }
 
-// saveBeforeCommit precedes the commit of an attempt's hold.
-func (p *Participant) saveBeforeCommit(s *source, id schema.AttemptID, h *hold) {
+// saveBeforeCommit precedes the commit of an attempt's effect on a row.
+func (p *Participant) saveBeforeCommit(s *source, id schema.AttemptID, row *storedRow, e effect) {
 	if s.barrier.Epoch == p.maintainer.Barrier.Epoch && id.Compare(s.barrier.Boundary) >= 0 {
-		p.saveRow(&h.row.Row, h.row.exists)
-	} else if value, isSaved := p.saved.values[string(h.row.Name)]; isSaved {
-		row := schema.Row{Name: h.row.Name}
+		p.saveRow(&row.Row, row.exists)
+	} else if value, isSaved := p.saved.values[string(row.Name)]; isSaved {
+		saved := schema.Row{Name: row.Name}
 		if value != "" {
-			decodeRow(&row, []byte(value))
+			decodeRow(&saved, []byte(value))
 		}
-		commitHold(&row, h)
-		p.saved.values[string(row.Name)] = string(p.encodeValue(&row))
+		e.changeRow(&saved)
+		p.saved.values[string(row.Name)] = string(p.encodeValue(&saved))
 	}
 }
 
@@ -85,7 +85,7 @@ func (p *Participant) listBoundaries(epoch uint64) map[layout.GroupID]schema.Att
 }
 
 func (s *source) isResolvedBefore(epoch uint64, boundary schema.AttemptID) bool {
-	for r := range s.reservations.listAll() {
+	for r := range s.pending.listAll() {
 		if r.id.Compare(boundary) < 0 {
 			return false
 		}

@@ -56,7 +56,12 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	case code != schema.OK:
 		p.responder.RespondCode(caller, code)
 	case request.Operation == schema.PatchSKU:
-		p.respondWithRow(caller, request.Owner)
+		p.readRow(request.Owner, func(response schema.Response) {
+			if response.Code == schema.NotLeader { // The gateway would take that to mean that the patch was not applied.
+				response.Code = schema.Unavailable
+			}
+			p.responder.Respond(caller, response)
+		})
 	default:
 		p.respond(caller, codec.AppendUint(nil, createdCount), true)
 	}

@@ -19,18 +19,16 @@ func appendChargePrefix(buffer []byte, coordinator layout.GroupID) []byte {
 	return binary.BigEndian.AppendUint16(buffer, uint16(coordinator))
 }
 
-// recordCharge writes what a committed hold means for the charges.
-func (p *Participant) recordCharge(coordinator layout.GroupID, r *reservation, h *hold) {
-	switch h.kind {
+// recordCharge writes what a committed effect means for the charges.
+func (p *Participant) recordCharge(coordinator layout.GroupID, id schema.AttemptID, fields *chargeFields, customer []byte, e effect) {
+	switch e.kind {
 	case commit.Purchase, commit.CardPurchase:
-		charge := schema.Charge{Attempt: r.id, Customer: h.row.Name, Amount: h.amount, CreatedAt: r.createdAt, Authorization: r.authorization}
+		charge := schema.Charge{Attempt: id, Customer: customer, Amount: e.amount, CreatedAt: fields.createdAt, Authorization: fields.authorization}
 		p.storeCharge(coordinator, &charge, false)
 	case commit.Return, commit.CardReturn:
-		var prepare commit.Prepare
-		_ = prepare.Decode(r.encoded) // It was decoded before it was reserved.
-		refund := schema.RefundRow{Order: schema.NewOrderID(h.row.Name, prepare.Order)}
-		if !r.id.IsFromFormat1() { // Otherwise another replica may have applied it in format 1, which stored neither.
-			refund.Attempt, refund.CreatedAt = r.id, r.createdAt
+		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.order)}
+		if !id.IsFromFormat1() { // Otherwise another replica may have applied it in format 1, which stored neither.
+			refund.Attempt, refund.CreatedAt = id, fields.createdAt
 		}
 		p.index.AddRefund(refund)
 		p.refundCount++

@@ -1,8 +1,6 @@
 package participant
 
 import (
-	"fmt"
-
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -21,16 +19,15 @@ type chunk struct {
 	prepares     [maxChunkItemCount]decodedPrepare
 	prepareCount int
 
-	// The remaining fields are the work lists of prefetchChunk.
-	decided               []*reservation
+	// The remaining fields are the scratch space of prefetchChunk and followCommits.
+	decided               []*pendingPrepare
+	row                   storedRow
 	readRows, writtenRows []state.RowHint
 }
 
-// chunkItem is a prepare, a tally, a barrier, or else the decision of an attempt.
+// chunkItem is a prepare, or else the decision of an attempt.
 type chunkItem struct {
 	prepare  *decodedPrepare
-	tally    *commit.Tally
-	barrier  *schema.Barrier
 	id       schema.AttemptID
 	isCommit bool
 }
@@ -51,17 +48,35 @@ func (d *decodedPrepare) decode(encoded []byte) error {
 	return err
 }
 
+func (d *decodedPrepare) getChargeFields() chargeFields {
+	return chargeFields{d.CreatedAt, d.Order, d.Authorization}
+}
+
+// leadItems applies a batch and appends its votes to p.votes.
+func (p *Participant) leadItems(coordinator layout.GroupID, s *source, items *codec.Reader) (err error) {
+	for err == nil && items.HasMore() {
+		err = p.chunk.decodeItems(items)
+		switch {
+		case err != nil:
+		case len(p.chunk.items) == 0:
+			err = p.applyControlItem(s, commit.ItemType(items.ReadUint8()), items)
+		default:
+			p.prefetchChunk(s)
+			p.applyChunk(coordinator, s)
+		}
+	}
+	return err
+}
+
+// decodeItems stops before an item that is neither a prepare nor a decision.
 func (c *chunk) decodeItems(items *codec.Reader) error {
 	c.items, c.prepareCount = c.items[:0], 0
 	for items.HasMore() && len(c.items) < maxChunkItemCount {
+		start := *items
 		itemType := commit.ItemType(items.ReadUint8())
 		switch itemType {
 		case commit.CommitItem, commit.AbortItem:
 			c.items = append(c.items, chunkItem{id: schema.ReadAttemptID(items), isCommit: itemType == commit.CommitItem})
-		case commit.BarrierItem:
-			c.items = append(c.items, chunkItem{barrier: new(schema.ReadBarrier(items))})
-		case commit.TallyItem:
-			c.items = append(c.items, chunkItem{tally: new(commit.ReadTally(items))})
 		case commit.PrepareItem:
 			prepare, encoded := &c.prepares[c.prepareCount], items.ReadBytes()
 			cpucache.PrefetchAhead(encoded)
@@ -70,7 +85,8 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 			}
 			c.items, c.prepareCount = append(c.items, chunkItem{prepare: prepare}), c.prepareCount+1
 		default:
-			return fmt.Errorf("unknown item type %d", itemType)
+			*items = start
+			return nil
 		}
 	}
 	return items.Err()
@@ -80,15 +96,15 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 // Each loop follows one more level of pointers.
 func (p *Participant) prefetchChunk(s *source) {
 	c, rows := &p.chunk, &p.escrow.rows
-	c.decided, c.readRows, c.writtenRows = c.decided[:0], c.readRows[:0], c.writtenRows[:0]
+	c.readRows, c.writtenRows = c.readRows[:0], c.writtenRows[:0]
 	for _, item := range c.items {
 		if item.prepare != nil {
 			for _, hint := range item.prepare.hints {
 				rows.PrefetchSlot(hint.Hash)
 			}
-		} else if r := s.reservations.peek(item.id); r != nil {
-			cpucache.PrefetchValue(r)
-			c.decided = append(c.decided, r)
+		} else if pending := s.pending.peek(item.id); pending != nil && pending.reservation != nil {
+			cpucache.PrefetchValue(pending.reservation)
+			c.decided = append(c.decided, pending)
 		}
 	}
 	for i := range c.prepareCount {
@@ -100,19 +116,20 @@ func (p *Participant) prefetchChunk(s *source) {
 			}
 		}
 	}
-	for _, r := range c.decided {
-		for _, h := range r.holds {
+	for _, pending := range c.decided {
+		for _, h := range pending.reservation.holds {
 			cpucache.PrefetchValue(h.row)
 		}
 	}
-	for _, r := range c.decided {
-		for _, h := range r.holds {
+	for _, pending := range c.decided {
+		for _, h := range pending.reservation.holds {
 			cpucache.PrefetchBytes(h.row.Name)
 			rows.PrefetchSlot(h.row.hint.Hash)
 			c.writtenRows = append(c.writtenRows, h.row.hint)
 		}
 	}
 	p.store.PrefetchRows(c.readRows, c.writtenRows)
+	c.decided = c.decided[:0]
 }
 
 func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
@@ -120,15 +137,11 @@ func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 		switch {
 		case item.prepare != nil:
 			vote := p.applyPrepare(s, item.prepare)
-			if p.leader != nil {
-				p.votes = vote.Append(p.votes)
-			}
-		case item.tally != nil:
-			s.tally = *item.tally
-		case item.barrier != nil:
-			p.applyBarrier(s, *item.barrier)
+			p.votes = vote.Append(p.votes)
+		case item.isCommit:
+			p.commitReservation(coordinator, s, item.id)
 		default:
-			p.applyDecision(coordinator, s, item.id, item.isCommit)
+			p.abortPrepare(s, item.id)
 		}
 	}
 }

@@ -1,67 +1,78 @@
 package participant
 
 import (
+	"fmt"
+
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// applyDecision does nothing for an attempt without a reservation: its prepare was refused, or it is already resolved.
-func (p *Participant) applyDecision(coordinator layout.GroupID, s *source, id schema.AttemptID, isCommit bool) {
-	r := s.reservations.find(id)
-	if r == nil {
-		return
-	}
-	s.reservations.remove(r)
-	if isCommit {
-		s.tally.Add(id)
-	}
-	if len(r.authorization) > 0 {
-		p.escrow.authorizations.Remove(p.hashAuthorization(r.holds[0].row.Name, r.authorization), r)
-	}
-	var complete []*waiter
-	for i := range r.holds {
-		h := &r.holds[i]
-		h.row.adjustBounds(h, -1)
-		if !isCommit {
-			complete = h.row.notify(r.serial, nil, complete)
-			continue
-		}
-		if p.saved.values != nil && !h.isCard() {
-			p.saveBeforeCommit(s, id, h)
-		}
-		if commitHold(&h.row.Row, h) {
-			h.row.exists = true
-			p.storeRow(&h.row.Row, &h.row.hint)
-		}
-		if p.isPayment {
-			p.recordCharge(coordinator, r, h)
-		}
-		complete = h.row.notify(r.serial, h, complete)
-	}
-	p.escrow.all.reservationCount--
-	complete = p.escrow.all.notify(r.serial, nil, complete)
-	p.closeReservation(r)
-	for _, w := range complete {
-		for _, callback := range w.callbacks {
-			callback(&w.row, w.exists)
-		}
+func (p *Participant) abortPrepare(s *source, id schema.AttemptID) {
+	if pending := s.takePending(id); pending != nil {
+		p.releaseReservation(pending, false)
 	}
 }
 
-// commitHold changes row as the commit of h does. A card's hold leaves the account alone: it only makes the customer's reads wait.
-func commitHold(row *schema.Row, h *hold) (isRowChanged bool) {
-	switch h.kind {
-	case commit.Purchase:
-		row.Quantity -= h.amount
-	case commit.Return:
-		row.Quantity += h.amount
-	case commit.Withdraw:
-		row.Quantity, row.Supplied = row.Quantity-h.amount, (row.Supplied-h.amount)&schema.MaxAmount
-	case commit.Supply, commit.Create:
-		row.Quantity, row.Supplied = row.Quantity+h.amount, (row.Supplied+h.amount)&schema.MaxAmount
-	case commit.WriteOff:
-		row.WrittenOff = (row.WrittenOff + h.amount) & schema.MaxAmount
+// commitReservation is the leader's commit.
+func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, id schema.AttemptID) {
+	pending := s.takePending(id)
+	if pending == nil {
+		return
 	}
-	return !h.isCard()
+	r := pending.reservation
+	if r == nil {
+		panic(fmt.Sprintf("group %s: attempt %v of group %d committed, although this leader refused it", p.group.Name, id, coordinator))
+	}
+	for _, h := range r.holds {
+		p.commitEffect(coordinator, s, id, &r.chargeFields, &h.row.storedRow, h.effect)
+	}
+	s.tally.Add(id)
+	p.releaseReservation(pending, true)
+}
+
+func (p *Participant) releaseReservation(pending *pendingPrepare, isCommit bool) {
+	var complete []*waiter
+	if r := pending.reservation; r != nil {
+		p.adjustHolds(r, -1)
+		for i := range r.holds {
+			var committed *effect
+			if isCommit {
+				committed = &r.holds[i].effect
+			}
+			complete = r.holds[i].row.notify(pending.serial, committed, complete)
+		}
+		p.closeReservation(r)
+	}
+	p.escrow.finishPending(pending, complete)
+}
+
+// commitEffect makes all changes to the store that one row's part of a commit causes, on any replica.
+func (p *Participant) commitEffect(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *chargeFields, row *storedRow, e effect) {
+	if !e.isCard() {
+		if p.saved.values != nil {
+			p.saveBeforeCommit(s, id, row, e)
+		}
+		e.changeRow(&row.Row)
+		row.exists = true
+		p.storeRow(&row.Row, &row.hint)
+	}
+	if p.isPayment {
+		p.recordCharge(coordinator, id, fields, row.Name, e)
+	}
+}
+
+func (e effect) changeRow(row *schema.Row) {
+	switch e.kind {
+	case commit.Purchase:
+		row.Quantity -= e.amount
+	case commit.Return:
+		row.Quantity += e.amount
+	case commit.Withdraw:
+		row.Quantity, row.Supplied = row.Quantity-e.amount, (row.Supplied-e.amount)&schema.MaxAmount
+	case commit.Supply, commit.Create:
+		row.Quantity, row.Supplied = row.Quantity+e.amount, (row.Supplied+e.amount)&schema.MaxAmount
+	case commit.WriteOff:
+		row.WrittenOff = (row.WrittenOff + e.amount) & schema.MaxAmount
+	}
 }

@@ -10,21 +10,27 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// escrow is the in-memory, replicated state: the streams' positions and the unresolved reservations.
+// escrow is the state in memory. The sources, with their pending prepares, are replicated.
 type escrow struct {
 	sources map[layout.GroupID]*source
-	// rows has exactly the rows with reservations.
-	rows hashmap.Map[reservedRow]
-	// authorizations has the reservations of card payments.
-	authorizations hashmap.Map[reservation]
-	// all covers the reservations on every row.
+	reservations
+	// all covers every pending prepare.
 	all waitList
-	// serial numbers the reservations in the order of their prepares.
+	// serial numbers the prepares.
 	serial uint64
 	// heldSince is a time since which some reservation has existed, or zero.
 	heldSince        time.Time
 	waitingReadCount int
 
+	pendingPool pool[pendingPrepare]
+}
+
+// reservations is what a leader derives from the pending prepares in order to vote. A follower has none.
+type reservations struct {
+	// rows has exactly the rows with reservations.
+	rows hashmap.Map[reservedRow]
+	// authorizations has the reservations of card payments.
+	authorizations  hashmap.Map[reservation]
 	rowPool         pool[reservedRow]
 	reservationPool pool[reservation]
 }
@@ -34,58 +40,124 @@ type source struct {
 	term, position uint64
 	tally          commit.Tally
 	barrier        schema.Barrier
-	reservations   reservationTable
+	pending        pendingTable
+}
+
+// pendingPrepare is a prepare without a decision, whatever its vote was.
+type pendingPrepare struct {
+	id     schema.AttemptID
+	serial uint64
+	// next belongs to pendingTable.
+	next    *pendingPrepare
+	encoded []byte
+	// reservation is nil on a follower, and if this leader refused the prepare.
+	reservation *reservation
+	poolIndex   uint32
 }
 
 type reservation struct {
-	id     schema.AttemptID
-	serial uint64
-	// next belongs to reservationTable.
-	next *reservation
-	// encoded is the stream.Prepare, and detail that of its Yes vote.
-	encoded, detail []byte
-	authorization   []byte
-	createdAt       int64
-	holds           []hold
+	chargeFields
+	// isAccepted means that this leader's vote is Yes, with detail.
+	isAccepted bool
+	poolIndex  uint32
+	detail     []byte
+	holds      []hold
 	// firstHolds backs holds for a typical cart.
 	firstHolds [3]hold
-	poolIndex  uint32
 }
 
-// hold is a reservation's part on one row.
-type hold struct {
-	row    *reservedRow
+// chargeFields has the parts of a commit.Prepare that complete a charge or a refund.
+type chargeFields struct {
+	createdAt     int64
+	order         schema.AttemptID
+	authorization []byte
+}
+
+// effect is what the commit of a change does to its row.
+type effect struct {
 	kind   commit.ChangeKind
 	amount int64
 }
 
-func (h *hold) isCard() bool { return h.kind == commit.CardPurchase || h.kind == commit.CardReturn }
+// isCard reports whether e leaves the account alone. Its hold only makes the customer's reads wait.
+func (e effect) isCard() bool { return e.kind == commit.CardPurchase || e.kind == commit.CardReturn }
 
-// reservedRow is a row's committed value with the sums of its reservations.
-// Its true quantity is between Quantity-debit and Quantity+credit.
-type reservedRow struct {
+// hold is a reservation's part on one row.
+type hold struct {
+	row *reservedRow
+	effect
+}
+
+// storedRow is a row's committed value.
+type storedRow struct {
 	schema.Row
-	waitList
-	debit, credit int64
-	// hint is that of Name, which aliases the prepare that first reserved the row.
+	// hint is that of Name, which aliases a prepare.
 	hint   state.RowHint
 	exists bool
-	// isBeingCreated is set by a Create. An absent row's credit is deposits that would open it.
-	isBeingCreated bool
-	poolIndex      uint32
+}
+
+// reservedRow is a row with the sums of its reservations.
+type reservedRow struct {
+	storedRow
+	waitList
+	// An absent row's credit is deposits that would open it.
+	debit, credit, creationCount int64
+	// hasOverflowed means that the sums may have wrapped, which only the reservations of a takeover can cause.
+	hasOverflowed bool
+	poolIndex     uint32
 }
 
 // adjustBounds adds (sign +1) or removes (sign -1) a hold.
-func (r *reservedRow) adjustBounds(h *hold, sign int64) {
-	switch h.kind {
+func (r *reservedRow) adjustBounds(e effect, sign int64) {
+	switch e.kind {
 	case commit.Purchase, commit.Withdraw:
-		r.debit += sign * h.amount
+		r.debit += sign * e.amount
 	case commit.Return, commit.Supply:
-		r.credit += sign * h.amount
+		r.credit += sign * e.amount
 	case commit.Create:
-		r.isBeingCreated = sign > 0
+		r.creationCount += sign
 	}
+	r.hasOverflowed = r.hasOverflowed || r.debit|r.credit >= 1<<62
 	r.reservationCount += int(sign)
+}
+
+// getBounds returns the range of the quantity, however the reservations end.
+func (r *reservedRow) getBounds() (lowest, highest int64) {
+	if r.hasOverflowed {
+		return 0, schema.MaxAmount
+	}
+	return max(r.Quantity-r.debit, 0), min(r.Quantity+r.credit, schema.MaxAmount)
+}
+
+func (e *escrow) addPending(s *source, id schema.AttemptID, encoded []byte) *pendingPrepare {
+	e.serial++
+	e.all.reservationCount++
+	pending, poolIndex := e.pendingPool.take()
+	pending.id, pending.serial, pending.encoded, pending.poolIndex = id, e.serial, encoded, poolIndex
+	s.pending.add(pending)
+	return pending
+}
+
+// takePending removes and returns a prepare, or returns nil if it is already resolved. finishPending must follow.
+func (s *source) takePending(id schema.AttemptID) *pendingPrepare {
+	pending := s.pending.find(id)
+	if pending != nil {
+		s.pending.remove(pending)
+	}
+	return pending
+}
+
+// finishPending follows the effects of a decision. It runs the waiters in complete, and those of all rows.
+func (e *escrow) finishPending(pending *pendingPrepare, complete []*waiter) {
+	e.all.reservationCount--
+	complete = e.all.notify(pending.serial, nil, complete)
+	e.pendingPool.release(pending.poolIndex)
+	*pending = pendingPrepare{}
+	for _, w := range complete {
+		for _, callback := range w.callbacks {
+			callback(&w.row, w.exists)
+		}
+	}
 }
 
 func (e *escrow) getSource(group layout.GroupID) *source {

@@ -17,14 +17,12 @@ const (
 	versionBase     = 1 << 16
 	metadataVersion = 2
 
-	typicalReservationSize = 80
-	// restoredChunkSize is the number of reservations whose rows Restore loads together.
-	restoredChunkSize = 2048
+	typicalPrepareSize = 80
 )
 
-// EncodeMetadata implements replication.StateMachine. It encodes each stream's position, tally and reservations.
+// EncodeMetadata implements replication.StateMachine. It encodes each stream's position, tally and pending prepares.
 func (p *Participant) EncodeMetadata() []byte {
-	buffer := make([]byte, 0, typicalReservationSize*p.escrow.all.reservationCount)
+	buffer := make([]byte, 0, typicalPrepareSize*p.escrow.all.reservationCount)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, versionBase+metadataVersion), p.terms.Reconciled)
 	buffer = p.maintainer.Append(buffer)
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
@@ -32,11 +30,11 @@ func (p *Participant) EncodeMetadata() []byte {
 		for _, field := range []uint64{uint64(group), s.term, s.position} {
 			buffer = codec.AppendUint(buffer, field)
 		}
-		buffer = codec.AppendUint(s.barrier.Append(s.tally.Append(buffer)), uint64(s.reservations.count))
-		reservations := s.listReservations()
-		for i, r := range reservations {
-			cpucache.PrefetchBytes(reservations[min(i+prefetchDistance, len(reservations)-1)].encoded)
-			buffer = codec.AppendBytes(codec.AppendBytes(r.id.Append(buffer), r.encoded), r.detail)
+		buffer = codec.AppendUint(s.barrier.Append(s.tally.Append(buffer)), uint64(s.pending.count))
+		prepares := s.listPending()
+		for i, r := range prepares {
+			cpucache.PrefetchBytes(prepares[min(i+prefetchDistance, len(prepares)-1)].encoded)
+			buffer = codec.AppendBytes(r.id.Append(buffer), r.encoded)
 		}
 	}
 	return buffer
@@ -62,37 +60,12 @@ func (p *Participant) Restore(metadata []byte) error {
 		if version > 1 {
 			s.tally, s.barrier = commit.ReadTally(&reader), schema.ReadBarrier(&reader)
 		}
-		for count := reader.ReadCount(); count > 0; count -= restoredChunkSize {
-			if err := p.restoreReservations(s, &reader, min(count, restoredChunkSize)); err != nil {
-				return err
+		for range reader.ReadCount() {
+			p.escrow.addPending(s, schema.ReadAttemptID(&reader), reader.ReadBytes())
+			if version == 1 {
+				reader.ReadBytes() // the vote's detail
 			}
 		}
 	}
 	return reader.Err()
-}
-
-func readReservation(reader *codec.Reader) (id schema.AttemptID, encoded, detail []byte) {
-	return schema.ReadAttemptID(reader), reader.ReadBytes(), reader.ReadBytes()
-}
-
-// restoreReservations loads the rows of the next count reservations together, and then reserves them.
-func (p *Participant) restoreReservations(s *source, reader *codec.Reader, count int) error {
-	var prepare decodedPrepare
-	lookahead := *reader
-	for range count {
-		if _, encoded, _ := readReservation(&lookahead); prepare.Decode(encoded) == nil {
-			p.queueRows(&prepare.Prepare)
-		}
-	}
-	p.loadQueuedRows()
-	for range count {
-		id, encoded, detail := readReservation(reader)
-		if err := prepare.decode(encoded); err != nil {
-			return err
-		}
-		r := p.openReservation(&prepare)
-		r.detail = detail
-		p.reserve(s, id, r)
-	}
-	return nil
 }

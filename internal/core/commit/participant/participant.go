@@ -1,11 +1,12 @@
 // Package participant is the state machine of payment and inventory groups: rows with a quantity, on which
 // transactions hold reservations instead of locks.
 //
-// Every replica evaluates each prepare when it applies it, so a vote is durable on a quorum before the leader sends it.
+// The leader votes when it applies a prepare, so the prepare is durable on a quorum, and every later leader reserves it.
 // Only a decision from the coordinator's group releases a reservation; no timer does.
 //
 // A batch passes through streams.go (ordering and replies) and chunk.go (decoding and prefetching), then each item through
-// prepare.go or decision.go. escrow.go has the state in memory, and rows.go loads and stores the rows; prefetch.go reads them ahead.
+// prepare.go or decision.go; on a follower through follower.go, until takeover.go.
+// escrow.go has the state in memory, and rows.go loads and stores the rows; prefetch.go reads them ahead.
 package participant
 
 import (
@@ -49,7 +50,7 @@ type Participant struct {
 	prefetched commit.Prepare
 	// refundCount increases whenever a charge may have become refunded.
 	refundCount uint64
-	// hasCardPayments is set by the first one, from which on PrefetchCommands collects authorizationLookups.
+	// hasCardPayments is set by a leader's first one, from which on PrefetchCommands collects authorizationLookups.
 	hasCardPayments      bool
 	authorizationLookups []authorizationLookup
 }
@@ -84,13 +85,15 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 		proposer: proposer, streams: map[layout.GroupID]*streamView{},
 		reconciliation: commit.NewReconciliation(p.layout, p.group, p.terms, proposer.GetTerm()),
 	}
+	p.reservePending()
 }
 
 // StopLeading implements replication.StateMachine.
 func (p *Participant) StopLeading() {
 	p.leader.server.Close()
 	p.abandonWrites()
-	p.leader = nil
+	p.leader, p.hasCardPayments = nil, false
+	p.dropReservations()
 }
 
 // Receive implements message.Actor.

@@ -17,8 +17,11 @@ func (p *Participant) PrefetchCommands(commands [][]byte) {
 	for _, command := range commands {
 		if items := codec.NewReader(command); message.Type(items.ReadUint8()) == message.StreamBatch {
 			for commit.ReadHeader(&items); p.prefetched.DecodeNext(&items); {
-				p.queueRows(&p.prefetched)
-				p.queueAuthorization(&p.prefetched)
+				// A follower reads nothing for a card.
+				if p.leader != nil || len(p.prefetched.Authorization) == 0 {
+					p.queueRows(&p.prefetched)
+					p.queueAuthorization(&p.prefetched)
+				}
 			}
 		}
 	}

@@ -43,8 +43,8 @@ func newLoadCheckingParticipant(t *testing.T, metadata []byte) *Participant {
 	return p
 }
 
-func TestApplyAndRestoreLoadRowsBeforeReadingThem(t *testing.T) {
-	const batchSize = restoredChunkSize + 1
+func TestPreparesLoadTheRowsOfTheirCommitsAndSurviveRestore(t *testing.T) {
+	const batchSize = maxChunkItemCount + 1
 	var batches [][]byte
 	for number := range uint64(2) {
 		batch := commit.Header{Term: 1, Number: number + 1}.NewPayload(message.StreamBatch, 0)
@@ -63,5 +63,13 @@ func TestApplyAndRestoreLoadRowsBeforeReadingThem(t *testing.T) {
 	restored := newLoadCheckingParticipant(t, p.EncodeMetadata())
 	if count, _ := restored.CountInDoubt(); count != 2*batchSize || !bytes.Equal(restored.EncodeMetadata(), p.EncodeMetadata()) {
 		t.Fatalf("Restore gave %d reservations or other metadata, expected the same %d", count, 2*batchSize)
+	}
+	commits := commit.Header{Term: 1, Number: 3}.NewPayload(message.StreamBatch, 0)
+	for sequence := range uint64(2 * batchSize) {
+		commits = commit.AppendDecision(commits, schema.AttemptID{Term: 1, Sequence: sequence}, true)
+	}
+	p.Apply(time.Time{}, commits)
+	if count, _ := p.CountInDoubt(); count != 0 {
+		t.Errorf("%d prepares remain after their commits", count)
 	}
 }

@@ -23,7 +23,7 @@ func (p *Participant) evaluateChange(change *commit.Change, row *reservedRow, au
 	isOpening := p.isPayment && change.Kind == commit.Supply
 	switch {
 	case row.exists:
-	case row.isBeingCreated || row.credit > 0 && !isOpening:
+	case row.creationCount > 0 || (row.credit > 0 || row.hasOverflowed) && !isOpening:
 		return commit.Contended, schema.OK
 	case !isOpening && change.Kind != commit.Create:
 		return commit.No, absentCode
@@ -36,7 +36,7 @@ func (p *Participant) evaluateChange(change *commit.Change, row *reservedRow, au
 			return commit.No, schema.PriceChanged
 		}
 	}
-	lowest, highest := row.Quantity-row.debit, row.Quantity+row.credit
+	lowest, highest := row.getBounds()
 	switch change.Kind {
 	case commit.Purchase, commit.Withdraw:
 		return compareBounds(change.Amount, lowest, highest, shortageCode)
@@ -59,11 +59,10 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (commit
 // openReservation opens the rows of a prepare, without reserving them.
 func (p *Participant) openReservation(prepare *decodedPrepare) *reservation {
 	r, poolIndex := p.escrow.reservationPool.take()
-	r.encoded, r.createdAt, r.poolIndex, r.holds = prepare.encoded, prepare.CreatedAt, poolIndex, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
-	r.authorization = prepare.Authorization
+	r.chargeFields, r.poolIndex, r.holds = prepare.getChargeFields(), poolIndex, slices.Grow(r.firstHolds[:0], len(prepare.Changes))
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
-		r.holds = append(r.holds, hold{p.openRow(change.Name, prepare.hints[i]), change.Kind, change.Amount})
+		r.holds = append(r.holds, hold{p.openRow(change.Name, prepare.hints[i]), effect{change.Kind, change.Amount}})
 	}
 	return r
 }
@@ -77,8 +76,7 @@ func (p *Participant) closeReservation(r *reservation) {
 }
 
 // reserve adds the holds of r to their rows. The creation of an existing row holds nothing.
-func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
-	e := &p.escrow
+func (p *Participant) reserve(r *reservation) {
 	kept := r.holds[:0]
 	for _, h := range r.holds {
 		if h.kind == commit.Create && h.row.exists {
@@ -86,42 +84,64 @@ func (p *Participant) reserve(s *source, id schema.AttemptID, r *reservation) {
 			continue
 		}
 		if h.row.reservationCount == 0 {
-			e.rows.Add(h.row.hint.Hash, h.row)
+			p.escrow.rows.Add(h.row.hint.Hash, h.row)
 		}
-		h.row.adjustBounds(&h, +1)
 		kept = append(kept, h)
 	}
-	e.serial++
-	e.all.reservationCount++
-	r.id, r.holds, r.serial = id, kept, e.serial
-	s.reservations.add(r)
-	if len(r.authorization) > 0 {
-		e.authorizations.Add(p.hashAuthorization(r.holds[0].row.Name, r.authorization), r)
+	r.holds = kept
+	p.adjustHolds(r, +1)
+}
+
+// adjustHolds makes r count (sign +1) or no longer count (sign -1) in other votes.
+func (p *Participant) adjustHolds(r *reservation, sign int64) {
+	for _, h := range r.holds {
+		h.row.adjustBounds(h.effect, sign)
 	}
+	if len(r.authorization) == 0 {
+		return
+	}
+	if hash := p.hashAuthorization(r.holds[0].row.Name, r.authorization); sign > 0 {
+		p.escrow.authorizations.Add(hash, r)
+	} else {
+		p.escrow.authorizations.Remove(hash, r)
+	}
+}
+
+// vote evaluates a prepare whose reservation r does not count yet, and records a Yes in r.
+func (p *Participant) vote(r *reservation, prepare *decodedPrepare) commit.Vote {
+	vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Yes}
+	var createdCount uint64
+	for i := 0; i < len(prepare.Changes) && vote.Verdict != commit.No; i++ {
+		change, row := &prepare.Changes[i], r.holds[i].row
+		switch verdict, code := p.evaluateChange(change, row, prepare.Authorization); {
+		case verdict != commit.Yes:
+			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
+			isDebit := change.Kind == commit.Purchase || change.Kind == commit.Withdraw
+			lowest, highest := row.getBounds()
+			vote.IsShortage, vote.MaxQuantity = isDebit && row.exists && change.Amount > lowest, highest
+		case change.Kind == commit.Create && !row.exists:
+			createdCount++
+			r.detail = codec.AppendUint(r.detail[:0], createdCount)
+		case !p.isPayment && change.Kind == commit.Purchase && row.PurchaseLimit != schema.NoPurchaseLimit:
+			r.detail = commit.AppendPurchaseLimit(r.detail, change.Name, row.PurchaseLimit-change.Amount)
+		}
+	}
+	if vote.Verdict == commit.Yes {
+		r.isAccepted, vote.Detail = true, r.detail
+	}
+	return vote
 }
 
 // applyPrepare reserves all changes of a prepare or none.
 func (p *Participant) applyPrepare(s *source, prepare *decodedPrepare) commit.Vote {
+	pending := p.escrow.addPending(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, prepare.encoded)
 	r := p.openReservation(prepare)
-	vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Yes}
-	for i := 0; i < len(prepare.Changes) && vote.Verdict != commit.No; i++ {
-		change, row := &prepare.Changes[i], r.holds[i].row
-		if verdict, code := p.evaluateChange(change, row, prepare.Authorization); verdict != commit.Yes {
-			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
-			isDebit := change.Kind == commit.Purchase || change.Kind == commit.Withdraw
-			vote.IsShortage, vote.MaxQuantity = isDebit && row.exists && change.Amount > row.Quantity-row.debit, row.Quantity+row.credit
-		} else if !p.isPayment && change.Kind == commit.Purchase && row.PurchaseLimit != schema.NoPurchaseLimit {
-			r.detail = commit.AppendPurchaseLimit(r.detail, change.Name, row.PurchaseLimit-change.Amount)
-		}
-	}
-	if vote.Verdict != commit.Yes {
+	vote := p.vote(r, prepare)
+	if r.isAccepted {
+		pending.reservation = r
+		p.reserve(r)
+	} else {
 		p.closeReservation(r)
-		return vote
 	}
-	p.reserve(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, r)
-	if len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Create {
-		r.detail = codec.AppendUint(nil, uint64(len(r.holds)))
-	}
-	vote.Detail = r.detail
 	return vote
 }

@@ -57,7 +57,7 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 			p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response { return p.newChargeView(reader).listCharges(request) })
 		}
 		if len(request.Owner) > 0 {
-			p.waitForRow(request.Owner, respondWithPage)
+			p.waitForRow(caller, request.Owner, respondWithPage)
 		} else {
 			p.waitForAllRows(respondWithPage)
 		}
@@ -87,6 +87,10 @@ func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 // readRow passes done the row's current value with those of its current reservations that commit.
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
 func (p *Participant) readRow(name []byte, done func(schema.Response)) {
+	if p.leader == nil {
+		done(schema.Response{Code: schema.NotLeader})
+		return
+	}
 	if reserved := p.findRow(name); reserved != nil {
 		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, func(row *schema.Row, exists bool) {
 			done(encodeRow(row, exists, (*schema.Row).Append))
@@ -98,8 +102,12 @@ func (p *Participant) readRow(name []byte, done func(schema.Response)) {
 
 type rowEncoder func(row *schema.Row, buffer []byte) []byte
 
+// encodeRow takes a nil row for a read whose leadership has ended.
 func encodeRow(row *schema.Row, exists bool, encode rowEncoder) schema.Response {
 	const typicalFieldSize = 32
+	if row == nil {
+		return schema.Response{Code: schema.NotLeader}
+	}
 	if !exists {
 		return schema.Response{Code: schema.NotFound}
 	}
@@ -124,7 +132,8 @@ func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
 		return availability.Append(buffer)
 	}
 	if row := p.findRow(sku); row != nil {
-		debit, credit = row.debit, row.credit
+		lowest, highest := row.getBounds()
+		debit, credit = row.Quantity-lowest, highest-row.Quantity
 		p.responder.Respond(caller, encodeRow(&row.Row, row.exists, encode))
 	} else {
 		p.readStoredRow(sku, encode, func(response schema.Response) { p.responder.Respond(caller, response) })
@@ -140,8 +149,9 @@ func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 		return schema.Response{Code: schema.NotFound}
 	}
 	readLater := func() { p.reads.Serve(caller, 0, read) }
-	if r := p.escrow.peekSource(p.layout.FindGroup(layout.Order, id.Slot)).reservations.find(id.Attempt); r != nil && len(r.holds) > 0 {
-		p.waitForRow(r.holds[0].row.Name, readLater)
+	pending := p.escrow.peekSource(p.layout.FindGroup(layout.Order, id.Slot)).pending.find(id.Attempt)
+	if pending != nil && pending.reservation != nil && len(pending.reservation.holds) > 0 {
+		p.waitForRow(caller, pending.reservation.holds[0].row.Name, readLater)
 		return
 	}
 	refundCount := p.refundCount
@@ -149,18 +159,26 @@ func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 		charge, err := schema.DecodeCharge(response.Body)
 		// A refund may be reserved, or may have been decided during the read.
 		if err == nil && !charge.IsRefunded && (p.refundCount != refundCount || p.findRow(charge.Customer) != nil) {
-			p.waitForRow(charge.Customer, readLater)
+			p.waitForRow(caller, charge.Customer, readLater)
 		} else {
 			p.responder.Respond(caller, response)
 		}
 	})
 }
 
-func (p *Participant) waitForRow(name []byte, callback func()) {
+// waitForRow runs callback after the row's current reservations, or refuses caller if the leadership ends first.
+func (p *Participant) waitForRow(caller rpc.Caller, name []byte, callback func()) {
+	finish := func(*schema.Row, bool) {
+		if p.leader != nil {
+			callback()
+		} else {
+			p.responder.RespondCode(caller, schema.NotLeader)
+		}
+	}
 	if row := p.findRow(name); row != nil {
-		p.waitFor(&row.waitList, &row.Row, row.exists, func(*schema.Row, bool) { callback() })
+		p.waitFor(&row.waitList, &row.Row, row.exists, finish)
 	} else {
-		callback()
+		finish(nil, false)
 	}
 }
 

@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"fmt"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -38,7 +40,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		p.sendReply(m.From, header.Term, header.Number, commit.Superseded, codec.AppendUint(nil, view.term))
 		return
 	}
-	if !isOpening && p.leader.reconciliation.GetRefusal() == schema.Unavailable {
+	if !isOpening && p.leader.reconciliation.GetRefusal() != schema.OK {
 		return
 	}
 	if header.Term < view.term {
@@ -63,8 +65,9 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 	var votes []byte
 	for prepare := new(commit.Prepare); prepare.DecodeNext(items); {
 		vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Contended}
-		if r := s.reservations.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence}); r != nil {
-			vote.Verdict, vote.Detail = commit.Yes, r.detail
+		pending := s.pending.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence})
+		if pending != nil && pending.reservation != nil && pending.reservation.isAccepted {
+			vote.Verdict, vote.Detail = commit.Yes, pending.reservation.detail
 		}
 		votes = vote.Append(votes)
 	}
@@ -76,7 +79,7 @@ func (p *Participant) sendApplied(to message.Address, header commit.Header, s *s
 	body := votes
 	if header.Number == commit.OpeningNumber {
 		opening := commit.Opening{Tally: s.tally, IsLossAccepted: p.leader.reconciliation.IsLossAccepted()}
-		for _, r := range s.listReservations() {
+		for _, r := range s.listPending() {
 			if r.id.Term < header.Term {
 				opening.Unresolved = append(opening.Unresolved, r.id)
 			}
@@ -99,16 +102,32 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 		return items.Err()
 	}
 	s.position++
+	if p.leader == nil {
+		return p.followItems(header.Group, s, items)
+	}
 	p.votes = p.votes[:0]
-	for items.HasMore() {
-		if err := p.chunk.decodeItems(items); err != nil {
-			return err
+	err := p.leadItems(header.Group, s, items)
+	if view := p.leader.streams[header.Group]; err == nil && view.term == header.Term {
+		p.sendApplied(view.coordinator, header, s, p.votes)
+	}
+	return err
+}
+
+// applyControlItem applies the rest of an item that is neither a prepare nor a decision.
+func (p *Participant) applyControlItem(s *source, itemType commit.ItemType, items *codec.Reader) error {
+	switch itemType {
+	case commit.TallyItem:
+		s.tally = commit.ReadTally(items)
+	case commit.BarrierItem:
+		p.applyBarrier(s, schema.ReadBarrier(items))
+	case commit.AbortFormat1Item:
+		for _, pending := range s.listPending() {
+			if pending.id.IsFromFormat1() {
+				p.abortPrepare(s, pending.id)
+			}
 		}
-		p.prefetchChunk(s)
-		p.applyChunk(header.Group, s)
+	default:
+		return fmt.Errorf("unknown item type %d", itemType)
 	}
-	if p.leader != nil && p.leader.streams[header.Group].term == header.Term {
-		p.sendApplied(p.leader.streams[header.Group].coordinator, header, s, p.votes)
-	}
-	return nil
+	return items.Err()
 }

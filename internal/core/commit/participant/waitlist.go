@@ -29,13 +29,15 @@ func (l *waitList) wait(serial uint64, row *schema.Row, exists bool, callback fu
 	l.waiters = append(l.waiters, w)
 }
 
-// notify records the end of a reservation, with its hold if it committed. It appends the waiters that are complete.
+// notify records the end of a reservation, with its effect if it committed. It appends the waiters that are complete.
 // A later waiter awaits all that an earlier one still does, so they complete in order.
-func (l *waitList) notify(serial uint64, committed *hold, complete []*waiter) []*waiter {
+func (l *waitList) notify(serial uint64, committed *effect, complete []*waiter) []*waiter {
 	for i := len(l.waiters) - 1; i >= 0 && l.waiters[i].maxSerial >= serial; i-- {
 		w := l.waiters[i]
-		if w.remainingCount--; committed != nil {
-			w.exists = commitHold(&w.row, committed) || w.exists
+		w.remainingCount--
+		if committed != nil && !committed.isCard() {
+			committed.changeRow(&w.row)
+			w.exists = true
 		}
 	}
 	for len(l.waiters) > 0 && l.waiters[0].remainingCount == 0 {

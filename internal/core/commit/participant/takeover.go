@@ -1,0 +1,63 @@
+package participant
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// reservePending gives a new leader its reservations. It cannot know which pending prepares its predecessors accepted,
+// so it reserves all, which can only turn other votes into Contended. Then it votes on each against all others, for
+// the coordinators that lack the earlier vote. That must precede its first read or write, which could change the vote.
+func (p *Participant) reservePending() {
+	var all []*pendingPrepare
+	for _, coordinator := range slices.Sorted(maps.Keys(p.escrow.sources)) {
+		all = slices.AppendSeq(all, p.escrow.sources[coordinator].pending.listAll())
+	}
+	for _, pending := range all {
+		pending.reservation = p.openReservation(p.mustDecode(pending))
+		p.reserve(pending.reservation)
+	}
+	for _, pending := range all {
+		p.voteAgain(pending.reservation, p.mustDecode(pending))
+	}
+}
+
+// mustDecode returns a result that is valid until its next call.
+func (p *Participant) mustDecode(pending *pendingPrepare) *decodedPrepare {
+	prepare := &p.chunk.prepares[0]
+	if err := prepare.decode(pending.encoded); err != nil {
+		panic(fmt.Sprintf("group %s: committed prepare of attempt %v: %v", p.group.Name, pending.id, err))
+	}
+	return prepare
+}
+
+func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
+	// A customer's later attempt may have been declined because this one was refused.
+	isShared := func(h hold) bool { return h.row.reservationCount > 1 }
+	if len(r.holds) != len(prepare.Changes) || p.isPayment && slices.ContainsFunc(r.holds, isShared) {
+		return
+	}
+	p.adjustHolds(r, -1)
+	p.vote(r, prepare)
+	p.adjustHolds(r, +1)
+}
+
+// dropReservations ends a leadership. The reads that wait for a row get a nil row.
+func (p *Participant) dropReservations() {
+	rows := slices.SortedFunc(p.escrow.rows.All(), func(a, b *reservedRow) int { return bytes.Compare(a.Name, b.Name) })
+	p.escrow.reservations = reservations{}
+	for _, s := range p.escrow.sources {
+		for pending := range s.pending.listAll() {
+			pending.reservation = nil
+		}
+	}
+	for _, row := range rows {
+		for _, w := range row.waiters {
+			for _, callback := range w.callbacks {
+				callback(nil, false)
+			}
+		}
+	}
+}
