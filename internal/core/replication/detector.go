@@ -19,10 +19,13 @@ import (
 const (
 	// probeTicks is the longest interval between two probes. It is heartbeatTicks to and from a leader.
 	probeTicks = 3
-	// A member may have latencyFactor times the latency of a quorum without it, plus latencyMargin.
-	// That covers the additional work of a leader, and the difference between links within and across zones.
-	latencyFactor = 2
-	latencyMargin = 10 * time.Millisecond
+	// A member may have latencyFactor times the latency of a quorum without it, plus latencyMargin, which covers a
+	// leader's additional work and the difference between links within and across zones. Under overload all round trips
+	// vary widely, and any leader would be the slowest, so it may also have deviationFactor times their deviation.
+	latencyFactor, deviationFactor = 2, 4
+	// smoothingTicks is the time constant of that deviation. It outlasts the calm moments of an overload.
+	smoothingTicks = 40
+	latencyMargin  = 10 * time.Millisecond
 	// maxLatency bounds the weight of one tick, so that a single late probe is not suspect.
 	maxLatency = leaderTimeoutTicks * TickInterval
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0.
@@ -67,6 +70,9 @@ type link struct {
 	// hasTraffic means that a probe would share a socket write with other messages.
 	hasTraffic bool
 	evidence   time.Duration
+	// quorumMean and quorumDeviation describe the round trip to a quorum without the member.
+	quorumMean, quorumDeviation time.Duration
+	allowedLatency              time.Duration
 }
 
 // replicaSet is the Host's state for the five nodes that some of its groups share.
@@ -129,16 +135,26 @@ func (s *replicaSet) getLatency(member int) time.Duration {
 	return min(l.roundTrip+l.loss.getLatency()+l.last.localDelay+max(silence-interval, 0), maxLatency)
 }
 
-// getQuorumLatency returns the latency of the fastest quorum that has this node and not the member excluded.
-func (s *replicaSet) getQuorumLatency(excluded int) time.Duration {
-	latencies := make([]time.Duration, 0, layout.ReplicaCount)
+// updateAllowedLatency measures the fastest quorum that has this node and not the member excluded.
+func (s *replicaSet) updateAllowedLatency(excluded int) {
+	latencies, roundTrips := make([]time.Duration, 0, layout.ReplicaCount), make([]time.Duration, 0, layout.ReplicaCount)
 	for member := range s.links {
-		if member != s.self && member != excluded {
-			latencies = append(latencies, s.getLatency(member))
+		if member != s.self && member != excluded && !s.isSilent(member) {
+			latencies, roundTrips = append(latencies, s.getLatency(member)), append(roundTrips, s.links[member].roundTrip)
 		}
 	}
-	slices.Sort(latencies)
-	return max(latencies[quorumSize-2], s.getLocalDelay())
+	const slowestIndex = quorumSize - 2
+	l, latency := &s.links[excluded], maxLatency
+	if len(latencies) > slowestIndex {
+		slices.Sort(latencies)
+		slices.Sort(roundTrips)
+		latency = max(latencies[slowestIndex], s.getLocalDelay())
+		if roundTrip := roundTrips[slowestIndex]; roundTrip < maxLatency { // A longer one is from an outage.
+			l.quorumDeviation += ((roundTrip - l.quorumMean).Abs() - l.quorumDeviation) / smoothingTicks
+			l.quorumMean += (roundTrip - l.quorumMean) / smoothingTicks
+		}
+	}
+	l.allowedLatency = latencyFactor*max(latency, l.quorumMean) + deviationFactor*l.quorumDeviation + latencyMargin
 }
 
 func (s *replicaSet) tickDetector() {
@@ -148,7 +164,8 @@ func (s *replicaSet) tickDetector() {
 		if member == s.self {
 			continue
 		}
-		excess := s.getLatency(member) - latencyFactor*s.getQuorumLatency(member) - latencyMargin
+		s.updateAllowedLatency(member)
+		excess := s.getLatency(member) - l.allowedLatency
 		l.evidence = min(max(l.evidence+excess, 0), suspicionEvidence)
 		switch l.evidence {
 		case suspicionEvidence:

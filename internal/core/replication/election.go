@@ -215,8 +215,8 @@ func (g *raftGroup) tickElection() {
 	case status.Lead != raft.None:
 		// The detector covers nodes. This also covers a leader that has stepped down, and a set without a quorum of suspicions.
 		e.silentTicks++
-		quorumLatency := g.set.getQuorumLatency(g.getSetMember(int(status.Lead) - 1))
-		if e.silentTicks > leaderTimeoutTicks+int(quorumLatency/TickInterval) {
+		allowedLatency := g.set.links[g.getSetMember(int(status.Lead)-1)].allowedLatency
+		if e.silentTicks > leaderTimeoutTicks+int(allowedLatency/TickInterval) {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.forgetLeader(status.Lead, 1)
 		}
