@@ -25,7 +25,7 @@ const (
 	latencyFactor, deviationFactor = 2, 4
 	// smoothingTicks is the time constant of that deviation. It outlasts the calm moments of an overload.
 	smoothingTicks = 40
-	latencyMargin  = 10 * time.Millisecond
+	latencyMargin  = 5 * time.Millisecond
 	// maxLatency bounds the weight of one tick, so that a single late probe is not suspect.
 	maxLatency = leaderTimeoutTicks * TickInterval
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0.
@@ -46,9 +46,11 @@ type probe struct {
 	holdTime                  time.Duration
 	// localDelay is the sender's wait for its own disk or replicas, plus the latency of the segments that it loses.
 	localDelay time.Duration
-	suspects   memberMask
-	condition  condition
-	isLeading  bool
+	// workDelay is the part of its round trips that its own work causes.
+	workDelay time.Duration
+	suspects  memberMask
+	condition condition
+	isLeading bool
 }
 
 // link is the state for one other member of a replicaSet.
@@ -88,7 +90,9 @@ type replicaSet struct {
 	announced probe
 	// degraded has the members that a quorum suspects.
 	degraded memberMask
-	own      ownCondition
+	// unprovenTicks counts down from the replacement of a degraded leader.
+	unprovenTicks int
+	own           ownCondition
 }
 
 func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
@@ -132,7 +136,8 @@ func (s *replicaSet) getLatency(member int) time.Duration {
 	if l.last.holdTime > interval+TickInterval { // The member has not received this node's later probes.
 		silence += l.last.holdTime
 	}
-	return min(l.roundTrip+l.loss.getLatency()+l.last.localDelay+max(silence-interval, 0), maxLatency)
+	latency := l.roundTrip + l.loss.getLatency() + l.last.localDelay + max(silence-interval, 0)
+	return min(max(latency-l.last.workDelay, 0), maxLatency)
 }
 
 // updateAllowedLatency measures the fastest quorum that has this node and not the member excluded.
@@ -140,7 +145,7 @@ func (s *replicaSet) updateAllowedLatency(excluded int) {
 	latencies, roundTrips := make([]time.Duration, 0, layout.ReplicaCount), make([]time.Duration, 0, layout.ReplicaCount)
 	for member := range s.links {
 		if member != s.self && member != excluded && !s.isSilent(member) {
-			latencies, roundTrips = append(latencies, s.getLatency(member)), append(roundTrips, s.links[member].roundTrip)
+			latencies, roundTrips = append(latencies, s.getLatency(member)+s.links[member].last.workDelay), append(roundTrips, s.links[member].roundTrip)
 		}
 	}
 	const slowestIndex = quorumSize - 2
@@ -166,6 +171,10 @@ func (s *replicaSet) tickDetector() {
 		}
 		s.updateAllowedLatency(member)
 		excess := s.getLatency(member) - l.allowedLatency
+		if s.isUnprovenSuccessor(member) {
+			s.observeSuccessor(excess)
+			excess = min(excess, 0)
+		}
 		l.evidence = min(max(l.evidence+excess, 0), suspicionEvidence)
 		switch l.evidence {
 		case suspicionEvidence:
@@ -199,6 +208,9 @@ func (s *replicaSet) updateDegradedMembers() {
 			s.degraded &^= 1 << suspect
 		} else if !s.isDegraded(suspect) {
 			s.degraded |= 1 << suspect
+			if s.links[suspect].last.isLeading {
+				s.unprovenTicks = provingTicks
+			}
 			s.host.Logger.Warn("a quorum finds a node slow or silent", "peer", s.host.FormatNodes([]layout.NodeID{node}))
 			for _, g := range s.groups {
 				g.handleFailedMember(node)
@@ -247,6 +259,7 @@ func (s *replicaSet) sendProbes(now time.Time) {
 func (s *replicaSet) sendProbe(now time.Time, member int, p probe) {
 	l := &s.links[member]
 	p.incarnation, p.sendTime, p.localDelay = s.host.incarnation, s.host.readClock(now), s.getLocalDelay()+l.loss.getLatency()
+	p.workDelay = s.host.workMeter.delay
 	if !l.echoArrival.IsZero() {
 		p.echoIncarnation, p.echoTime, p.holdTime = l.last.incarnation, l.echoTime, now.Sub(l.echoArrival)
 	}
@@ -275,13 +288,13 @@ func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *cod
 
 func encodeProbe(group layout.GroupID, p *probe) []byte {
 	return newPayload(message.Probe, group, 8, p.incarnation, p.sendTime, p.echoIncarnation, p.echoTime,
-		uint64(p.holdTime), uint64(p.localDelay), uint64(p.suspects), uint64(p.condition), encodeBool(p.isLeading))
+		uint64(p.holdTime), uint64(p.localDelay), uint64(p.workDelay), uint64(p.suspects), uint64(p.condition), encodeBool(p.isLeading))
 }
 
 func decodeProbe(r *codec.Reader) probe {
 	return probe{
 		incarnation: r.ReadUint(), sendTime: r.ReadUint(), echoIncarnation: r.ReadUint(), echoTime: r.ReadUint(),
-		holdTime: time.Duration(r.ReadUint()), localDelay: time.Duration(r.ReadUint()),
+		holdTime: time.Duration(r.ReadUint()), localDelay: time.Duration(r.ReadUint()), workDelay: time.Duration(r.ReadUint()),
 		suspects: memberMask(r.ReadUint8()), condition: condition(r.ReadUint8()), isLeading: r.ReadBool(),
 	}
 }

@@ -27,6 +27,8 @@ type HostOptions struct {
 	RetainedLogBytes int
 	// CountSegments is nil for a network without such counts.
 	CountSegments SegmentCounter
+	// ReadCPUTime, unless it is nil, returns the CPU time that the process has used.
+	ReadCPUTime func() time.Duration
 }
 
 // Host is the actor at message.ReplicationPort.
@@ -40,6 +42,7 @@ type Host struct {
 	isDraining  bool
 	sets        []*replicaSet
 	syncTimer   syncTimer
+	workMeter   workMeter
 	// startedAt is the zero of readClock.
 	startedAt  time.Time
 	isIsolated bool
@@ -198,6 +201,9 @@ func (h *Host) runSyncWaiters() {
 func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
 
 func (h *Host) observeTickDelay(delay time.Duration) {
+	if h.ReadCPUTime != nil {
+		h.workMeter.observeTick(delay, h.ReadCPUTime())
+	}
 	if delay >= message.MinStallDuration {
 		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
 	}

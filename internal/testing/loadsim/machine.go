@@ -56,8 +56,8 @@ func (m *machine) startProcess() {
 	p := &process{machine: m, drivers: map[message.Port]*driver{}, connections: map[layout.NodeID]*connection{}}
 	options := core.Options{
 		Layout: m.cluster.Layout, Node: m.ID,
-		CountSegments: p.countSegments,
-		Log:           (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
+		CountSegments: p.countSegments, ReadCPUTime: func() time.Duration { return m.usage.CPU },
+		Log: (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Random:    rand.New(rand.NewPCG(m.random.Uint64(), 0)),
 		Logger:    m.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },

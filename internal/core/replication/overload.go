@@ -1,0 +1,37 @@
+package replication
+
+import "time"
+
+// A leader that is slow because of its work is not a slow machine: the work would follow it to any successor, together
+// with the backlog of the election. Two rules keep the failure detector from replacing such a leader.
+const (
+	// workDelayFactor converts the mean delay of a tick, which waits for half an iteration of the Host's loop, to that of
+	// a round trip, which also waits for the end of the iteration that answers it.
+	workDelayFactor = 3
+	// A successor is not suspected for slowness until its latency has been normal for provingTicks.
+	provingTicks = 40
+)
+
+// workMeter estimates by how much a node's own work delays its answers. A process that is stopped or waits for CPU is
+// late without using CPU time, which does not count.
+type workMeter struct{ cpuTime, delay time.Duration }
+
+// observeTick takes the delay of a tick, and the CPU time that the process has used in total.
+func (m *workMeter) observeTick(tickDelay, cpuTime time.Duration) {
+	busyShare := min(float64(cpuTime-m.cpuTime)/float64(TickInterval+tickDelay), 1)
+	m.cpuTime = cpuTime
+	m.delay += (time.Duration(workDelayFactor*busyShare*float64(tickDelay)) - m.delay) / 4
+}
+
+// isUnprovenSuccessor reports whether a member leads after a replacement that has not yet restored normal latency.
+func (s *replicaSet) isUnprovenSuccessor(member int) bool {
+	return s.unprovenTicks > 0 && s.links[member].last.isLeading && !s.suspects.contains(member) && !s.isSilent(member)
+}
+
+// observeSuccessor takes the amount by which an unproven successor's latency exceeds the allowed one at this tick.
+func (s *replicaSet) observeSuccessor(excess time.Duration) {
+	s.unprovenTicks--
+	if excess > 0 {
+		s.unprovenTicks = min(s.unprovenTicks+provingTicks/4, provingTicks)
+	}
+}
