@@ -321,6 +321,7 @@ paths:
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200": {description: OK, content: {application/octet-stream: {}}}
+        "404": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}/trust-disk:
     parameters: [{$ref: "#/components/parameters/group"}]

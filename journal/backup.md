@@ -33,3 +33,9 @@ the barrier are retried, at the cost of about one more commit time.
 
 Rows are exported first, to keep that window short. Their files end at names whose hash is a multiple of 16,384, so a
 repeat writes only the files whose rows changed. Under load on random accounts, that is all of them.
+
+## Measurements
+
+On a machine with a load average above 100, a backup of 12.5 million orders took 23.5 s, and the restore of 13.2 million
+took 35.6 s and 178 CPU-seconds on all nodes, through 7 to 14 leader changes per group. Its audit was clean. At 15,000/s the
+p99 was 82 ms without the backup and 158 ms with it, so that run says nothing about the limit of 50 ms.
