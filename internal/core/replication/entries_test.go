@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -54,19 +53,12 @@ func requireNewEntries(t *testing.T, g *raftGroup, expected ...string) {
 	}
 }
 
-func TestEntriesJoinWholeProposalsUpToSizeLimit(t *testing.T) {
-	g, large := addLeadingGroup(t, newTestHost()), strings.Repeat("x", maxEntryBytes-1)
-	addProposals(g, testTerm, "a", "b", large, "c", "d")
-	g.submitProposals()
-	requireNewEntries(t, g, "ab"+large, "cd")
-}
-
 func TestProposalsOfEndedTermAreDiscarded(t *testing.T) {
 	g := addLeadingGroup(t, newTestHost())
 	addProposals(g, testTerm-1, "stale")
 	addProposals(g, testTerm, "a", "b")
 	g.submitProposals()
-	requireNewEntries(t, g, "ab")
+	requireNewEntries(t, g, "a", "b")
 
 	g.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(getRaftID(1)), To: new(getRaftID(0)), Term: new(uint64(testTerm + 1))})
 	addProposals(g, testTerm, "deposed")
@@ -93,5 +85,5 @@ func TestProposalsSurviveFailedTransferInOrder(t *testing.T) {
 	}
 	addProposals(g, testTerm, "c")
 	g.submitProposals()
-	requireNewEntries(t, g, "abc")
+	requireNewEntries(t, g, "a", "b", "c")
 }

@@ -13,22 +13,18 @@ const maxEntryBytes = 256 << 10
 // ReadCallback runs when a read may proceed, or with isConfirmed false when the leadership has ended.
 type ReadCallback func(now time.Time, isConfirmed bool)
 
-// Proposer passes one term's commands to the Host, which joins consecutive proposals into log entries.
+// Proposer passes one term's commands to the Host, as one log entry per proposal.
 type Proposer struct {
-	group  layout.GroupID
-	term   uint64
-	outbox message.Outbox
-	data   []byte
-	reads  []ReadCallback
-	// unapplied has the proposals that the Host has, oldest first.
-	unapplied []unappliedProposal
+	group   layout.GroupID
+	term    uint64
+	outbox  message.Outbox
+	data    []byte
+	reads   []ReadCallback
+	encoder entryEncoder
+	// unapplied has the reads of each proposal that the Host has, oldest first.
+	unapplied [][]ReadCallback
 	// roundEnd is the timeout of the last round that had a proposal.
 	roundEnd time.Time
-}
-
-type unappliedProposal struct {
-	size  int
-	reads []ReadCallback
 }
 
 func newProposer(group layout.GroupID, term uint64, outbox message.Outbox) *Proposer {
@@ -57,8 +53,8 @@ func (p *Proposer) ConfirmRead(callback ReadCallback) {
 func (p *Proposer) Resign() { p.outbox.Post(message.ReplicationPort, resignation{p.group, p.term}) }
 
 func (p *Proposer) postProposal() {
-	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, append([]byte(nil), p.data...)})
-	p.unapplied = append(p.unapplied, unappliedProposal{len(p.data), p.reads})
+	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, p.encoder.encodeEntry(p.data)})
+	p.unapplied = append(p.unapplied, p.reads)
 	p.data, p.reads = p.data[:0], nil
 }
 
@@ -90,18 +86,19 @@ func (p *Proposer) getRoundDeadline() time.Time {
 
 // finishEntry follows the apply of an entry of this term with size bytes.
 func (p *Proposer) finishEntry(now time.Time, size int) {
-	for size > 0 {
-		finished := p.unapplied[0]
-		p.unapplied[0], p.unapplied, size = unappliedProposal{}, p.unapplied[1:], size-finished.size
-		for _, callback := range finished.reads {
-			callback(now, true)
-		}
+	if size == 0 {
+		return
+	}
+	reads := p.unapplied[0]
+	p.unapplied[0], p.unapplied = nil, p.unapplied[1:]
+	for _, callback := range reads {
+		callback(now, true)
 	}
 }
 
 func (p *Proposer) cancelReads(now time.Time) {
-	for _, cancelled := range append(p.unapplied, unappliedProposal{reads: p.reads}) {
-		for _, callback := range cancelled.reads {
+	for _, cancelled := range append(p.unapplied, p.reads) {
+		for _, callback := range cancelled {
 			callback(now, false)
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 var testStart = time.Unix(1000, 0)
@@ -75,14 +77,15 @@ func TestReadIsConfirmedOnlyByLaterProposal(t *testing.T) {
 	f.requireReadResults(t, "read true")
 }
 
-func TestJoinedEntryConfirmsOnlyItsOwnReads(t *testing.T) {
+func TestEntryConfirmsOnlyItsOwnReads(t *testing.T) {
 	f := newProposerFixture()
 	for _, name := range []string{"first", "second", "third"} {
 		f.startRead(name)
 		f.startRound(testStart, false)
 	}
 	f.startRead("unproposed")
-	f.finishEntry(testStart, len(f.posted[0].data)+len(f.posted[1].data))
+	f.finishEntry(testStart, len(f.posted[0].data))
+	f.finishEntry(testStart, len(f.posted[1].data))
 	f.requireReadResults(t, "first true", "second true")
 	f.cancelReads(testStart)
 	f.requireReadResults(t, "first true", "second true", "third false", "unproposed false")
@@ -123,4 +126,15 @@ func TestRoundLastsUntilItsProposalIsApplied(t *testing.T) {
 	f.startRead("late")
 	readDeadline := f.getReadDeadline(true)
 	requireRound(readDeadline, true, 4, readDeadline.Add(message.RoundTimeout))
+}
+
+func TestLargeProposalIsCompressedAndDecodesToItsCommands(t *testing.T) {
+	f, command := newProposerFixture(), bytes.Repeat([]byte("checkout"), minCompressedBytes)
+	f.Propose(command)
+	f.startRound(testStart, false)
+	data := f.posted[0].data
+	actual := new(Replica).decodeEntry(raftlog.Entry{Data: data}).Data
+	if len(data) > len(command)/2 || !bytes.Equal(actual, codec.AppendBytes(nil, command)) {
+		t.Fatalf("a command of %d bytes became an entry of %d, which decodes to %d", len(command), len(data), len(actual))
+	}
 }

@@ -132,7 +132,9 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 	r.restoreMachine()
 	switch event := m.Event.(type) {
 	case EntriesCommitted:
-		r.unapplied = append(r.unapplied, event.Entries...)
+		for _, entry := range event.Entries {
+			r.unapplied = append(r.unapplied, r.decodeEntry(entry))
+		}
 		r.applyEntries(now)
 	case leadershipChanged:
 		if event.term != r.electedTerm {

@@ -1,0 +1,45 @@
+package replication
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// minCompressedBytes is where compression starts to save whole blocks of the log. Only high rates make such entries,
+// and disk and network bandwidth limit those (journal/rounds.md).
+const minCompressedBytes = 16 << 10
+
+// compressedPrefix precedes the S2 block of an entry in format 2. Format 1 is the commands themselves, and never starts
+// with this overlong encoding of a length.
+var compressedPrefix = []byte{0x80, 0, 2}
+
+// entryEncoder has the scratch space of encodeEntry.
+type entryEncoder struct{ buffer []byte }
+
+// encodeEntry returns new memory.
+func (e *entryEncoder) encodeEntry(commands []byte) []byte {
+	if len(commands) < minCompressedBytes {
+		return bytes.Clone(commands)
+	}
+	e.buffer = slices.Grow(e.buffer[:0], s2.MaxEncodedLen(len(commands)))
+	return slices.Concat(compressedPrefix, s2.Encode(e.buffer[:cap(e.buffer)], commands))
+}
+
+// decodeEntry returns entry with its commands as Data.
+func (r *Replica) decodeEntry(entry raftlog.Entry) raftlog.Entry {
+	block, isCompressed := bytes.CutPrefix(entry.Data, compressedPrefix)
+	if !isCompressed {
+		return entry
+	}
+	commands, err := s2.Decode(nil, block)
+	if err != nil {
+		panic(fmt.Sprintf("group %s: committed entry %d: %v", r.Group.Name, entry.Index, err))
+	}
+	entry.Data = commands
+	return entry
+}
