@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -31,7 +32,9 @@ func newRouter(self layout.NodeID, groups []*layout.Group, coreCount int) (*rout
 		return nil, err
 	}
 	r := &router{self: self, scheduler: scheduler, drivers: map[message.Port]*driver{}}
-	if err := r.addLoops(groups, min(max(coreCount/2, 1), message.MaxGatewayCount)); err != nil {
+	// At least half of the cores, and a power of two, which divides the usual sizes of connection pools.
+	gatewayCount := min(1<<bits.Len(uint(coreCount-1)/2), message.MaxGatewayCount)
+	if err := r.addLoops(groups, gatewayCount); err != nil {
 		return nil, errors.Join(err, scheduler.Stop())
 	}
 	return r, nil

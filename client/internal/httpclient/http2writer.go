@@ -16,6 +16,8 @@ const (
 	unloadedLatency  = 10 * time.Millisecond
 	writesPerLatency = 5
 	maxWriteInterval = 15 * time.Millisecond
+	// fullWriteCount requests cost more than their write, so they do not wait.
+	fullWriteCount = 48
 	// latencySmoothing is the number of responses over which the latency is averaged.
 	latencySmoothing = 16
 )
@@ -34,6 +36,8 @@ func (c *http2Connection) enqueue(e *Exchange) bool {
 	delay := c.lastWriteAt + c.getWriteInterval() - e.StartedAt
 	switch {
 	case e.BatchSize > 0: // A batch has already waited for its items.
+		c.wakeWriter()
+	case len(c.queue) == fullWriteCount:
 		c.wakeWriter()
 	case len(c.queue) > 1: // The first exchange has scheduled the write.
 	case delay <= 0 || len(c.streams) == 0:

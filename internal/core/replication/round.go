@@ -8,12 +8,19 @@ import (
 
 var _ message.Batcher = (*Replica)(nil)
 
-// StartRound implements message.Batcher for the leader's proposals, and for a StateMachine that is a Batcher.
+// BatchingMachine is a StateMachine that holds messages of its own for the next round.
+type BatchingMachine interface {
+	message.Batcher
+	// CountHeldBytes returns the mean size of those messages.
+	CountHeldBytes() int
+}
+
+// StartRound implements message.Batcher for the leader's proposals, and for a StateMachine that is a BatchingMachine.
 func (r *Replica) StartRound(now time.Time) bool {
 	if r.proposer == nil {
 		return false
 	}
-	batcher, isBatcher := r.machine.(message.Batcher)
+	batcher, isBatcher := r.machine.(BatchingMachine)
 	hasSent := isBatcher && batcher.StartRound(now)
 	hasProposed := r.proposer.startRound(now, r.expectsCommands())
 	return hasSent || hasProposed
@@ -24,10 +31,14 @@ func (r *Replica) GetRoundDeadline() time.Time {
 	if r.proposer == nil {
 		return time.Time{}
 	}
-	if batcher, isBatcher := r.machine.(message.Batcher); isBatcher {
-		return message.GetLater(r.proposer.getRoundDeadline(), batcher.GetRoundDeadline())
+	deadline, heldBytes := r.proposer.getRoundDeadline(), len(r.proposer.data)
+	if batcher, isBatcher := r.machine.(BatchingMachine); isBatcher {
+		deadline, heldBytes = message.GetLater(deadline, batcher.GetRoundDeadline()), max(heldBytes, batcher.CountHeldBytes())
 	}
-	return r.proposer.getRoundDeadline()
+	if heldBytes >= message.FullBatchBytes {
+		return time.Time{}
+	}
+	return deadline
 }
 
 // expectsCommands reports whether a transaction awaits its decision.

@@ -6,6 +6,10 @@ import "time"
 // work that does not need it. It exceeds two round trips between zones and a sync.
 const RoundTimeout = 6 * time.Millisecond
 
+// FullBatchBytes is the held work that ends a round early, as a full segment does in Nagle's algorithm. Its checkouts cost
+// more than the messages and syncs of a round.
+const FullBatchBytes = 10 << 10
+
 // Batcher is an Actor that holds new work back until a round starts. It sends answers at once, in Flush.
 //
 // A message or a sync costs far more than a checkout in it. A driver therefore starts a round, for all of its Batchers

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -10,7 +11,7 @@ import (
 // save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/rounds.md).
 const busyAttemptCount = 12
 
-var _ message.Batcher = (*Coordinator)(nil)
+var _ replication.BatchingMachine = (*Coordinator)(nil)
 
 // StartRound implements message.Batcher for a leader's streams.
 func (c *Coordinator) StartRound(now time.Time) (hasSent bool) {
@@ -31,6 +32,15 @@ func (c *Coordinator) GetRoundDeadline() (deadline time.Time) {
 		}
 	}
 	return deadline
+}
+
+// CountHeldBytes implements replication.BatchingMachine.
+func (c *Coordinator) CountHeldBytes() int {
+	totalBytes := 0
+	for _, s := range c.listStreams() {
+		totalBytes += len(s.items)
+	}
+	return totalBytes / max(len(c.listStreams()), 1)
 }
 
 func (c *Coordinator) listStreams() []*outgoingStream {
