@@ -29,11 +29,11 @@ import (
 
 const (
 	// retainedLogBytes is shared by a node's groups.
-	retainedLogBytes = 192 << 20
+	retainedLogBytes = 96 << 20
 	// inventoryRetainedLogBytes is lower because a busy inventory group's snapshot is far smaller than seconds of its log.
 	inventoryRetainedLogBytes = 32 << 20
 	checkpointLogBytes        = 64 << 20
-	checkpointInterval        = 20 * time.Second
+	checkpointInterval        = 5 * time.Second
 	drainTimeout              = 600 * time.Millisecond
 	shutdownTimeout           = time.Second
 	exitTimeout               = 20 * time.Second

@@ -18,7 +18,8 @@ func (n *node) createLoops() (err error) {
 	if err != nil {
 		return err
 	}
-	// A Loop's thread keeps its processor while it waits.
-	runtime.GOMAXPROCS(n.router.scheduler.CountLoops() + max(n.coreCount/4, minSpareProcessorCount))
+	// A Loop's thread keeps its processor while it waits, and the garbage collector takes a quarter of all processors.
+	threadCount := min(n.router.scheduler.CountLoops(), n.coreCount)
+	runtime.GOMAXPROCS((threadCount + max(n.coreCount/3, minSpareProcessorCount)) * 4 / 3)
 	return nil
 }

@@ -35,7 +35,9 @@ func (t *thread) balanceLoad() bool {
 	}
 	switch {
 	case t.isShared():
-		for percent > maxSharedPercent && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
+		// A saturated thread hides how much more its Loops need, so nearly all leave, and the small ones return.
+		isSaturated := percent > maxSharedPercent
+		for percent > minSharedPercent/2 && isSaturated && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
 			busiest := slices.MaxFunc(t.loops[1:], func(a, b *Loop) int { return cmp.Compare(t.getBusyPercent(a), t.getBusyPercent(b)) })
 			percent -= t.getBusyPercent(busiest)
 			t.removeLoop(busiest)

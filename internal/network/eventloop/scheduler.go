@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Scheduler owns Loops and their threads. A running thread keeps a processor, so GOMAXPROCS must exceed CountLoops.
+// Scheduler owns Loops and their threads. A running thread keeps a processor, so GOMAXPROCS must exceed the number of threads.
 type Scheduler struct {
 	loops []*Loop
 	// threads has the thread of each Loop. The first is the shared one.
