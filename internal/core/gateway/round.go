@@ -3,7 +3,6 @@ package gateway
 import (
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/base/experiment"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -47,7 +46,7 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	}
 	r.requester.Flush()
 	r.number++
-	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(experiment.ForwardTimeout)
+	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(message.RoundTimeout)
 	return true
 }
 

@@ -1,13 +1,7 @@
 package layout
 
-import "heathmoor.example/checkoutdb/internal/base/experiment"
-
 // GetRank returns the number of members that are preferred as the leader to the one at the index member in Members.
 func (g *Group) GetRank(member int) (rank int) {
-	if experiment.SpreadsLeaders {
-		return (int(g.LeaderRanks[member]) + int(g.ID)%4%3*4) % ReplicaCount
-	}
-
 	for other, otherRank := range g.LeaderRanks {
 		if otherRank < g.LeaderRanks[member] || (otherRank == g.LeaderRanks[member] && other < member) {
 			rank++

@@ -1,14 +1,10 @@
 package message
 
-import (
-	"time"
-
-	"heathmoor.example/checkoutdb/internal/base/experiment"
-)
+import "time"
 
 // RoundTimeout ends a round whose answers are late, so that a distant, slow or dead peer adds little to the latency of
 // work that does not need it. It exceeds two round trips between zones and a sync.
-var RoundTimeout = experiment.RoundTimeout
+const RoundTimeout = 6 * time.Millisecond
 
 // FullBatchBytes is the held work that ends a round early, as a full segment does in Nagle's algorithm. Its checkouts cost
 // more than the messages and syncs of a round.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"heathmoor.example/checkoutdb/internal/base/experiment"
 )
 
 const (
@@ -39,7 +37,7 @@ func (t *thread) balanceLoad() bool {
 	case t.isShared():
 		// A saturated thread hides how much more its Loops need, so nearly all leave, and the small ones return.
 		isSaturated := percent > maxSharedPercent
-		for !experiment.HasOneThread && percent > minSharedPercent/2 && isSaturated && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
+		for percent > minSharedPercent/2 && isSaturated && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
 			busiest := slices.MaxFunc(t.loops[1:], func(a, b *Loop) int { return cmp.Compare(t.getBusyPercent(a), t.getBusyPercent(b)) })
 			percent -= t.getBusyPercent(busiest)
 			t.removeLoop(busiest)
