@@ -35,13 +35,22 @@ func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 		c.RequireNoError(c.Kill(c.ListNodes()...))
 		c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
 
-		reporter := waitForRollbackReport(t, c, databases[0])
+		waitForRollbackReport(t, c, databases[0])
 		for _, path := range []string{"orders", "charges", "account"} {
 			if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/customers/alice/"+path, c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusServiceUnavailable {
 				t.Fatalf("the read of %s returned %d %s, expected 503", path, response.StatusCode, body)
 			}
 		}
-		c.RequireCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+		// The problem moves with the leadership, so the runbook repeats the command.
+		clustertest.WaitUntil(t, "trust-disk has taken effect", func() (err error) {
+			if reporter := findRollbackReporter(t, c, databases[0]); reporter != nil {
+				_, err = c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+			}
+			if response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/deposits", c.Tokens.Admin[0], databases[0], `{"amount": 1}`); response.StatusCode != http.StatusCreated {
+				return errors.Join(err, fmt.Errorf("a deposit returned %d %s", response.StatusCode, body))
+			}
+			return nil
+		})
 		c.RequireReady()
 	}
 	_, err := store.Checkout(t.Context(), newTentCheckout("after", 1))
@@ -51,7 +60,7 @@ func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 // Only alice's groups lose a commit. What the others acknowledged on the old disks would be lost when the latest ones return.
 func TestAllGroupsOnRolledBackDisksRefuse(t *testing.T) {
 	t.Parallel()
-	for _, database := range []string{"order"} {
+	for _, database := range []string{"order", "payment"} {
 		t.Run(database, func(t *testing.T) {
 			t.Parallel()
 			c := clustertest.Start(t, clustertest.Options{})
@@ -86,18 +95,25 @@ func TestAllGroupsOnRolledBackDisksRefuse(t *testing.T) {
 	}
 }
 
-func waitForRollbackReport(t *testing.T, c *clustertest.Cluster, database string) (reporter operator.ReplicaReport) {
-	clustertest.WaitUntil(t, "an order group reports the rollback", func() error {
-		for _, reporter = range listReplicas(c.CollectStatus(t.Context()), c.ListNodes()...) {
-			if reporter.Kind == "order" && slices.ContainsFunc(reporter.Problems, func(problem control.Problem) bool {
-				return problem.Kind == commit.RolledBack && strings.HasPrefix(problem.Detail, database)
-			}) {
-				return nil
-			}
+// findRollbackReporter returns a replica of an order group that names a group of database as rolled back, or nil.
+func findRollbackReporter(t *testing.T, c *clustertest.Cluster, database string) *operator.ReplicaReport {
+	for _, replica := range listReplicas(c.CollectStatus(t.Context()), c.ListNodes()...) {
+		if replica.Kind == "order" && slices.ContainsFunc(replica.Problems, func(problem control.Problem) bool {
+			return problem.Kind == commit.RolledBack && strings.HasPrefix(problem.Detail, database)
+		}) {
+			return &replica
 		}
-		return errors.New("no replica has the problem")
+	}
+	return nil
+}
+
+func waitForRollbackReport(t *testing.T, c *clustertest.Cluster, database string) {
+	clustertest.WaitUntil(t, "an order group reports the rollback", func() error {
+		if findRollbackReporter(t, c, database) == nil {
+			return errors.New("no replica has the problem")
+		}
+		return nil
 	})
-	return reporter
 }
 
 func TestConsistentCopyServesWithNewIDsAndInvalidatesLaterCursors(t *testing.T) {

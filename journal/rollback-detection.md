@@ -33,6 +33,9 @@ A log command for the wait would leave a window before it commits. A jump in the
 repeated recoveries until it looks like one. Refusing only once a neighbor has found a mismatch keeps more groups
 available, but clients that are retrying commit before that.
 
+Inventory now waits too, at the cost that first ruled it out. It served old stock for 2 s, and while the order group with
+the lost sale was down, it could sell that unit again through another.
+
 ## IDs and cursors
 
 A consistent copy must serve unattended, so nothing may depend on noticing it. Each term starts its sequence at a random

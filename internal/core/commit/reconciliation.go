@@ -41,7 +41,7 @@ type Reconciliation struct {
 	// pending has the peers whose tallies have not matched in this term.
 	pending    []layout.GroupID
 	mismatches map[layout.GroupID]mismatch
-	// isUnverified makes the leader refuse requests until the other database has confirmed its history.
+	// isUnverified makes the leader refuse requests until its peers have confirmed its history.
 	isUnverified, isLossAccepted bool
 	refusal                      schema.Code
 }
@@ -82,11 +82,11 @@ func (r *Reconciliation) computeRefusal() schema.Code {
 			return schema.Unavailable
 		}
 	}
-	// Waiting for inventory too would let one missing order group stop the whole cluster after a power failure.
-	isInOtherDatabase := func(peer layout.GroupID) bool {
-		return r.group.Kind == layout.Payment || r.layout.Groups[peer].Kind == layout.Payment
+	// Every sale has a charge, so an order group need not wait for inventory. Any coordinator can know of a participant's lost sale.
+	isRequired := func(peer layout.GroupID) bool {
+		return r.group.Kind != layout.Order || r.layout.Groups[peer].Kind == layout.Payment
 	}
-	if r.isUnverified && slices.ContainsFunc(r.pending, isInOtherDatabase) {
+	if r.isUnverified && slices.ContainsFunc(r.pending, isRequired) {
 		return schema.NotLeader
 	}
 	return schema.OK

@@ -84,10 +84,7 @@ func TestRolledBackGroupRefusesUntilItsLatestDisksReturn(t *testing.T) {
 		s.executeCheckouts("lost", 3)
 		latest := s.copyGroup(group)
 		s.restoreGroups(old)
-		var refused []*request
-		if group != inventoryGroup {
-			refused = append(refused, s.send(s.newRead(group)))
-		}
+		refused := []*request{s.send(s.newRead(group))}
 		s.requireRollbackReport(group)
 		refused = append(refused, s.send(s.newRead(group)), s.send(s.newCheckout("lost0", 1)), s.send(s.newKeyed(schema.Cancel, "lost1")))
 		s.runFor(3 * time.Second)
@@ -102,8 +99,8 @@ func TestRolledBackGroupRefusesUntilItsLatestDisksReturn(t *testing.T) {
 	})
 }
 
-func TestRestartedGroupStillWaitsForOtherDatabase(t *testing.T) {
-	for group, other := range map[layout.GroupID]layout.GroupID{orderGroup: paymentGroup, paymentGroup: orderGroup} {
+func TestRestartedGroupStillWaitsForItsPeers(t *testing.T) {
+	for group, other := range map[layout.GroupID]layout.GroupID{orderGroup: paymentGroup, inventoryGroup: orderGroup, paymentGroup: orderGroup} {
 		runScript(t, func(s *scenario) {
 			old := s.copyGroup(group)
 			s.executeCheckouts("lost", 1)
