@@ -65,18 +65,10 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	case g.deliveredIndex >= minIndex:
 		g.postToReplica(CheckpointRequested{})
 	case g.node == nil && g.detached == nil:
-		g.deliverStoredEntries()
+		g.deliverEntries(g.log.hardState.Commit) // A replica without a RawNode otherwise applies nothing.
 	}
 	isObsolete := g.role == raft.StateLeader && g.leaderTerm >= term && last.index < minIndex
 	g.sendToMember(member, newPayload(message.CheckpointReply, g.ID, 0, minIndex, encodeBool(p.isSendingSnapshot), encodeBool(isObsolete)))
-}
-
-// deliverStoredEntries applies the entries that are known to be committed, which a replica without a RawNode otherwise postpones.
-func (g *raftGroup) deliverStoredEntries() {
-	if l := &g.log; g.deliveredIndex < l.hardState.Commit {
-		g.committed = appendEntries(g.committed, l.entries[g.deliveredIndex-l.base.index:l.hardState.Commit-l.base.index])
-		g.deliveredIndex = l.hardState.Commit
-	}
 }
 
 func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {

@@ -25,7 +25,7 @@ const (
 	latencyFactor, deviationFactor = 2, 4
 	// smoothingTicks is the time constant of that deviation. It outlasts the calm moments of an overload.
 	smoothingTicks = 40
-	latencyMargin  = 5 * time.Millisecond
+	latencyMargin  = 10 * time.Millisecond
 	// maxLatency bounds the weight of one tick, so that a single late probe is not suspect.
 	maxLatency = leaderTimeoutTicks * TickInterval
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0.
@@ -241,17 +241,17 @@ func (s *replicaSet) hasQuorumContact() bool {
 	return count >= quorumSize
 }
 
-// sendProbes sends those that are due, those that have news, and at most one per tick along with other messages.
+// sendProbes sends those that are due, those that report a change, and at most one per tick along with other messages.
 func (s *replicaSet) sendProbes(now time.Time) {
-	news := probe{suspects: s.getAnnouncedSuspects(), condition: s.own.condition, isLeading: s.own.isLeading}
-	hasNews := news != s.announced
-	s.announced = news
+	report := probe{suspects: s.getAnnouncedSuspects(), condition: s.own.condition, isLeading: s.own.isLeading}
+	hasChanged := report != s.announced
+	s.announced = report
 	for member := range s.links {
 		l := &s.links[member]
 		elapsedTicks, hasTraffic := s.host.tickCount-l.sentTick, l.hasTraffic
 		l.hasTraffic = false
-		if member != s.self && (hasNews || elapsedTicks >= s.getProbeTicks(member) || (hasTraffic && elapsedTicks > 0)) {
-			s.sendProbe(now, member, news)
+		if member != s.self && (hasChanged || elapsedTicks >= s.getProbeTicks(member) || (hasTraffic && elapsedTicks > 0)) {
+			s.sendProbe(now, member, report)
 		}
 	}
 }
@@ -304,12 +304,12 @@ type syncTimer struct {
 	// sequence is that of the write that started at startedAt, or 0.
 	sequence  uint64
 	startedAt time.Time
-	// longest is the maximum of this tick, and delay that of the previous one.
+	// longest is the maximum of this tick, and delay is the result of the previous one.
 	longest, delay time.Duration
 }
 
 // update runs at the end of each Flush of the Host.
-func (t *syncTimer) update(now time.Time, sentSequence, syncedSequence uint64, isTick bool) {
+func (t *syncTimer) update(now time.Time, sentSequence, syncedSequence uint64) {
 	if t.sequence != 0 {
 		t.longest = max(t.longest, now.Sub(t.startedAt))
 	}
@@ -319,7 +319,9 @@ func (t *syncTimer) update(now time.Time, sentSequence, syncedSequence uint64, i
 	if t.sequence == 0 && syncedSequence < sentSequence {
 		t.sequence, t.startedAt = sentSequence, now
 	}
-	if isTick {
-		t.longest, t.delay = 0, t.longest
-	}
+}
+
+// endTick counts a write twice, because a checkout needs two in sequence. Their waits for a busy loop do not count.
+func (t *syncTimer) endTick(workDelay time.Duration) {
+	t.longest, t.delay = 0, max(2*t.longest-workDelay, 0)
 }

@@ -416,8 +416,6 @@ func (g *raftGroup) tick() {
 	g.tickApplyProgress()
 	if g.node != nil {
 		g.tickElection()
-		if g.node.BasicStatus().Applied >= min(g.log.checkpoint.index, g.deliveredIndex) {
-			g.truncateLog()
-		}
+		g.truncateLog()
 	}
 }

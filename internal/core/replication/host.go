@@ -211,6 +211,7 @@ func (h *Host) observeTickDelay(delay time.Duration) {
 
 // Flush implements message.Actor.
 func (h *Host) Flush(now time.Time) time.Time {
+	h.workMeter.observeFlush(now)
 	isTick := !now.Before(h.tickAt)
 	if isTick {
 		if h.tickCount > 0 {
@@ -241,7 +242,10 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records = nil
 	}
-	h.syncTimer.update(now, h.sentSequence, h.syncedSequence, isTick)
+	h.syncTimer.update(now, h.sentSequence, h.syncedSequence)
+	if isTick {
+		h.syncTimer.endTick(h.workMeter.delay)
+	}
 	for _, s := range h.sets {
 		s.sendProbes(now)
 	}

@@ -5,22 +5,35 @@ import "time"
 // A leader that is slow because of its work is not a slow machine: the work would follow it to any successor, together
 // with the backlog of the election. Two rules keep the failure detector from replacing such a leader.
 const (
-	// workDelayFactor converts the mean delay of a tick, which waits for half an iteration of the Host's loop, to that of
-	// a round trip, which also waits for the end of the iteration that answers it.
-	workDelayFactor = 3
+	// A probe waits for workIterationCount iterations of the Host's loop: to be read, handled, echoed and written.
+	workIterationCount = 4
 	// A successor is not suspected for slowness until its latency has been normal for provingTicks.
 	provingTicks = 40
 )
 
 // workMeter estimates by how much a node's own work delays its answers. A process that is stopped or waits for CPU is
 // late without using CPU time, which does not count.
-type workMeter struct{ cpuTime, delay time.Duration }
+type workMeter struct {
+	cpuTime, delay time.Duration
+	// longestGap is the longest time between two Flushes of this tick, the last of which was at flushedAt.
+	longestGap time.Duration
+	flushedAt  time.Time
+}
+
+func (m *workMeter) observeFlush(now time.Time) {
+	if !m.flushedAt.IsZero() {
+		m.longestGap = max(m.longestGap, now.Sub(m.flushedAt))
+	}
+	m.flushedAt = now
+}
 
 // observeTick takes the delay of a tick, and the CPU time that the process has used in total.
 func (m *workMeter) observeTick(tickDelay, cpuTime time.Duration) {
 	busyShare := min(float64(cpuTime-m.cpuTime)/float64(TickInterval+tickDelay), 1)
-	m.cpuTime = cpuTime
-	m.delay += (time.Duration(workDelayFactor*busyShare*float64(tickDelay)) - m.delay) / 4
+	// The share is squared because the longest gap of a mostly idle or stopped process is not its work.
+	sample := time.Duration(workIterationCount * busyShare * busyShare * float64(m.longestGap))
+	m.delay += (sample - m.delay) / 4
+	m.cpuTime, m.longestGap = cpuTime, 0
 }
 
 // isUnprovenSuccessor reports whether a member leads after a replacement that has not yet restored normal latency.

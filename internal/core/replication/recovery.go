@@ -128,7 +128,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	if reader.Err() != nil {
 		return
 	}
-	g.processReady(now) // The report must include what raft has accepted but not yet handed over.
+	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
 	report := g.createReport()
 	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage), g.host.incarnation))

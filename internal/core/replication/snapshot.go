@@ -21,7 +21,7 @@ func (g *raftGroup) setCheckpoint(checkpoint position) {
 }
 
 func (g *raftGroup) truncateLog() {
-	maxIndex, retainedBytes := min(g.log.checkpoint.index, g.deliveredIndex), g.host.RetainedLogBytes
+	maxIndex, retainedBytes := min(g.log.checkpoint.index, g.node.BasicStatus().Applied), g.host.RetainedLogBytes
 	if g.log.countBytes(0, g.log.getLast().index) <= retainedBytes {
 		return
 	}
