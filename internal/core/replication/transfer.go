@@ -46,7 +46,12 @@ func (g *raftGroup) isBetterLeader(member int) bool {
 
 func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	t := &g.transfer
-	successorID, previousCommit := g.selectSuccessor(g.isBetterLeader), t.previousCommit
+	previousCommit := t.previousCommit
+	// A member that failed to take over may have a fault that its score does not show, so another one is tried next.
+	successorID := g.selectSuccessor(func(member int) bool { return getRaftID(member) != t.transfereeID && g.isBetterLeader(member) })
+	if successorID == raft.None {
+		successorID = g.selectSuccessor(g.isBetterLeader)
+	}
 	if successorID != t.successorID {
 		t.successorID, t.successorAge = successorID, 0
 	}

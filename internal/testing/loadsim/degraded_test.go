@@ -63,6 +63,9 @@ func TestSlowMachineDoesNotSlowOthers(t *testing.T) {
 							t.Errorf("phase %d: unexpected %+v", i, change)
 						}
 					}
+					if i == 0 && target.rank == 0 && (len(summary.LeaderChanges) == 0 || summary.LeaderChanges[0].At-phase.Start > time.Second) {
+						t.Error("the slow leader kept its groups for more than 1 s")
+					}
 					if i == 0 && len(summary.LeaderChanges) > 0 {
 						t.Logf("replaced after %v: %v", (summary.LeaderChanges[0].At - phase.Start).Round(time.Millisecond), summary)
 					}

@@ -1,0 +1,62 @@
+# One failure detector and one leadership score
+
+**Problem.** A dead leader was replaced in 0.3 s, but a slow one kept its groups. Separate rules covered a stalled disk, a leader that
+cannot receive, CPU pressure from `/proc/stat` and the return of a preferred leader, and none covered the network.
+
+| Option | Result |
+|---|---|
+| The slow leader transfers its groups | Not built. At 20 Mbit/s its `MsgTimeoutNow` waits behind its whole backlog. |
+| A moving average with a threshold and a holding time | Not built. On paper, a time that ignores one pause of 150 ms acts after 650 ms, too late for a client's timeout. |
+| **Followers add up each member's excess latency, and a quorum of suspicions excludes it** | Chosen. Silence is latency that grows, so severe faults take 0.2 s and mild ones longer. |
+
+The excess is measured against a quorum without the member, so a slow node suspects nobody and uniform slowness is not suspect.
+The followers ignore the excluded leader, and the existing election does the rest. It favors the longest log, so a transfer to the best score can follow.
+
+## Numbers
+
+`TestSlowMachineDoesNotSlowOthers`: ten simulated machines, 15,000/s, the order leader has the fault, seed 1.
+
+| Fault | Replaced after, ms | Longest wait at a healthy node, ms |
+|---|--:|--:|
+| 80 ms of delay | 230 | 254 |
+| 20 Mbit/s | 230 | 262 |
+| Stopped for 80 ms of every 100 | 180 | 227 |
+| 10% loss; 3% loss | 300; 430 | 358; 66 |
+| 100 IOPS | 580 | 62 |
+
+`TestFailoverKeepsLatency`, 1,500 seeds, median of each run's longest wait in ms. The second column also has the event loop's rounds and the gateway's new resend timeout.
+
+| Fault of a leader | Before | After |
+|---|--:|--:|
+| Killed | 90 | 48 |
+| Paused | 248 | 240 |
+| Cannot receive | 270 | 247 |
+| Disk stalled | 179 | 37 |
+
+The first row gains from the new leader's announcement (90 to 47 ms in the run that added it), and the last from applying entries before the leader's own sync.
+
+## Failures and wrong guesses
+
+- **20 Mbit/s still gave waits of 2 s after a timely election.** The old leader's answers trickled in, so no sender saw silence and none asked for the leader.
+  Senders now use the age of their oldest message, and a new leader announces itself to two replica sets.
+- **Probes do not see packet loss.** With 10% loss on real processes the leader stayed, at a p99 of 95 to 108 ms. With 3% in the simulator, one second in four
+  had a p99 of about 150 ms from a single TCP timeout. `TCP_INFO` counts the losses directly, and they are added as latency.
+- **Overload replaced every leader in turn:** 100 term changes in 14 s with ten nodes on two cores. Round trips between followers varied from 4 to 150 ms, and each calm
+  moment condemned the leader. Three changes followed: an allowance for that deviation, a discount for the leader's own work, and no second replacement before the
+  successor's latency has been normal. They were not measured separately on real processes.
+- **The delay of a tick does not measure a loop's work.** It showed 10 ms where round trips took 50, because each tick is scheduled from the previous one.
+  The longest gap between two flushes, weighted by the process's CPU use, does.
+- **100 IOPS took 1.6 to 2.8 s**, even with a margin of 5 ms: a write of 20 ms is barely twice a quorum's latency. A write now counts twice, as it does for a checkout.
+- **A healthy link showed 76 ms now and then.** A probe without a new one to echo repeated the oldest, whose hold time looked like lost probes. It repeats the latest.
+- **A blocked leader transferred to the same stalled member forever** (one seed in 1,000). After a failed transfer it tries another.
+
+## No trial return
+
+A node with little bandwidth can look healthy as a follower. Only leading again would tell, at the cost of another 0.3 s outage, and a return gains
+almost nothing when the successor is in the same zone. So a leader that was degraded stays demoted for 5 minutes, or until it restarts. That includes one that was only paused.
+
+## Kept
+
+- Each group's silence timer, lengthened by the detector's allowance. It covers a leader that steps down on a healthy node, and a set in which fewer than three members can suspect.
+- The pacing of catch-up. It limits bandwidth and detects nothing; `failover.md` has the waits without it.
+- Load enters the score only through the static ranks, which balance hosts, and the condition `lagging`.
