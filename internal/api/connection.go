@@ -12,6 +12,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/http2"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -32,6 +33,7 @@ var defaultTimeouts = timeouts{idle: 10 * time.Minute, read: 10 * time.Second, t
 
 // connection joins a socket to a protocol.Session. It is the eventloop.Handler of one and the protocol.Handler of the other.
 type connection struct {
+	backlog    admission.InputBacklog
 	worker     *worker
 	socket     *eventloop.Socket
 	element    *list.Element
@@ -77,6 +79,8 @@ func (c *connection) HandleInput(data []byte) {
 		return
 	}
 	c.worker.uploads.countRead(c, len(data), now)
+	const fullReadSize = 224 << 10 // The least plaintext of a read that has filled the Loop's buffer of 256 KiB.
+	c.backlog.ObserveRead(now, len(data) >= fullReadSize)
 	if c.session == nil {
 		data = c.selectProtocol(data)
 	}

@@ -63,7 +63,7 @@ const maxOrdinaryBatchSize = 1 << 20
 func (e *exchange) shedIfOverloaded() (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
-		isShed = backend.IsShedding(e.worker.index, admission.Write, e.server.layout.FindGroup(layout.Order, e.slot))
+		isShed = backend.IsShedding(e.worker.index, admission.Write, e.server.layout.FindGroup(layout.Order, e.slot)) || e.connection.backlog.ShedRequest()
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= maxOrdinaryBatchSize:
 		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0)
 	case e.route.class == bulkWrite:

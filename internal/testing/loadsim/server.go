@@ -11,7 +11,7 @@ import (
 )
 
 // One poll reads a bounded number of sockets, and one buffer from each of the few with HTTP/2.
-const maxPolledSocketCount, maxPolledFrameCount = 256, 4096
+const maxPolledSocketCount, maxPolledFrameCount = 256, 2048
 
 // server models one loop of the HTTP layer.
 type server struct {
@@ -22,6 +22,7 @@ type server struct {
 	completed []*attempt
 	// hasBacklog means that the last poll has left input, which is read without waiting for the round.
 	hasBacklog bool
+	backlog    admission.InputBacklog
 }
 
 type frame struct {
@@ -55,6 +56,7 @@ func (s *server) readRequests() {
 	if s.input[0].attempt.isMultiplexed {
 		count = min(len(s.input), maxPolledFrameCount)
 	}
+	s.backlog.ObserveRead(p.convertTime(s.loop.thread.now), count == maxPolledFrameCount)
 	for _, f := range s.input[:count] {
 		a := f.attempt
 		if !a.isMultiplexed {
@@ -67,7 +69,7 @@ func (s *server) readRequests() {
 		case f.isCancellation:
 			p.charge(p.costs.RPC)
 			a.IsCancelled.Store(true)
-		case p.engine.Gateways[0].IsShedding(priorities[a.operation.kind], a.Calls[0].Group):
+		case p.engine.Gateways[0].IsShedding(priorities[a.operation.kind], a.Calls[0].Group) || a.operation.kind <= duplicate && s.backlog.ShedRequest():
 			p.charge(p.costs.Refusal)
 			for i := range a.Calls {
 				a.Calls[i].Response.Code = schema.Overloaded

@@ -234,7 +234,8 @@ func (t *thread) balanceLoad() {
 		percent += getPercent(l)
 	}
 	if t == p.shared {
-		for percent > maxSharedPercent && len(t.loops) > 1 && p.threadCount < p.cluster.CoreCount {
+		isBusy := percent > maxSharedPercent
+		for isBusy && percent > minSharedPercent/2 && len(t.loops) > 1 && p.threadCount < p.cluster.CoreCount {
 			busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
 			percent -= getPercent(busiest)
 			p.threadCount++

@@ -30,7 +30,8 @@ const (
 	unitPrice, initialQuantity = 1999, 1 << 40
 	hotSKUIndex                = 0
 	creationSize               = 1000
-	maxBatchSize, maxLineCount = 1000, 100
+	// The HTTP layer submits the largest batches in parts of this size, one at a time.
+	maxBatchSize, maxLineCount = 250, 100
 )
 
 func formatCustomer(index int) []byte { return fmt.Appendf(nil, "customer-%08d", index) }
