@@ -36,8 +36,22 @@ The credit is now checked again before decoding.
 
 **Bulk work** with a service time of 10 ms let 1,000 feed consumers raise the simulated p99 to 122 ms, since a checkout passes several stages. It is 2 ms.
 
-**Not built: shedding by the age of unread input.** Refusing a single HTTP/2 request costs 1.8 µs and decoding it 2.2 µs, so it would
-hardly drain a socket faster, and a closed-loop client would be shed for ever.
+## The queue in the sockets
+
+Wrong guess: refusing a single HTTP/2 request costs 1.8 µs and decoding it 2.2 µs, so shedding at the socket seemed useless. But a served request
+also costs the gateway and the replicas, on the same cores. Once the HTTP loop fell behind, no leader saw a queue, every request was served
+after its client had given up, and the retries kept it so. Simulated, with clients that retry every 500 ms:
+
+| Variant | Step to 300,000/s, first second | 2-core nodes, 5 s after a 10 s partition |
+|---|---|---|
+| Reads of 256 KiB | 37,000 shed | |
+| Reads of 500 requests on the shared thread | 0 shed, p99 153 ms | 0 commits and 0 shed (with the next change, and with four changes of leader) |
+| **A saturated thread gives up nearly all of its loops** | 0 shed, p99 133 ms | |
+| **Also: shed 15 of 16 writes of a connection that has been backlogged for 250 ms** | 0 shed | Normal, but the first commit took 820 ms (220 ms with 8 cores) |
+
+**Still open.** With ten nodes on 2 cores at three times their sustained 30,000/s, two attempts per checkout leave 32,000 to 72,000 commits/s. Six attempts
+are 450,000 requests/s, whose refusals alone need 0.9 cores in one thread that gets 0.6, and goodput reaches 0 in the fifth second. That
+needs a much cheaper refusal, or a limit on streams that makes clients queue.
 
 ## Resends
 

@@ -31,3 +31,5 @@ Lower limits were not tried: the five other nodes of the smallest cluster can se
 | The same with 75 order and 25 payment nodes | p99 53 ms | Only the hot SKU's leader; order leaders use 0.7 cores |
 | 100 nodes, a zone lost at 270,000/s | Longest wait 266 ms; 99 ms at its return | |
 | 950 1-core nodes, 50 generators, 1.5 million/s | All commit, p99 170 ms | The hot SKU's leader is saturated. Order leaders use 0.83 cores, and most of their writes go to generators. |
+| The same with 30 generators, and SKU reads sent to followers | p99 121 ms | The hot SKU's leader is still saturated |
+| 300 nodes, 1.2 million/s, with those reads | p99 74 ms | |

@@ -1,0 +1,86 @@
+package loadsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/config"
+)
+
+const (
+	standardRate = 15_000
+	normalP99    = 50 * time.Millisecond
+)
+
+func expectSummary(t *testing.T, phaseName string, s Summary, isExpected bool) {
+	t.Helper()
+	if isExpected {
+		t.Logf("%s: %v", phaseName, s)
+	} else {
+		t.Errorf("%s is outside its limits: %v", phaseName, s)
+	}
+}
+
+// With six attempts, the refusals alone would need more than the leader's share of the two cores (journal/admission.md).
+func TestOverloadKeepsGoodputAndEndsWithItsLoad(t *testing.T) {
+	t.Parallel()
+	const sustainedRate, maxAttemptCount = 30_000, 2
+	c := Start(Options{Seed: *seed, SharedCoreCount: 2})
+	c.SetLoad(Load{Rate: sustainedRate})
+	before := c.Run(time.Second).Summarize()
+	expectSummary(t, "the sustained rate", before, before.P99 <= normalP99)
+	c.SetLoad(Load{Rate: 3 * sustainedRate, MaxAttemptCount: maxAttemptCount})
+	for second := range 4 {
+		s := c.Run(time.Second).Summarize()
+		isOverloaded := s.ShedCount > 0 || second == 0 // The queue takes a second to reach its limit.
+		expectSummary(t, "the overload", s, s.CommitRate >= 0.85*sustainedRate && isOverloaded && len(s.LeaderChanges) == 0)
+	}
+	c.SetLoad(Load{Rate: sustainedRate / 2, MaxAttemptCount: maxAttemptCount})
+	c.Run((maxAttemptCount-1)*AttemptTimeout + 2*time.Second)
+	after := c.Run(time.Second).Summarize()
+	expectSummary(t, "2 s after the last retry", after, after.P99 <= normalP99 && after.ShedCount == 0)
+}
+
+func TestStepFromIdleAndFailoverShedNothing(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{Seed: *seed, CoreCount: 16, AccountCount: 50_000})
+	c.SetLoad(Load{Rate: 300_000})
+	step := c.Run(400 * time.Millisecond).Summarize()
+	expectSummary(t, "the step", step, step.ShedCount == 0 && step.Max < AttemptTimeout/2)
+	c.Kill(c.GetLeader(0))
+	failover := c.Run(600 * time.Millisecond).Summarize()
+	expectSummary(t, "the failover", failover, failover.ShedCount == 0 && failover.Max < AttemptTimeout && len(failover.LeaderChanges) > 0)
+}
+
+func TestCommitsResumeAfterDatabasesWereCutFromEachOther(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{Seed: *seed, CoreCount: 8})
+	c.SetLoad(Load{Rate: standardRate})
+	c.Run(500 * time.Millisecond)
+	c.Partition(c.SelectNodes(config.RolePayment)...)
+	cut := c.Run(10 * time.Second).Summarize()
+	expectSummary(t, "the partition", cut, len(cut.LeaderChanges) == 0)
+	c.Heal()
+	healed := c.Run(5 * time.Second).Summarize()
+	expectSummary(t, "the first commit after "+healed.FirstCommit.String(), healed, healed.FirstCommit <= 300*time.Millisecond)
+	after := c.Run(time.Second).Summarize()
+	expectSummary(t, "5 s later", after, after.P99 <= normalP99 && after.ShedCount == 0)
+}
+
+func TestGreedyClientsDoNotDelayShoppers(t *testing.T) {
+	t.Parallel()
+	for name, load := range map[string]Load{"feed": {FeedConsumerCount: 1000}, "batches": {BatchClientCount: 60}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := Start(Options{Seed: *seed})
+			c.SetLoad(Load{Rate: standardRate})
+			c.Run(time.Second)
+			load.Rate = standardRate
+			c.SetLoad(load)
+			s := c.Run(2 * time.Second).Summarize()
+			expectSummary(t, fmt.Sprint(s.BulkCount, " bulk calls"), s,
+				s.P99 <= 100*time.Millisecond && s.ShedCount == 0 && s.BulkCount > 0 && len(s.LeaderChanges) == 0)
+		})
+	}
+}
