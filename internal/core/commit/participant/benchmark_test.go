@@ -44,7 +44,13 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = directory.Close() })
-	groupStore, err := directory.OpenStore("group", nil)
+	progress := make(chan struct{}, 1)
+	groupStore, err := directory.OpenStore("group", func() {
+		select {
+		case progress <- struct{}{}:
+		default:
+		}
+	})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -74,7 +80,12 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 	applyStart, totalStart := getCPUTime(b, unix.CLOCK_THREAD_CPUTIME_ID), getCPUTime(b, unix.CLOCK_PROCESS_CPUTIME_ID)
 	b.ResetTimer()
 	for i, batch := range batches {
-		if p.Apply(time.Time{}, batch); groupStore.NeedsCheckpoint() {
+		p.Apply(time.Time{}, batch)
+		if groupStore.NeedsCheckpoint() {
+			for groupStore.IsSaving() {
+				<-progress
+				groupStore.Poll()
+			}
 			groupStore.SaveCheckpoint(state.Checkpoint{Index: uint64(i + 1), Term: 1, Metadata: p.EncodeMetadata()})
 		}
 	}
