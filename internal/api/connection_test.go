@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -142,11 +143,17 @@ func TestClientThatDoesNotReadBlocksNobody(t *testing.T) {
 
 func TestHalfClosedClientIsAnsweredAndReleased(t *testing.T) {
 	runWithAndWithoutTLS(t, respondWithCommit, func(f *fixture, dial func() net.Conn) {
+		// The backend answers only after the server has handled the end of the input.
+		hasInputEnded := make(chan struct{})
+		f.backend.onSubmit.Store(new(func(*gateway.Submission) { <-hasInputEnded }))
 		for range 3 * testConnectionLimit {
 			conn := dial()
 			_, err := io.WriteString(conn, formatRawRequest(checkoutTarget, f.tokens.Admin[0], len(testCart), testCart))
 			requireNoError(f.t, errors.Join(err, conn.(interface{ CloseWrite() error }).CloseWrite()))
 			reader := bufio.NewReader(conn)
+			_, err = reader.Peek(1)
+			hasInputEnded <- struct{}{}
+			requireNoError(f.t, err)
 			requireNoError(f.t, expectRawResponse(reader, 201, "committed"))
 			if _, err := reader.ReadByte(); err == nil {
 				f.t.Fatal("expected the end of the connection, got a byte")

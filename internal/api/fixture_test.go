@@ -45,7 +45,13 @@ func (b *fakeBackend) Submit(_ int, submissions ...*gateway.Submission) {
 			if onSubmit := b.onSubmit.Load(); onSubmit != nil {
 				(*onSubmit)(submission)
 			}
-			b.answerCalls(submission.Calls)
+			if submission.IsCancelled.Load() {
+				for i := range submission.Calls {
+					submission.Calls[i].Response = schema.Response{Code: schema.Unavailable}
+				}
+			} else {
+				b.answerCalls(submission.Calls)
+			}
 			submission.OnDone()
 		}()
 	}

@@ -78,7 +78,7 @@ func (l *listener) addConnection(accepted *net.TCPConn) {
 	c.element = l.unauthenticated.PushBack(c)
 	l.mutex.Unlock()
 	if config := l.server.settings.Load().serverTLS; config != nil {
-		go l.server.runHandshake(c, config)
+		l.server.startHandshake(c, config)
 	} else {
 		c.worker.loop.Post(func() { c.adopt(nil) })
 	}

@@ -86,6 +86,7 @@ type Server struct {
 	loops      []*eventloop.Loop
 	workers    []*worker
 	cpuSlots   cpuSlots
+	handshakes handshakeSet
 	timeouts   timeouts
 	isStopping atomic.Bool
 	// stopped is closed when the listener has closed.
@@ -122,7 +123,7 @@ func newServer(options Options) (*Server, error) {
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
-		loops: options.Loops,
+		loops: options.Loops, handshakes: handshakeSet{slots: make(chan struct{}, maxHandshakeCount)},
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

@@ -8,6 +8,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
+const responseVersion = "HTTP/1.1 "
+
 // Prefetch implements protocol.Stream.
 func (s *Session) Prefetch() { cpucache.PrefetchValue(s) }
 
@@ -31,7 +33,10 @@ func (s *Session) Respond(response *protocol.Response) {
 }
 
 func (s *Session) appendHead(output []byte, response *protocol.Response) []byte {
-	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(response.StatusCode), 10)
+	if !s.hasSentVersion {
+		output = append(output, responseVersion...)
+	}
+	output = strconv.AppendInt(output, int64(response.StatusCode), 10)
 	output = append(append(output, ' '), http.StatusText(response.StatusCode)...)
 	for _, field := range response.Fields {
 		output = append(append(output, "\r\n"...), field.Name...)

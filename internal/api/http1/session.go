@@ -54,6 +54,8 @@ type Session struct {
 
 	phase      phase
 	hasRequest bool
+	// hasSentVersion means that EndInput has sent the last response's responseVersion.
+	hasSentVersion bool
 	// isLast means that the connection ends after this response. isContinueDue means that the client awaits a 100.
 	isHead, isHTTP10, isLast, isContinueDue bool
 }
@@ -225,6 +227,9 @@ func (s *Session) Resume(now time.Time) {
 }
 
 // EndInput implements protocol.Session. A client that has only half-closed still gets the current response.
+//
+// A client that has closed its socket sends the same FIN, but answers any output with a reset, which leads to Close and so
+// cancels the request. The constant start of the response is therefore sent at once.
 func (s *Session) EndInput() {
 	s.isLast, s.input = true, nil
 	switch {
@@ -232,8 +237,9 @@ func (s *Session) EndInput() {
 		s.phase = finished
 	case s.phase < responding:
 		s.refuseRequest(protocol.Truncated)
-	case s.receiver != nil:
-		s.receiver.Cancel()
+	case s.receiver != nil && !s.hasSentVersion:
+		s.hasSentVersion = true
+		s.output.SetOutput(append(s.output.GetOutput(), responseVersion...))
 	}
 }
 

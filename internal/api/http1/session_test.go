@@ -182,13 +182,13 @@ func TestStalledClientTimesOut(t *testing.T) {
 	protocoltest.ExpectEqual(t, "an unread response is released", true, f.GetState().IsFinished && f.handler.Requests[0].IsReleased)
 }
 
-func TestEndOfInputCancelsAndShutdownDoesNot(t *testing.T) {
-	for isCancelled, end := range map[bool]func(*Session){true: (*Session).EndInput, false: func(s *Session) { s.Shutdown(protocoltest.Start) }} {
+func TestEndOfInputAndShutdownLetTheRequestFinish(t *testing.T) {
+	for probe, end := range map[string]func(*Session){responseVersion: (*Session).EndInput, "": func(s *Session) { s.Shutdown(protocoltest.Start) }} {
 		f := newFixture(t)
 		f.sendInput(waitRequest+getRequest, 100)
 		end(f.Session)
-		f.expectResponses("")
-		protocoltest.ExpectEqual(t, "IsCancelled", isCancelled, f.handler.Requests[0].IsCancelled)
+		protocoltest.ExpectEqual(t, "bytes before the response", len(probe), f.output.CountUnsentBytes())
+		protocoltest.ExpectEqual(t, "IsCancelled", false, f.handler.Requests[0].IsCancelled)
 		f.handler.Requests[0].Respond(200, "done")
 		f.expectResponses("done; end")
 	}
