@@ -60,8 +60,7 @@ func (b *retryBudget) add(now time.Duration, c *call, isShed bool) {
 	if now < b.progressUntil {
 		attemptCount = 1
 	}
-	c.heapKey = min(now+getBackoff(attemptCount, isShed), c.deadline)
-	heap.Push(&b.delayed, c)
+	b.delayed.addCall(c, min(now+getBackoff(attemptCount, isShed), c.deadline))
 	b.hasCalls.Store(true)
 	b.mutex.Unlock()
 	client.wakeMonitor()
@@ -87,13 +86,12 @@ func (b *retryBudget) takeCalls(now time.Duration, isClosed bool) (retried, ende
 		b.progressUntil = now + progressTimeout
 	}
 	b.credit = min(b.credit+earnedCredit+tickCredit, maxCredit)
-	for len(b.delayed) > 0 && (b.delayed[0].heapKey <= now || isClosed) {
+	for len(b.delayed) > 0 && (b.delayed[0].key <= now || isClosed) {
 		c := b.delayed.popFirst()
-		c.heapKey = c.deadline
-		heap.Push(&b.due, c)
+		b.due.addCall(c, c.deadline)
 	}
 	for len(b.due) > 0 {
-		if oldest := b.due[0]; now >= oldest.deadline || oldest.checkCancellation() != nil {
+		if oldest := b.due[0].call; now >= oldest.deadline || oldest.checkCancellation() != nil {
 			ended = append(ended, b.due.popFirst())
 		} else if b.credit >= retryCost {
 			b.credit -= retryCost
@@ -109,18 +107,25 @@ func (b *retryBudget) takeCalls(now time.Duration, isClosed bool) (retried, ende
 	return retried, ended
 }
 
-// callHeap implements heap.Interface.
-type callHeap []*call
+// callHeap implements heap.Interface. It holds the keys itself, because reading each from its call is a cache miss.
+type callHeap []heapEntry
+
+type heapEntry struct {
+	key  time.Duration
+	call *call
+}
 
 func (h callHeap) Len() int           { return len(h) }
-func (h callHeap) Less(i, j int) bool { return h[i].heapKey < h[j].heapKey }
+func (h callHeap) Less(i, j int) bool { return h[i].key < h[j].key }
 func (h callHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *callHeap) Push(c any)        { *h = append(*h, c.(*call)) } //nolint:errcheck // The heap holds one type.
-func (h *callHeap) popFirst() *call   { return heap.Pop(h).(*call) } //nolint:errcheck // The heap holds one type.
+func (h *callHeap) Push(entry any)    { *h = append(*h, entry.(heapEntry)) } //nolint:errcheck // The heap holds one type.
+func (h *callHeap) popFirst() *call   { return heap.Pop(h).(*call) }         //nolint:errcheck // The heap holds one type.
+
+func (h *callHeap) addCall(c *call, key time.Duration) { heap.Push(h, heapEntry{key, c}) }
 
 func (h *callHeap) Pop() any {
 	last := len(*h) - 1
-	c := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	c := (*h)[last].call
+	(*h)[last], *h = heapEntry{}, (*h)[:last]
 	return c
 }

@@ -54,8 +54,6 @@ type call struct {
 	lastErr        error
 	lastStatusCode int
 	lastBody       []byte
-	// heapKey orders the call in its retry budget.
-	heapKey time.Duration
 }
 
 // initialize prepares a new or finished call.

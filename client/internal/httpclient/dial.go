@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -12,8 +13,6 @@ import (
 )
 
 const (
-	// maxHTTP1Dials keeps a burst from causing dials that delay responses and so cause more dials (journal/load-generator.md).
-	maxHTTP1Dials = 8
 	// http1Lifetime is how long a server that did not accept HTTP/2 is not offered it again.
 	http1Lifetime = time.Minute
 )
@@ -21,6 +20,7 @@ const (
 // dialState is guarded by the host's mutex.
 type dialState struct {
 	dialCount int
+	demand    connectionDemand
 	// dialSilence is how long the host has been dialing without having a connection, counted in sweeps.
 	dialSilence time.Duration
 	http1Until  time.Duration
@@ -32,7 +32,7 @@ type dialState struct {
 func (h *Host) dialForWaiting() {
 	isHTTP1, maxDials := h.pool.DisableHTTP2 || Now() < h.http1Until, 1
 	if isHTTP1 {
-		maxDials = maxHTTP1Dials
+		maxDials = h.demand.getDialLimit(len(h.http1Connections))
 	}
 	for range min(len(h.waiting), maxDials) - h.dialCount {
 		h.startDial(isHTTP1)
@@ -100,6 +100,7 @@ func (h *Host) openSocket(ctx context.Context, isHTTP1 bool) (net.Conn, error) {
 	if isHTTP1 {
 		config.NextProtos = config.NextProtos[1:]
 	}
+	config.ClientSessionCache = cmp.Or(config.ClientSessionCache, h.sessionCache)
 	config.DynamicRecordSizingDisabled = true // Each record is a write of its own.
 	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", h.address)
 }
@@ -114,6 +115,8 @@ func (h *Host) finishDial(socket net.Conn, multiplexed *http2Connection, err err
 		err = net.ErrClosed
 	}
 	switch {
+	case os.IsTimeout(err) && len(h.http1Connections) > 0: // The open connections still serve the waiting exchanges.
+		h.pool.connectionCount.Add(-1)
 	case err != nil:
 		h.pool.connectionCount.Add(-1)
 		h.http1Until, h.nextExtraDialAt = 0, Now()+h.pool.DialTimeout
@@ -129,8 +132,8 @@ func (h *Host) finishDial(socket net.Conn, multiplexed *http2Connection, err err
 		if Now() >= h.http1Until {
 			h.http1Until = Now() + http1Lifetime
 		}
-		c := &http1Connection{host: h, socket: socket}
-		h.http1Connections[c] = struct{}{}
+		c := &http1Connection{host: h, socket: socket, index: len(h.http1Connections)}
+		h.http1Connections = append(h.http1Connections, c)
 		go c.runReader()
 	}
 	h.mutex.Unlock()

@@ -36,25 +36,29 @@ type Pool struct {
 type Host struct {
 	pool            *Pool
 	scheme, address string
+	// sessionCache is not shared, because crypto/tls keys it by host name and nodes can differ only in their ports.
+	sessionCache tls.ClientSessionCache
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// accepting is the HTTP/2 connections that take new streams. It is replaced under mutex.
 	accepting atomic.Pointer[[]*http2Connection]
 
-	// mutex is never held together with that of an HTTP/2 connection.
+	// mutex is never held together with that of a connection.
 	mutex            sync.Mutex
 	waiting          []*Exchange
 	http2Connections []*http2Connection
-	http1Connections map[*http1Connection]struct{}
+	http1Connections []*http1Connection
 	idle             []*http1Connection
-	http1Latency     latencySum
 	dialState
+
+	// sweptConnections is the copy of http1Connections that Sweep uses.
+	sweptConnections []*http1Connection
 }
 
 // NewHost returns a Host that connects on demand. scheme is "http" or "https".
 func (p *Pool) NewHost(scheme, address string) *Host {
-	h := &Host{pool: p, scheme: scheme, address: address, http1Connections: map[*http1Connection]struct{}{}}
+	h := &Host{pool: p, scheme: scheme, address: address, sessionCache: tls.NewLRUClientSessionCache(1)}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.accepting.Store(new([]*http2Connection))
 	return h
@@ -95,9 +99,10 @@ func (h *Host) selectHTTP2Connection() *http2Connection {
 }
 
 // enqueue gives e to an idle HTTP/1.1 connection, or lets it wait for a connection. It returns false if an HTTP/2
-// connection has opened meanwhile.
+// connection has opened meanwhile, or the idle connection has closed.
 func (h *Host) enqueue(e *Exchange) bool {
 	h.mutex.Lock()
+	h.demand.recentRequestCount++
 	switch {
 	case h.lifetime.Err() != nil:
 		h.mutex.Unlock()
@@ -108,9 +113,8 @@ func (h *Host) enqueue(e *Exchange) bool {
 	case len(h.idle) > 0:
 		c := h.idle[len(h.idle)-1]
 		h.idle = h.idle[:len(h.idle)-1]
-		request := c.assign(e)
 		h.mutex.Unlock()
-		c.write(request)
+		return c.send(e)
 	default:
 		h.waiting = append(h.waiting, e)
 		h.dialForWaiting()
@@ -138,7 +142,7 @@ func (h *Host) Close() {
 	for _, c := range h.http2Connections {
 		closeSocket(c.socket)
 	}
-	for c := range h.http1Connections {
+	for _, c := range h.http1Connections {
 		closeSocket(c.socket)
 	}
 }

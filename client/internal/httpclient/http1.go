@@ -33,13 +33,30 @@ type http1Connection struct {
 	host      *Host
 	socket    net.Conn
 	isWriting atomic.Bool
-	// exchange is guarded by the host's mutex.
+	// index is that in Host.http1Connections, and is guarded by the host's mutex.
+	index int
+
+	mutex    sync.Mutex
 	exchange *Exchange
+	latency  latencySum
+	isClosed bool
 }
 
-// assign returns the encoded request, for write. The caller holds the host's mutex.
-func (c *http1Connection) assign(e *Exchange) *bytes.Buffer {
+// send returns false if the connection has closed. The caller has taken it from Host.idle, or is its reader.
+func (c *http1Connection) send(e *Exchange) bool {
+	request := c.encodeRequest(e)
+	c.mutex.Lock()
+	if c.isClosed {
+		c.mutex.Unlock()
+		return false
+	}
 	c.exchange, e.sentAt = e, Now()
+	c.mutex.Unlock()
+	c.write(request)
+	return true
+}
+
+func (c *http1Connection) encodeRequest(e *Exchange) *bytes.Buffer {
 	request := getBuffer()
 	writeText := func(parts ...string) {
 		for _, part := range parts {
@@ -89,11 +106,17 @@ func (c *http1Connection) runReader() {
 	h := c.host
 	h.pool.connectionCount.Add(-1)
 	h.mutex.Lock()
-	delete(h.http1Connections, c)
+	lastIndex := len(h.http1Connections) - 1
+	last := h.http1Connections[lastIndex]
+	h.http1Connections[c.index], last.index = last, c.index
+	h.http1Connections = slices.Delete(h.http1Connections, lastIndex, lastIndex+1)
 	h.idle = slices.DeleteFunc(h.idle, func(other *http1Connection) bool { return other == c })
 	h.dialForWaiting()
-	e := c.exchange
 	h.mutex.Unlock()
+	c.mutex.Lock()
+	e := c.exchange
+	c.exchange, c.isClosed = nil, true
+	c.mutex.Unlock()
 	if e != nil {
 		e.fail(err)
 	}
@@ -101,58 +124,55 @@ func (c *http1Connection) runReader() {
 
 // takeWaiting sends the oldest waiting exchange, or makes the connection idle.
 func (c *http1Connection) takeWaiting() {
-	var cancelled failures
-	var request *bytes.Buffer
-	h := c.host
-	h.mutex.Lock()
-	for request == nil && len(h.waiting) > 0 {
+	for h := c.host; ; {
+		h.mutex.Lock()
+		if len(h.waiting) == 0 {
+			h.idle = append(h.idle, c)
+			h.mutex.Unlock()
+			return
+		}
 		e := h.waiting[0]
 		h.waiting[0], h.waiting = nil, h.waiting[1:]
-		if !cancelled.add(e, e.checkCancellation()) {
-			request = c.assign(e)
-			h.dialForWaiting()
+		h.dialForWaiting()
+		h.mutex.Unlock()
+		err := e.checkCancellation()
+		if err == nil {
+			c.send(e) // Only this goroutine sets isClosed.
+			return
 		}
+		e.fail(err)
 	}
-	if request == nil {
-		h.idle = append(h.idle, c)
-	}
-	h.mutex.Unlock()
-	if request != nil {
-		c.write(request)
-	}
-	cancelled.notifyHandlers()
 }
 
 func (c *http1Connection) readResponse(reader *bufio.Reader) (isReusable bool, err error) {
-	parsed, err := http.ReadResponse(reader, nil)
-	for err == nil && parsed.StatusCode < http.StatusOK {
-		parsed, err = http.ReadResponse(reader, nil)
-	}
-	if err != nil {
+	if _, err := reader.Peek(1); err != nil {
 		return false, err
 	}
-	body := getBuffer()
-	defer bufferPool.Put(body)
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, parsed.Body, maxResponseBytes)); err != nil {
-		return false, err
+	input, _ := reader.Peek(reader.Buffered())
+	response, isParsed := parseBufferedResponse(input)
+	isLast := false
+	if isParsed {
+		_, _ = reader.Discard(len(input)) // The bytes stay in the buffer until the next read.
+	} else {
+		body := getBuffer()
+		defer bufferPool.Put(body)
+		if response, isLast, err = readGeneralResponse(reader, body); err != nil {
+			return false, err
+		}
 	}
-	_ = parsed.Body.Close()
-	h, now := c.host, Now()
-	h.mutex.Lock()
+	response.ReceivedAt = Now()
+	c.mutex.Lock()
 	e := c.exchange
 	c.exchange = nil
 	if e != nil {
-		h.http1Latency.add(latencySum{now - e.sentAt, 1})
+		c.latency.add(latencySum{response.ReceivedAt - e.sentAt, 1})
 	}
-	h.mutex.Unlock()
+	c.mutex.Unlock()
 	if e == nil {
 		return false, errUnsolicitedResponse
 	}
-	e.Handler.HandleResponse(Response{
-		StatusCode: parsed.StatusCode, IsReplayed: parsed.Header.Get("Idempotent-Replayed") == "true",
-		ETag: parsed.Header.Get("Etag"), Body: body.Bytes(), ReceivedAt: now,
-	}, nil)
-	return !parsed.Close && !c.isWriting.Load(), nil
+	e.Handler.HandleResponse(response, nil)
+	return !isLast && !c.isWriting.Load(), nil
 }
 
 // closeIdleConnections closes those that have been idle longest. The caller holds the mutex.

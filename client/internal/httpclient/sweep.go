@@ -1,9 +1,6 @@
 package httpclient
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// SweepInterval is the resolution of timeouts and cancellations.
@@ -17,6 +14,9 @@ const (
 	// redialTimeout is the silence after which a timeout also closes the connection, since TCP's retransmission backoff
 	// would delay its recovery.
 	redialTimeout = time.Second
+	// A sweep stops after maxInspectedWaiting exchanges that keep waiting, since the rest are younger. A scan of a whole
+	// backlog would hold the host's mutex for most of the time, and so keep the backlog from draining.
+	maxInspectedWaiting = 2048
 )
 
 // Activity is what a sweep observed.
@@ -46,17 +46,26 @@ type sweep struct {
 }
 
 // Sweep ends the exchanges that have timed out or were cancelled, and reports stalled ones to their handlers.
+// Only one goroutine may call it.
 func (h *Host) Sweep(now time.Duration) Activity {
 	s := sweep{now: now}
 	h.mutex.Lock()
-	h.sweepHTTP1(&s)
+	h.sweepWaiting(&s)
 	connections := h.http2Connections
+	h.sweptConnections = append(h.sweptConnections[:0], h.http1Connections...)
 	h.mutex.Unlock()
+	for _, c := range h.sweptConnections {
+		c.sweepExchange(&s)
+	}
+	clear(h.sweptConnections)
 	for _, c := range connections {
 		c.sweepStreams(&s)
 	}
 	s.failures.notifyHandlers()
 	s.activity.MeanLatency = s.latency.total / time.Duration(max(s.latency.count, 1))
+	h.mutex.Lock()
+	h.demand.updateWindow(now, s.activity.MeanLatency)
+	h.mutex.Unlock()
 	return s.activity
 }
 
@@ -75,26 +84,38 @@ func (s *sweep) inspect(e *Exchange, isSilent bool) bool {
 	return s.failures.add(e, err)
 }
 
-// sweepHTTP1 also covers the exchanges that wait for a connection. The caller holds the mutex.
-func (h *Host) sweepHTTP1(s *sweep) {
+// sweepWaiting covers the exchanges that wait for a connection. The caller holds the mutex.
+func (h *Host) sweepWaiting(s *sweep) {
 	if h.dialCount > 0 && h.countConnections() == 0 {
 		h.dialSilence += SweepInterval
 	}
-	h.waiting = slices.DeleteFunc(h.waiting, func(e *Exchange) bool { return s.inspect(e, h.dialSilence >= silenceTimeout) })
-	for c := range h.http1Connections {
-		if c.exchange != nil && s.inspect(c.exchange, false) {
-			c.exchange = nil
-			closeSocket(c.socket)
+	kept, inspectedCount := h.waiting[:0], 0
+	for ; inspectedCount < len(h.waiting) && len(kept) < maxInspectedWaiting; inspectedCount++ {
+		if e := h.waiting[inspectedCount]; !s.inspect(e, h.dialSilence >= silenceTimeout) {
+			kept = append(kept, e)
 		}
 	}
+	removedCount := inspectedCount - len(kept)
+	copy(h.waiting[removedCount:], kept)
+	clear(h.waiting[:removedCount])
+	h.waiting = h.waiting[removedCount:]
 	if s.now < time.Duration(h.pool.evictUntil.Load()) {
 		h.closeIdleConnections((len(h.idle) + 7) / 8)
 	}
 	if len(h.waiting) > 0 {
 		h.dialForWaiting()
 	}
-	s.latency.add(h.http1Latency)
-	h.http1Latency = latencySum{}
+}
+
+func (c *http1Connection) sweepExchange(s *sweep) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.exchange != nil && s.inspect(c.exchange, false) {
+		c.exchange = nil
+		go closeSocket(c.socket) // Close waits until the reader has run.
+	}
+	s.latency.add(c.latency)
+	c.latency = latencySum{}
 }
 
 func (c *http2Connection) sweepStreams(s *sweep) {

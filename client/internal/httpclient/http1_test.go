@@ -1,0 +1,101 @@
+package httpclient
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestDialLimitFollowsRateAndBaseLatency(t *testing.T) {
+	const requestsPerSweep = 200 // 10,000 per second.
+	for name, test := range map[string]struct {
+		firstLatency, laterLatency     time.Duration
+		connectionCount, expectedLimit int
+	}{
+		"no response yet":  {0, 0, 0, initialHTTP1Dials},
+		"below the demand": {20 * time.Millisecond, 20 * time.Millisecond, 200, maxHTTP1Dials},
+		"server queues":    {20 * time.Millisecond, 300 * time.Millisecond, 700, minHTTP1Dials},
+		"server stalls":    {20 * time.Millisecond, 0, 700, minHTTP1Dials},
+		"distant server":   {300 * time.Millisecond, 300 * time.Millisecond, 3000, maxHTTP1Dials},
+	} {
+		var demand connectionDemand
+		demand.updateWindow(0, test.firstLatency)
+		for now := SweepInterval; now <= time.Second; now += SweepInterval {
+			demand.recentRequestCount += requestsPerSweep
+			demand.updateWindow(now, test.laterLatency)
+		}
+		if limit := demand.getDialLimit(test.connectionCount); limit != test.expectedLimit {
+			t.Errorf("%s: got a limit of %d dials, expected %d", name, limit, test.expectedLimit)
+		}
+	}
+}
+
+func TestLaterConnectionResumesTheTLSSession(t *testing.T) {
+	h, _ := startServer(t, &Pool{DisableHTTP2: true, MaxConnections: 1}, nil, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close")
+		_, _ = fmt.Fprint(w, r.TLS.DidResume)
+	})
+	for _, expected := range []string{"false", "true"} {
+		if actual := <-sendRequest(t.Context(), h, getRequest); string(actual.Body) != expected {
+			t.Fatalf("got DidResume %q and error %v, expected %s", actual.Body, actual.err, expected)
+		}
+	}
+}
+
+func TestSweepOfLongBacklogRemovesExpiredExchangesAndKeepsOrder(t *testing.T) {
+	h := new(Pool).NewHost("http", "")
+	h.dialCount = 1 // The host starts no further dial.
+	var expected []*Exchange
+	for i := range 6 * maxInspectedWaiting {
+		e := new(Exchange)
+		if i%4 == 0 || i >= 3*maxInspectedWaiting {
+			e.Timeout = time.Minute
+			expected = append(expected, e)
+		}
+		h.waiting = append(h.waiting, e)
+	}
+	var s sweep
+	h.sweepWaiting(&s)
+	if !slices.Equal(h.waiting, expected) || len(s.failures) != 6*maxInspectedWaiting-len(expected) {
+		t.Errorf("got %d waiting and %d failed exchanges, expected %d waiting in their order", len(h.waiting), len(s.failures), len(expected))
+	}
+}
+
+const usualResponse = "HTTP/1.1 201 Created\r\nContent-Type: application/json\r\nIdempotent-Replayed: true\r\nContent-Length: 2\r\n\r\n{}"
+
+func TestUsualResponseIsParsedWithoutAllocation(t *testing.T) {
+	input, isParsed := []byte(usualResponse), false
+	if count := testing.AllocsPerRun(100, func() { _, isParsed = parseBufferedResponse(input) }); count > 0 || !isParsed {
+		t.Errorf("got isParsed %v with %v allocations, expected true with none", isParsed, count)
+	}
+}
+
+func FuzzBufferedResponseAgreesWithNetHTTP(f *testing.F) {
+	for size := range len(usualResponse) + 2 {
+		f.Add((usualResponse + "H")[:size])
+	}
+	for _, field := range []string{"connection: close", "Transfer-Encoding: chunked", "Content-Length: 3", "ETAG:\t\"1\" ", " folded: x"} {
+		f.Add(strings.Replace(usualResponse, "Content-Length", field+"\r\nContent-Length", 1))
+	}
+	for _, status := range []string{"1.0 201", "1.1 103", "1.1 204", "1.1 304"} {
+		f.Add(strings.Replace(usualResponse, "1.1 201", status, 1))
+	}
+	f.Fuzz(func(t *testing.T, input string) {
+		actual, isParsed := parseBufferedResponse([]byte(input))
+		if !isParsed {
+			return
+		}
+		expected, isLast, err := readGeneralResponse(bufio.NewReader(strings.NewReader(input)), new(bytes.Buffer))
+		if err != nil && strings.Contains(err.Error(), "malformed MIME header") {
+			return // Only net/http validates the characters of the fields that the client ignores.
+		}
+		if err != nil || isLast || fmt.Sprint(actual) != fmt.Sprint(expected) {
+			t.Errorf("got %v, expected %v with isLast %v and error %v", actual, expected, isLast, err)
+		}
+	})
+}
