@@ -115,9 +115,9 @@ func (a *AsyncLog) GetDamage() error { return a.log.GetDamage() }
 func (a *AsyncLog) NewVerifier() *Verifier { return a.log.NewVerifier() }
 
 // Close waits for the write in progress, and closes the Log.
-func (a *AsyncLog) Close() error {
+func (a *AsyncLog) Close() (err error) {
 	if a.background != nil {
-		_ = <-a.background // The write was not acknowledged.
+		err = <-a.background
 	}
-	return errors.Join(a.writer.close(), a.log.Close())
+	return errors.Join(err, a.writer.close(), a.log.Close())
 }
