@@ -20,7 +20,7 @@ func newBudget(groupCount, memoryPercent int) budget {
 	return budget{
 		bufferSize:           scaleSize(min(112<<20/groupCount, 48<<20)),
 		rowCacheSize:         scaleSize(960 << 20 / groupCount),
-		nodeFilterSize:       int64(scaleSize(320 << 20)),
+		nodeFilterSize:       int64(scaleSize(768 << 20)),
 		lastRoundSize:        64 << 20,
 		verificationRate:     4 << 20 / float64(groupCount),
 		verificationInterval: 10 * time.Second,

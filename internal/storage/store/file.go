@@ -107,10 +107,11 @@ func (t *tree) isWorthCaching(table state.Table) bool {
 	return t.isReadOften[table].Load() || table.GetKind() == state.MutableKind && sumFileSizes(v.files[table]) > maxPrefetchedTableSize
 }
 
-// loadFilter leaves at least as much of the budget as it takes, so that small files, which are the most, get their share.
+// loadFilter leaves room in the budget for smaller files, of which there are more.
 func (f *file) loadFilter() {
 	d, size := f.tree.directory, int64(f.GetFilterSize())
-	if size == 0 || d.filterSize.Load()+2*size > d.budget.nodeFilterSize || f.hasFilter.Swap(true) {
+	reservedSize := min(size, d.budget.nodeFilterSize/8)
+	if size == 0 || d.filterSize.Load()+size+reservedSize > d.budget.nodeFilterSize || f.hasFilter.Swap(true) {
 		return
 	}
 	d.filterSize.Add(size)
