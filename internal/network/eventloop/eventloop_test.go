@@ -224,3 +224,11 @@ func TestPostsStayOrderedWhileLoadMovesLoop(t *testing.T) {
 		}
 	})
 }
+
+func TestLoopsRunWithoutEpollPwait2(t *testing.T) {
+	original := hasPreciseWait
+	hasPreciseWait = false
+	t.Cleanup(func() { hasPreciseWait = original })
+	t.Run("sockets", TestEchoKeepsBytesThroughBackpressureAndHalfClose)
+	t.Run("rounds", TestRoundHoldsClientInputButNotPeerInput)
+}

@@ -57,18 +57,31 @@ func (p *poller) remove(descriptor int) {
 	delete(p.handlers, int32(descriptor))
 }
 
-// wait keeps the goroutine's processor, because handing it over costs more than an iteration (journal/runtime.md).
+// hasPreciseWait is false without epoll_pwait2: before Linux 5.11, or under a seccomp filter of that age.
+var hasPreciseWait = func() bool {
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, 0, 0, 0, 0, 0, 0)
+	return errno == unix.EINVAL // The number of events is invalid.
+}()
+
+// wait keeps the goroutine's processor, because releasing it costs more than an iteration (journal/runtime.md).
 // The runtime's preemption signal interrupts the call, so the garbage collector does not wait for it.
 func (p *poller) wait(timeout time.Duration) {
-	timespec := unix.NsecToTimespec(int64(timeout))
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+	var count uintptr
+	var errno unix.Errno
+	if hasPreciseWait {
+		timespec := unix.NsecToTimespec(int64(timeout))
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+	} else {
+		milliseconds := (timeout + time.Millisecond - 1).Milliseconds()
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, uintptr(milliseconds), 0, 0)
+	}
 	switch errno {
 	case 0:
 		p.ready = p.events[:count]
 	case unix.EINTR:
 		p.ready = nil
 	default:
-		panic(fmt.Sprintf("epoll_pwait2, which needs Linux 5.11: %v", errno))
+		panic(fmt.Sprintf("wait on epoll descriptor %d: %v", p.descriptor, errno))
 	}
 }
 

@@ -173,15 +173,15 @@ func (t *thread) startRound() {
 
 func (t *thread) runStep(l *Loop, step func(*Loop)) {
 	l.now = t.now
-	isGuest, number := l != t.loops[0], uint64(0)
-	if isGuest {
+	isWatched, number := l != t.loops[0], uint64(0)
+	if isWatched {
 		t.steppingLoop = l
 		number = t.stepNumber.Add(1)
 	}
 	step(l)
 	elapsed := time.Since(l.now)
 	l.busyTime.Add(int64(elapsed))
-	if isGuest && !t.stepNumber.CompareAndSwap(number, number+1) {
+	if isWatched && !t.stepNumber.CompareAndSwap(number, number+1) {
 		// The watchdog has continued t in another goroutine.
 		l.scheduler.goroutines.Go(l.scheduler.threads[l.index].adoptLoop)
 		runtime.Goexit()
