@@ -28,8 +28,10 @@ func findLargestZone(nodes []Node) (largest string) {
 //
 // First choices are limited to leaderZone if it has a member. That removes one of a checkout's four round trips between
 // zones, which is worth more than balance in the smallest cluster (journal/leader-placement.md).
+//
+// The result must never change, because a stored vote is an index in Members. rankLeaders may change.
 func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone string) {
-	isScaledOut := layout.New(groups, 0).IsScaledOut()
+	isScaledOut := layout.New(groups, 0).CountStorageNodes() > 2*layout.ReplicaCount
 	getWeight := func(group *layout.Group) int {
 		if isScaledOut {
 			return leaderWeights[group.Kind]

@@ -46,11 +46,10 @@ func TestParticipantsAreOverlappingPaymentGroupsAndAllInventory(t *testing.T) {
 	}
 }
 
-func TestScaledOutCountsNodesAndNotGroups(t *testing.T) {
-	if newTestLayout([ReplicaCount]NodeID{9, 8, 7, 6, 5}).IsScaledOut() {
-		t.Error("7 groups on 10 nodes: expected IsScaledOut to be false")
-	}
-	if !newTestLayout([ReplicaCount]NodeID{10, 11, 12, 13, 14}).IsScaledOut() {
-		t.Error("7 groups on 15 nodes: expected IsScaledOut to be true")
+func TestStorageNodeIsCountedOnceForAllItsGroups(t *testing.T) {
+	for expected, members := range map[int][ReplicaCount]NodeID{10: {9, 8, 7, 6, 5}, 15: {10, 11, 12, 13, 14}} {
+		if actual := newTestLayout(members).CountStorageNodes(); actual != expected {
+			t.Errorf("7 groups are on %d nodes, expected %d", actual, expected)
+		}
 	}
 }

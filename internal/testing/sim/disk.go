@@ -211,7 +211,7 @@ func (p *process) observeRecord(record raftlog.Record) {
 			record.Group, p.id, view.lastIndex, view.commitIndexAtStart)
 	case view.hasReceivedFence:
 		p.counters["recoveries by a fence"]++
-	case view.commitIndexAtStart > 0: // Otherwise the group is being founded.
+	case view.commitIndexAtStart > 0: // Otherwise the group is bootstrapping.
 		p.counters["recoveries by reports"]++
 	}
 }

@@ -42,7 +42,7 @@ const (
 type failover struct {
 	*simulation
 	zones           []string // by node
-	victims         []*node
+	faultyNodes     []*node
 	customers       [][]byte
 	requestInterval time.Duration // 0 ends the traffic
 	pendingCount    int
@@ -106,7 +106,7 @@ func (f *failover) sendRequests() {
 	} else if f.drawChance(5) {
 		kind, body = layout.Inventory, schema.Request{Operation: schema.GetRow, Owner: skuName}
 	}
-	n, group := drawElement(f.random, f.listOtherNodes(f.victims)...), f.layout.FindGroup(kind, layout.HashSlot(body.Owner))
+	n, group := drawElement(f.random, f.listOtherNodes(f.faultyNodes)...), f.layout.FindGroup(kind, layout.HashSlot(body.Owner))
 	submission := &gateway.Submission{Calls: []gateway.Call{{Group: group, Request: body.Append(nil)}}, Timeout: gateway.DefaultTimeout}
 	phase, sentAt := f.phase, f.now
 	f.pendingCount++
@@ -130,7 +130,7 @@ func (f *failover) finishRequests() {
 // stallHealthyNodes keeps delaying the disk or all actors of random nodes, as a busy machine does.
 func (f *failover) stallHealthyNodes() {
 	f.schedule(f.drawDuration(2*maxStall), f.stallHealthyNodes)
-	if n := drawElement(f.random, f.listOtherNodes(f.victims)...); f.drawChance(50) {
+	if n := drawElement(f.random, f.listOtherNodes(f.faultyNodes)...); f.drawChance(50) {
 		n.blockActors(f.drawDuration(maxStall), message.LogPort)
 	} else {
 		n.blockActors(f.drawDuration(maxStall))
@@ -141,9 +141,9 @@ func (f *failover) run() {
 	f.createRows()
 	leader := f.getLeader(drawElement(f.random, f.layout.Groups...).ID)
 	scope, faultName := drawElement(f.random, "leader", "zone"), drawElement(f.random, "kill", "reboot", "pause", "isolate", "cut-input", "cut-input-tcp", "cut-output", "stall-disk")
-	if f.victims = []*node{leader}; scope == "zone" {
+	if f.faultyNodes = []*node{leader}; scope == "zone" {
 		zone := drawElement(f.random, f.zones[leader.id], drawElement(f.random, f.zones...))
-		f.victims = slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return f.zones[n.id] != zone })
+		f.faultyNodes = slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return f.zones[n.id] != zone })
 	}
 	if f.drawChance(50) {
 		f.stallHealthyNodes()
@@ -157,20 +157,20 @@ func (f *failover) run() {
 
 	// A node that returns during the election can disturb it.
 	duration := drawElement(f.random, 700*time.Millisecond, 100*time.Millisecond+f.drawDuration(400*time.Millisecond))
-	for _, n := range f.victims {
+	for _, n := range f.faultyNodes {
 		switch faultName {
 		case "pause":
 			n.blockActors(duration)
 		case "isolate":
-			f.splitNetwork([]*node{n}, f.listOtherNodes(f.victims), duration)
+			f.splitNetwork([]*node{n}, f.listOtherNodes(f.faultyNodes), duration)
 		case "cut-input":
-			f.cutLinks(f.listOtherNodes(f.victims), []*node{n}, duration)
+			f.cutLinks(f.listOtherNodes(f.faultyNodes), []*node{n}, duration)
 		case "cut-input-tcp": // Without acknowledgements, TCP stops sending when its window is full.
-			f.cutLinks(f.listOtherNodes(f.victims), []*node{n}, duration)
+			f.cutLinks(f.listOtherNodes(f.faultyNodes), []*node{n}, duration)
 			windowDuration := f.drawDuration(min(duration, maxWindowDuration))
-			f.schedule(windowDuration, func() { f.cutLinks([]*node{n}, f.listOtherNodes(f.victims), duration-windowDuration) })
+			f.schedule(windowDuration, func() { f.cutLinks([]*node{n}, f.listOtherNodes(f.faultyNodes), duration-windowDuration) })
 		case "cut-output":
-			f.cutLinks([]*node{n}, f.listOtherNodes(f.victims), duration)
+			f.cutLinks([]*node{n}, f.listOtherNodes(f.faultyNodes), duration)
 		case "stall-disk":
 			n.blockActors(duration, message.LogPort)
 		default:
@@ -247,7 +247,7 @@ func TestFailoverKeepsLatency(t *testing.T) {
 }
 
 // Three healthy members reach each other, but the leader hears from only two of them, which cannot commit without its disk.
-func TestLeaderWithFullDiskAndTwoFollowersHandsOver(t *testing.T) {
+func TestLeaderWithFullDiskAndTwoFollowersTransfersLeadership(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		members := s.listMembers(orderGroup)
 		members[4].stopProcess(false)
@@ -283,7 +283,7 @@ func TestLeadershipDoesNotReturnToLaggingMember(t *testing.T) {
 		f.createRows()
 		group := f.layout.ListGroups(layout.Inventory)[0]
 		preferred := f.nodes[group.GetPreferredLeader()]
-		f.victims, f.requestInterval = []*node{preferred}, 4*time.Millisecond
+		f.faultyNodes, f.requestInterval = []*node{preferred}, 4*time.Millisecond
 		f.sendRequests()
 		preferred.stopProcess(false) // A paused leader would be demoted, and not get its groups back.
 		f.runFor(clientTimeout)
@@ -313,9 +313,9 @@ func TestFollowersDoNotWaitForCandidateThatCannotReceive(t *testing.T) {
 		f.createRows()
 		members := f.layout.Groups[0].ListRankedMembers()
 		leader, candidate := f.nodes[members[0]], f.nodes[members[1]]
-		f.victims, f.requestInterval = []*node{leader, candidate}, sparseRequestInterval
+		f.faultyNodes, f.requestInterval = []*node{leader, candidate}, sparseRequestInterval
 		f.splitNetwork([]*node{leader}, f.listOtherNodes([]*node{leader}), time.Second)
-		f.cutLinks(f.listOtherNodes(f.victims), []*node{candidate}, time.Second)
+		f.cutLinks(f.listOtherNodes(f.faultyNodes), []*node{candidate}, time.Second)
 		f.sendRequests()
 		f.runFor(time.Second)
 		f.finishRequests()

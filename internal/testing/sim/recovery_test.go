@@ -198,7 +198,7 @@ func TestAcknowledgementFromBeforeTheFenceDoesNotStallRecovery(t *testing.T) {
 	})
 }
 
-// transferLeadership gives candidate the message with which the order group's leader hands over.
+// transferLeadership gives candidate the message with which the order group's leader transfers its leadership.
 func (s *scenario) transferLeadership(candidate *node) {
 	payload := codec.AppendUint([]byte{byte(message.Raft), byte(orderGroup), byte(pb.MsgTimeoutNow)}, s.groups[orderGroup].term)
 	candidate.process.deliver(message.Message{
@@ -326,7 +326,7 @@ func TestRepeatedPreVotesDoNotPreventElection(t *testing.T) {
 	})
 }
 
-func TestBlockedIdleLeaderHandsOver(t *testing.T) {
+func TestBlockedIdleLeaderTransfersLeadership(t *testing.T) {
 	for _, group := range []layout.GroupID{orderGroup, inventoryGroup, paymentGroup} {
 		runScenario(t, func(s *scenario) {
 			s.getLeader(group).blockActors(forever, message.GetGroupPort(group))
