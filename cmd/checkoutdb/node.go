@@ -8,8 +8,11 @@ import (
 	"syscall"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/logqueue"
 	"heathmoor.example/checkoutdb/internal/node"
 )
+
+const logFlushTimeout = 2 * time.Second
 
 type nodeCommand struct {
 	configFlag
@@ -33,9 +36,15 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	// Package sighup has ignored it so far, without the runtime knowing. node.Run installs the handler.
 	signal.Ignore(syscall.SIGHUP)
 	handlerOptions := &slog.HandlerOptions{Level: c.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, handlerOptions)
+	// The node logs from the Loop that runs Raft, which must not wait for the journal or for a file.
+	output := logqueue.NewWriter(os.Stderr, func(count int64) {
+		slog.Error("log records were dropped while standard error was blocked", "count", count)
+	})
+	flushLog := func() { output.Flush(logFlushTimeout) }
+	defer flushLog()
+	var handler slog.Handler = slog.NewTextHandler(output, handlerOptions)
 	if c.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, handlerOptions)
+		handler = slog.NewJSONHandler(output, handlerOptions)
 	}
 	logger := slog.New(handler)
 	slog.SetDefault(logger)
@@ -48,5 +57,6 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		EnableFaultInjection: c.EnableFaultInjection,
 		Version:              getVersion(),
 		Logger:               logger,
+		FlushLog:             flushLog,
 	})
 }

@@ -99,10 +99,12 @@ func (n *node) closeDisk() (err error) {
 // restartProcess replaces this process.
 func (n *node) restartProcess(cause error) {
 	n.Logger.Error("restarting to finish the repair of a store", "error", cause)
+	n.FlushLog()
 	executable, err := os.Executable()
 	if err == nil {
 		err = syscall.Exec(executable, os.Args, os.Environ())
 	}
 	n.Logger.Error("cannot restart", "error", err)
+	n.FlushLog()
 	os.Exit(1)
 }

@@ -48,6 +48,8 @@ type Options struct {
 	EnableFaultInjection bool
 	Version              string
 	Logger               *slog.Logger
+	// FlushLog precedes an exit or a restart for which Run does not return.
+	FlushLog func()
 }
 
 type node struct {
@@ -75,7 +77,7 @@ type node struct {
 	faults     control.Faults
 }
 
-// Run serves until ctx ends, and then hands over its leaderships and stops. SIGHUP reloads the configuration.
+// Run serves until ctx ends, and then transfers its leaderships and stops. SIGHUP reloads the configuration.
 // It returns an error when it learns that this node has been replaced.
 func Run(ctx context.Context, options Options) (err error) {
 	hangups := make(chan os.Signal, 1)
@@ -230,12 +232,13 @@ func (n *node) reloadConfig(server *api.Server) error {
 	return nil
 }
 
-// drain hands over the node's leaderships and finishes its requests, within bounded times.
+// drain transfers the node's leaderships and finishes its requests, within bounded times.
 func (n *node) drain(server *api.Server) {
 	n.Logger.Info("stopping")
 	// A replica can be blocked on a full disk. Exiting without it is as safe as a crash.
 	time.AfterFunc(exitTimeout, func() {
 		n.Logger.Error("exiting with a blocked replica", "timeout", exitTimeout, "storage_error", n.GetStatus().StorageError)
+		n.FlushLog()
 		os.Exit(1)
 	})
 	n.router.post(message.ReplicationPort, replication.Drain{})

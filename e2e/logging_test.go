@@ -1,0 +1,35 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+)
+
+func TestNodeWithBlockedStandardErrorServesAndStops(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	node := c.GetConfig().Nodes[0]
+	c.RequireNoError(c.Kill(node.Name))
+
+	reader, writer, err := os.Pipe()
+	c.RequireNoError(err)
+	defer func() { _, _ = reader.Close(), writer.Close() }()
+	capacity, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	c.RequireNoError(err)
+	_, err = writer.Write(make([]byte, capacity))
+	c.RequireNoError(err)
+
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "node",
+		"--config", c.GetConfig().Directory, "--name", node.Name, "--data", t.TempDir())
+	command.Stderr = writer
+	c.RequireNoError(command.Start())
+	c.RequireReady()
+	c.RequireNoError(command.Process.Signal(syscall.SIGTERM))
+	c.RequireNoError(command.Wait())
+}
