@@ -128,7 +128,7 @@ func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 	if m.run(2*time.Second, 100, 10); m.maxLatency > 500*time.Millisecond {
 		t.Errorf("the longest wait at the start of the overload is %v", m.maxLatency)
 	}
-	if m.run(3*time.Second, 100, 10); m.countsByCode[schema.OK] < 29_700 || m.maxLatency > 450*time.Millisecond {
+	if m.run(3*time.Second, 100, 10); m.countsByCode[schema.OK] < 29_700 || m.maxLatency > 150*time.Millisecond+baseLatency {
 		t.Errorf("a lasting overload has the results %v and the longest wait %v", m.countsByCode, m.maxLatency)
 	}
 	if 100*m.earlyShedCount < 95*m.countsByCode[schema.Overloaded] {
