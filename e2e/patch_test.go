@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -42,7 +43,15 @@ func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
 	const read, patch = "GET /v1/skus/tent", "PATCH /v1/skus/tent"
 	require := func(statusCode int, target, ifMatch, body string) skuResponse {
 		t.Helper()
-		response := sendSKURequest(t.Context(), c, 0, target, ifMatch, body)
+		var response skuResponse
+		// A busy machine can leave a group without a leader for 5 s. Only a patch is unsafe to repeat then.
+		clustertest.WaitUntil(t, target+" has a definite answer", func() error {
+			response = sendSKURequest(t.Context(), c, 0, target, ifMatch, body)
+			if response.statusCode == http.StatusServiceUnavailable && target != patch {
+				return errors.New(response.body)
+			}
+			return nil
+		})
 		if response.statusCode != statusCode {
 			t.Fatalf("%s with If-Match %s returned %+v, expected the status %d", target, ifMatch, response, statusCode)
 		}

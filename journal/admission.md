@@ -53,6 +53,22 @@ after its client had given up, and the retries kept it so. Simulated, with clien
 are 450,000 requests/s, whose refusals alone need 0.9 cores in one thread that gets 0.6, and goodput reaches 0 in the fifth second. That
 needs a much cheaper refusal, or a limit on streams that makes clients queue.
 
+## On real processes
+
+Ten nodes on 2 cores, single runs on a host that other work kept busy (load average 15 to 150). None passed `scenario overload` with a measured capacity.
+
+| Build | Load | Committed | Elections | Remark |
+|---|---|---|--:|---|
+| Credit checked again; separate batch queue; old failure detector | Tenfold of a given 30,000/s | 102% | 0 | |
+| The same, generator limited to 8 cores | Tenfold of a measured 35,500/s | 1.7% | 47 | The generator was 2.4 s late |
+| First version of the new detector | Tenfold of a given 50,000/s | 0.1%, 2.8% | 281, 385 | Each busy leader was replaced as slow; the generator was 4 to 7 s late |
+| With the detector's allowance for a leader's own work, and socket shedding | Tenfold of a measured 20,100/s | 21% | 28 | p99 was 2.9 s before the overload; steal time 2.3% |
+| The same | 90,000 single HTTP/2 requests/s | 2,100/s | 29 | Steal time 1.7%; the leader was replaced as slow near the start |
+
+Every collapse had elections, and the one good run had none. A new term starts without the overload state and with the full minimum window,
+and stalled clients move to followers, which then decode and forward everything. Not tried: carrying the overload state in the gateways' requests to a
+new leader, and exempting a leader that is shedding from replacement.
+
 ## Resends
 
 Resending by age doubles the backlog of a failover, and makes it look like an overload. A call is resent when a later one has been answered, as in RACK, apart from eight probes per sweep.
