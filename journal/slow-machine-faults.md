@@ -20,3 +20,7 @@ loss, and slower when its congestion window shrinks. Emulated losses are added t
   without samples now counts as late, and the generator's own delay is a requirement.
 - **Timing on an overcommitted host.** With 20 to 47% steal time, p99 was 0.1 to 5 s at only 1,500 checkouts/s, with or without a
   slow leader, and single groups had up to nine elections in 6 s. Those runs show safety and nothing else. Each case now reports its steal time.
+- **Timing beside other work.** With little steal time but most cores busy with builds and other clusters, eight cases at 15,000/s had
+  a worst p99 of 158 ms to 2.9 s, also with a slow follower. Two later cases waited 10 and 12 s, with 14 and 3% steal time. The
+  HTTP/1.1 load was up to ten times slower than the Go client in the same run. Whether the nodes, the generator or the machine
+  caused this was not determined.
