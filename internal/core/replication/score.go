@@ -123,6 +123,3 @@ func (g *raftGroup) tickApplyProgress() {
 func (g *raftGroup) isApplyStalled() bool {
 	return g.host.tickCount-g.applyProgress.progressTick >= applyStallTicks
 }
-
-// Pressure is an event that the Host ignores.
-type Pressure struct{ Percent int }

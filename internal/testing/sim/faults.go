@@ -25,7 +25,7 @@ var faultTypes = []func(*fault){
 	(*fault).partitionNodes, (*fault).partitionNodes, (*fault).disturbLinks, (*fault).degradeNetwork, (*fault).pauseNodes,
 	(*fault).delayActor, (*fault).stallDisks, (*fault).drainNode, (*fault).holdDecisions, (*fault).advanceClock,
 	(*fault).eraseCommitHolder, (*fault).eraseSenderAfterReply, (*fault).reportFalsePeerDown, (*fault).delayVotes, (*fault).eraseCandidate,
-	(*fault).readFromDeposedLeader, (*fault).contendMachines,
+	(*fault).readFromDeposedLeader, (*fault).throttleNodes,
 }
 
 // injectRound injects faults while the requests of a round are in flight, and then lets a random time pass.
@@ -81,7 +81,6 @@ func (s *simulation) healFaults() {
 		n.disk.setFull(false)
 		n.blockActors(0)
 		n.setHold(coordinator.Hold{})
-		n.setPressure(0)
 		n.startProcess()
 	}
 }
@@ -233,20 +232,19 @@ func (f *fault) drainNode() {
 	f.stopNodes(f.members[:1], false)
 }
 
-// contendMachines gives the leader of a scaled-out cluster the time and the reason to hand over.
-func (f *fault) contendMachines() {
-	for _, n := range f.members {
-		n.setPressure(f.random.IntN(60))
+// throttleNodes stops some members for most of every 100 ms, which makes the others replace them without a timeout.
+func (f *fault) throttleNodes() {
+	const period = 100 * time.Millisecond
+	victims := f.drawVictims()
+	for delay := time.Duration(0); delay < 2*f.duration; delay += period {
+		f.scheduleRepair(delay, func() {
+			for _, n := range victims {
+				n.blockActors(period * 4 / 5)
+			}
+		})
 	}
-	f.members[0].setPressure(100)
-	for range 4 {
-		f.runFor(f.duration)
-		f.workload.startRound()
-	}
-}
-
-func (n *node) setPressure(percent int) {
-	n.postEvent(message.ReplicationPort, replication.Pressure{Percent: percent})
+	f.runFor(f.duration)
+	f.workload.startRound()
 }
 
 func (f *fault) holdDecisions() {
