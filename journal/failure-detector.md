@@ -35,6 +35,14 @@ The followers ignore the excluded leader, and the existing election does the res
 
 The first row gains from the new leader's announcement (90 to 47 ms in the run that added it), and the last from applying entries before the leader's own sync.
 
+On real processes, with ten nodes and the load on ten cores of a busy machine, one run each:
+
+| Workload | Result |
+|---|---|
+| Pauses, restarts and zone isolations at 15,000/s | Within the limits; the longest wait at a healthy node was 464 ms. |
+| Slow leaders at 15,000/s, before the loss counters and the rules for overload | Stopped and bandwidth-limited leaders were replaced, with waits of at most 396 ms. The p99 afterwards was 55 to 90 ms, against 41 ms before any fault. |
+| Slow leaders with all changes, at 7,500/s | Lossy leaders were replaced too. The load generator itself was up to 0.5 s late, so the latencies (up to 2.4 s) decide nothing. |
+
 ## Failures and wrong guesses
 
 - **20 Mbit/s still gave waits of 2 s after a timely election.** The old leader's answers trickled in, so no sender saw silence and none asked for the leader.
