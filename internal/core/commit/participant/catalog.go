@@ -76,16 +76,20 @@ func setVersion(row *schema.Row, version schema.Version) {
 	row.Version = version
 }
 
+// createSKUs opens each row, because a new leader can have reserved an absent SKU for a prepare that was refused.
 func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (createdCount uint64) {
-	for i := range rows {
-		hint := new(state.NewRowHint(rows[i].Name))
-		if !p.loadRow(&schema.Row{Name: rows[i].Name}, hint) {
-			p.saveRow(&rows[i], false)
-			rows[i].Supplied, rows[i].WrittenOff = rows[i].Quantity, 0
-			setVersion(&rows[i], version)
-			p.storeRow(&rows[i], hint)
+	for _, created := range rows {
+		row := p.openRow(created.Name, state.NewRowHint(created.Name))
+		if !row.exists {
+			p.saveRow(&row.Row, false)
+			created.Name, created.Supplied, created.WrittenOff = row.Name, created.Quantity, 0
+			setVersion(&created, version)
+			row.Row, row.exists = created, true
+			p.storeRow(&row.Row, &row.hint)
+			p.escrow.serial++ // As in patchSKU.
 			createdCount++
 		}
+		p.closeRow(row)
 	}
 	return createdCount
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -50,6 +52,34 @@ func TestStoredSKUKeepsExtremeValues(t *testing.T) {
 		decodeRow(&actual, appendSKUValue(nil, &expected))
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the decoded row is %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+// A new leader reserves the rows of all undecided prepares, also of one that was refused because its SKU did not exist.
+func TestCreationOfReservedSKUKeepsLeaderAndFollowerEqual(t *testing.T) {
+	l := layout.New([]layout.Group{{Kind: layout.Inventory, EndSlot: layout.SlotCount}}, 1)
+	sku := []byte("a")
+	prepare := commit.Prepare{Changes: []commit.Change{{Kind: commit.Purchase, Name: sku, Amount: 1, Price: 1}}}
+	batch := append(commit.Header{Term: 1, Number: commit.OpeningNumber}.NewPayload(message.StreamBatch, 0), byte(commit.PrepareItem))
+	for _, hasReservation := range []bool{false, true} {
+		p := New(l, &l.Groups[0], state.NewMemoryStore(), message.Outbox{}, nil)
+		if err := p.Restore(nil); err != nil {
+			t.Fatal(err)
+		}
+		p.Apply(time.Time{}, codec.AppendBytes(batch, prepare.Append(nil)))
+		if hasReservation {
+			p.reservePending()
+		}
+		if isReserved := p.findRow(sku) != nil; isReserved != hasReservation {
+			t.Fatalf("the SKU is reserved: %t, expected %t", isReserved, hasReservation)
+		}
+		p.createSKUs([]schema.Row{{Name: sku, Quantity: 5, Price: 1}}, 1)
+		code := p.patchSKU(sku, &schema.Patch{HasPrice: true, Price: 2}, 2)
+		stored := schema.Row{Name: sku}
+		p.loadRow(&stored, new(state.NewRowHint(sku)))
+		if code != schema.OK || stored.Quantity != 5 || stored.Price != 2 {
+			t.Errorf("reservation %t: the patch returned %v and left %+v, expected the stock 5 and the price 2", hasReservation, code, stored)
 		}
 	}
 }
