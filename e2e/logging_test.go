@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,7 +27,10 @@ func TestNodeWithBlockedStandardErrorServesAndStops(t *testing.T) {
 	_, err = writer.Write(make([]byte, capacity))
 	c.RequireNoError(err)
 
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "node",
+	binaryPath := clustertest.BuildBinary(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, binaryPath, "node",
 		"--config", c.GetConfig().Directory, "--name", node.Name, "--data", t.TempDir())
 	command.Stderr = writer
 	c.RequireNoError(command.Start())

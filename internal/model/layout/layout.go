@@ -74,7 +74,6 @@ func New(groups []Group, hashSeed uint64) *Layout {
 // CountStorageNodes returns the number of nodes that host a group.
 func (l *Layout) CountStorageNodes() int { return l.storageNodeCount }
 
-
 // HashSlot returns the slot of a customer ID or SKU. CRC-32 (IEEE) is in every client language's standard library.
 func HashSlot(name []byte) Slot { return Slot(crc32.ChecksumIEEE(name) % SlotCount) }
 
