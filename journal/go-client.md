@@ -68,6 +68,33 @@ round. The interval only added latency there, so it now starts at a response tim
 90 stubs that answer after 60 ms, one generator at 30,000/s puts 3.4 checkouts into each read of a leader (2.7 with an
 eighth), for 6 ms of p50, and uses 0.9 cores. Between machines this is not measured.
 
+## HTTP/1.1 from a cold client
+
+On ten 2-core machines with TLS, a cold client at 15,000/s had a p50 of 647 ms and a p99 of 3.1 s if it routed, and a p99 of 36 ms
+to random nodes. The guess was that it dialed thousands of connections. A local reproduction (leader on 2 cores, 6 ms added to each
+dial) showed the opposite: 8 dials at a time opened only 350 to 650 connections per second, of about 1,000 needed. Requests then timed
+out in the client's own queue, and waited for the retry budget. Random nodes have ten times the dials.
+
+A host now has up to 32 dials while it has fewer connections than Little's law asks for, and 2 beyond that. Alternating runs of 2 s,
+at a load average of up to 200:
+
+| Dials at once | p50, ms | p99, ms |
+|---|---|---|
+| 8, before the changes of this section | 1,999, 721, 565 | 2,621, 2,359, 2,048 |
+| 8 | 2,130, 2,490, 590 | 2,654, 3,244, 2,327 |
+| 16 | 623, 1,901, 639 | 2,458, 2,490, 2,196 |
+| **32** | 1,344, 639, 573 | 2,425, 2,621, 2,130 |
+| 64 | 2,654, 778, 1,442 | 2,884, 2,327, 2,556 |
+
+With 32, the leader had 1,071 to 1,276 descriptors after 2 s, against 578 to 749 before. **The latency gain is not shown:** the noise
+exceeds it, and in one pair on quieter cores 64 dials were worse than the old client (p99 1,180 against 426 ms), because response times
+rose during the handshakes. A handshake costs the server about 0.6 ms, so 500 connections take 0.3 s of a core whatever the policy.
+Sessions are now resumed, which omits the signature and its verification, but not the key exchange (42% of the server's handshake).
+
+For high rates, requests are now encoded and swept outside the host's mutex, the usual response is parsed without `net/http`, and the
+retry heap holds its keys: reading them from the calls was 16 to 35% of an overloaded generator's CPU. In one pair at 85,000/s, on about
+8 available cores, all changes together raised the committed rate from 20,900 to 35,600/s. They were not measured separately.
+
 ## Faults
 
 Ten nodes, 2 ms between zones, 15,000/s; one run each, without errors and with a clean audit.

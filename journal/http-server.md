@@ -17,7 +17,7 @@ Figures are from a 32-vCPU VM with a load average of 15 to 50 from other work, w
 | HPACK encoder | The library's, with maps for each connection (not measured); a list of the newest entries | The list needs no eviction, because indexes count from the newest entry. |
 | Floods | A limit on RST_STREAM, as many servers have since "rapid reset" | None: a client resets every stream in a failover. One leaky bucket counts all frames, and requests and content pay into it. |
 | Slow clients | A limit for each kind of buffer | One sum per loop. Above it, the connections that hold the most are closed. |
-| A half-closed client | Serve it, as the release did; cancel | Cancel, as net/http does. The server cannot tell it from a client that gave up. |
+| A half-closed client | Serve it, as the release did; cancel | Both. At first a FIN cancelled, as in net/http, and such clients could get 503; the test passed because its backend ignored cancellation. Now a FIN makes the server send `HTTP/1.1 ` early. A closed socket answers with a reset, which cancels one round trip later. |
 | Pipelining | Run requests concurrently | One at a time, since few of the API's requests are safe. |
 
 ## Cost
@@ -63,6 +63,9 @@ The reservations then went from 256 to 128 MiB. With all ten nodes on ten cores,
 120 to 1,638 ms in six runs, three of them with leader changes. 1,000 readers of the event feed gave a p99 of 89 and 143 ms, at
 about 215 MiB. The machine had a load average of up to 110, so a p99 of 100 ms is neither shown nor refuted for a quiet one.
 
+A later run, at a load average of 200, gave the shoppers' reads a p99 of 121 ms beside the feed readers, 143 ms beside 60 batch
+clients and 195 ms beside 150, without errors and at up to 783 MiB.
+
 ## TLS handshakes
 
 3,000 connections arrive at once at a server on two cores, beside one steady client. Two runs each:
@@ -71,6 +74,10 @@ about 215 MiB. The machine had a load average of up to 110, so a p99 of 100 ms i
 |---|---|---|
 | A goroutine each | 416, 1,210 | 1.4, 2.0 |
 | **Those share a quarter of the cores, at least one** | 316, 181 | 3.7, 2.8 |
+
+A stalled handshake could hold a ClientHello of 64 KiB for a minute, on each of 65,536 connections. Now 2,048 run at once, with
+16 KiB of input each. Closing the oldest for each new one was rejected: in a storm of real clients, the oldest has waited longest
+for the CPU. The listener instead stops accepting until one ends, or has waited a second in total for its client.
 
 ## What the checks found
 
