@@ -72,6 +72,10 @@ type Directory struct {
 	lock       io.Closer
 	budget     budget
 
+	// smallFiles has the contents of the files at the top level, for restoreSmallFiles.
+	smallFilesMutex sync.Mutex
+	smallFiles      map[string][]byte
+
 	identityMutex sync.Mutex
 	// storedVersion is the format version in the identity file.
 	storedVersion int
@@ -133,6 +137,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 		background:    background.NewBudget((runtime.GOMAXPROCS(0) + 3) / 4),
 		coldReadSlots: make(chan struct{}, maxColdReadCount), longReadSlots: make(chan struct{}, maxLongReadCount),
 	}
+	d.smallFiles = d.readSmallFiles()
 	err := d.checkIdentity()
 	for _, name := range []string{logDirectoryName, stateDirectoryName} {
 		if err == nil {
@@ -210,15 +215,6 @@ func (d *Directory) initialize() error {
 		return err
 	}
 	return nil
-}
-
-// ReplaceFile atomically and durably creates or replaces a file at the top level of the directory.
-// Calls with the same name must not overlap.
-func (d *Directory) ReplaceFile(name string, contents []byte) error {
-	if err := replaceFile(d.fileSystem, d.getPath(name), contents); err != nil {
-		return err
-	}
-	return syncDirectory(d.fileSystem, d.options.Directory)
 }
 
 // GetLogDirectory returns the existing directory for the write-ahead log's segments.

@@ -93,3 +93,14 @@ func TestSmallCheckpointsDoNotAccumulateFiles(t *testing.T) {
 		t.Fatalf("%d rows in %d files, expected 200 in at most %d", rowCount, fileCount, mergeRatio)
 	}
 }
+
+func TestDirectoryThatIsDeletedWhileOpenIsRestored(t *testing.T) {
+	disk, model := createSavedStore(t)
+	store := openTestStore(t, disk, Options{})
+	requireNoError(t, errors.Join(store.directory.ReplaceFile("settings", []byte("values")), disk.RemoveAll("/data")))
+	requireNoError(t, errors.Join(store.verifyDirectory(), store.Repair(nil, 1), store.directory.Close()))
+	requireEqualStores(t, openTestStore(t, disk, Options{}), model)
+	if contents, err := readFile(disk, "/data/settings"); string(contents) != "values" {
+		t.Fatalf("the file has %q with error %v, expected \"values\"", contents, err)
+	}
+}

@@ -22,6 +22,9 @@ func (t *tree) repeatVerification(verify func() error) {
 
 // verifyDirectory checks the manifests, and that no file has been deleted. Reads of an open file would not notice.
 func (t *tree) verifyDirectory() error {
+	if err := t.directory.restoreSmallFiles(); err != nil {
+		return err
+	}
 	t.commitMutex.Lock()
 	defer t.commitMutex.Unlock()
 	if t.manifestSequence == 0 {

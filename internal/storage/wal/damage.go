@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ func (l *Log) GetDamage() error { return l.damage }
 // assessDamage looks for evidence that completed writes follow the last valid frame, and records it in every group.
 func (r *recovery) assessDamage(voidNames []string) error {
 	r.voidSequence = r.findLaterSequence(r.tail)
+	var obsoleteNames []string
 	for _, name := range voidNames {
 		data, err := r.options.Files.ReadFile(name, math.MaxInt)
 		if err != nil {
@@ -25,8 +27,8 @@ func (r *recovery) assessDamage(voidNames []string) error {
 		if sequence := r.findLaterSequence(data); sequence > 0 {
 			// The file is the evidence until the next header overwrites it.
 			r.voidSequence, r.spares = max(r.voidSequence, sequence), slices.Insert(r.spares, 0, &segment{name: name})
-		} else if err := r.removeFile(name); err != nil {
-			return err
+		} else {
+			obsoleteNames = append(obsoleteNames, name)
 		}
 	}
 	hasMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage
@@ -44,7 +46,33 @@ func (r *recovery) assessDamage(voidNames []string) error {
 		state := &r.groups[i].HardState
 		state.Damage = max(state.Damage, damage)
 	}
+	if r.damage != nil || len(r.segments) == 0 || r.isStartMissing() { // Otherwise only a new segment's header was torn.
+		for _, name := range voidNames {
+			if err := r.copyAside(name); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range obsoleteNames {
+		if err := r.removeFile(name); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// copyAside keeps a segment with a corrupt header for an operator, since its frames may be the last copy of their entries.
+func (r *recovery) copyAside(name string) error {
+	files := r.options.Files
+	data, err := files.ReadFile(name, math.MaxInt)
+	if err != nil || len(data) <= files.GetBlockSize() {
+		return err
+	}
+	file, err := files.OpenFile(fmt.Sprintf("%s.%08x.damaged", name, crc32.ChecksumIEEE(data)), false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeAndSync(file, data, 0), file.Close(), files.SyncDirectory())
 }
 
 // findLaterSequence returns the highest sequence among the frames in data that were written after the first invalid

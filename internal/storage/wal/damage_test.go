@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -62,5 +63,21 @@ func TestVerifierFindsDamageAndRewriteRepairsIt(t *testing.T) {
 	}
 	if foundCount < 100 {
 		t.Fatalf("only %d faults were found, expected at least 100", foundCount)
+	}
+}
+
+func TestSegmentWithCorruptHeaderIsKept(t *testing.T) {
+	h, intact := newMemoryHarness(t, 1)
+	h.appendRecords(40)
+	for _, segment := range slices.Clone(h.log.segments) {
+		files := intact.Clone()
+		files.files[segment.name].data[preambleSize] ^= 4
+		expected := slices.Clone(files.files[segment.name].data)
+		h.files, h.runFiles = files, nil
+		h.reopen()
+		names, _ := files.ListFiles()
+		if !slices.ContainsFunc(names, func(name string) bool { return slices.Equal(files.files[name].data, expected) }) {
+			t.Errorf("none of %v has the contents of %s", names, segment.name)
+		}
 	}
 }
