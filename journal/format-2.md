@@ -24,7 +24,7 @@ from each `Get` would have put that case into every state machine. A view of a w
 ## Measurements
 
 All are single runs on a 32-vCPU virtual machine whose load average was 25 to 250. CPU times are indicative, and elapsed times decide nothing.
-Steal time was not recorded.
+Steal time reached 53% in one sample, and was recorded only where stated.
 
 One cluster with 10.2 million orders in one order group and one payment group, which is a group's share of 30 million. The release wrote them, and
 they were then migrated: 21 to 26 s on order nodes and 14 to 16 s on payment nodes, two of which were killed once meanwhile. The audit was clean.
@@ -44,6 +44,21 @@ they were then migrated: 21 to 26 s on order nodes and 14 to 16 s on payment nod
 A customer's list is slower. It reads a block of every index file, and those were not in the page cache, where Pebble's compactions had left theirs.
 That is the price of merging less and of direct writes. The import's time grew with the number of stored accounts and was spent in the command too,
 which had just begun to compare the file with the stored rows; on an empty cluster it took 3.4 s.
+
+| One replica's benchmark, CPU | Version 1 | Version 2 |
+|---|--:|--:|
+| Order replica at 3 million, µs; bytes written | 2.10; 189 | 0.87 and 0.92; 122 |
+| At 30 million | 3.7; 259, as published | 0.90; 139 |
+| At 100 million, then 3 million, under heavy steal | | 1.35; 148, then 1.14; 122 |
+| Absent key at 300 million, second million lookups: 320; 768 MiB for filters | | 7.5; 3.5 |
+| The first million | | 16; 19 |
+
+Reading filter lines from the page cache was expected to cost 0.5 µs per file, and missed the 4 µs target, so the budget was raised.
+
+Ten nodes with 30 million stored accounts at 30,000/s, alternately, with 1% steal: 137, 129 and 119 µs per checkout over 100,000 accounts, and
+154 and 167 µs over all of them, nearly none cached. Killing all nodes gave longest waits of 1.9 s (2% steal), 10.6 s (0%), 12 s and 27 s, at load averages of 65 to 113.
+Other work shared the cores, and the cause of the long waits was not isolated, so the 3 s target is not established. `bench` reported 0.33% wrong answers in the
+runs over all accounts. Those inspected were correct declines of the 100,000 unfunded accounts that an earlier, smaller load had created with the same prefix.
 
 ## Steps, failures and wrong guesses
 
