@@ -41,7 +41,10 @@ type recovery struct {
 	reports   [layout.ReplicaCount]*recoveryReport
 	// incarnations are those of the reporting processes, in this round of reports and in the last complete one.
 	incarnations, previousIncarnations [layout.ReplicaCount]uint64
-	isTrusted                          bool
+	// previousFloorTerm is that of the last complete round. A leader of that term preceded this round, so it reports
+	// that it leads, or never leads in it again. It could not confirm a recovery term that is its own.
+	previousFloorTerm uint64
+	isTrusted         bool
 	// isDiverged is final; see detectDivergence.
 	isDiverged bool
 	hasFloor   bool
@@ -317,7 +320,7 @@ func (g *raftGroup) adoptReports() {
 		if g.host.tickCount-r.startTick >= trustedReportTicks {
 			g.adoptFloor(summary.term+trustedTermGap, summary.floor)
 		}
-	case r.incarnations == r.previousIncarnations:
+	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
 		g.raiseRecoveryTerm(max(summary.floor.term, bootstrappedTerm))
 		g.adoptFloor(max(summary.term, bootstrappedTerm), summary.floor)
 		if summary.isRestoredCopy() {
@@ -326,7 +329,7 @@ func (g *raftGroup) adoptReports() {
 		}
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
-		*r = recovery{nonce: g.host.Random.Uint64(), previousIncarnations: r.incarnations}
+		*r = recovery{nonce: g.host.Random.Uint64(), previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
 		g.requestReports()
 	}
 }

@@ -72,7 +72,7 @@ var mutations = []mutation{
 		"a floor from two reports", "replication/recovery.go",
 		`case s.silentMembers != nil:`, `case len(s.silentMembers) > 2:`, `early verification`,
 	},
-	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations`, `true`, `early verification`},
+	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm`, `true`, `early verification`},
 	{"a vote for another campaign", "replication/election.go", `campaignID != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
 	{
 		"an unconfirmed read at a coordinator", "commit/coordinator/request.go",
