@@ -1,5 +1,7 @@
 # An event loop for HTTP
 
+This poller was replaced by the loops of [runtime.md](runtime.md).
+
 **Problem.** With a goroutine per connection, a request cost the node about 60 µs: 20 in the write, 18 in the scheduler, 17 in fasthttp
 and the handler (4 µs with a warm cache), and 6 in two reads. At 100,000/s that was 6.7 of 18 cores, and 150,000/s queued for seconds.
 

@@ -1,5 +1,7 @@
 # Batch intervals
 
+These intervals were replaced by [rounds](rounds.md).
+
 **Problem.** On virtual machines a message costs 70 to 120 µs of CPU and a sync about 150 µs, while a checkout in a batch
 costs about 3 µs per replica. Ten nodes used 13 cores at 15,000/s and about the same at 150,000/s batched.
 
