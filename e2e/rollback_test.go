@@ -42,15 +42,20 @@ func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
 			}
 		}
 		// The problem moves with the leadership, so the runbook repeats the command.
+		isLossAccepted := false
 		clustertest.WaitUntil(t, "trust-disk has taken effect", func() (err error) {
 			if reporter := findRollbackReporter(t, c, databases[0]); reporter != nil {
 				_, err = c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+				isLossAccepted = isLossAccepted || err == nil
 			}
 			if response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/deposits", c.Tokens.Admin[0], databases[0], `{"amount": 1}`); response.StatusCode != http.StatusCreated {
 				return errors.Join(err, fmt.Errorf("a deposit returned %d %s", response.StatusCode, body))
 			}
 			return nil
 		})
+		if !isLossAccepted {
+			t.Fatal("a deposit committed although no trust-disk command succeeded")
+		}
 		c.RequireReady()
 	}
 	_, err := store.Checkout(t.Context(), newTentCheckout("after", 1))
