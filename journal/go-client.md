@@ -92,8 +92,15 @@ rose during the handshakes. A handshake costs the server about 0.6 ms, so 500 co
 Sessions are now resumed, which omits the signature and its verification, but not the key exchange (42% of the server's handshake).
 
 For high rates, requests are now encoded and swept outside the host's mutex, the usual response is parsed without `net/http`, and the
-retry heap holds its keys: reading them from the calls was 16 to 35% of an overloaded generator's CPU. In one pair at 85,000/s, on about
-8 available cores, all changes together raised the committed rate from 20,900 to 35,600/s. They were not measured separately.
+retry heap holds its keys: reading them from the calls was 16 to 35% of an overloaded generator's CPU. These changes were measured
+only together, in four pairs at 85,000/s over HTTP/1.1, at load averages of 60 to 200. Each build won two, and neither held the rate:
+
+| Client | Committed per second | p99, ms | Generator, µs per checkout |
+|---|---|---|---|
+| Before | 20,880, 85,608, 80,834, 84,911 | 5,374, 430, 381, 238 | 43, 62, 64, 73 |
+| After | 35,557, 61,283, 88,812, 78,697 | 4,194, 3,179, 118, 2,327 | 49, 60, 58, 64 |
+
+`GOMAXPROCS=16` did not help (one run: 56,109/s).
 
 ## Faults
 
