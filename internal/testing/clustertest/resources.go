@@ -11,9 +11,10 @@ import (
 
 const (
 	// The blocks lie below the ephemeral port range, so no outgoing connection takes the port of a stopped node.
-	firstLockPort  = 10000
+	// They lie above the ports of clusters that are started by hand, which ignore the locks.
+	firstLockPort  = 29000
 	firstPort      = firstLockPort + portBlockCount
-	portBlockSize  = 100
+	portBlockSize  = 40
 	portBlockCount = 90
 
 	coresPerCluster = 4
