@@ -37,8 +37,10 @@ func (m *workMeter) observeTick(tickDelay, cpuTime time.Duration) {
 }
 
 // isUnprovenSuccessor reports whether a member leads after a replacement that has not yet restored normal latency.
+// A stalled disk or Replica is not caused by work, and would otherwise extend the exemption forever.
 func (s *replicaSet) isUnprovenSuccessor(member int) bool {
-	return s.unprovenTicks > 0 && s.links[member].last.isLeading && !s.suspects.contains(member) && !s.isSilent(member)
+	last := &s.links[member].last
+	return s.unprovenTicks > 0 && last.isLeading && last.localDelay < maxLatency && !s.suspects.contains(member) && !s.isSilent(member)
 }
 
 // observeSuccessor takes the amount by which an unproven successor's latency exceeds the allowed one at this tick.
