@@ -46,7 +46,7 @@ var problems = [OutcomeCount]struct {
 	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from another cluster, or from a history that was rolled back; read the feed from its start and skip the event_id values already processed"},
 	schema.PreconditionFailed:    {http.StatusPreconditionFailed, "", "If-Match does not have the SKU's current ETag; read the SKU again"},
 	schema.Overloaded:            {http.StatusTooManyRequests, "", "the request was shed under overload; retry it with the same idempotency key"},
-	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout, so the outcome is unknown; retry with the same idempotency key"},
+	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout or a leader change, so the outcome is unknown; retry with the same idempotency key"},
 	Unauthorized:                 {http.StatusUnauthorized, "unauthorized", "the Authorization header must be \"Bearer\" and a valid token"},
 	Forbidden:                    {http.StatusForbidden, "forbidden", "this token may not call this endpoint"},
 	MethodNotAllowed:             {http.StatusMethodNotAllowed, "method_not_allowed", "the path does not support this method"},
