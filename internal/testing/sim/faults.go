@@ -93,8 +93,8 @@ func (n *node) setHold(hold coordinator.Hold) {
 	}
 }
 
-// drawVictims returns some members, with or without the leader.
-func (f *fault) drawVictims() []*node {
+// drawTargets returns some members, with or without the leader.
+func (f *fault) drawTargets() []*node {
 	count := drawElement(f.random, 1, 1, 1, 1, 2, 2, 3, 4, 5)
 	if f.drawChance(60) {
 		return f.members[:count]
@@ -109,18 +109,18 @@ func (f *fault) stopNodes(nodes []*node, isReboot bool) {
 	}
 }
 
-func (f *fault) killNodes() { f.stopNodes(f.drawVictims(), false) }
+func (f *fault) killNodes() { f.stopNodes(f.drawTargets(), false) }
 
 func (f *fault) rebootNodes() {
 	if f.drawChance(10) {
 		f.stopNodes(f.nodes, true)
 	} else {
-		f.stopNodes(f.drawVictims(), true)
+		f.stopNodes(f.drawTargets(), true)
 	}
 }
 
 func (f *fault) damageNodes() {
-	for _, n := range f.drawVictims() {
+	for _, n := range f.drawTargets() {
 		f.damageNode(n)
 	}
 }
@@ -146,7 +146,7 @@ func (f *fault) damageNode(n *node) {
 
 // partitionNodes separates some members from the rest, in one or both directions, by loss or by delay.
 func (f *fault) partitionNodes() {
-	side := slices.Clone(f.drawVictims())
+	side := slices.Clone(f.drawTargets())
 	if f.drawChance(50) { // Nodes outside the group keep clients and coordinators talking to this side.
 		for _, n := range f.listOtherNodes(f.members) {
 			if f.drawChance(50) {
@@ -189,14 +189,14 @@ func (f *fault) degradeNetwork() {
 }
 
 func (f *fault) pauseNodes() {
-	for _, n := range f.drawVictims() {
+	for _, n := range f.drawTargets() {
 		n.blockActors(f.duration)
 	}
 }
 
 func (f *fault) delayActor() {
 	port := drawElement(f.random, message.ReplicationPort, message.GetGroupPort(f.group), message.GetGroupPort(f.group), message.GatewayPort)
-	for _, n := range f.drawVictims() {
+	for _, n := range f.drawTargets() {
 		n.blockActors(f.duration, port)
 	}
 }
@@ -215,7 +215,7 @@ func (f *fault) readFromDeposedLeader() {
 
 func (f *fault) stallDisks() {
 	f.degradeStores()
-	for _, n := range f.drawVictims() {
+	for _, n := range f.drawTargets() {
 		if f.drawChance(60) {
 			n.blockActors(f.duration, message.LogPort)
 		} else {
@@ -235,10 +235,10 @@ func (f *fault) drainNode() {
 // throttleNodes stops some members for most of every 100 ms, which makes the others replace them without a timeout.
 func (f *fault) throttleNodes() {
 	const period = 100 * time.Millisecond
-	victims := f.drawVictims()
+	targets := f.drawTargets()
 	for delay := time.Duration(0); delay < 2*f.duration; delay += period {
 		f.scheduleRepair(delay, func() {
-			for _, n := range victims {
+			for _, n := range targets {
 				n.blockActors(period * 4 / 5)
 			}
 		})
@@ -261,7 +261,7 @@ func (f *fault) holdDecisions() {
 }
 
 func (f *fault) advanceClock() {
-	n := f.drawVictims()[0]
+	n := f.drawTargets()[0]
 	n.clockOffset += f.drawDuration(10 * time.Second)
 	f.tracef("advance the clock of %v", n)
 }
