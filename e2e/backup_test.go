@@ -103,7 +103,7 @@ func TestResizeKeepsKeysIDsLimitsAndAuthorizations(t *testing.T) {
 	}
 	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
 		store := createShop(t, c, 10, 1000)
-		sendAPIRequest(t, http.MethodPatch, c.ListAPIURLs()[0]+"/v1/skus/tent", c.Tokens.Admin[0], "", `{"purchase_limit":3}`)
+		requireCatalogWrite(t, c, patchTent, `{"purchase_limit":3}`)
 		for _, request := range []client.CheckoutRequest{card, newTentCheckout("balance", 2)} {
 			order, err := store.Checkout(t.Context(), request)
 			c.RequireNoError(err)

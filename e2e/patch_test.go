@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
@@ -37,35 +39,71 @@ func sendSKURequest(ctx context.Context, c *clustertest.Cluster, nodeIndex int, 
 	return skuResponse{response.StatusCode, response.Header.Get("ETag"), string(content)}
 }
 
+// requireCatalogWrite repeats an unconditional creation or patch after the 503 of a leader change.
+func requireCatalogWrite(t *testing.T, c *clustertest.Cluster, target, body string) {
+	t.Helper()
+	clustertest.WaitUntil(t, target+" has an outcome", func() error {
+		response := sendSKURequest(t.Context(), c, 0, target, "", body)
+		if response.statusCode == http.StatusServiceUnavailable {
+			return errors.New(response.body)
+		}
+		if response.statusCode != http.StatusOK {
+			t.Fatalf("%s returned %+v, expected the status 200", target, response)
+		}
+		return nil
+	})
+}
+
+func getInventoryTerm(t *testing.T, c *clustertest.Cluster) uint64 {
+	groups := c.CollectStatus(t.Context()).Groups
+	return groups[c.GetConfig().Layout.ListGroups(layout.Inventory)[0].ID].Term
+}
+
+const readTent, patchTent = "GET /v1/skus/tent", "PATCH /v1/skus/tent"
+
+// checkPatchConditions returns the last response. It stops at a write that returns 503, after which the ETag is unknown.
+func checkPatchConditions(t *testing.T, c *clustertest.Cluster) (last skuResponse) {
+	require := func(statusCode int, target, ifMatch, body string) (etag string) {
+		t.Helper()
+		if last.statusCode == http.StatusServiceUnavailable {
+			return ""
+		}
+		last = sendSKURequest(t.Context(), c, 0, target, ifMatch, body)
+		if isUnknown := last.statusCode == http.StatusServiceUnavailable && target != readTent; last.statusCode != statusCode && !isUnknown {
+			t.Fatalf("%s with If-Match %s returned %+v, expected the status %d", target, ifMatch, last, statusCode)
+		}
+		return last.etag
+	}
+	require(http.StatusOK, "POST /v1/skus", "", `{"skus":[{"sku":"tent","price":12900,"stock":5}]}`)
+	first := require(http.StatusOK, readTent, "", "")
+	second := require(http.StatusOK, patchTent, `"a,b", `+first, `{"price":12900}`)
+	require(http.StatusPreconditionFailed, patchTent, first, `{"price":1}`)
+	require(http.StatusPreconditionFailed, patchTent, "W/"+second, `{"price":1}`)
+	require(http.StatusBadRequest, patchTent, strings.Trim(second, `"`), `{"price":1}`)
+	require(http.StatusNotFound, "PATCH /v1/skus/absent", second, `{"price":1}`)
+	require(http.StatusOK, patchTent, second, `{"price":12900}`)
+	require(http.StatusOK, patchTent, "*", `{"price":12900}`)
+	return last
+}
+
 func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
-	const read, patch = "GET /v1/skus/tent", "PATCH /v1/skus/tent"
-	require := func(statusCode int, target, ifMatch, body string) skuResponse {
-		t.Helper()
-		var response skuResponse
-		// A busy machine can leave a group without a leader for 5 s. Only a patch is unsafe to repeat then.
-		clustertest.WaitUntil(t, target+" has a definite answer", func() error {
-			response = sendSKURequest(t.Context(), c, 0, target, ifMatch, body)
-			if response.statusCode == http.StatusServiceUnavailable && target != patch {
-				return errors.New(response.body)
+	var expected skuResponse
+	clustertest.WaitUntil(t, "no leader change interrupts the writes", func() error {
+		term := getInventoryTerm(t, c)
+		if expected = checkPatchConditions(t, c); expected.statusCode == http.StatusOK {
+			return nil
+		}
+		clustertest.WaitUntil(t, "an election explains the 503", func() error {
+			if getInventoryTerm(t, c) <= term {
+				return fmt.Errorf("the term is still %d after the response %+v", term, expected)
 			}
 			return nil
 		})
-		if response.statusCode != statusCode {
-			t.Fatalf("%s with If-Match %s returned %+v, expected the status %d", target, ifMatch, response, statusCode)
-		}
-		return response
-	}
-	require(http.StatusOK, "POST /v1/skus", "", `{"skus":[{"sku":"tent","price":12900,"stock":5}]}`)
-	first := require(http.StatusOK, read, "", "").etag
-	second := require(http.StatusOK, patch, `"a,b", `+first, `{"price":12900}`).etag
-	require(http.StatusPreconditionFailed, patch, first, `{"price":1}`)
-	require(http.StatusPreconditionFailed, patch, "W/"+second, `{"price":1}`)
-	require(http.StatusBadRequest, patch, strings.Trim(second, `"`), `{"price":1}`)
-	require(http.StatusNotFound, "PATCH /v1/skus/absent", second, `{"price":1}`)
-	require(http.StatusOK, patch, second, `{"price":12900}`)
-	expected := require(http.StatusOK, patch, "*", `{"price":12900}`)
+		c.RequireReady()
+		return errors.New(expected.body)
+	})
 
 	gatewayIndex := len(c.ListNodes()) - 1
 	gatewayName := c.ListNodes()[gatewayIndex]
@@ -80,13 +118,13 @@ func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
 		resumed := make(chan error)
 		time.AfterFunc(test.pause, func() { resumed <- c.Resume(gatewayName) })
 		ctx, cancel := context.WithTimeout(t.Context(), test.clientTimeout)
-		abandoned := sendSKURequest(ctx, c, gatewayIndex, patch, "", `{"price":1}`)
+		abandoned := sendSKURequest(ctx, c, gatewayIndex, patchTent, "", `{"price":1}`)
 		cancel()
 		c.RequireNoError(<-resumed)
 		// A patch takes two round trips, and so do two reads at the same gateway.
-		sendSKURequest(t.Context(), c, gatewayIndex, read, "", "")
-		sendSKURequest(t.Context(), c, gatewayIndex, read, "", "")
-		if actual := require(http.StatusOK, read, "", ""); actual != expected || abandoned.statusCode != test.expectedStatusCode {
+		sendSKURequest(t.Context(), c, gatewayIndex, readTent, "", "")
+		sendSKURequest(t.Context(), c, gatewayIndex, readTent, "", "")
+		if actual := sendSKURequest(t.Context(), c, 0, readTent, "", ""); actual != expected || abandoned.statusCode != test.expectedStatusCode {
 			t.Errorf("with %+v the patch returned %+v and the SKU is %+v, expected %+v", test, abandoned, actual, expected)
 		}
 	}

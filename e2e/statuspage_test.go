@@ -72,7 +72,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	page := openStatusPage(t, nodeURL)
 
 	const markupSKU = "<img src=x><b>tent</b>"
-	sendAPIRequest(t, "POST", nodeURL+"/v1/skus", c.Tokens.Admin[0], "", `{"skus":[{"sku":"`+markupSKU+`","price":0,"stock":1000000000}]}`)
+	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"`+markupSKU+`","price":0,"stock":1000000000}]}`)
 	sendAPIRequest(t, "POST", nodeURL+"/v1/accounts", c.Tokens.Admin[0], "", `{"accounts":[{"customer_id":"ann","balance":0}]}`)
 	batchCount := 0
 	// sendCheckouts sends 50 new checkouts, a duplicate of each, and one decline to a node that does not serve the page.

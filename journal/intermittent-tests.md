@@ -18,3 +18,16 @@ Eight of the first 35 runs of the suite failed. After the fixes below, none of 2
 On two cores `e2e` takes 9 minutes, and once exceeded the default of 10, so the test command sets a timeout of 30.
 
 An independent review planted bugs behind each changed test, and found that the first wait for the gauge failed on a node that did not listen yet.
+
+## With the failure detector
+
+A slow leader is now replaced, so a busy test machine has unplanned elections. These failures are from runs at load averages of 100 to 250 on 32 vCPUs.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestFaultCommands` | **A product bug.** A successor is not suspected until its latency has been normal for a second. One whose disk stalled in that second led forever. | A stalled disk or replica is not exempt; `TestSuccessorWithStalledDiskIsReplaced` |
+| `TestRebootedMajorityWaitsForAllMembersOrTrustDisk` | A cluster that was started by hand took the ports of a stopped node. | The tests' ports start at 29000 |
+| `TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned` | A leader that steps down answers its proposed SKU writes with 503 at once. | The test starts again after a write's 503, and requires a new term as its cause |
+
+The last one was first taken for 5 s without a leader, because the 503 named only the timeout and the status showed no leader. But that status was from the first
+term of the election. In 2,000 simulated starts with a stalled first leader, no group lacked a leader for more than a second.
