@@ -48,9 +48,11 @@ type probe struct {
 	localDelay time.Duration
 	// workDelay is the part of its round trips that its own work causes.
 	workDelay time.Duration
-	suspects  memberMask
-	condition condition
-	isLeading bool
+	// loadAllowance is the additional latency or silence to expect while it is saturated.
+	loadAllowance time.Duration
+	suspects      memberMask
+	condition     condition
+	isLeading     bool
 }
 
 // link is the state for one other member of a replicaSet.
@@ -136,7 +138,10 @@ func (s *replicaSet) getLatency(member int) time.Duration {
 	if l.last.holdTime > interval+TickInterval { // The member has not received this node's later probes.
 		silence += l.last.holdTime
 	}
-	latency := l.roundTrip + l.loss.getLatency() + l.last.localDelay + max(silence-interval, 0)
+	latency := max(silence-interval-s.getLoadAllowance(member), 0)
+	for _, delay := range [...]time.Duration{l.roundTrip + l.loss.getLatency(), l.last.localDelay} {
+		latency += max(delay-l.last.loadAllowance, 0)
+	}
 	return min(max(latency-l.last.workDelay, 0), maxLatency)
 }
 
@@ -259,7 +264,7 @@ func (s *replicaSet) sendProbes(now time.Time) {
 func (s *replicaSet) sendProbe(now time.Time, member int, p probe) {
 	l := &s.links[member]
 	p.incarnation, p.sendTime, p.localDelay = s.host.incarnation, s.host.readClock(now), s.getLocalDelay()+l.loss.getLatency()
-	p.workDelay = s.host.workMeter.delay
+	p.workDelay, p.loadAllowance = s.host.workMeter.delay, s.getAnnouncedAllowance()
 	if !l.echoArrival.IsZero() {
 		p.echoIncarnation, p.echoTime, p.holdTime = l.last.incarnation, l.echoTime, now.Sub(l.echoArrival)
 	}
@@ -288,14 +293,15 @@ func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *cod
 
 func encodeProbe(group layout.GroupID, p *probe) []byte {
 	return newPayload(message.Probe, group, 8, p.incarnation, p.sendTime, p.echoIncarnation, p.echoTime,
-		uint64(p.holdTime), uint64(p.localDelay), uint64(p.workDelay), uint64(p.suspects), uint64(p.condition), encodeBool(p.isLeading))
+		uint64(p.holdTime), uint64(p.localDelay), uint64(p.workDelay), uint64(p.loadAllowance),
+		uint64(p.suspects), uint64(p.condition), encodeBool(p.isLeading))
 }
 
 func decodeProbe(r *codec.Reader) probe {
 	return probe{
 		incarnation: r.ReadUint(), sendTime: r.ReadUint(), echoIncarnation: r.ReadUint(), echoTime: r.ReadUint(),
 		holdTime: time.Duration(r.ReadUint()), localDelay: time.Duration(r.ReadUint()), workDelay: time.Duration(r.ReadUint()),
-		suspects: memberMask(r.ReadUint8()), condition: condition(r.ReadUint8()), isLeading: r.ReadBool(),
+		loadAllowance: time.Duration(r.ReadUint()), suspects: memberMask(r.ReadUint8()), condition: condition(r.ReadUint8()), isLeading: r.ReadBool(),
 	}
 }
 

@@ -215,7 +215,8 @@ func (g *raftGroup) tickElection() {
 	case status.Lead != raft.None:
 		// The detector covers nodes. This also covers a leader that has stepped down, and a set without a quorum of suspicions.
 		e.silentTicks++
-		allowedLatency := g.set.links[g.getSetMember(int(status.Lead)-1)].allowedLatency
+		leader := g.getSetMember(int(status.Lead) - 1)
+		allowedLatency := g.set.links[leader].allowedLatency + g.set.getLoadAllowance(leader)
 		if e.silentTicks > leaderTimeoutTicks+int(allowedLatency/TickInterval) {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.forgetLeader(status.Lead, 1)

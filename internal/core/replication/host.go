@@ -29,6 +29,9 @@ type HostOptions struct {
 	CountSegments SegmentCounter
 	// ReadCPUTime, unless it is nil, returns the CPU time that the process has used.
 	ReadCPUTime func() time.Duration
+	// ReadRunQueueTime returns the total time that the process's threads have waited for a core. It is nil unless the
+	// node shares its cores with other nodes: a wait for unrelated processes is a reason to replace a leader.
+	ReadRunQueueTime func() time.Duration
 }
 
 // Host is the actor at message.ReplicationPort.
@@ -43,6 +46,7 @@ type Host struct {
 	sets        []*replicaSet
 	syncTimer   syncTimer
 	workMeter   workMeter
+	saturation  saturationMeter
 	// startedAt is the zero of readClock.
 	startedAt  time.Time
 	isIsolated bool
@@ -202,7 +206,9 @@ func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick
 
 func (h *Host) observeTickDelay(delay time.Duration) {
 	if h.ReadCPUTime != nil {
-		h.workMeter.observeTick(delay, h.ReadCPUTime())
+		cpuTime := h.ReadCPUTime()
+		h.workMeter.observeTick(delay, cpuTime)
+		h.saturation.observeTick(delay, cpuTime+h.sampleRunQueueTime(delay))
 	}
 	if delay >= message.MinStallDuration {
 		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)

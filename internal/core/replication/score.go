@@ -82,12 +82,13 @@ func (s *replicaSet) tickCondition() {
 	if s.isDegraded(s.self) && tick < own.leaderExpiryTick {
 		own.demotionExpiryTick = tick + demotionTicks
 	}
+	isSaturatedLeader := own.isLeading && s.host.saturation.allowance > 0
 	switch {
 	case s.host.isDraining || slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.recovery != nil || g.detached != nil || g.isApplyStalled() }):
 		own.condition = ineligible
 	case s.isDegraded(s.self):
 		own.condition = degraded
-	case slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
+	case !isSaturatedLeader && slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
 		own.condition = lagging
 	case tick < own.demotionExpiryTick:
 		own.condition = demoted

@@ -57,7 +57,8 @@ func (m *machine) startProcess() {
 	options := core.Options{
 		Layout: m.cluster.Layout, Node: m.ID,
 		CountSegments: p.countSegments, ReadCPUTime: func() time.Duration { return m.usage.CPU },
-		Log: (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
+		ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
+		Log:              (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Random:    rand.New(rand.NewPCG(m.random.Uint64(), 0)),
 		Logger:    m.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },

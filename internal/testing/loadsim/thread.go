@@ -23,6 +23,7 @@ type scheduler struct {
 	shared, running          *thread
 	loopCount, threadCount   int
 	sharedUtilizationPercent int
+	runQueueTime             time.Duration
 }
 
 type loop struct {
@@ -65,7 +66,9 @@ func (p *process) charge(cost time.Duration) {
 	if p.conditions.Slowdown > 0 {
 		cost = time.Duration(float64(cost) * p.conditions.Slowdown)
 	}
-	p.running.now += time.Duration(float64(cost) * p.running.contention)
+	elapsed := time.Duration(float64(cost) * p.running.contention)
+	p.running.now += elapsed
+	p.runQueueTime += max(elapsed-cost, 0)
 	p.usage.CPU += cost
 }
 
