@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"syscall"
@@ -34,7 +36,13 @@ func TestNodeWithBlockedStandardErrorServesAndStops(t *testing.T) {
 		"--config", c.GetConfig().Directory, "--name", node.Name, "--data", t.TempDir())
 	command.Stderr = writer
 	c.RequireNoError(command.Start())
-	c.RequireReady()
+	// RequireReady would skip this node, because the supervisor has killed it.
+	clustertest.WaitUntil(t, node.Name+" serves", func() error {
+		if response := sendSKURequest(ctx, c, 0, "GET /v1/skus/absent", "", ""); response.statusCode != http.StatusNotFound {
+			return fmt.Errorf("the read returned %+v, expected the status 404", response)
+		}
+		return nil
+	})
 	c.RequireNoError(command.Process.Signal(syscall.SIGTERM))
 	c.RequireNoError(command.Wait())
 }
