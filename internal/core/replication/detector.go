@@ -138,10 +138,11 @@ func (s *replicaSet) getLatency(member int) time.Duration {
 	if l.last.holdTime > interval+TickInterval { // The member has not received this node's later probes.
 		silence += l.last.holdTime
 	}
-	latency := max(silence-interval-s.getLoadAllowance(member), 0)
-	for _, delay := range [...]time.Duration{l.roundTrip + l.loss.getLatency(), l.last.localDelay} {
-		latency += max(delay-l.last.loadAllowance, 0)
+	latency := l.roundTrip + l.loss.getLatency() + l.last.localDelay
+	if l.last.loadAllowance > 0 { // At the start of an overload, these grow faster than the allowance.
+		latency = max(latency-maxLoadAllowance, 0)
 	}
+	latency += max(silence-interval-s.getLoadAllowance(member), 0)
 	return min(max(latency-l.last.workDelay, 0), maxLatency)
 }
 

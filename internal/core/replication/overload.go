@@ -3,7 +3,7 @@ package replication
 import "time"
 
 // A leader that is slow because of its work is not a slow machine: the work would follow it to any successor, together
-// with the backlog of the election. Two rules keep the failure detector from replacing such a leader.
+// with the backlog of the election. Two rules here, and saturation.go, keep the failure detector from replacing it.
 const (
 	// A probe waits for workIterationCount iterations of the Host's loop: to be read, handled, echoed and written.
 	workIterationCount = 4
