@@ -67,7 +67,11 @@ Ten nodes on 2 cores, single runs on a host that other work kept busy (load aver
 
 Every collapse had elections, and the one good run had none. A new term starts without the overload state and with the full minimum window,
 and stalled clients move to followers, which then decode and forward everything. Not tried: carrying the overload state in the gateways' requests to a
-new leader, and exempting a leader that is shedding from replacement.
+new leader.
+
+With [the allowance for saturated nodes](failure-detector.md#saturation), the simulated overload with six attempts has no election, but commits
+60,000, 63,000, 30,000 and 14,000/s in its four seconds and has not recovered 2 s after the last retry. The first commit after a 10 s partition
+of 2-core nodes takes 314 ms. Both tests therefore keep their easier conditions.
 
 ## Resends
 

@@ -58,6 +58,37 @@ On real processes, with ten nodes and the load on ten cores of a busy machine, o
 - **A healthy link showed 76 ms now and then.** A probe without a new one to echo repeated the oldest, whose hold time looked like lost probes. It repeats the latest.
 - **A blocked leader transferred to the same stalled member forever** (one seed in 1,000). After a failed transfer it tries another.
 
+## Saturation
+
+With ten nodes on two cores, load still caused elections. The logs showed the same order each time: a quorum found the leader slow, its successor
+went silent under the backlog, and lagging leaders then transferred their groups. A trace of every tick showed why. The leader got 0.2 to 0.5 cores, so
+the discount for its own work was 2 to 30 ms, while its ticks were up to 500 ms late and its log writes appeared to take up to 1.2 s.
+
+A node now counts as saturated when a tick is late although the process was runnable throughout. A stopped process is not runnable. The wait for a
+core (`schedstat`) counts only on a host with several nodes, since elsewhere it means a busy neighbor. Shedding was not used as the signal: it starts after the first verdict would.
+
+`scenario overload`, one figure per run, on a host with a load average of 65 to 215. A given capacity was 15,000/s, mostly with 200,000 accounts.
+Measured capacities were 13,700 to 17,600/s and are underestimates, hence figures above 100%. Steal time was below 1%, except in the last row (22% and 7%), which therefore decides nothing.
+
+| Version | Capacity | Committed | Elections | Median 429, ms |
+|---|---|---|---|---|
+| Before | Measured | 1.6% | 24 | 1,589 |
+| The allowance adds up the late ticks, and is subtracted from the whole latency | Measured; given | 21%; 60% | 4; 4 | 1,114; 381 |
+| The same, with the primary Loop run every 10 ms between other steps (dropped) | Given | 0.1% | 4 | 2,621 |
+| Subtracted from each part of the latency | Given | 75%; 83%; 159% | 0; 0; 0 | 252; 201; 287 |
+| The same, and threads beyond the core count wait without a processor (dropped) | Given | 77% | 4 | 852 |
+| The same, with a processor for every Loop (dropped) | Given | 2% | 0 | 5,243 |
+| Latency ignored while there is an allowance | Measured | 187% | 0 | 180 |
+| **The same, with the allowance following the peak delay** | Measured | 281% of 1,400/s; 0.2% of 9,900/s | 0; 8 | 737; 1,950 |
+
+Four elections are one change of leader. Two of the fourth row's runs also shed the batches of a backlogged connection, which was
+dropped: the load has over 1,000 connections, and hardly any holds more than one batch. With that version, 90,000 single HTTP/2 requests/s on two cores committed 22,800/s without an election (2,100/s and 29 before).
+
+- **The sum reached its limit of 2 s under any lasting delay above 4 ms.** With 25 to 37% steal time, pausing a leader then cost waits of 1.3 to 5.2 s. With the peak, and 13% steal time, they were 0.37 to 0.60 s.
+  It was chosen for that bound; a comparison on a quiet host is outstanding. Its HTTP/2 run committed 7,800/s without an election, at 3.9% steal time.
+- **Wrong guess: every collapse needs elections.** The run with a processor for every Loop had none. Its cause is not known. Suspects are the batches that wait in order for one
+  CPU slot, with finished ones behind them, and batches that are decoded before the gateway has counted the earlier ones.
+
 ## No trial return
 
 A node with little bandwidth can look healthy as a follower. Only leading again would tell, at the cost of another 0.3 s outage, and a return gains

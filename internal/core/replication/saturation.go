@@ -6,10 +6,10 @@ import (
 )
 
 // A node is saturated while its ticks are late although its process is runnable all the time. Its next delay can then be
-// many times the last one, so no estimate of that delay is safe. It has an allowance that grows quickly instead, and that
-// extends every timeout for it, and its own for the others (journal/failure-detector.md).
+// several times the last one. It is not judged by its latency then, and an allowance extends the silence that the others
+// tolerate from it, and it from them (journal/failure-detector.md).
 const (
-	// The allowance grows by allowanceGain times each such delay, and shrinks by the time that passes.
+	// The allowance rises to allowanceGain times such a delay, less the tick's duration, and shrinks by half the time that passes.
 	allowanceGain = 8
 	// maxLoadAllowance bounds what saturation adds to a failover.
 	maxLoadAllowance = 2 * time.Second
@@ -26,10 +26,11 @@ type saturationMeter struct {
 // observeTick takes the delay of a tick, and the total time for which the process has run or waited for a core.
 func (m *saturationMeter) observeTick(tickDelay, runnableTime time.Duration) {
 	elapsed := TickInterval + tickDelay
+	m.allowance = max(m.allowance-elapsed/2, 0)
 	if runnableTime-m.runnableTime >= elapsed*9/10 {
-		m.allowance += allowanceGain * tickDelay
+		m.allowance = max(m.allowance, min(allowanceGain*tickDelay-elapsed, maxLoadAllowance))
 	}
-	m.allowance, m.runnableTime = min(max(m.allowance-elapsed, 0), maxLoadAllowance), runnableTime
+	m.runnableTime = runnableTime
 }
 
 func (h *Host) sampleRunQueueTime(tickDelay time.Duration) time.Duration {

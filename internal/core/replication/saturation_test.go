@@ -16,14 +16,15 @@ func TestOnlySaturationGivesLoadAllowance(t *testing.T) {
 		"idle":             {0, time.Millisecond, 0},
 		"busy and on time": {2 * time.Millisecond, 4 * TickInterval, 0},
 		"stopped for 80%":  {75 * time.Millisecond, 40 * time.Millisecond, 0},
-		"saturated":        {75 * time.Millisecond, 100 * time.Millisecond, maxLoadAllowance},
+		"saturated":        {75 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond},
+		"starved":          {time.Second, 2 * time.Second, maxLoadAllowance},
 	} {
 		var m saturationMeter
 		if observeTicks(&m, 10, test.tickDelay, test.runnableTime); m.allowance != test.expected {
 			t.Errorf("%s: the allowance is %v, expected %v", name, m.allowance, test.expected)
 		}
-		if observeTicks(&m, int(maxLoadAllowance/TickInterval), 0, 0); m.allowance != 0 {
-			t.Errorf("%s: the allowance is %v after %v without load, expected 0", name, m.allowance, maxLoadAllowance)
+		if observeTicks(&m, int(2*maxLoadAllowance/TickInterval), 0, 0); m.allowance != 0 {
+			t.Errorf("%s: the allowance is %v after %v without load, expected 0", name, m.allowance, 2*maxLoadAllowance)
 		}
 	}
 }
