@@ -129,3 +129,6 @@ A leader needs 42 ms for a page of 10,000 orders and a cursor is sequential, so 
 More needs cursors for parts of a group.
 
 To find an authorization that paid twice, the audit sorts 8 bytes per card charge. Sums in buckets cannot show a repetition.
+
+**The limit of dials is 8 again.** On ten 2-core machines with API TLS, a cold routed HTTP/1.1 client at 15,000/s had a p99 of 3.1 s with 8 dials and
+20 s with 32 (one run each, on different machines). Neither holds the rate.

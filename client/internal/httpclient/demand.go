@@ -8,7 +8,7 @@ import (
 const (
 	// A host has up to maxHTTP1Dials dials in progress while it has fewer connections than its demand, and otherwise
 	// minHTTP1Dials: requests then wait because the server is slow, and handshakes would slow it further (journal/go-client.md).
-	minHTTP1Dials, maxHTTP1Dials = 2, 32
+	minHTTP1Dials, maxHTTP1Dials = 2, 8
 	// initialHTTP1Dials, plus one per open connection, keeps the first handshakes from sharing the server with many others.
 	initialHTTP1Dials = 8
 	// minDemandWindow is the p99 of a healthy cluster.
