@@ -83,3 +83,9 @@ Resending by age doubles the backlog of a failover, and makes it look like an ov
 | RFC 6298, doubling, with a resent call counted as a whole timeout | 780 ms |
 | The same with the time since the last copy | 420 ms: samples from the stall inflate the deviation |
 | **Twice the mean, with a backoff of a third of the call's age** | None over 410 ms in 1,000 seeds of the cuts |
+
+## Open after the load allowance
+
+A further run of `scenario overload` with the allowance that follows the peak committed 71% with 3 elections (3% steal time). After the load of the last run ended, the logs
+show 66 elections in about 45 s, without a warning about CPU pauses. A stall of the host's disk is a guess; the allowance is not ruled out.
+Before the allowance, 100 2-core machines at 150,000 HTTP/1.1 requests/s to random nodes had about 60 elections in 80 s, and committed 81,000/s.
