@@ -99,7 +99,15 @@ func TestStatusPageInBrowser(t *testing.T) {
 	page.waitForText("#p99", `\d+ ms`)
 	page.waitForText("#in-doubt-age", `\d+ ms`)
 	page.waitForText("#hot-skus", `^`+regexp.QuoteMeta(markupSKU)+`\s+[\d,.]+\s+999M`)
-	page.waitForText("#zones", `(?s)Zone.*leads order group.*Zone.*Zone`)
+	page.waitForText("#zones", `(?s)Zone a.*Zone b.*Zone c`)
+	clustertest.WaitUntil(t, "the page names the leader of order-0", func() error {
+		expected := c.RequireLeader("order-0") + "leads order group"
+		text, err := chromedp.Run(page.browser, chromedp.Evaluate[string]("document.querySelector('#zones').innerText"))
+		if err == nil && !strings.Contains(text, expected) {
+			err = fmt.Errorf("got text %q, expected %q", text, expected)
+		}
+		return err
+	})
 
 	c.RequireNoError(chromedp.Do(page.browser, chromedp.EmulateViewport(390, 844)))
 	page.waitForValue("String(document.documentElement.scrollWidth <= 390 && document.querySelector('#hot-skus tr')?.offsetHeight < 30)", "true")

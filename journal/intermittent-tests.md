@@ -28,6 +28,9 @@ A slow leader is now replaced, so a busy test machine has unplanned elections. T
 | `TestFaultCommands` | **A product bug.** A successor is not suspected until its latency has been normal for a second. One whose disk stalled in that second led forever. | A stalled disk or replica is not exempt; `TestSuccessorWithStalledDiskIsReplaced` |
 | `TestRebootedMajorityWaitsForAllMembersOrTrustDisk` | A cluster that was started by hand took the ports of a stopped node. | The tests' ports start at 29000 |
 | `TestNodeWithBlockedStandardErrorServesAndStops` | It waited only for the other nodes, so SIGTERM could arrive before `main`. It never checked that the node serves. | It waits for a read at that node |
+| `TestStatusPageInBrowser` | It expected the leader in zone a, from which an election had moved it. | It compares the page with the actual leader |
+| `TestHAProxyHidesFailuresFromShoppers` | 429s during a partition. Unconfirmed guess: an isolated leader answers 429 after 400 ms, but passes its check for up to 600 ms. The proxy retried only a backup's 429. | None |
+| `TestHAProxyRoutesToLeadersOverTLS` | One 503 from the proxy at a load average of several hundred, without an election. Its 150 ms for a TLS connection is the unconfirmed suspect. | None |
 | `TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned` | A leader that steps down answers its proposed SKU writes with 503 at once. | The test starts again after a write's 503, and requires a new term as its cause |
 
 The last one was first taken for 5 s without a leader, because the 503 named only the timeout and the status showed no leader. But that status was from the first
