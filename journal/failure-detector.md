@@ -99,3 +99,8 @@ almost nothing when the successor is in the same zone. So a leader that was degr
 - Each group's silence timer, lengthened by the detector's allowance. It covers a leader that steps down on a healthy node, and a set in which fewer than three members can suspect.
 - The pacing of catch-up. It limits bandwidth and detects nothing; `failover.md` has the waits without it.
 - Load enters the score only through the static ranks, which balance hosts, and the condition `lagging`.
+
+## Open: slow disks on all members
+
+With `fault slow --iops 4` on all five order nodes and the leader killed, reads failed for all of 32 s, with 22 elections. At 10 IOPS there were 31 elections in 20 s.
+One leader stepped down 4 ms after winning. The vote timeout, 0.1 to 1.6 s, ignores the time that the vote's syncs take.

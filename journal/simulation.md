@@ -58,3 +58,11 @@ Seed 8084945 made no progress. A follower had installed snapshot 18 from a depos
 leader's checkpoint was 12. The follower discarded each copy of it without telling Raft, and with two members down the leader could not commit, so its
 checkpoint never advanced. The follower now acknowledges a snapshot that its checkpoint covers. Acknowledging its own checkpoint instead was rejected:
 that would claim an index that the sender has not offered.
+
+## Open: two stalls in seeds 1,000,000 to 1,099,999
+
+At d14c9ce no seed gave a wrong answer, and two did not settle within 20 s of healing.
+
+- **1041638.** A stream has about 13 unanswered batches. The simulated network reorders each resent burst, the participant refuses every batch after the first gap,
+  and the next resend waits for a long timeout, so the stream advances by a few batches at a time. The release resent after 20 ms.
+- **1065800.** Two empty disks and a third that reports damage make two groups wait for `trust-disk`. Whether the schedule exceeded the fault model is not established.

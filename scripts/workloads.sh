@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times each workload of docs/workloads.md against one local cluster with 2 ms between zones. Needs jq and curl.
+# Times sell-outs, replays, reads, refunds, large carts and bulk operations against one local cluster with 2 ms between zones. Needs jq and curl.
 #
 # Usage: scripts/workloads.sh BINARY [PATTERN]
 # PATTERN is a regular expression that selects workloads by name. SKU_COUNT and ACCOUNT_COUNT choose the data size,
