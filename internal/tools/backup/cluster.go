@@ -43,22 +43,14 @@ type Cluster struct {
 
 // OpenCluster reads a configuration directory.
 func OpenCluster(configDirectory string) (*Cluster, error) {
-	clusterConfig, err := config.Load(configDirectory)
-	if err != nil {
-		return nil, err
-	}
-	tokens, err := clusterConfig.LoadTokens()
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig, err := clusterConfig.LoadAPIClientTLS()
+	access, err := operator.LoadAdminAccess(configDirectory)
 	if err != nil {
 		return nil, err
 	}
 	return &Cluster{
-		config: clusterConfig, layout: clusterConfig.Layout, adminToken: tokens.Admin[0],
-		httpClient:    &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxConcurrency}, Timeout: requestTimeout},
-		failureCounts: make([]atomic.Uint32, len(clusterConfig.Layout.Groups)),
+		config: access.Config, layout: access.Config.Layout, adminToken: access.Token,
+		httpClient:    &http.Client{Transport: &http.Transport{TLSClientConfig: access.TLS, MaxIdleConnsPerHost: maxConcurrency}, Timeout: requestTimeout},
+		failureCounts: make([]atomic.Uint32, len(access.Config.Layout.Groups)),
 	}, nil
 }
 

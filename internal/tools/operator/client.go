@@ -4,6 +4,7 @@ package operator
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,8 +38,15 @@ func (e *ResponseError) Error() string {
 	return fmt.Sprintf("status %d %s: %q", e.StatusCode, http.StatusText(e.StatusCode), e.Detail)
 }
 
-// NewClient reads a configuration directory.
-func NewClient(configDirectory string) (*Client, error) {
+// AdminAccess is what a command needs to call a cluster's admin endpoints.
+type AdminAccess struct {
+	Config *config.Config
+	Token  string
+	TLS    *tls.Config
+}
+
+// LoadAdminAccess reads a configuration directory.
+func LoadAdminAccess(configDirectory string) (*AdminAccess, error) {
 	clusterConfig, err := config.Load(configDirectory)
 	if err != nil {
 		return nil, err
@@ -51,9 +59,18 @@ func NewClient(configDirectory string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return &AdminAccess{Config: clusterConfig, Token: tokens.Admin[0], TLS: tlsConfig}, nil
+}
+
+// NewClient reads a configuration directory.
+func NewClient(configDirectory string) (*Client, error) {
+	access, err := LoadAdminAccess(configDirectory)
+	if err != nil {
+		return nil, err
+	}
 	// Without keep-alive, no request fails on an idle connection to a node that has restarted since.
-	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
-	return &Client{Config: clusterConfig, adminToken: tokens.Admin[0], httpClient: &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	transport := &http.Transport{TLSClientConfig: access.TLS, DisableKeepAlives: true}
+	return &Client{Config: access.Config, adminToken: access.Token, httpClient: &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
 }
 
 // Call sends body as JSON to one node and decodes the response into result. Either may be nil.
