@@ -65,7 +65,7 @@ func (s *Session) applySetting(id uint16, value int64) *connectionError {
 	case id == initialWindowSizeSetting:
 		s.initialSendWindow = value
 		largest := value
-		for st := range s.streams.iterate() {
+		for _, st := range s.streams.All() {
 			largest = max(largest, st.getSendWindow())
 		}
 		if largest > maxWindowSize {

@@ -181,7 +181,7 @@ func (s *Session) receiveBlock(f *frame) *connectionError {
 	}
 	s.lastStreamID = f.streamID
 	switch {
-	case s.isDraining || s.streams.count >= maxStreamCount:
+	case s.isDraining || s.streams.Len() >= maxStreamCount:
 		s.sendReset(f.streamID, refusedStream)
 	case !head.finish(hasBody):
 		s.sendReset(f.streamID, protocolError)
@@ -240,7 +240,7 @@ func (s *Session) startRequest(st *stream, head *parsedHead, hasBody bool) {
 }
 
 func (s *Session) receiveTrailers(id uint32, trailers *parsedHead, hasMore bool) *connectionError {
-	switch st := s.streams.find(id); {
+	switch st := s.streams.Find(id); {
 	case st == nil && id <= s.lastResetID: // The client may have sent the frame before it saw RST_STREAM.
 	case st == nil:
 		return newError(protocolError, "HEADERS is on the closed stream %d; the last stream ID is %d", id, s.lastStreamID)

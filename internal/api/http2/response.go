@@ -85,7 +85,7 @@ func (st *stream) endResponse() {
 // Resume implements protocol.Session. The blocked streams take turns of one frame.
 func (s *Session) Resume(time.Time) {
 	for skippedCount := 0; skippedCount < len(s.blockedIDs) && s.sendWindow > 0 && protocol.GetRoom(s.output) > 0; {
-		st := s.streams.find(s.blockedIDs[0])
+		st := s.streams.Find(s.blockedIDs[0])
 		s.blockedIDs = s.blockedIDs[1:]
 		if st == nil {
 			continue

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/base/streamtable"
 )
 
 const (
@@ -53,7 +54,7 @@ type Session struct {
 	flood        floodLimiter
 
 	// streams has the open and half-closed streams.
-	streams streamTable
+	streams streamtable.Table[stream]
 	// lastStreamID is the highest ID that the client has used, and lastResetID the highest that the Session has reset.
 	lastStreamID, lastResetID uint32
 	// receivingCount counts the streams whose request is incomplete.
@@ -222,12 +223,12 @@ func (s *Session) CheckTimeouts(now time.Time) {
 		s.startDraining()
 	}
 	if s.receivingCount > 0 || len(s.blockedIDs) > 0 {
-		for st := range s.streams.iterate() {
+		for _, st := range s.streams.All() {
 			st.checkTimeout(now)
 		}
 	}
-	if s.streams.count == 0 && len(s.partialFrame) == 0 {
-		s.streams, s.partialFrame, s.blockedIDs = streamTable{}, nil, nil
+	if s.streams.Len() == 0 && len(s.partialFrame) == 0 {
+		s.streams, s.partialFrame, s.blockedIDs = streamtable.Table[stream]{}, nil, nil
 	}
 }
 
@@ -237,7 +238,7 @@ func (s *Session) EndInput() { s.Close() }
 // Close implements protocol.Session.
 func (s *Session) Close() {
 	s.isFinished = true
-	for st := range s.streams.iterate() {
+	for _, st := range s.streams.All() {
 		st.abandon()
 	}
 	s.partialFrame, s.partialHeaders, s.blockedIDs = nil, frame{}, nil
@@ -249,7 +250,7 @@ func (s *Session) GetState() protocol.State {
 	const stalledStreamSize = 1 << 10
 	return protocol.State{
 		BufferedBytes: cap(s.partialFrame) + cap(s.partialHeaders.payload) + s.copiedSize + (s.receivingCount+len(s.blockedIDs))*stalledStreamSize,
-		IsIdle:        s.streams.count == 0,
-		IsFinished:    s.isFinished || s.isDraining && s.streams.count == 0,
+		IsIdle:        s.streams.Len() == 0,
+		IsFinished:    s.isFinished || s.isDraining && s.streams.Len() == 0,
 	}
 }

@@ -31,7 +31,7 @@ type stream struct {
 func (s *Session) openStream(id uint32) *stream {
 	st := s.pool.freeStreams.Take()
 	*st = stream{session: s, id: id}
-	s.streams.add(st)
+	s.streams.Add(st.id, st)
 	return st
 }
 
@@ -40,7 +40,7 @@ func (s *Session) findStream(f *frame) (*stream, *connectionError) {
 	if f.streamID > s.lastStreamID || f.streamID%2 == 0 {
 		return nil, newError(protocolError, "a frame of type %d is on the idle stream %d", f.frameType, f.streamID)
 	}
-	return s.streams.find(f.streamID), nil
+	return s.streams.Find(f.streamID), nil
 }
 
 func (s *Session) sendReset(id uint32, code errorCode) {
@@ -146,7 +146,7 @@ func (st *stream) abandon() {
 func (st *stream) close() {
 	st.stopReceiving()
 	st.isClosed = true
-	st.session.streams.remove(st.id)
+	st.session.streams.Remove(st.id)
 	if st.hasResponse {
 		st.release()
 	}

@@ -1,4 +1,4 @@
-package http2
+package streamtable
 
 import (
 	"math/rand/v2"
@@ -8,18 +8,18 @@ import (
 )
 
 func TestStreamTableAgreesWithMapAndStaysSmall(t *testing.T) {
-	var table streamTable
-	random, expected, lastID := rand.New(rand.NewPCG(1, 1)), map[uint32]*stream{}, uint32(1001)
+	var table Table[uint32]
+	random, expected, lastID := rand.New(rand.NewPCG(1, 1)), map[uint32]*uint32{}, uint32(1001)
 	for range 100_000 {
 		lastID += 2 + 2*(random.Uint32N(20)/19)
-		expected[lastID] = &stream{id: lastID}
-		table.add(expected[lastID])
+		expected[lastID] = new(lastID)
+		table.Add(lastID, expected[lastID])
 		for range 12 {
 			id := lastID + 3 - random.Uint32N(200)
-			protocoltest.ExpectEqual(t, "stream", expected[id], table.find(id))
+			protocoltest.ExpectEqual(t, "stream", expected[id], table.Find(id))
 			if expected[id] != nil {
 				delete(expected, id)
-				table.remove(id)
+				table.Remove(id)
 			}
 		}
 	}
