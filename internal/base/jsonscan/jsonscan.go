@@ -4,6 +4,8 @@ package jsonscan
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"strconv"
 )
 
@@ -127,28 +129,64 @@ func skipString(data []byte, offset int) int {
 
 // skipValue returns the offset after the value that starts at offset, or -1.
 func skipValue(data []byte, offset int) int {
-	for depth := 0; offset < len(data); {
-		switch data[offset] {
-		case '"':
-			if offset = skipString(data, offset); offset < 0 || depth == 0 {
-				return offset
-			}
-			continue
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth == 0 {
-				return offset
-			}
-			if depth--; depth == 0 {
-				return offset + 1
-			}
-		case ',', ' ', '\n', '\r', '\t':
-			if depth == 0 {
-				return offset
-			}
+	switch data[offset] {
+	case '"':
+		return skipString(data, offset)
+	case '{', '[':
+		return skipContainer(data, offset)
+	}
+	for ; offset < len(data); offset++ {
+		if c := data[offset]; c == ',' || c == '}' || c == ']' || c <= ' ' {
+			return offset
 		}
-		offset++
 	}
 	return -1
+}
+
+// skipContainer returns the offset after the object or array that starts at offset, or -1. It reads eight bytes at a time,
+// and stops only at brackets and backslashes. A bracket is inside a string if an odd number of quotes precede it.
+func skipContainer(data []byte, offset int) int {
+	for depth, quoteCount := 0, 0; offset < len(data); {
+		word := loadWord(data[offset:])
+		folded := word | 0x20*eachByte // This turns square brackets into braces.
+		stops := markBytes(folded, '{') | markBytes(folded, '}') | markBytes(word, '\\')
+		beforeFirstStop := stops&-stops - 1
+		quoteCount += bits.OnesCount64(markBytes(word, '"') & beforeFirstStop)
+		if stops == 0 {
+			offset += 8
+			continue
+		}
+		offset += bits.TrailingZeros64(stops)/8 + 1
+		switch c := data[offset-1]; {
+		case c == '\\':
+			offset++
+		case quoteCount%2 == 1:
+		case c == '{' || c == '[':
+			depth++
+		case depth == 1:
+			return offset
+		default:
+			depth--
+		}
+	}
+	return -1
+}
+
+const eachByte = 0x0101010101010101
+
+// loadWord returns the first eight bytes of data, padded with zeros.
+func loadWord(data []byte) uint64 {
+	if len(data) >= 8 {
+		return binary.LittleEndian.Uint64(data)
+	}
+	var padded [8]byte
+	copy(padded[:], data)
+	return binary.LittleEndian.Uint64(padded[:])
+}
+
+// markBytes returns the high bit of each byte of word that equals value.
+func markBytes(word, value uint64) uint64 {
+	const lowBits = 0x7f * eachByte
+	difference := word ^ value*eachByte
+	return ^(difference&lowBits + lowBits | difference | lowBits)
 }

@@ -1,7 +1,9 @@
 package jsonscan
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -29,4 +31,19 @@ func TestTruncatedInputIsIncomplete(t *testing.T) {
 			t.Errorf("%q was reported as complete", document[:length])
 		}
 	}
+}
+
+func FuzzValueEndsWhereEncodingJSONEndsIt(f *testing.F) {
+	for shift := range 9 {
+		f.Add("[" + strings.Repeat(" ", shift) + document + `,"|{\u00fb[\\\"é",[[]]]`)
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		value = strings.TrimSpace(value)
+		if !json.Valid([]byte(value)) {
+			return
+		}
+		if end := skipValue([]byte(value+`,"]"]`), 0); end != len(value) {
+			t.Errorf("the value ends at offset %d, expected %d", end, len(value))
+		}
+	})
 }
