@@ -81,11 +81,22 @@ func (r *recovery) copyAside(name string) error {
 func (r *recovery) findLaterSequence(data []byte) (highest uint64) {
 	blockSize := uint64(r.options.Files.GetBlockSize())
 	invalidSequence := r.last.Sequence + 1
-	for offset := blockSize; offset+frameHeaderSize <= uint64(len(data)); offset += blockSize {
+	predecessorsByOffset := map[uint64]position{}
+	for offset := uint64(0); offset+frameHeaderSize <= uint64(len(data)); offset += blockSize {
 		header := data[offset:]
 		payloadSize, paddingSize, sequence := uint64(byteOrder.Uint32(header[4:])), uint64(byteOrder.Uint32(header[8:])), byteOrder.Uint64(header[12:])
 		isPadded := paddingSize < blockSize && (frameHeaderSize+payloadSize+paddingSize)%blockSize == 0
-		if isPadded && invalidSequence < sequence && sequence <= invalidSequence+offset/blockSize {
+		if !isPadded {
+			continue
+		}
+		predecessorsByOffset[offset+frameHeaderSize+payloadSize+paddingSize] = position{sequence, byteOrder.Uint32(header)}
+		if sequence <= invalidSequence || sequence > invalidSequence+offset/blockSize {
+			continue
+		}
+		// A recycled file ends with obsolete frames, and one with a corrupt sequence number can resemble a later one.
+		predecessor, hasPredecessor := predecessorsByOffset[offset]
+		isObsolete := hasPredecessor && predecessor.Sequence < invalidSequence && hasChecksumOfSuccessor(header, predecessor)
+		if !isObsolete {
 			highest = max(highest, sequence)
 		}
 	}
@@ -97,12 +108,14 @@ func (r *recovery) hasNextFrame() bool {
 	if len(r.tail) < frameHeaderSize {
 		return false
 	}
-	if byteOrder.Uint64(r.tail[12:]) == r.last.Sequence+1 {
-		return true
-	}
-	corrected := slices.Clone(r.tail)
-	byteOrder.PutUint64(corrected[12:], r.last.Sequence+1)
-	_, isValid := parseFrame(corrected, r.last.Checksum)
+	return byteOrder.Uint64(r.tail[12:]) == r.last.Sequence+1 || hasChecksumOfSuccessor(r.tail, r.last)
+}
+
+// hasChecksumOfSuccessor reports whether data starts with the frame after previous, whatever its sequence field holds.
+func hasChecksumOfSuccessor(data []byte, previous position) bool {
+	corrected := slices.Clone(data)
+	byteOrder.PutUint64(corrected[12:], previous.Sequence+1)
+	_, isValid := parseFrame(corrected, previous.Checksum)
 	return isValid
 }
 

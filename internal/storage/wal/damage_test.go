@@ -27,6 +27,25 @@ func TestCorruptionBeforeLastFrameIsFoundWithoutMark(t *testing.T) {
 	}
 }
 
+func TestCorruptObsoleteFrameIsNoEvidenceOfLoss(t *testing.T) {
+	files := NewMemoryFileSystem()
+	blockSize := files.GetBlockSize()
+	tail, previous := make([]byte, 4*blockSize), position{Sequence: 10}
+	for frame := range slices.Chunk(tail, blockSize) {
+		previous = sealFrame(frame, 1, previous)
+	}
+	r := recovery{Log: &Log{options: Options{Files: files}, last: position{Sequence: 40}}}
+	corruptFrame := tail[2*blockSize : 3*blockSize]
+	corruptFrame[12] = 42
+	if sequence := r.findLaterSequence(tail); sequence != 0 {
+		t.Errorf("obsolete frame 13 counts as frame %d", sequence)
+	}
+	sealFrame(corruptFrame, 1, position{Sequence: 41})
+	if sequence := r.findLaterSequence(tail); sequence != 42 {
+		t.Errorf("the later sequence number is %d after the lost write of frame 41, expected 42", sequence)
+	}
+}
+
 func TestVerifierFindsDamageAndRewriteRepairsIt(t *testing.T) {
 	foundCount := 0
 	for seed := range 300 {
