@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +79,26 @@ func TestOneProbeRecoversLostBacklog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every burst arrives in reverse order, so the participant accepts only one batch of each.
+func TestReorderedBacklogNeedsNoFurtherTimeout(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		s.holdMessages(isPaymentPrepare)
+		checkouts := s.sendBacklog()
+		for range 2 * backlogBatchCount {
+			slices.Reverse(s.held)
+			s.releaseMessages()
+			s.holdMessages(isPaymentPrepare)
+			s.runFor(2 * time.Millisecond)
+		}
+		s.runFor(20 * time.Millisecond)
+		for _, checkout := range checkouts {
+			requireEqual("whether "+checkout.String()+" is answered", checkout.answer != nil, true)
+		}
+		s.releaseMessages()
+		s.requireSold(backlogBatchCount)
+	})
 }
 
 func TestIsolatedNodeRefusesNewRequestsUntilItReturns(t *testing.T) {

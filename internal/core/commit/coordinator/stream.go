@@ -37,6 +37,8 @@ type outgoingStream struct {
 	firstNumber uint64
 	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
 	progressAt, resentAt, probedAt time.Time
+	// resentNumber is the batch at which the last resend started.
+	resentNumber uint64
 	// The batch timedNumber, unless that is 0, was sent once, at timedAt.
 	timedNumber uint64
 	timedAt     time.Time
@@ -96,7 +98,7 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 
 // resendBatches sends the unanswered batches again, from firstNumber upward.
 func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
-	s.resentAt, s.probedAt = now, now
+	s.resentAt, s.probedAt, s.resentNumber = now, now, firstNumber
 	s.sendPayloads(s.unanswered[min(max(firstNumber, s.firstNumber)-s.firstNumber, uint64(len(s.unanswered))):])
 }
 
@@ -169,7 +171,7 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 			l.advanceTerm(max(reader.ReadUint(), l.term) + 1)
 		}
 	case status == commit.Gap:
-		if s.mayResend(now) {
+		if header.Number > s.resentNumber || s.mayResend(now) { // A later gap is another loss.
 			s.resendBatches(now, header.Number)
 		}
 		if header.Number < s.firstNumber && len(s.unanswered) > 0 {
