@@ -21,6 +21,7 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 	if err != nil {
 		return nil, err
 	}
+	defer finished.release()
 	result, err := decodeResponse[T](r, finished.response.Body)
 	if err != nil {
 		return nil, err

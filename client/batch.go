@@ -93,6 +93,7 @@ func (b *batch) HandleResponse(response httpclient.Response, err error) {
 		b.replies = appendBatchReplies(b.replies[:0], response.Body)
 	}
 	for i, item := range b.items {
+		b.items[min(i+1, len(b.items)-1)].exchange.PrefetchHandler()
 		item.exchange.StartedAt = b.exchange.StartedAt
 		switch {
 		case hasResults && len(b.replies) == len(b.items):

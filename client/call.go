@@ -1,12 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
@@ -180,10 +180,12 @@ type future struct {
 	err      error
 }
 
+func newFuture() future { return future{done: make(chan struct{}, 1)} }
+
 func (f *future) receive(response httpclient.Response, err error) {
+	response.Body = append(f.response.Body[:0], response.Body...)
 	f.response, f.err = response, err
-	f.response.Body = bytes.Clone(response.Body)
-	close(f.done)
+	f.done <- struct{}{}
 }
 
 // blockingCall is a call whose caller waits for it.
@@ -192,9 +194,18 @@ type blockingCall struct {
 	future
 }
 
+var blockingCallPool = sync.Pool{New: func() any { return &blockingCall{future: newFuture()} }}
+
+// release lets a later call reuse b and its response's body. It is optional.
+func (b *blockingCall) release() {
+	if !b.isBulk {
+		blockingCallPool.Put(b)
+	}
+}
+
 // perform sends r until it has a final answer. An answer other than a success is an error.
 func (c *Client) perform(ctx context.Context, r *request) (*blockingCall, error) {
-	b := &blockingCall{future: future{done: make(chan struct{})}}
+	b := blockingCallPool.Get().(*blockingCall) //nolint:errcheck // The pool holds one type.
 	b.initialize(ctx, c, r)
 	b.receiver = &b.future
 	b.startAttempt(c.selectTarget(b.group, nil))

@@ -43,13 +43,18 @@ func (r *Reply) Decode() (*Order, error) {
 // Submission is an asynchronous checkout. It must not be changed between Submit and OnReply; from the start
 // of OnReply it can be reused, which saves its buffers.
 type Submission struct {
+	// A typical request is encoded inline, so that a Submission is one allocation. The fields after call are
+	// prefetched with its response.
+	inlinePath [56]byte
+	inlineBody [184]byte
+	call       call
+
 	Request CheckoutRequest
 	// OnReply is called exactly once, possibly before Submit returns. It must not block.
 	OnReply func(Reply)
 	// ExcludedEndpoint, if set, sends the first attempt to a random endpoint other than this result of Submit.
 	ExcludedEndpoint string
 
-	call          call
 	firstEndpoint string
 }
 
@@ -124,6 +129,9 @@ func (c *Client) Submit(s *Submission) (firstEndpoint string) {
 
 // submit returns the node of the first attempt. endpoint, if not nil, is that node while there are no routes.
 func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBatchItem bool) (target *node) {
+	if s.call.exchange.Path == nil {
+		s.call.exchange.Path, s.call.exchange.Body = s.inlinePath[:], s.inlineBody[:]
+	}
 	// The path's buffer holds the customer ID first, which saves an allocation for its hash.
 	path, body := append(s.call.exchange.Path[:0], s.Request.CustomerID...), s.call.exchange.Body[:0]
 	r := request{group: c.findGroup(orderKind, crc32.ChecksumIEEE(path))}

@@ -81,7 +81,7 @@ func (n *node) probe(path string) {
 
 // poll makes one attempt of a request of the client's own.
 func (n *node) poll(path string) (httpclient.Response, error) {
-	handler := &pollHandler{node: n, future: future{done: make(chan struct{})}}
+	handler := &pollHandler{node: n, future: newFuture()}
 	n.send(n.host, &httpclient.Exchange{
 		Request: httpclient.Request{Method: http.MethodGet, Path: []byte(path)}, Handler: handler, Timeout: n.client.pool.DialTimeout,
 	})

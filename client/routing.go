@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"hash/crc32"
 	"net"
 	"net/http"
@@ -34,8 +35,11 @@ var kindNames = []string{orderKind: "order", inventoryKind: "inventory", payment
 
 // routeTable maps slots and names to groups. It is immutable.
 type routeTable struct {
-	slots  [kindCount][]*replicaGroup
-	byName map[string]*replicaGroup
+	slotCount uint32
+	// groups and endSlots ascend by slot. A search in them stays in the CPU cache, unlike a table of all slots.
+	groups   [kindCount][]*replicaGroup
+	endSlots [kindCount][]int
+	byName   map[string]*replicaGroup
 }
 
 // groupIdentity changes only when the cluster is replaced by one of another size.
@@ -75,7 +79,8 @@ func (c *Client) findGroup(kind groupKind, hash uint32) *replicaGroup {
 		c.unrouted.refreshes.request()
 		return &c.unrouted
 	}
-	return table.slots[kind][hash%uint32(len(table.slots[kind]))]
+	index, _ := slices.BinarySearch(table.endSlots[kind], int(hash%table.slotCount)+1)
+	return table.groups[kind][index]
 }
 
 // findNamedGroup returns nil if the routes have no such group.
@@ -170,19 +175,21 @@ func buildRouteTable(routing *Routing, groups []*replicaGroup) *routeTable {
 	if routing.Hash != "crc32-ieee" || routing.SlotCount < 1 || routing.SlotCount > 1<<20 {
 		return nil
 	}
-	table := &routeTable{byName: map[string]*replicaGroup{}}
+	table := &routeTable{slotCount: uint32(routing.SlotCount), byName: map[string]*replicaGroup{}}
+	slices.SortFunc(groups, func(a, b *replicaGroup) int { return cmp.Compare(a.endSlot, b.endSlot) })
 	for kind, kindName := range kindNames {
-		slots := make([]*replicaGroup, routing.SlotCount)
+		endSlot := 0
 		for _, group := range groups {
 			table.byName[group.name] = group
-			for slot := max(0, group.firstSlot); group.kind == kindName && slot < min(group.endSlot, len(slots)); slot++ {
-				slots[slot] = group
+			if group.kind == kindName && group.firstSlot <= endSlot {
+				endSlot = group.endSlot
+				table.groups[kind] = append(table.groups[kind], group)
+				table.endSlots[kind] = append(table.endSlots[kind], endSlot)
 			}
 		}
-		if slices.Contains(slots, nil) {
+		if endSlot < routing.SlotCount {
 			return nil
 		}
-		table.slots[kind] = slots
 	}
 	return table
 }

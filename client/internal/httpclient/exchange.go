@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 const maxResponseBytes = 1 << 30
@@ -74,7 +76,13 @@ type Exchange struct {
 	sentAt     time.Duration
 	sentBytes  int
 	sendWindow int
-	response   Response
+	response   partialResponse
+}
+
+// PrefetchHandler starts to load e into the CPU cache, with the state of its handler, whose struct e usually starts.
+func (e *Exchange) PrefetchHandler() {
+	const handlerBytes = 896
+	cpucache.PrefetchFrom(e, handlerBytes)
 }
 
 func (e *Exchange) getLoad() int64 { return int64(max(e.BatchSize, 1)) }

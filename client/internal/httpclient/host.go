@@ -66,7 +66,7 @@ func (p *Pool) NewHost(scheme, address string) *Host {
 
 // Send starts e without blocking. The caller must call Sweep every SweepInterval until e has ended.
 func (h *Host) Send(e *Exchange) {
-	e.StartedAt, e.sentAt, e.sentBytes, e.response = Now(), 0, 0, Response{}
+	e.StartedAt, e.sentAt, e.sentBytes, e.response = Now(), 0, 0, partialResponse{}
 	h.dispatch(e)
 }
 

@@ -146,7 +146,8 @@ func TestConnectionIsReplacedAfterItsLastStreamID(t *testing.T) {
 	}
 }
 
-func TestOnlyUnprocessedStreamsCountAsNotSent(t *testing.T) {
+// acceptStreams sends a request for each stream ID up to lastID, and returns the server's side of their connection.
+func acceptStreams(t *testing.T, lastID uint32) (*http2.Framer, map[uint32]resultChannel) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -154,22 +155,31 @@ func TestOnlyUnprocessedStreamsCountAsNotSent(t *testing.T) {
 	defer listener.Close()
 	h := newSweptHost(t, &Pool{MaxConnections: 1}, "http", listener)
 	resultsByID := map[uint32]resultChannel{}
-	for id := uint32(1); id <= 9; id += 2 {
+	for id := uint32(1); id <= lastID; id += 2 {
 		resultsByID[id] = sendRequest(t.Context(), h, getRequest)
 	}
 	socket, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.Close()
+	t.Cleanup(func() { _ = socket.Close() })
 	framer := http2.NewFramer(socket, socket)
 	_, err = io.CopyN(io.Discard, socket, int64(len(http2.ClientPreface)))
 	err = errors.Join(err, framer.WriteSettings())
-	for frame := http2.Frame(nil); err == nil && (frame == nil || frame.Header().StreamID != 9); {
+	for frame := http2.Frame(nil); err == nil && (frame == nil || frame.Header().StreamID != lastID); {
 		frame, err = framer.ReadFrame()
 	}
-	const statusOK = 0x88
-	err = errors.Join(err, framer.WriteGoAway(7, http2.ErrCodeNo, nil),
+	if err != nil {
+		t.Fatal(err)
+	}
+	return framer, resultsByID
+}
+
+const statusOK = 0x88
+
+func TestOnlyUnprocessedStreamsCountAsNotSent(t *testing.T) {
+	framer, resultsByID := acceptStreams(t, 9)
+	err := errors.Join(framer.WriteGoAway(7, http2.ErrCodeNo, nil),
 		framer.WriteRSTStream(1, http2.ErrCodeRefusedStream), framer.WriteRSTStream(3, http2.ErrCodeInternal),
 		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: []byte{statusOK}, EndHeaders: true, EndStream: true}),
 		framer.WriteData(7, true, []byte("a body without a status")))
@@ -181,4 +191,43 @@ func TestOnlyUnprocessedStreamsCountAsNotSent(t *testing.T) {
 			t.Errorf("stream %d got status %d and error %v", id, actual.StatusCode, actual.err)
 		}
 	}
+}
+
+func TestBodyMustMatchContentLength(t *testing.T) {
+	contentLengths := []string{"4", "5", "3", "4", "0", "+4", ""}
+	for _, padding := range [][]byte{nil, {0}} {
+		framer, resultsByID := acceptStreams(t, uint32(2*len(contentLengths)-1))
+		for i, contentLength := range contentLengths {
+			id, block := uint32(2*i+1), appendLiteral([]byte{statusOK}, contentLengthName, contentLength)
+			err := errors.Join(framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, PadLength: uint8(len(padding))}),
+				framer.WriteDataPadded(id, false, []byte("ab"), padding), framer.WriteDataPadded(id, true, []byte("cd"), padding))
+			if err != nil {
+				t.Fatal(err)
+			}
+			actual, isValid := <-resultsByID[id], contentLength == "4"
+			if (actual.err == nil) != isValid || (string(actual.Body) == "abcd") != isValid || errors.Is(actual.err, ErrNotSent) {
+				t.Errorf("4 bytes with content-length %q gave body %q and error %v", contentLength, actual.Body, actual.err)
+			}
+		}
+	}
+}
+
+func FuzzRepeatedHeaderBlockAgreesWithHPACK(f *testing.F) {
+	const created, conflict, usual = "\x48\x03201", "\x48\x03409", "\xbe" + contentLengthName + "\x0212"
+	f.Add(strings.Join([]string{created, usual, "\xbe" + contentLengthName + "\x017", conflict, usual, "\x88", usual}, "|"))
+	f.Fuzz(func(t *testing.T, blocks string) {
+		var whole, fragmented headerDecoder
+		whole.initialize()
+		fragmented.initialize()
+		for block := range bytes.SplitSeq([]byte(blocks), []byte("|")) {
+			err := whole.decodeFragment(block, true, true)
+			expectedErr := errors.Join(fragmented.decodeFragment(nil, true, false), fragmented.decodeFragment(block, false, true))
+			if err != nil && expectedErr != nil {
+				return
+			}
+			if err != nil || expectedErr != nil || whole.header != fragmented.header {
+				t.Fatalf("block %q gave %+v and error %v, expected %+v and %v", block, whole.header, err, fragmented.header, expectedErr)
+			}
+		}
+	})
 }

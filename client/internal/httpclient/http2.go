@@ -1,7 +1,6 @@
 package httpclient
 
 import (
-	"bufio"
 	"bytes"
 	"fmt"
 	"math"
@@ -12,7 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
+
+	"heathmoor.example/checkoutdb/internal/base/streamtable"
 )
 
 // The initial values and limits of RFC 9113.
@@ -32,28 +32,37 @@ type http2Connection struct {
 	// The writer runs when wakeups has an element or writeTimer expires, and ends when closed is closed.
 	wakeups, closed chan struct{}
 	writeTimer      *time.Timer
-	// load is the number of operations in queue and streams. It and maxStreams change under mutex.
+	// load is the number of operations in arrivals, queue and streams. maxStreams changes under mutex.
 	load, maxStreams atomic.Int64
 	// hasReceived is set by each read of the socket, and cleared by each sweep.
 	hasReceived atomic.Bool
 
+	// nextWriteAt is the earliest time at which a busy connection writes a few requests.
+	nextWriteAt atomic.Int64
+
+	// arrivalMutex is the only lock that senders take, so they never wait for encoding or a sweep. It nests inside mutex.
+	arrivalMutex sync.Mutex
+	// arrivals has the exchanges that wait for the next write.
+	arrivals []*Exchange
+
 	mutex sync.Mutex
-	// queue has the exchanges that wait for the next write or for a stream.
+	// queue has the exchanges that wait for a stream.
 	queue   []*Exchange
-	streams map[uint32]*Exchange
+	streams streamtable.Table[Exchange]
 	// blockedIDs are the streams whose bodies wait for flow control.
 	blockedIDs   []uint32
 	nextStreamID uint32
 	// isDraining means that no further stream starts, and that the connection closes with its last one.
+	// It changes under both mutexes.
 	isDraining                      bool
 	sendWindow, initialStreamWindow int
 	// writer appends to output, and so never fails.
-	writer                       *http2.Framer
-	output                       bytes.Buffer
-	headers                      headerEncoder
-	lastWriteAt, smoothedLatency time.Duration
-	latency                      latencySum
-	silence                      time.Duration
+	writer          *http2.Framer
+	output          bytes.Buffer
+	headers         headerEncoder
+	smoothedLatency time.Duration
+	latency         latencySum
+	silence         time.Duration
 
 	http2Reader
 }
@@ -61,16 +70,12 @@ type http2Connection struct {
 func newHTTP2Connection(h *Host, socket net.Conn) *http2Connection {
 	c := &http2Connection{
 		host: h, socket: socket, wakeups: make(chan struct{}, 1), closed: make(chan struct{}), writeTimer: time.NewTimer(0),
-		streams: map[uint32]*Exchange{}, nextStreamID: 1, sendWindow: initialWindowBytes, initialStreamWindow: initialWindowBytes,
+		nextStreamID: 1, sendWindow: initialWindowBytes, initialStreamWindow: initialWindowBytes,
 	}
 	c.maxStreams.Store(maxStreamID)
 	c.headers.initialize(h)
 	c.writer = http2.NewFramer(&c.output, nil)
-	c.reader = http2.NewFramer(nil, bufio.NewReaderSize(c, 2*maxFrameBytes))
-	c.reader.SetReuseFrames()
-	c.reader.SetMaxReadFrameSize(maxFrameBytes)
-	c.decoder = hpack.NewDecoder(initialTableBytes, c.handleHeaderField)
-	c.decoder.SetMaxStringLength(maxFrameBytes)
+	c.initializeReader()
 	return c
 }
 
@@ -95,7 +100,16 @@ func (c *http2Connection) exchangePrefaces() error {
 	return c.handleSettings(settings)
 }
 
-// removeQueued removes the queued exchanges that match. The caller holds the mutex, as for the next three methods.
+// takeArrivals appends the arrivals to the queue. The caller holds the mutex, as for the next four methods.
+func (c *http2Connection) takeArrivals() {
+	c.arrivalMutex.Lock()
+	defer c.arrivalMutex.Unlock()
+	c.queue = append(c.queue, c.arrivals...)
+	clear(c.arrivals)
+	c.arrivals = c.arrivals[:0]
+}
+
+// removeQueued removes the queued exchanges that match.
 func (c *http2Connection) removeQueued(matches func(*Exchange) bool) {
 	c.queue = slices.DeleteFunc(c.queue, func(e *Exchange) bool {
 		isRemoved := matches(e)
@@ -108,16 +122,16 @@ func (c *http2Connection) removeQueued(matches func(*Exchange) bool) {
 
 // removeStream returns nil if the stream has already ended.
 func (c *http2Connection) removeStream(id uint32) *Exchange {
-	e := c.streams[id]
+	e := c.streams.Find(id)
 	if e == nil {
 		return nil
 	}
 	wasAtLimit := c.isAtStreamLimit()
-	delete(c.streams, id)
-	c.load.Add(-e.getLoad())
-	if c.isDraining && len(c.streams) == 0 {
+	c.streams.Remove(id)
+	remainingLoad := c.load.Add(-e.getLoad())
+	if c.isDraining && c.streams.Len() == 0 {
 		closeSocket(c.socket)
-	} else if len(c.queue) > 0 && (wasAtLimit || len(c.streams) == 0) {
+	} else if remainingLoad > 0 && (wasAtLimit || c.streams.Len() == 0) {
 		c.wakeWriter()
 	}
 	return e
@@ -129,21 +143,26 @@ func (c *http2Connection) cancelStream(id uint32) {
 	c.removeStream(id)
 }
 
-func (c *http2Connection) isAtStreamLimit() bool { return int64(len(c.streams)) >= c.maxStreams.Load() }
+func (c *http2Connection) isAtStreamLimit() bool {
+	return int64(c.streams.Len()) >= c.maxStreams.Load()
+}
 
 // drain fails the queue and the streams after lastStreamID with err, and lets the others finish.
 func (c *http2Connection) drain(lastStreamID uint32, err error) {
 	c.host.stopSelecting(c)
 	var failed failures
 	c.mutex.Lock()
+	c.arrivalMutex.Lock()
 	c.isDraining = true
-	for id := range c.streams {
+	c.arrivalMutex.Unlock()
+	c.takeArrivals()
+	for id := range c.streams.All() {
 		if id > lastStreamID {
 			failed.add(c.removeStream(id), err)
 		}
 	}
 	c.removeQueued(func(e *Exchange) bool { return failed.add(e, err) })
-	if len(c.streams) == 0 {
+	if c.streams.Len() == 0 {
 		closeSocket(c.socket)
 	}
 	c.mutex.Unlock()

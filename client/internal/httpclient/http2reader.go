@@ -1,25 +1,39 @@
 package httpclient
 
 import (
+	"bufio"
+	"encoding/binary"
 	"fmt"
-	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	frameHeaderBytes = 9
+	readBufferBytes  = 4 * maxFrameBytes
 )
 
 // http2Reader is the state that only the reader goroutine uses.
 type http2Reader struct {
+	input *bufio.Reader
+	// reader parses the frames of input that readFrame does not.
 	reader     *http2.Framer
-	decoder    *hpack.Decoder
+	decoder    headerDecoder
 	receivedAt time.Duration
-	// header has the fields of the current header block, and isLastBlock is that block's END_STREAM flag.
-	header      Response
-	isLastBlock bool
+	// isInBlock is set while a header block lacks its last fragment. isLastBlock is that block's END_STREAM flag.
+	isInBlock, isLastBlock bool
 	// consumedBytes is the part of the connection's receive window that has not been returned.
 	consumedBytes uint32
+	// parts alias input, so they are delivered before it is filled again.
+	parts []responsePart
+}
+
+func (c *http2Connection) initializeReader() {
+	c.input = bufio.NewReaderSize(c, readBufferBytes)
+	c.reader = http2.NewFramer(nil, c.input)
+	c.reader.SetMaxReadFrameSize(maxFrameBytes)
+	c.decoder.initialize()
 }
 
 // Read reads the socket, and records the time once for all frames that it returns.
@@ -35,6 +49,7 @@ func (c *http2Connection) runReader() {
 	for err == nil {
 		err = c.readFrame()
 	}
+	c.deliverParts()
 	h := c.host
 	h.pool.connectionCount.Add(-1)
 	h.mutex.Lock()
@@ -44,20 +59,55 @@ func (c *http2Connection) runReader() {
 	c.drain(0, err)
 }
 
+// readFrame parses the frames of a usual response in place, where the Framer would copy each and allocate.
 func (c *http2Connection) readFrame() error {
+	header, err := c.peekInput(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	size, id := binary.BigEndian.Uint32(header)>>8, binary.BigEndian.Uint32(header[5:])&maxStreamID
+	frameType, flags := http2.FrameType(header[3]), http2.Flags(header[4])
+	isData := frameType == http2.FrameData && flags&^http2.FlagDataEndStream == 0
+	isBlock := frameType == http2.FrameHeaders && flags&^http2.FlagHeadersEndStream == http2.FlagHeadersEndHeaders
+	if !isData && !isBlock || size > maxFrameBytes || id == 0 || c.isInBlock {
+		return c.readGeneralFrame()
+	}
+	frame, err := c.peekInput(frameHeaderBytes + int(size))
+	if err != nil {
+		return err
+	}
+	_, _ = c.input.Discard(len(frame))
+	if isData {
+		c.consumeWindow(size)
+		c.parts = append(c.parts, responsePart{streamID: id, data: frame[frameHeaderBytes:], isLast: flags.Has(http2.FlagDataEndStream)})
+		return nil
+	}
+	c.isLastBlock = flags.Has(http2.FlagHeadersEndStream)
+	return c.handleHeaderFragment(id, frame[frameHeaderBytes:], true)
+}
+
+func (c *http2Connection) peekInput(size int) ([]byte, error) {
+	if c.input.Buffered() < size {
+		c.deliverParts()
+	}
+	return c.input.Peek(size)
+}
+
+func (c *http2Connection) readGeneralFrame() error {
+	c.deliverParts()
 	frame, err := c.reader.ReadFrame()
 	if err != nil {
 		return err
 	}
 	switch frame := frame.(type) {
 	case *http2.HeadersFrame:
-		c.header, c.isLastBlock = Response{}, frame.StreamEnded()
+		c.isLastBlock = frame.StreamEnded()
 		return c.handleHeaderFragment(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
 	case *http2.ContinuationFrame:
 		return c.handleHeaderFragment(frame.StreamID, frame.HeaderBlockFragment(), frame.HeadersEnded())
 	case *http2.DataFrame:
 		c.consumeWindow(frame.Length)
-		return c.extendResponse(frame.StreamID, nil, frame.Data(), frame.StreamEnded())
+		c.parts = append(c.parts, responsePart{streamID: frame.StreamID, data: frame.Data(), isLast: frame.StreamEnded()})
 	case *http2.RSTStreamFrame:
 		c.handleReset(frame)
 	case *http2.SettingsFrame:
@@ -74,70 +124,14 @@ func (c *http2Connection) readFrame() error {
 	return nil
 }
 
-func (c *http2Connection) handleHeaderField(field hpack.HeaderField) {
-	switch field.Name {
-	case ":status":
-		c.header.StatusCode, _ = strconv.Atoi(field.Value) // extendResponse refuses a response without a status code.
-	case "idempotent-replayed":
-		c.header.IsReplayed = field.Value == "true"
-	case "etag":
-		c.header.ETag = field.Value
-	}
-}
-
 func (c *http2Connection) handleHeaderFragment(id uint32, fragment []byte, isComplete bool) error {
-	if _, err := c.decoder.Write(fragment); err != nil || !isComplete {
+	isFirst := !c.isInBlock
+	c.isInBlock = !isComplete
+	if err := c.decoder.decodeFragment(fragment, isFirst, isComplete); err != nil || !isComplete {
 		return err
 	}
-	if err := c.decoder.Close(); err != nil {
-		return err
-	}
-	return c.extendResponse(id, &c.header, nil, c.isLastBlock)
-}
-
-// extendResponse adds a header block or data to a stream's response, and delivers the response if isLast is set.
-func (c *http2Connection) extendResponse(id uint32, header *Response, data []byte, isLast bool) error {
-	c.mutex.Lock()
-	e := c.streams[id]
-	if e == nil {
-		c.mutex.Unlock()
-		return nil
-	}
-	response := &e.response
-	// A block after an informational response replaces it. One after the final response has trailers.
-	if header != nil && response.StatusCode < http.StatusOK {
-		*response = *header
-	}
-	if isLast && response.StatusCode < http.StatusOK || len(response.Body)+len(data) > maxResponseBytes {
-		c.mutex.Unlock()
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
-	if isLast && response.Body == nil {
-		response.Body = data
-	} else {
-		response.Body = append(response.Body, data...)
-	}
-	if isLast {
-		c.finishStream(id, e)
-	}
-	c.mutex.Unlock()
-	if isLast {
-		response.ReceivedAt = c.receivedAt
-		e.Handler.HandleResponse(*response, nil)
-	}
+	c.parts = append(c.parts, responsePart{streamID: id, header: c.decoder.header, isHeader: true, isLast: c.isLastBlock})
 	return nil
-}
-
-// finishStream removes a stream whose response is complete. The caller holds the mutex.
-func (c *http2Connection) finishStream(id uint32, e *Exchange) {
-	latency := c.receivedAt - e.sentAt
-	c.latency.add(latencySum{latency, 1})
-	c.smoothedLatency += (latency - c.smoothedLatency) / latencySmoothing
-	if e.sentBytes < len(e.Body) {
-		c.cancelStream(id)
-	} else {
-		c.removeStream(id)
-	}
 }
 
 func (c *http2Connection) consumeWindow(size uint32) {
@@ -180,7 +174,7 @@ func (c *http2Connection) handleSettings(frame *http2.SettingsFrame) error {
 		case http2.SettingHeaderTableSize:
 			c.headers.setTableLimit(setting.Val)
 		case http2.SettingInitialWindowSize:
-			for _, e := range c.streams {
+			for _, e := range c.streams.All() {
 				e.sendWindow += int(setting.Val) - c.initialStreamWindow
 			}
 			c.initialStreamWindow = int(setting.Val)
@@ -194,7 +188,7 @@ func (c *http2Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 	defer c.mutex.Unlock()
 	if frame.StreamID == 0 {
 		c.sendWindow += int(frame.Increment)
-	} else if e := c.streams[frame.StreamID]; e != nil {
+	} else if e := c.streams.Find(frame.StreamID); e != nil {
 		e.sendWindow += int(frame.Increment)
 	}
 	if len(c.blockedIDs) > 0 {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 // A write costs both ends far more than a request in it. A server that answers within unloadedLatency can afford that.
@@ -26,21 +28,22 @@ var errStreamIDsExhausted = errors.New("the connection has used all stream IDs")
 
 // enqueue returns false if the connection takes no further exchange.
 func (c *http2Connection) enqueue(e *Exchange) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.arrivalMutex.Lock()
 	if c.isDraining {
+		c.arrivalMutex.Unlock()
 		return false
 	}
-	c.queue = append(c.queue, e)
-	c.load.Add(e.getLoad())
-	delay := c.lastWriteAt + c.getWriteInterval() - e.StartedAt
+	c.arrivals = append(c.arrivals, e)
+	wasIdle := c.load.Add(e.getLoad()) == e.getLoad()
+	arrivalCount, isBatch, delay := len(c.arrivals), e.BatchSize > 0, time.Duration(c.nextWriteAt.Load())-e.StartedAt
+	c.arrivalMutex.Unlock()
 	switch {
-	case e.BatchSize > 0: // A batch has already waited for its items.
+	case isBatch: // A batch has already waited for its items.
 		c.wakeWriter()
-	case len(c.queue) == fullWriteCount:
+	case arrivalCount == fullWriteCount:
 		c.wakeWriter()
-	case len(c.queue) > 1: // The first exchange has scheduled the write.
-	case delay <= 0 || len(c.streams) == 0:
+	case arrivalCount > 1: // The first exchange has scheduled the write.
+	case delay <= 0 || wasIdle:
 		c.wakeWriter()
 	default:
 		c.writeTimer.Reset(delay)
@@ -72,8 +75,13 @@ func (c *http2Connection) runWriter() {
 		var cancelled failures
 		c.mutex.Lock()
 		c.writeTimer.Stop()
+		c.takeArrivals()
+		prefetchRequests(c.queue)
 		c.removeQueued(func(e *Exchange) bool { return cancelled.add(e, e.checkCancellation()) })
-		c.blockedIDs = slices.DeleteFunc(c.blockedIDs, func(id uint32) bool { return c.streams[id] == nil || c.writeBody(id, c.streams[id]) })
+		c.blockedIDs = slices.DeleteFunc(c.blockedIDs, func(id uint32) bool {
+			e := c.streams.Find(id)
+			return e == nil || c.writeBody(id, e)
+		})
 		c.startStreams()
 		isExhausted := c.nextStreamID > maxStreamID
 		frames, c.output = c.output, frames
@@ -89,20 +97,36 @@ func (c *http2Connection) runWriter() {
 	}
 }
 
+// prefetchRequests overlaps the cache misses on requests that other cores have written.
+func prefetchRequests(exchanges []*Exchange) {
+	exchanges = exchanges[:min(len(exchanges), targetLoad)]
+	for _, e := range exchanges {
+		cpucache.PrefetchValue(e)
+	}
+	for _, e := range exchanges {
+		cpucache.PrefetchBytes(e.Path)
+		cpucache.PrefetchBytes(e.Body)
+		cpucache.PrefetchString(e.IdempotencyKey)
+	}
+}
+
 // startStreams encodes as much of the queue as the server's stream limit allows. The caller holds the mutex.
 func (c *http2Connection) startStreams() {
 	now, count := Now(), 0
 	for ; count < len(c.queue) && !c.isAtStreamLimit() && c.nextStreamID <= maxStreamID; count++ {
 		id, e := c.nextStreamID, c.queue[count]
 		c.nextStreamID += 2
-		c.streams[id], c.lastWriteAt = e, now
+		c.streams.Add(id, e)
 		e.sentAt, e.sendWindow = now, c.initialStreamWindow
 		c.writeHeaders(id, e)
 		if !c.writeBody(id, e) {
 			c.blockedIDs = append(c.blockedIDs, id)
 		}
 	}
-	c.queue = slices.Delete(c.queue, 0, count)
+	if count > 0 {
+		c.queue = slices.Delete(c.queue, 0, count)
+		c.nextWriteAt.Store(int64(now + c.getWriteInterval()))
+	}
 }
 
 func (c *http2Connection) writeHeaders(id uint32, e *Exchange) {

@@ -131,10 +131,13 @@ func (c *http2Connection) sweepStreams(s *sweep) {
 		}
 	}
 	isSilent, previousCount := c.silence >= silenceTimeout+c.roundTripTime, len(s.failures)
+	c.takeArrivals() // The writer may be blocked in a write.
 	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
-	for id, e := range c.streams {
+	for id, e := range c.streams.All() {
 		if s.inspect(e, isSilent) {
 			c.cancelStream(id)
+		} else if !isSilent && s.now-e.sentAt < min(e.Timeout, StallThreshold) {
+			break // The later streams are younger.
 		}
 	}
 	if c.silence >= redialTimeout+c.roundTripTime && len(s.failures) > previousCount {

@@ -14,6 +14,12 @@ func PrefetchValue[T any](value *T) {
 	prefetchRange(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
+// PrefetchFrom starts to load size bytes from the address of value on. That memory need not exist.
+func PrefetchFrom[T any](value *T, size uintptr) { prefetchRange(uintptr(unsafe.Pointer(value)), size) }
+
+// PrefetchString starts to load text.
+func PrefetchString(text string) { PrefetchFrom(unsafe.StringData(text), uintptr(len(text))) }
+
 // PrefetchBytes starts to load data.
 func PrefetchBytes(data []byte) { prefetchRange(getAddress(data), uintptr(len(data))) }
 

@@ -20,6 +20,9 @@ const (
 	idempotencyKeyName = "\x00\x0fidempotency-key"
 )
 
+// maxPrefix is the largest value of the first byte of a length.
+const maxPrefix = 127
+
 // headerEncoder passes only the constant fields through hpack.Encoder, which would add every path and key to the
 // dynamic table and Huffman-code it, at a cost to both ends.
 type headerEncoder struct {
@@ -93,7 +96,6 @@ func (e *headerEncoder) writeConstants(constants *constantFields, isTableStable 
 }
 
 func appendLiteral[T string | []byte](block []byte, name string, value T) []byte {
-	const maxPrefix = 127
 	block = append(append(block, name...), byte(min(len(value), maxPrefix)))
 	if len(value) >= maxPrefix {
 		block = binary.AppendUvarint(block, uint64(len(value)-maxPrefix))
