@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 
+	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/client"
@@ -64,79 +67,73 @@ func scanProblem(body []byte) (code, sku []byte) {
 	return code, sku
 }
 
-// matchOrder returns the order ID if body is the committed order for request. Generated names need no JSON escapes.
+// matchOrder returns the order ID if body is the committed order for request.
 func matchOrder(body []byte, request *client.CheckoutRequest, total int64) (orderID []byte) {
-	expectedMatches := 5
+	if orderID := matchUsualOrder(body, request, total); orderID != nil {
+		return orderID
+	}
+	var order client.Order
+	isMatch := json.Unmarshal(body, &order) == nil && order.Status == client.StatusCommitted && order.Total == total &&
+		order.CustomerID == request.CustomerID && order.IdempotencyKey == request.IdempotencyKey &&
+		order.Payment == request.Payment && slices.Equal(order.Lines, request.Lines)
+	if !isMatch {
+		return nil
+	}
+	return []byte(order.OrderID)
+}
+
+// matchUsualOrder is matchOrder for the exact layout that a node renders, at a twentieth of the cost.
+// Generated names need no JSON escapes.
+func matchUsualOrder(body []byte, request *client.CheckoutRequest, total int64) (orderID []byte) {
+	m := matcher{rest: body}
+	orderID = m.readText(`{"order_id":"`)
+	m.skipText(`","customer_id":"`, request.CustomerID)
+	m.skipText(`","idempotency_key":"`, request.IdempotencyKey)
+	linePrefix := `","lines":[{"sku":"`
+	for _, line := range request.Lines {
+		m.skipText(linePrefix, line.SKU)
+		m.skipInteger(`","quantity":`, line.Quantity)
+		m.skipInteger(`,"unit_price":`, line.UnitPrice)
+		linePrefix = `},{"sku":"`
+	}
+	m.skipInteger(`}],"tax":0,"shipping":0,"discount":0,"metadata":{},"total":`, total)
 	if request.Payment.Authorization != "" {
-		expectedMatches++
+		m.skipText(`,"payment":{"authorization":"`, request.Payment.Authorization)
+		m.skipInteger(`","amount":`, request.Payment.Amount)
+		m.skipPrefix(`}`)
 	}
-	order, matchCount := jsonscan.New(body), 0
-	for order.Next() {
-		isMatch := false
-		switch string(order.Name) {
-		case "order_id":
-			orderID = order.GetText()
-		case "customer_id":
-			isMatch = string(order.GetText()) == request.CustomerID
-		case "idempotency_key":
-			isMatch = string(order.GetText()) == request.IdempotencyKey
-		case "status":
-			isMatch = string(order.GetText()) == string(client.StatusCommitted)
-		case "total":
-			isMatch = order.GetCount() == total
-		case "lines":
-			isMatch = matchLines(order.Value, request.Lines)
-		case "payment":
-			if !matchPayment(order.Value, request.Payment) {
-				return nil
-			}
-			isMatch = true
-		}
-		if isMatch {
-			matchCount++
-		}
-	}
-	if matchCount != expectedMatches || !order.IsComplete() {
+	m.readText(`,"created_at":"`)
+	if string(m.rest) != `","status":"committed"}` {
 		return nil
 	}
 	return orderID
 }
 
-func matchPayment(object []byte, expected client.Payment) bool {
-	var authorization []byte
-	var amount int64
-	for payment := jsonscan.New(object); payment.Next(); {
-		switch string(payment.Name) {
-		case "authorization":
-			authorization = payment.GetText()
-		case "amount":
-			amount = payment.GetCount()
-		}
+// matcher consumes expected bytes. A mismatch empties rest.
+type matcher struct{ rest []byte }
+
+func (m *matcher) skipPrefix(prefix string) {
+	if len(m.rest) >= len(prefix) && string(m.rest[:len(prefix)]) == prefix {
+		m.rest = m.rest[len(prefix):]
+	} else {
+		m.rest = nil
 	}
-	return string(authorization) == expected.Authorization && amount == expected.Amount
 }
 
-func matchLines(array []byte, expected []client.Line) bool {
-	lines, index := jsonscan.New(array), 0
-	for ; lines.NextName(); index++ {
-		var sku []byte
-		var quantity, unitPrice int64
-		line := lines.Enter()
-		for line.Next() {
-			switch string(line.Name) {
-			case "sku":
-				sku = line.GetText()
-			case "quantity":
-				quantity = line.GetCount()
-			case "unit_price":
-				unitPrice = line.GetCount()
-			}
-		}
-		if index >= len(expected) || string(sku) != expected[index].SKU ||
-			quantity != expected[index].Quantity || unitPrice != expected[index].UnitPrice {
-			return false
-		}
-		lines.Leave(&line)
-	}
-	return index == len(expected) && lines.IsComplete()
+func (m *matcher) skipText(prefix, text string) {
+	m.skipPrefix(prefix)
+	m.skipPrefix(text)
+}
+
+func (m *matcher) skipInteger(prefix string, value int64) {
+	var digits [20]byte
+	m.skipText(prefix, string(strconv.AppendInt(digits[:0], value, 10)))
+}
+
+// readText returns the bytes between prefix and the next quote.
+func (m *matcher) readText(prefix string) (text []byte) {
+	m.skipPrefix(prefix)
+	length := max(0, bytes.IndexByte(m.rest, '"'))
+	text, m.rest = m.rest[:length], m.rest[length:]
+	return text
 }

@@ -81,6 +81,27 @@ func TestCheckAnswerRejectsWrongAnswers(t *testing.T) {
 	}
 }
 
+func TestUsualOrderMatchesOnlyUnchangedBytes(t *testing.T) {
+	const orderID, createdAt = "1ded0001", "2027-01-08T18:14:10.185Z"
+	const body = `{"order_id":"` + orderID + `","customer_id":"alice","idempotency_key":"key",` +
+		`"lines":[{"sku":"a","quantity":1,"unit_price":100},{"sku":"b","quantity":2,"unit_price":7}],"tax":0,"shipping":0,"discount":0,` +
+		`"metadata":{},"total":114,"payment":{"authorization":"auth","amount":120},"created_at":"` + createdAt + `","status":"committed"}`
+	request := &client.CheckoutRequest{
+		CustomerID: "alice", IdempotencyKey: "key", Payment: client.Payment{Authorization: "auth", Amount: 120},
+		Lines: []client.Line{{SKU: "a", Quantity: 1, UnitPrice: 100}, {SKU: "b", Quantity: 2, UnitPrice: 7}},
+	}
+	if actual := matchUsualOrder([]byte(body), request, 114); string(actual) != orderID {
+		t.Fatalf("got order ID %q, expected %s", actual, orderID)
+	}
+	for offset := range len(body) {
+		changed := body[:offset] + "~" + body[offset+1:]
+		isChecked := strings.Contains(changed, orderID) && strings.Contains(changed, createdAt)
+		if isChecked && matchUsualOrder([]byte(changed), request, 114) != nil || matchUsualOrder([]byte(body[:offset]), request, 114) != nil {
+			t.Errorf("a change or truncation at offset %d was accepted", offset)
+		}
+	}
+}
+
 func TestDuplicatesMustAgree(t *testing.T) {
 	original := client.Reply{StatusCode: 201, Body: []byte("a")}
 	for _, test := range []struct {

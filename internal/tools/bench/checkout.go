@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 // checkout is a request in flight. It is pooled with its buffers and its bound OnReply.
@@ -21,6 +22,7 @@ type checkout struct {
 	replayedHash uint64
 	isReplay     bool
 	// Typical carts are stored inline, which saves cache misses when another core handles the reply.
+	inlineNames      [112]byte
 	inlineLines      [3]client.Line
 	inlineSKUIndexes [3]int
 }
@@ -52,25 +54,35 @@ func (p *duplicatePair) compare(reply *client.Reply) (isFirstAnswer, isUnknown b
 	return false, false, nil
 }
 
-func (g *generator) newCheckout(index int64, scheduledAt, now time.Duration) *checkout {
+// takeCheckout returns an unused checkout, which is on its way into the CPU cache.
+func (g *generator) takeCheckout() *checkout {
 	c, isReused := g.checkoutPool.Get().(*checkout)
 	if !isReused {
 		c = &checkout{generator: g}
-		c.OnReply, c.Request.Lines, c.skuIndexes = c.handleReply, c.inlineLines[:0], c.inlineSKUIndexes[:0]
+		c.OnReply, c.Request.Lines, c.skuIndexes, c.names = c.handleReply, c.inlineLines[:0], c.inlineSKUIndexes[:0], c.inlineNames[:0]
 	}
-	c.scheduledAt, c.sendDelay, c.pair, c.isReplay, c.ExcludedEndpoint = scheduledAt, now-scheduledAt, nil, false, ""
-	g.generateCheckout(index, &c.cart, &c.Request)
-	g.startedCount.Add(1)
+	cpucache.PrefetchValue(c)
 	return c
 }
 
-func (g *generator) sendCheckout(index int64, scheduledAt, now time.Duration) {
-	original := g.newCheckout(index, scheduledAt, now)
+func (c *checkout) prepare(index int64, scheduledAt, now time.Duration) {
+	g := c.generator
+	c.scheduledAt, c.sendDelay, c.pair, c.isReplay, c.ExcludedEndpoint = scheduledAt, now-scheduledAt, nil, false, ""
+	if g.options.OnReply != nil {
+		c.names = make([]byte, 0, len(c.inlineNames)) // The observer may keep the request's strings.
+	}
+	g.generateCheckout(index, &c.cart, &c.Request)
+	g.startedCount.Add(1)
+}
+
+func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, now time.Duration) {
+	original.prepare(index, scheduledAt, now)
 	if rand.Float64() >= g.options.Duplicates {
 		g.checkoutClient.Submit(&original.Submission)
 		return
 	}
-	duplicate := g.newCheckout(index, scheduledAt, now)
+	duplicate := g.takeCheckout()
+	duplicate.prepare(index, scheduledAt, now)
 	duplicate.pair = new(duplicatePair)
 	original.pair = duplicate.pair
 	duplicate.ExcludedEndpoint = g.checkoutClient.Submit(&original.Submission)
@@ -79,7 +91,8 @@ func (g *generator) sendCheckout(index int64, scheduledAt, now time.Duration) {
 
 func (g *generator) sendReplay(scheduledAt, now time.Duration) {
 	if earlier := g.answers.drawSample(); earlier != nil {
-		c := g.newCheckout(earlier.index, scheduledAt, now)
+		c := g.takeCheckout()
+		c.prepare(earlier.index, scheduledAt, now)
 		c.isReplay, c.replayedHash = true, earlier.hash
 		g.checkoutClient.Submit(&c.Submission)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +62,8 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 	}
 	s := &sample{
 		index: c.index, total: c.total, hash: hashReply(reply), orderID: string(a.orderID),
-		customerID: c.Request.CustomerID, key: c.Request.IdempotencyKey, authorization: c.Request.Payment.Authorization, isRefunded: isRefunded,
+		customerID: strings.Clone(c.Request.CustomerID), key: strings.Clone(c.Request.IdempotencyKey),
+		authorization: strings.Clone(c.Request.Payment.Authorization), isRefunded: isRefunded,
 	}
 	if isSampled {
 		g.answers.add(s)

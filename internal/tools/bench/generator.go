@@ -1,10 +1,7 @@
 package bench
 
 import (
-	"context"
-	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,17 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/client"
 )
 
-const (
-	// A scheduler only queues an HTTP/2 request, but writes an HTTP/1.1 request to its socket.
-	ratePerScheduler, http1RatePerScheduler = 90_000, 15_000
-	// minSleep trades send delay against wake-ups.
-	minSleep = 200 * time.Microsecond
-	// maxOverrun is how long after the end a scheduler that has fallen behind keeps sending.
-	maxOverrun          = 2 * time.Second
-	sharedRecorderCount = 32
-	// maxAllowance is the number of checkouts that a scheduler sends between reads of the shared counters.
-	maxAllowance = 64
-)
+const sharedRecorderCount = 32
 
 // recorder is one lock stripe of the statistics.
 type recorder struct {
@@ -49,14 +36,15 @@ type generator struct {
 	nodeRecorders sync.Map
 
 	// The padding keeps the counters that schedulers and reply handlers write on separate cache lines.
-	_               cpu.CacheLinePad
-	startedCount    atomic.Int64
-	_               cpu.CacheLinePad
-	finishedCount   atomic.Int64
-	_               cpu.CacheLinePad
-	answers, orders reservoir
-	latestOrder     atomic.Pointer[sample]
-	tasksInFlight   atomic.Int64
+	_ cpu.CacheLinePad
+	// nextIndex is that of the first checkout that no scheduler has claimed.
+	nextIndex, startedCount atomic.Int64
+	_                       cpu.CacheLinePad
+	finishedCount           atomic.Int64
+	_                       cpu.CacheLinePad
+	answers, orders         reservoir
+	latestOrder             atomic.Pointer[sample]
+	tasksInFlight           atomic.Int64
 }
 
 func newGenerator(target client.Config, options *Options) (*generator, error) {
@@ -140,56 +128,4 @@ func (g *generator) recordNotSent(scheduledAt time.Duration) {
 	defer r.mutex.Unlock()
 	r.NotSent++
 	r.Timeline.getPoint(int(scheduledAt/g.options.Interval)).Errors++
-}
-
-// sendLoad sends the whole schedule and waits for the answers.
-func (g *generator) sendLoad(ctx context.Context) {
-	defer context.AfterFunc(ctx, g.closeClients)()
-	requestRate := float64(time.Second) / g.period * (1 + g.options.Replays + g.options.Reads)
-	schedulerRate := float64(ratePerScheduler)
-	if g.options.HTTP1 && g.options.Batch <= 1 {
-		schedulerRate = http1RatePerScheduler
-	}
-	schedulerCount := min(int64(math.Ceil(requestRate/schedulerRate)), int64(runtime.GOMAXPROCS(0)))
-	var schedulers sync.WaitGroup
-	for first := range schedulerCount {
-		schedulers.Go(func() { g.runScheduler(ctx, first, schedulerCount) })
-	}
-	schedulers.Wait()
-	// A checkout starts its refund before it ends, so the counters are read in this order.
-	for g.countInFlight() > 0 || g.tasksInFlight.Load() > 0 {
-		time.Sleep(5 * time.Millisecond)
-	}
-	close(g.tasks)
-}
-
-// runScheduler sends every stride-th checkout from index, each with its share of reads and replays.
-func (g *generator) runScheduler(ctx context.Context, index, stride int64) {
-	o, end := g.options, g.options.Warmup+g.options.Duration
-	var dueReads, dueReplays float64
-	var allowance int64
-	for ; ctx.Err() == nil; index += stride {
-		scheduledAt, now := g.getScheduledTime(index), g.getElapsed()
-		if scheduledAt >= end || o.Stop != nil && o.Stop.Load() {
-			return
-		}
-		for ; now < scheduledAt && ctx.Err() == nil; now = g.getElapsed() {
-			time.Sleep(min(max(scheduledAt-now, minSleep), 100*time.Millisecond))
-		}
-		if allowance == 0 {
-			allowance = min(maxAllowance, max(0, int64(o.MaxInFlight)-g.countInFlight()))
-		}
-		if now > end+maxOverrun || allowance == 0 {
-			g.recordNotSent(scheduledAt)
-			continue
-		}
-		allowance--
-		g.sendCheckout(index, scheduledAt, now)
-		for dueReplays += o.Replays; dueReplays >= 1; dueReplays-- {
-			g.sendReplay(scheduledAt, now)
-		}
-		for dueReads += o.Reads; dueReads >= 1; dueReads-- {
-			g.startTask(task{scheduledAt: scheduledAt})
-		}
-	}
 }

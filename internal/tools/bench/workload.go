@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -62,6 +63,8 @@ type cart struct {
 	index, total int64
 	accountIndex int
 	skuIndexes   []int
+	// names is the memory of the request's strings, which the next generateCheckout with this cart overwrites.
+	names []byte
 }
 
 func (c *cart) isGuest() bool { return c.accountIndex < 0 }
@@ -96,10 +99,9 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 	default:
 		c.accountIndex = w.drawAccountIndex(&random, 0, o.Accounts)
 	}
-	// All names share one allocation. A table of SKU names would cost two cache misses per line.
-	var storage [256]byte
+	// A table of SKU names would cost two cache misses per line.
 	var endStorage [4]int
-	text := o.appendAccountName(storage[:0], c.accountIndex)
+	text := o.appendAccountName(c.names[:0], c.accountIndex)
 	nameLength := len(text)
 	text = append(text, authorizationPrefix...)
 	text = strconv.AppendInt(append(append(text, w.runID...), '-'), index, 10)
@@ -121,7 +123,8 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 		text = o.appendSKUName(text, skuIndex)
 		ends = append(ends, len(text))
 	}
-	names := string(text)
+	c.names = text
+	names := unsafe.String(unsafe.SliceData(text), len(text))
 	request.CustomerID, request.IdempotencyKey = names[:nameLength], names[nameLength+len(authorizationPrefix):ends[0]]
 	request.Payment = client.Payment{}
 	if c.isGuest() {
