@@ -260,6 +260,24 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AccountPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/lookups/skus:
+    post:
+      operationId: findSKUs
+      tags: [admin]
+      summary: Read those of up to 10,000 SKUs that exist, as one page in any order
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Lookup"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SKUPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/lookups/accounts:
+    post:
+      operationId: findAccounts
+      tags: [admin]
+      summary: Read those of up to 10,000 accounts that exist, as one page in any order
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Lookup"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AccountPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/orders:
     get:
       operationId: listOrders
@@ -665,6 +683,12 @@ components:
       required: [accounts]
       properties:
         accounts: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Account"}}
+    Lookup:
+      type: object
+      additionalProperties: false
+      required: [names]
+      properties:
+        names: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Name"}}
     BulkResult:
       type: object
       required: [created, existing]

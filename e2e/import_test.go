@@ -123,3 +123,43 @@ func TestImportOverExistingRows(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupsReturnEachExistingRowOnce(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	store, ctx := openGoClient(t, getAdminConfig(c)), t.Context()
+	var names, expectedRows, skuRows, accountRows []string
+	var newSKUs []client.NewSKU
+	var newAccounts []client.NewAccount
+	for i := range int64(3300) {
+		name := fmt.Sprint("row-", i)
+		names, expectedRows = append(names, name, name+"-absent", name), append(expectedRows, fmt.Sprintln(name, i))
+		newSKUs, newAccounts = append(newSKUs, client.NewSKU{SKU: name, Stock: i}), append(newAccounts, client.NewAccount{CustomerID: name, Balance: i})
+	}
+	_, err := store.CreateSKUs(ctx, newSKUs)
+	c.RequireNoError(err)
+	_, err = store.CreateAccounts(ctx, newAccounts)
+	c.RequireNoError(err)
+	skus, err := store.FindSKUs(ctx, names)
+	c.RequireNoError(err)
+	for _, sku := range skus {
+		skuRows = append(skuRows, fmt.Sprintln(sku.SKU, sku.Supplied))
+	}
+	accounts, err := store.FindAccounts(ctx, names)
+	c.RequireNoError(err)
+	for _, account := range accounts {
+		accountRows = append(accountRows, fmt.Sprintln(account.CustomerID, account.Supplied))
+	}
+	slices.Sort(expectedRows)
+	for kind, rows := range map[string][]string{"SKUs": skuRows, "accounts": accountRows} {
+		slices.Sort(rows)
+		if !slices.Equal(rows, expectedRows) {
+			t.Errorf("the %d found %s differ from the %d created ones", len(rows), kind, len(expectedRows))
+		}
+	}
+	for _, invalidName := range []string{"", "..", strings.Repeat("x", 129)} {
+		if _, err := store.FindAccounts(ctx, []string{"row-1", invalidName}); !strings.Contains(fmt.Sprint(err), "names[1]") {
+			t.Errorf("the lookup of %q gave the error %v, expected one that names the field names[1]", invalidName, err)
+		}
+	}
+}

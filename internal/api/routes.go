@@ -70,6 +70,8 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/charges?cursor&limit&group", "list_charges", admin, bulkRead, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
 		{"GET /v1/skus?cursor&limit&group", "list_skus", admin, bulkRead, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},
 		{"GET /v1/accounts?cursor&limit&group", "list_accounts", admin, bulkRead, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendListedAccount)},
+		{"POST /v1/lookups/skus", "find_skus", admin, bulkWrite, newLookupHandler(layout.Inventory, (*renderer).AppendListedSKU)},
+		{"POST /v1/lookups/accounts", "find_accounts", admin, bulkWrite, newLookupHandler(layout.Payment, (*renderer).AppendListedAccount)},
 		{"GET /v1/events?cursor&limit", "list_events", admin, bulkRead, handler{start: (*exchange).handleEvents}},
 
 		{"GET /v1/status", "get_status", admin, unshed, handler{start: (*exchange).handleStatus}},

@@ -13,6 +13,7 @@ var (
 	skuShape      = shape{[]string{"sku", "price", "stock", "purchase_limit", "on_sale"}, 3}
 	accountsShape = shape{[]string{"accounts"}, 1}
 	accountShape  = shape{[]string{"customer_id", "balance"}, 2}
+	namesShape    = shape{[]string{"names"}, 1}
 )
 
 // DecodeAmount sets request.Amount from the body of a deposit or a withdrawal.
@@ -74,6 +75,19 @@ func (d *Decoder) DecodeSKUs(body []byte) ([]schema.Row, error) {
 // DecodeAccounts returns the rows of POST /v1/accounts. Names can repeat.
 func (d *Decoder) DecodeAccounts(body []byte) ([]schema.Row, error) {
 	return d.decodeRows(body, &accountsShape, &accountShape, schema.Row{})
+}
+
+// DecodeNames returns the SKUs or customer IDs of a lookup. They can repeat.
+func (d *Decoder) DecodeNames(body []byte) (names [][]byte, err error) {
+	d.start(body)
+	d.openObject()
+	for o := (object{shape: &namesShape}); d.advanceToMember(&o); {
+		d.openArray()
+		for i := 0; d.advanceToElement(i, maxRowCount); i++ {
+			names = append(names, d.readName())
+		}
+	}
+	return names, d.finish()
 }
 
 func (d *Decoder) decodeRows(body []byte, bodyShape, rowShape *shape, defaults schema.Row) ([]schema.Row, error) {

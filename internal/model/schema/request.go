@@ -40,7 +40,7 @@ const (
 	// Lists use Cursor and Limit, and the Body is a Page. A Page can have fewer than Limit items and still continue.
 	ListOrders  // order group: Owner (customer), or empty for the whole group; items are OrderView
 	ListCharges // payment group: Owner (customer), or empty for the whole group; items are Charge
-	ListRows    // payment or inventory group; items are Row
+	ListRows    // payment or inventory group: Names, or none for the whole group; items are Row
 	ListEvents  // order group; items are Event; Page.Cursor is always set
 
 	Ping // any group: OK from a leader that can serve
@@ -70,6 +70,8 @@ type Request struct {
 	// Cursor is empty for the first page, and otherwise a Page.Cursor from the same group.
 	Cursor []byte
 	Limit  int
+	// Names restricts ListRows to one page with those of these rows that exist. It has at most Limit elements.
+	Names [][]byte
 	// Argument is an encoded Maintenance.
 	Argument []byte
 }
@@ -178,6 +180,9 @@ func (r *Request) Append(buffer []byte) []byte {
 		}
 	case ListOrders, ListCharges, ListRows, ListEvents, Export:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
+		for _, name := range r.Names {
+			buffer = codec.AppendBytes(buffer, name)
+		}
 	}
 	if r.Operation.IsMaintenance() {
 		buffer = codec.AppendBytes(buffer, r.Argument)
@@ -219,6 +224,9 @@ func (r *Request) Decode(data []byte) error {
 		}
 	case ListOrders, ListCharges, ListRows, ListEvents, Export:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
+		for r.Operation == ListRows && reader.HasMore() && len(r.Names) < r.Limit {
+			r.Names = append(r.Names, reader.ReadBytes())
+		}
 	default:
 		if r.Operation == 0 || r.Operation >= operationEnd {
 			return fmt.Errorf("unknown operation %d", r.Operation)

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	creationConcurrency = 8
-	updateConcurrency   = 128
-	previewRowCount     = 5
-	maxListedUpdates    = 20
+	bulkConcurrency   = 8
+	updateConcurrency = 128
+	previewRowCount   = 5
+	maxListedUpdates  = 20
 )
 
 // Result describes an import or, after a dry run, what the import would do.
@@ -131,7 +131,7 @@ func (f *File) executePlan(ctx context.Context, store Store, p *plan, onProgress
 		doneCount += counts.Created + counts.Existing
 		onProgress(doneCount, totalCount)
 	}
-	err = runConcurrently(ctx, slices.Chunk(p.creations, client.MaxBulkRows), creationConcurrency, func(ctx context.Context, rows []*row) error {
+	err = runConcurrently(ctx, slices.Chunk(p.creations, client.MaxBulkRows), bulkConcurrency, func(ctx context.Context, rows []*row) error {
 		counts, err := createRows(ctx, store, f.options.Kind, rows)
 		recordProgress(counts)
 		return err

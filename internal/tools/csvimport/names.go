@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -27,6 +28,22 @@ func cleanName(cell string) string {
 
 // normalizeName gives the same result for names that look the same in a spreadsheet, although the API tells them apart.
 func normalizeName(name string) string { return norm.NFC.String(cleanName(name)) }
+
+// appendSpellings appends the distinct, valid names under which r may be stored. The slot depends on a name's exact
+// bytes, so only a scan of the whole table would find every name with the same normalizeName.
+func appendSpellings(names []string, r *row) []string {
+	spellings := []string{r.name, r.cell, norm.NFC.String(r.name), norm.NFD.String(r.name), r.name + " ", " " + r.name}
+	if isDigits(r.name) {
+		spellings = append(spellings, "'"+r.name)
+	}
+	start := len(names)
+	for _, spelling := range spellings {
+		if !slices.Contains(names[start:], spelling) && validateName(spelling) == nil {
+			names = append(names, spelling)
+		}
+	}
+	return names
+}
 
 func validateName(name string) error {
 	switch {

@@ -3,8 +3,13 @@ package csvimport
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 )
+
+// lookupRowCount makes the usual spellings of that many rows fit in one request.
+const lookupRowCount = 2500
 
 // match is the stored row, if any, that a file's row names.
 type match struct {
@@ -42,26 +47,39 @@ type plan struct {
 	conflicts errorList
 }
 
-// matchRows returns the match of each row of f. It scans, because only a list has similar names and supplied quantities.
+// matchRows returns the match of each row of f.
 func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
+	var mutex sync.Mutex
 	matches := make([]match, len(f.rows))
-	err := scanRows(ctx, store, f.options.Kind, func(stored storedRow) {
-		index, isInFile := f.rowIndexes[normalizeName(stored.name)]
-		if !isInFile {
-			return
+	err := runConcurrently(ctx, slices.Chunk(f.rows, lookupRowCount), bulkConcurrency, func(ctx context.Context, rows []row) error {
+		var names []string
+		for i := range rows {
+			names = appendSpellings(names, &rows[i])
 		}
-		r, m := &f.rows[index], &matches[index]
-		switch {
-		case stored.name == r.cell, stored.name == r.name && !m.exists:
-			m.storedRow, m.exists = stored, true
-		case stored.name != r.name:
-			m.similarName = stored.name
+		storedRows, err := findRows(ctx, store, f.options.Kind, names)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, stored := range storedRows {
+			if index, isInFile := f.rowIndexes[normalizeName(stored.name)]; isInFile {
+				matches[index].addCandidate(&f.rows[index], stored)
+			}
 		}
+		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list the stored %s: %w", f.options.Kind, err)
+		return nil, fmt.Errorf("read the stored %s: %w", f.options.Kind, err)
 	}
 	return matches, nil
+}
+
+// addCandidate prefers the exact cell of r to its name, in whichever order they arrive.
+func (m *match) addCandidate(r *row, stored storedRow) {
+	switch {
+	case stored.name == r.cell, stored.name == r.name && !m.exists:
+		m.storedRow, m.exists = stored, true
+	case stored.name != r.name:
+		m.similarName = stored.name
+	}
 }
 
 func (f *File) buildPlan(ctx context.Context, store Store) (*plan, error) {

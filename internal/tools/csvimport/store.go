@@ -2,7 +2,6 @@ package csvimport
 
 import (
 	"context"
-	"iter"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -10,8 +9,8 @@ import (
 
 // Store is the part of client.Client that an import uses.
 type Store interface {
-	ListSKUs(context.Context, client.ListOptions) iter.Seq2[client.SKU, error]
-	ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error]
+	FindSKUs(context.Context, []string) ([]client.SKU, error)
+	FindAccounts(context.Context, []string) ([]client.Account, error)
 	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
 	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
 	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKU, error)
@@ -25,21 +24,16 @@ type storedRow struct {
 	supplied int64
 }
 
-func scanRows(ctx context.Context, store Store, kind Kind, visit func(storedRow)) error {
-	options := client.ListOptions{PageSize: client.MaxBulkRows}
+func findRows(ctx context.Context, store Store, kind Kind, names []string) (rows []storedRow, err error) {
 	if kind == Accounts {
-		for account, err := range store.ListAccounts(ctx, options) {
-			if err != nil {
-				return err
-			}
-			visit(storedRow{account.CustomerID, values{quantityField: account.Balance}, account.Supplied})
+		accounts, err := store.FindAccounts(ctx, names)
+		for _, account := range accounts {
+			rows = append(rows, storedRow{account.CustomerID, values{quantityField: account.Balance}, account.Supplied})
 		}
-		return nil
+		return rows, err
 	}
-	for sku, err := range store.ListSKUs(ctx, options) {
-		if err != nil {
-			return err
-		}
+	skus, err := store.FindSKUs(ctx, names)
+	for _, sku := range skus {
 		stored := storedRow{sku.SKU, values{priceField: sku.Price, quantityField: sku.Stock, limitField: schema.NoPurchaseLimit}, sku.Supplied}
 		if sku.PurchaseLimit != nil {
 			stored.values[limitField] = *sku.PurchaseLimit
@@ -47,9 +41,9 @@ func scanRows(ctx context.Context, store Store, kind Kind, visit func(storedRow)
 		if sku.OnSale {
 			stored.values[onSaleField] = 1
 		}
-		visit(stored)
+		rows = append(rows, stored)
 	}
-	return nil
+	return rows, err
 }
 
 func (v *values) getPurchaseLimit() *int64 {

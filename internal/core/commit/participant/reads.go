@@ -239,12 +239,23 @@ func (p *Participant) rereadSKUs(caller rpc.Caller, page *schema.Page) {
 func listStoredRows(reader state.Reader, request *schema.Request) schema.Response {
 	var page schema.PageBuilder
 	var item []byte
-	pairs, next := state.ScanPage(reader, state.Rows, request.Cursor, request.Limit, nil)
-	for _, pair := range pairs {
-		row := schema.Row{Name: pair.Key}
-		decodeRow(&row, pair.Value)
+	addRow := func(name, value []byte) {
+		row := schema.Row{Name: name}
+		decodeRow(&row, value)
 		item = row.Append(item[:0])
 		page.Add(item)
+	}
+	if len(request.Names) > 0 {
+		for _, name := range request.Names {
+			if value, exists := reader.Get(state.Rows, name); exists {
+				addRow(name, value)
+			}
+		}
+		return schema.Response{Body: page.Finish(nil, false)}
+	}
+	pairs, next := state.ScanPage(reader, state.Rows, request.Cursor, request.Limit, nil)
+	for _, pair := range pairs {
+		addRow(pair.Key, pair.Value)
 	}
 	return schema.Response{Body: page.Finish(next, next != nil)}
 }

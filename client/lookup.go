@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+)
+
+// FindSKUs returns those of any number of SKUs that exist, as ListSKUs does, in any order. It needs the admin token.
+func (c *Client) FindSKUs(ctx context.Context, skus []string) ([]SKU, error) {
+	return findRows[SKU](ctx, c, "/v1/lookups/skus", skus)
+}
+
+// FindAccounts is FindSKUs for accounts.
+func (c *Client) FindAccounts(ctx context.Context, customerIDs []string) ([]Account, error) {
+	return findRows[Account](ctx, c, "/v1/lookups/accounts", customerIDs)
+}
+
+func findRows[T any](ctx context.Context, c *Client, path string, names []string) (rows []T, err error) {
+	for chunk := range slices.Chunk(names, MaxBulkRows) {
+		body, err := json.Marshal(map[string][]string{"names": chunk})
+		if err != nil {
+			return nil, newInvalidRequestError("%v", err)
+		}
+		r := newPostRequest(nil, []byte(path), body)
+		r.isBulk = true
+		page, err := fetch[Page[T]](ctx, c, r)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, page.Data...)
+	}
+	return rows, nil
+}
