@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -9,9 +11,9 @@ import (
 
 // Only leaders tick their RawNode. Followers use the timers below instead of the library's, whose timeouts are drawn
 // from crypto/rand over a whole extra period: ranked timeouts elect sooner, and a seed can replay them.
+// All but heartbeatTicks count the ticks of the set's protocolClock.
 const (
 	// leaderTimeoutTicks is the silence after which a follower forgets its leader and will grant votes.
-	// The first candidate waits one tick longer, so that the other followers have reached that point.
 	leaderTimeoutTicks = 7
 	// quorumCheckTicks is the period in which a leader must hear from a quorum, and the timeout of a transfer.
 	quorumCheckTicks = 10
@@ -34,17 +36,20 @@ type election struct {
 	silentTicks int
 	// campaignTick is when a replica without a leader next campaigns.
 	campaignTick int
-	failedCount  int // rounds of votes since a leader was last known
+	// lastLedTerm is the last term with a known leader, or the one in which this replica joined.
+	lastLedTerm uint64
 	// yieldedToID is the member in whose favor this replica has ended its pre-vote. Two that pass together split the votes.
 	yieldedToID uint64
 	// leaderlessTicks counts the ticks since the group last had a leader that is not degraded.
 	leaderlessTicks int
 	// leaderCommit is the highest commit index that a leader has announced.
 	leaderCommit uint64
+	// leaderExpiryTick is the tick of the Host until which a successor demotes this node.
+	leaderExpiryTick int
 }
 
 func (g *raftGroup) resetElection() {
-	g.election = election{campaignTick: g.host.tickCount + 2*g.GetRank(g.self)}
+	g.election = election{campaignTick: g.set.clock.tickCount + 2*g.GetRank(g.self), lastLedTerm: g.log.hardState.Term}
 }
 
 // getCampaignID returns the value that a vote request carries and its votes must repeat.
@@ -118,49 +123,54 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 		return
 	}
 	p := &g.peers[m.GetFrom()-1]
-	if g.host.tickCount-p.preVoteTick > voteTimeoutTicks {
+	if g.set.clock.tickCount-p.preVoteTick > voteTimeoutTicks {
 		p.preVoteCount = 0
 	}
-	p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.host.tickCount
+	p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.set.clock.tickCount
 	switch {
-	case status.Lead != raft.None || p.preVoteCount > maxYieldCount:
+	case status.Lead != raft.None:
+		p.ignoredPreVote = m
+	case p.preVoteCount > maxYieldCount:
 	case g.isPreferred(m):
+		g.yieldCampaign(m.GetFrom())
+	case g.shouldForwardEntries(m):
+		g.forwardEntries(m)
 		g.yieldCampaign(m.GetFrom())
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
 	case g.log.getLast() == position{m.GetLogTerm(), m.GetIndex()}:
 		g.yieldCampaign(m.GetFrom())
-	case p.preVoteCount == 1 || e.campaignTick > g.host.tickCount+preVoteTimeoutTicks:
+	case p.preVoteCount == 1 || e.campaignTick > g.set.clock.tickCount+preVoteTimeoutTicks:
 		// That shorter log may be unable to win without this replica's vote, so do not wait for the next rank.
-		e.campaignTick = g.host.tickCount + preVoteTimeoutTicks
+		e.campaignTick = g.set.clock.tickCount + preVoteTimeoutTicks
 	}
 }
 
 func (g *raftGroup) observeLeader(m *pb.Message) {
 	if m.GetTerm() >= g.leaderTerm {
-		g.election.silentTicks, g.election.failedCount = 0, 0
+		g.election.silentTicks = 0
 		g.election.leaderCommit = max(g.election.leaderCommit, m.GetCommit())
 	}
 }
 
+// getVoteTimeoutTicks doubles with each term that has ended without a leader, on candidates and voters alike.
 func (g *raftGroup) getVoteTimeoutTicks() int {
-	return voteTimeoutTicks << min(g.election.failedCount, maxBackoffShift)
+	failedCount := max(g.node.BasicStatus().GetTerm()-g.election.lastLedTerm, 1) - 1
+	return voteTimeoutTicks << min(failedCount, maxBackoffShift)
 }
 
 // yieldCampaign leaves another member the time to win, or else to start its next round first.
 func (g *raftGroup) yieldCampaign(candidateID uint64) {
 	delay := g.getVoteTimeoutTicks()
-	g.election.campaignTick, g.election.yieldedToID = g.host.tickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), candidateID
+	g.election.campaignTick, g.election.yieldedToID = g.set.clock.tickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), candidateID
 }
 
 func (g *raftGroup) campaign() {
-	if g.recovery != nil || g.host.isDraining || g.host.countStalledTicks() >= leaderTimeoutTicks || g.isBootstrapPending() {
+	isDiskStalled := time.Duration(g.host.countStalledTicks())*TickInterval >= leaderTimeoutTicks*g.set.clock.interval
+	if g.recovery != nil || g.host.isDraining || isDiskStalled || g.isBootstrapPending() {
 		return
 	}
-	if g.node.BasicStatus().RaftState == raft.StateCandidate {
-		g.election.failedCount++
-	}
 	delay := g.getVoteTimeoutTicks()
-	g.election.campaignTick, g.election.yieldedToID = g.host.tickCount+delay+g.host.Random.IntN(delay), raft.None
+	g.election.campaignTick, g.election.yieldedToID = g.set.clock.tickCount+delay+g.host.Random.IntN(delay), raft.None
 	_ = g.node.Campaign() // It fails only for a node that is not a voter.
 }
 
@@ -177,15 +187,32 @@ func (g *raftGroup) repeatPreVote(term uint64) {
 
 // forgetLeader schedules this replica's campaign after those of the other members with better scores.
 func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
+	betterCount := 0
 	for member := range g.Members {
 		if getRaftID(member) != leaderID && g.getScore(member) < g.getScore(g.self) {
-			delayTicks++
+			betterCount++
 		}
 	}
-	g.election.campaignTick, g.election.yieldedToID = g.host.tickCount+delayTicks, raft.None
+	if betterCount > 0 {
+		delayTicks += betterCount + 1 // The next tick may be imminent.
+	}
+	g.election.campaignTick, g.election.yieldedToID = g.set.clock.tickCount+delayTicks, raft.None
 	_ = g.node.ForgetLeader() // It never fails for a follower.
 	if delayTicks == 0 {
 		g.campaign()
+	}
+}
+
+// replaceLeader starts an election. It answers the members that have noticed the failure first.
+func (g *raftGroup) replaceLeader(leaderID uint64) {
+	g.set.increaseBackoff(g.getSetMember(int(leaderID) - 1))
+	g.forgetLeader(leaderID, 0)
+	for member := range g.peers {
+		p := &g.peers[member]
+		if p.ignoredPreVote != nil && g.set.clock.tickCount-p.preVoteTick <= preVoteTimeoutTicks {
+			g.receiveRaftMessage(p.ignoredPreVote, 0)
+		}
+		p.ignoredPreVote = nil
 	}
 }
 
@@ -197,13 +224,21 @@ func (g *raftGroup) handleFailedMember(node layout.NodeID) {
 	}
 	status, yieldedToID := g.node.BasicStatus(), g.election.yieldedToID
 	isAwaited := yieldedToID == id || (yieldedToID == raft.None && status.RaftState == raft.StateFollower)
-	if status.Lead == id || (status.Lead == raft.None && isAwaited) {
+	if status.Lead == id {
+		g.replaceLeader(id)
+	} else if status.Lead == raft.None && isAwaited {
 		g.forgetLeader(id, 0)
 	}
 }
 
 func (g *raftGroup) tickElection() {
 	e, status := &g.election, g.node.BasicStatus()
+	if !g.set.clock.hasTicked {
+		if status.RaftState == raft.StateLeader { // Heartbeats keep their interval. Raft accepts MsgBeat only from a local thread.
+			g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		}
+		return
+	}
 	e.leaderlessTicks++
 	if status.Lead != raft.None && !g.set.isDegraded(g.getSetMember(int(status.Lead)-1)) {
 		e.leaderlessTicks = 0
@@ -215,15 +250,14 @@ func (g *raftGroup) tickElection() {
 	case status.Lead != raft.None:
 		// The detector covers nodes. This also covers a leader that has stepped down, and a set without a quorum of suspicions.
 		e.silentTicks++
-		leader := g.getSetMember(int(status.Lead) - 1)
-		allowedLatency := g.set.links[leader].allowedLatency + g.set.getLoadAllowance(leader)
-		if e.silentTicks > leaderTimeoutTicks+int(allowedLatency/TickInterval) {
+		allowedLatency := g.set.getAllowedLatency(g.getSetMember(int(status.Lead) - 1))
+		if e.silentTicks > leaderTimeoutTicks+int(allowedLatency/g.set.clock.interval) {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
-			g.forgetLeader(status.Lead, 1)
+			g.replaceLeader(status.Lead)
 		}
 	case g.isBootstrapPending(): // The members learn of its end at different times.
-		e.campaignTick = g.host.tickCount + 2*bootstrapQueryTicks*g.GetRank(g.self)
-	case g.host.tickCount >= e.campaignTick:
+		e.campaignTick = g.set.clock.tickCount + 2*bootstrapQueryTicks*g.GetRank(g.self)
+	case g.set.clock.tickCount >= e.campaignTick:
 		g.campaign()
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
 		g.repeatPreVote(status.GetTerm())

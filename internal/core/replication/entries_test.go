@@ -21,6 +21,7 @@ func newTestHost() *Host {
 func addLeadingGroup(t *testing.T, h *Host) *raftGroup {
 	g := &raftGroup{Group: &layout.Group{ID: layout.GroupID(len(h.groups))}, host: h, logger: slog.New(slog.DiscardHandler)}
 	h.groups = append(h.groups, g)
+	g.set = h.joinReplicaSet(g)
 	g.startRaft()
 	_ = g.node.Campaign()
 	for _, vote := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {

@@ -87,6 +87,8 @@ type peer struct {
 	campaignID uint64
 	// preVoteCount counts its consecutive pre-vote requests, the last of which arrived at preVoteTick.
 	preVoteCount, preVoteTick int
+	// ignoredPreVote is that request, if this replica still had a leader.
+	ignoredPreVote *pb.Message
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }
@@ -264,6 +266,10 @@ func (g *raftGroup) updateRole(now time.Time) {
 	status := g.node.BasicStatus()
 	wasLeader, previousTerm := g.role == raft.StateLeader, g.leaderTerm
 	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
+	g.updateDemotion(wasLeader)
+	if g.leaderID != raft.None {
+		g.election.lastLedTerm = g.leaderTerm
+	}
 	if g.role == raft.StateLeader {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
 		g.transfer = transfer{}
@@ -272,16 +278,13 @@ func (g *raftGroup) updateRole(now time.Time) {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
 		g.postToReplica(leadershipChanged{})
 		g.election.silentTicks = 0
-		g.election.campaignTick = max(g.election.campaignTick, g.host.tickCount+preVoteTimeoutTicks)
-		if g.transfer.attemptCount > 0 { // It was not replaced for being slow.
-			g.set.own.leaderExpiryTick = 0
-		}
+		g.election.campaignTick = max(g.election.campaignTick, g.set.clock.tickCount+preVoteTimeoutTicks)
 		if g.leaderTerm == previousTerm { // No quorum answered, so the followers campaign first.
 			g.election.campaignTick += leaderTimeoutTicks + layout.ReplicaCount
 		}
 	}
 	if g.role == raft.StateCandidate {
-		g.election.campaignTick = g.host.tickCount + g.getVoteTimeoutTicks()
+		g.election.campaignTick = g.set.clock.tickCount + g.getVoteTimeoutTicks()
 	}
 	g.postToReplica(LeaderChanged{})
 	g.announcer.SetLeader(now, g.leaderTerm, int(g.leaderID)-1)

@@ -44,9 +44,8 @@ type Host struct {
 	tickAt      time.Time
 	isDraining  bool
 	sets        []*replicaSet
-	syncTimer   syncTimer
-	workMeter   workMeter
-	saturation  saturationMeter
+	syncMeter   syncMeter
+	loadMeter   loadMeter
 	// startedAt is the zero of readClock.
 	startedAt  time.Time
 	isIsolated bool
@@ -160,6 +159,8 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 			}
 			g.receiveRaftMessage(raftMessage, campaignID)
 		}
+	case message.ForwardedEntries:
+		g.receiveForwardedEntries(now, member, &reader)
 	case message.Probe:
 		g.set.receiveProbe(now, m.From.Node, &reader)
 	case message.RecoveryRequest:
@@ -205,11 +206,7 @@ func (h *Host) runSyncWaiters() {
 func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
 
 func (h *Host) observeTickDelay(delay time.Duration) {
-	if h.ReadCPUTime != nil {
-		cpuTime := h.ReadCPUTime()
-		h.workMeter.observeTick(delay, cpuTime)
-		h.saturation.observeTick(delay, cpuTime+h.sampleRunQueueTime(delay))
-	}
+	h.loadMeter.endTick(TickInterval+delay, h.measureRunQueueWait(delay))
 	if delay >= message.MinStallDuration {
 		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
 	}
@@ -217,20 +214,22 @@ func (h *Host) observeTickDelay(delay time.Duration) {
 
 // Flush implements message.Actor.
 func (h *Host) Flush(now time.Time) time.Time {
-	h.workMeter.observeFlush(now)
+	if h.ReadCPUTime != nil {
+		h.loadMeter.observeFlush(now, h.ReadCPUTime)
+	}
 	isTick := !now.Before(h.tickAt)
 	if isTick {
+		var delay time.Duration
 		if h.tickCount > 0 {
-			h.observeTickDelay(now.Sub(h.tickAt))
+			delay = now.Sub(h.tickAt)
 		}
+		h.observeTickDelay(delay)
 		h.tickAt = now.Add(TickInterval)
 		if h.tickCount++; h.syncedSequence == h.sentSequence {
 			h.syncProgressTick = h.tickCount
 		}
-	}
-	if isTick {
 		for _, s := range h.sets {
-			s.tickDetector()
+			s.tick(TickInterval + delay)
 		}
 		for _, g := range h.groups {
 			g.tick()
@@ -248,9 +247,9 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records = nil
 	}
-	h.syncTimer.update(now, h.sentSequence, h.syncedSequence)
+	h.syncMeter.observeFlush(now, h.sentSequence, h.syncedSequence)
 	if isTick {
-		h.syncTimer.endTick(h.workMeter.delay)
+		h.syncMeter.endTick()
 	}
 	for _, s := range h.sets {
 		s.sendProbes(now)

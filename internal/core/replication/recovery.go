@@ -73,7 +73,7 @@ type fence struct {
 func (g *raftGroup) startRecovery() {
 	g.generation++
 	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
-	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.host.tickCount}
+	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount}
 	g.alignLogWithCheckpoint()
 }
 
@@ -87,8 +87,8 @@ func (g *raftGroup) tickRecovery() {
 		}
 	case r.isTrusted: // The operator may need minutes to trust enough members. Another trust-disk requests a new floor.
 	case r.lastPosition != g.log.getLast():
-		r.lastPosition, r.progressTick = g.log.getLast(), g.host.tickCount
-	case g.host.tickCount-r.progressTick > recoveryRestartTicks:
+		r.lastPosition, r.progressTick = g.log.getLast(), g.set.clock.tickCount
+	case g.set.clock.tickCount-r.progressTick > recoveryRestartTicks:
 		// The holder of the floor has lost it, or the leader that committed the fence is unreachable.
 		g.startRecovery()
 	}
@@ -115,12 +115,12 @@ func (g *raftGroup) admitDuringRecovery(m *pb.Message) bool {
 	case pb.MsgTimeoutNow:
 		return false
 	case pb.MsgApp:
-		r.appendTick = g.host.tickCount
+		r.appendTick = g.set.clock.tickCount
 	case pb.MsgHeartbeat:
 		// The commit index may rest on an acknowledgement that this replica has forgotten.
 		m.Commit = nil
-		if g.host.tickCount-r.appendTick > recoveryRestartTicks/2 {
-			r.progressTick = g.host.tickCount // The leader is sending a snapshot.
+		if g.set.clock.tickCount-r.appendTick > recoveryRestartTicks/2 {
+			r.progressTick = g.set.clock.tickCount // The leader is sending a snapshot.
 		}
 	}
 	return true
@@ -163,7 +163,7 @@ func (g *raftGroup) createReport() *recoveryReport {
 // isWaitingForLogOf reports whether this replica is trusted, and has long lacked a floor that it took from member's report.
 func (g *raftGroup) isWaitingForLogOf(member int) bool {
 	r := g.recovery
-	return r != nil && r.isTrusted && r.hasFloor && g.host.tickCount-r.progressTick > recoveryRestartTicks &&
+	return r != nil && r.isTrusted && r.hasFloor && g.set.clock.tickCount-r.progressTick > recoveryRestartTicks &&
 		g.log.getLast().isBefore(r.floor) && r.reports[member] != nil && r.reports[member].last == r.floor
 }
 
@@ -317,7 +317,7 @@ func (g *raftGroup) adoptReports() {
 	switch {
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
-		if g.host.tickCount-r.startTick >= trustedReportTicks {
+		if g.set.clock.tickCount-r.startTick >= trustedReportTicks {
 			g.adoptFloor(summary.term+trustedTermGap, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
@@ -350,7 +350,7 @@ func (g *raftGroup) announceRecoveryTerm() {
 
 func (g *raftGroup) adoptFloor(term uint64, floor position) {
 	r := g.recovery
-	r.hasFloor, r.floor, r.progressTick, r.appendTick = true, floor, g.host.tickCount, g.host.tickCount
+	r.hasFloor, r.floor, r.progressTick, r.appendTick = true, floor, g.set.clock.tickCount, g.set.clock.tickCount
 	if hardState := &g.log.hardState; term >= hardState.Term {
 		hardState.Term, hardState.Vote = term, getRaftID(g.self)
 	}

@@ -15,9 +15,9 @@ type condition uint8
 
 const (
 	healthy condition = iota
-	// demoted has been degraded as a leader. A lack of bandwidth or CPU may not show under a follower's load.
+	// demoted has been replaced as a leader while it was running. A lack of bandwidth or CPU may not show under a follower's load.
 	demoted
-	// lagging is catching up, which is load that a leader must not have.
+	// lagging is catching up, which is load that a new leader must not have. A leader's own backlog would follow it.
 	lagging
 	degraded
 	// ineligible is recovering, draining, blocked or silent.
@@ -27,7 +27,7 @@ const (
 const (
 	// demotionTicks is long because the return of a group gains little, and a failed return costs an election.
 	demotionTicks = int(5 * time.Minute / TickInterval)
-	// recentLeaderTicks covers the time until a leader on a congested link learns why it was replaced.
+	// recentLeaderTicks covers the time until a leader on a congested link learns of its successor.
 	recentLeaderTicks = 80
 	// applyStallTicks without an applied entry make a replica blocked. Shorter stalls follow the leader's work to any node.
 	applyStallTicks = 40
@@ -36,10 +36,9 @@ const (
 )
 
 type ownCondition struct {
-	condition condition
-	isLeading bool
-	// The node counts as a recent leader until leaderExpiryTick, and as demoted until demotionExpiryTick.
-	leaderExpiryTick, demotionExpiryTick int
+	condition          condition
+	isLeading          bool
+	demotionExpiryTick int
 }
 
 // applyProgress tracks whether one group's Replica keeps up.
@@ -73,22 +72,15 @@ func (g *raftGroup) getCondition(member int) condition {
 // getSetMember converts an index in the group's Members to one in its set's members.
 func (g *raftGroup) getSetMember(member int) int { return g.set.findMember(g.Members[member]) }
 
-func (s *replicaSet) tickCondition() {
+func (s *replicaSet) updateCondition() {
 	own, tick := &s.own, s.host.tickCount
 	own.isLeading = slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.role == raft.StateLeader })
-	if own.isLeading {
-		own.leaderExpiryTick = tick + recentLeaderTicks
-	}
-	if s.isDegraded(s.self) && tick < own.leaderExpiryTick {
-		own.demotionExpiryTick = tick + demotionTicks
-	}
-	isSaturatedLeader := own.isLeading && s.host.saturation.allowance > 0
 	switch {
 	case s.host.isDraining || slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.recovery != nil || g.detached != nil || g.isApplyStalled() }):
 		own.condition = ineligible
 	case s.isDegraded(s.self):
 		own.condition = degraded
-	case !isSaturatedLeader && slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
+	case !own.isLeading && slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
 		own.condition = lagging
 	case tick < own.demotionExpiryTick:
 		own.condition = demoted
@@ -97,18 +89,37 @@ func (s *replicaSet) tickCondition() {
 	}
 }
 
+// updateDemotion runs after each change of the group's leader. Without it, a leader that fails under its load would
+// get the group back as soon as it has recovered as a follower.
+func (g *raftGroup) updateDemotion(wasLeader bool) {
+	own, tick := &g.set.own, g.host.tickCount
+	if wasLeader && !g.transfer.isVoluntary {
+		g.election.leaderExpiryTick = tick + recentLeaderTicks
+	}
+	if g.leaderID == raft.None {
+		return
+	}
+	if g.role != raft.StateLeader && tick < g.election.leaderExpiryTick {
+		own.demotionExpiryTick = tick + demotionTicks
+	}
+	g.election.leaderExpiryTick = 0
+}
+
 // getLocalDelay returns the part of this node's latency that a round trip does not show.
 func (s *replicaSet) getLocalDelay() time.Duration {
-	if slices.ContainsFunc(s.groups, (*raftGroup).isApplyStalled) {
-		return maxLatency
+	delay := s.host.syncMeter.delay
+	for _, g := range s.groups {
+		if g.isApplyStalled() {
+			delay = max(delay, time.Duration(g.countApplyStallTicks())*TickInterval)
+		}
 	}
-	return min(s.host.syncTimer.delay, maxLatency)
+	return delay
 }
 
 func (g *raftGroup) tickApplyProgress() {
 	p, appliedIndex := &g.applyProgress, g.replica.GetAppliedIndex()
 	if appliedIndex != p.index || (appliedIndex >= g.deliveredIndex && !g.replica.isProbePending.Load()) {
-		p.index, p.progressTick = appliedIndex, g.host.tickCount
+		p.index, p.progressTick = appliedIndex, g.set.clock.tickCount
 	}
 	if g.host.tickCount%applyCheckTicks != 0 {
 		return
@@ -121,6 +132,10 @@ func (g *raftGroup) tickApplyProgress() {
 	}
 }
 
+func (g *raftGroup) countApplyStallTicks() int {
+	return g.set.clock.tickCount - g.applyProgress.progressTick
+}
+
 func (g *raftGroup) isApplyStalled() bool {
-	return g.host.tickCount-g.applyProgress.progressTick >= applyStallTicks
+	return g.countApplyStallTicks() >= applyStallTicks
 }

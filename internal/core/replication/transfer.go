@@ -19,6 +19,8 @@ type transfer struct {
 	// attemptCount counts this term's transfers, the last of which went to transfereeID.
 	attemptCount int
 	transfereeID uint64
+	// isVoluntary is true during a transfer by a working leader.
+	isVoluntary bool
 }
 
 // selectSuccessor returns the follower with the best score among those that receive appends and satisfy isAllowed.
@@ -56,6 +58,7 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 		t.successorID, t.successorAge = successorID, 0
 	}
 	t.successorAge++
+	t.isVoluntary = t.isVoluntary && status.LeadTransferee != raft.None
 	t.previousCommit = status.GetCommit()
 	switch {
 	case status.LeadTransferee != raft.None:
@@ -85,5 +88,6 @@ func (g *raftGroup) startTransfer(successorID uint64) {
 	t := &g.transfer
 	t.transfereeID, t.successorAge = successorID, 0
 	t.attemptCount++
+	t.isVoluntary = g.set.own.condition < degraded
 	g.node.TransferLeader(successorID)
 }

@@ -32,6 +32,7 @@ const (
 	BootstrapReply
 	CheckpointRequest
 	CheckpointReply
+	ForwardedEntries
 	// commit
 	StreamTallies
 )

@@ -59,7 +59,7 @@ func TestSlowMachineDoesNotSlowOthers(t *testing.T) {
 					}
 					for _, change := range summary.LeaderChanges {
 						changeCounts[change.Group]++
-						if change.Node == faulty[0] || target.rank > 0 || changeCounts[change.Group] > 2 { // an election and a transfer
+						if change.Node == faulty[0] || target.rank > 0 || changeCounts[change.Group] > 1 {
 							t.Errorf("phase %d: unexpected %+v", i, change)
 						}
 					}

@@ -1,0 +1,48 @@
+package replication
+
+import (
+	"testing"
+	"time"
+)
+
+// runIterations gives a loadMeter one tick for each iteration of a loop.
+func runIterations(m *loadMeter, count int, duration, cpuTime, runQueueWait time.Duration) {
+	if m.flushedAt.IsZero() {
+		m.observeFlush(time.Unix(1, 0), func() time.Duration { return 0 })
+	}
+	for range count {
+		m.observeFlush(m.flushedAt.Add(duration), func() time.Duration { return m.cpuTime + cpuTime })
+		m.endTick(duration, runQueueWait)
+	}
+}
+
+func TestOnlyOwnWorkEarnsLoadAllowance(t *testing.T) {
+	const iteration = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		cpuTime, runQueueWait time.Duration
+		isAllowed             bool
+	}{
+		"saturated":      {iteration, 0, true},
+		"shared cores":   {iteration / 5, iteration * 4 / 5, true},
+		"fifth of a CPU": {iteration / 5, 0, false},
+		"paused":         {0, 0, false},
+	} {
+		var m loadMeter
+		runIterations(&m, 3, iteration, c.cpuTime, c.runQueueWait)
+		if (c.isAllowed && m.allowance < 4*iteration) || (!c.isAllowed && m.allowance > 0) {
+			t.Errorf("%s: the allowance is %v after iterations of %v", name, m.allowance, iteration)
+		}
+	}
+}
+
+func TestLoadAllowanceIsBoundedAndEndsWithLoad(t *testing.T) {
+	var m loadMeter
+	runIterations(&m, 10, 5*time.Second, 5*time.Second, 0)
+	if m.allowance != maxAllowance {
+		t.Errorf("the allowance is %v, expected %v", m.allowance, maxAllowance)
+	}
+	runIterations(&m, int(2*maxAllowance/TickInterval), TickInterval, time.Millisecond, 0)
+	if m.allowance != 0 {
+		t.Errorf("the allowance of an idle node is %v, expected 0", m.allowance)
+	}
+}
