@@ -72,7 +72,7 @@ func (n *node) flushBatch() {
 func (n *node) sendBatch(b *batch) {
 	e := &b.exchange
 	e.Request = httpclient.Request{Method: http.MethodPost, Path: batchPath, Body: append(e.Body, "]}"...)}
-	e.Handler, e.BatchSize = b, len(b.items)
+	e.Handler, e.BatchSize, e.QueueDeadline = b, len(b.items), b.items[0].deadline
 	n.send(n.host, e)
 }
 

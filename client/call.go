@@ -63,6 +63,7 @@ func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 		deadline: httpclient.Now() + client.config.RetryTimeout, lastBody: c.lastBody[:0],
 	}
 	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
+	c.exchange.QueueDeadline = c.deadline
 }
 
 func (c *call) startAttempt(target *node) {

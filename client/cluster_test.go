@@ -216,6 +216,28 @@ func TestUnroutedCallLeavesNodeThatOtherCallsFoundCutOff(t *testing.T) {
 	waitForCount(t, &commitCount, 1)
 }
 
+func TestCallsUseFollowerWhileLeaderLacksConnections(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	leader := cluster.nodes[0]
+	cluster.setRoutes(cluster.nodes, leader)
+	c := newClient(t, client.Config{Endpoints: []string{leader.URL}, AttemptTimeout: time.Hour, DisableHTTP2: true, MaxConnections: 4})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	leader.isStalled.Store(true)
+	var commitCount atomic.Int64
+	for range 100 {
+		c.Submit(&client.Submission{Request: newCheckout("key"), OnReply: func(reply client.Reply) {
+			if reply.StatusCode == http.StatusCreated {
+				commitCount.Add(1)
+			}
+		}})
+	}
+	waitForCount(t, &commitCount, 40)
+	leader.resume()
+	waitForCount(t, &commitCount, 100)
+}
+
 func TestClientFollowsGroupToReplacedMachines(t *testing.T) {
 	cluster := startFakeCluster(t, 11)
 	gateway, old, replacements := cluster.nodes[0], cluster.nodes[1:6], cluster.nodes[6:]

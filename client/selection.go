@@ -21,7 +21,7 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 		return c.selectEndpoint(failed)
 	}
 	if leader.isUsable(healthy) {
-		return leader
+		return group.selectByBacklog(leader)
 	}
 	group.refreshes.request()
 	if follower := group.selectFollower(failed); follower != nil {
@@ -32,6 +32,19 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 		return leader
 	}
 	return cmp.Or(selectNode(c.endpoints, failed, healthy), selectNode(group.listMembers(), nil, unready), c.selectEndpoint(failed))
+}
+
+// selectByBacklog returns the leader or, while calls wait for a connection to it, a member at which fewer wait.
+// HTTP/1.1 needs a connection per call in progress, and a leader spends more on a handshake than on twenty forwarded calls.
+func (g *replicaGroup) selectByBacklog(leader *node) *node {
+	backlog := leader.host.GetBacklog()
+	if backlog == 0 {
+		return leader
+	}
+	if member := selectNode(g.listMembers(), leader, healthy); member != nil && member.host.GetBacklog() < backlog {
+		return member
+	}
+	return leader
 }
 
 // selectFollower returns a healthy member other than excluded, or nil. It prefers the one that last reported the group's

@@ -15,12 +15,13 @@ import (
 const (
 	// http1Lifetime is how long a server that did not accept HTTP/2 is not offered it again.
 	http1Lifetime = time.Minute
+	// maxHTTP1Dials limits the dials in progress, whose handshakes delay the responses that would free connections.
+	maxHTTP1Dials = 8
 )
 
 // dialState is guarded by the host's mutex.
 type dialState struct {
 	dialCount int
-	demand    connectionDemand
 	// dialSilence is how long the host has been dialing without having a connection, counted in sweeps.
 	dialSilence time.Duration
 	http1Until  time.Duration
@@ -32,7 +33,7 @@ type dialState struct {
 func (h *Host) dialForWaiting() {
 	isHTTP1, maxDials := h.pool.DisableHTTP2 || Now() < h.http1Until, 1
 	if isHTTP1 {
-		maxDials = h.demand.getDialLimit(len(h.http1Connections))
+		maxDials = maxHTTP1Dials
 	}
 	for range min(len(h.waiting), maxDials) - h.dialCount {
 		h.startDial(isHTTP1)
@@ -120,12 +121,14 @@ func (h *Host) finishDial(socket net.Conn, multiplexed *http2Connection, err err
 	case err != nil:
 		h.pool.connectionCount.Add(-1)
 		h.http1Until, h.nextExtraDialAt = 0, Now()+h.pool.DialTimeout
-		waiting, h.waiting = h.waiting, nil
+		waiting = h.waiting
+		h.setWaiting(nil)
 	case multiplexed != nil:
 		h.http2Connections = append(slices.Clip(h.http2Connections), multiplexed)
 		h.accepting.Store(new(append(slices.Clip(*h.accepting.Load()), multiplexed)))
 		h.closeIdleConnections(len(h.idle))
-		waiting, h.waiting = h.waiting, nil
+		waiting = h.waiting
+		h.setWaiting(nil)
 		go multiplexed.runReader()
 		go multiplexed.runWriter()
 	default:

@@ -67,6 +67,9 @@ type Exchange struct {
 	// Timeout limits the wait for a connection or stream, and separately the wait for the response. With one limit
 	// for both, a long queue would send only requests that are about to expire.
 	Timeout time.Duration
+	// Until QueueDeadline, a wait for a connection times out only if the server has answered nothing for Timeout.
+	// A retry would join the same queue at its end.
+	QueueDeadline time.Duration
 	// BatchSize is the number of operations in a batch request, and otherwise 0.
 	BatchSize int
 	// StartedAt is set by Send.

@@ -43,6 +43,8 @@ type Host struct {
 	endLifetime context.CancelFunc
 	// accepting is the HTTP/2 connections that take new streams. It is replaced under mutex.
 	accepting atomic.Pointer[[]*http2Connection]
+	// waitingCount is the length of waiting.
+	waitingCount atomic.Int64
 
 	// mutex is never held together with that of a connection.
 	mutex            sync.Mutex
@@ -51,6 +53,9 @@ type Host struct {
 	http1Connections []*http1Connection
 	idle             []*http1Connection
 	dialState
+	// latency covers the HTTP/1.1 responses since the last sweep. answeredAt is the time of the last sweep that found one.
+	latency    latencySum
+	answeredAt time.Duration
 
 	// sweptConnections is the copy of http1Connections that Sweep uses.
 	sweptConnections []*http1Connection
@@ -102,7 +107,6 @@ func (h *Host) selectHTTP2Connection() *http2Connection {
 // connection has opened meanwhile, or the idle connection has closed.
 func (h *Host) enqueue(e *Exchange) bool {
 	h.mutex.Lock()
-	h.demand.recentRequestCount++
 	switch {
 	case h.lifetime.Err() != nil:
 		h.mutex.Unlock()
@@ -116,12 +120,21 @@ func (h *Host) enqueue(e *Exchange) bool {
 		h.mutex.Unlock()
 		return c.send(e)
 	default:
-		h.waiting = append(h.waiting, e)
+		h.setWaiting(append(h.waiting, e))
 		h.dialForWaiting()
 		h.mutex.Unlock()
 	}
 	return true
 }
+
+// setWaiting requires the mutex.
+func (h *Host) setWaiting(waiting []*Exchange) {
+	h.waiting = waiting
+	h.waitingCount.Store(int64(len(waiting)))
+}
+
+// GetBacklog returns the number of waiting exchanges beyond those for which the host can be dialing.
+func (h *Host) GetBacklog() int64 { return max(0, h.waitingCount.Load()-maxHTTP1Dials) }
 
 // stopSelecting keeps further exchanges from c.
 func (h *Host) stopSelecting(c *http2Connection) {

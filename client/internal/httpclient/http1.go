@@ -35,10 +35,13 @@ type http1Connection struct {
 	isWriting atomic.Bool
 	// index is that in Host.http1Connections, and is guarded by the host's mutex.
 	index int
+	// inspectAt lets a sweep skip the connection: it is 0 while that is idle, and otherwise the time at which its exchange can stall.
+	inspectAt atomic.Int64
+	// latency is that of the last response, and belongs to the reader.
+	latency latencySum
 
 	mutex    sync.Mutex
 	exchange *Exchange
-	latency  latencySum
 	isClosed bool
 }
 
@@ -51,6 +54,7 @@ func (c *http1Connection) send(e *Exchange) bool {
 		return false
 	}
 	c.exchange, e.sentAt = e, Now()
+	c.inspectAt.Store(int64(e.sentAt + min(e.Timeout, StallThreshold)))
 	c.mutex.Unlock()
 	c.write(request)
 	return true
@@ -126,13 +130,16 @@ func (c *http1Connection) runReader() {
 func (c *http1Connection) takeWaiting() {
 	for h := c.host; ; {
 		h.mutex.Lock()
+		h.latency.add(c.latency)
+		c.latency = latencySum{}
 		if len(h.waiting) == 0 {
 			h.idle = append(h.idle, c)
 			h.mutex.Unlock()
 			return
 		}
 		e := h.waiting[0]
-		h.waiting[0], h.waiting = nil, h.waiting[1:]
+		h.waiting[0] = nil
+		h.setWaiting(h.waiting[1:])
 		h.dialForWaiting()
 		h.mutex.Unlock()
 		err := e.checkCancellation()
@@ -164,13 +171,12 @@ func (c *http1Connection) readResponse(reader *bufio.Reader) (isReusable bool, e
 	c.mutex.Lock()
 	e := c.exchange
 	c.exchange = nil
-	if e != nil {
-		c.latency.add(latencySum{response.ReceivedAt - e.sentAt, 1})
-	}
+	c.inspectAt.Store(0)
 	c.mutex.Unlock()
 	if e == nil {
 		return false, errUnsolicitedResponse
 	}
+	c.latency = latencySum{response.ReceivedAt - e.sentAt, 1}
 	e.Handler.HandleResponse(response, nil)
 	return !isLast && !c.isWriting.Load(), nil
 }

@@ -11,26 +11,21 @@ import (
 	"time"
 )
 
-func TestDialLimitFollowsRateAndBaseLatency(t *testing.T) {
-	const requestsPerSweep = 200 // 10,000 per second.
+func TestQueuedExchangeTimesOutOnlyWithoutProgressOrAfterItsDeadline(t *testing.T) {
+	const now = 10 * time.Second
 	for name, test := range map[string]struct {
-		firstLatency, laterLatency     time.Duration
-		connectionCount, expectedLimit int
+		sentAt, answeredAt, queueDeadline time.Duration
+		isTimedOut                        bool
 	}{
-		"no response yet":  {0, 0, 0, initialHTTP1Dials},
-		"below the demand": {20 * time.Millisecond, 20 * time.Millisecond, 200, maxHTTP1Dials},
-		"server queues":    {20 * time.Millisecond, 300 * time.Millisecond, 700, minHTTP1Dials},
-		"server stalls":    {20 * time.Millisecond, 0, 700, minHTTP1Dials},
-		"distant server":   {300 * time.Millisecond, 300 * time.Millisecond, 3000, maxHTTP1Dials},
+		"the server answers":      {0, now, time.Minute, false},
+		"the server has stalled":  {0, now - time.Second, time.Minute, true},
+		"the deadline has passed": {0, now, now, true},
+		"the exchange was sent":   {time.Second, now, time.Minute, true},
 	} {
-		var demand connectionDemand
-		demand.updateWindow(0, test.firstLatency)
-		for now := SweepInterval; now <= time.Second; now += SweepInterval {
-			demand.recentRequestCount += requestsPerSweep
-			demand.updateWindow(now, test.laterLatency)
-		}
-		if limit := demand.getDialLimit(test.connectionCount); limit != test.expectedLimit {
-			t.Errorf("%s: got a limit of %d dials, expected %d", name, limit, test.expectedLimit)
+		s := sweep{now: now, answeredAt: test.answeredAt}
+		e := &Exchange{Handler: resultChannel(nil), Timeout: time.Second, QueueDeadline: test.queueDeadline, sentAt: test.sentAt}
+		if actual := s.inspect(e, false); actual != test.isTimedOut {
+			t.Errorf("%s: got isTimedOut %v, expected %v", name, actual, test.isTimedOut)
 		}
 	}
 }

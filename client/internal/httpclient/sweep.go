@@ -1,6 +1,10 @@
 package httpclient
 
-import "time"
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
+)
 
 const (
 	// SweepInterval is the resolution of timeouts and cancellations.
@@ -39,10 +43,10 @@ func (s *latencySum) add(other latencySum) {
 }
 
 type sweep struct {
-	now      time.Duration
-	activity Activity
-	latency  latencySum
-	failures failures
+	now, answeredAt time.Duration
+	activity        Activity
+	latency         latencySum
+	failures        failures
 }
 
 // Sweep ends the exchanges that have timed out or were cancelled, and reports stalled ones to their handlers.
@@ -50,11 +54,16 @@ type sweep struct {
 func (h *Host) Sweep(now time.Duration) Activity {
 	s := sweep{now: now}
 	h.mutex.Lock()
+	if h.latency.count > 0 {
+		s.latency, h.latency, h.answeredAt = h.latency, latencySum{}, now
+	}
+	s.answeredAt = h.answeredAt
 	h.sweepWaiting(&s)
 	connections := h.http2Connections
 	h.sweptConnections = append(h.sweptConnections[:0], h.http1Connections...)
 	h.mutex.Unlock()
-	for _, c := range h.sweptConnections {
+	for i, c := range h.sweptConnections {
+		cpucache.PrefetchValue(&h.sweptConnections[min(i+2*prefetchDistance, len(h.sweptConnections)-1)].inspectAt)
 		c.sweepExchange(&s)
 	}
 	clear(h.sweptConnections)
@@ -63,9 +72,6 @@ func (h *Host) Sweep(now time.Duration) Activity {
 	}
 	s.failures.notifyHandlers()
 	s.activity.MeanLatency = s.latency.total / time.Duration(max(s.latency.count, 1))
-	h.mutex.Lock()
-	h.demand.updateWindow(now, s.activity.MeanLatency)
-	h.mutex.Unlock()
 	return s.activity
 }
 
@@ -73,10 +79,14 @@ func (h *Host) Sweep(now time.Duration) Activity {
 func (s *sweep) inspect(e *Exchange, isSilent bool) bool {
 	age := s.now - e.StartedAt
 	s.activity.IsBusy, s.activity.OldestAge = true, max(s.activity.OldestAge, age)
+	waitStartedAt := max(e.StartedAt, e.sentAt)
+	if e.sentAt == 0 && s.now < e.QueueDeadline {
+		waitStartedAt = max(waitStartedAt, s.answeredAt)
+	}
 	err := e.checkCancellation()
 	switch {
 	case err != nil:
-	case s.now-max(e.StartedAt, e.sentAt) >= e.Timeout:
+	case s.now-waitStartedAt >= e.Timeout:
 		err = ErrTimeout
 	case isSilent || age >= StallThreshold:
 		err = e.Handler.HandleStall(isSilent)
@@ -98,7 +108,7 @@ func (h *Host) sweepWaiting(s *sweep) {
 	removedCount := inspectedCount - len(kept)
 	copy(h.waiting[removedCount:], kept)
 	clear(h.waiting[:removedCount])
-	h.waiting = h.waiting[removedCount:]
+	h.setWaiting(h.waiting[removedCount:])
 	if s.now < time.Duration(h.pool.evictUntil.Load()) {
 		h.closeIdleConnections((len(h.idle) + 7) / 8)
 	}
@@ -108,14 +118,16 @@ func (h *Host) sweepWaiting(s *sweep) {
 }
 
 func (c *http1Connection) sweepExchange(s *sweep) {
+	if inspectAt := time.Duration(c.inspectAt.Load()); inspectAt == 0 || s.now < inspectAt {
+		s.activity.IsBusy = s.activity.IsBusy || inspectAt != 0
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.exchange != nil && s.inspect(c.exchange, false) {
 		c.exchange = nil
 		go closeSocket(c.socket) // Close waits until the reader has run.
 	}
-	s.latency.add(c.latency)
-	c.latency = latencySum{}
 }
 
 func (c *http2Connection) sweepStreams(s *sweep) {
