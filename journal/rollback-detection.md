@@ -36,6 +36,28 @@ available, but clients that are retrying commit before that.
 Inventory now waits too, at the cost that first ruled it out. It served old stock for 2 s, and while the order group with
 the lost sale was down, it could sell that unit again through another.
 
+## Disks of two histories in one group
+
+A second review restored old order disks, and then brought the latest ones back one node at a time. The refusing group had
+meanwhile elected leaders, so its log had later terms. It gave each returning member a fence and a snapshot, and the last copy of
+two acknowledged orders was gone. With 40 lost orders the latest logs were longer and survived, with unequal replicas.
+
+| Option | Result |
+|---|---|
+| No fence while the group is unconfirmed | Not built. A second reboot would need an operator whenever the other database starts late. |
+| The leader keeps the mismatch in memory | Not built. The last old disk still wins once the leader's has been replaced. |
+| **All members store the mismatch, and give no floor to a member without it** | One flag in the hard state. Chosen. |
+
+A member that merely reboots while its group reports its own rollback now waits too, until the operator has acted.
+
+The opposite case is one later disk in a cluster that has served from a consistent copy. It was verified at once, with other rows,
+and in the simulator it won an election and overwrote the four others. A recovering replica now stops if a fence or a quorum of verified
+members lacks its last committed entry, and the check of appends no longer needs the jump in terms of `trust-disk`.
+
+- The first version checked only the fence, which never comes if the replaced disk was the leader's.
+- The second counted rolled-back members toward that quorum, and asked for the erasure of the latest disks.
+- Not detected: a shorter history with the same terms. That needs a random value per term in the log and in checkpoints.
+
 ## IDs and cursors
 
 A consistent copy must serve unattended, so nothing may depend on noticing it. Each term starts its sequence at a random

@@ -75,12 +75,20 @@ func (r *Reconciliation) Compare(peer layout.GroupID, ownTally, peerTally Tally)
 	return !wasComplete
 }
 
-func (r *Reconciliation) computeRefusal() schema.Code {
+// HasLostCommits reports whether a peer's tally proves that this group was rolled back.
+func (r *Reconciliation) HasLostCommits() bool {
 	for _, m := range r.mismatches {
-		// An inventory group that lost nothing keeps serving the other order groups.
-		if r.group.Kind != layout.Inventory || m.own.Count <= m.peer.Count {
-			return schema.Unavailable
+		if m.own.Count <= m.peer.Count {
+			return true
 		}
+	}
+	return false
+}
+
+func (r *Reconciliation) computeRefusal() schema.Code {
+	// An inventory group that lost nothing keeps serving the other order groups.
+	if len(r.mismatches) > 0 && r.group.Kind != layout.Inventory || r.HasLostCommits() {
+		return schema.Unavailable
 	}
 	// Every sale has a charge, so an order group need not wait for inventory. Any coordinator can know of a participant's lost sale.
 	isRequired := func(peer layout.GroupID) bool {
@@ -122,7 +130,7 @@ func (r *Reconciliation) ListProblems() []control.Problem {
 		rolledBack = peerName
 	}
 	detail := fmt.Sprintf("%s was rolled back: %s has %d commits with %s, which has a different set of %d. "+
-		"Start both groups from their latest disks, or restore a backup into a new cluster. "+
+		"Start all members of both groups from their latest disks, or restore a backup into a new cluster. "+
 		"To continue without the lost writes, run trust-disk for group %s on this node, and then audit",
 		rolledBack, name, m.own.Count, peerName, m.peer.Count, name)
 	return []control.Problem{{Kind: RolledBack, Group: name, Detail: detail}}

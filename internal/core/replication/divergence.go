@@ -7,14 +7,33 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
-// detectDivergence stops a replica that has applied writes which its group gave up by trust-disk. Raft assumes that
-// committed entries agree, so it would keep this replica's rows, and might later make it the leader.
-//
-// The evidence is an append or a snapshot, from after the trust-disk's jump in terms, that contradicts a committed entry.
+// A replica has diverged if it has committed entries that its group gave up, by trust-disk or by returning to older
+// copies. Raft assumes that committed entries agree, so it would keep the replica's rows, and might make it the leader.
+const divergenceAdvice = "an operator: it has committed writes that the other members lack. " +
+	"To keep them, stop all members and start them from their latest disks; to give them up, erase its data directory"
+
+// getCommitPosition returns the last entry that this replica knows to be committed.
+func (g *raftGroup) getCommitPosition() position {
+	term, _ := g.log.Term(g.log.hardState.Commit) // alignLogWithCheckpoint keeps that index within the log.
+	return position{term, g.log.hardState.Commit}
+}
+
+// isContradictedByQuorum reports whether a quorum of verified members has reported logs that cannot contain r.committed.
+func (r *recovery) isContradictedByQuorum() bool {
+	count := 0
+	for _, report := range r.reports {
+		if report != nil && report.isVerified && !report.hasRolledBackDisk &&
+			(report.last.index < r.committed.index || report.last.term < r.committed.term) {
+			count++
+		}
+	}
+	return count >= quorumSize
+}
+
+// detectDivergence stops the replica if an append or a snapshot of a current leader contradicts a committed entry.
 func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	commit := g.log.hardState.Commit
-	commitTerm, err := g.log.Term(commit)
-	if err != nil || m.GetIndex() > commit || m.GetTerm() < max(g.log.hardState.Term, commitTerm+trustedTermGap/2) {
+	if m.GetIndex() > commit || m.GetTerm() < g.log.hardState.Term {
 		return false
 	}
 	shared := position{m.GetLogTerm(), m.GetIndex()}
@@ -24,7 +43,12 @@ func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	if g.log.contains(shared) || (shared.index < g.log.base.index && shared.term <= g.log.base.term) {
 		return false
 	}
-	g.logger.Error("this replica has writes that its group lost by trust-disk; erase the data directory", "commit_index", commit)
+	g.stopDivergedReplica()
+	return true
+}
+
+func (g *raftGroup) stopDivergedReplica() {
+	g.logger.Error("this replica waits for "+divergenceAdvice, "commit_index", g.log.hardState.Commit)
 	if g.role == raft.StateLeader {
 		g.postToReplica(leadershipChanged{})
 	}
@@ -33,5 +57,4 @@ func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	// After a restart the replica must again meet a leader before it votes.
 	g.log.hardState.IsVerified = false
 	g.writeRecord(raftlog.Record{})
-	return true
 }

@@ -47,20 +47,24 @@ type recovery struct {
 	isTrusted         bool
 	// isDiverged is final; see detectDivergence.
 	isDiverged bool
-	hasFloor   bool
-	floor      position
+	// committed is the last committed entry from before the nonce was drawn. The group must still have it.
+	committed position
+	hasFloor  bool
+	floor     position
 	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             position
 }
 
 type recoveryReport struct {
-	term     uint64
-	last     position
-	isLeader bool
+	term                 uint64
+	last                 position
+	isLeader, isVerified bool
 	// commit exceeds last.index if the log is detached.
 	commit uint64
 	damage raftlog.Damage
+	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
+	hasKnownLoss, hasRolledBackDisk bool
 }
 
 // fence is a leader's record of one member's recovery.
@@ -75,9 +79,11 @@ func (g *raftGroup) startRecovery() {
 	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
 	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount}
 	g.alignLogWithCheckpoint()
+	g.recovery.committed = g.getCommitPosition()
 }
 
 func (g *raftGroup) tickRecovery() {
+	g.tickKnownLoss()
 	r := g.recovery
 	switch {
 	case r == nil || r.isDiverged:
@@ -132,14 +138,12 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 		return
 	}
 	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
-	report := g.createReport()
-	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
-		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage), g.host.incarnation))
+	report := g.sendReport(member, nonce)
 	switch f := &g.peers[member].fence; {
 	case g.isWaitingForLogOf(member):
 		// Only that member can lead, so the operator's trust must cover it too.
 		g.sendFloor(member, nonce, g.recovery.floor)
-	case !report.isLeader:
+	case !report.isLeader || report.hasRolledBackDisk:
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
 		if g.node.Propose(nil) == nil {
 			*f = fence{nonce: nonce, position: position{g.leaderTerm, report.last.index + 1}}
@@ -147,6 +151,14 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	case f.isCommitted:
 		g.sendFloor(member, f.nonce, f.position)
 	}
+}
+
+func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
+	report := g.createReport()
+	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
+		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
+		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation))
+	return report
 }
 
 func (g *raftGroup) createReport() *recoveryReport {
@@ -157,7 +169,10 @@ func (g *raftGroup) createReport() *recoveryReport {
 	if g.detached != nil {
 		state.Damage = raftlog.Corrupt
 	}
-	return &recoveryReport{term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage}
+	return &recoveryReport{
+		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
+		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
+	}
 }
 
 // isWaitingForLogOf reports whether this replica is trusted, and has long lacked a floor that it took from member's report.
@@ -180,7 +195,7 @@ func (g *raftGroup) confirmFences() {
 }
 
 func (g *raftGroup) sendFloor(member int, nonce uint64, floor position) {
-	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, g.log.hardState.RecoveryTerm))
+	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, g.log.hardState.RecoveryTerm, encodeBool(g.role == raft.StateLeader)))
 }
 
 func (g *raftGroup) getMatchIndex(id uint64) (match uint64) {
@@ -218,8 +233,12 @@ func (g *raftGroup) isAwaitingFloor(nonce uint64, reader *codec.Reader) bool {
 
 func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 	nonce, floor := reader.ReadUint(), position{reader.ReadUint(), reader.ReadUint()}
-	recoveryTerm := reader.ReadUint()
-	if g.isAwaitingFloor(nonce, reader) {
+	recoveryTerm, isFromLeader := reader.ReadUint(), reader.ReadBool()
+	switch r := g.recovery; {
+	case !g.isAwaitingFloor(nonce, reader):
+	case isFromLeader && (floor.index <= r.committed.index || floor.term < r.committed.term):
+		g.stopDivergedReplica()
+	default:
 		g.raiseRecoveryTerm(recoveryTerm)
 		g.adoptFloor(floor.term, floor)
 	}
@@ -229,7 +248,11 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
 	nonce := reader.ReadUint()
 	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, isLeader: reader.ReadBool()}
 	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
+	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	incarnation := reader.ReadUint()
+	if report.isLeader && report.hasKnownLoss && report.term == g.log.hardState.Term {
+		g.setKnownLoss(true)
+	}
 	if g.isAwaitingFloor(nonce, reader) {
 		g.recovery.reports[member], g.recovery.incarnations[member] = report, incarnation
 		g.adoptReports()
@@ -257,11 +280,11 @@ func (g *raftGroup) trustDisk() {
 // reportSummary combines the reports with this replica's own.
 type reportSummary struct {
 	// term, floor and commit are the highest values.
-	term, commit  uint64
-	floor         position
-	hasLeader     bool
-	silentMembers []layout.NodeID
-	damageCounts  map[raftlog.Damage]int
+	term, commit                     uint64
+	floor                            position
+	hasLeader                        bool
+	silentMembers, rolledBackMembers []layout.NodeID
+	damageCounts                     map[raftlog.Damage]int
 }
 
 func (g *raftGroup) summarizeReports() reportSummary {
@@ -274,6 +297,9 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		}
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
 		s.damageCounts[report.damage]++
+		if report.hasRolledBackDisk {
+			s.rolledBackMembers = append(s.rolledBackMembers, g.Members[member])
+		}
 		if s.floor.isBefore(report.last) {
 			s.floor = report.last
 		}
@@ -290,12 +316,16 @@ func (s *reportSummary) isRestoredCopy() bool {
 func (g *raftGroup) describeReportWait(s *reportSummary) string {
 	damagedCount, emptyCount := layout.ReplicaCount-len(s.silentMembers)-s.damageCounts[raftlog.Undamaged], s.damageCounts[raftlog.Empty]
 	switch {
+	case s.hasLeader && s.rolledBackMembers != nil:
+		return g.describeRollbackWait(s.rolledBackMembers)
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
 		return ""
 	case s.silentMembers != nil:
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
+	case s.rolledBackMembers != nil && len(s.rolledBackMembers)+emptyCount < layout.ReplicaCount:
+		return g.describeRollbackWait(s.rolledBackMembers)
 	case s.term == 0:
 		return g.describeBootstrapWait(0)
 	case emptyCount > maxDamagedDiskCount && s.term == preparedTerm && s.floor.index == 0:
@@ -315,6 +345,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 func (g *raftGroup) adoptReports() {
 	r, summary := g.recovery, g.summarizeReports()
 	switch {
+	case r.isContradictedByQuorum():
+		g.stopDivergedReplica()
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
 		if g.set.clock.tickCount-r.startTick >= trustedReportTicks {
@@ -329,7 +361,7 @@ func (g *raftGroup) adoptReports() {
 		}
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
-		*r = recovery{nonce: g.host.Random.Uint64(), previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
+		*r = recovery{nonce: g.host.Random.Uint64(), committed: r.committed, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
 		g.requestReports()
 	}
 }
@@ -368,7 +400,7 @@ func (g *raftGroup) finishRecovery() {
 
 func (g *raftGroup) describeRecovery() string {
 	if g.recovery.isDiverged {
-		return "an operator to erase the data directory: it has writes that the group lost by trust-disk"
+		return divergenceAdvice
 	}
 	if r := g.recovery; r.hasFloor {
 		return fmt.Sprintf("log entry %d of term %d; it has entry %d", r.floor.index, r.floor.term, g.log.getLast().index)

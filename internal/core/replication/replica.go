@@ -49,14 +49,6 @@ type Prefetcher interface {
 	PrefetchCommands(commands [][]byte)
 }
 
-// Reconciler is a StateMachine whose peers must confirm its history after RecoveredFromReports.
-type Reconciler interface {
-	// IsUnconfirmed reports whether the entries up to one of appliedTerm show that the confirmation is outstanding.
-	IsUnconfirmed(appliedTerm uint64) bool
-	// AddNeighbor names the node's replica of another group on the same five disks.
-	AddNeighbor(neighbor *Replica)
-}
-
 // ReplicaOptions configures a Replica.
 type ReplicaOptions struct {
 	Group  *layout.Group
@@ -96,10 +88,10 @@ type Replica struct {
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
-	isUnconfirmed  atomic.Bool
-	statusMutex    sync.Mutex
-	status         control.GroupStatus
-	inDoubtSince   time.Time
+	publishedReconciliation
+	statusMutex  sync.Mutex
+	status       control.GroupStatus
+	inDoubtSince time.Time
 }
 
 // NewReplica returns a replica at the store's checkpoint.
@@ -329,19 +321,7 @@ func (r *Replica) Flush(now time.Time) time.Time {
 	if r.unsavedBytes > 0 && now.Before(r.checkpointAt) {
 		wakeAt = message.GetEarlier(wakeAt, r.checkpointAt)
 	}
-	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler {
-		r.isUnconfirmed.Store(reconciler.IsUnconfirmed(r.applied.term))
-	}
+	r.publishReconciliation()
 	r.publishStatus()
 	return wakeAt
-}
-
-// IsUnconfirmed is Reconciler.IsUnconfirmed as of the last Flush. Any goroutine may call it.
-func (r *Replica) IsUnconfirmed() bool { return r.isUnconfirmed.Load() }
-
-// linkNeighbor makes r wait for the confirmation of neighbor. That of an inventory group would need every order group.
-func (r *Replica) linkNeighbor(neighbor *Replica) {
-	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler && neighbor.Group.Kind != layout.Inventory {
-		reconciler.AddNeighbor(neighbor)
-	}
 }

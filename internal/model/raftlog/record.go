@@ -25,6 +25,8 @@ type HardState struct {
 	Damage Damage
 	// RecoveryTerm is the last log term at the group's latest known recovery without a leader, or 0.
 	RecoveryTerm uint64
+	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven, and no operator has accepted that.
+	HasKnownLoss bool
 }
 
 // Damage says how a log is known to have lost writes. The values are stored on disk, in ascending order of severity.

@@ -200,6 +200,7 @@ const (
 	damageMask  = 3
 	// flagRecoveryTerm marks a record in which that field follows the commit index.
 	flagRecoveryTerm = 1 << 4
+	flagKnownLoss    = 1 << 5
 )
 
 func encodeFlags(state raftlog.HardState) uint64 {
@@ -207,11 +208,17 @@ func encodeFlags(state raftlog.HardState) uint64 {
 	if state.IsVerified {
 		flags |= flagVerified
 	}
+	if state.HasKnownLoss {
+		flags |= flagKnownLoss
+	}
 	return flags
 }
 
 func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
-	return raftlog.HardState{Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, Damage: raftlog.Damage(flags >> damageShift & damageMask)}
+	return raftlog.HardState{
+		Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, HasKnownLoss: flags&flagKnownLoss != 0,
+		Damage: raftlog.Damage(flags >> damageShift & damageMask),
+	}
 }
 
 // The fixed fields of a record and of an entry are at most this long.

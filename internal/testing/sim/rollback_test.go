@@ -99,6 +99,72 @@ func TestRolledBackGroupRefusesUntilItsLatestDisksReturn(t *testing.T) {
 	})
 }
 
+// The rolled-back group has later terms than the latest disks and, after a small loss, a checkpoint beyond their logs.
+func TestLatestDisksThatReturnOneAtATimeKeepTheirWrites(t *testing.T) {
+	for _, lostCount := range []int{1, 20} {
+		runForEachGroup(t, func(s *scenario, group layout.GroupID) { s.returnLatestDisksInTurn(group, lostCount) })
+	}
+}
+
+func (s *scenario) returnLatestDisksInTurn(group layout.GroupID, lostCount int) {
+	old := s.copyGroup(group)
+	s.executeCheckouts("lost", lostCount)
+	latest, members := s.copyGroup(group), s.listMembers(group)
+	s.restoreGroups(old)
+	for range 3 {
+		s.requireRollbackReport(group)
+		s.runFor(2 * time.Second)
+		s.restartNodes(true, members...)
+	}
+	requireWait := func() {
+		s.runFor(3 * time.Second)
+		requireEqual("whether a waiting member names the cause", strings.Contains(members[1].getStatus(group).WaitingFor, "rolled back"), true)
+	}
+	for _, n := range members[1:] {
+		s.replaceDisk(group, n, latest.images[n])
+		requireWait()
+	}
+	s.restartNodes(true, members...) // Only the first member's disk still has evidence of the rollback.
+	requireWait()
+	for _, n := range members[1:] {
+		latest.images[n] = n.disk.clone()
+	}
+	s.restoreGroups(latest)
+	s.runUntil("the end of the problem", func() bool { return s.describeRollback(orderGroup) == "" })
+	s.executeCheckouts("after", 1)
+	s.requireSold(int64(lostCount) + 1)
+	s.checkGuarantees()
+}
+
+// replaceDisk reboots n from an image of another history, whose state is not compared with that of the other replicas.
+func (s *scenario) replaceDisk(group layout.GroupID, n *node, image diskImage) {
+	n.stopProcess(true)
+	s.groups[group].stateHashes = nil
+	n.disk.diskImage = image
+	n.startProcess()
+	s.groups[group].stateHashes = nil
+}
+
+func TestDiskFromAfterRestoredCopyStaysOut(t *testing.T) {
+	for _, memberIndex := range []int{0, 1} { // The first member leads.
+		runScript(t, func(s *scenario) {
+			copies := []groupCopy{s.copyGroup(orderGroup), s.copyGroup(inventoryGroup), s.copyGroup(paymentGroup)}
+			members := s.listMembers(orderGroup)
+			returning := members[memberIndex]
+			for round := range 3 {
+				s.restartNodes(false, members...)
+				s.executeCheckouts(fmt.Sprint("lost", round), 1)
+			}
+			abandoned := s.copyGroup(orderGroup)
+			s.restoreGroups(copies...)
+			s.executeCheckouts("before", 1)
+			s.replaceDisk(orderGroup, returning, abandoned.images[returning])
+			s.runUntil("the member to ask for its erasure", func() bool { return strings.Contains(returning.getStatus(orderGroup).WaitingFor, "erase") })
+			s.executeCheckouts("after", 1)
+		})
+	}
+}
+
 func TestRestartedGroupStillWaitsForItsPeers(t *testing.T) {
 	for group, other := range map[layout.GroupID]layout.GroupID{orderGroup: paymentGroup, inventoryGroup: orderGroup, paymentGroup: orderGroup} {
 		runScript(t, func(s *scenario) {

@@ -162,9 +162,12 @@ func (c *Coordinator) ListProblems() []control.Problem {
 	return c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems())
 }
 
-// IsUnconfirmed implements replication.Reconciler.
-func (c *Coordinator) IsUnconfirmed(appliedTerm uint64) bool {
-	return c.terms.IsUnconfirmed(appliedTerm)
+// GetReconciliationState implements replication.Reconciler.
+func (c *Coordinator) GetReconciliationState(appliedTerm uint64) replication.ReconciliationState {
+	return replication.ReconciliationState{
+		ReconciledTerm: c.terms.Reconciled, IsUnconfirmed: c.terms.IsUnconfirmed(appliedTerm),
+		HasLostCommits: c.leader != nil && c.leader.reconciliation.HasLostCommits(),
+	}
 }
 
 // AddNeighbor implements replication.Reconciler.

@@ -2,9 +2,12 @@ package participant
 
 import "heathmoor.example/checkoutdb/internal/core/replication"
 
-// IsUnconfirmed implements replication.Reconciler.
-func (p *Participant) IsUnconfirmed(appliedTerm uint64) bool {
-	return p.terms.IsUnconfirmed(appliedTerm)
+// GetReconciliationState implements replication.Reconciler.
+func (p *Participant) GetReconciliationState(appliedTerm uint64) replication.ReconciliationState {
+	return replication.ReconciliationState{
+		ReconciledTerm: p.terms.Reconciled, IsUnconfirmed: p.terms.IsUnconfirmed(appliedTerm),
+		HasLostCommits: p.leader != nil && p.leader.reconciliation.HasLostCommits(),
+	}
 }
 
 // AddNeighbor implements replication.Reconciler.
