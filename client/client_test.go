@@ -357,7 +357,8 @@ func TestShedCheckoutsGetNoAttemptOutsideBudget(t *testing.T) {
 			}
 		})
 	}
-	if callers.Wait(); attemptCount.Load() > checkoutCount*3/2 {
+	callers.Wait()
+	if attemptCount.Load() > checkoutCount*3/2 {
 		t.Errorf("%d checkouts made %d attempts", checkoutCount, attemptCount.Load())
 	}
 }

@@ -221,7 +221,8 @@ func (c *checkedCluster) checkHistory() *history.Report {
 	recorded, err := c.Resolve(ctx)
 	c.RequireNoError(err)
 	report := history.Check(recorded)
-	if c.t.Log(report.FormatText()); !report.IsClean() {
+	c.t.Log(report.FormatText())
+	if !report.IsClean() {
 		c.t.FailNow()
 	}
 	c.RequireCommand("audit")

@@ -92,7 +92,8 @@ func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
 	var expected skuResponse
 	clustertest.WaitUntil(t, "no leader change interrupts the writes", func() error {
 		term := getInventoryTerm(t, c)
-		if expected = checkPatchConditions(t, c); expected.statusCode == http.StatusOK {
+		expected = checkPatchConditions(t, c)
+		if expected.statusCode == http.StatusOK {
 			return nil
 		}
 		clustertest.WaitUntil(t, "an election explains the 503", func() error {

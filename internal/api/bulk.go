@@ -66,7 +66,8 @@ func (e *exchange) reportCreatedRows(rowCount int64) {
 			continue
 		}
 		reader := codec.NewReader(call.Response.Body)
-		if createdCount += int64(reader.ReadUint()); reader.Err() != nil {
+		createdCount += int64(reader.ReadUint())
+		if reader.Err() != nil {
 			e.failInternal(fmt.Errorf("decode row count: %w", reader.Err()))
 			return
 		}

@@ -48,7 +48,8 @@ func (e *exchange) handleEvents() {
 			if !isOK {
 				return
 			}
-			if w.cursor.Positions[index] = page.Cursor; page.HasMore {
+			w.cursor.Positions[index] = page.Cursor
+			if page.HasMore {
 				queue = append(queue, index)
 			}
 			if len(page.Items) > 0 {

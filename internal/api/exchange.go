@@ -180,7 +180,8 @@ func (e *exchange) failInternal(err error) {
 
 // setOutput takes the result of a render function.
 func (e *exchange) setOutput(output []byte, err error) {
-	if e.output = output; err != nil {
+	e.output = output
+	if err != nil {
 		e.failInternal(fmt.Errorf("render response: %w", err))
 	}
 }

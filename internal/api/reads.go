@@ -92,7 +92,8 @@ func (w *pageWriter) failPage(code schema.Code) {
 func (w *pageWriter) addPage(body []byte) (schema.Page, bool) {
 	page, err := schema.DecodePage(body)
 	for i := 0; i < len(page.Items) && err == nil; i++ {
-		if w.itemCount++; w.itemCount > 1 {
+		w.itemCount++
+		if w.itemCount > 1 {
 			w.output = append(w.output, ',')
 		}
 		w.output, err = w.appendItem(&w.renderer, w.output, page.Items[i])

@@ -52,7 +52,8 @@ func newKeyedHandler(operation schema.Operation, decodeRequest decodeFunc) handl
 		if !e.bindKeyHeader() || !e.decodeBody(decodeRequest) {
 			return
 		}
-		if e.addSlotCall(operation, layout.Order); operation == schema.Checkout {
+		e.addSlotCall(operation, layout.Order)
+		if operation == schema.Checkout {
 			e.server.metrics.HotSKUs.Observe(e.request.Cart.Lines)
 		}
 	}, (*exchange).finishKeyedWrite}

@@ -129,7 +129,8 @@ func (t groupTable) buildGroup(nodesByName map[string]Node) (layout.Group, error
 		if slices.Contains(t.Members[:i], name) {
 			return group, fmt.Errorf("duplicate member %q", name)
 		}
-		if replicaCountsByZone[node.Zone]++; replicaCountsByZone[node.Zone] > maxReplicasPerZone {
+		replicaCountsByZone[node.Zone]++
+		if replicaCountsByZone[node.Zone] > maxReplicasPerZone {
 			return group, fmt.Errorf("more than %d members are in zone %q", maxReplicasPerZone, node.Zone)
 		}
 		group.Members[i] = node.ID

@@ -31,7 +31,8 @@ func TestBacklogIsReceivedInOrderAndInBoundedSteps(t *testing.T) {
 	for step := range 4 {
 		r.post(message.GatewayPort, step+1)
 		d.runActor(time.Now())
-		if expected = append(expected, step); !slices.Equal(actor.events, expected) {
+		expected = append(expected, step)
+		if !slices.Equal(actor.events, expected) {
 			t.Fatalf("after step %d the actor has received %v, expected %v", step, actor.events, expected)
 		}
 	}

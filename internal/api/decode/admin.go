@@ -31,7 +31,8 @@ func (d *Decoder) DecodeAdjustment(body []byte, request *schema.Request) error {
 	d.start(body)
 	d.openObject()
 	for o := (object{shape: &deltaShape}); d.advanceToMember(&o); {
-		if request.Amount = d.readInteger(-schema.MaxAmount); request.Amount == 0 {
+		request.Amount = d.readInteger(-schema.MaxAmount)
+		if request.Amount == 0 {
 			d.fail("must not be 0")
 		}
 	}

@@ -132,7 +132,8 @@ func (d *Decoder) readMetadata(cart *schema.Cart) {
 		}
 		entry.Value = d.readString()
 		// An empty entry counts as one byte, which bounds the entry count.
-		if size += max(len(entry.Name)+len(entry.Value), 1); size > maxMetadataSize {
+		size += max(len(entry.Name)+len(entry.Value), 1)
+		if size > maxMetadataSize {
 			d.fail("must have at most %d bytes of names and values, got %d up to %s", maxMetadataSize, size, Quote(entry.Name))
 		}
 		cart.Metadata = append(cart.Metadata, entry)
@@ -177,7 +178,8 @@ func (d *Decoder) checkQuantities(lines []schema.Line) {
 	}
 	quantities := map[string]int64{}
 	for _, line := range lines {
-		if quantities[string(line.SKU)] += line.Quantity; quantities[string(line.SKU)] > schema.MaxAmount {
+		quantities[string(line.SKU)] += line.Quantity
+		if quantities[string(line.SKU)] > schema.MaxAmount {
 			d.fail("has a summed quantity above %d for sku %s", int64(schema.MaxAmount), Quote(line.SKU))
 			return
 		}

@@ -61,7 +61,8 @@ func UnquoteKey(header []byte) []byte {
 		case '"':
 			return header
 		case '\\':
-			if i++; i == len(content) || content[i] != '"' && content[i] != '\\' {
+			i++
+			if i == len(content) || content[i] != '"' && content[i] != '\\' {
 				return header
 			}
 		}

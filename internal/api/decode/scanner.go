@@ -60,7 +60,8 @@ func (d *Decoder) start(data []byte) {
 }
 
 func (d *Decoder) finish() error {
-	if d.peek(); d.offset < len(d.data) {
+	d.peek()
+	if d.offset < len(d.data) {
 		d.failSyntax("the end of the body")
 	}
 	d.data = nil
@@ -164,7 +165,8 @@ func (d *Decoder) advanceToMember(o *object) bool {
 	if index < 0 {
 		return false
 	}
-	if o.name = o.shape.names[index]; o.seen&(1<<index) != 0 {
+	o.name = o.shape.names[index]
+	if o.seen&(1<<index) != 0 {
 		d.fail("has the field %q twice", o.name)
 		return false
 	}

@@ -52,11 +52,13 @@ func (h *HotSKUs) addSample(lines []schema.Line, now time.Time) {
 		return
 	}
 	for _, line := range lines {
-		if h.counts[string(line.SKU)]++; len(h.counts) <= counterLimit {
+		h.counts[string(line.SKU)]++
+		if len(h.counts) <= counterLimit {
 			continue
 		}
 		for sku := range h.counts {
-			if h.counts[sku]--; h.counts[sku] == 0 {
+			h.counts[sku]--
+			if h.counts[sku] == 0 {
 				delete(h.counts, sku)
 			}
 		}

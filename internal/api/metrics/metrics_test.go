@@ -23,7 +23,8 @@ func TestHotSKUSurvivesManyRareSKUs(t *testing.T) {
 	if len(top) != 1 || top[0].SKU != "hot" || top[0].LinesPerSecond < 0.99*expectedRate || top[0].LinesPerSecond > expectedRate {
 		t.Errorf("expected hot at %v lines/s, got %v", expectedRate, top)
 	}
-	if hotSKUs.addSample(nil, start.Add(2*samplingDuration)); hotSKUs.isSampling.Load() {
+	hotSKUs.addSample(nil, start.Add(2*samplingDuration))
+	if hotSKUs.isSampling.Load() {
 		t.Error("sampling continued without a reader")
 	}
 }

@@ -68,7 +68,8 @@ func (m *Map[V]) insert(hash uint64, value *V, mayReplace bool) (replaced *V) {
 	for m.slots[i].value != nil && (!mayReplace || m.slots[i].hash != hash) {
 		i = (i + 1) & mask
 	}
-	if replaced = m.slots[i].value; replaced == nil {
+	replaced = m.slots[i].value
+	if replaced == nil {
 		m.count++
 	}
 	m.slots[i] = slot[V]{hash, value}
@@ -94,7 +95,8 @@ func (m *Map[V]) Remove(hash uint64, value *V) bool {
 		}
 	}
 	m.slots[gap] = slot[V]{}
-	if m.count--; len(m.slots) > maxRetainedSlotCount && maxSlotsPerValue*m.count < len(m.slots) {
+	m.count--
+	if len(m.slots) > maxRetainedSlotCount && maxSlotsPerValue*m.count < len(m.slots) {
 		m.resize(len(m.slots) / 2)
 	}
 	return true

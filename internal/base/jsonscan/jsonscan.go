@@ -61,7 +61,8 @@ func (s *Scanner) NextName() bool {
 			return false
 		}
 		s.Name = data[offset+1 : end-1]
-		if offset = skipSpace(data, end); offset == len(data) || data[offset] != ':' {
+		offset = skipSpace(data, end)
+		if offset == len(data) || data[offset] != ':' {
 			return false
 		}
 		offset = skipSpace(data, offset+1)

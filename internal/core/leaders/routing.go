@@ -183,7 +183,8 @@ func (a *Announcer) AnswerQuery(now time.Time, from message.Address) {
 
 // SetLeader records the leader, as an index of the group's members or -1, and notifies the subscribers.
 func (a *Announcer) SetLeader(now time.Time, term uint64, member int) {
-	if a.hint = nil; member < 0 {
+	a.hint = nil
+	if member < 0 {
 		return
 	}
 	a.hint = codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{byte(message.LeaderHint)}, uint64(a.group)), term), uint64(member))

@@ -17,7 +17,8 @@ func (s *recordingSender) Send(m message.Message) { s.messages = append(s.messag
 func (s *recordingSender) takeMessages(t *testing.T, subject string, expectedCount int) []message.Message {
 	t.Helper()
 	messages := s.messages
-	if s.messages = nil; len(messages) != expectedCount {
+	s.messages = nil
+	if len(messages) != expectedCount {
 		t.Fatalf("%s: expected %d messages, got %d", subject, expectedCount, len(messages))
 	}
 	return messages

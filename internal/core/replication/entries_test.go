@@ -63,7 +63,8 @@ func TestProposalsOfEndedTermAreDiscarded(t *testing.T) {
 
 	g.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(getRaftID(1)), To: new(getRaftID(0)), Term: new(uint64(testTerm + 1))})
 	addProposals(g, testTerm, "deposed")
-	if g.submitProposals(); len(g.proposals) > 0 {
+	g.submitProposals()
+	if len(g.proposals) > 0 {
 		t.Errorf("a follower keeps %d proposals, expected 0", len(g.proposals))
 	}
 	requireNewEntries(t, g)

@@ -225,7 +225,8 @@ func (h *Host) Flush(now time.Time) time.Time {
 		}
 		h.observeTickDelay(delay)
 		h.tickAt = now.Add(TickInterval)
-		if h.tickCount++; h.syncedSequence == h.sentSequence {
+		h.tickCount++
+		if h.syncedSequence == h.sentSequence {
 			h.syncProgressTick = h.tickCount
 		}
 		for _, s := range h.sets {
@@ -238,7 +239,8 @@ func (h *Host) Flush(now time.Time) time.Time {
 	}
 	for _, g := range h.groups {
 		g.submitProposals()
-		if g.processReady(now); isTick {
+		g.processReady(now)
+		if isTick {
 			g.publishStatus()
 		}
 	}

@@ -36,7 +36,8 @@ func (p *Proposer) GetTerm() uint64 { return p.term }
 
 // Propose copies a non-empty command into the next entry. If a command commits, so do all earlier ones of the term.
 func (p *Proposer) Propose(command []byte) {
-	if p.data = codec.AppendBytes(p.data, command); len(p.data) >= maxEntryBytes {
+	p.data = codec.AppendBytes(p.data, command)
+	if len(p.data) >= maxEntryBytes {
 		p.postProposal()
 	}
 }
@@ -44,7 +45,8 @@ func (p *Proposer) Propose(command []byte) {
 // ConfirmRead runs callback once the applied state includes every write that was acknowledged before this call.
 // The proof is the commit of the next entry in this term, which under load costs no extra message and needs no lease.
 func (p *Proposer) ConfirmRead(callback ReadCallback) {
-	if p.reads = append(p.reads, callback); len(p.data) == 0 {
+	p.reads = append(p.reads, callback)
+	if len(p.data) == 0 {
 		p.data = codec.AppendBytes(p.data, nil)
 	}
 }

@@ -46,7 +46,8 @@ func TestProposalsKeepCopiesOfCommandsInOrder(t *testing.T) {
 	f, command := newProposerFixture(), make([]byte, 1)
 	for _, letter := range []byte("abc") {
 		command[0] = letter
-		if f.Propose(command); letter != 'a' {
+		f.Propose(command)
+		if letter != 'a' {
 			f.startRound(testStart, false)
 		}
 	}

@@ -74,7 +74,8 @@ func TestOnlyFirstCheckpointAfterStartIsEarly(t *testing.T) {
 	for i, isExpected := range []bool{true, false} {
 		commitEntries(r, now, []byte("a"))
 		now = now.Add(testCheckpointInterval / firstCheckpointDivisor)
-		if r.Flush(now); store.IsSaving() != isExpected {
+		r.Flush(now)
+		if store.IsSaving() != isExpected {
 			t.Fatalf("IsSaving is %t after entry %d, expected %t", store.IsSaving(), i+1, isExpected)
 		}
 		store.CompleteCheckpoint()

@@ -58,7 +58,8 @@ func (g *raftGroup) getScore(member int) int {
 
 func (g *raftGroup) getCondition(member int) condition {
 	s := g.set
-	switch member = g.getSetMember(member); {
+	member = g.getSetMember(member)
+	switch {
 	case member == s.self:
 		return s.own.condition
 	case s.isSilent(member):

@@ -18,7 +18,8 @@ func ScanPage(reader Reader, table Table, start []byte, limit int, isListed func
 	var buffer []byte
 	size, scannedCount := 0, 0
 	reader.Scan(table, start, func(key, value []byte) bool {
-		if scannedCount++; len(pairs) == limit || size >= schema.MaxPageBytes || scannedCount > maxScannedCount {
+		scannedCount++
+		if len(pairs) == limit || size >= schema.MaxPageBytes || scannedCount > maxScannedCount {
 			next = bytes.Clone(key)
 			return false
 		}

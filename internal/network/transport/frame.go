@@ -69,7 +69,8 @@ func (p *frameParser) parseFrames(frames []frame, data []byte) ([]frame, error) 
 		if p.headerLength < frameHeaderSize {
 			count := copy(p.header[p.headerLength:], data)
 			data = data[count:]
-			if p.headerLength += count; p.headerLength < frameHeaderSize {
+			p.headerLength += count
+			if p.headerLength < frameHeaderSize {
 				break
 			}
 			if err := p.decodeHeader(); err != nil {

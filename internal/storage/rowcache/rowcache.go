@@ -215,7 +215,8 @@ func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
 		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
 	}
 	c.size -= shard.getSize()
-	if shard.rowCount++; 6*shard.rowCount > 5*len(shard.slots) {
+	shard.rowCount++
+	if 6*shard.rowCount > 5*len(shard.slots) {
 		c.rebuildSlots(shard, max(len(shard.slots)*3/2, 4))
 	}
 	shard.addSlot(hint.Hash, len(shard.records))

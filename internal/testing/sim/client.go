@@ -113,7 +113,8 @@ func (s *simulation) sendCall(r *request, n *node) {
 		return
 	}
 	c := &call{request: r, callTime: s.history.advanceTime()}
-	if r.lastCallTime = c.callTime; r.firstCallTime == 0 {
+	r.lastCallTime = c.callTime
+	if r.firstCallTime == 0 {
 		r.firstCallTime = c.callTime
 	}
 	s.tracef("call %d at %v: %v", c.callTime, n, r)
@@ -140,7 +141,8 @@ func (s *simulation) finishCall(c *call, response schema.Response) {
 	}
 	s.history.calls = append(s.history.calls, c)
 	if c.answer == nil {
-		if c.answer = c; c.onAnswer != nil {
+		c.answer = c
+		if c.onAnswer != nil {
 			s.schedule(0, func() { c.onAnswer(c) })
 		}
 	}
@@ -152,7 +154,8 @@ func (s *simulation) sendToRandomNode(r *request) {
 
 // sendUntilAnswered sends r again, at another node, after each clientTimeout.
 func (s *simulation) sendUntilAnswered(r *request) {
-	if r.isRequired = true; r.answer == nil {
+	r.isRequired = true
+	if r.answer == nil {
 		s.sendToRandomNode(r)
 		s.schedule(clientTimeout, func() { s.sendUntilAnswered(r) })
 	}

@@ -161,7 +161,8 @@ func TestRefusalAfterLostAnswerIsNotADecline(t *testing.T) {
 		s.network.intercept = func(m message.Message) bool {
 			messageType, reader := m.Open()
 			rpc.ReadResponseHeader(&reader)
-			if reader.ReadUint(); messageType == message.Responses && schema.Code(reader.ReadUint8()) == schema.NotLeader {
+			reader.ReadUint()
+			if messageType == message.Responses && schema.Code(reader.ReadUint8()) == schema.NotLeader {
 				isRefused = true
 			}
 			return messageType == message.LeaderHint || (messageType == message.Responses && !isRefused)

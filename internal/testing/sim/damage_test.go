@@ -89,7 +89,8 @@ func TestDamagedMajorityAnswersRightOrRefuses(t *testing.T) {
 				n.damageDisk(drawElement(s.random, logDamages...), drawElement(s.random, intact, emptied, corrupted))
 			}
 			s.healFaults()
-			if s.runFor(2 * time.Second); s.groups[group].term > term {
+			s.runFor(2 * time.Second)
+			if s.groups[group].term > term {
 				recoveryCount++
 			} else {
 				refusalCount++

@@ -70,7 +70,8 @@ func (d *disk) reboot(random *rand.Rand) {
 
 func (d *disk) setFull(isFull bool) {
 	d.isFull = isFull
-	if d.logFiles.SetWriteError(nil); isFull {
+	d.logFiles.SetWriteError(nil)
+	if isFull {
 		d.logFiles.SetWriteError(syscall.ENOSPC)
 	}
 }
@@ -201,7 +202,8 @@ func (p *process) observeRecord(record raftlog.Record) {
 	}
 	p.observeDurableEntries(record.Group, record.Entries)
 	wasVerified := view.isVerified
-	if view.isVerified = record.HardState.IsVerified; view.isVerified {
+	view.isVerified = record.HardState.IsVerified
+	if view.isVerified {
 		delete(p.disk.isDamaged, record.Group)
 	}
 	switch {

@@ -48,7 +48,8 @@ func (d *driver) blockUntil(end time.Duration) {
 
 func (d *driver) execute() {
 	p := d.process
-	if d.isWaiting = p.now < d.blockedUntil; d.isWaiting || !p.isRunning() {
+	d.isWaiting = p.now < d.blockedUntil
+	if d.isWaiting || !p.isRunning() {
 		return
 	}
 	d.isScheduled = false

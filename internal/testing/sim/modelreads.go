@@ -47,7 +47,8 @@ func (c *checker) addPointRead(call *call) {
 	case schema.GetOrder, schema.GetCharge:
 		order, seen := c.orders[call.Order], orderItem{}
 		if isFound {
-			if seen = c.observeItem(call.request, body, call.returnTime); seen.order != order {
+			seen = c.observeItem(call.request, body, call.returnTime)
+			if seen.order != order {
 				failf("wrong answer: %v returned %v", call.request, seen.order)
 			}
 		}
@@ -93,7 +94,8 @@ func (c *checker) observeItem(r *request, encoded []byte, returnTime int64) orde
 			failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
 		}
 	}
-	if item.order.observeAt(returnTime); item.isRefunded {
+	item.order.observeAt(returnTime)
+	if item.isRefunded {
 		if item.order.refund == nil || item.order.refund.CreatedAt != refundedAt {
 			failf("wrong answer: %v shows %v as refunded at %d, and it has no such refund", r, item.order, refundedAt)
 		}
@@ -167,7 +169,8 @@ func (c *checker) checkListingIsComplete(l *listing) {
 		if isListed[item.order] != isRefundEvent || (isRefundEvent && isListed[item.order.refund]) || !c.isInScope(l, item.order.request.Owner) {
 			failf("wrong answer: %v returned %v twice, out of order or out of its scope", l.request, item.order)
 		}
-		if isListed[item.order] = true; item.isRefunded {
+		isListed[item.order] = true
+		if item.isRefunded {
 			isListed[item.order.refund] = true
 		}
 	}

@@ -78,7 +78,8 @@ func (c *checker) addKeyedWrite(o *outcome) {
 	isExplained := len(o.SKU) == 0 && (o.request.Operation != schema.Adjustment || o.Code == schema.OK)
 	for _, sku := range o.listSKUs() {
 		isCause := bytes.Equal(sku, o.SKU)
-		if isExplained = isExplained || isCause; o.Code == schema.OK || (isCause && o.Code != schema.PurchaseLimitExceeded) {
+		isExplained = isExplained || isCause
+		if o.Code == schema.OK || (isCause && o.Code != schema.PurchaseLimitExceeded) {
 			c.getObject(layout.Inventory, sku).AddOperation(o.callTime, o.returnTime, linearizability.NewSKUTransition(&o.write, string(sku)), o)
 		}
 	}

@@ -111,7 +111,8 @@ func (n *node) stopProcess(isReboot bool) {
 			}
 		}
 	}
-	if n.process = nil; isReboot {
+	n.process = nil
+	if isReboot {
 		n.disk.reboot(n.random)
 	}
 }

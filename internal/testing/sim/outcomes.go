@@ -76,7 +76,8 @@ func newChecker(s *simulation) *checker {
 		if o.request.Operation != schema.Refund {
 			continue
 		}
-		if o.order = c.orders[o.request.Order]; o.order == nil || (o.Code == schema.OK && o.order.refund != nil) {
+		o.order = c.orders[o.request.Order]
+		if o.order == nil || (o.Code == schema.OK && o.order.refund != nil) {
 			failf("repeated effect: %v refunds an absent or refunded order", o)
 		}
 		o.write.Order = &o.order.write

@@ -37,7 +37,8 @@ func TestUnansweredPatchAppliesAtMostOnce(t *testing.T) {
 				s.network.intercept = func(m message.Message) bool {
 					switch messageType, _ := m.Open(); {
 					case containsOperation(m, schema.PatchSKU) && m.From.Node == s.client.id:
-						if copyCount++; copyCount > 1 {
+						copyCount++
+						if copyCount > 1 {
 							s.held = append(s.held, m)
 						}
 						return copyCount > 1

@@ -17,7 +17,8 @@ func (w *workload) startRead(onDone func()) {
 	case percentile < 52 && len(w.keyed) > 0:
 		body := schema.Request{Operation: schema.GetOutcome, Owner: customer}
 		recent := w.keyed[max(0, len(w.keyed)-1-w.random.IntN(4))]
-		if body.Key = recent.Key; recent.Operation != schema.Adjustment {
+		body.Key = recent.Key
+		if recent.Operation != schema.Adjustment {
 			body.Owner = recent.Owner
 		}
 		w.sendOnce(w.newOwnedRequest(layout.Order, body), onDone)

@@ -69,7 +69,8 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 		}
 	default:
 		previousIndex := replica.GetAppliedIndex()
-		if replica.Receive(now, m); replica.GetAppliedIndex() != previousIndex {
+		replica.Receive(now, m)
+		if replica.GetAppliedIndex() != previousIndex {
 			p.checkReplicaState(replica)
 		}
 	}

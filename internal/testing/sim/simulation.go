@@ -59,7 +59,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	s := newSimulation(random, drawConfig(random), trace)
 	return s.runProtected(func() {
 		w := newWorkload(s)
-		if w.createRows(); !s.drawChance(10) { // Otherwise the faults also disturb the bootstrap of the groups.
+		w.createRows()
+		if !s.drawChance(10) { // Otherwise the faults also disturb the bootstrap of the groups.
 			s.runUntil("the initial rows", s.history.isAnswered)
 		}
 		b, backupRound := &backup{simulation: s}, s.random.IntN(s.roundCount)

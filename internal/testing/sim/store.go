@@ -61,7 +61,8 @@ func (s *observedStore) replaceResult(key, value []byte) []byte {
 
 func (s *observedStore) Get(table state.Table, key []byte) ([]byte, bool) {
 	value, isFound := s.MemoryStore.Get(table, key)
-	if value = s.replaceResult(nil, value); !isFound {
+	value = s.replaceResult(nil, value)
+	if !isFound {
 		return nil, false
 	}
 	return value, true

@@ -59,7 +59,8 @@ func newWorkload(s *simulation) *workload {
 		cardPercent:    drawElement(s.random, 0, 30, 90),
 		extremePercent: drawElement(s.random, 0, 0, 0, 30), feeds: make([]feed, s.groupCounts[layout.Order]),
 	}
-	if w.isReadHeavy = s.drawChance(20); w.isReadHeavy {
+	w.isReadHeavy = s.drawChance(20)
+	if w.isReadHeavy {
 		w.idleReaderCount += 3
 	}
 	for count := drawElement(s.random, 1, 2, 3, 5); len(w.customers) < count; {
@@ -148,7 +149,8 @@ func (w *workload) runClient(idleCount *int, start func(onDone func()), continue
 			return
 		}
 		start(func() {
-			if *idleCount++; w.drawChance(continuePercent) {
+			*idleCount++
+			if w.drawChance(continuePercent) {
 				w.runClient(idleCount, start, continuePercent)
 			}
 		})

@@ -125,7 +125,8 @@ func (g *generator) runTask(t task) {
 			r.Expected.UnknownRefunds++
 		}
 	}
-	if *count++; t.scheduledAt >= g.options.Warmup {
+	*count++
+	if t.scheduledAt >= g.options.Warmup {
 		histogram.Record(latency)
 	}
 	if err == nil {
@@ -232,7 +233,8 @@ const listPageSize = 100
 func findInFirstPage[T any](rows iter.Seq2[T, error], s *sample, getOrderID func(*T) string) error {
 	rowCount := 0
 	for row, err := range rows {
-		if rowCount++; err != nil || getOrderID(&row) == s.orderID || rowCount == listPageSize {
+		rowCount++
+		if err != nil || getOrderID(&row) == s.orderID || rowCount == listPageSize {
 			return err
 		}
 	}

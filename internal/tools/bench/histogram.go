@@ -58,7 +58,8 @@ func (h *Histogram) GetCount() (total int64) {
 func (h *Histogram) GetPercentile(percentile float64) float64 {
 	remaining := int64(math.Ceil(float64(h.GetCount()) * percentile / 100))
 	for i, count := range h.Counts {
-		if remaining -= count; remaining <= 0 {
+		remaining -= count
+		if remaining <= 0 {
 			bucket := h.FirstBucket + i
 			shift := max(0, bucket>>subBucketBits-1)
 			return float64(min(int64(bucket-shift<<subBucketBits+1)<<shift-1, h.MaxMicroseconds)) / 1000

@@ -102,7 +102,8 @@ func (g *generator) prepareData(ctx context.Context, target client.Config) error
 func (g *generator) waitForStart(ctx context.Context) error {
 	var delay time.Duration
 	if startAt := g.options.StartAt; !startAt.IsZero() {
-		if delay = time.Until(startAt); delay < 0 {
+		delay = time.Until(startAt)
+		if delay < 0 {
 			return fmt.Errorf("--start-at %s passed %v before the data was ready", startAt.Format(time.RFC3339), -delay.Round(time.Millisecond))
 		}
 	}
@@ -148,7 +149,8 @@ func (g *generator) resolveUnknownOutcomes(ctx context.Context, indexes []int64,
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if expected.UnknownOrders--; outcome.Status == client.StatusCommitted {
+			expected.UnknownOrders--
+			if outcome.Status == client.StatusCommitted {
 				expected.addOrder([]byte(outcome.OrderID))
 			}
 			return nil

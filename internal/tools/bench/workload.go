@@ -79,7 +79,8 @@ func (w *workload) drawAccountIndex(random *splitMix, first, count int) int {
 	name := make([]byte, 0, 128)
 	// The limit is reached only if the shard has almost no accounts.
 	for range 100 * o.Shard.getCount() {
-		if name = o.appendAccountName(name[:0], index); int(layout.HashSlot(name))*o.Shard.getCount()/layout.SlotCount == o.Shard.Index {
+		name = o.appendAccountName(name[:0], index)
+		if int(layout.HashSlot(name))*o.Shard.getCount()/layout.SlotCount == o.Shard.Index {
 			break
 		}
 		index = first + random.drawIndex(count)
@@ -168,7 +169,8 @@ func newZipfTable(count int, exponent float64) aliasTable {
 	var small, large []int
 	for i := range weights {
 		table[i].alias = uint32(i)
-		if weights[i] *= float64(count) / sum; weights[i] < 1 {
+		weights[i] *= float64(count) / sum
+		if weights[i] < 1 {
 			small = append(small, i)
 		} else {
 			large = append(large, i)
@@ -178,7 +180,8 @@ func newZipfTable(count int, exponent float64) aliasTable {
 		light, heavy := small[len(small)-1], large[len(large)-1]
 		small = small[:len(small)-1]
 		table[light].threshold, table[light].alias = uint32(weights[light]*(1<<32)), uint32(heavy)
-		if weights[heavy] -= 1 - weights[light]; weights[heavy] < 1 {
+		weights[heavy] -= 1 - weights[light]
+		if weights[heavy] < 1 {
 			small, large = append(small, heavy), large[:len(large)-1]
 		}
 	}

@@ -110,7 +110,8 @@ func (p *numberParser) splitNumber(text string) (whole, fraction string, err err
 	}
 	if separator != "" {
 		var hasFraction bool
-		if whole, fraction, hasFraction = strings.Cut(whole, separator); hasFraction && !isDigits(fraction) {
+		whole, fraction, hasFraction = strings.Cut(whole, separator)
+		if hasFraction && !isDigits(fraction) {
 			return "", "", errNotANumber
 		} else if hasFraction && whole == "" {
 			whole = "0"

@@ -119,7 +119,8 @@ func (t *table) matchHeader() error {
 		index := -1
 		for _, name := range c.aliases {
 			isMatch := func(heading string) bool { return normalizeHeading(heading) == normalizeHeading(name) }
-			if index = slices.IndexFunc(t.header, isMatch); index >= 0 {
+			index = slices.IndexFunc(t.header, isMatch)
+			if index >= 0 {
 				if slices.ContainsFunc(t.header[index+1:], isMatch) {
 					ambiguity = fmt.Errorf("the header has two columns named %q", name)
 				}

@@ -37,7 +37,8 @@ func Check(history History) *Report {
 	for _, check := range []func(){
 		c.checkResponses, c.checkKeys, c.linkRefunds, c.checkRows, c.checkVisibility, c.checkEventFeed, c.checkConservation, c.checkLinearizability,
 	} {
-		if check(); !c.IsClean() {
+		check()
+		if !c.IsClean() {
 			break
 		}
 	}

@@ -64,7 +64,8 @@ func (c *checker) checkKeys() {
 	callsByKey := map[scopedKey][]*Call{}
 	for _, call := range c.history.Calls {
 		if key := call.Request.getScopedKey(); key.key != "" {
-			if callsByKey[key] = append(callsByKey[key], call); call.hasOutcome() && c.byKey[key] == nil {
+			callsByKey[key] = append(callsByKey[key], call)
+			if call.hasOutcome() && c.byKey[key] == nil {
 				c.addOutcome(call)
 			}
 		}
@@ -91,7 +92,8 @@ func (c *checker) addOutcome(call *Call) {
 	}
 	c.orders[call.Response.OrderID] = o
 	echoed := call.Request
-	if echoed.Lines = call.Response.Lines; echoed.formatCanonical() != call.Request.formatCanonical() {
+	echoed.Lines = call.Response.Lines
+	if echoed.formatCanonical() != call.Request.formatCanonical() {
 		c.addViolation(WrongRow, "the order has other lines than its request: %v", call)
 	}
 }
@@ -138,7 +140,8 @@ func (c *checker) linkRefunds() {
 		if o.Request.Operation != Refund {
 			continue
 		}
-		switch o.order = c.orders[o.Request.OrderID]; {
+		o.order = c.orders[o.Request.OrderID]
+		switch {
 		case o.order == nil:
 			c.addViolation(WrongRow, "%v refunds an order that no key has", o)
 		case o.IsCommitted() && o.order.refund != nil:

@@ -116,7 +116,8 @@ func (r *Recorder) Send(ctx context.Context, endpoint string, request Request, t
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if call.End = time.Since(r.origin); request.Operation.isWrite() || !call.IsUnknown() {
+	call.End = time.Since(r.origin)
+	if request.Operation.isWrite() || !call.IsUnknown() {
 		r.history.Calls = append(r.history.Calls, call)
 	}
 	return call

@@ -69,7 +69,8 @@ func (r *Recorder) sendAll(ctx context.Context, requests []Request) ([]*Call, er
 	senders.SetLimit(resolveConcurrency)
 	for i, request := range requests {
 		senders.Go(func() error {
-			if calls[i] = r.SendUntilAnswered(ctx, request); calls[i].IsUnknown() {
+			calls[i] = r.SendUntilAnswered(ctx, request)
+			if calls[i].IsUnknown() {
 				return fmt.Errorf("no answer: %v: %w", calls[i], ctx.Err())
 			}
 			return nil

@@ -81,7 +81,8 @@ func (c *checker) checkVisibility() {
 			if isListed[o] || o.latest < lastStart {
 				c.addViolation(WrongRow, "%v: %v is repeated, or follows a newer order", call, o)
 			}
-			if isListed[o], lastStart = true, max(lastStart, o.earliest); item.Status == client.StatusRefunded {
+			isListed[o], lastStart = true, max(lastStart, o.earliest)
+			if item.Status == client.StatusRefunded {
 				isListed[o.refund] = true
 			}
 		}

@@ -92,7 +92,8 @@ func (g *GroupReport) summarizeReplicas() {
 		if replica.State == StateLeader {
 			leader = replica.Node
 		}
-		if votesByLeader[leader]++; leader != "" && votesByLeader[leader] > layout.ReplicaCount/2 {
+		votesByLeader[leader]++
+		if leader != "" && votesByLeader[leader] > layout.ReplicaCount/2 {
 			g.Leader = leader
 		}
 	}

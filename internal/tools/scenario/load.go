@@ -110,7 +110,8 @@ func (l *load) waitForEnd() error {
 
 // acceptLoad fails on a wrong answer, and passes the other answers on to the audit.
 func (r *runner) acceptLoad(result *bench.Result) error {
-	if r.total.Expected.Merge(&result.Expected); result.WrongAnswers > 0 {
+	r.total.Expected.Merge(&result.Expected)
+	if result.WrongAnswers > 0 {
 		return result.Check()
 	}
 	return nil

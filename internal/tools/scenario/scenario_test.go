@@ -26,7 +26,8 @@ func TestVerdictFollowsErrorAndRequirements(t *testing.T) {
 	} {
 		r := &runner{result: &CaseResult{}}
 		r.requireFigure("wait", test.value, "ms", test.relation, 10)
-		if r.result.setVerdict(test.err, test.isSafetyOnly); r.result.Verdict != test.expected {
+		r.result.setVerdict(test.err, test.isSafetyOnly)
+		if r.result.Verdict != test.expected {
 			t.Errorf("%+v has the verdict %s against the limit 10", test, r.result.Verdict)
 		}
 	}

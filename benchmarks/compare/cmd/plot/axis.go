@@ -62,7 +62,8 @@ func listRoundValues(minimum, maximum float64, mantissas []float64) []float64 {
 			if value <= minimum {
 				values = values[:0]
 			}
-			if values = append(values, value); value >= maximum {
+			values = append(values, value)
+			if value >= maximum {
 				return values
 			}
 		}

@@ -196,7 +196,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 	c.now = now
 	switch event := m.Event.(type) {
 	case Hold:
-		if c.hold = event; c.leader != nil {
+		c.hold = event
+		if c.leader != nil {
 			c.leader.releaseHeld(now)
 		}
 	case replication.RecoveredFromReports:

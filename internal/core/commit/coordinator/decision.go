@@ -30,7 +30,8 @@ func (l *leader) advanceAttempts(first *attempt) {
 func (l *leader) clearAttempt(a *attempt) {
 	a.isCleared = true
 	for _, successor := range a.successors {
-		if successor.predecessorCount--; successor.predecessorCount == 0 {
+		successor.predecessorCount--
+		if successor.predecessorCount == 0 {
 			l.ready = append(l.ready, successor)
 		}
 	}

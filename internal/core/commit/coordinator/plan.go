@@ -81,7 +81,8 @@ func mergeLines(lines []plannedChange) []plannedChange {
 			merged = append(merged, line)
 			continue
 		}
-		if last.Amount += line.Amount; last.Price != line.Price {
+		last.Amount += line.Amount
+		if last.Price != line.Price {
 			last.Price = conflictingPrices
 		}
 	}

@@ -105,7 +105,8 @@ func TestReadOrderShowsItsRefund(t *testing.T) {
 			t.Errorf("expected order %v with refunded=%t, got %+v and error %v", request.Order, isRefunded, view, err)
 		}
 	}
-	if request.Order.Slot++; table.view.Read(&request).Code != schema.NotFound {
+	request.Order.Slot++
+	if table.view.Read(&request).Code != schema.NotFound {
 		t.Errorf("expected NotFound for order %v", request.Order)
 	}
 }

@@ -45,7 +45,8 @@ func (t *pendingTable) find(id schema.AttemptID) *pendingPrepare {
 }
 
 func (t *pendingTable) add(r *pendingPrepare) {
-	if t.count++; 2*t.count > len(t.buckets) {
+	t.count++
+	if 2*t.count > len(t.buckets) {
 		t.resize(max(2*len(t.buckets), minBucketCount))
 	}
 	t.link(r)
@@ -63,7 +64,8 @@ func (t *pendingTable) remove(r *pendingPrepare) {
 		link = &(*link).next
 	}
 	*link = r.next
-	if t.count--; len(t.buckets) > maxIdleBucketCount && 32*t.count < len(t.buckets) {
+	t.count--
+	if len(t.buckets) > maxIdleBucketCount && 32*t.count < len(t.buckets) {
 		t.resize(len(t.buckets) / 2)
 	}
 }
@@ -84,7 +86,8 @@ func (t *pendingTable) listAll() iter.Seq[*pendingPrepare] {
 				cpucache.PrefetchValue(ahead)
 			}
 			for r := next; r != nil; r = next {
-				if next = r.next; !yield(r) {
+				next = r.next
+				if !yield(r) {
 					return
 				}
 			}

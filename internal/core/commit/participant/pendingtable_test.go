@@ -27,7 +27,8 @@ func TestPendingTableMatchesListAcrossTerms(t *testing.T) {
 			if r.serial%500 == 0 {
 				return false
 			}
-			if s.pending.remove(r); s.pending.find(r.id) != nil {
+			s.pending.remove(r)
+			if s.pending.find(r.id) != nil {
 				t.Fatalf("find(%v) returned a removed prepare", r.id)
 			}
 			return true

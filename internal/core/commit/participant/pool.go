@@ -27,7 +27,8 @@ func (p *pool[T]) take() (object *T, index uint32) {
 	for block < len(p.usedMasks) && ^p.usedMasks[block] == 0 {
 		block++
 	}
-	if p.firstFreeBlock = block; block == len(p.blocks) {
+	p.firstFreeBlock = block
+	if block == len(p.blocks) {
 		p.blocks, p.usedMasks = append(p.blocks, make([]T, poolBlockSize)), append(p.usedMasks, 0)
 	}
 	bit := bits.TrailingZeros64(^p.usedMasks[block]) % poolBlockSize

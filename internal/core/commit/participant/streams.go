@@ -49,7 +49,8 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 	if header.Term > view.term {
 		view.term, view.position = header.Term, 0
 	}
-	switch view.coordinator = m.From; {
+	view.coordinator = m.From
+	switch {
 	case header.Term == applied.term && header.Number <= applied.position:
 		p.answerDuplicate(m.From, header, applied, reader)
 	case header.Number == view.position+1:
