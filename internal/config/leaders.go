@@ -7,125 +7,42 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// leaderWeights has the relative load of a scaled-out cluster's leaders on their hosts.
-var leaderWeights = map[layout.Kind]int{layout.Inventory: 4, layout.Order: 2, layout.Payment: 1}
-
-// findLargestZone returns the first zone with the most nodes that store data.
-func findLargestZone(nodes []Node) (largest string) {
-	countsByZone := map[string]int{}
-	for _, node := range nodes {
-		if node.Role != RoleGateway {
-			if countsByZone[node.Zone]++; countsByZone[node.Zone] > countsByZone[largest] {
-				largest = node.Zone
-			}
-		}
-	}
-	return largest
-}
-
-// sortMembersByPreference selects every group's first choice of leader, then every group's second choice, and so on.
-// Each choice is the least selected node, so leaders stay spread after a failover too.
+// rankLeaders gives all groups of a replica set one order of preference. One node then leads them all, also after a
+// failover, so that they share its messages and syncs (journal/leader-placement.md).
 //
-// First choices are limited to leaderZone if it has a member. That removes one of a checkout's four round trips between
-// zones, which is worth more than balance in the smallest cluster (journal/leader-placement.md).
-//
-// The result must never change, because a stored vote is an index in Members. rankLeaders may change.
-func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone string) {
-	isScaledOut := layout.New(groups, 0).CountStorageNodes() > 2*layout.ReplicaCount
-	getWeight := func(group *layout.Group) int {
-		if isScaledOut {
-			return leaderWeights[group.Kind]
-		}
-		return 1
-	}
-	// The heaviest groups choose first.
-	var byWeight []*layout.Group
-	for i := range groups {
-		byWeight = append(byWeight, &groups[i])
-	}
-	slices.SortStableFunc(byWeight, func(a, b *layout.Group) int { return cmp.Compare(getWeight(b), getWeight(a)) })
-	loads := newLeaderLoads(nodes)
-	for rank := range layout.ReplicaCount {
-		for _, group := range byWeight {
-			members := group.Members[:]
-			// The successor should survive the loss of the leader's zone.
-			getPenalty := func(id layout.NodeID) int {
-				if zone := nodes[id].Zone; (rank == 0 && zone != leaderZone) || (rank == 1 && zone == nodes[members[0]].Zone) {
-					return 1
-				}
-				return 0
-			}
-			slices.SortFunc(members[rank:], func(a, b layout.NodeID) int {
-				return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), loads.compareNodes(nodes[a], nodes[b]))
-			})
-			loads.addChoice(nodes[members[rank]], getWeight(group))
-		}
-	}
-}
-
-// rankLeaders gives all groups of a replica set the order of preference of its first group. One node then leads them
-// all, also after a failover, so that they share its messages and syncs (journal/leader-placement.md).
-// Without this call, each group follows the order of its own Members, which spreads the leaders.
+// A payment set ranks the zones as the order set of its first customers does. That keeps both leaders in one zone,
+// which saves a round trip between zones. Within a zone, the host with the fewest leaders comes first.
 func rankLeaders(nodes []Node, groups []layout.Group) {
-	getSet := func(group *layout.Group) replicaSet {
-		return replicaSet(slices.Sorted(slices.Values(group.Members[:])))
-	}
-	rankingsBySet := map[replicaSet][]layout.NodeID{}
-	for i := range slices.Backward(groups) {
-		rankingsBySet[getSet(&groups[i])] = slices.Clone(groups[i].Members[:])
-	}
-	// With one set per database, both sets rank the zones alike, which keeps their leaders in one zone.
-	if len(rankingsBySet) == 2 {
-		getZoneRank := func(id layout.NodeID) uint { // A zone without an order node has the highest value.
-			return uint(slices.IndexFunc(groups[0].Members[:], func(member layout.NodeID) bool { return nodes[member].Zone == nodes[id].Zone }))
-		}
-		for _, ranking := range rankingsBySet {
-			slices.SortStableFunc(ranking, func(a, b layout.NodeID) int { return cmp.Compare(getZoneRank(a), getZoneRank(b)) })
-		}
-	}
+	placement := layout.New(groups, 0)
+	rankingsBySet, leaderCountsByHost := map[replicaSet]replicaSet{}, map[string]int{}
 	for i := range groups {
 		group := &groups[i]
-		for rank, id := range rankingsBySet[getSet(group)] {
+		set := replicaSet(slices.Sorted(slices.Values(group.Members[:])))
+		ranking, isRanked := rankingsBySet[set]
+		if !isRanked {
+			zoneOrder := group.Members
+			if group.Kind == layout.Payment { // The order groups precede it.
+				zoneOrder = groups[placement.FindGroup(layout.Order, group.FirstSlot)].ListRankedMembers()
+			}
+			ranking = rankMembers(nodes, group.Members, zoneOrder, leaderCountsByHost)
+			rankingsBySet[set] = ranking
+			leaderCountsByHost[nodes[ranking[0]].getPeerHost()]++
+		}
+		for rank, id := range ranking {
 			group.LeaderRanks[group.FindMember(id)] = uint8(rank)
 		}
 	}
 }
 
-// leaderLoads counts the choices of leaders so far.
-type leaderLoads struct {
-	countsByNode                    []int
-	countsByZone                    map[databaseZone]int
-	weightsByHost, nodeCountsByHost map[string]int
-}
-
-type databaseZone struct{ role, zone string }
-
-func newLeaderLoads(nodes []Node) *leaderLoads {
-	l := &leaderLoads{
-		countsByNode: make([]int, len(nodes)), countsByZone: map[databaseZone]int{},
-		weightsByHost: map[string]int{}, nodeCountsByHost: map[string]int{},
+// rankMembers sorts members by the first occurrence of their zone in zoneOrder, and then by leaderCountsByHost.
+// Balance comes before the zone once a host has a pair of leaders.
+func rankMembers(nodes []Node, members, zoneOrder replicaSet, leaderCountsByHost map[string]int) replicaSet {
+	getZoneRank := func(id layout.NodeID) uint { // A zone that does not occur has the highest value.
+		return uint(slices.IndexFunc(zoneOrder[:], func(other layout.NodeID) bool { return nodes[other].Zone == nodes[id].Zone }))
 	}
-	for _, node := range nodes {
-		l.nodeCountsByHost[node.getPeerHost()]++
-	}
-	return l
-}
-
-func (l *leaderLoads) addChoice(node Node, weight int) {
-	l.countsByNode[node.ID]++
-	l.countsByZone[databaseZone{node.Role, node.Zone}]++
-	l.weightsByHost[node.getPeerHost()] += weight
-}
-
-// compareNodes puts the less loaded node first: by its own choices, then by its host's, and then by its zone's.
-func (l *leaderLoads) compareNodes(a, b Node) int {
-	return cmp.Or(
-		cmp.Compare(l.countsByNode[a.ID], l.countsByNode[b.ID]),
-		cmp.Compare(l.getWeightPerNode(a.getPeerHost()), l.getWeightPerNode(b.getPeerHost())),
-		cmp.Compare(l.countsByZone[databaseZone{a.Role, a.Zone}], l.countsByZone[databaseZone{b.Role, b.Zone}]),
-		cmp.Compare(a.ID, b.ID))
-}
-
-func (l *leaderLoads) getWeightPerNode(host string) float64 {
-	return float64(l.weightsByHost[host]) / float64(l.nodeCountsByHost[host])
+	slices.SortStableFunc(members[:], func(a, b layout.NodeID) int {
+		countA, countB := leaderCountsByHost[nodes[a].getPeerHost()], leaderCountsByHost[nodes[b].getPeerHost()]
+		return cmp.Or(cmp.Compare(countA/2, countB/2), cmp.Compare(getZoneRank(a), getZoneRank(b)), cmp.Compare(countA, countB))
+	})
+	return members
 }

@@ -90,6 +90,19 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 	}
 }
 
+func TestPaymentLeadersAreInTheZonesOfTheirOrderLeaders(t *testing.T) {
+	nodes := buildTestTopology(45, 45, 1).Nodes
+	groups, err := placeGroups(nodes, GroupCounts{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, group := range layout.New(groups, 0).ListGroups(layout.Payment) {
+		if zone, expected := nodes[group.GetPreferredLeader()].Zone, nodes[groups[i].GetPreferredLeader()].Zone; zone != expected {
+			t.Errorf("group %s is led from zone %s, expected %s", group.Name, zone, expected)
+		}
+	}
+}
+
 func TestInventoryGroupsUseDifferentReplicaSets(t *testing.T) {
 	groups, err := placeGroups(buildTestTopology(100, 5, 1).Nodes, GroupCounts{InventoryGroups: 5})
 	if err != nil {
@@ -120,7 +133,7 @@ func TestLargeClusterDedicatesSetsToInventoryAndSpreadsLeadersOverHosts(t *testi
 	}
 	leaderCountsByHost := map[string]int{}
 	for _, group := range groups {
-		leaderCountsByHost[getHost(nodes[group.Members[0]].PeerAddress)]++
+		leaderCountsByHost[getHost(nodes[group.GetPreferredLeader()].PeerAddress)]++
 	}
 	if count := slices.Max(slices.Collect(maps.Values(leaderCountsByHost))); count > 2 {
 		t.Errorf("a host of 5 nodes leads %d groups; expected at most 2", count)
