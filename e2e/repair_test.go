@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -130,5 +131,8 @@ func TestErasedFollowerRecoversDespiteLeadersDamagedFiles(t *testing.T) {
 	c.restartNodes(follower)
 	c.waitForProblem("damaged_store", true, leader)
 	c.RequireReady()
+	if log := c.ReadLogEnd(follower, 1<<20); !strings.Contains(log, `msg="fetched a snapshot from another member" group=order-0`) {
+		t.Errorf("node %s tried no other source after the leader's snapshot failed:\n%s", follower, log)
+	}
 	c.checkHistory()
 }

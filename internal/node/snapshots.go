@@ -93,6 +93,7 @@ func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.Snapsh
 			_ = stream.Close() // The snapshot marks its own end.
 		}
 		if err == nil {
+			s.node.Logger.Info("fetched a snapshot from another member", "group", s.group.Name, "index", event.Snapshot.GetIndex())
 			s.deliverSnapshot(event)
 			return nil
 		}
