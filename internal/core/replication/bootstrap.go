@@ -14,7 +14,7 @@ import (
 // database, know which. A replica passes three steps before its group's first election, and its term records the last one:
 //
 //   - It is prepared once every member of every witness has replied that it has not bootstrapped.
-//   - It bootstraps, by the reports of recovery.go, once a quorum of every witness is prepared.
+//   - It bootstraps, by the members' reports, once a quorum of every witness is prepared.
 //   - It campaigns once a quorum of every witness has bootstrapped.
 //
 // So a group that has served has left evidence on three disks of each witness, and cannot be prepared again.

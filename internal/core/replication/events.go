@@ -68,10 +68,6 @@ type (
 		term  uint64
 		data  []byte
 	}
-	resignation struct {
-		group layout.GroupID
-		term  uint64
-	}
 	checkpointDurable struct {
 		group    layout.GroupID
 		position position

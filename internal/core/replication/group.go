@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -38,9 +37,9 @@ type raftGroup struct {
 	announcer *leaders.Announcer
 	self      int // index in Members
 	log       memoryLog
-	// node is nil until the replica may take part in Raft. generation counts how often it was discarded.
-	node       *raft.RawNode
-	generation int
+	// node is nil until the replica may take part in Raft. nodeEpoch counts how often it was discarded.
+	node      *raft.RawNode
+	nodeEpoch int
 	// role, leaderID and leaderTerm are as of the last Ready.
 	role                 raft.StateType
 	leaderID, leaderTerm uint64
@@ -64,13 +63,6 @@ type raftGroup struct {
 	restoredTerm      uint64
 	lastAppend        appendKey
 	lastAppendPayload []byte
-}
-
-// appendKey identifies the contents of an append.
-type appendKey struct {
-	term, index, commit uint64
-	firstEntry          *pb.Entry
-	entryCount          int
 }
 
 // peer is the state for one other member.
@@ -114,64 +106,6 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	return g
 }
 
-// attachLog loads the entries of a stored log that starts at or before the checkpoint, and joins the group.
-func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
-	checkpoint, entries := g.log.checkpoint, stored.Entries
-	g.log.reset(checkpoint)
-	switch {
-	case stored.BaseIndex < checkpoint.index && len(entries) > 0:
-		g.log.base, entries = position{entries[0].Term, entries[0].Index}, entries[1:]
-	case stored.BaseIndex < checkpoint.index:
-		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.index})
-	}
-	for _, entry := range entries {
-		g.log.appendEntry(newEntry(entry.Term, entry.Index, entry.Data))
-	}
-	g.alignLogWithCheckpoint()
-	if g.log.hardState.IsVerified {
-		g.scheduleRaftStart()
-	} else {
-		g.startRecovery()
-	}
-}
-
-// rewriteLog stores the entries after the checkpoint again, which releases all earlier records.
-func (g *raftGroup) rewriteLog() {
-	if g.detached != nil {
-		return
-	}
-	l, start := &g.log, g.log.base
-	if l.contains(l.checkpoint) {
-		start = l.checkpoint
-	}
-	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: start.index, Entries: appendEntries(nil, l.entries[start.index-l.base.index:])})
-}
-
-// alignLogWithCheckpoint runs while there is no RawNode. The checkpoint is ahead of the log if a snapshot was installed
-// that raft did not record, and ahead of the stored commit index because a change of that index alone is not written.
-func (g *raftGroup) alignLogWithCheckpoint() {
-	if g.detached != nil {
-		return
-	}
-	l := &g.log
-	if l.checkpoint.term > l.hardState.Term {
-		l.hardState.Term, l.hardState.Vote = l.checkpoint.term, 0
-	}
-	if !l.contains(l.checkpoint) {
-		l.reset(l.checkpoint)
-		l.hardState.Commit = l.checkpoint.index
-		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.index})
-	}
-	l.hardState.Commit = max(l.checkpoint.index, min(l.hardState.Commit, l.getLast().index))
-	g.deliveredIndex = max(g.deliveredIndex, l.checkpoint.index)
-}
-
-func (g *raftGroup) writeRecord(record raftlog.Record) {
-	g.log.hardState.Commit = min(g.log.hardState.Commit, g.log.getLast().index)
-	record.Group, record.HardState = g.ID, g.log.hardState
-	g.host.records = append(g.host.records, record)
-}
-
 // scheduleRaftStart waits for the log writer, because a new RawNode treats all of its storage as durable.
 func (g *raftGroup) scheduleRaftStart() { g.host.runAfterSync(g, nil) }
 
@@ -192,34 +126,6 @@ func (g *raftGroup) startRaft() {
 
 // step ignores errors, which only report a message that raft discarded.
 func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
-
-func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
-	if g.node == nil || !g.admitDuringRecovery(m) || !g.admitElectionMessage(m, campaignID) {
-		return
-	}
-	switch m.GetType() {
-	case pb.MsgApp:
-		if g.detectDivergence(m) {
-			return
-		}
-		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes || g.host.countStalledTicks() > maxStalledTicks {
-			g.observeLeader(m)
-			return
-		}
-	case pb.MsgVoteResp:
-		reader := codec.NewReader(m.Context)
-		g.raiseRecoveryTerm(reader.ReadUint())
-	case pb.MsgAppResp:
-		if !m.GetReject() {
-			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
-		} else {
-			g.peers[m.GetFrom()-1].canProbe = true
-			g.discardForgottenMatch(m)
-		}
-	}
-	g.step(m)
-	g.observeElectionMessage(m)
-}
 
 func (g *raftGroup) isLeaderInTerm(term uint64) bool {
 	if g.node == nil {
@@ -303,37 +209,6 @@ func (g *raftGroup) postCommitted() {
 	}
 }
 
-func appendEntries(converted []raftlog.Entry, entries []*pb.Entry) []raftlog.Entry {
-	for _, entry := range entries {
-		converted = append(converted, raftlog.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
-	}
-	return converted
-}
-
-func (g *raftGroup) appendToLog(m *pb.Message) {
-	hardState := &g.log.hardState
-	record := raftlog.Record{Entries: appendEntries(nil, m.Entries)}
-	mustWrite := len(m.Entries) > 0
-	if m.Term != nil {
-		mustWrite = mustWrite || m.GetTerm() != hardState.Term || m.GetVote() != hardState.Vote
-		hardState.Term, hardState.Vote, hardState.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
-	}
-	if metadata := m.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {
-		g.log.reset(position{metadata.GetTerm(), metadata.GetIndex()})
-		g.deliveredIndex = metadata.GetIndex()
-		record.IsReset, record.ResetIndex, mustWrite = true, metadata.GetIndex(), true
-	}
-	for _, entry := range m.Entries {
-		g.log.appendEntry(entry)
-	}
-	if mustWrite {
-		g.writeRecord(record)
-	}
-	if len(m.Responses) > 0 {
-		g.host.runAfterSync(g, m.Responses)
-	}
-}
-
 // acknowledgeApply tells raft at once that the entries are applied. Only configuration changes would depend on that.
 func (g *raftGroup) acknowledgeApply(m *pb.Message) {
 	g.deliverEntries(m.Entries[len(m.Entries)-1].GetIndex())
@@ -353,58 +228,6 @@ func (g *raftGroup) deliverEntries(last uint64) {
 	if g.role == raft.StateLeader || len(g.committed) >= followerApplyCount {
 		g.postCommitted()
 	}
-}
-
-func (g *raftGroup) routeRaftMessage(m *pb.Message) {
-	member := int(m.GetTo()) - 1
-	switch p := &g.peers[member]; {
-	case member == g.self:
-		g.step(m)
-		return
-	case m.GetType() == pb.MsgVote:
-		g.sendToMember(member, encodeRaftMessage(g.ID, m, g.getCampaignID(m.GetTerm())))
-		return
-	case m.GetType() == pb.MsgVoteResp:
-		m.Context = codec.AppendUint(nil, g.log.hardState.RecoveryTerm) // Raft does not use this field of a vote.
-		g.sendToMember(member, encodeRaftMessage(g.ID, m, p.campaignID))
-		return
-	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):
-		return
-	case m.GetType() == pb.MsgApp && len(m.Entries) > 0:
-		p.appendTick = g.host.tickCount
-	case m.GetType() == pb.MsgSnap:
-		g.startSnapshot(member, m.GetTerm())
-		return
-	case m.GetType() == pb.MsgApp && len(m.Entries) == 0:
-		// Raft announces each new commit index with an empty append, which doubles its traffic. Followers learn
-		// the index from the next append or heartbeat anyway, so only the probes for lost messages are sent.
-		if !p.canProbe {
-			return
-		}
-		p.canProbe = false
-	}
-	g.sendToMember(member, g.encodeMessage(m))
-}
-
-// needsHeartbeat is false while appends and their acknowledgements do a heartbeat's job.
-func (g *raftGroup) needsHeartbeat(p *peer) bool {
-	return g.host.tickCount%heartbeatTicks == 0 && min(p.appendTick, p.acknowledgedTick) < g.host.tickCount-1
-}
-
-// encodeMessage shares one payload among the followers that get the same append.
-func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
-	if len(m.Entries) == 0 {
-		return encodeRaftMessage(g.ID, m, 0)
-	}
-	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
-		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m, 0)
-	}
-	return g.lastAppendPayload
-}
-
-func (g *raftGroup) sendToMember(member int, payload []byte) {
-	g.set.links[g.getSetMember(member)].hasTraffic = true
-	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
 }
 
 func (g *raftGroup) tick() {

@@ -60,9 +60,9 @@ type Host struct {
 
 // syncWaiter is what a group does once the write with a sequence number is durable.
 type syncWaiter struct {
-	sequence   uint64
-	group      *raftGroup
-	generation int
+	sequence  uint64
+	group     *raftGroup
+	nodeEpoch int
 	// messages is nil for the record that starts a RawNode.
 	messages []*pb.Message
 }
@@ -101,10 +101,6 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 	case proposal:
 		g := h.findGroup(event.group)
 		g.proposals = append(g.proposals, event)
-	case resignation:
-		if g := h.findGroup(event.group); g.isLeaderInTerm(event.term) {
-			g.resign()
-		}
 	case logSynced:
 		h.syncedSequence, h.syncProgressTick = event.sequence, h.tickCount
 		h.runSyncWaiters()
@@ -123,7 +119,7 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 	case Drain:
 		h.isDraining = true
 		for _, g := range h.groups {
-			g.resign()
+			g.transferToAnyFollower()
 		}
 	case message.PeerDown:
 		for _, s := range h.sets {
@@ -182,7 +178,7 @@ func (h *Host) runAfterSync(g *raftGroup, messages []*pb.Message) {
 	if len(h.records) > 0 {
 		sequence++
 	}
-	h.waitingForSync = append(h.waitingForSync, syncWaiter{sequence, g, g.generation, messages})
+	h.waitingForSync = append(h.waitingForSync, syncWaiter{sequence, g, g.nodeEpoch, messages})
 	h.runSyncWaiters()
 }
 
@@ -191,7 +187,7 @@ func (h *Host) runSyncWaiters() {
 		waiter := h.waitingForSync[0]
 		h.waitingForSync[0], h.waitingForSync = syncWaiter{}, h.waitingForSync[1:]
 		switch g := waiter.group; {
-		case waiter.generation != g.generation:
+		case waiter.nodeEpoch != g.nodeEpoch:
 		case waiter.messages == nil:
 			g.startRaft()
 		default:

@@ -51,9 +51,6 @@ func (p *Proposer) ConfirmRead(callback ReadCallback) {
 	}
 }
 
-// Resign asks Raft to transfer the leadership, which ends this term. The transfer can fail.
-func (p *Proposer) Resign() { p.outbox.Post(message.ReplicationPort, resignation{p.group, p.term}) }
-
 func (p *Proposer) postProposal() {
 	p.outbox.Post(message.ReplicationPort, proposal{p.group, p.term, p.encoder.encodeEntry(p.data)})
 	p.unapplied = append(p.unapplied, p.reads)

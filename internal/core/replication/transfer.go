@@ -63,15 +63,15 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	switch {
 	case status.LeadTransferee != raft.None:
 	case g.host.isDraining:
-		g.resign()
+		g.transferToAnyFollower()
 	case successorID == raft.None || t.successorAge < successorTicks<<min(t.attemptCount, maxBackoffShift):
 	case g.getMatchIndex(successorID) >= previousCommit: // The group commits nothing until the successor has the whole log.
 		g.startTransfer(successorID)
 	}
 }
 
-// resign transfers to any follower, if this node leads. If the transfer fails, the next one goes to another follower.
-func (g *raftGroup) resign() {
+// transferToAnyFollower acts only on a leader. If the transfer fails, the next one goes to another follower.
+func (g *raftGroup) transferToAnyFollower() {
 	if g.node == nil || g.role != raft.StateLeader {
 		return
 	}

@@ -62,9 +62,6 @@ func (l *Loop) Adopt(socket *Socket, session *tls.Conn, handler Handler) (*Conn,
 // GetDescriptor returns the socket, for socket options. It is valid until Close.
 func (c *Conn) GetDescriptor() int { return c.descriptor }
 
-// IsPeerClosed reports whether the peer had closed its side at the last poll. Input can still be unread.
-func (c *Conn) IsPeerClosed() bool { return c.isPeerClosed }
-
 // CountUnsentBytes returns the size of the output that the kernel has not accepted. The caller bounds it.
 func (c *Conn) CountUnsentBytes() int { return len(c.output) - c.takenSize + len(c.unsent) }
 

@@ -55,7 +55,7 @@ var mutations = []mutation{
 	},
 	{"a read that skips reservations", "commit/participant/reads.go", `p.findRow\(name\); reserved != nil`, `p.findRow(name); false`, wrongResult},
 	{
-		"acknowledgement before fsync", "replication/group.go",
+		"acknowledgement before fsync", "replication/grouplog.go",
 		`g.host.runAfterSync\(g, m.Responses\)`, `for _, response := range m.Responses { g.routeRaftMessage(response) }`, `commit without a durable quorum|lost commit`,
 	},
 	{
@@ -69,10 +69,10 @@ var mutations = []mutation{
 		`return !position\{m.GetLogTerm\(\), m.GetIndex\(\)\}.isBefore\(r.floor\)`, `return true`, `lost commit|two leaders`,
 	},
 	{
-		"a floor from two reports", "replication/recovery.go",
+		"a floor from two reports", "replication/reports.go",
 		`case s.silentMembers != nil:`, `case len(s.silentMembers) > 2:`, `early verification`,
 	},
-	{"a floor from one round of reports", "replication/recovery.go", `r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm`, `true`, `early verification`},
+	{"a floor from one round of reports", "replication/reports.go", `r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm`, `true`, `early verification`},
 	{"a vote for another campaign", "replication/election.go", `campaignID != g.getCampaignID\(m.GetTerm\(\)\)`, `false`, `the term of the last leader`},
 	{
 		"an unconfirmed read at a coordinator", "commit/coordinator/request.go",
@@ -106,14 +106,15 @@ var secondParts = map[string]mutation{
 
 // TestSimulatorDetectsPlantedBugs compiles each mutation through an overlay, so production code needs no switch.
 func TestSimulatorDetectsPlantedBugs(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each mutation compiles a test binary")
-	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
+			overlayPath := writeOverlay(t, m)
+			if testing.Short() {
+				t.Skip("the pattern matches, and the rest compiles a test binary")
+			}
 			// One processor runs the seeds in order, so the first failure is always the same.
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1", "-cpu=1",
+			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-cpu=1",
 				"-run=^"+cmp.Or(directedTests[m.name], "TestSeedRange")+"$", ".", "-seed-count=4000", "-max-failures=1", "-failure-pattern="+m.violation)
 			output, err := command.CombinedOutput()
 			detection := regexp.MustCompile(`seed \d+ failed .*(` + m.violation + `)`).Find(output)

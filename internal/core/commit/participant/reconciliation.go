@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -57,4 +58,17 @@ func (p *Participant) ListProblems() []control.Problem {
 		return nil
 	}
 	return p.maintainer.AppendProblems(p.leader.reconciliation.ListProblems())
+}
+
+// GetReconciliationState implements replication.Reconciler.
+func (p *Participant) GetReconciliationState(appliedTerm uint64) replication.ReconciliationState {
+	return replication.ReconciliationState{
+		ReconciledTerm: p.terms.Reconciled, IsUnconfirmed: p.terms.IsUnconfirmed(appliedTerm),
+		HasLostCommits: p.leader != nil && p.leader.reconciliation.HasLostCommits(),
+	}
+}
+
+// AddNeighbor implements replication.Reconciler.
+func (p *Participant) AddNeighbor(neighbor *replication.Replica) {
+	p.terms.Neighbors = append(p.terms.Neighbors, neighbor)
 }

@@ -1,0 +1,96 @@
+package replication
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// attachLog loads the entries of a stored log that starts at or before the checkpoint, and joins the group.
+func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
+	checkpoint, entries := g.log.checkpoint, stored.Entries
+	g.log.reset(checkpoint)
+	switch {
+	case stored.BaseIndex < checkpoint.index && len(entries) > 0:
+		g.log.base, entries = position{entries[0].Term, entries[0].Index}, entries[1:]
+	case stored.BaseIndex < checkpoint.index:
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.index})
+	}
+	for _, entry := range entries {
+		g.log.appendEntry(newEntry(entry.Term, entry.Index, entry.Data))
+	}
+	g.alignLogWithCheckpoint()
+	if g.log.hardState.IsVerified {
+		g.scheduleRaftStart()
+	} else {
+		g.startRecovery()
+	}
+}
+
+// rewriteLog stores the entries after the checkpoint again, which releases all earlier records.
+func (g *raftGroup) rewriteLog() {
+	if g.detached != nil {
+		return
+	}
+	l, start := &g.log, g.log.base
+	if l.contains(l.checkpoint) {
+		start = l.checkpoint
+	}
+	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: start.index, Entries: appendEntries(nil, l.entries[start.index-l.base.index:])})
+}
+
+// alignLogWithCheckpoint runs while there is no RawNode. The checkpoint is ahead of the log if a snapshot was installed
+// that raft did not record, and ahead of the stored commit index because a change of that index alone is not written.
+func (g *raftGroup) alignLogWithCheckpoint() {
+	if g.detached != nil {
+		return
+	}
+	l := &g.log
+	if l.checkpoint.term > l.hardState.Term {
+		l.hardState.Term, l.hardState.Vote = l.checkpoint.term, 0
+	}
+	if !l.contains(l.checkpoint) {
+		l.reset(l.checkpoint)
+		l.hardState.Commit = l.checkpoint.index
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.index})
+	}
+	l.hardState.Commit = max(l.checkpoint.index, min(l.hardState.Commit, l.getLast().index))
+	g.deliveredIndex = max(g.deliveredIndex, l.checkpoint.index)
+}
+
+func (g *raftGroup) writeRecord(record raftlog.Record) {
+	g.log.hardState.Commit = min(g.log.hardState.Commit, g.log.getLast().index)
+	record.Group, record.HardState = g.ID, g.log.hardState
+	g.host.records = append(g.host.records, record)
+}
+
+func appendEntries(converted []raftlog.Entry, entries []*pb.Entry) []raftlog.Entry {
+	for _, entry := range entries {
+		converted = append(converted, raftlog.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+	}
+	return converted
+}
+
+func (g *raftGroup) appendToLog(m *pb.Message) {
+	hardState := &g.log.hardState
+	record := raftlog.Record{Entries: appendEntries(nil, m.Entries)}
+	mustWrite := len(m.Entries) > 0
+	if m.Term != nil {
+		mustWrite = mustWrite || m.GetTerm() != hardState.Term || m.GetVote() != hardState.Vote
+		hardState.Term, hardState.Vote, hardState.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	if metadata := m.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {
+		g.log.reset(position{metadata.GetTerm(), metadata.GetIndex()})
+		g.deliveredIndex = metadata.GetIndex()
+		record.IsReset, record.ResetIndex, mustWrite = true, metadata.GetIndex(), true
+	}
+	for _, entry := range m.Entries {
+		g.log.appendEntry(entry)
+	}
+	if mustWrite {
+		g.writeRecord(record)
+	}
+	if len(m.Responses) > 0 {
+		g.host.runAfterSync(g, m.Responses)
+	}
+}

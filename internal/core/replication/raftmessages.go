@@ -1,0 +1,95 @@
+package replication
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
+	if g.node == nil || !g.admitDuringRecovery(m) || !g.admitElectionMessage(m, campaignID) {
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		if g.detectDivergence(m) {
+			return
+		}
+		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes || g.host.countStalledTicks() > maxStalledTicks {
+			g.observeLeader(m)
+			return
+		}
+	case pb.MsgVoteResp:
+		reader := codec.NewReader(m.Context)
+		g.raiseRecoveryTerm(reader.ReadUint())
+	case pb.MsgAppResp:
+		if !m.GetReject() {
+			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
+		} else {
+			g.peers[m.GetFrom()-1].canProbe = true
+			g.discardForgottenMatch(m)
+		}
+	}
+	g.step(m)
+	g.observeElectionMessage(m)
+}
+
+func (g *raftGroup) routeRaftMessage(m *pb.Message) {
+	member := int(m.GetTo()) - 1
+	switch p := &g.peers[member]; {
+	case member == g.self:
+		g.step(m)
+		return
+	case m.GetType() == pb.MsgVote:
+		g.sendToMember(member, encodeRaftMessage(g.ID, m, g.getCampaignID(m.GetTerm())))
+		return
+	case m.GetType() == pb.MsgVoteResp:
+		m.Context = codec.AppendUint(nil, g.log.hardState.RecoveryTerm) // Raft does not use this field of a vote.
+		g.sendToMember(member, encodeRaftMessage(g.ID, m, p.campaignID))
+		return
+	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):
+		return
+	case m.GetType() == pb.MsgApp && len(m.Entries) > 0:
+		p.appendTick = g.host.tickCount
+	case m.GetType() == pb.MsgSnap:
+		g.startSnapshot(member, m.GetTerm())
+		return
+	case m.GetType() == pb.MsgApp && len(m.Entries) == 0:
+		// Raft announces each new commit index with an empty append, which doubles its traffic. Followers learn
+		// the index from the next append or heartbeat anyway, so only the probes for lost messages are sent.
+		if !p.canProbe {
+			return
+		}
+		p.canProbe = false
+	}
+	g.sendToMember(member, g.encodeMessage(m))
+}
+
+// needsHeartbeat is false while appends and their acknowledgements do a heartbeat's job.
+func (g *raftGroup) needsHeartbeat(p *peer) bool {
+	return g.host.tickCount%heartbeatTicks == 0 && min(p.appendTick, p.acknowledgedTick) < g.host.tickCount-1
+}
+
+// appendKey identifies the contents of an append.
+type appendKey struct {
+	term, index, commit uint64
+	firstEntry          *pb.Entry
+	entryCount          int
+}
+
+// encodeMessage shares one payload among the followers that get the same append.
+func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
+	if len(m.Entries) == 0 {
+		return encodeRaftMessage(g.ID, m, 0)
+	}
+	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
+		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m, 0)
+	}
+	return g.lastAppendPayload
+}
+
+func (g *raftGroup) sendToMember(member int, payload []byte) {
+	g.set.links[g.getSetMember(member)].hasTraffic = true
+	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
+}

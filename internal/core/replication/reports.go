@@ -1,0 +1,158 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+type recoveryReport struct {
+	term                 uint64
+	last                 position
+	isLeader, isVerified bool
+	// commit exceeds last.index if the log is detached.
+	commit uint64
+	damage raftlog.Damage
+	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
+	hasKnownLoss, hasRolledBackDisk bool
+}
+
+func (g *raftGroup) requestReports() {
+	payload := newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce)
+	for member := range g.Members {
+		if member != g.self {
+			g.sendToMember(member, payload)
+		}
+	}
+}
+
+func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
+	report := g.createReport()
+	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
+		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
+		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation))
+	return report
+}
+
+func (g *raftGroup) createReport() *recoveryReport {
+	state := g.log.hardState
+	if state.Term > 0 && state.Term == g.restoredTerm {
+		state.Damage = raftlog.RolledBack // The other members must still be able to count five restored disks.
+	}
+	if g.detached != nil {
+		state.Damage = raftlog.Corrupt
+	}
+	return &recoveryReport{
+		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
+		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
+	}
+}
+
+func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
+	nonce := reader.ReadUint()
+	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, isLeader: reader.ReadBool()}
+	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
+	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	incarnation := reader.ReadUint()
+	if report.isLeader && report.hasKnownLoss && report.term == g.log.hardState.Term {
+		g.setKnownLoss(true)
+	}
+	if g.isAwaitingFloor(nonce, reader) {
+		g.recovery.reports[member], g.recovery.incarnations[member] = report, incarnation
+		g.adoptReports()
+	}
+}
+
+// reportSummary combines the reports with this replica's own.
+type reportSummary struct {
+	// term, floor and commit are the highest values.
+	term, commit                     uint64
+	floor                            position
+	hasLeader                        bool
+	silentMembers, rolledBackMembers []layout.NodeID
+	damageCounts                     map[raftlog.Damage]int
+}
+
+func (g *raftGroup) summarizeReports() reportSummary {
+	g.recovery.reports[g.self] = g.createReport()
+	s := reportSummary{damageCounts: map[raftlog.Damage]int{}}
+	for member, report := range g.recovery.reports {
+		if report == nil {
+			s.silentMembers = append(s.silentMembers, g.Members[member])
+			continue
+		}
+		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
+		s.damageCounts[report.damage]++
+		if report.hasRolledBackDisk {
+			s.rolledBackMembers = append(s.rolledBackMembers, g.Members[member])
+		}
+		if s.floor.isBefore(report.last) {
+			s.floor = report.last
+		}
+	}
+	return s
+}
+
+// isRestoredCopy reports whether an operator has restored all disks, which must have the same result with and without a reboot.
+func (s *reportSummary) isRestoredCopy() bool {
+	return s.damageCounts[raftlog.RolledBack] == layout.ReplicaCount
+}
+
+// describeReportWait returns the reason for which the reports give no floor, or "".
+func (g *raftGroup) describeReportWait(s *reportSummary) string {
+	damagedCount, emptyCount := layout.ReplicaCount-len(s.silentMembers)-s.damageCounts[raftlog.Undamaged], s.damageCounts[raftlog.Empty]
+	switch {
+	case s.hasLeader && s.rolledBackMembers != nil:
+		return g.describeRollbackWait(s.rolledBackMembers)
+	case s.hasLeader:
+		return "the leader to commit an entry without this replica"
+	case g.recovery.isTrusted:
+		return ""
+	case s.silentMembers != nil:
+		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
+	case s.rolledBackMembers != nil && len(s.rolledBackMembers)+emptyCount < layout.ReplicaCount:
+		return g.describeRollbackWait(s.rolledBackMembers)
+	case s.term == 0:
+		return g.describeBootstrapWait(0)
+	case emptyCount > maxDamagedDiskCount && s.term == preparedTerm && s.floor.index == 0:
+		return "the other members to learn from the other database that the cluster is new"
+	case emptyCount > maxDamagedDiskCount:
+		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
+	case damagedCount > maxDamagedDiskCount && !s.isRestoredCopy():
+		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
+	case s.commit > s.floor.index:
+		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
+	case s.floor.index == 0:
+		return g.describeBootstrapWait(preparedTerm)
+	}
+	return ""
+}
+
+func (g *raftGroup) adoptReports() {
+	r, summary := g.recovery, g.summarizeReports()
+	switch {
+	case r.isContradictedByQuorum():
+		g.stopDivergedReplica()
+	case g.describeReportWait(&summary) != "":
+	case r.isTrusted:
+		if g.set.clock.tickCount-r.startTick >= trustedReportTicks {
+			g.adoptFloor(summary.term+trustedTermGap, summary.floor)
+		}
+	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
+		g.raiseRecoveryTerm(max(summary.floor.term, bootstrappedTerm))
+		g.adoptFloor(max(summary.term, bootstrappedTerm), summary.floor)
+		if summary.isRestoredCopy() {
+			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
+			g.restoredTerm = g.log.hardState.Term
+		}
+	default:
+		// Each holder of an entry may have reported while it was the damaged one, at different times.
+		*r = recovery{nonce: g.host.Random.Uint64(), committed: r.committed, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
+		g.requestReports()
+	}
+}
