@@ -79,6 +79,7 @@ func (n *node) sendBatch(b *batch) {
 // HandleStall ends the attempt of all items if that of one should end.
 func (b *batch) HandleStall(isSilent bool) error {
 	for _, item := range b.items {
+		item.exchange.StartedAt = b.exchange.StartedAt
 		if err := item.HandleStall(isSilent); err != nil {
 			return err
 		}

@@ -16,6 +16,10 @@ import (
 // and add no load. A zone has up to two members of a group.
 const maxFailoverCount = 2
 
+// electionTimeout is how long a call stays at a silent leader that its group has not replaced. Until then a follower would
+// only forward it to the same node, and so double the backlog of a leader that has briefly stalled.
+const electionTimeout = 240 * time.Millisecond
+
 var (
 	errSilent        = errors.New("the node is silent")
 	errLeaderChanged = fmt.Errorf("the leader changed: %w", httpclient.ErrTimeout)
@@ -95,6 +99,7 @@ func (c *call) checkCancellation() error {
 func (c *call) HandleStall(isSilent bool) error {
 	c.group.refreshes.request()
 	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
+	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-c.exchange.StartedAt >= electionTimeout)
 	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy
 	switch {
 	case !isSuspect, c.isSentOnce, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:

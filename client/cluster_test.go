@@ -238,6 +238,26 @@ func TestCallsUseFollowerWhileLeaderLacksConnections(t *testing.T) {
 	waitForCount(t, &commitCount, 100)
 }
 
+func TestCallsMoveToNewLeaderOnlyAfterItIsConnected(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	old, successor := cluster.nodes[0], cluster.nodes[1]
+	cluster.setRoutes(cluster.nodes, old)
+	c := newClient(t, client.Config{Endpoints: []string{old.URL}, AttemptTimeout: time.Hour})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	successor.isPaused.Store(true)
+	cluster.setRoutes(cluster.nodes, successor)
+	if _, err := c.GetRouting(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if actual := c.Submit(&client.Submission{Request: newCheckout("key"), OnReply: func(client.Reply) {}}); actual != old.URL {
+		t.Errorf("the checkout went to %s, expected the connected member %s", actual, old.URL)
+	}
+	successor.resume()
+	waitForServingNode(t, c, successor)
+}
+
 func TestClientFollowsGroupToReplacedMachines(t *testing.T) {
 	cluster := startFakeCluster(t, 11)
 	gateway, old, replacements := cluster.nodes[0], cluster.nodes[1:6], cluster.nodes[6:]

@@ -44,6 +44,8 @@ type node struct {
 func (n *node) getHealth() health   { return health(n.health.Load()) }
 func (n *node) setHealth(to health) { n.health.Store(int32(to)) }
 
+func (n *node) markUnready() { n.health.CompareAndSwap(int32(healthy), int32(unready)) }
+
 func (n *node) send(host *httpclient.Host, e *httpclient.Exchange) {
 	host.Send(e)
 	n.client.wakeMonitor()
@@ -62,7 +64,7 @@ func (n *node) recordFailure(startedAt time.Duration, err error) {
 	if err != nil && !errors.Is(err, httpclient.ErrTimeout) {
 		n.setHealth(unreachable)
 	} else if time.Duration(n.answeredAt.Load()) < startedAt {
-		n.health.CompareAndSwap(int32(healthy), int32(unready))
+		n.markUnready()
 	}
 }
 

@@ -133,7 +133,11 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 			members = append(members, c.getNode(getScheme(address, source), address, initialHealth))
 		}
 		group := c.getGroup(route.getIdentity())
+		previousLeader := group.leader.Load()
 		group.adoptRoute(httpclient.Now(), &route, members, source)
+		if leader := group.leader.Load(); previousLeader != nil && leader != previousLeader && !leader.host.IsConnected() {
+			leader.markUnready() // Calls go through source until a probe has connected.
+		}
 		groups = append(groups, group)
 	}
 	table := c.routes.Load()

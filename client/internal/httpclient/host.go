@@ -136,6 +136,13 @@ func (h *Host) setWaiting(waiting []*Exchange) {
 // GetBacklog returns the number of waiting exchanges beyond those for which the host can be dialing.
 func (h *Host) GetBacklog() int64 { return max(0, h.waitingCount.Load()-maxHTTP1Dials) }
 
+// IsConnected reports whether a connection is open.
+func (h *Host) IsConnected() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.countConnections() > 0
+}
+
 // stopSelecting keeps further exchanges from c.
 func (h *Host) stopSelecting(c *http2Connection) {
 	h.mutex.Lock()

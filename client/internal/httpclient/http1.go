@@ -178,7 +178,8 @@ func (c *http1Connection) readResponse(reader *bufio.Reader) (isReusable bool, e
 	}
 	c.latency = latencySum{response.ReceivedAt - e.sentAt, 1}
 	e.Handler.HandleResponse(response, nil)
-	return !isLast && !c.isWriting.Load(), nil
+	// Surplus bytes would become the response to the next exchange.
+	return !isLast && !c.isWriting.Load() && reader.Buffered() == 0, nil
 }
 
 // closeIdleConnections closes those that have been idle longest. The caller holds the mutex.

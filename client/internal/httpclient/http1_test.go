@@ -63,6 +63,15 @@ func TestSweepOfLongBacklogRemovesExpiredExchangesAndKeepsOrder(t *testing.T) {
 
 const usualResponse = "HTTP/1.1 201 Created\r\nContent-Type: application/json\r\nIdempotent-Replayed: true\r\nContent-Length: 2\r\n\r\n{}"
 
+func TestSurplusBytesEndTheConnection(t *testing.T) {
+	for input, expected := range map[string]bool{usualResponse: true, usualResponse + usualResponse: false} {
+		c := &http1Connection{exchange: &Exchange{Handler: make(resultChannel, 1)}}
+		if isReusable, err := c.readResponse(bufio.NewReader(strings.NewReader(input))); isReusable != expected || err != nil {
+			t.Errorf("%q gave isReusable %v and error %v, expected %v", input, isReusable, err, expected)
+		}
+	}
+}
+
 func TestUsualResponseIsParsedWithoutAllocation(t *testing.T) {
 	input, isParsed := []byte(usualResponse), false
 	if count := testing.AllocsPerRun(100, func() { _, isParsed = parseBufferedResponse(input) }); count > 0 || !isParsed {

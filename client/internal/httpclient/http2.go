@@ -27,8 +27,6 @@ const (
 type http2Connection struct {
 	host   *Host
 	socket net.Conn
-	// roundTripTime is that of the prefaces.
-	roundTripTime time.Duration
 	// The writer runs when wakeups has an element or writeTimer expires, and ends when closed is closed.
 	wakeups, closed chan struct{}
 	writeTimer      *time.Timer
@@ -62,7 +60,7 @@ type http2Connection struct {
 	headers         headerEncoder
 	smoothedLatency time.Duration
 	latency         latencySum
-	silence         time.Duration
+	silence         silenceDetector
 
 	http2Reader
 }
@@ -96,7 +94,7 @@ func (c *http2Connection) exchangePrefaces() error {
 	if !isSettings {
 		return fmt.Errorf("the server's first HTTP/2 frame is %v, expected SETTINGS", frame.Header().Type)
 	}
-	c.roundTripTime = Now() - startedAt
+	c.silence.initialize(Now() - startedAt)
 	return c.handleSettings(settings)
 }
 

@@ -197,11 +197,12 @@ func (c *http2Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 }
 
 func (c *http2Connection) handlePing(frame *http2.PingFrame) {
-	if frame.IsAck() {
-		return
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if frame.IsAck() {
+		c.silence.roundTrips.Observe(c.receivedAt - decodePingTime(frame.Data))
+		return
+	}
 	_ = c.writer.WritePing(true, frame.Data)
 	c.wakeWriter()
 }

@@ -100,10 +100,9 @@ func (r *partialResponse) addPart(part *responsePart) error {
 	switch {
 	case len(part.data) > maxResponseBytes:
 		return errResponseTooLarge
-	case !part.isLast:
-	case r.statusCode < http.StatusOK:
+	case r.statusCode < http.StatusOK && (part.isLast || !part.isHeader):
 		return errMissingStatus
-	case r.hasContentLength && r.contentLength != len(part.data):
+	case part.isLast && r.hasContentLength && r.contentLength != len(part.data):
 		return fmt.Errorf("the response has %d bytes, but its content-length is %d", len(part.data), r.contentLength)
 	}
 	return nil

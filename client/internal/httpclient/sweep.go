@@ -10,14 +10,7 @@ const (
 	// SweepInterval is the resolution of timeouts and cancellations.
 	SweepInterval = 20 * time.Millisecond
 	// StallThreshold is the age at which an exchange counts as stalled: twice the p99 of a healthy cluster.
-	// An HTTP/2 connection that has received nothing for as long sends a PING.
 	StallThreshold = 100 * time.Millisecond
-	// A connection is silent when it has received nothing for silenceTimeout plus its round-trip time. Silence is counted
-	// in sweeps, so that a pause of this process is not attributed to the server.
-	silenceTimeout = 240 * time.Millisecond
-	// redialTimeout is the silence after which a timeout also closes the connection, since TCP's retransmission backoff
-	// would delay its recovery.
-	redialTimeout = time.Second
 	// A sweep stops after maxInspectedWaiting exchanges that keep waiting, since the rest are younger. A scan of a whole
 	// backlog would hold the host's mutex for most of the time, and so keep the backlog from draining.
 	maxInspectedWaiting = 2048
@@ -101,7 +94,7 @@ func (h *Host) sweepWaiting(s *sweep) {
 	}
 	kept, inspectedCount := h.waiting[:0], 0
 	for ; inspectedCount < len(h.waiting) && len(kept) < maxInspectedWaiting; inspectedCount++ {
-		if e := h.waiting[inspectedCount]; !s.inspect(e, h.dialSilence >= silenceTimeout) {
+		if e := h.waiting[inspectedCount]; !s.inspect(e, h.dialSilence >= maxSilence) {
 			kept = append(kept, e)
 		}
 	}
@@ -133,16 +126,11 @@ func (c *http1Connection) sweepExchange(s *sweep) {
 func (c *http2Connection) sweepStreams(s *sweep) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hasReceived.Swap(false) {
-		c.silence = 0
-	} else if c.load.Load() > 0 {
-		c.silence += SweepInterval
-		if c.silence == StallThreshold {
-			_ = c.writer.WritePing(false, [8]byte{})
-			c.wakeWriter()
-		}
+	if c.silence.advance(c.hasReceived.Swap(false), c.load.Load() > 0) {
+		_ = c.writer.WritePing(false, encodePingTime(Now()))
+		c.wakeWriter()
 	}
-	isSilent, previousCount := c.silence >= silenceTimeout+c.roundTripTime, len(s.failures)
+	isSilent, previousCount := c.silence.isSilent(), len(s.failures)
 	c.takeArrivals() // The writer may be blocked in a write.
 	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
 	for id, e := range c.streams.All() {
@@ -152,7 +140,8 @@ func (c *http2Connection) sweepStreams(s *sweep) {
 			break // The later streams are younger.
 		}
 	}
-	if c.silence >= redialTimeout+c.roundTripTime && len(s.failures) > previousCount {
+	// TCP's retransmission backoff would delay the recovery of a silent connection.
+	if isSilent && len(s.failures) > previousCount && (c.load.Load() == 0 || c.silence.duration >= redialTimeout) {
 		closeSocket(c.socket)
 	}
 	s.latency.add(c.latency)
