@@ -17,7 +17,8 @@ type Call struct {
 	Group layout.GroupID
 	// Request is an encoded schema.Request. The gateway does not use it after the call has completed.
 	Request []byte
-	// Response is set on completion. Its Code is Overloaded if the call was shed, and Unavailable after a timeout.
+	// Response is set on completion. Its Code is Overloaded if the call was shed, and Unavailable after a timeout
+	// or on an isolated node.
 	Response schema.Response
 }
 
@@ -52,6 +53,11 @@ func (s *Submission) getPriority() admission.Priority {
 		work += admission.MeasureWork(s.Calls[i].Request)
 	}
 	return admission.Classify(s.Calls[0].Request, len(s.Calls), work)
+}
+
+func (s *Submission) refuseCall(call *Call, code schema.Code) {
+	call.Response = schema.Response{Code: code}
+	s.finishCall()
 }
 
 func (s *Submission) finishCall() {

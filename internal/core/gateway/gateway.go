@@ -135,10 +135,12 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 	isShed := priority != admission.Urgent && g.IsShedding(priority, submission.Calls[0].Group)
 	for i := range submission.Calls {
 		call := &submission.Calls[i]
-		if isShed || priority != admission.Urgent && g.isUnreachable(&g.groups[call.Group]) {
-			call.Response = schema.Response{Code: schema.Overloaded}
-			submission.finishCall()
-		} else {
+		switch {
+		case g.isUnreachable(&g.groups[call.Group]):
+			submission.refuseCall(call, schema.Unavailable)
+		case isShed:
+			submission.refuseCall(call, schema.Overloaded)
+		default:
 			g.addPending(pendingCall{call: call, submission: submission, priority: priority, work: admission.MeasureWork(call.Request)})
 			g.sendCall(len(g.pending) - 1)
 		}

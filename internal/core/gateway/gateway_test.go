@@ -187,15 +187,15 @@ func TestNewLeaderAcceptsItsGroupsBacklog(t *testing.T) {
 func TestIsolatedNodeRefusesCallsToSilentGroupOnly(t *testing.T) {
 	m := newQueueModel()
 	m.gateway.Receive(m.now, message.Message{Event: message.IsolationChanged{IsIsolated: true}})
-	if m.run(time.Second, 5, 100); m.countsByCode[schema.Overloaded] > 0 {
-		t.Errorf("%d calls to a group that answers were refused", m.countsByCode[schema.Overloaded])
+	if m.run(time.Second, 5, 100); m.countsByCode[schema.Unavailable] > 0 {
+		t.Errorf("%d calls to a group that answers were refused", m.countsByCode[schema.Unavailable])
 	}
 	m.run(250*time.Millisecond, 5, 0)
-	if m.run(time.Second, 5, 0); m.countsByCode[schema.Overloaded] != 5000 {
-		t.Errorf("%d of 5000 calls to a silent group were refused", m.countsByCode[schema.Overloaded])
+	if m.run(time.Second, 5, 0); m.countsByCode[schema.Unavailable] != 5000 {
+		t.Errorf("%d of 5000 calls to a silent group were refused", m.countsByCode[schema.Unavailable])
 	}
 	m.gateway.Receive(m.now, message.Message{Event: message.IsolationChanged{}})
-	if m.run(time.Second, 5, 100); m.countsByCode[schema.Overloaded] > 0 || m.countsByCode[schema.OK] < 5000 {
+	if m.run(time.Second, 5, 100); len(m.countsByCode) > 1 || m.countsByCode[schema.OK] < 5000 {
 		t.Errorf("after the isolation the results are %v, expected only code ok", m.countsByCode)
 	}
 }
