@@ -17,10 +17,10 @@ func TestScenarios(t *testing.T) {
 		"split/coordinator-cut-off", "split/coordinator-connected-minority", "split/databases-cut-no", "stall", "duplicates",
 		"backlog/coordinator", "backlog/participant", "failover/kill-zone-a", "links/cut-a-b", "disk/fill-order",
 		"rejoin/corrupt-restart", "rollback/old-reboot", "rollback/trust-disk", "overload", "steady",
-		"slow/cpu-order", "degraded/bandwidth-recovering", "outage/databases-2s", "step",
+		"slow/cpu-order", "degraded/bandwidth-recovering", "outage/databases-2s", "step", "retries", "greedy/purchase-limit",
 	} {
 		t.Run(selector, func(t *testing.T) {
-			if selector == "overload" && runtime.GOOS != "linux" {
+			if (selector == "overload" || selector == "retries") && runtime.GOOS != "linux" {
 				t.Skip("CPU affinity needs Linux")
 			}
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 type retrier struct {
 	runner                   *runner
 	client                   *client.Client
+	maxAttemptCount          int
 	pendingCount, retryCount atomic.Int64
 	firstError               atomic.Pointer[error]
 	slots                    [retrySlotCount]struct {
@@ -33,12 +35,26 @@ type retrier struct {
 }
 
 // startRetrier returns a retrier that ends with the case.
-func (r *runner) startRetrier() *retrier {
+func (r *runner) startRetrier(maxAttemptCount int) *retrier {
 	config := r.newClientConfig(r.ListNodes())
 	config.AttemptTimeout, config.RetryTimeout, config.DisableHTTP2 = retryInterval, time.Nanosecond, false
-	t, ctx := &retrier{runner: r, client: r.openClient(config)}, r.ctx
+	t, ctx := &retrier{runner: r, client: r.openClient(config), maxAttemptCount: maxAttemptCount}, r.ctx
 	r.background.Go(func() { t.sendRetries(ctx) })
 	return t
+}
+
+// startLoad starts the standard workload over HTTP/2, and takes over each checkout whose first attempt fails.
+func (t *retrier) startLoad(rate float64, isRouted bool) *load {
+	options := t.runner.newSingleAttemptOptions(rate)
+	options.RandomNodes = !isRouted
+	return t.runner.startLoadWithHandler(options, t.handleReply)
+}
+
+func (r *runner) newSingleAttemptOptions(rate float64) bench.Options {
+	options := r.newGoClientOptions()
+	options.Rate, options.Timeout, options.SkipResolution = rate, time.Millisecond, true
+	options.TuneRuntime = false // The retries are many times the load's own rate.
+	return options
 }
 
 func (t *retrier) sendRetries(ctx context.Context) {
@@ -55,24 +71,26 @@ func (t *retrier) sendRetries(ctx context.Context) {
 	}
 }
 
-// handleReply records a sample only once its checkout is answered.
+// handleReply records a sample only once its checkout is answered, or has no attempt left.
 func (t *retrier) handleReply(l *load, s sample, request *client.CheckoutRequest, reply *client.Reply) {
 	if reply.Err == nil {
 		l.add(s)
 		return
 	}
 	submission, attemptTime := &client.Submission{Request: cloneCheckout(request)}, s.scheduledAt
+	attemptCount := 0
 	submission.OnReply = func(reply client.Reply) {
 		now := t.runner.getElapsed()
-		if reply.Err != nil {
+		attemptCount++
+		if reply.Err != nil && attemptCount < t.maxAttemptCount {
 			attemptTime = max(attemptTime+retryInterval, now+2*retryTick)
 			t.scheduleRetry(submission, attemptTime)
 			return
 		}
-		if reply.StatusCode != http.StatusCreated {
+		if reply.Err == nil && reply.StatusCode != http.StatusCreated {
 			t.firstError.CompareAndSwap(nil, new(fmt.Errorf("a retry of a funded checkout got status %d: %s", reply.StatusCode, reply.Body)))
 		}
-		s.latency = now - s.scheduledAt
+		s.latency, s.retryDelay, s.isUnanswered = now-s.scheduledAt, attemptTime-s.scheduledAt, reply.Err != nil
 		l.add(s)
 		t.pendingCount.Add(-1)
 	}

@@ -15,11 +15,15 @@ import (
 type sample struct {
 	// scheduledAt counts from runner.startedAt.
 	scheduledAt, latency time.Duration
+	// retryDelay is the part of latency before the last attempt of a retrier.
+	retryDelay time.Duration
 	// groups has the bit of each GroupID that a checkout needs. A local cluster has fewer than 64 groups.
 	groups uint64
 	// node received the first attempt, and hasFailed means that this attempt got no final answer.
 	node      layout.NodeID
 	hasFailed bool
+	// isUnanswered means that a retrier has given up.
+	isUnanswered bool
 }
 
 // sampleLog is safe for concurrent use. Its stripes keep the reply handlers from contending.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"math"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -29,11 +30,8 @@ func listOutageCases() (cases []testCase) {
 }
 
 func (r *runner) cutDatabases(duration time.Duration) error {
-	retries := r.startRetrier()
-	options := r.newLoadOptions()
-	options.HTTP1, options.Timeout, options.SkipResolution = false, time.Millisecond, true
-	options.TuneRuntime = false // The retries are many times the load's own rate.
-	traffic := r.startLoadWithHandler(options, retries.handleReply)
+	retries := r.startRetrier(math.MaxInt)
+	traffic := retries.startLoad(r.options.Rate, r.options.Batch > 1)
 	paymentNodes, err := r.SelectNodes(r.ctx, "database:payment")
 	if err != nil {
 		return err
