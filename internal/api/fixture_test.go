@@ -76,7 +76,7 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 	b.respond = respond
 }
 
-func (b *fakeBackend) IsShedding(int, admission.Priority, layout.GroupID) bool {
+func (b *fakeBackend) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return b.isOverloaded.Load()
 }
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"net/http"
+
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/render"
@@ -35,7 +37,7 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		e.ifMatch = e.copyText(head.IfMatch.Value)
 	}
 	e.setHeldBytes(len(e.text) + len(head.Query))
-	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded()
+	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(e.worker.unsubmittedWork)
 }
 
 func (e *exchange) authorize(header protocol.FieldValue) bool {
@@ -59,20 +61,38 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 // maxOrdinaryBatchSize is about the body size from which a batch has the priority admission.Bulk.
 const maxOrdinaryBatchSize = 1 << 20
 
-// shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse.
-func (e *exchange) shedIfOverloaded() (isShed bool) {
+// shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after precedingWork.
+func (e *exchange) shedIfOverloaded(precedingWork admission.Work) (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
-		isShed = backend.IsShedding(e.worker.index, admission.Write, e.server.layout.FindGroup(layout.Order, e.slot)) || e.connection.backlog.ShedRequest()
+		group := e.server.layout.FindGroup(layout.Order, e.slot)
+		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, precedingWork)
+		e.connection.backlog.ObserveWrite(isShed)
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= maxOrdinaryBatchSize:
-		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0)
+		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingWork)
 	case e.route.class == bulkWrite:
-		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0)
+		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, precedingWork)
 	}
 	if isShed {
 		e.failCode(schema.Overloaded)
 	}
 	return isShed
+}
+
+// ShedRequest implements protocol.Shedder. It counts each keyed write as a checkout, which nearly all are.
+func (c *connection) ShedRequest(head *protocol.Head) *protocol.Response {
+	if !c.backlog.IsShedding() || head.IdempotencyKey.Count == 0 || string(head.Method) != http.MethodPost {
+		return nil
+	}
+	w := c.worker
+	if w.shedCount == 0 {
+		e := exchange{}
+		e.failCode(schema.Overloaded)
+		e.addField("Date", w.getDate())
+		e.fillResponse(&w.shedResponse)
+	}
+	w.shedCount++
+	return &w.shedResponse
 }
 
 // bindParameters decodes and validates the path's parameters, and sets the request's owner, key, order, slot and name.

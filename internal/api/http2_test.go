@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // enableTLS applies to new connections, and returns the configuration of a client.
@@ -62,4 +64,16 @@ func TestOneConnectionServesConcurrentRequestsAfterALPN(t *testing.T) {
 	}
 	clients.Wait()
 	expectEqual(t, "connections", 1, f.server.listener.openCount.Load())
+}
+
+func TestShedRequestsAreAnsweredAndCounted(t *testing.T) {
+	p := newRequestPath(t)
+	p.blockLoop(t)
+	p.backend.isOverloaded.Store(true)
+	p.prepareHTTP2(t)
+	p.expectResponses(t, checkoutsPerRead, `"overloaded"`)
+	server := p.connection.worker.server
+	expectEqual(t, "the rest of the read is shed", true, p.connection.backlog.IsShedding())
+	expectEqual(t, "shed checkouts", checkoutsPerRead, server.checkoutMetrics.Outcomes[schema.Overloaded].Load())
+	expectEqual(t, "arrivals", checkoutsPerRead, server.metrics.CheckoutArrivals.Load())
 }

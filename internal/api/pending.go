@@ -97,6 +97,8 @@ func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
 	case !e.addBodyPart(part, isLast):
 		w.sendResponse(e, nil)
 	case !isLast:
+	case e.route.class == bulkWrite && e.shedIfOverloaded(w.unsubmittedWork): // Other requests have followed its head.
+		w.sendResponse(e, nil)
 	case w.admitInline(e):
 		w.runInline(e)
 	default:
@@ -119,10 +121,13 @@ func (w *worker) admitInline(e *exchange) bool {
 func (w *worker) runInline(e *exchange) {
 	e.runStep((*exchange).startHandler)
 	e.body, e.content = nil, nil
-	if e.isWaiting() {
-		w.submissions = append(w.submissions, &e.Submission)
-	} else {
+	if !e.isWaiting() {
 		w.sendResponse(e, nil)
+		return
+	}
+	w.submissions = append(w.submissions, &e.Submission)
+	if e.route.class == write || e.route.class == bulkWrite {
+		w.unsubmittedWork += e.MeasureWork()
 	}
 }
 

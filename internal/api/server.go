@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,7 @@ type Backend interface {
 	// Submit starts the calls of submissions without blocking. The gateway of one of Options.Loops routes, batches and resends them.
 	Submit(loopIndex int, submissions ...*gateway.Submission)
 	// IsShedding is gateway.Gateway.IsShedding.
-	IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID) bool
+	IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID, precedingWork admission.Work) bool
 	GetStatus() control.Status
 	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
@@ -79,6 +80,8 @@ type Server struct {
 	routes   []*route
 	unrouted *route
 	metrics  metrics.Registry
+	// checkoutMetrics are those of the route of single checkouts.
+	checkoutMetrics *metrics.Operation
 	// bufferedBytes is the sum of all requests' reservations against maxBufferedBytes.
 	bufferedBytes atomic.Int64
 
@@ -129,6 +132,7 @@ func newServer(options Options) (*Server, error) {
 		s.logger = slog.Default()
 	}
 	s.registerRoutes(options.EnableFaultInjection)
+	s.checkoutMetrics = s.routes[slices.IndexFunc(s.routes, func(r *route) bool { return r.isCheckout })].metrics
 	return s, s.Reload(options.Config)
 }
 

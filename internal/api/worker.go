@@ -14,6 +14,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
@@ -38,6 +39,11 @@ type worker struct {
 	freeRequests protocol.FreeList[pendingRequest]
 	submissions  []*gateway.Submission
 	finishing    []*pendingRequest
+	// unsubmittedWork is that of the writes in submissions, which the gateway has not counted yet.
+	unsubmittedWork admission.Work
+	// shedCount requests have got shedResponse since the last flush.
+	shedCount    uint32
+	shedResponse protocol.Response
 
 	connections []*connection
 	// touched has the connections that await updateState, and updating is its spare array.
@@ -82,11 +88,15 @@ func (w *worker) flush(now time.Time) time.Time {
 	if len(w.submissions) > 0 {
 		w.server.backend.Submit(w.index, w.submissions...)
 		clear(w.submissions)
-		w.submissions = w.submissions[:0]
+		w.submissions, w.unsubmittedWork = w.submissions[:0], 0
 	}
 	w.finishCompleted()
 	if !now.Before(w.sweepAt) {
 		w.sweepConnections(now)
+	}
+	if w.shedCount > 0 {
+		w.metrics.ObserveShedCheckouts(w.server.checkoutMetrics, w.shedCount)
+		w.shedCount = 0
 	}
 	w.metrics.Publish()
 	w.inlineBatchBytes = 0
@@ -133,10 +143,7 @@ func prefetchRequests(requests []*pendingRequest) {
 func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
-	if second := now.Unix(); second != w.dateSecond {
-		w.date, w.dateSecond = now.UTC().Format(http.TimeFormat), second
-	}
-	e.addField("Date", w.date)
+	e.addField("Date", w.getDate())
 	e.fillResponse(&w.response)
 	w.response.OnRelease = onRelease
 	r.connection.markActive()
@@ -145,6 +152,13 @@ func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	if onRelease == nil {
 		r.release()
 	}
+}
+
+func (w *worker) getDate() string {
+	if now := w.loop.Now(); now.Unix() != w.dateSecond {
+		w.date, w.dateSecond = now.UTC().Format(http.TimeFormat), now.Unix()
+	}
+	return w.date
 }
 
 // updateConnections acts only in its last call of an iteration, which follows all of the Loop's writes.

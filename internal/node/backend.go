@@ -24,8 +24,8 @@ func (n *node) Submit(loopIndex int, submissions ...*gateway.Submission) {
 	n.router.getGatewayDriver(loopIndex).enqueue(message.Message{Event: slices.Clone(submissions)})
 }
 
-func (n *node) IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID) bool {
-	return n.engine.Gateways[loopIndex].IsShedding(priority, group) && !n.isHolding.Load()
+func (n *node) IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID, precedingWork admission.Work) bool {
+	return n.engine.Gateways[loopIndex].IsShedding(priority, group, precedingWork) && !n.isHolding.Load()
 }
 
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {

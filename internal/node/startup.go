@@ -139,8 +139,10 @@ func (s *startup) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	return s.node.layout.Groups[group].Members[0], 0
 }
 
-func (*startup) IsShedding(int, admission.Priority, layout.GroupID) bool { return false }
-func (*startup) GetFaults() control.Faults                               { return control.Faults{} }
-func (*startup) SetFaults(control.Faults) error                          { return errStarting }
-func (*startup) TrustDisk(string) error                                  { return errStarting }
-func (*startup) WriteMetrics(*bytes.Buffer)                              {}
+func (*startup) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
+	return false
+}
+func (*startup) GetFaults() control.Faults      { return control.Faults{} }
+func (*startup) SetFaults(control.Faults) error { return errStarting }
+func (*startup) TrustDisk(string) error         { return errStarting }
+func (*startup) WriteMetrics(*bytes.Buffer)     {}

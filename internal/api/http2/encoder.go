@@ -30,17 +30,20 @@ type headerEncoder struct {
 	remembered              []protocol.Field
 	rememberedSize, maxSize int
 	isSizeUpdateDue         bool
+	// version changes with any other field.
+	version int
 }
 
 func (e *headerEncoder) limitTableSize(size int) {
 	if size < e.maxSize {
-		*e = headerEncoder{maxSize: size, isSizeUpdateDue: true}
+		*e = headerEncoder{maxSize: size, isSizeUpdateDue: true, version: e.version + 1}
 	}
 }
 
 func (e *headerEncoder) appendBlock(output []byte, response *protocol.Response) []byte {
 	if e.isSizeUpdateDue {
 		output, e.isSizeUpdateDue = appendInteger(output, 0x20, 5, e.maxSize), false
+		e.version++
 	}
 	output = e.appendField(output, protocol.Field{Name: ":status", Value: statusTexts[response.StatusCode]})
 	for _, f := range response.Fields {
@@ -70,6 +73,7 @@ func (e *headerEncoder) appendField(output []byte, f protocol.Field) []byte {
 		e.remembered, e.rememberedSize = e.remembered[:0], 0
 	}
 	e.remembered, e.rememberedSize = append(e.remembered, f), e.rememberedSize+size
+	e.version++
 	return appendLiteral(append(output, 0x40), f)
 }
 

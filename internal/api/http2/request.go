@@ -183,6 +183,7 @@ func (s *Session) receiveBlock(f *frame) *connectionError {
 	switch {
 	case s.isDraining || s.streams.Len() >= maxStreamCount:
 		s.sendReset(f.streamID, refusedStream)
+	case hasBody && s.shedRequest(f.streamID, head):
 	case !head.finish(hasBody):
 		s.sendReset(f.streamID, protocolError)
 	default:

@@ -39,6 +39,9 @@ type Session struct {
 	pool    *Pool
 	handler protocol.Handler
 	output  protocol.Output
+	// shedder is handler, or nil.
+	shedder   protocol.Shedder
+	shedBlock shedBlock
 	// now is the time of the current or last call of Receive.
 	now time.Time
 
@@ -55,7 +58,7 @@ type Session struct {
 
 	// streams has the open and half-closed streams.
 	streams streamtable.Table[stream]
-	// lastStreamID is the highest ID that the client has used, and lastResetID the highest that the Session has reset.
+	// lastStreamID is the highest ID that the client has used, and lastResetID the highest that the Session has reset or shed.
 	lastStreamID, lastResetID uint32
 	// receivingCount counts the streams whose request is incomplete.
 	receivingCount int
@@ -80,6 +83,7 @@ func (p *Pool) NewSession(handler protocol.Handler, output protocol.Output) *Ses
 		decoder: headerDecoder{maxSize: defaultTableSize}, encoder: headerEncoder{maxSize: defaultTableSize},
 		sendWindow: defaultWindowSize, initialSendWindow: defaultWindowSize, maxAcceptedID: maxStreamID,
 	}
+	s.shedder, _ = handler.(protocol.Shedder)
 	settings := appendSetting(nil, maxConcurrentStreamsSetting, maxStreamCount)
 	settings = appendSetting(settings, initialWindowSizeSetting, streamWindowSize)
 	settings = appendSetting(settings, maxHeaderListSizeSetting, p.limits.MaxHeadSize)
@@ -90,7 +94,7 @@ func (p *Pool) NewSession(handler protocol.Handler, output protocol.Output) *Ses
 
 // Receive implements protocol.Session.
 func (s *Session) Receive(now time.Time, data []byte) {
-	s.now = now
+	s.now, s.shedBlock.encoded = now, s.shedBlock.encoded[:0]
 	for len(data) > 0 && !s.isFinished {
 		size, err := s.consume(data)
 		if err != nil {

@@ -34,15 +34,29 @@ func (r *Registry) NewBuffer() Buffer {
 
 // ObserveRequest counts a response.
 func (b *Buffer) ObserveRequest(operation *Operation, outcome render.Outcome, isReplayed bool, latency time.Duration) {
-	counts := &b.operations[operation.index]
-	if !counts.isUsed {
-		counts.isUsed, b.usedIndexes = true, append(b.usedIndexes, operation.index)
-	}
+	counts := b.useCounts(operation)
 	counts.outcomes[outcome]++
 	if isReplayed {
 		counts.replayCount++
 	}
 	counts.observeLatency(latency, 1)
+}
+
+func (b *Buffer) useCounts(operation *Operation) *operationCounts {
+	counts := &b.operations[operation.index]
+	if !counts.isUsed {
+		counts.isUsed, b.usedIndexes = true, append(b.usedIndexes, operation.index)
+	}
+	return counts
+}
+
+// ObserveShedCheckouts counts single checkouts that were refused as they arrived.
+func (b *Buffer) ObserveShedCheckouts(operation *Operation, count uint32) {
+	counts := b.useCounts(operation)
+	counts.outcomes[schema.Overloaded] += count
+	counts.observeLatency(0, count)
+	b.ArrivalCount += uint64(count)
+	b.ObserveCheckouts(render.Outcome(schema.Overloaded), false, 0, count)
 }
 
 // ObserveCheckouts counts checkouts with equal results.

@@ -43,6 +43,13 @@ type Handler interface {
 	StartRequest(stream Stream, head *Head) Receiver
 }
 
+// Shedder is a Handler that can refuse a multiplexed request at a fraction of the cost of starting it.
+type Shedder interface {
+	// ShedRequest returns nil for a request that must start. head is not validated, and has no Path. All responses during one
+	// Session.Receive are equal, and have a short body.
+	ShedRequest(head *Head) *Response
+}
+
 // Receiver gets the events of one request until its response.
 type Receiver interface {
 	// ReceiveBody gets the next part of the body, which is valid only during the call. An empty body has one empty part.

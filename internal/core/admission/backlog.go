@@ -3,18 +3,24 @@ package admission
 import "time"
 
 const (
-	// maxBacklogDuration leaves a client the rest of its 500 ms for the answer.
-	maxBacklogDuration = 250 * time.Millisecond
-	// One request in admittedShare passes, so a client that refills its socket at once still gets answers.
-	admittedShare = 16
+	// clientTimeout is when a storefront gives up an attempt.
+	clientTimeout = 500 * time.Millisecond
+	// maxBacklogDuration leaves the other half for the answer.
+	maxBacklogDuration = clientTimeout / 2
+	// sampleCount consecutive refusals are unlikely while some of a connection's groups accept writes.
+	sampleCount = 32
 )
 
-// InputBacklog sheds the requests of a connection whose event loop cannot keep up with it. That queue is in a socket,
-// where no leader sees it, and serving it in order would serve only requests whose clients have given up.
+// InputBacklog decides when the remaining writes of one read from a connection are shed without being examined.
+//
+// That is so once many in a row were shed, because retries without a budget can outnumber what a node can route and
+// refuse. It is also so if the event loop cannot keep up with the connection. That queue is in a socket, where no leader
+// sees it, and serving it in order would serve only requests whose clients have given up.
 type InputBacklog struct {
-	since        time.Time
-	isLate       bool
-	requestCount int
+	since  time.Time
+	isLate bool
+	// runLength counts the last writes of this read that were shed or late.
+	runLength int
 }
 
 // ObserveRead takes whether a read has left input behind.
@@ -24,11 +30,17 @@ func (b *InputBacklog) ObserveRead(now time.Time, hasMoreInput bool) {
 	} else if b.since.IsZero() {
 		b.since = now
 	}
-	b.isLate = hasMoreInput && now.Sub(b.since) >= maxBacklogDuration
+	b.isLate, b.runLength = hasMoreInput && now.Sub(b.since) >= maxBacklogDuration, 0
 }
 
-// ShedRequest reports whether the next request of the last read must be refused.
-func (b *InputBacklog) ShedRequest() bool {
-	b.requestCount++
-	return b.isLate && b.requestCount%admittedShare != 0
+// ObserveWrite takes the gateway's verdict on a write that was examined.
+func (b *InputBacklog) ObserveWrite(isShed bool) {
+	if isShed || b.isLate {
+		b.runLength++
+	} else {
+		b.runLength = 0
+	}
 }
+
+// IsShedding reports whether the remaining writes of the last read must be refused.
+func (b *InputBacklog) IsShedding() bool { return b.runLength >= sampleCount }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestInputBacklogShedsOnlyWhileItLasts(t *testing.T) {
-	const requestCount = 10 * admittedShare
+	const requestCount = 10 * sampleCount
 	var backlog InputBacklog
 	now := time.Unix(1000, 0)
 	for i, step := range []struct {
@@ -14,19 +14,39 @@ func TestInputBacklogShedsOnlyWhileItLasts(t *testing.T) {
 		hasMoreInput      bool
 		expectedShedCount int
 	}{
-		{0, true, 0}, {maxBacklogDuration / 2, true, 0}, {maxBacklogDuration / 2, true, requestCount - 10},
+		{0, true, 0}, {maxBacklogDuration / 2, true, 0}, {maxBacklogDuration / 2, true, requestCount - sampleCount},
 		{time.Millisecond, false, 0}, {time.Second, true, 0},
 	} {
 		now = now.Add(step.elapsed)
 		backlog.ObserveRead(now, step.hasMoreInput)
 		shedCount := 0
 		for range requestCount {
-			if backlog.ShedRequest() {
+			if backlog.IsShedding() {
 				shedCount++
+			} else {
+				backlog.ObserveWrite(false)
 			}
 		}
 		if shedCount != step.expectedShedCount {
 			t.Errorf("read %d shed %d requests, expected %d", i, shedCount, step.expectedShedCount)
 		}
+	}
+}
+
+func TestInputBacklogShedsRestOfReadAfterConsecutiveRefusals(t *testing.T) {
+	var backlog InputBacklog
+	for i := range 3 * sampleCount {
+		backlog.ObserveWrite(i%sampleCount != 0)
+		if backlog.IsShedding() {
+			t.Fatalf("it sheds after write %d, although one in %d is admitted", i, sampleCount)
+		}
+	}
+	backlog.ObserveWrite(true)
+	if !backlog.IsShedding() {
+		t.Errorf("it does not shed after %d consecutive refusals", sampleCount)
+	}
+	backlog.ObserveRead(time.Unix(1000, 0), false)
+	if backlog.IsShedding() {
+		t.Error("it sheds the first write of the next read")
 	}
 }

@@ -7,69 +7,65 @@ import (
 
 const (
 	// maxPendingWork bounds the memory of the unanswered requests of one Credit.
-	maxPendingWork Work = 32 << 20
-	// creditTime is between a leader's service time and the latency at which it sheds, so that its queue is neither
-	// empty nor full.
-	creditTime = 150 * time.Millisecond
+	maxPendingWork = 2 * maxQueuedWork
 	// minCredit is a few checkouts, because a leader can have a thousand gateways.
 	minCredit Work = 2 << 10
+	// creditGrowthDivisor sets the share of its admitted work that an overloaded leader has to shed itself.
+	creditGrowthDivisor = 2
+	// minFloodWork is more than a gateway has pending in a stall at the standard rate.
+	minFloodWork = 8 * minWindow
 )
 
-// Credit limits the unanswered work of one gateway. It is unlimited until a leader sheds a request. It then allows what
-// was answered within the last creditTime, for as long as the demand exceeds that.
+// Credit limits the unanswered work of one gateway. When a leader sheds a request, the limit becomes what that leader has
+// accepted, and each answer then raises it. It involves no latency, which a starved node could not meet.
 type Credit struct {
 	pendingWork Work
-	answered    recentWork
-	// limitedUntil is zero while only maxPendingWork applies. Since it was set, exhaustionCount requests that were at
-	// least creditTime apart have used the last of the credit.
-	limitedUntil, exhaustedAt time.Time
-	exhaustionCount           int
-	isExhausted               atomic.Bool
+	// limit applies until limitedUntil.
+	limit        Work
+	limitedUntil time.Time
+	// usedWork is maxPendingWork less the work that may still be sent.
+	usedWork atomic.Int64
 }
 
-// IsExhausted reports whether new requests must be refused. Any goroutine may call it.
-func (c *Credit) IsExhausted() bool { return c.isExhausted.Load() }
+// IsExhausted reports whether a request that follows precedingWork must be refused. Any goroutine may call it.
+func (c *Credit) IsExhausted(precedingWork Work) bool {
+	return Work(c.usedWork.Load())+precedingWork >= maxPendingWork
+}
 
 // Take counts a request that is sent.
 func (c *Credit) Take(now time.Time, work Work) {
-	c.advance(now)
 	c.pendingWork += work
-	c.publishState()
-	if c.IsExhausted() && now.Sub(c.exhaustedAt) >= creditTime {
-		c.exhaustedAt = now
-		c.exhaustionCount++
-	}
+	c.publishState(now)
 }
 
 // Return undoes Take. isAnswered is false for a request that was shed or abandoned.
 func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
-	c.advance(now)
 	c.pendingWork -= work
 	if isAnswered {
-		c.answered.add(work)
+		c.limit = min(c.limit+work/creditGrowthDivisor, maxPendingWork)
 	}
-	c.publishState()
+	c.publishState(now)
 }
 
-// Limit follows a request that a leader has shed.
+// Limit follows the Return of a request that a leader has shed.
 func (c *Credit) Limit(now time.Time) {
-	c.limitedUntil, c.exhaustionCount = now.Add(overloadMemory), 0
+	c.limit, c.limitedUntil = max(c.pendingWork, minCredit), now.Add(overloadMemory)
+	c.publishState(now)
 }
 
-func (c *Credit) advance(now time.Time) {
-	c.answered.advance(now, creditTime)
-	switch {
-	case c.limitedUntil.IsZero() || now.Before(c.limitedUntil):
-	case c.exhaustionCount >= int(overloadMemory/creditTime/2):
+// ObserveTimeout follows the Return of a request whose client gave up after age. A flood can starve a leader so much that
+// it sheds nothing in time, and its clients then flood one gateway after another.
+func (c *Credit) ObserveTimeout(now time.Time, age time.Duration) {
+	if age >= clientTimeout*4/5 && (c.pendingWork >= minFloodWork || now.Before(c.limitedUntil)) {
 		c.Limit(now)
-	default:
-		c.limitedUntil = time.Time{}
 	}
 }
 
-func (c *Credit) publishState() {
-	isExhausted := c.pendingWork >= maxPendingWork || !c.limitedUntil.IsZero() && c.pendingWork > minCredit+c.answered.get()
-	if isExhausted != c.isExhausted.Load() {
-		c.isExhausted.Store(isExhausted)
+func (c *Credit) publishState(now time.Time) {
+	usedWork := c.pendingWork
+	// Nothing would lift the limit of an idle Credit.
+	if c.pendingWork > 0 && now.Before(c.limitedUntil) {
+		usedWork += maxPendingWork - c.limit
 	}
+	c.usedWork.Store(int64(usedWork))
 }

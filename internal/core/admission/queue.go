@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 type Queue[T any] struct {
 	// Start begins to serve a request, whose Ticket must be finished or cancelled later. Shed refuses one.
 	Start func(now time.Time, request T, ticket Ticket)
-	Shed  func(request T)
+	Shed  func(request T, code schema.Code)
 	// DropIfExpired answers a request whose deadline has passed, and reports whether it did.
 	DropIfExpired func(now time.Time, request T) bool
 	lanes         [PriorityCount]lane[T]
@@ -29,6 +30,8 @@ type Queue[T any] struct {
 type lane[T any] struct {
 	window   window
 	detector overloadDetector
+	// completed has the time constant of the priority's latency under overload.
+	completed recentWork
 	// items[head:] are waiting.
 	items      []queuedItem[T]
 	head       int
@@ -38,11 +41,12 @@ type lane[T any] struct {
 type queuedItem[T any] struct {
 	request T
 	work    Work
+	owner   ownerHash
 	addedAt time.Time
 }
 
-// Add queues or sheds a request.
-func (q *Queue[T]) Add(now time.Time, priority Priority, work Work, request T) {
+// Add queues or sheds a request. encoded is its schema.Request.
+func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request T) {
 	if q.DropIfExpired(now, request) {
 		return
 	}
@@ -53,14 +57,25 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, work Work, request T) {
 	if priority == Batch {
 		priority = Write
 	}
-	l := &q.lanes[priority]
-	l.detector.arrivedWork += work
-	if l.queuedWork >= maxQueuedWork {
-		q.Shed(request)
-		return
+	l, work, owner := &q.lanes[priority], MeasureWork(encoded), hashOwner(encoded)
+	switch {
+	case l.window.owners.isAtLimit(owner):
+		q.Shed(request, schema.Throttled)
+	case l.isFull(now):
+		l.detector.markOverloaded(now)
+		q.Shed(request, schema.Overloaded)
+	default:
+		l.window.owners.add(owner)
+		l.items = append(l.items, queuedItem[T]{request, work, owner, now})
+		l.queuedWork += work
+		l.detector.arrivedWork += work
 	}
-	l.items = append(l.items, queuedItem[T]{request, work, now})
-	l.queuedWork += work
+}
+
+// isFull lets an overloaded leader refuse a request when it arrives, and not after it has waited in vain.
+func (l *lane[T]) isFull(now time.Time) bool {
+	admittedWork := l.queuedWork + l.window.getStartedWork()
+	return l.queuedWork >= maxQueuedWork || l.detector.isOverloaded(now) && admittedWork >= max(l.completed.get(), l.window.getFloor())
 }
 
 // Flush starts the requests for which there is room, in the order of priority. Its result is as for message.Actor.
@@ -71,15 +86,17 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 		completedWork := l.window.advance(now, times.serviceTime)
 		l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
 		l.window.isOverloaded = l.detector.isOverloaded(now)
+		l.completed.advance(now, times.queueTime*3/2)
+		l.completed.add(completedWork)
 		// The oldest requests are the closest to their clients' timeouts.
 		for l.isLate(now, times.queueTime) {
 			l.detector.markOverloaded(now)
-			q.Shed(l.takeOldest().request)
+			q.Shed(l.dropOldest(), schema.Overloaded)
 		}
 		for q.dropExpired(now, l); l.queuedWork > 0 && l.window.hasRoom() && stepWork < maxStepWork; q.dropExpired(now, l) {
 			item := l.takeOldest()
 			stepWork += item.work
-			q.Start(now, item.request, l.window.issueTicket(item.work))
+			q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
 		}
 		if l.queuedWork > 0 && l.window.hasRoom() {
 			wakeAt = now
@@ -90,10 +107,21 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	return wakeAt
 }
 
+// dropExpired treats a stall as an overload once a long queue has outlasted its deadlines. Its clients' retries would
+// otherwise occupy the nodes, and the requests that they have abandoned would be the first to start afterwards.
 func (q *Queue[T]) dropExpired(now time.Time, l *lane[T]) {
 	for l.queuedWork > 0 && q.DropIfExpired(now, l.items[l.head].request) {
-		l.takeOldest()
+		if l.queuedWork > minWindow {
+			l.detector.markOverloaded(now)
+		}
+		l.dropOldest()
 	}
+}
+
+func (l *lane[T]) dropOldest() T {
+	item := l.takeOldest()
+	l.window.owners.remove(item.owner)
+	return item.request
 }
 
 func (l *lane[T]) isLate(now time.Time, queueTime time.Duration) bool {

@@ -6,13 +6,14 @@ import (
 
 const (
 	// minWindow is what an idle group starts at once: about 1,000 checkouts. The window doubles with each round trip.
+	// It also keeps a starved node busy, whose latency exceeds the service time at any load.
 	minWindow Work = 128 << 10
-	// minOverloadedWindow replaces it where 1,000 checkouts may take much of a client's timeout.
+	// minOverloadedWindow restarts a group that has completed nothing.
 	minOverloadedWindow = minWindow / 8
 	// A request stops counting after one to two rotationIntervals. By then it waits for something other than capacity.
 	rotationInterval = 500 * time.Millisecond
 	// maxSuspendedWork bounds the memory of the requests that wait outside the window.
-	maxSuspendedWork Work = 4 << 20
+	maxSuspendedWork = maxQueuedWork / 4
 )
 
 // window limits the work in progress to what completed within the last service time. By Little's law, that bounds the
@@ -25,6 +26,7 @@ type window struct {
 	// completedWork is counted since the last call of advance.
 	completedWork Work
 	recent        recentWork
+	owners        ownerCounts
 	isOverloaded  bool
 }
 
@@ -37,12 +39,13 @@ type account struct {
 type Ticket struct {
 	account *account
 	work    Work
+	owner   ownerHash
 }
 
 // Finish returns the Ticket of a request that has been answered.
 func (t Ticket) Finish() {
 	if t.account != nil {
-		t.account.work -= t.work
+		t.Cancel()
 		t.account.window.completedWork += t.work
 	}
 }
@@ -51,6 +54,7 @@ func (t Ticket) Finish() {
 func (t Ticket) Cancel() {
 	if t.account != nil {
 		t.account.work -= t.work
+		t.account.window.owners.remove(t.owner)
 	}
 }
 
@@ -59,7 +63,7 @@ func (t *Ticket) Suspend() {
 	if t.account == nil || t.account.window.suspended.work >= maxSuspendedWork {
 		return
 	}
-	t.Cancel()
+	t.account.work -= t.work
 	t.account = &t.account.window.suspended
 	t.account.work += t.work
 }
@@ -80,12 +84,25 @@ func (w *window) advance(now time.Time, serviceTime time.Duration) Work {
 	return completedWork
 }
 
-func (w *window) hasRoom() bool {
-	excess := w.current.work + w.previous.work - w.recent.get()
-	return excess < minOverloadedWindow || excess < minWindow && !w.isOverloaded
+func (w *window) getStartedWork() Work {
+	if w.previous == nil {
+		return 0
+	}
+	return w.current.work + w.previous.work
 }
 
-func (w *window) issueTicket(work Work) Ticket {
+func (w *window) hasRoom() bool { return w.getStartedWork() < w.getFloor()+w.recent.get() }
+
+// getFloor returns the work that may start whatever the latency. On a starved node minWindow would outlast a client's
+// timeout, so an overload lowers it to what completes within overloadFactor service times.
+func (w *window) getFloor() Work {
+	if !w.isOverloaded {
+		return minWindow
+	}
+	return min(minWindow, minOverloadedWindow+overloadFactor*w.recent.get())
+}
+
+func (w *window) issueTicket(work Work, owner ownerHash) Ticket {
 	w.current.work += work
-	return Ticket{w.current, work}
+	return Ticket{w.current, work, owner}
 }

@@ -5,10 +5,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// IsShedding reports whether a new call would be refused, so that the HTTP layer need not parse it. The group does not
-// matter for admission.Batch and admission.Bulk. Any goroutine may call it.
-func (g *Gateway) IsShedding(priority admission.Priority, group layout.GroupID) bool {
-	return g.getCredit(priority, group).IsExhausted()
+// IsShedding reports whether a call would be refused after precedingWork, so that the HTTP layer need not parse it.
+// The group does not matter for admission.Batch and admission.Bulk. Any goroutine may call it.
+func (g *Gateway) IsShedding(priority admission.Priority, group layout.GroupID, precedingWork admission.Work) bool {
+	return g.getCredit(priority, group).IsExhausted(precedingWork)
 }
 
 // CountPending returns the number of unanswered calls. Any goroutine may call it.

@@ -33,6 +33,8 @@ type Submission struct {
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
 	// sent again, and complete as Unavailable.
 	IsCancelled atomic.Bool
+	// isFromGateway marks a call that this node relays.
+	isFromGateway bool
 	// parent is the patch of which this is a step, or nil.
 	parent         *Submission
 	remainingCount int
@@ -48,11 +50,15 @@ func (s *Submission) getPriority() admission.Priority {
 	if s.IsUrgent || len(s.Calls) == 0 {
 		return admission.Urgent
 	}
-	work := admission.Work(0)
+	return admission.Classify(s.Calls[0].Request, len(s.Calls), s.MeasureWork())
+}
+
+// MeasureWork returns the sum over the calls.
+func (s *Submission) MeasureWork() (work admission.Work) {
 	for i := range s.Calls {
 		work += admission.MeasureWork(s.Calls[i].Request)
 	}
-	return admission.Classify(s.Calls[0].Request, len(s.Calls), work)
+	return work
 }
 
 func (s *Submission) refuseCall(call *Call, code schema.Code) {

@@ -27,6 +27,8 @@ type pendingCall struct {
 	sentAt     instant
 	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
 	roundNumber uint64
+	// copyCount counts the copies for the current leader that it has not refused.
+	copyCount int16
 	// isResent means that the current leader may have an earlier copy too.
 	isResent bool
 	priority admission.Priority
@@ -132,7 +134,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 		g.sweepAt = g.now + sweepInterval
 	}
 	// One verdict covers a whole batch, whose client would otherwise send it again for the remainder.
-	isShed := priority != admission.Urgent && g.IsShedding(priority, submission.Calls[0].Group)
+	isShed := priority != admission.Urgent && g.IsShedding(priority, submission.Calls[0].Group, 0)
 	for i := range submission.Calls {
 		call := &submission.Calls[i]
 		switch {
@@ -175,10 +177,11 @@ func (g *Gateway) compactPending() {
 func (g *Gateway) sendCall(index int) {
 	p := &g.pending[index]
 	if p.submission.isAbandoned(g.now) {
-		g.completeCall(p, schema.Response{Code: schema.Unavailable})
+		g.abandonCall(p)
 		return
 	}
 	to := g.selectDestination(p)
+	p.copyCount++
 	p.sentAt, p.isRefused, p.isRelayed = g.now, false, to.Port == message.GatewayPort
 	g.selectRequester(p).Request(to, rpc.Request{
 		Caller: rpc.Caller{ID: g.firstID + uint64(index)}, Group: p.call.Group, Priority: p.priority,
@@ -196,6 +199,7 @@ func (g *Gateway) convertTime(deadline instant, node layout.NodeID) rpc.Timestam
 }
 
 func (g *Gateway) receiveResponse(p *pendingCall, header rpc.ResponseHeader, response schema.Response) {
+	p.copyCount = max(p.copyCount-1, 0)
 	if response.Code == schema.NotLeader || response.Code == schema.Expired {
 		g.receiveRefusal(p, response.Code)
 		return
@@ -205,12 +209,26 @@ func (g *Gateway) receiveResponse(p *pendingCall, header rpc.ResponseHeader, res
 	if header.NeedsRelay {
 		group.relay.until = g.now + relayDuration
 	}
-	if response.Code == schema.Overloaded {
-		g.getCredit(p.priority, p.call.Group).Limit(g.clock)
-	} else {
+	switch {
+	case response.Code != schema.Overloaded && response.Code != schema.Throttled:
 		g.getFlow(p).observeAnswer(g.now, p)
+		g.completeCall(p, response)
+	case p.copyCount > 0: // Another copy may be in progress.
+	case response.Code == schema.Overloaded:
+		credit := g.getCredit(p.priority, p.call.Group)
+		g.completeCall(p, response)
+		credit.Limit(g.clock)
+	case p.submission.isFromGateway:
+		g.completeCall(p, response)
+	default:
+		g.completeCall(p, schema.Response{Code: schema.Overloaded})
 	}
-	g.completeCall(p, response)
+}
+
+func (g *Gateway) abandonCall(p *pendingCall) {
+	credit, age := g.getCredit(p.priority, p.call.Group), g.now-p.getStart()
+	g.completeCall(p, schema.Response{Code: schema.Unavailable})
+	credit.ObserveTimeout(g.clock, age)
 }
 
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,7 @@ type queueModel struct {
 	server    *rpc.Server
 	responder *rpc.Responder
 	now       time.Time
+	latency   time.Duration
 	started   []startedRequest
 	isStarted map[uint64]bool
 
@@ -42,7 +44,7 @@ type queueModel struct {
 }
 
 func newQueueModel() *queueModel {
-	m := &queueModel{now: time.Unix(1000, 0), isStarted: map[uint64]bool{}, countsByCode: map[schema.Code]int{}}
+	m := &queueModel{now: time.Unix(1000, 0), latency: baseLatency, isStarted: map[uint64]bool{}, countsByCode: map[schema.Code]int{}}
 	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{leaderNode}}}, 0)
 	m.gateway = New(l, message.Outbox{Sender: senderFunc(func(sent message.Message) {
 		if messageType, reader := sent.Open(); messageType == message.Requests {
@@ -75,7 +77,7 @@ func (m *queueModel) submitCheckouts(count int) *Submission {
 		}
 		m.maxLatency = max(m.maxLatency, m.now.Sub(start))
 	}
-	if m.gateway.IsShedding(submission.getPriority(), 0) {
+	if m.gateway.IsShedding(submission.getPriority(), 0, 0) {
 		m.earlyShedCount += count
 	}
 	m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
@@ -89,7 +91,7 @@ func (m *queueModel) run(duration time.Duration, offeredRate, capacity int) {
 		for range offeredRate {
 			m.submitCheckouts(1)
 		}
-		for i := 0; i < capacity && len(m.started) > 0 && m.now.Sub(m.started[0].startedAt) >= baseLatency; i++ {
+		for i := 0; i < capacity && len(m.started) > 0 && m.now.Sub(m.started[0].startedAt) >= m.latency; i++ {
 			m.responder.RespondCode(m.started[0].caller, schema.OK)
 			m.started = m.started[1:]
 		}
@@ -100,16 +102,76 @@ func (m *queueModel) run(duration time.Duration, offeredRate, capacity int) {
 	}
 }
 
-func TestStallShedsNothingEvenWithRetries(t *testing.T) {
+func TestShortStallShedsNothingEvenWithRetries(t *testing.T) {
 	m := newQueueModel()
 	m.run(time.Second, 5, 100)
 	for _, phase := range []struct {
 		duration              time.Duration
 		offeredRate, capacity int
-	}{{2 * time.Second, 15, 0}, {time.Second, 5, 200}} {
+	}{{copyLifetime * 3 / 4, 40, 0}, {time.Second, 5, 200}} {
 		if m.run(phase.duration, phase.offeredRate, phase.capacity); m.countsByCode[schema.Overloaded] > 0 {
 			t.Errorf("%d calls were shed in the phase %+v", m.countsByCode[schema.Overloaded], phase)
 		}
+	}
+}
+
+func TestLongStallShedsOnArrivalAndLeavesNoBacklog(t *testing.T) {
+	m := newQueueModel()
+	m.run(time.Second, 5, 100)
+	m.run(2*copyLifetime, 15, 0)
+	if m.run(time.Second, 15, 0); m.earlyShedCount < 14_000 {
+		t.Errorf("IsShedding predicted %d refusals of 15000 calls", m.earlyShedCount)
+	}
+	m.run(200*time.Millisecond, 15, 100)
+	if m.run(time.Second, 15, 100); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency {
+		t.Errorf("after the stall the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
+	}
+}
+
+func TestOverloadKeepsThroughputWhenLatencyExceedsServiceTime(t *testing.T) {
+	m := newQueueModel()
+	m.latency = 200 * time.Millisecond
+	m.run(5*time.Second, 40, 4)
+	if m.run(2*time.Second, 40, 4); m.countsByCode[schema.OK] < 7500 || m.maxLatency > 400*time.Millisecond {
+		t.Errorf("at a capacity of 8000 the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
+	}
+}
+
+func TestAbandonedFloodLimitsGatewayWithoutLeader(t *testing.T) {
+	for age, isExpected := range map[time.Duration]bool{300 * time.Millisecond: false, 500 * time.Millisecond: true} {
+		m := newQueueModel()
+		var submissions []*Submission
+		for range 20 {
+			submissions = append(submissions, m.submitCheckouts(1000))
+		}
+		m.run(age, 0, 0)
+		for _, submission := range submissions {
+			submission.IsCancelled.Store(true)
+		}
+		m.run(50*time.Millisecond, 0, 0)
+		m.submitCheckouts(1000)
+		if m.gateway.IsShedding(admission.Batch, 0, 0) != isExpected {
+			t.Errorf("after a cancellation at %v IsShedding is not %v", age, isExpected)
+		}
+	}
+}
+
+func TestGreedyCustomerIsShedAlone(t *testing.T) {
+	m := newQueueModel()
+	greedyCounts := map[schema.Code]int{}
+	request := (&schema.Request{Operation: schema.Checkout, Owner: []byte("greedy"), Key: []byte("key")}).Append(nil)
+	for range 3000 {
+		calls := slices.Repeat([]Call{{Request: request}}, 100)
+		for i := range calls {
+			onDone := func() { greedyCounts[calls[i].Response.Code]++ }
+			m.gateway.Receive(m.now, message.Message{Event: []*Submission{{Calls: calls[i : i+1], Timeout: DefaultTimeout, OnDone: onDone}}})
+		}
+		if m.run(time.Millisecond, 5, 50); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 50*time.Millisecond {
+			t.Fatalf("other customers have the results %v and the longest wait %v", m.countsByCode, m.maxLatency)
+		}
+	}
+	if len(greedyCounts) != 2 || greedyCounts[schema.OK] < 130_000 || greedyCounts[schema.Overloaded] < 160_000 {
+		t.Errorf("the greedy customer has the results %v, expected the spare capacity and otherwise code overloaded", greedyCounts)
 	}
 }
 
@@ -135,7 +197,7 @@ func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 		t.Errorf("IsShedding predicted %d of %d refusals", m.earlyShedCount, m.countsByCode[schema.Overloaded])
 	}
 	m.run(time.Second, 5, 10)
-	if m.run(time.Second, 5, 10); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency || m.gateway.IsShedding(admission.Write, 0) {
+	if m.run(time.Second, 5, 10); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency || m.gateway.IsShedding(admission.Write, 0, 0) {
 		t.Errorf("after the overload the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
 	}
 }
@@ -161,16 +223,15 @@ func TestCancelledCallLeavesQueueWithoutStarting(t *testing.T) {
 	m.submitCheckouts(1)
 	m.run(time.Second, 0, 1) // The response tells the leader's clock.
 	clear(m.isStarted)
-	for range 10 {
-		m.submitCheckouts(1000)
-	}
-	cancelled := m.submitCheckouts(1000)
+	// A longer queue would be shed as a whole.
+	m.submitCheckouts(2400)
+	cancelled := m.submitCheckouts(500)
 	m.run(baseLatency, 0, 0)
 	cancelled.IsCancelled.Store(true)
 	m.run(copyLifetime, 0, 0)
 	m.run(time.Second, 0, 100)
-	if len(m.isStarted) != 10_000 || m.countsByCode[schema.OK] != 10_000 {
-		t.Errorf("%d calls started with the results %v, expected the 10000 that were not cancelled", len(m.isStarted), m.countsByCode)
+	if len(m.isStarted) != 2400 || m.countsByCode[schema.OK] != 2400 {
+		t.Errorf("%d calls started with the results %v, expected the 2400 that were not cancelled", len(m.isStarted), m.countsByCode)
 	}
 }
 

@@ -49,7 +49,8 @@ func (g *Gateway) startRelayedCalls(from layout.NodeID, reader *codec.Reader) {
 			continue
 		}
 		calls := []Call{{Group: request.Group, Request: request.Body}}
-		g.startCalls(&Submission{Calls: calls, Timeout: min(request.GetRemainingTime(g.clock), copyLifetime), OnDone: func() {
+		timeout := min(request.GetRemainingTime(g.clock), copyLifetime)
+		g.startCalls(&Submission{Calls: calls, Timeout: timeout, isFromGateway: true, OnDone: func() {
 			response := calls[0].Response
 			if response.Code == schema.Unavailable { // Only this copy has timed out.
 				response.Code = schema.Expired

@@ -99,7 +99,7 @@ func (g *Gateway) sweepCalls() {
 		g.observeWait(p)
 		switch {
 		case p.submission.isAbandoned(g.now):
-			g.completeCall(p, schema.Response{Code: schema.Unavailable})
+			g.abandonCall(p)
 		case !g.isOverdue(p):
 		case g.isLost(p):
 			g.resendCall(i)
@@ -131,7 +131,7 @@ func (g *Gateway) sendToNewLeader(group layout.GroupID) {
 	for i := range g.pending {
 		p := &g.pending[i]
 		if p.call != nil && p.call.Group == group && (p.isRefused || p.getOperation() != schema.PatchSKU) {
-			p.isResent = false
+			p.isResent, p.copyCount = false, 0
 			g.sendCall(i)
 		}
 	}

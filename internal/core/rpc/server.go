@@ -29,7 +29,7 @@ type Server struct {
 // progress until responder answers its Caller, or until Caller.Discard.
 func NewServer(group *layout.Group, responder *Responder, start func(now time.Time, request Request)) *Server {
 	s := &Server{group: group, responder: responder}
-	s.queue.Shed = func(request Request) { responder.RespondCode(request.Caller, schema.Overloaded) }
+	s.queue.Shed = func(request Request, code schema.Code) { responder.RespondCode(request.Caller, code) }
 	s.queue.DropIfExpired = func(now time.Time, request Request) bool {
 		isExpired := request.GetRemainingTime(now) < 0
 		if isExpired {
@@ -54,7 +54,7 @@ func (s *Server) Receive(now time.Time, from layout.NodeID, reader *codec.Reader
 	}
 	s.responder.needsRelay = s.directCount > maxDirectCount
 	for request := range ReadRequests(from, reader) {
-		s.queue.Add(now, request.Priority, admission.MeasureWork(request.Body), request)
+		s.queue.Add(now, request.Priority, request.Body, request)
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 	Unavailable // the outcome is unknown
 	NotLeader   // consumed by the gateway
 	Expired     // the request arrived after its deadline and was not started; consumed by the gateway
+	Throttled   // the request's owner has too many in progress; the gateway reports Overloaded
 	codeEnd
 )
 
@@ -38,7 +39,7 @@ var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded", "authorization_used",
 	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated", "writes_stopped",
-	"overloaded", "unavailable", "not_leader", "expired",
+	"overloaded", "unavailable", "not_leader", "expired", "throttled",
 }
 
 // IsOutcome reports whether a Record may have the code.

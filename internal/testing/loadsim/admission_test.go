@@ -22,22 +22,22 @@ func expectSummary(t *testing.T, phaseName string, s Summary, isExpected bool) {
 	}
 }
 
-// With six attempts, the refusals alone would need more than the leader's share of the two cores (journal/admission.md).
 func TestOverloadKeepsGoodputAndEndsWithItsLoad(t *testing.T) {
 	t.Parallel()
-	const sustainedRate, maxAttemptCount = 30_000, 2
-	c := Start(Options{Seed: *seed, SharedCoreCount: 2})
-	c.SetLoad(Load{Rate: sustainedRate})
+	// The nodes hold heldRate, and just miss sustainedRate, which makes the overload a little harder than required.
+	const heldRate, sustainedRate, maxAttemptCount = 35_000, 40_000, 6
+	// A real node runs one thread when ten share two cores.
+	c := Start(Options{Seed: *seed, SharedCoreCount: 2, CoreCount: 1})
+	c.SetLoad(Load{Rate: heldRate})
+	c.Run(AttemptTimeout)
 	before := c.Run(time.Second).Summarize()
-	expectSummary(t, "the sustained rate", before, before.P99 <= normalP99)
+	expectSummary(t, "the held rate", before, before.P99 <= normalP99)
 	c.SetLoad(Load{Rate: 3 * sustainedRate, MaxAttemptCount: maxAttemptCount})
-	for second := range 4 {
-		s := c.Run(time.Second).Summarize()
-		isOverloaded := s.ShedCount > 0 || second == 0 // The queue takes a second to reach its limit.
-		expectSummary(t, "the overload", s, s.CommitRate >= 0.85*sustainedRate && isOverloaded && len(s.LeaderChanges) == 0)
-	}
+	during := c.Run(10 * time.Second).Summarize()
+	expectSummary(t, "the overload", during, during.CommitRate >= 0.85*sustainedRate && during.ShedCount > 0 && len(during.LeaderChanges) == 0)
 	c.SetLoad(Load{Rate: sustainedRate / 2, MaxAttemptCount: maxAttemptCount})
-	c.Run((maxAttemptCount-1)*AttemptTimeout + 2*time.Second)
+	retries := c.Run((maxAttemptCount-1)*AttemptTimeout + 2*time.Second).Summarize()
+	expectSummary(t, "the remaining retries", retries, len(retries.LeaderChanges) == 0)
 	after := c.Run(time.Second).Summarize()
 	expectSummary(t, "2 s after the last retry", after, after.P99 <= normalP99 && after.ShedCount == 0)
 }
@@ -55,7 +55,7 @@ func TestStepFromIdleAndFailoverShedNothing(t *testing.T) {
 
 func TestCommitsResumeAfterDatabasesWereCutFromEachOther(t *testing.T) {
 	t.Parallel()
-	c := Start(Options{Seed: *seed, CoreCount: 8})
+	c := Start(Options{Seed: *seed})
 	c.SetLoad(Load{Rate: standardRate})
 	c.Run(500 * time.Millisecond)
 	c.Partition(c.SelectNodes(config.RolePayment)...)

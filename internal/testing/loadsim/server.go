@@ -3,6 +3,7 @@ package loadsim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
@@ -51,6 +52,7 @@ func (m *machine) receiveFrames(g *generator, connectionIndex int, frames []fram
 func (s *server) readRequests() {
 	p := s.process
 	var submissions []*gateway.Submission
+	var unsubmittedWork admission.Work
 	var readGenerators []*generator
 	count := min(len(s.input), maxPolledSocketCount)
 	if s.input[0].attempt.isMultiplexed {
@@ -69,15 +71,16 @@ func (s *server) readRequests() {
 		case f.isCancellation:
 			p.charge(p.costs.RPC)
 			a.IsCancelled.Store(true)
-		case p.engine.Gateways[0].IsShedding(priorities[a.operation.kind], a.Calls[0].Group) || a.operation.kind <= duplicate && s.backlog.ShedRequest():
-			p.charge(p.costs.Refusal)
-			for i := range a.Calls {
-				a.Calls[i].Response.Code = schema.Overloaded
-			}
-			s.completed = append(s.completed, a)
+		case a.isMultiplexed && a.operation.kind <= duplicate && s.backlog.IsShedding():
+			s.refuseRequest(a, p.costs.UnroutedRefusal)
+		case s.shedIfOverloaded(a, unsubmittedWork):
+			s.refuseRequest(a, p.costs.Refusal)
 		default:
 			s.startRequest(a)
 			submissions = append(submissions, &a.Submission)
+			if a.operation.kind != read && a.operation.kind != feedPage {
+				unsubmittedWork += a.MeasureWork()
+			}
 		}
 	}
 	s.input = s.input[count:]
@@ -86,6 +89,23 @@ func (s *server) readRequests() {
 		m := message.Message{To: message.Address{Node: p.ID, Port: message.GatewayPort}, Event: submissions}
 		s.loop.call(p.primary, func() { p.deliver(m) })
 	}
+}
+
+func (s *server) shedIfOverloaded(a *attempt, precedingWork admission.Work) (isShed bool) {
+	priority := priorities[a.operation.kind]
+	isShed = s.process.engine.Gateways[0].IsShedding(priority, a.Calls[0].Group, precedingWork)
+	if priority == admission.Write && a.isMultiplexed {
+		s.backlog.ObserveWrite(isShed)
+	}
+	return isShed
+}
+
+func (s *server) refuseRequest(a *attempt, cost time.Duration) {
+	s.process.charge(cost)
+	for i := range a.Calls {
+		a.Calls[i].Response.Code = schema.Overloaded
+	}
+	s.completed = append(s.completed, a)
 }
 
 // call executes a function that belongs to target: at once if the loops share a thread.

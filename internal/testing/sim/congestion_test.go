@@ -108,7 +108,7 @@ func TestIsolatedNodeRefusesNewRequestsUntilItReturns(t *testing.T) {
 			submission := &gateway.Submission{
 				Calls: []gateway.Call{{Group: paymentGroup, Request: s.newRead(paymentGroup).Append(nil)}}, Timeout: gateway.DefaultTimeout, OnDone: func() {},
 			}
-			submission.Calls[0].Response.Code = schema.Unavailable
+			submission.Calls[0].Response.Code = schema.NotLeader // No call completes with this code.
 			n.postEvent(message.GatewayPort, []*gateway.Submission{submission})
 			return &submission.Calls[0]
 		}
@@ -117,7 +117,7 @@ func TestIsolatedNodeRefusesNewRequestsUntilItReturns(t *testing.T) {
 			submitRead(n)
 		}
 		s.runFor(clientTimeout + 50*time.Millisecond)
-		for _, expected := range []schema.Code{schema.Overloaded, schema.OK} {
+		for _, expected := range []schema.Code{schema.Unavailable, schema.OK} {
 			calls := []*gateway.Call{submitRead(minority[0]), submitRead(minority[1])}
 			s.runFor(50 * time.Millisecond)
 			for _, call := range calls {

@@ -100,8 +100,7 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 	}
 	for i := range t.changes {
 		if s := t.changes[i].stream; !s.isReachable(now) {
-			s.parked = append(s.parked, t)
-			t.waiters[0].caller.Suspend()
+			l.parkTransaction(now, s, t)
 			return
 		}
 	}

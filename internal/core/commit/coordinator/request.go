@@ -119,6 +119,7 @@ func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 		w.caller.Discard()
 		return
 	}
+	w.caller.Suspend() // A duplicate needs no work.
 	t.waiters = append(t.waiters, w)
 	if schema.PeekOperation(w.request) == schema.Cancel && !t.isLookingUp {
 		l.cancelTransaction(now, t, w.request)

@@ -100,6 +100,15 @@ func (l *leader) startRetries(now time.Time) {
 	})
 }
 
+// parkTransaction makes room for other requests only if they can finish, which nearly all need a payment group for.
+// Otherwise they stay in the admission queue, where they expire or are shed.
+func (l *leader) parkTransaction(now time.Time, unreachable *outgoingStream, t *transaction) {
+	unreachable.parked = append(unreachable.parked, t)
+	if slices.ContainsFunc(l.streams, func(s *outgoingStream) bool { return s.isPayment && s.isReachable(now) }) {
+		t.waiters[0].caller.Suspend()
+	}
+}
+
 // answerWaiters ends a transaction whose record is applied.
 func (l *leader) answerWaiters(t *transaction, record []byte) {
 	for i, w := range t.waiters {
