@@ -3,18 +3,15 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"heathmoor.example/checkoutdb/internal/base/concurrent"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -33,10 +30,9 @@ const (
 
 // Cluster sends maintenance requests to the groups of one cluster.
 type Cluster struct {
-	config     *config.Config
-	layout     *layout.Layout
-	adminToken string
-	httpClient *http.Client
+	config *config.Config
+	layout *layout.Layout
+	client *operator.Client
 	// failureCounts selects, for each group, the member that gets the next request.
 	failureCounts []atomic.Uint32
 }
@@ -48,8 +44,8 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 		return nil, err
 	}
 	return &Cluster{
-		config: access.Config, layout: access.Config.Layout, adminToken: access.Token,
-		httpClient:    &http.Client{Transport: &http.Transport{TLSClientConfig: access.TLS, MaxIdleConnsPerHost: maxConcurrency}, Timeout: requestTimeout},
+		config: access.Config, layout: access.Config.Layout,
+		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: maxConcurrency}, requestTimeout),
 		failureCounts: make([]atomic.Uint32, len(access.Config.Layout.Groups)),
 	}, nil
 }
@@ -82,34 +78,13 @@ func (c *Cluster) call(ctx context.Context, group *layout.Group, request *schema
 	encoded := request.Append(nil)
 	err = retry(ctx, func() (bool, error) {
 		node := c.config.Nodes[group.Members[c.failureCounts[group.ID].Load()%layout.ReplicaCount]]
-		body, err = c.post(ctx, c.config.GetAPIURL(node)+"/v1/groups/"+group.Name+"/maintenance", encoded)
+		body, err = c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", encoded)
 		if err == nil {
 			return true, nil
 		}
 		c.failureCounts[group.ID].Add(1)
 		return hasStatusCode(err, isFinalStatusCode), fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
 	})
-	return body, err
-}
-
-func (c *Cluster) post(ctx context.Context, url string, content []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(content))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+c.adminToken)
-	request.Header.Set("Content-Type", "application/octet-stream")
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return nil, errors.Unwrap(err) // The *url.Error only repeats the method and path.
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		responseErr := &operator.ResponseError{StatusCode: response.StatusCode}
-		_ = json.Unmarshal(body, responseErr) // A proxy's error body may not be JSON; the status code is enough then.
-		return nil, responseErr
-	}
 	return body, err
 }
 
@@ -121,19 +96,8 @@ func (c *Cluster) maintain(ctx context.Context, group *layout.Group, action sche
 	return schema.DecodeGroupState(body)
 }
 
-// runConcurrently calls run for each element, and cancels the others at the first error.
-func runConcurrently[T any](ctx context.Context, elements []T, run func(context.Context, T) error) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxConcurrency)
-	for _, element := range elements {
-		tasks.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return run(ctx, element)
-		})
-	}
-	return tasks.Wait()
+func runConcurrently[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {
+	return concurrent.RunForEach(ctx, slices.Values(items), maxConcurrency, run)
 }
 
 func (c *Cluster) listGroups(kinds ...layout.Kind) (groups []*layout.Group) {

@@ -3,14 +3,12 @@ package csvimport
 import (
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/base/concurrent"
 )
 
 const (
@@ -131,13 +129,13 @@ func (f *File) executePlan(ctx context.Context, store Store, p *plan, onProgress
 		doneCount += counts.Created + counts.Existing
 		onProgress(doneCount, totalCount)
 	}
-	err = runConcurrently(ctx, slices.Chunk(p.creations, client.MaxBulkRows), bulkConcurrency, func(ctx context.Context, rows []*row) error {
+	err = concurrent.RunForEach(ctx, slices.Chunk(p.creations, client.MaxBulkRows), bulkConcurrency, func(ctx context.Context, rows []*row) error {
 		counts, err := createRows(ctx, store, f.options.Kind, rows)
 		recordProgress(counts)
 		return err
 	})
 	if err == nil {
-		err = runConcurrently(ctx, slices.Values(p.updates), updateConcurrency, func(ctx context.Context, update change) error {
+		err = concurrent.RunForEach(ctx, slices.Values(p.updates), updateConcurrency, func(ctx context.Context, update change) error {
 			if err := updateRow(ctx, store, update); err != nil {
 				return fmt.Errorf("update SKU %q of row %d: %w", update.stored.name, update.row.number, err)
 			}
@@ -149,19 +147,4 @@ func (f *File) executePlan(ctx context.Context, store Store, p *plan, onProgress
 		return 0, fmt.Errorf("stopped after writing %d of %d rows; run the same command again to continue: %w", doneCount, totalCount, err)
 	}
 	return createdCount, nil
-}
-
-// runConcurrently calls run for each item, and starts no call after the first error.
-func runConcurrently[T any](ctx context.Context, items iter.Seq[T], concurrency int, run func(context.Context, T) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(concurrency)
-	for item := range items {
-		calls.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return run(ctx, item)
-		})
-	}
-	return calls.Wait()
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"heathmoor.example/checkoutdb/internal/base/concurrent"
 )
 
 // lookupRowCount makes the usual spellings of that many rows fit in one request.
@@ -51,7 +53,7 @@ type plan struct {
 func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
 	var mutex sync.Mutex
 	matches := make([]match, len(f.rows))
-	err := runConcurrently(ctx, slices.Chunk(f.rows, lookupRowCount), bulkConcurrency, func(ctx context.Context, rows []row) error {
+	err := concurrent.RunForEach(ctx, slices.Chunk(f.rows, lookupRowCount), bulkConcurrency, func(ctx context.Context, rows []row) error {
 		var names []string
 		for i := range rows {
 			names = appendSpellings(names, &rows[i])

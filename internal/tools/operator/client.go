@@ -69,48 +69,59 @@ func NewClient(configDirectory string) (*Client, error) {
 		return nil, err
 	}
 	// Without keep-alive, no request fails on an idle connection to a node that has restarted since.
-	transport := &http.Transport{TLSClientConfig: access.TLS, DisableKeepAlives: true}
-	return &Client{Config: access.Config, adminToken: access.Token, httpClient: &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	return access.NewClient(&http.Transport{DisableKeepAlives: true}, requestTimeout), nil
+}
+
+// NewClient sets the TLS configuration of transport. timeout limits each request.
+func (a *AdminAccess) NewClient(transport *http.Transport, timeout time.Duration) *Client {
+	transport.TLSClientConfig = a.TLS
+	return &Client{Config: a.Config, adminToken: a.Token, httpClient: &http.Client{Transport: transport, Timeout: timeout}}
 }
 
 // Call sends body as JSON to one node and decodes the response into result. Either may be nil.
 func (c *Client) Call(ctx context.Context, node config.Node, method, path string, body, result any) error {
-	if err := c.sendRequest(ctx, node, method, path, body, result); err != nil {
+	if err := c.exchangeJSON(ctx, node, method, path, body, result); err != nil {
 		return fmt.Errorf("%s %s at node %s: %w", method, path, node.Name, err)
 	}
 	return nil
 }
 
-func (c *Client) sendRequest(ctx context.Context, node config.Node, method, path string, body, result any) error {
+func (c *Client) exchangeJSON(ctx context.Context, node config.Node, method, path string, body, result any) error {
 	var content bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&content).Encode(body); err != nil {
 			return err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.Config.GetAPIURL(node)+path, &content)
-	if err != nil {
+	responseBody, err := c.SendRequest(ctx, node, method, path, "application/json", content.Bytes())
+	if err != nil || result == nil {
 		return err
 	}
+	return json.Unmarshal(responseBody, result)
+}
+
+// SendRequest returns the body of one node's response, or a *ResponseError if its status code is not 2xx.
+func (c *Client) SendRequest(ctx context.Context, node config.Node, method, path, contentType string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.Config.GetAPIURL(node)+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
 	request.Header.Set("Authorization", "Bearer "+c.adminToken)
-	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
+	if len(body) > 0 {
+		request.Header.Set("Content-Type", contentType)
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return errors.Unwrap(err) // The *url.Error only repeats the method and path.
+		return nil, errors.Unwrap(err) // The *url.Error only repeats the method and path.
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		responseErr := &ResponseError{StatusCode: response.StatusCode}
 		// A proxy's error body may not be JSON; the status code is enough then.
 		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(responseErr)
-		return responseErr
+		return nil, responseErr
 	}
-	if result == nil {
-		return nil
-	}
-	return json.NewDecoder(response.Body).Decode(result)
+	return io.ReadAll(response.Body)
 }
 
 // CheckReady returns nil if the node can serve checkouts.

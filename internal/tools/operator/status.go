@@ -18,7 +18,7 @@ func (c *Client) GetStatus(ctx context.Context, node config.Node) (control.Statu
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var status control.Status
-	if err := c.sendRequest(ctx, node, http.MethodGet, "/v1/status", nil, &status); err != nil {
+	if err := c.exchangeJSON(ctx, node, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return control.Status{}, err
 	}
 	if status.Node != node.Name {
