@@ -57,11 +57,11 @@ func TestBackupsUnderLoadAndFaultsRestoreIntoOtherSizes(t *testing.T) {
 		for range 4 {
 			acknowledged = append(acknowledged, c.sendUntilAnswered(c.newProbeCheckouts())...)
 			groups := c.GetConfig().Layout.Groups
-			victim, killed := c.RequireLeader(groups[rand.IntN(len(groups))].Name), make(chan error, 1)
-			time.AfterFunc(rand.N(150*time.Millisecond), func() { killed <- c.Kill(victim) })
+			leader, killed := c.RequireLeader(groups[rand.IntN(len(groups))].Name), make(chan error, 1)
+			time.AfterFunc(rand.N(150*time.Millisecond), func() { killed <- c.Kill(leader) })
 			takeBackup(c.Cluster, directory)
 			c.RequireNoError(<-killed)
-			c.restartNodes(victim)
+			c.restartNodes(leader)
 			c.healAndWait()
 		}
 		c.checkHistory()
@@ -244,7 +244,7 @@ func TestBackupIsIncrementalAndRestoreRefusesDamage(t *testing.T) {
 		c.RequireCommand("restore", "--from", directory)
 		c.RequireReady()
 		c.RequireCommand("audit")
-		requireCommandError(t, c, "has data", "restore", "--from", directory)
+		requireCommandError(t, c, "has already finished", "restore", "--from", directory)
 	})
 }
 

@@ -83,9 +83,12 @@ func (r *restoreRun) checkCluster(ctx context.Context) error {
 
 func (r *restoreRun) checkEmpty(states []schema.GroupState) error {
 	for id, state := range states {
-		if group := &r.layout.Groups[id]; state.Mode == schema.Restoring {
+		switch group := &r.layout.Groups[id]; {
+		case state.Mode == schema.Restoring:
 			return newRestoringError(group)
-		} else if !state.IsEmpty {
+		case state.BackupID == r.manifest.ID: // A run that was interrupted at its very end must not lead to erasing the cluster.
+			return errors.New("the restore of this backup has already finished, and the cluster may have later writes")
+		case !state.IsEmpty:
 			return fmt.Errorf("group %s has data; restore needs a new, empty cluster", group.Name)
 		}
 	}
