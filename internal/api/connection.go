@@ -38,6 +38,8 @@ type connection struct {
 	socket     *eventloop.Socket
 	element    *list.Element
 	isReleased atomic.Bool
+	// isPlainCheck is set, before adopt, if a connection to a TLS address starts with a HEAD request.
+	isPlainCheck bool
 
 	// The other fields belong to the worker's Loop.
 	conn *eventloop.Conn
@@ -103,6 +105,8 @@ func (c *connection) selectProtocol(data []byte) []byte {
 	case strings.HasPrefix(marker, start):
 		c.prefix = marker[:len(start)]
 		return nil
+	case c.isPlainCheck:
+		c.session = c.worker.http1Pool.NewSession(plainCheckHandler{c}, c.conn)
 	default:
 		c.session = c.worker.http1Pool.NewSession(c, c.conn)
 	}

@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/api/protocol"
 )
 
 const (
@@ -116,7 +119,14 @@ func (s *Server) startHandshake(c *connection, config *tls.Config) {
 		session := tls.Server(conn, config)
 		_ = conn.SetDeadline(time.Now().Add(s.timeouts.transfer)) // It fails only on a closed socket, as the handshake then does.
 		conn.cpuSlots <- struct{}{}
-		err := session.Handshake()
+		var firstByte [1]byte
+		_, err := conn.waitForClient(c.socket.PeekInput, firstByte[:])
+		c.isPlainCheck = firstByte[0] == http.MethodHead[0]
+		if c.isPlainCheck {
+			session = nil
+		} else if err == nil {
+			err = session.Handshake()
+		}
 		<-conn.cpuSlots
 		conn.cpuSlots = nil
 		s.handshakes.removeConn(element)
@@ -127,4 +137,19 @@ func (s *Server) startHandshake(c *connection, config *tls.Config) {
 		}
 		c.worker.loop.Post(func() { c.adopt(session) })
 	}()
+}
+
+var missingTLS = &protocol.Refusal{Cause: protocol.Malformed, Detail: "this address requires TLS, except for HEAD /healthz and HEAD /readyz"}
+
+// plainCheckHandler serves only health checks, on a connection that has skipped TLS. A proxy opens a connection for each
+// check, and the handshakes would cost both ends several times as much as the rest (journal/haproxy.md).
+type plainCheckHandler struct{ *connection }
+
+// StartRequest implements protocol.Handler.
+func (h plainCheckHandler) StartRequest(stream protocol.Stream, head *protocol.Head) protocol.Receiver {
+	isCheck := string(head.Method) == http.MethodHead && (string(head.Path) == "/healthz" || string(head.Path) == "/readyz")
+	if !isCheck && head.Refusal == nil {
+		head.Refusal = missingTLS
+	}
+	return h.connection.StartRequest(stream, head)
 }

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -51,4 +53,28 @@ func TestOversizedHandshakeIsClosed(t *testing.T) {
 		t.Fatalf("expected the end of the connection, got %v", err)
 	}
 	requireNoError(t, tls.Client(f.dial(), clientTLS).Handshake())
+}
+
+func TestOnlyHealthChecksCanSkipTLS(t *testing.T) {
+	f := newFixtureWithTimeouts(t, respondWithCommit, defaultTimeouts)
+	f.enableTLS()
+	// getStatusCode returns 0 if there is no HTTP response.
+	getStatusCode := func(conn net.Conn, method, path string) int {
+		request, err := http.NewRequest(method, "http://node"+path, nil)
+		requireNoError(t, err)
+		requireNoError(t, request.Write(conn))
+		response, err := http.ReadResponse(bufio.NewReader(conn), request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	expectEqual(t, "GET as the first request", 0, getStatusCode(f.dial(), http.MethodGet, "/healthz"))
+	expectEqual(t, "HEAD of another path", http.StatusBadRequest, getStatusCode(f.dial(), http.MethodHead, "/v1/routing"))
+	for _, path := range []string{"/readyz", "/status", "/v1/skus/tent"} {
+		conn := f.dial()
+		expectEqual(t, "health check", http.StatusOK, getStatusCode(conn, http.MethodHead, "/healthz"))
+		expectEqual(t, "later GET "+path, http.StatusBadRequest, getStatusCode(conn, http.MethodGet, path))
+	}
 }

@@ -45,6 +45,19 @@ func (s *Socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// PeekInput is Read without consuming the input. It must precede Loop.Adopt.
+func (s *Socket) PeekInput(buffer []byte) (size int, err error) {
+	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	waitErr := raw.Read(func(descriptor uintptr) bool {
+		size, _, err = unix.Recvfrom(int(descriptor), buffer, unix.MSG_PEEK)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return max(size, 0), errors.Join(waitErr, os.NewSyscallError("recvfrom", err))
+}
+
 // takeDescriptor closes the net.Conn and returns a duplicate of its descriptor, which the runtime's poller does not watch.
 func (s *Socket) takeDescriptor() (descriptor int, err error) {
 	s.isAdopted = true
