@@ -27,7 +27,7 @@ type (
 	}
 )
 
-// aioWriter makes one Linux AIO write at a time. On a file with O_DSYNC, the kernel completes it after the sync.
+// aioWriter is the kernelWriter that uses Linux AIO.
 type aioWriter struct {
 	context         uintptr
 	eventDescriptor int
@@ -44,7 +44,7 @@ func newAIOWriter(eventDescriptor int) (*aioWriter, error) {
 	return w, nil
 }
 
-// submitWrite reports whether the kernel has accepted the write. It can block on the file system's journal.
+// submitWrite can block on the file system's journal.
 func (w *aioWriter) submitWrite(descriptor uintptr, data []byte, offset int) bool {
 	w.block = aioControlBlock{
 		opcode: aioWriteOpcode, descriptor: uint32(descriptor), buffer: uint64(uintptr(unsafe.Pointer(&data[0]))),
@@ -61,7 +61,6 @@ func (w *aioWriter) submitWrite(descriptor uintptr, data []byte, offset int) boo
 
 func (w *aioWriter) isWriting() bool { return w.data != nil }
 
-// pollWrite reports whether the write has ended, and whether it has stored every byte.
 func (w *aioWriter) pollWrite() (hasEnded, isComplete bool) {
 	var event aioEvent
 	var timeout unix.Timespec
@@ -76,7 +75,6 @@ func (w *aioWriter) pollWrite() (hasEnded, isComplete bool) {
 	return true, isComplete
 }
 
-// close waits for the write.
 func (w *aioWriter) close() error {
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0); errno != 0 {
 		return os.NewSyscallError("io_destroy", errno)

@@ -8,11 +8,31 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
+// kernelWriter makes one asynchronous write at a time. On a file with O_DSYNC, the kernel completes it after the sync.
+type kernelWriter interface {
+	// submitWrite reports whether the kernel has accepted the write.
+	submitWrite(descriptor uintptr, data []byte, offset int) bool
+	isWriting() bool
+	// pollWrite reports whether the write has ended, and whether it has stored every byte.
+	pollWrite() (hasEnded, isComplete bool)
+	// close waits for the write.
+	close() error
+}
+
+// newKernelWriter prefers io_uring, which container runtimes often forbid. With AIO, the sockets of a killed process
+// stay open for about 100 ms, and delay its failover by as much (journal/failure-detector.md).
+func newKernelWriter(eventDescriptor int) (kernelWriter, error) {
+	if writer, err := newRingWriter(eventDescriptor); err == nil {
+		return writer, nil
+	}
+	return newAIOWriter(eventDescriptor)
+}
+
 // AsyncLog lets an event loop use a Log. The kernel overwrites allocated blocks by itself, which wakes no other thread.
 // Everything else, including the repetition of a write that failed, runs the blocking Log in a goroutine.
 type AsyncLog struct {
 	log    *Log
-	writer *aioWriter
+	writer kernelWriter
 	notify func()
 	// frame is what writer is writing.
 	frame sealedFrame
@@ -26,7 +46,7 @@ type AsyncLog struct {
 // NewAsyncLog takes over log. When Append should be called again, the kernel signals the eventfd eventDescriptor, or
 // another goroutine calls notify.
 func NewAsyncLog(log *Log, eventDescriptor int, notify func()) (*AsyncLog, error) {
-	writer, err := newAIOWriter(eventDescriptor)
+	writer, err := newKernelWriter(eventDescriptor)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
@@ -115,9 +135,9 @@ func (a *AsyncLog) GetDamage() error { return a.log.GetDamage() }
 func (a *AsyncLog) NewVerifier() *Verifier { return a.log.NewVerifier() }
 
 // Close waits for the write in progress, and closes the Log.
-func (a *AsyncLog) Close() (err error) {
+func (a *AsyncLog) Close() error {
 	if a.background != nil {
-		err = <-a.background
+		_ = <-a.background // Its records were not acknowledged, so its error loses nothing.
 	}
-	return errors.Join(err, a.writer.close(), a.log.Close())
+	return errors.Join(a.writer.close(), a.log.Close())
 }

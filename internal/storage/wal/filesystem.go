@@ -99,6 +99,9 @@ func (f osFileSystem) OpenFile(name string, isWriteThrough bool) (File, error) {
 	if isWriteThrough {
 		file, err := os.OpenFile(path, flags|syscall.O_DIRECT|syscall.O_DSYNC, 0o600)
 		if err == nil {
+			// The io_uring write of a killed process keeps its file, and so this lock, until it ends. It must not land in a
+			// recycled segment. The data directory's own lock has shown that the file system has locks.
+			_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
 			return &writeThroughFile{File: file}, nil
 		}
 		if !errors.Is(err, syscall.EINVAL) { // EINVAL: no O_DIRECT support, as on tmpfs before Linux 6.6.

@@ -1,0 +1,79 @@
+package wal
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+func newIndexedRecords(index uint64) []raftlog.Record {
+	return []raftlog.Record{{Entries: []raftlog.Entry{{Index: index, Term: 1, Data: []byte("data")}}}}
+}
+
+// appendAndWait also reports whether the kernel made the write asynchronously.
+func appendAndWait(log *AsyncLog, index uint64) (isAsynchronous bool, err error) {
+	for {
+		err = log.Append(newIndexedRecords(index))
+		if !errors.Is(err, raftlog.ErrInProgress) {
+			return isAsynchronous, err
+		}
+		isAsynchronous = log.writer.isWriting()
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestAsyncLogReportsFailedWriteOnlyToItsCaller(t *testing.T) {
+	t.Run("default", func(t *testing.T) { testFailedWrite(t, false) })
+	t.Run("AIO", func(t *testing.T) { testFailedWrite(t, true) })
+}
+
+func testFailedWrite(t *testing.T, usesAIO bool) {
+	options := Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}
+	blockingLog, _, err := Open(options)
+	requireNoError(t, err)
+	file, isDirect := blockingLog.file.(*writeThroughFile)
+	if !isDirect {
+		t.Skip("the temporary directory has no direct I/O")
+	}
+	eventDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	requireNoError(t, err)
+	defer func() { _ = unix.Close(eventDescriptor) }()
+	log, err := NewAsyncLog(blockingLog, eventDescriptor, func() {})
+	requireNoError(t, err)
+	if usesAIO {
+		requireNoError(t, log.writer.close())
+		log.writer, err = newAIOWriter(eventDescriptor)
+		requireNoError(t, err)
+	}
+	const maxIndex = 100
+	index := uint64(0)
+	for isAsynchronous := false; !isAsynchronous; {
+		index++
+		isAsynchronous, err = appendAndWait(log, index)
+		if err != nil || index == maxIndex {
+			t.Fatalf("append %d returned %v, expected an asynchronous write", index, err)
+		}
+	}
+
+	readOnly, err := os.Open(file.Name())
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(unix.Dup3(int(readOnly.Fd()), int(file.Fd()), unix.O_CLOEXEC), readOnly.Close()))
+	if _, err := appendAndWait(log, index+1); !errors.Is(err, unix.EBADF) {
+		t.Fatalf("an append to a read-only descriptor returned %v, expected EBADF", err)
+	}
+	_ = log.Append(newIndexedRecords(index + 1)) // This retry is still in progress at Close.
+	requireNoError(t, log.Close())
+
+	blockingLog, stored, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, blockingLog.Close())
+	if count := len(stored[0].Entries); count != int(index) {
+		t.Errorf("the log has %d entries, expected %d", count, index)
+	}
+}
