@@ -100,6 +100,12 @@ type Reader interface {
 	ScanHash(table Table, start []byte, visit func(key []byte) bool)
 }
 
+// Prefetcher is a Reader that waits for the disk, and can overlap those waits.
+type Prefetcher interface {
+	// PrefetchRecord announces a Get, in a table of RecordKind, of the first key that starts with prefix.
+	PrefetchRecord(table Table, prefix []byte)
+}
+
 // PutFunc writes one row, and copies its arguments.
 type PutFunc func(table Table, key, value []byte)
 

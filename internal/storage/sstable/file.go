@@ -201,3 +201,14 @@ func (f *File) Prefetch() {
 		_ = f.handle.Prefetch(offset, 128<<10) // It is only advice.
 	}
 }
+
+// PrefetchBlock starts to read the block that a Seek of key needs into the page cache.
+func (f *File) PrefetchBlock(key []byte) {
+	if f.index == nil {
+		return
+	}
+	if block := f.index.findBlock(key); block < len(f.index.blocks) {
+		handle := f.index.blocks[block]
+		_ = f.handle.Prefetch(handle.offset, int64(handle.size)) // It is only advice.
+	}
+}

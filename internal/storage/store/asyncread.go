@@ -37,6 +37,13 @@ func (r abandoningReader) ScanHash(table state.Table, start []byte, visit func(k
 	abandonOnError(r.scanHash(table, start, func(key, _ []byte) bool { return visit(key) }))
 }
 
+// PrefetchRecord implements state.Prefetcher.
+func (r abandoningReader) PrefetchRecord(table state.Table, prefix []byte) {
+	for _, candidate := range r.version.ranges[table].appendContaining(make([]*fileRange, 0, 4), prefix) {
+		candidate.file.PrefetchBlock(prefix)
+	}
+}
+
 // inlineReader is an abandoningReader on the store's goroutine, where the row cache is usable and may be dirty.
 type inlineReader struct {
 	store   *Store

@@ -58,13 +58,7 @@ func (r *reader) getStored(table state.Table, key []byte) (value []byte, isFound
 	key = r.copyKey(key)
 	cursor := &r.lookupCursors[table]
 	cursor.SetMode(r.mode)
-	candidates := make([]*fileRange, 0, 32)
-	ranges := r.version.ranges[table].skipTo(key)
-	for i := 0; i < len(ranges) && bytes.Compare(ranges[i].First, key) <= 0; i++ {
-		if bytes.Compare(key, ranges[i].Last) <= 0 {
-			candidates = append(candidates, &ranges[i])
-		}
-	}
+	candidates := r.version.ranges[table].appendContaining(make([]*fileRange, 0, 32), key)
 	slices.SortFunc(candidates, func(a, b *fileRange) int { return b.rank - a.rank })
 	hash := sstable.HashKey(key)
 	for _, candidate := range candidates {
@@ -145,6 +139,11 @@ func (r *reader) scanHash(table state.Table, start []byte, visit func(key, value
 	for i := range r.buffers {
 		if view := r.buffers[i][table]; view != nil && r.bufferCursors[i].SeekHash(view, start, func() { r.onWork(1) }) {
 			r.rows.addCursor(&r.bufferCursors[i], nil, math.MaxInt-i)
+		}
+	}
+	if r.mode == sstable.Blocking && !table.IsFiltered() {
+		for _, f := range r.version.files[table] {
+			f.PrefetchBlock(start)
 		}
 	}
 	for rank, f := range r.version.files[table] {

@@ -107,3 +107,14 @@ func newRangeIndex(files []*file) (ranges rangeIndex) {
 func (r rangeIndex) skipTo(key []byte) rangeIndex {
 	return r[sort.Search(len(r), func(i int) bool { return bytes.Compare(r[i].maxLast, key) >= 0 }):]
 }
+
+// appendContaining appends the ranges that contain key.
+func (r rangeIndex) appendContaining(result []*fileRange, key []byte) []*fileRange {
+	r = r.skipTo(key)
+	for i := 0; i < len(r) && bytes.Compare(r[i].First, key) <= 0; i++ {
+		if bytes.Compare(key, r[i].Last) <= 0 {
+			result = append(result, &r[i])
+		}
+	}
+	return result
+}

@@ -4,12 +4,16 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
+
+// prefetchCount bounds the reads that one list queues ahead of a write to the log.
+const prefetchCount = 32
 
 // Hasher is the seed of a cluster's indexes.
 type Hasher uint64
@@ -91,9 +95,24 @@ func (q Query) List(reader state.Reader) (attempts []schema.AttemptID) {
 	return attempts
 }
 
+// RowSource locates the rows that an index leads to: each key is KeyPrefix and the result of AppendRowKey.
+type RowSource struct {
+	Table     state.Table
+	KeyPrefix []byte
+}
+
+// prefetchRows starts the disk reads of a customer's rows together, since each is in another block.
+func (s RowSource) prefetchRows(reader state.Reader, attempts []schema.AttemptID) {
+	if prefetcher, canPrefetch := reader.(state.Prefetcher); canPrefetch {
+		for _, id := range attempts {
+			prefetcher.PrefetchRecord(s.Table, id.AppendKey(slices.Clip(s.KeyPrefix)))
+		}
+	}
+}
+
 // ListCustomerPage returns a page of a customer's rows, oldest first. readItem returns the item of an order,
 // or nil if it belongs to another customer.
-func (h Hasher) ListCustomerPage(reader state.Reader, request *schema.Request, readItem func(schema.OrderID) []byte) schema.Response {
+func (h Hasher) ListCustomerPage(reader state.Reader, request *schema.Request, rows RowSource, readItem func(schema.OrderID) []byte) schema.Response {
 	query := Query{Table: state.CustomerIndex, Hash: h.HashName(request.Owner), Limit: request.Limit + 1}
 	if len(request.Cursor) == schema.AttemptKeySize {
 		query.First = schema.ParseAttemptKey(request.Cursor)
@@ -101,9 +120,13 @@ func (h Hasher) ListCustomerPage(reader state.Reader, request *schema.Request, r
 		return schema.Response{Code: schema.InvalidRequest}
 	}
 	page := schema.PageBuilder{Limit: request.Limit}
-	for i, id := range query.List(reader) {
+	attempts := query.List(reader)
+	for i, id := range attempts {
 		if page.IsFull() || i == request.Limit {
 			return schema.Response{Body: page.Finish(id.AppendKey(nil), true)}
+		}
+		if i%prefetchCount == 0 {
+			rows.prefetchRows(reader, attempts[i:min(i+prefetchCount, len(attempts))])
 		}
 		if item := readItem(schema.NewOrderID(request.Owner, id)); item != nil {
 			page.Add(item)

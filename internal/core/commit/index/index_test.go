@@ -37,13 +37,13 @@ func TestCustomerPagesSkipCollisionsAndResume(t *testing.T) {
 		return fmt.Append(nil, id.Attempt.Sequence)
 	}
 	for _, expected := range []string{"[1 2] true", "[4] true", "[5] false"} {
-		page, err := schema.DecodePage(x.ListCustomerPage(store, &request, readItem).Body)
+		page, err := schema.DecodePage(x.ListCustomerPage(store, &request, RowSource{Table: state.Outcomes}, readItem).Body)
 		if actual := fmt.Sprintf("%s %t", page.Items, page.HasMore); err != nil || actual != expected {
 			t.Fatalf("expected the page %s, got %s and error %v", expected, actual, err)
 		}
 		request.Cursor = page.Cursor
 	}
-	if request.Cursor = []byte("short"); x.ListCustomerPage(store, &request, readItem).Code != schema.InvalidRequest {
+	if request.Cursor = []byte("short"); x.ListCustomerPage(store, &request, RowSource{Table: state.Outcomes}, readItem).Code != schema.InvalidRequest {
 		t.Errorf("expected no page for the cursor %q", request.Cursor)
 	}
 }

@@ -73,7 +73,7 @@ func (v View) appendOrderView(buffer, encoded []byte) []byte {
 func (v View) listOrders(request *schema.Request) schema.Response {
 	var item []byte
 	if len(request.Owner) > 0 {
-		return v.ListCustomerPage(v.Reader, request, func(id schema.OrderID) []byte {
+		return v.ListCustomerPage(v.Reader, request, index.RowSource{Table: state.Outcomes}, func(id schema.OrderID) []byte {
 			encoded := v.FindOrder(id)
 			if encoded == nil {
 				return nil

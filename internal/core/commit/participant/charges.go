@@ -81,7 +81,8 @@ func (v chargeView) findCharge(id schema.OrderID) (charge schema.Charge, isFound
 func (v chargeView) listCharges(request *schema.Request) schema.Response {
 	var item []byte
 	if len(request.Owner) > 0 {
-		return v.ListCustomerPage(v.Reader, request, func(id schema.OrderID) []byte {
+		prefix := appendChargePrefix(nil, v.layout.FindGroup(layout.Order, layout.HashSlot(request.Owner)))
+		return v.ListCustomerPage(v.Reader, request, index.RowSource{Table: state.Charges, KeyPrefix: prefix}, func(id schema.OrderID) []byte {
 			charge, isFound := v.findCharge(id)
 			if !isFound || !bytes.Equal(charge.Customer, request.Owner) {
 				return nil
