@@ -1,17 +1,23 @@
 // Package background paces a node's checkpoints, merges and verification.
 //
 // A task works in short steps at a rate that its owner derives from the rate of writes. It sleeps only while it is
-// ahead of that rate, so pacing cannot make it fall behind.
+// ahead of that rate, and yields its core only while it is on time, so neither can make it fall behind.
 package background
 
 import (
 	"context"
-	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// minSleep bounds a task's timer wake-ups.
-const minSleep = 4 * time.Millisecond
+const (
+	// minSleep bounds a task's timer wake-ups.
+	minSleep = 4 * time.Millisecond
+	// yieldInterval is how long an event loop waits for the core of a task that is late by at most maxLag.
+	yieldInterval = 100 * time.Microsecond
+	maxLag        = 200 * time.Millisecond
+)
 
 // Budget limits the number of tasks that use a processor at the same time.
 type Budget struct{ slots chan struct{} }
@@ -25,7 +31,8 @@ type Task struct {
 	budget  *Budget
 	getRate func() float64
 	// dueAt is when the finished steps were due.
-	dueAt time.Time
+	dueAt     time.Time
+	yieldedAt time.Time
 }
 
 // RunTask calls work with a slot of the budget. getRate returns the task's current rate, in units per second.
@@ -54,9 +61,18 @@ func (t *Task) FinishStep(unitCount int) error {
 		if delay := time.Until(t.dueAt); delay >= minSleep {
 			return Sleep(t.ctx, delay)
 		}
-		runtime.Gosched()
 		return t.ctx.Err()
 	})
+}
+
+// YieldCore lets the threads that wait for this core run first. It is cheap enough for a call every few microseconds.
+// The kernel would otherwise give a task half of a core that it shares with an event loop, in slices of milliseconds.
+func (t *Task) YieldCore() {
+	if t == nil || time.Since(t.yieldedAt) < yieldInterval || time.Since(t.dueAt) > maxLag {
+		return
+	}
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+	t.yieldedAt = time.Now()
 }
 
 // Sleep waits for delay, or until ctx ends.

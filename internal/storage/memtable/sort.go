@@ -3,11 +3,13 @@ package memtable
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/offheap"
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
@@ -18,10 +20,41 @@ const (
 	maxRadixBits = 10
 	// prefetchDistance is the number of rows whose cache misses overlap.
 	prefetchDistance = 16
+	// yieldCount entries take a few microseconds in each pass.
+	yieldCount = 2048
 )
 
 // Sorter writes views in key order. It keeps its memory between calls.
-type Sorter struct{ memory []sstable.Entry }
+type Sorter struct {
+	memory []sstable.Entry
+	// task is that of the current call, and visitedCount counts the entries since it could last yield.
+	task         *background.Task
+	visitedCount int
+}
+
+// countVisits lets the task yield after every yieldCount entries.
+func (s *Sorter) countVisits(count int) {
+	s.visitedCount += count
+	if s.visitedCount >= yieldCount {
+		s.visitedCount = 0
+		s.task.YieldCore()
+	}
+}
+
+// iterateEntries is slices.All with calls of countVisits.
+func (s *Sorter) iterateEntries(entries []sstable.Entry) iter.Seq2[int, sstable.Entry] {
+	return func(yield func(int, sstable.Entry) bool) {
+		for start := 0; start < len(entries); start += yieldCount {
+			chunk := entries[start:min(start+yieldCount, len(entries))]
+			s.countVisits(len(chunk))
+			for i, entry := range chunk {
+				if !yield(start+i, entry) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // Free releases the sorter's memory.
 func (s *Sorter) Free() {
@@ -33,20 +66,21 @@ func (s *Sorter) Free() {
 func (v *View) SortDictionary() sstable.Dictionary { return slices.Sorted(slices.Values(v.dictionary)) }
 
 // WriteView adds the rows of view that are not hidden.
-func (s *Sorter) WriteView(view *View, writer *sstable.Writer) error {
+func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.Task) error {
+	s.task = task
 	count := view.CountRows()
 	s.memory = offheap.GrowSlice(s.memory, 2*count)
 	entries, scratch := s.memory[:count], s.memory[count:2*count]
 	if len(view.entries) > 0 {
 		copy(entries, view.entries)
 		view.dictionary.NewTranslator(view.SortDictionary())(entries)
-		sortEntries(entries, scratch)
+		s.sortEntries(entries, scratch)
 		return writer.AddEntries(entries)
 	}
-	for i, offset := range view.offsets {
-		entries[i].Suffix = uint64(offset)
+	for i := range s.iterateEntries(entries) {
+		entries[i].Suffix = uint64(view.offsets[i])
 	}
-	view.sortRows(entries, scratch)
+	s.sortRows(view, entries, scratch)
 	for i, entry := range entries {
 		ahead := view.data[entries[min(i+prefetchDistance, count-1)].Suffix:]
 		cpucache.PrefetchBytes(ahead[:min(len(ahead), 64)])
@@ -62,9 +96,9 @@ func (s *Sorter) WriteView(view *View, writer *sstable.Writer) error {
 }
 
 // sortRows orders entries whose Suffix is a row's offset by key and offset. Equal keys get an equal Hash.
-func (v *View) sortRows(entries, scratch []sstable.Entry) {
-	v.abbreviateKeys(entries)
-	sortEntries(entries, scratch)
+func (s *Sorter) sortRows(v *View, entries, scratch []sstable.Entry) {
+	s.abbreviateKeys(v, entries)
+	s.sortEntries(entries, scratch)
 	for start, end := 0, 0; start < len(entries); start = end {
 		for end < len(entries) && entries[end].Hash == entries[start].Hash {
 			end++
@@ -72,8 +106,9 @@ func (v *View) sortRows(entries, scratch []sstable.Entry) {
 		switch ties := entries[start:end]; {
 		case len(ties) == 1:
 		case len(ties) > maxInsertionSortCount && len(ties) < len(entries):
-			v.sortRows(ties, scratch)
+			s.sortRows(v, ties, scratch)
 		default:
+			s.countVisits(len(ties))
 			slices.SortFunc(ties, func(a, b sstable.Entry) int {
 				return cmp.Or(bytes.Compare(v.getKeyAt(uint32(a.Suffix)), v.getKeyAt(uint32(b.Suffix))), cmp.Compare(a.Suffix, b.Suffix))
 			})
@@ -82,7 +117,7 @@ func (v *View) sortRows(entries, scratch []sstable.Entry) {
 }
 
 // abbreviateKeys sets each Hash to the 8 bytes that follow the prefix that all keys share.
-func (v *View) abbreviateKeys(entries []sstable.Entry) {
+func (s *Sorter) abbreviateKeys(v *View, entries []sstable.Entry) {
 	prefix := v.getKeyAt(uint32(entries[0].Suffix))
 	shortenPrefix := func(key []byte) { prefix = prefix[:codec.CountCommonBytes(prefix, key)] }
 	// A sample nearly always gives the prefix, which saves a pass over the rows.
@@ -91,7 +126,7 @@ func (v *View) abbreviateKeys(entries []sstable.Entry) {
 	}
 	for prefixSize := -1; prefixSize != len(prefix); {
 		prefixSize = len(prefix)
-		for i := range entries {
+		for i := range s.iterateEntries(entries) {
 			cpucache.PrefetchValue(&v.data[entries[min(i+prefetchDistance, len(entries)-1)].Suffix])
 			key := v.getKeyAt(uint32(entries[i].Suffix))
 			shortenPrefix(key)
@@ -105,9 +140,9 @@ func compareEntries(a, b sstable.Entry) int {
 }
 
 // sortEntries is a radix sort that starts at the highest bit in which the hashes differ.
-func sortEntries(entries, scratch []sstable.Entry) {
+func (s *Sorter) sortEntries(entries, scratch []sstable.Entry) {
 	var differentBits uint64
-	for _, entry := range entries {
+	for _, entry := range s.iterateEntries(entries) {
 		differentBits |= entry.Hash ^ entries[0].Hash
 	}
 	if differentBits == 0 {
@@ -117,7 +152,7 @@ func sortEntries(entries, scratch []sstable.Entry) {
 	radixBits := min(bits.Len(uint(len(entries))), maxRadixBits)
 	shift, mask := max(bits.Len64(differentBits)-radixBits, 0)&63, uint64(1)<<radixBits-1
 	var positions [1 << maxRadixBits]uint32
-	for _, entry := range entries {
+	for _, entry := range s.iterateEntries(entries) {
 		positions[entry.Hash>>shift&mask]++
 	}
 	total := uint32(0)
@@ -125,7 +160,7 @@ func sortEntries(entries, scratch []sstable.Entry) {
 		positions[bucket] = total
 		total += count
 	}
-	for _, entry := range entries {
+	for _, entry := range s.iterateEntries(entries) {
 		position := &positions[entry.Hash>>shift&mask]
 		scratch[*position] = entry
 		*position++
@@ -133,12 +168,12 @@ func sortEntries(entries, scratch []sstable.Entry) {
 	start := uint32(0)
 	for _, end := range positions[:mask+1] {
 		if end-start > maxInsertionSortCount {
-			sortEntries(scratch[start:end], entries)
+			s.sortEntries(scratch[start:end], entries)
 		}
 		start = end
 	}
 	// An insertion sort copies the entries back, and orders the small buckets.
-	for i, entry := range scratch[:len(entries)] {
+	for i, entry := range s.iterateEntries(scratch[:len(entries)]) {
 		for ; i > 0 && entry.IsBefore(entries[i-1]); i-- {
 			entries[i] = entries[i-1]
 		}

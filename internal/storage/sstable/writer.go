@@ -188,6 +188,7 @@ func (w *Writer) finishBlock() {
 	if w.filter != nil && len(w.filter.hashes) >= partitionKeyCount {
 		w.finishPartition()
 	}
+	w.output.task.YieldCore()
 	if count := w.descriptor.RowCount - w.pacedRowCount; count >= stepRowCount && w.err == nil {
 		w.pacedRowCount = w.descriptor.RowCount
 		w.err = w.output.task.FinishStep(int(count))

@@ -97,7 +97,7 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, spa
 			if view.CountRows() == 0 {
 				continue
 			}
-			f, err := s.writeRows(table, span, view.SortDictionary(), task, func(writer *sstable.Writer) error { return s.sorter.WriteView(view, writer) })
+			f, err := s.writeRows(table, span, view.SortDictionary(), task, func(writer *sstable.Writer) error { return s.sorter.WriteView(view, writer, task) })
 			if err != nil {
 				return err
 			}

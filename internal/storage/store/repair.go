@@ -167,7 +167,7 @@ func (r *fileRepair) writePatch() error {
 	var sorter memtable.Sorter
 	defer sorter.Free()
 	patch, err := r.tree.writeRows(r.request.table, r.span, r.rows.SortDictionary(), nil, func(writer *sstable.Writer) error {
-		return sorter.WriteView(&r.rows.View, writer)
+		return sorter.WriteView(&r.rows.View, writer, nil)
 	})
 	if err != nil {
 		return err
