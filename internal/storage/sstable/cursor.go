@@ -10,6 +10,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/background"
 )
 
+// readAheadSize is the most that the kernel reads for one request with its default settings.
+const readAheadSize = 128 << 10
+
 // Cursor reads rows in key order. It keeps its last block, so nearby seeks read nothing.
 type Cursor struct {
 	// Key and Value are the current row, until the cursor's next call.
@@ -22,6 +25,9 @@ type Cursor struct {
 	rows, restarts []byte
 	nextOffset     int
 	decompressed   []byte
+	// seekBlock is the block of the last Seek, and readAheadEnd the offset up to which Next has requested the file since.
+	seekBlock    int
+	readAheadEnd int64
 }
 
 // NewSequentialCursor returns a Cursor for one pass over one file. The caller must close it.
@@ -52,6 +58,7 @@ func (c *Cursor) Seek(file *File, key []byte) (bool, error) {
 			return false, err
 		}
 	}
+	c.seekBlock, c.readAheadEnd = c.block, 0
 	c.seekRestart(key)
 	c.decodeNext()
 	for bytes.Compare(c.Key, key) < 0 {
@@ -66,12 +73,23 @@ func (c *Cursor) Next() (bool, error) {
 		if c.block+1 == len(c.file.index.blocks) {
 			return false, nil
 		}
+		if c.input.mode == Blocking && c.block > c.seekBlock {
+			c.readAhead()
+		}
 		if err := c.loadBlock(c.file, c.block+1); err != nil {
 			return false, err
 		}
 	}
 	c.decodeNext()
 	return true, nil
+}
+
+// readAhead keeps at least readAheadSize bytes after the current block requested.
+func (c *Cursor) readAhead() {
+	offset := c.file.index.blocks[c.block+1].offset
+	for c.readAheadEnd = max(c.readAheadEnd, offset); c.readAheadEnd < offset+readAheadSize; c.readAheadEnd += readAheadSize {
+		_ = c.file.handle.Prefetch(c.readAheadEnd, readAheadSize) // It is only advice.
+	}
 }
 
 func (c *Cursor) isInBlock(file *File, key []byte) bool {

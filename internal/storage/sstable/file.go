@@ -60,7 +60,9 @@ func Open(fileSystem vfs.FS, path string, descriptor Descriptor, onDamage func()
 }
 
 func (f *File) readIndex() error {
-	handle, err := f.fileSystem.Open(f.path)
+	// The kernel's own readahead can be megabytes, which a cached read would allocate in an event loop, and for which
+	// a write to the log would wait.
+	handle, err := f.fileSystem.Open(f.path, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
@@ -197,8 +199,8 @@ func (f *File) Salvage() Salvage {
 // Prefetch starts to read the file into the page cache.
 func (f *File) Prefetch() {
 	// The kernel reads at most its readahead size per request.
-	for offset := int64(0); f.handle != nil && offset < f.Size; offset += 128 << 10 {
-		_ = f.handle.Prefetch(offset, 128<<10) // It is only advice.
+	for offset := int64(0); f.handle != nil && offset < f.Size; offset += readAheadSize {
+		_ = f.handle.Prefetch(offset, readAheadSize) // It is only advice.
 	}
 }
 
