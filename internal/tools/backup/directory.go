@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"syscall"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -99,7 +101,8 @@ func openDirectory(path string, lockType int) (*directory, error) {
 		return nil, errors.Join(fmt.Errorf("lock %s, which another backup or restore may be using: %w", path, err), file.Close())
 	}
 	// Only invalid options make these fail.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	// The groups fill their chunks at the same time, and the command may share its machine with a node.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(max(runtime.GOMAXPROCS(0)/4, 1)))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 	return &directory{file, encoder, decoder}, nil
 }
@@ -123,7 +126,9 @@ func (d *directory) writeFile(name string, content []byte) error {
 		return err
 	}
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync())
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // The next chunk then reuses these pages, and evicts none.
+	if err := errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return os.Rename(file.Name(), d.getPath(name))
