@@ -33,7 +33,7 @@ const (
 	// inventoryRetainedLogBytes is lower because a busy inventory group's snapshot is far smaller than seconds of its log.
 	inventoryRetainedLogBytes = 32 << 20
 	checkpointLogBytes        = 64 << 20
-	checkpointInterval        = 5 * time.Second
+	checkpointInterval        = 15 * time.Second
 	drainTimeout              = 600 * time.Millisecond
 	shutdownTimeout           = time.Second
 	exitTimeout               = 20 * time.Second

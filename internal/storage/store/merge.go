@@ -24,10 +24,11 @@ const (
 	minRecordFileSize = 512 << 10
 	recordFileCount   = 1024
 
-	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs a third of the time.
-	mergeSpeedup = 3
-	// minTaskRate is in rows per second. It takes about 1% of a core.
-	minTaskRate = 50_000
+	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs half of the time.
+	mergeSpeedup = 2
+	// minTaskRate is in rows per second. All replicas merge at about the same time, so a rate far above that of the
+	// writes would make a burst of it.
+	minTaskRate = 10_000
 )
 
 // startMerges requires commitMutex. Each merge has its own task, so that a long one does not hold up the short ones.
