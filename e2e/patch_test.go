@@ -123,8 +123,14 @@ func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
 		cancel()
 		c.RequireNoError(<-resumed)
 		// A patch takes two round trips, and so do two reads at the same gateway.
-		sendSKURequest(t.Context(), c, gatewayIndex, readTent, "", "")
-		sendSKURequest(t.Context(), c, gatewayIndex, readTent, "", "")
+		for range 2 {
+			clustertest.WaitUntil(t, "the resumed gateway serves a read", func() error {
+				if read := sendSKURequest(t.Context(), c, gatewayIndex, readTent, "", ""); read.statusCode != http.StatusOK {
+					return fmt.Errorf("the read returned %+v, expected the status 200", read)
+				}
+				return nil
+			})
+		}
 		if actual := sendSKURequest(t.Context(), c, 0, readTent, "", ""); actual != expected || abandoned.statusCode != test.expectedStatusCode {
 			t.Errorf("with %+v the patch returned %+v and the SKU is %+v, expected %+v", test, abandoned, actual, expected)
 		}
