@@ -15,7 +15,8 @@ func findLargestZone(nodes []Node) (largest string) {
 	countsByZone := map[string]int{}
 	for _, node := range nodes {
 		if node.Role != RoleGateway {
-			if countsByZone[node.Zone]++; countsByZone[node.Zone] > countsByZone[largest] {
+			countsByZone[node.Zone]++
+			if countsByZone[node.Zone] > countsByZone[largest] {
 				largest = node.Zone
 			}
 		}

@@ -109,7 +109,8 @@ func TestShortStallShedsNothingEvenWithRetries(t *testing.T) {
 		duration              time.Duration
 		offeredRate, capacity int
 	}{{copyLifetime * 3 / 4, 40, 0}, {time.Second, 5, 200}} {
-		if m.run(phase.duration, phase.offeredRate, phase.capacity); m.countsByCode[schema.Overloaded] > 0 {
+		m.run(phase.duration, phase.offeredRate, phase.capacity)
+		if m.countsByCode[schema.Overloaded] > 0 {
 			t.Errorf("%d calls were shed in the phase %+v", m.countsByCode[schema.Overloaded], phase)
 		}
 	}
@@ -119,11 +120,13 @@ func TestLongStallShedsOnArrivalAndLeavesNoBacklog(t *testing.T) {
 	m := newQueueModel()
 	m.run(time.Second, 5, 100)
 	m.run(2*copyLifetime, 15, 0)
-	if m.run(time.Second, 15, 0); m.earlyShedCount < 14_000 {
+	m.run(time.Second, 15, 0)
+	if m.earlyShedCount < 14_000 {
 		t.Errorf("IsShedding predicted %d refusals of 15000 calls", m.earlyShedCount)
 	}
 	m.run(200*time.Millisecond, 15, 100)
-	if m.run(time.Second, 15, 100); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency {
+	m.run(time.Second, 15, 100)
+	if m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency {
 		t.Errorf("after the stall the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
 	}
 }
@@ -132,7 +135,8 @@ func TestOverloadKeepsThroughputWhenLatencyExceedsServiceTime(t *testing.T) {
 	m := newQueueModel()
 	m.latency = 200 * time.Millisecond
 	m.run(5*time.Second, 40, 4)
-	if m.run(2*time.Second, 40, 4); m.countsByCode[schema.OK] < 7500 || m.maxLatency > 400*time.Millisecond {
+	m.run(2*time.Second, 40, 4)
+	if m.countsByCode[schema.OK] < 7500 || m.maxLatency > 400*time.Millisecond {
 		t.Errorf("at a capacity of 8000 the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
 	}
 }
@@ -166,7 +170,8 @@ func TestGreedyCustomerIsShedAlone(t *testing.T) {
 			onDone := func() { greedyCounts[calls[i].Response.Code]++ }
 			m.gateway.Receive(m.now, message.Message{Event: []*Submission{{Calls: calls[i : i+1], Timeout: DefaultTimeout, OnDone: onDone}}})
 		}
-		if m.run(time.Millisecond, 5, 50); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 50*time.Millisecond {
+		m.run(time.Millisecond, 5, 50)
+		if m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 50*time.Millisecond {
 			t.Fatalf("other customers have the results %v and the longest wait %v", m.countsByCode, m.maxLatency)
 		}
 	}
@@ -187,17 +192,20 @@ func TestShrinkingBacklogIsNeitherShedNorSentAgain(t *testing.T) {
 func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 	m := newQueueModel()
 	m.run(time.Second, 5, 10)
-	if m.run(2*time.Second, 100, 10); m.maxLatency > 500*time.Millisecond {
+	m.run(2*time.Second, 100, 10)
+	if m.maxLatency > 500*time.Millisecond {
 		t.Errorf("the longest wait at the start of the overload is %v", m.maxLatency)
 	}
-	if m.run(3*time.Second, 100, 10); m.countsByCode[schema.OK] < 29_700 || m.maxLatency > 150*time.Millisecond+baseLatency {
+	m.run(3*time.Second, 100, 10)
+	if m.countsByCode[schema.OK] < 29_700 || m.maxLatency > 150*time.Millisecond+baseLatency {
 		t.Errorf("a lasting overload has the results %v and the longest wait %v", m.countsByCode, m.maxLatency)
 	}
 	if 100*m.earlyShedCount < 95*m.countsByCode[schema.Overloaded] {
 		t.Errorf("IsShedding predicted %d of %d refusals", m.earlyShedCount, m.countsByCode[schema.Overloaded])
 	}
 	m.run(time.Second, 5, 10)
-	if m.run(time.Second, 5, 10); m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency || m.gateway.IsShedding(admission.Write, 0, 0) {
+	m.run(time.Second, 5, 10)
+	if m.countsByCode[schema.Overloaded] > 0 || m.maxLatency > 2*baseLatency || m.gateway.IsShedding(admission.Write, 0, 0) {
 		t.Errorf("after the overload the results are %v and the longest wait is %v", m.countsByCode, m.maxLatency)
 	}
 }
@@ -205,7 +213,8 @@ func TestOverloadKeepsThroughputAndBoundsLatency(t *testing.T) {
 func TestIdleGatewayAcceptsLargestBatch(t *testing.T) {
 	m := newQueueModel()
 	m.submitCheckouts(1000)
-	if m.run(time.Second, 0, 10); m.countsByCode[schema.OK] != 1000 {
+	m.run(time.Second, 0, 10)
+	if m.countsByCode[schema.OK] != 1000 {
 		t.Errorf("the results are %v, expected 1000 of code ok", m.countsByCode)
 	}
 }
@@ -213,7 +222,8 @@ func TestIdleGatewayAcceptsLargestBatch(t *testing.T) {
 func TestUnansweredCallTimesOut(t *testing.T) {
 	m := newQueueModel()
 	m.submitCheckouts(1)
-	if m.run(DefaultTimeout+time.Second, 0, 0); m.countsByCode[schema.Unavailable] != 1 {
+	m.run(DefaultTimeout+time.Second, 0, 0)
+	if m.countsByCode[schema.Unavailable] != 1 {
 		t.Errorf("the results are %v, expected 1 of code unavailable", m.countsByCode)
 	}
 }
@@ -240,7 +250,8 @@ func TestNewLeaderAcceptsItsGroupsBacklog(t *testing.T) {
 	for range 100 {
 		m.submitCheckouts(100)
 	}
-	if m.run(time.Second, 0, 100); m.countsByCode[schema.OK] != 10_000 {
+	m.run(time.Second, 0, 100)
+	if m.countsByCode[schema.OK] != 10_000 {
 		t.Errorf("the results are %v, expected 10000 of code ok", m.countsByCode)
 	}
 }
@@ -248,15 +259,18 @@ func TestNewLeaderAcceptsItsGroupsBacklog(t *testing.T) {
 func TestIsolatedNodeRefusesCallsToSilentGroupOnly(t *testing.T) {
 	m := newQueueModel()
 	m.gateway.Receive(m.now, message.Message{Event: message.IsolationChanged{IsIsolated: true}})
-	if m.run(time.Second, 5, 100); m.countsByCode[schema.Unavailable] > 0 {
+	m.run(time.Second, 5, 100)
+	if m.countsByCode[schema.Unavailable] > 0 {
 		t.Errorf("%d calls to a group that answers were refused", m.countsByCode[schema.Unavailable])
 	}
 	m.run(250*time.Millisecond, 5, 0)
-	if m.run(time.Second, 5, 0); m.countsByCode[schema.Unavailable] != 5000 {
+	m.run(time.Second, 5, 0)
+	if m.countsByCode[schema.Unavailable] != 5000 {
 		t.Errorf("%d of 5000 calls to a silent group were refused", m.countsByCode[schema.Unavailable])
 	}
 	m.gateway.Receive(m.now, message.Message{Event: message.IsolationChanged{}})
-	if m.run(time.Second, 5, 100); len(m.countsByCode) > 1 || m.countsByCode[schema.OK] < 5000 {
+	m.run(time.Second, 5, 100)
+	if len(m.countsByCode) > 1 || m.countsByCode[schema.OK] < 5000 {
 		t.Errorf("after the isolation the results are %v, expected only code ok", m.countsByCode)
 	}
 }

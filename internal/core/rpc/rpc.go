@@ -100,7 +100,8 @@ func (b *batcher) getPayload(to message.Address) *[]byte {
 		if b.indexes == nil {
 			b.indexes = map[message.Address]int{}
 		}
-		if index = len(b.batches); index < cap(b.batches) {
+		index = len(b.batches)
+		if index < cap(b.batches) {
 			b.batches = b.batches[:index+1]
 		} else {
 			b.batches = append(b.batches, batch{})

@@ -231,11 +231,13 @@ func TestSnapshotReplacesStoreBehindBlockedRead(t *testing.T) {
 	var restartCause error
 	disk, store := openDamagedStore(t, Options{RestartProcess: func(cause error) { restartCause = cause }})
 	snapshot := transferSnapshot(t, openPeerStore(t, 3), store)
-	if store.ReplaceIfBlocked(snapshot); restartCause != nil {
+	store.ReplaceIfBlocked(snapshot)
+	if restartCause != nil {
 		t.Fatal("the process restarted although no read was blocked")
 	}
 	store.isReadBlocked.Store(true)
-	if store.ReplaceIfBlocked(snapshot); restartCause == nil {
+	store.ReplaceIfBlocked(snapshot)
+	if restartCause == nil {
 		t.Fatal("the process did not restart")
 	}
 	requireBalance(t, openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), Options{}), []byte{3})

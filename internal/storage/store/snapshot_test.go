@@ -65,7 +65,8 @@ func TestSnapshotRoundsNeverMixCheckpoints(t *testing.T) {
 		saveRows(g, installIndex, other, otherModel)
 		waitForSave(other)
 		changeSource := func() {
-			if index++; index == installIndex {
+			index++
+			if index == installIndex {
 				installSnapshot(source, transferSnapshot(t, other, source))
 				model = otherModel
 			} else {

@@ -185,7 +185,8 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 		leg := &a.legs[i]
 		if leg.stream == from {
 			leg.verdict, stage = vote.Verdict, leg.stage
-			if l.updateHints(now, leg, vote); vote.IsShortage {
+			l.updateHints(now, leg, vote)
+			if vote.IsShortage {
 				l.observeShortage(now, a, leg, vote)
 			}
 		}

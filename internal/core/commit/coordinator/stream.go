@@ -77,7 +77,8 @@ func (s *outgoingStream) addItem(now time.Time, item []byte) {
 }
 
 func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
-	if s.flushAt = message.GetEarlier(s.flushAt, flushAt); len(s.items) >= maxBatchBytes {
+	s.flushAt = message.GetEarlier(s.flushAt, flushAt)
+	if len(s.items) >= maxBatchBytes {
 		s.sendBatch(now)
 	}
 }

@@ -83,7 +83,8 @@ func (l *leader) freeTransaction(t *transaction) {
 func (l *leader) scheduleRetry(now time.Time, t *transaction) {
 	backoff := max(firstRetryBackoff<<min(t.retryCount, maxRetryBackoffShift), time.Duration(len(l.retries))*backoffPerRetry)
 	t.retryCount++
-	if t.retryAt = now.Add(time.Duration(l.random.Int64N(int64(backoff)))); len(l.retries) == 0 || t.retryAt.Before(l.retryAt) {
+	t.retryAt = now.Add(time.Duration(l.random.Int64N(int64(backoff))))
+	if len(l.retries) == 0 || t.retryAt.Before(l.retryAt) {
 		l.retryAt = t.retryAt
 	}
 	l.retries = append(l.retries, t)
