@@ -1,19 +1,25 @@
 package node
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
 	"time"
+	"unsafe"
 )
 
-// runQueueClock measures how long the threads of this process have waited for a core. It stays at 0 on a kernel without
-// scheduler statistics.
+// runQueueClock measures how long this process has waited for a core. Each reading adds the longest wait of any thread,
+// because their waits overlap. It stays at 0 on a kernel without scheduler statistics.
 type runQueueClock struct {
 	// files has the schedstat file of each thread, as of when the runtime had threadCount.
 	files       []*os.File
 	threadCount int
+	// waitTimesByPath has the last reading of each file.
+	waitTimesByPath map[string]time.Duration
+	total           time.Duration
 }
 
 // selectRunQueueClock returns the value of replication.HostOptions.ReadRunQueueTime.
@@ -21,23 +27,36 @@ func (n *node) selectRunQueueClock() func() time.Duration {
 	if n.config.CountColocated(n.self) == 1 {
 		return nil
 	}
-	return new(runQueueClock).readTime
+	return (&runQueueClock{waitTimesByPath: map[string]time.Duration{}}).readTime
 }
 
-func (c *runQueueClock) readTime() (total time.Duration) {
+func (c *runQueueClock) readTime() time.Duration {
 	if threadCount, _ := runtime.ThreadCreateProfile(nil); threadCount != c.threadCount {
 		c.threadCount = threadCount
 		c.reopenFiles()
 	}
-	var buffer [64]byte
+	var longestWait time.Duration
 	for _, file := range c.files {
-		var cpuTime, waitTime time.Duration
-		length, _ := file.ReadAt(buffer[:], 0) // The file is shorter than buffer, so there is always an error.
-		if _, err := fmt.Sscan(string(buffer[:length]), &cpuTime, &waitTime); err == nil {
-			total += waitTime
+		if waitTime, err := readWaitTime(file); err == nil {
+			longestWait = max(longestWait, waitTime-c.waitTimesByPath[file.Name()])
+			c.waitTimesByPath[file.Name()] = waitTime
 		}
 	}
-	return total
+	c.total += longestWait
+	return c.total
+}
+
+// readWaitTime returns the second field of a schedstat file. The read never blocks, so it bypasses the scheduler.
+func readWaitTime(file *os.File) (time.Duration, error) {
+	var buffer [64]byte
+	length, _, errno := syscall.RawSyscall6(syscall.SYS_PREAD64, file.Fd(), uintptr(unsafe.Pointer(&buffer)), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	_, rest, _ := strings.Cut(string(buffer[:length]), " ")
+	field, _, _ := strings.Cut(rest, " ")
+	nanoseconds, err := strconv.ParseInt(field, 10, 64)
+	return time.Duration(nanoseconds), err
 }
 
 func (c *runQueueClock) reopenFiles() {

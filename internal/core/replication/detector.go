@@ -14,7 +14,7 @@ import (
 // what no successor would improve: the latency of the fastest quorum, the delay from load, and a margin.
 // A member that a quorum suspects is degraded.
 const (
-	// The latency bound is latencyFactor times the quorum's latency plus deviationFactor times its deviation, as in TCP.
+	// The latency bound is latencyFactor times the quorum's latency or, as in TCP, deviationFactor deviations above it.
 	latencyFactor, deviationFactor = 2, 4
 	// smoothingTicks is the time constant of the detector's memory. It outlasts the calm moments of an overload.
 	smoothingTicks = 40
@@ -23,11 +23,14 @@ const (
 	// backoffFactor multiplies the margin of each successor, in case the cause follows the leadership, as a lack of
 	// bandwidth on all machines does. Three replacements in a row reach maxAllowance.
 	backoffFactor = 8
-	// maxAllowance bounds what load, or the backoff, adds to a failover.
+	// maxAllowance bounds the delay that iterations, queues or the backoff can explain, and so the time of a failover.
 	maxAllowance = 2 * time.Second
+	// Above saturationAllowance, a member's iterations are longer than its rounds. Its latency is then that of its queues,
+	// which is no fault, and predicts its silence.
+	saturationAllowance = 2 * TickInterval
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0. Silence reaches it in 200 ms.
 	suspicionEvidence = 300 * time.Millisecond
-	// maxSlownessEvidence bounds the weight of one tick, so that a stall which has ended is not suspect sooner than silence.
+	// maxSlownessEvidence bounds the weight of one tick of the protocolClock, so that only lasting slowness is suspect.
 	maxSlownessEvidence = 2 * TickInterval
 )
 
@@ -38,9 +41,9 @@ type detector struct {
 	// hasQuorum is false while too many members are silent to measure it.
 	hasQuorum bool
 	// backoff is added to the margin of every leader but replacedLeader. It decays while that leader does not need it.
-	backoff        time.Duration
-	replacedLeader int
-	evidence       [layout.ReplicaCount]time.Duration
+	backoff                  time.Duration
+	replacedLeader           int
+	loadAllowances, evidence [layout.ReplicaCount]time.Duration
 	// suspects has the members that this node suspects, and degraded those that a quorum does.
 	suspects, degraded memberMask
 }
@@ -96,13 +99,20 @@ func (s *replicaSet) updateLatencyBound() {
 }
 
 func (d *detector) computeBound(latency time.Duration) time.Duration {
-	return latencyFactor*latency + deviationFactor*d.quorumDeviation
+	return max(latencyFactor*latency, latency+deviationFactor*d.quorumDeviation)
 }
 
-// getAllowedLatency includes the load of this node, which delays its measurements.
+// updateLoadAllowance includes the load of this node, which delays its measurements.
+func (s *replicaSet) updateLoadAllowance(member int) {
+	allowance := max(s.links[member].last.loadAllowance, s.host.loadMeter.allowance)
+	if allowance > saturationAllowance {
+		allowance += latencyFactor * min(s.getLatency(member), maxAllowance)
+	}
+	s.loadAllowances[member] = max(allowance, s.loadAllowances[member]-TickInterval/2)
+}
+
 func (s *replicaSet) getAllowedLatency(member int) time.Duration {
-	loadAllowance := max(s.links[member].last.loadAllowance, s.host.loadMeter.allowance)
-	return s.latencyBound + loadAllowance + latencyMargin + s.getBackoff(member)
+	return s.latencyBound + s.loadAllowances[member] + latencyMargin + s.getBackoff(member)
 }
 
 func (s *replicaSet) getBackoff(member int) time.Duration {
@@ -124,12 +134,13 @@ func (s *replicaSet) updateSuspects() {
 		if member == s.self {
 			continue
 		}
+		s.updateLoadAllowance(member)
 		slowness, overdueTime := s.getLatency(member)-s.getAllowedLatency(member), s.getOverdueTime(member)
 		if backoff := s.getBackoff(member); slowness+overdueTime+backoff <= 0 {
 			s.backoff -= backoff / smoothingTicks
 		}
 		if s.hasQuorum {
-			s.addEvidence(member, min(slowness, maxSlownessEvidence)+overdueTime)
+			s.addEvidence(member, min(slowness, maxSlownessEvidence*TickInterval/s.clock.interval)+overdueTime)
 		} else { // The fault is more likely this node's own.
 			s.addEvidence(member, -suspicionEvidence)
 		}

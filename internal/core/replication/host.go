@@ -29,7 +29,7 @@ type HostOptions struct {
 	CountSegments SegmentCounter
 	// ReadCPUTime, unless it is nil, returns the CPU time that the process has used.
 	ReadCPUTime func() time.Duration
-	// ReadRunQueueTime returns the total time that the process's threads have waited for a core. It is nil unless the
+	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the
 	// node shares its cores with other nodes: a wait for unrelated processes is a reason to replace a leader.
 	ReadRunQueueTime func() time.Duration
 }
@@ -202,7 +202,7 @@ func (h *Host) runSyncWaiters() {
 func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
 
 func (h *Host) observeTickDelay(delay time.Duration) {
-	h.loadMeter.endTick(TickInterval+delay, h.measureRunQueueWait(delay))
+	h.loadMeter.endTick(TickInterval+delay, h.loadMeter.measureRunQueueWait(h.ReadRunQueueTime))
 	if delay >= message.MinStallDuration {
 		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
 	}

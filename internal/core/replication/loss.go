@@ -10,8 +10,8 @@ import (
 // rare for probes to find in a second. So a link's latency includes its share of lost segments times fullLossLatency.
 const (
 	fullLossLatency = 2 * time.Second
-	// kernelSampleTicks is the interval at which the kernel's counters are read.
-	kernelSampleTicks = 4
+	// lossSampleTicks is the interval at which the kernel's counters are read.
+	lossSampleTicks = 4
 	// The counts decay with each sample, and start from priorSegmentCount, so that one loss on an idle link weighs little.
 	lossDecay         = 7.0 / 8
 	priorSegmentCount = 100
@@ -41,7 +41,7 @@ func (e *lossEstimate) getLatency() time.Duration {
 }
 
 func (s *replicaSet) tickLossEstimates() {
-	if s.host.CountSegments == nil || s.host.tickCount%kernelSampleTicks != 0 {
+	if s.host.CountSegments == nil || s.host.tickCount%lossSampleTicks != 0 {
 		return
 	}
 	for member, node := range s.members {

@@ -6,6 +6,10 @@ const (
 	// loadGain converts an iteration of the Host's loop to latency. A probe waits for four, to be read, handled, echoed
 	// and written, and under a growing backlog each can take twice as long as the last.
 	loadGain = 8
+	// minBusyShare of a core separates a process that is late because of its work from one that lacks CPU.
+	minBusyShare = 0.5
+	// loadWindow is the period of a container's CPU quota, and exceeds the bursts of a normal load.
+	loadWindow = 100 * time.Millisecond
 	// cpuSampleInterval limits the system calls of a loadMeter. Shorter delays do not matter.
 	cpuSampleInterval = 2 * time.Millisecond
 	// sequentialWriteCount is the number of log writes that a checkout or a round of votes waits for.
@@ -16,9 +20,11 @@ const (
 // A process that is stopped, or gets less than half a core, is late without such work.
 type loadMeter struct {
 	allowance time.Duration
-	// cpuTime is the total at sampledAt, tickCPUTime at the last tick, and runQueueTime at its last reading.
-	cpuTime, tickCPUTime, runQueueTime time.Duration
-	flushedAt, sampledAt               time.Time
+	// runnableShare is the part of the last loadWindow in which the process ran or waited for a core.
+	runnableShare float64
+	// cpuTime is the total at sampledAt, tickCPUTime at the last tick, and runQueueTime at runQueueReadAt.
+	cpuTime, tickCPUTime, runQueueTime   time.Duration
+	flushedAt, sampledAt, runQueueReadAt time.Time
 	// longestGap is the longest time between two Flushes of this tick, and longestWork the most CPU time in one.
 	longestGap, longestWork time.Duration
 }
@@ -40,26 +46,26 @@ func (m *loadMeter) observeFlush(now time.Time, readCPUTime func() time.Duration
 
 // endTick takes the duration of the tick, and the time for which the process waited for a core in it.
 func (m *loadMeter) endTick(elapsed, runQueueWait time.Duration) {
-	runnableShare := min(float64(m.cpuTime-m.tickCPUTime+runQueueWait)/float64(elapsed), 1)
+	tickShare := min(float64(m.cpuTime-m.tickCPUTime+runQueueWait)/float64(elapsed), 1)
+	m.runnableShare += (tickShare - m.runnableShare) * min(float64(elapsed)/float64(loadWindow), 1)
 	iteration := min(m.longestGap, m.longestWork+runQueueWait)
-	sample := time.Duration(loadGain * (2*runnableShare - 1) * float64(iteration))
+	// The weight is full from three quarters of a core, because interrupts and steal time take the rest of a small machine.
+	weight := min(4*(m.runnableShare-minBusyShare), 1)
+	sample := time.Duration(loadGain * weight * float64(iteration))
 	// The linear decay removes the short iterations of a normal load at once, and remembers long ones.
 	m.allowance = min(max(max(m.allowance, sample)-elapsed/2, 0), maxAllowance)
 	m.tickCPUTime, m.longestGap, m.longestWork = m.cpuTime, 0, 0
 }
 
-// measureRunQueueWait returns 0 for a punctual tick, because a reading takes a system call per thread.
-func (h *Host) measureRunQueueWait(tickDelay time.Duration) time.Duration {
-	isLate := tickDelay >= cpuSampleInterval
-	if h.ReadRunQueueTime == nil || (!isLate && h.tickCount%kernelSampleTicks != 0) {
+// measureRunQueueWait returns the wait since the last reading. A reading takes a system call per thread, so a process
+// that is not busy makes only one per loadWindow.
+func (m *loadMeter) measureRunQueueWait(readRunQueueTime func() time.Duration) time.Duration {
+	if readRunQueueTime == nil || (m.runnableShare < minBusyShare && m.flushedAt.Sub(m.runQueueReadAt) < loadWindow) {
 		return 0
 	}
-	previous := h.loadMeter.runQueueTime
-	h.loadMeter.runQueueTime = h.ReadRunQueueTime()
-	if !isLate {
-		return 0
-	}
-	return max(h.loadMeter.runQueueTime-previous, 0)
+	previousTime := m.runQueueTime
+	m.runQueueTime, m.runQueueReadAt = readRunQueueTime(), m.flushedAt
+	return m.runQueueTime - previousTime
 }
 
 // syncMeter measures the duration of log writes, one at a time.

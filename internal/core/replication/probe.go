@@ -87,7 +87,8 @@ func (s *replicaSet) sendProbe(now time.Time, member int, p probe) {
 }
 
 func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *codec.Reader) {
-	p, l := decodeProbe(reader), &s.links[s.findMember(from)]
+	member := s.findMember(from)
+	p, l := decodeProbe(reader), &s.links[member]
 	isSameProcess := p.incarnation == l.last.incarnation
 	if reader.Err() != nil || (isSameProcess && p.sendTime < l.last.sendTime) {
 		return
@@ -105,6 +106,9 @@ func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *cod
 	}
 	if l.isEchoed || !isSameProcess {
 		l.echoTime, l.echoArrival, l.isEchoed = p.sendTime, now, false
+	}
+	if p.loadAllowance > saturationAllowance && l.last.loadAllowance <= saturationAllowance && !s.isDegraded(member) {
+		s.addEvidence(member, -suspicionEvidence) // The news of an overload arrives after its first delays.
 	}
 	l.last, l.heardTick, l.heardAt, l.isUp = p, s.host.tickCount, now, true
 	s.updateDegradedMembers()
