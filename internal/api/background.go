@@ -2,8 +2,10 @@ package api
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -11,10 +13,10 @@ import (
 const (
 	// maxBackgroundCount bounds the goroutines of each endpoint, so that one endpoint's clients cannot lock out another's.
 	maxBackgroundCount = 1024
-	// largeRequestBytes is the reservation above which a request computes for milliseconds.
-	largeRequestBytes = 1 << 20
+	// retryAfter is the value of the header field Retry-After.
+	retryAfter = time.Second
 	// minPartBytes keeps each part of a large submission at the priority admission.Bulk.
-	minPartBytes = 320 << 10
+	minPartBytes = int(admission.MaxBatchWork)
 )
 
 // cpuSlots are the semaphores that keep bulk writes, lists and TLS handshakes from taking the Loops' cores. Small and large
@@ -89,9 +91,18 @@ func (e *exchange) executeCalls() {
 	for rest := calls; len(rest) > 0; rest = rest[len(e.Calls):] {
 		e.Calls, e.Timeout = cutPart(rest), timeout-time.Since(start)
 		e.submitAndWait()
+		e.observeShedCalls()
 	}
 	e.Calls, e.Timeout = calls, timeout
 	e.acquireCPU()
+}
+
+// observeShedCalls keeps the node from decoding megabytes continually, of which the leaders accept only a few calls.
+func (e *exchange) observeShedCalls() {
+	isShed := func(call gateway.Call) bool { return call.Response.Code == schema.Overloaded }
+	if e.contentLength > largeRequestBytes && slices.ContainsFunc(e.Calls, isShed) {
+		e.server.bulkShedUntil.Store(int64(time.Since(e.server.startedAt) + retryAfter))
+	}
 }
 
 // cutPart returns the first calls that have minPartBytes, or all of them if the rest would have less.

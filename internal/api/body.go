@@ -92,7 +92,7 @@ func (e *exchange) addBodyPart(part []byte, isLast bool) bool {
 	}
 	if isLast {
 		e.setHeldBytes(0)
-		e.content = e.body
+		e.content, e.contentLength = e.body, int64(size)
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/decode"
 	"heathmoor.example/checkoutdb/internal/api/protocol"
@@ -58,8 +59,8 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 	return true
 }
 
-// maxOrdinaryBatchSize is about the body size from which a batch has the priority admission.Bulk.
-const maxOrdinaryBatchSize = 1 << 20
+// largeRequestBytes is the size from which a request computes for milliseconds, and a batch has the priority admission.Bulk.
+const largeRequestBytes = 1 << 20
 
 // shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after precedingWork.
 func (e *exchange) shedIfOverloaded(precedingWork admission.Work) (isShed bool) {
@@ -68,10 +69,11 @@ func (e *exchange) shedIfOverloaded(precedingWork admission.Work) (isShed bool) 
 		group := e.server.layout.FindGroup(layout.Order, e.slot)
 		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, precedingWork)
 		e.connection.backlog.ObserveWrite(isShed)
-	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= maxOrdinaryBatchSize:
+	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:
 		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingWork)
 	case e.route.class == bulkWrite:
-		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, precedingWork)
+		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, precedingWork) ||
+			e.contentLength > largeRequestBytes && time.Since(e.server.startedAt) < time.Duration(e.server.bulkShedUntil.Load())
 	}
 	if isShed {
 		e.failCode(schema.Overloaded)

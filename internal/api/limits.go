@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 const (
 	// maxHeldBytes bounds the memory of a node that waits for slow clients: incomplete requests and unread responses.
 	// Large bodies and pages have reservations instead.
-	maxHeldBytes = 128 << 20
+	maxHeldBytes = maxBufferedBytes
 	// maxInlineBatchBytes bounds the batches that a Loop decodes in one iteration, to about half a millisecond.
-	maxInlineBatchBytes = 256 << 10
+	maxInlineBatchBytes = eventloop.MaxReadSize
 	// A Loop spends about a tenth of its time on large reads at uploadBytesPerSecond, which exceeds what it can decode as
 	// checkouts. Refused bodies are discarded slowly, because most clients stop sending once they have read the refusal.
 	uploadBytesPerSecond  = 200 << 20
@@ -37,16 +38,19 @@ type readThrottle struct {
 }
 
 func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
-	const burstDuration = 10 * time.Millisecond
 	if size < largeReadSize {
 		return
 	}
-	debt := max(t.emptyUntil.Sub(now), -burstDuration) + time.Duration(size)*time.Second/time.Duration(t.bytesPerSecond)
+	debt := max(t.emptyUntil.Sub(now), -t.getDuration(largeRequestBytes)) + t.getDuration(size)
 	t.emptyUntil = now.Add(debt)
 	if debt > 0 && !c.isThrottled {
 		c.isThrottled, t.paused = true, append(t.paused, c)
 		c.touch()
 	}
+}
+
+func (t *readThrottle) getDuration(size int) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
 }
 
 func (t *readThrottle) takeFirst() *connection {
@@ -57,7 +61,6 @@ func (t *readThrottle) takeFirst() *connection {
 
 // resumeNext returns when it must run again, or zero.
 func (t *readThrottle) resumeNext(now time.Time) time.Time {
-	const minInterval = time.Millisecond
 	if len(t.paused) == 0 {
 		return time.Time{}
 	}
@@ -66,7 +69,7 @@ func (t *readThrottle) resumeNext(now time.Time) time.Time {
 	}
 	if !now.Before(t.resumeAt) {
 		c := t.takeFirst()
-		c.isThrottled, t.resumeAt = false, now.Add(minInterval)
+		c.isThrottled, t.resumeAt = false, now.Add(t.getDuration(largeReadSize))
 		c.touch()
 	}
 	return t.resumeAt

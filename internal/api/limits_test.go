@@ -116,7 +116,7 @@ func TestLargeBatchIsSubmittedInBulkParts(t *testing.T) {
 			work += admission.MeasureWork(call.Request)
 		}
 		expectEqual(t, "priority", admission.Bulk, admission.Classify(submission.Calls[0].Request, len(submission.Calls), work))
-		expectEqual(t, "the part is bounded", true, work < 3*minPartBytes)
+		expectEqual(t, "the part is bounded", true, int(work) < 3*minPartBytes)
 	}))
 	lines := strings.Repeat(`,{"sku":"`+strings.Repeat("s", 128)+`","quantity":1,"unit_price":1}`, 30)[1:]
 	var items, expectedIDs []string

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	defaultPageSize = 100
 	// A page that has rows ends early after maxPageBytes or maxPageDuration.
 	maxPageBytes    = 8 << 20
 	maxPageDuration = time.Second
@@ -58,7 +57,7 @@ type pageWriter struct {
 func (e *exchange) startPage(groupCount, positionCount int, appendItem render.AppendFunc) (pageWriter, bool) {
 	name := fmt.Appendf(nil, "/%s/%s/%s", e.route.operation, e.request.Owner, e.query.Get("group"))
 	w := pageWriter{
-		exchange: e, appendItem: appendItem, limit: defaultPageSize,
+		exchange: e, appendItem: appendItem, limit: schema.DefaultPageSize,
 		list: cursor.List{ClusterID: fmt.Append(nil, e.server.settings.Load().config.ClusterID), Name: name, GroupCount: groupCount, PositionCount: positionCount},
 	}
 	var err error

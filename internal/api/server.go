@@ -84,6 +84,8 @@ type Server struct {
 	checkoutMetrics *metrics.Operation
 	// bufferedBytes is the sum of all requests' reservations against maxBufferedBytes.
 	bufferedBytes atomic.Int64
+	// bulkShedUntil counts from startedAt. Until then, large bodies are refused.
+	bulkShedUntil atomic.Int64
 
 	listener   *listener
 	loops      []*eventloop.Loop

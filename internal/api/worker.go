@@ -20,7 +20,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
-// sweepStepCount is the number of steps in which a worker checks all of its connections for timeouts.
+// sweepStepCount is the number of steps in which a worker checks all of its connections for timeouts, and also
+// the number of those sweeps in the shortest timeout.
 const sweepStepCount = 10
 
 // worker serves the connections of one Loop. In each iteration it submits all new requests together, takes all
@@ -192,9 +193,8 @@ func (w *worker) removeConnection(c *connection) {
 
 // sweepConnections walks backwards, so that removeConnection cannot move an unvisited connection behind it.
 func (w *worker) sweepConnections(now time.Time) {
-	const checksPerTimeout = 10
 	timeouts := &w.server.timeouts
-	w.sweepAt = now.Add(min(timeouts.idle, timeouts.read, timeouts.transfer, lingerTimeout) / (checksPerTimeout * sweepStepCount))
+	w.sweepAt = now.Add(min(timeouts.idle, timeouts.read, timeouts.transfer, lingerTimeout) / (sweepStepCount * sweepStepCount))
 	for count := len(w.connections)/sweepStepCount + 1; count > 0 && len(w.connections) > 0; count-- {
 		if w.sweepIndex == 0 || w.sweepIndex > len(w.connections) {
 			w.sweepIndex = len(w.connections)

@@ -11,7 +11,6 @@ import (
 const (
 	maxLineCount    = 100
 	maxMetadataSize = 2 << 10
-	maxBatchSize    = 1000
 )
 
 var (
@@ -36,7 +35,7 @@ func (d *Decoder) DecodeBatch(body []byte, request *schema.Request, visit func(i
 	d.openObject()
 	for o := (object{shape: &batchShape}); d.advanceToMember(&o); {
 		d.openArray()
-		for i := 0; d.advanceToElement(i, maxBatchSize); i++ {
+		for i := 0; d.advanceToElement(i, schema.MaxBatchSize); i++ {
 			start, depth := d.offset, d.depth
 			d.readCheckout(&batchItemShape, request)
 			itemErr := d.err

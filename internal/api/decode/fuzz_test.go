@@ -88,7 +88,7 @@ func FuzzBatchFramingMatchesLibrary(f *testing.F) {
 		if err == nil && (expectedErr != nil || len(results) != len(parsed.Checkouts)) {
 			t.Fatalf("expected %d items and error %v, got %d items", len(parsed.Checkouts), expectedErr, len(results))
 		}
-		isStrictlyValid := json.Unmarshal(body, &parsed, json.RejectUnknownMembers(true)) == nil && parsed.Checkouts != nil && len(parsed.Checkouts) <= maxBatchSize
+		isStrictlyValid := json.Unmarshal(body, &parsed, json.RejectUnknownMembers(true)) == nil && parsed.Checkouts != nil && len(parsed.Checkouts) <= schema.MaxBatchSize
 		if err != nil && isStrictlyValid {
 			t.Fatalf("expected %d items, got error %v", len(parsed.Checkouts), err)
 		}

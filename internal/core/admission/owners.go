@@ -7,7 +7,7 @@ import (
 )
 
 // maxOwnerRequestCount lets one customer have the largest batch and its retry at a leader.
-const maxOwnerRequestCount = 2000
+const maxOwnerRequestCount = 2 * schema.MaxBatchSize
 
 // ownerHash is the hash of the customer or SKU of a keyed write. Such writes wait for each other, so their number is limited.
 type ownerHash uint32

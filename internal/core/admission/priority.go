@@ -24,12 +24,19 @@ const (
 	PriorityCount
 )
 
+const (
+	// serviceTime is the latency that the requests in progress may cause.
+	serviceTime = 100 * time.Millisecond
+	// normalLatency is the shoppers' mean latency above which bulk work pauses.
+	normalLatency = serviceTime / 4
+)
+
 // delays has what distinguishes the priorities. Each starts only as much as completes within its serviceTime, so as the
 // latency that they share rises, the one with the shorter time yields. queueTime is the wait under overload.
 var delays = [PriorityCount]struct{ serviceTime, queueTime time.Duration }{
-	Read:  {100 * time.Millisecond, 100 * time.Millisecond},
-	Write: {100 * time.Millisecond, 100 * time.Millisecond},
-	Bulk:  {2 * time.Millisecond, 500 * time.Millisecond},
+	Read:  {serviceTime, serviceTime},
+	Write: {serviceTime, serviceTime},
+	Bulk:  {2 * time.Millisecond, clientTimeout},
 }
 
 // Work is the cost of requests: their encoded bytes, which follow the number of lines or rows, plus the constants below.
@@ -40,23 +47,21 @@ const (
 	requestWork Work = 64
 	// pageItemWork is counted for each item that a page can have.
 	pageItemWork Work = 16
-	// maxBatchWork is the largest Batch: 1,000 checkouts of about ten lines.
-	maxBatchWork Work = 320 << 10
+	// MaxBatchWork is the largest Batch: 1,000 checkouts of about ten lines.
+	MaxBatchWork Work = 320 << 10
 )
 
 // MeasureWork returns the Work of an encoded schema.Request.
 func MeasureWork(request []byte) Work {
-	const minPageItemBytes = 64
-	itemCount := min(schema.PeekLimit(request), schema.MaxPageBytes/minPageItemBytes)
-	return requestWork + Work(len(request)) + pageItemWork*Work(itemCount)
+	pageWork := min(pageItemWork*Work(min(schema.PeekLimit(request), schema.MaxPageSize)), maxStepWork) // schema.MaxPageBytes ends a larger page.
+	return requestWork + Work(len(request)) + pageWork
 }
 
 // Classify returns the Priority of a client's requests, given the first of them, their number and their sum of Work.
 func Classify(first []byte, count int, work Work) Priority {
-	const maxReadItemCount = 100
 	operation, owner, _ := schema.PeekKey(first)
 	switch limit := schema.PeekLimit(first); {
-	case work > maxBatchWork || limit > maxReadItemCount || limit > 0 && len(owner) == 0:
+	case work > MaxBatchWork || limit > schema.DefaultPageSize || limit > 0 && len(owner) == 0:
 		return Bulk
 	case operation == schema.CreateAccounts || operation == schema.CreateSKUs:
 		return Bulk

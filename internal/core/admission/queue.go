@@ -13,7 +13,7 @@ const (
 	// maxQueuedWork bounds the memory of one priority's queue. It holds a failover at 250,000 checkouts per second.
 	maxQueuedWork Work = 16 << 20
 	// maxStepWork is about a millisecond.
-	maxStepWork Work = 64 << 10
+	maxStepWork = minWindow / 2
 )
 
 // Queue holds the requests of type T that a leader has yet to start. It lasts for one term.
@@ -31,7 +31,8 @@ type lane[T any] struct {
 	window   window
 	detector overloadDetector
 	// completed has the time constant of the priority's latency under overload.
-	completed recentWork
+	completed   recentWork
+	pausedUntil time.Time
 	// items[head:] are waiting.
 	items      []queuedItem[T]
 	head       int
@@ -82,29 +83,57 @@ func (l *lane[T]) isFull(now time.Time) bool {
 func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	stepWork := Work(0)
 	for _, priority := range [...]Priority{Read, Write, Bulk} {
-		l, times := &q.lanes[priority], delays[priority]
-		completedWork := l.window.advance(now, times.serviceTime)
-		l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
-		l.window.isOverloaded = l.detector.isOverloaded(now)
-		l.completed.advance(now, times.queueTime*3/2)
-		l.completed.add(completedWork)
-		// The oldest requests are the closest to their clients' timeouts.
-		for l.isLate(now, times.queueTime) {
-			l.detector.markOverloaded(now)
-			q.Shed(l.dropOldest(), schema.Overloaded)
-		}
-		for q.dropExpired(now, l); l.queuedWork > 0 && l.window.hasRoom() && stepWork < maxStepWork; q.dropExpired(now, l) {
+		l := &q.lanes[priority]
+		q.shedLate(now, priority)
+		for q.dropExpired(now, l); l.mayStart(now) && stepWork < maxStepWork; q.dropExpired(now, l) {
 			item := l.takeOldest()
 			stepWork += item.work
+			if priority == Bulk {
+				l.pausedUntil = now.Add(q.getBulkPause(item.work))
+			}
 			q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
 		}
-		if l.queuedWork > 0 && l.window.hasRoom() {
-			wakeAt = now
-		} else if l.queuedWork > 0 {
+		switch {
+		case l.queuedWork == 0:
+		case l.window.hasRoom():
+			wakeAt = message.GetEarlier(wakeAt, message.GetLater(now, l.pausedUntil))
+		default:
 			wakeAt = message.GetEarlier(wakeAt, l.window.rotateAt)
 		}
 	}
 	return wakeAt
+}
+
+func (l *lane[T]) mayStart(now time.Time) bool {
+	return l.queuedWork > 0 && l.window.hasRoom() && !now.Before(l.pausedUntil)
+}
+
+// shedLate updates a lane's measurements. Under overload it sheds the requests that are closest to their clients' timeouts.
+func (q *Queue[T]) shedLate(now time.Time, priority Priority) {
+	l, times := &q.lanes[priority], delays[priority]
+	completedWork := l.window.advance(now, times.serviceTime)
+	l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
+	l.window.isOverloaded = l.detector.isOverloaded(now)
+	l.completed.advance(now, times.queueTime*3/2)
+	l.completed.add(completedWork)
+	for l.isLate(now, times.queueTime) {
+		l.detector.markOverloaded(now)
+		q.Shed(l.dropOldest(), schema.Overloaded)
+	}
+}
+
+// getBulkPause returns the time after a bulk request in which no other starts. It grows with the shoppers' latency, because
+// even one bulk request at a time keeps a core busy on several nodes.
+func (q *Queue[T]) getBulkPause(work Work) time.Duration {
+	admittedWork, recentWork := Work(0), minCredit
+	for _, priority := range [...]Priority{Read, Write} {
+		l := &q.lanes[priority]
+		admittedWork += l.queuedWork + l.window.getStartedWork()
+		recentWork += l.window.recent.get()
+	}
+	latency := serviceTime * time.Duration(admittedWork) / time.Duration(recentWork) // Little's law
+	excess := min(max(latency-normalLatency, 0), serviceTime)
+	return min(excess*time.Duration(work)/time.Duration(minOverloadedWindow), delays[Bulk].queueTime)
 }
 
 // dropExpired treats a stall as an overload once a long queue has outlasted its deadlines. Its clients' retries would

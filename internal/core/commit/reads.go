@@ -6,9 +6,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// minScanLimit is the page size from which a list is a scan. A storefront's default page is smaller.
-const minScanLimit = 101
-
 // ReadFunc computes a response, with the restrictions of state.Store's StartRead. The Body must not alias the store.
 type ReadFunc func(state.Reader) schema.Response
 
@@ -39,7 +36,7 @@ func (s *ReadServer) Serve(caller rpc.Caller, limit int, read ReadFunc) {
 
 // Start passes done the result of read, or a refusal. A scan may see a later state than that of this call.
 func (s *ReadServer) Start(limit int, read ReadFunc, done func(schema.Response)) {
-	if limit < minScanLimit {
+	if limit <= schema.DefaultPageSize {
 		s.startRead(read, done)
 		return
 	}

@@ -274,3 +274,28 @@ func TestIsolatedNodeRefusesCallsToSilentGroupOnly(t *testing.T) {
 		t.Errorf("after the isolation the results are %v, expected only code ok", m.countsByCode)
 	}
 }
+
+func TestBulkWorkPausesOnlyWhileShoppersAreSlow(t *testing.T) {
+	countPages := func(shopperRate int) (pageCount int) {
+		m, isPending := newQueueModel(), false
+		m.latency = 50 * time.Millisecond
+		request := (&schema.Request{Operation: schema.ListEvents, Limit: schema.MaxPageSize}).Append(nil)
+		for range 3000 {
+			if !isPending {
+				isPending = true
+				calls := []Call{{Request: request}}
+				m.gateway.Receive(m.now, message.Message{Event: []*Submission{{Calls: calls, Timeout: DefaultTimeout, OnDone: func() {
+					isPending = false
+					if calls[0].Response.Code == schema.OK {
+						pageCount++
+					}
+				}}}})
+			}
+			m.run(time.Millisecond, shopperRate, 100)
+		}
+		return pageCount
+	}
+	if aloneCount, sharedCount := countPages(0), countPages(5); aloneCount < 55 || sharedCount > aloneCount*2/3 || sharedCount < 10 {
+		t.Errorf("%d pages were served without shoppers and %d with slow ones", aloneCount, sharedCount)
+	}
+}

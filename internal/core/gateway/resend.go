@@ -79,7 +79,7 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 	case schema.CreateAccounts, schema.CreateSKUs: // A second copy counts the rows of the first as existing.
 		return age >= 2*copyLifetime
 	}
-	return true
+	return p.priority != admission.Bulk || age >= copyLifetime // It may wait that long, and both copies would be served.
 }
 
 // isLost follows TCP's RACK (RFC 8985): an overdue call counts as lost once a much later one is answered. Age alone

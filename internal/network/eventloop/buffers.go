@@ -3,6 +3,8 @@ package eventloop
 const (
 	// maxTransferSize bounds what one connection reads, or encrypts and writes, in one iteration.
 	maxTransferSize = 256 << 10
+	// MaxReadSize is the most input that a Handler gets at once.
+	MaxReadSize = maxTransferSize
 	// maxPooledBytes bounds the unused output buffers of one Loop.
 	maxPooledBytes = 8 << 20
 )

@@ -46,8 +46,8 @@ func TestStepFromIdleAndFailoverShedNothing(t *testing.T) {
 	t.Parallel()
 	c := Start(Options{Seed: *seed, CoreCount: 16, AccountCount: 50_000})
 	c.SetLoad(Load{Rate: 300_000})
-	step := c.Run(400 * time.Millisecond).Summarize()
-	expectSummary(t, "the step", step, step.ShedCount == 0 && step.Max < AttemptTimeout/2)
+	step := c.Run(time.Second).Summarize()
+	expectSummary(t, "the step", step, step.ShedCount == 0 && step.P99 <= 100*time.Millisecond && step.Max < AttemptTimeout/2)
 	c.Kill(c.GetLeader(0))
 	failover := c.Run(600 * time.Millisecond).Summarize()
 	expectSummary(t, "the failover", failover, failover.ShedCount == 0 && failover.Max < AttemptTimeout && len(failover.LeaderChanges) > 0)
@@ -70,7 +70,9 @@ func TestCommitsResumeAfterDatabasesWereCutFromEachOther(t *testing.T) {
 
 func TestGreedyClientsDoNotDelayShoppers(t *testing.T) {
 	t.Parallel()
-	for name, load := range map[string]Load{"feed": {FeedConsumerCount: 1000}, "batches": {BatchClientCount: 60}} {
+	for name, load := range map[string]Load{
+		"feed": {FeedConsumerCount: 1000}, "batches": {BatchClientCount: 60}, "one customer": {GreedyCustomerRate: 150_000},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := Start(Options{Seed: *seed})

@@ -30,6 +30,8 @@ type Load struct {
 	MaxAttemptCount int
 	// Each of these clients repeats the largest request of its kind at a random node, without a pause unless it is refused.
 	FeedConsumerCount, BatchClientCount int
+	// GreedyCustomerRate is the number of further checkouts per second by one customer, which are not retried.
+	GreedyCustomerRate float64
 }
 
 // generator is one machine with clients.
@@ -91,6 +93,7 @@ func (c *Cluster) SetLoad(load Load) {
 	for i, g := range c.generators {
 		g.load, g.nextArrival = load, c.now
 		g.load.Rate /= float64(count)
+		g.load.GreedyCustomerRate /= float64(count)
 		g.load.FeedConsumerCount = (load.FeedConsumerCount + i) / count
 		g.load.BatchClientCount = (load.BatchClientCount + i) / count
 	}
@@ -174,7 +177,7 @@ func (g *generator) startOperation(kind operationKind, scheduledAt time.Duration
 }
 
 func (g *generator) sendAttempt(o *operation) {
-	if o.attemptCount == cmp.Or(g.load.MaxAttemptCount, -1) {
+	if o.attemptCount == cmp.Or(g.load.MaxAttemptCount, -1) || o.kind == greedyCheckout && o.attemptCount > 0 {
 		g.finishOperation(o, failed)
 		return
 	}

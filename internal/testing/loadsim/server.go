@@ -71,7 +71,7 @@ func (s *server) readRequests() {
 		case f.isCancellation:
 			p.charge(p.costs.RPC)
 			a.IsCancelled.Store(true)
-		case a.isMultiplexed && a.operation.kind <= duplicate && s.backlog.IsShedding():
+		case a.isMultiplexed && priorities[a.operation.kind] == admission.Write && s.backlog.IsShedding():
 			s.refuseRequest(a, p.costs.UnroutedRefusal)
 		case s.shedIfOverloaded(a, unsubmittedWork):
 			s.refuseRequest(a, p.costs.Refusal)
@@ -154,6 +154,6 @@ func (s *server) writeResponses() {
 
 // priorities is what the HTTP layer can tell from the head of a request.
 var priorities = [kindCount]admission.Priority{
-	checkout: admission.Write, duplicate: admission.Write, read: admission.Read,
+	checkout: admission.Write, duplicate: admission.Write, greedyCheckout: admission.Write, read: admission.Read,
 	creation: admission.Bulk, feedPage: admission.Bulk, largeBatch: admission.Bulk,
 }

@@ -21,6 +21,7 @@ const (
 	creation
 	feedPage
 	largeBatch
+	greedyCheckout
 	kindCount
 )
 
@@ -49,7 +50,7 @@ func (c *Cluster) findGroup(kind layout.Kind, name []byte) layout.GroupID {
 func (c *Cluster) createRows() {
 	// The accounts of one request must share their order group and their payment group.
 	rowsByGroups := map[int][]schema.Row{}
-	for i := range c.AccountCount {
+	for i := range c.AccountCount + 1 { // The last is the greedy customer.
 		name := formatCustomer(i)
 		key := int(c.findGroup(layout.Payment, name))<<16 | int(c.findGroup(layout.Order, name))
 		rowsByGroups[key] = append(rowsByGroups[key], schema.Row{Name: name, Quantity: initialQuantity})
@@ -92,9 +93,9 @@ func (g *generator) drawSKU(mayBeHot bool) []byte {
 	return formatSKU(1 + int(g.skuRanks.Uint64()))
 }
 
-func (g *generator) newCheckout(lineCount int) gateway.Call {
+func (g *generator) newCheckout(customer []byte, lineCount int) gateway.Call {
 	g.checkoutCount++
-	request := schema.Request{Operation: schema.Checkout, Owner: g.drawCustomer(), Key: fmt.Appendf(nil, "%08x-%016x", g.index, g.checkoutCount)}
+	request := schema.Request{Operation: schema.Checkout, Owner: customer, Key: fmt.Appendf(nil, "%08x-%016x", g.index, g.checkoutCount)}
 	for i := range lineCount {
 		request.Cart.Lines = append(request.Cart.Lines, schema.Line{SKU: g.drawSKU(i == 0), Quantity: 1, UnitPrice: unitPrice})
 	}
@@ -111,7 +112,7 @@ func (g *generator) newRead() gateway.Call {
 func (g *generator) startArrivals() {
 	lineCounts := [10]int{1, 1, 1, 1, 1, 1, 1, 2, 2, 3}
 	for g.load.Rate > 0 && g.nextArrival <= g.now {
-		call := g.newCheckout(lineCounts[g.random.IntN(len(lineCounts))])
+		call := g.newCheckout(g.drawCustomer(), lineCounts[g.random.IntN(len(lineCounts))])
 		g.startOperation(checkout, g.nextArrival, call)
 		if g.random.IntN(100) == 0 {
 			g.startOperation(duplicate, g.nextArrival, call)
@@ -121,6 +122,9 @@ func (g *generator) startArrivals() {
 		}
 		g.nextArrival += time.Duration(g.random.ExpFloat64() / g.load.Rate * float64(time.Second))
 	}
+	for range int(g.load.GreedyCustomerRate * tickInterval.Seconds()) {
+		g.startOperation(greedyCheckout, g.now, g.newCheckout(formatCustomer(g.cluster.AccountCount), 1))
+	}
 	for g.activeCounts[feedPage] < g.load.FeedConsumerCount {
 		request := schema.Request{Operation: schema.ListEvents, Limit: schema.MaxPageSize}
 		g.startOperation(feedPage, g.now, gateway.Call{Group: g.cluster.findGroup(layout.Order, g.drawCustomer()), Request: request.Append(nil)})
@@ -128,7 +132,7 @@ func (g *generator) startArrivals() {
 	for g.activeCounts[largeBatch] < g.load.BatchClientCount {
 		calls := make([]gateway.Call, maxBatchSize)
 		for i := range calls {
-			calls[i] = g.newCheckout(maxLineCount)
+			calls[i] = g.newCheckout(g.drawCustomer(), maxLineCount)
 		}
 		g.startOperation(largeBatch, g.now, calls...)
 	}

@@ -14,6 +14,8 @@ type definition struct {
 	isLong bool
 	// hasLimitedCores restricts the nodes to Options.OverloadCores.
 	hasLimitedCores bool
+	// hasBusyClients keeps a third of the cores for the clients, which would otherwise take those of the nodes.
+	hasBusyClients bool
 }
 
 // testCase leaves the cluster healed. An error from run is a failure of safety or of progress.
@@ -39,7 +41,7 @@ func listDefinitions() []definition {
 		{name: "rollback", summary: "The same while a commit's other holders are cut off.", cases: listRollbackCases()},
 		{name: "overload", summary: "Ten times the capacity is offered, with retries.", cases: []testCase{{"tenfold", runOverload}}, hasLimitedCores: true},
 		{name: "retries", summary: "Three times the held rate, with six attempts and no budget.", cases: []testCase{{"threefold", runRetries}}, hasLimitedCores: true},
-		{name: "greedy", summary: "One customer, feed consumers or huge batches flood the nodes.", cases: listGreedyCases()},
+		{name: "greedy", summary: "One customer, feed consumers or huge batches flood the nodes.", cases: listGreedyCases(), hasBusyClients: true},
 		{name: "steady", summary: "No fault for --duration. Not part of all.", cases: []testCase{{"no-fault", runSteady}}, isLong: true},
 	}
 }

@@ -23,8 +23,8 @@ import (
 
 const (
 	greedyDuration = 8 * time.Second
-	// greedyRetryDelay is a tenth of what Retry-After asks for.
-	greedyRetryDelay           = 100 * time.Millisecond
+	// greedyRetryDelay is what Retry-After asks for.
+	greedyRetryDelay           = time.Second
 	maxShopperP99              = 100
 	maxGreedyResidentMebibytes = 1024
 
@@ -69,6 +69,7 @@ func (r *runner) measureShoppers(prepare greedyClients) error {
 	r.requireFigure("failed requests of other shoppers", during.failedCount, "", "<=", 0)
 	r.requireFigure("elections", float64(r.sumTerms()-initialTerms), "", "<=", 0)
 	r.requireFigure("peak memory of a node", float64(residentBytes>>20), "MiB", "<=", maxGreedyResidentMebibytes)
+	r.addFigure("p99 before", shoppers.summarize(matchScheduled(startedAt-time.Second, startedAt-recoveryWindow/2)).p99, "ms")
 	r.addFigure("p99 of the generator's own delay", shoppers.result.SendDelay.P99, "ms")
 	return err
 }

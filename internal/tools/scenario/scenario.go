@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
@@ -81,6 +82,8 @@ func runDefinition(ctx context.Context, options *Options, d definition) (err err
 	clusterOptions := devcluster.Options{BasePort: options.BasePort, ZoneRoundTrip: options.ZoneRTT}
 	if d.hasLimitedCores {
 		clusterOptions.CoreCount = options.OverloadCores
+	} else if d.hasBusyClients {
+		clusterOptions.CoreCount = runtime.NumCPU() - (runtime.NumCPU()+1)/3
 	}
 	r := &runner{ctx: ctx, options: options, startedAt: time.Now()}
 	r.narrate("%s: %s", d.name, d.summary)
