@@ -53,10 +53,10 @@ func (c *Credit) Limit(now time.Time) {
 	c.publishState(now)
 }
 
-// ObserveTimeout follows the Return of a request whose client gave up after age. A flood can starve a leader so much that
-// it sheds nothing in time, and its clients then flood one gateway after another.
-func (c *Credit) ObserveTimeout(now time.Time, age time.Duration) {
-	if age >= clientTimeout*4/5 && (c.pendingWork >= minFloodWork || now.Before(c.limitedUntil)) {
+// ObserveTimeout follows the Return of a request whose client gave up after age. Starved leaders shed too late or not at
+// all, since their queue is elsewhere. Answers that came too late meanwhile, or a flood, tell that from an outage.
+func (c *Credit) ObserveTimeout(now time.Time, age time.Duration, hadLateAnswer bool) {
+	if age >= clientTimeout*4/5 && (hadLateAnswer || c.pendingWork >= minFloodWork || now.Before(c.limitedUntil)) {
 		c.Limit(now)
 	}
 }

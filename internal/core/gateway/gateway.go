@@ -66,6 +66,8 @@ type Gateway struct {
 	firstID               uint64
 	groups                []groupState
 	isIsolated            bool
+	// lateAnswerAt is when a leader last answered a call that had already completed.
+	lateAnswerAt time.Time
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
 	pendingCount   int
 	publishedCount atomic.Int64
@@ -115,6 +117,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		for id, response := range rpc.ReadResponses(&reader) {
 			if index := id - g.firstID; index < uint64(len(g.pending)) && g.pending[index].call != nil {
 				g.receiveResponse(&g.pending[index], header, response)
+			} else if response.Code == schema.OK || response.Code == schema.Overloaded {
+				g.lateAnswerAt = now
 			}
 		}
 	case message.Requests:
@@ -228,7 +232,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, header rpc.ResponseHeader, res
 func (g *Gateway) abandonCall(p *pendingCall) {
 	credit, age := g.getCredit(p.priority, p.call.Group), g.now-p.getStart()
 	g.completeCall(p, schema.Response{Code: schema.Unavailable})
-	credit.ObserveTimeout(g.clock, age)
+	credit.ObserveTimeout(g.clock, age, g.clock.Sub(g.lateAnswerAt) < age)
 }
 
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
