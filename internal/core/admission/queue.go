@@ -84,19 +84,20 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	stepWork := Work(0)
 	for _, priority := range [...]Priority{Read, Write, Bulk} {
 		l := &q.lanes[priority]
-		q.shedLate(now, priority)
-		for q.dropExpired(now, l); l.mayStart(now) && stepWork < maxStepWork; q.dropExpired(now, l) {
-			item := l.takeOldest()
-			stepWork += item.work
-			if priority == Bulk {
-				l.pausedUntil = now.Add(q.getBulkPause(item.work))
+		l.advance(now, priority)
+		for l.queuedWork > 0 && stepWork < maxStepWork {
+			work := l.items[l.head].work
+			if !q.removeOldest(now, priority) {
+				break
 			}
-			q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
+			stepWork += work
 		}
 		switch {
 		case l.queuedWork == 0:
+		case stepWork >= maxStepWork:
+			wakeAt = now
 		case l.window.hasRoom():
-			wakeAt = message.GetEarlier(wakeAt, message.GetLater(now, l.pausedUntil))
+			wakeAt = message.GetEarlier(wakeAt, l.pausedUntil)
 		default:
 			wakeAt = message.GetEarlier(wakeAt, l.window.rotateAt)
 		}
@@ -104,23 +105,42 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 	return wakeAt
 }
 
-func (l *lane[T]) mayStart(now time.Time) bool {
-	return l.queuedWork > 0 && l.window.hasRoom() && !now.Before(l.pausedUntil)
-}
-
-// shedLate updates a lane's measurements. Under overload it sheds the requests that are closest to their clients' timeouts.
-func (q *Queue[T]) shedLate(now time.Time, priority Priority) {
-	l, times := &q.lanes[priority], delays[priority]
+func (l *lane[T]) advance(now time.Time, priority Priority) {
+	times := delays[priority]
 	completedWork := l.window.advance(now, times.serviceTime)
 	l.detector.observe(now, times.queueTime, completedWork, l.queuedWork)
 	l.window.isOverloaded = l.detector.isOverloaded(now)
 	l.completed.advance(now, times.queueTime*3/2)
 	l.completed.add(completedWork)
-	for l.isLate(now, times.queueTime) {
+}
+
+// removeOldest drops, sheds or starts the oldest request of a priority. It returns false if that request must wait.
+func (q *Queue[T]) removeOldest(now time.Time, priority Priority) bool {
+	l := &q.lanes[priority]
+	switch oldest := &l.items[l.head]; {
+	case l.detector.isOverloaded(now) && now.Sub(oldest.addedAt) > delays[priority].queueTime:
 		l.detector.markOverloaded(now)
 		q.Shed(l.dropOldest(), schema.Overloaded)
+	case q.DropIfExpired(now, oldest.request):
+		// A stall this long counts as an overload. Its clients' retries would otherwise occupy the nodes, and the requests
+		// that they have abandoned would be the first to start afterwards.
+		if l.queuedWork > minWindow {
+			l.detector.markOverloaded(now)
+		}
+		l.dropOldest()
+	case l.window.hasRoom() && !now.Before(l.pausedUntil):
+		item := l.takeOldest()
+		if priority == Bulk {
+			l.pausedUntil = now.Add(q.getBulkPause(item.work))
+		}
+		q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
+	default:
+		return false
 	}
+	return true
 }
+
+
 
 // getBulkPause returns the time after a bulk request in which no other starts. It grows with the shoppers' latency, because
 // even one bulk request at a time keeps a core busy on several nodes.
@@ -136,16 +156,6 @@ func (q *Queue[T]) getBulkPause(work Work) time.Duration {
 	return min(excess*time.Duration(work)/time.Duration(minOverloadedWindow), delays[Bulk].queueTime)
 }
 
-// dropExpired treats a stall as an overload once a long queue has outlasted its deadlines. Its clients' retries would
-// otherwise occupy the nodes, and the requests that they have abandoned would be the first to start afterwards.
-func (q *Queue[T]) dropExpired(now time.Time, l *lane[T]) {
-	for l.queuedWork > 0 && q.DropIfExpired(now, l.items[l.head].request) {
-		if l.queuedWork > minWindow {
-			l.detector.markOverloaded(now)
-		}
-		l.dropOldest()
-	}
-}
 
 func (l *lane[T]) dropOldest() T {
 	item := l.takeOldest()
@@ -153,9 +163,6 @@ func (l *lane[T]) dropOldest() T {
 	return item.request
 }
 
-func (l *lane[T]) isLate(now time.Time, queueTime time.Duration) bool {
-	return l.queuedWork > 0 && l.detector.isOverloaded(now) && now.Sub(l.items[l.head].addedAt) > queueTime
-}
 
 func (l *lane[T]) takeOldest() queuedItem[T] {
 	item := l.items[l.head]
