@@ -118,9 +118,6 @@ func (l *lane[T]) advance(now time.Time, priority Priority) {
 func (q *Queue[T]) removeOldest(now time.Time, priority Priority) bool {
 	l := &q.lanes[priority]
 	switch oldest := &l.items[l.head]; {
-	case l.detector.isOverloaded(now) && now.Sub(oldest.addedAt) > delays[priority].queueTime:
-		l.detector.markOverloaded(now)
-		q.Shed(l.dropOldest(), schema.Overloaded)
 	case q.DropIfExpired(now, oldest.request):
 		// A stall this long counts as an overload. Its clients' retries would otherwise occupy the nodes, and the requests
 		// that they have abandoned would be the first to start afterwards.
@@ -128,6 +125,9 @@ func (q *Queue[T]) removeOldest(now time.Time, priority Priority) bool {
 			l.detector.markOverloaded(now)
 		}
 		l.dropOldest()
+	case l.detector.isOverloaded(now) && now.Sub(oldest.addedAt) > delays[priority].queueTime:
+		l.detector.markOverloaded(now)
+		q.Shed(l.dropOldest(), schema.Overloaded)
 	case l.window.hasRoom() && !now.Before(l.pausedUntil):
 		item := l.takeOldest()
 		if priority == Bulk {

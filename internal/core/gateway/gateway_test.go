@@ -160,6 +160,24 @@ func TestAbandonedFloodLimitsGatewayWithoutLeader(t *testing.T) {
 	}
 }
 
+func TestTimeoutsLimitGatewayOnlyWithLateAnswers(t *testing.T) {
+	for capacity, isExpected := range map[int]bool{0: false, 100: true} {
+		m := newQueueModel()
+		m.latency = 700 * time.Millisecond
+		var submissions []*Submission
+		for millisecond := range 900 {
+			submissions = append(submissions, m.submitCheckouts(1))
+			if millisecond >= 500 {
+				submissions[millisecond-500].IsCancelled.Store(true)
+			}
+			m.run(time.Millisecond, 0, capacity)
+		}
+		if m.gateway.IsShedding(admission.Write, 0, 0) != isExpected {
+			t.Errorf("at the capacity %d IsShedding is not %v", capacity, isExpected)
+		}
+	}
+}
+
 func TestGreedyCustomerIsShedAlone(t *testing.T) {
 	m := newQueueModel()
 	greedyCounts := map[schema.Code]int{}

@@ -30,6 +30,7 @@ func (k operationKind) isStandard() bool { return k <= read }
 const (
 	unitPrice, initialQuantity = 1999, 1 << 40
 	hotSKUIndex                = 0
+	greedyCustomerIndex        = 0
 	creationSize               = 1000
 	// The HTTP layer submits the largest batches in parts of this size, one at a time.
 	maxBatchSize, maxLineCount = 250, 100
@@ -50,7 +51,7 @@ func (c *Cluster) findGroup(kind layout.Kind, name []byte) layout.GroupID {
 func (c *Cluster) createRows() {
 	// The accounts of one request must share their order group and their payment group.
 	rowsByGroups := map[int][]schema.Row{}
-	for i := range c.AccountCount + 1 { // The last is the greedy customer.
+	for i := range c.AccountCount {
 		name := formatCustomer(i)
 		key := int(c.findGroup(layout.Payment, name))<<16 | int(c.findGroup(layout.Order, name))
 		rowsByGroups[key] = append(rowsByGroups[key], schema.Row{Name: name, Quantity: initialQuantity})
@@ -83,7 +84,11 @@ func (g *generator) newCall(kind layout.Kind, request schema.Request) gateway.Ca
 }
 
 func (g *generator) drawCustomer() []byte {
-	return formatCustomer(g.random.IntN(g.cluster.AccountCount))
+	index := g.random.IntN(g.cluster.AccountCount)
+	if index == greedyCustomerIndex && g.load.GreedyCustomerRate > 0 {
+		index++
+	}
+	return formatCustomer(index)
 }
 
 func (g *generator) drawSKU(mayBeHot bool) []byte {
@@ -123,7 +128,7 @@ func (g *generator) startArrivals() {
 		g.nextArrival += time.Duration(g.random.ExpFloat64() / g.load.Rate * float64(time.Second))
 	}
 	for range int(g.load.GreedyCustomerRate * tickInterval.Seconds()) {
-		g.startOperation(greedyCheckout, g.now, g.newCheckout(formatCustomer(g.cluster.AccountCount), 1))
+		g.startOperation(greedyCheckout, g.now, g.newCheckout(formatCustomer(greedyCustomerIndex), 1))
 	}
 	for g.activeCounts[feedPage] < g.load.FeedConsumerCount {
 		request := schema.Request{Operation: schema.ListEvents, Limit: schema.MaxPageSize}
