@@ -49,7 +49,7 @@ after its client had given up, and the retries kept it so. Simulated, with clien
 | **A saturated thread gives up nearly all of its loops** | 0 shed, p99 133 ms | |
 | **Also: shed 15 of 16 writes of a connection that has been backlogged for 250 ms** | 0 shed | Normal, but the first commit took 820 ms (220 ms with 8 cores) |
 
-**Still open.** With ten nodes on 2 cores at three times their sustained 30,000/s, two attempts per checkout leave 32,000 to 72,000 commits/s. Six attempts
+**Open at that time.** With ten nodes on 2 cores at three times their sustained 30,000/s, two attempts per checkout leave 32,000 to 72,000 commits/s. Six attempts
 are 450,000 requests/s, whose refusals alone need 0.9 cores in one thread that gets 0.6, and goodput reaches 0 in the fifth second. That
 needs a much cheaper refusal, or a limit on streams that makes clients queue.
 
@@ -84,8 +84,50 @@ Resending by age doubles the backlog of a failover, and makes it look like an ov
 | The same with the time since the last copy | 420 ms: samples from the stall inflate the deviation |
 | **Twice the mean, with a backoff of a third of the call's age** | None over 410 ms in 1,000 seeds of the cuts |
 
-## Open after the load allowance
+## After the load allowance
 
 A further run of `scenario overload` with the allowance that follows the peak committed 71% with 3 elections (3% steal time). After the load of the last run ended, the logs
 show 66 elections in about 45 s, without a warning about CPU pauses. A stall of the host's disk is a guess; the allowance is not ruled out.
 Before the allowance, 100 2-core machines at 150,000 HTTP/1.1 requests/s to random nodes had about 60 elections in 80 s, and committed 81,000/s.
+
+## The collapse to 0.2%
+
+Wrong guess: that it needs an election, or a latency target that a starved node cannot meet. The second was a real flaw (a credit of "what was answered
+in 150 ms" shrinks to its minimum once the latency at any load exceeds that), but with it fixed, ten nodes on 2 cores still committed 1 of 150,000 batched
+checkouts/s (11% steal time). A trace of every gateway showed why. A gateway's credit was unlimited until it got a 429 for a call that was still pending.
+The leader's gateway decoded 45,000 calls, the client gave up and moved to a follower, which decoded as many, and so on around the five nodes.
+Decoding took the cores, and no refusal arrived before its call was cancelled.
+
+| Change | Effect by itself |
+|---|---|
+| The leader refuses on arrival. The credit becomes what is pending at a 429, and grows with each answer. | A 429 took 80 ms instead of 240 (12% and 14% steal time) |
+| The same with a fixed floor of 1,000 checkouts per group | Failed: 1,490 of 27,000/s. The floor alone outlasted the clients' timeout, and reconnects took a quarter of the CPU. The floor now shrinks to 300 ms of work. |
+| Growth by a quarter per answer | 1 s to recover from a mass drop. It is a half now. |
+| A timeout limits a gateway that has 8,000 checkouts pending | 19,000 of 200,000/s, near that host's capacity (one run) |
+| So does a timeout while answers come too late | Simulated, 2 cores four times slower, 10,000/s: 4,500 to 6,400 commits/s, instead of 5,100, 540 and 0 |
+
+Not built: slow start at each gateway refuses a step from idle, and a new leader's backlog. Counting started work as a queue would shed during the
+replacement of a slow leader. Limiting after any timeout would turn an outage's 503s into 429s at every rate.
+
+## Long stalls
+
+After a cut of 10 s, the leaders first worked through up to 100,000 parked transactions whose clients had gone. A transaction now leaves the window
+only if a payment group is reachable, and a long queue whose requests expire counts as an overload. Simulated on 2-core machines, the first commit
+follows the healing by 43 to 101 ms. The price: a stall of over 1 s gives 429s at high rates, where requests used to wait for 5 s.
+
+## A cheaper refusal
+
+Six attempts at three times 40,000/s are 600,000 refusals/s. Of the 1.8 µs of each, HPACK took a third, routing and authentication a quarter, and
+streams and the response most of the rest. After 32 refusals in a row, the session now answers the other keyed writes of that read from a cached header
+block, without a stream: 0.67 µs, half of it Huffman decoding, which the Go client does not need. The simulator charges 0.5 µs, an estimate for that
+client with the socket's bytes. Simulated goodput went from 0 to 37,000/s. A lower stream limit was not built: it moves the queue into the client,
+which then sends only requests that are about to time out.
+
+## Greedy clients
+
+One customer's requests left the window after a second, like all slow ones, so nothing bounded them. With at most 2,000 per customer, 50,000/s from one
+committed 39,000 to 48,000/s, and the others' p99 was 61 to 87 ms (8 to 17% steal time). Counting by slot would have been cheaper, but refuses the
+customers who share it. That refusal has its own code, because it must not limit the gateway.
+
+The bulk window never fell below one request, which keeps three scans and ten nodes' JSON busy. A pause that follows the shoppers' latency lowered the
+simulated p99 beside 1,000 feed consumers from 65 to 53 ms. A lower thread priority was not built: a starved goroutine would delay the collector's pauses.
