@@ -24,24 +24,54 @@ func hashOwner(request []byte) ownerHash {
 	return ownerHash(crc32.ChecksumIEEE(name))
 }
 
-// ownerCounts has the number of queued and started requests of each ownerHash.
-type ownerCounts struct{ counts map[ownerHash]int32 }
+// ownerCounts has the number of queued and started requests of each ownerHash. Ordinary traffic uses only buckets, which
+// stay in the processor's cache.
+type ownerCounts struct {
+	buckets [1 << 13]ownerBucket
+	// overflow has the requests that found another owner in their bucket.
+	overflow map[ownerHash]int32
+}
 
-func (c *ownerCounts) isAtLimit(owner ownerHash) bool { return c.counts[owner] >= maxOwnerRequestCount }
+type ownerBucket struct {
+	owner ownerHash
+	count int32
+}
+
+// getBucket avoids the low bits, which select the slot and so the group.
+func (c *ownerCounts) getBucket(owner ownerHash) *ownerBucket {
+	return &c.buckets[int(owner>>16)%len(c.buckets)]
+}
+
+// isAtLimit lets an owner whose requests are split between its bucket and overflow reach at most twice the limit.
+func (c *ownerCounts) isAtLimit(owner ownerHash) bool {
+	b := c.getBucket(owner)
+	if b.count == 0 || b.owner == owner {
+		return b.count >= maxOwnerRequestCount
+	}
+	return c.overflow[owner] >= maxOwnerRequestCount
+}
 
 func (c *ownerCounts) add(owner ownerHash) {
-	if c.counts == nil {
-		c.counts = map[ownerHash]int32{}
-	}
-	if owner != noOwner {
-		c.counts[owner]++
+	switch b := c.getBucket(owner); {
+	case owner == noOwner:
+	case b.count == 0 || b.owner == owner:
+		b.owner = owner
+		b.count++
+	case c.overflow == nil:
+		c.overflow = map[ownerHash]int32{owner: 1}
+	default:
+		c.overflow[owner]++
 	}
 }
 
 func (c *ownerCounts) remove(owner ownerHash) {
-	if count := c.counts[owner]; count > 1 {
-		c.counts[owner] = count - 1
-	} else {
-		delete(c.counts, owner)
+	switch b := c.getBucket(owner); {
+	case owner == noOwner:
+	case b.count > 0 && b.owner == owner:
+		b.count--
+	case c.overflow[owner] > 1:
+		c.overflow[owner]--
+	default:
+		delete(c.overflow, owner)
 	}
 }

@@ -2,6 +2,7 @@ package loadsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,4 +86,15 @@ func TestGreedyClientsDoNotDelayShoppers(t *testing.T) {
 				s.P99 <= 100*time.Millisecond && s.ShedCount == 0 && s.BulkCount > 0 && len(s.LeaderChanges) == 0)
 		})
 	}
+}
+
+// These nodes take 80 ms for a checkout at any load, and commit at most about 15,000/s.
+func TestStarvedNodesKeepCommittingForUnroutedClients(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{Seed: *seed, SharedCoreCount: 2, CoreCount: 1})
+	c.SetConditions(Conditions{Slowdown: 2}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
+	c.SetLoad(Load{Rate: 25_000, IsUnrouted: true, KeepsHTTP2: true, MaxAttemptCount: 6})
+	c.Run(time.Second)
+	s := c.Run(4 * time.Second).Summarize()
+	expectSummary(t, "the overload", s, s.CommitRate >= 5000)
 }

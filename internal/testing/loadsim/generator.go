@@ -26,6 +26,8 @@ type Load struct {
 	Rate float64
 	// IsUnrouted sends HTTP/1.1 requests to random nodes, instead of HTTP/2 requests to the leaders.
 	IsUnrouted bool
+	// KeepsHTTP2 makes those requests use HTTP/2.
+	KeepsHTTP2 bool
 	// MaxAttemptCount is unlimited if it is 0.
 	MaxAttemptCount int
 	// Each of these clients repeats the largest request of its kind at a random node, without a pause unless it is refused.
@@ -181,7 +183,7 @@ func (g *generator) sendAttempt(o *operation) {
 		g.finishOperation(o, failed)
 		return
 	}
-	a := &attempt{operation: o, generator: g, node: g.selectNode(o), sentAt: g.now, isMultiplexed: !g.load.IsUnrouted}
+	a := &attempt{operation: o, generator: g, node: g.selectNode(o), sentAt: g.now, isMultiplexed: !g.load.IsUnrouted || g.load.KeepsHTTP2}
 	a.Calls = slices.Clone(o.calls)
 	if o.attemptCount == 0 {
 		g.records[o.recordIndex].firstNode = a.node
