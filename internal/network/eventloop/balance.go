@@ -12,8 +12,6 @@ const (
 	// A Loop leaves the shared thread above maxSharedPercent of utilization, where queues start to grow, and returns if
 	// the sum stays below minSharedPercent.
 	maxSharedPercent, minSharedPercent = 75, 50
-	// watchdogInterval is the least duration of a step that loses the shared thread.
-	watchdogInterval = 20 * time.Millisecond
 )
 
 func (t *thread) startWindow() {
@@ -77,18 +75,4 @@ func (t *thread) bindLoop(l *Loop) {
 	l.isGateOpen, l.windowBusyTime = false, l.GetBusyTime()
 	l.thread.Store(t)
 	l.isPending.Store(true)
-}
-
-// runWatchdog continues the shared thread in a new goroutine when a step blocks it, as a stalled disk can.
-func (s *Scheduler) runWatchdog() {
-	shared := s.threads[0]
-	for !s.isStopping.Load() {
-		number := shared.stepNumber.Load()
-		time.Sleep(watchdogInterval)
-		if number%2 == 1 && shared.stepNumber.CompareAndSwap(number, number+1) {
-			shared.removeLoop(shared.steppingLoop)
-			shared.loops[0].isPending.Store(true) // The interrupted iteration may have been about to start a round.
-			s.goroutines.Go(shared.run)
-		}
-	}
 }

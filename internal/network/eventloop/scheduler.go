@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,7 @@ type Scheduler struct {
 	threadCount    atomic.Int64
 	// sharedPercent is the utilization of the shared thread.
 	sharedPercent atomic.Int64
+	watchdog      watchdog
 	goroutines    sync.WaitGroup
 	isStopping    atomic.Bool
 	stopped       chan struct{}
@@ -30,6 +32,9 @@ type Scheduler struct {
 func NewScheduler(coreCount int) (*Scheduler, error) {
 	s := &Scheduler{maxThreadCount: coreCount, stopped: make(chan struct{})}
 	s.threadCount.Store(1)
+	if err := s.watchdog.open(); err != nil {
+		return nil, err
+	}
 	if _, err := s.AddLoop(); err != nil {
 		return nil, errors.Join(err, s.Stop())
 	}
@@ -102,9 +107,7 @@ func (s *Scheduler) AddWakeDescriptor(l *Loop) (int, error) {
 // Start runs the Loops in the background.
 func (s *Scheduler) Start() {
 	s.goroutines.Go(s.threads[0].run)
-	if len(s.loops) > 1 {
-		s.goroutines.Go(s.runWatchdog)
-	}
+	s.goroutines.Go(s.runWatchdog)
 }
 
 // Stop waits for the current iterations and discards all later work. The owners of connections close them first.
@@ -115,7 +118,9 @@ func (s *Scheduler) Stop() (err error) {
 	for _, t := range s.threads {
 		signalEventDescriptor(t.wakeDescriptor)
 	}
+	err = s.watchdog.timer.SetReadDeadline(time.Now())
 	s.goroutines.Wait()
+	err = errors.Join(err, s.watchdog.timer.Close())
 	close(s.stopped)
 	s.descriptorMutex.Lock()
 	defer s.descriptorMutex.Unlock()

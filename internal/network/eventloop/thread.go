@@ -30,7 +30,7 @@ type thread struct {
 	isWaiting      atomic.Bool
 	// roundCheckedAt is when the thread last tested for the end of the round.
 	now, roundCheckedAt, pollAt time.Time
-	windowStart                 time.Time
+	windowStart, yieldAt        time.Time
 
 	// stepNumber is odd while the shared thread is in a step of steppingLoop, which is not the primary Loop.
 	// Whoever makes it even again owns the thread.
@@ -54,6 +54,7 @@ func (t *thread) run() {
 	t.now = time.Now()
 	t.startWindow()
 	for !t.scheduler.isStopping.Load() {
+		t.yieldProcessor()
 		t.waitForEvents()
 		t.runDueLoops()
 		t.roundCheckedAt = t.now
@@ -111,6 +112,7 @@ func (t *thread) waitForEvents() {
 	t.isWaiting.Store(false)
 	t.now = time.Now()
 	if t.isShared() {
+		t.scheduler.watchdog.postpone(t.now)
 		t.runStep(t.loops[0], (*Loop).handleEvents)
 	} else {
 		t.waiter.dispatch()
