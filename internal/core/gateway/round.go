@@ -46,7 +46,7 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	}
 	r.requester.Flush()
 	r.number++
-	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(message.RoundTimeout)
+	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(message.RoundInterval)
 	return true
 }
 

@@ -23,8 +23,8 @@ type Proposer struct {
 	encoder entryEncoder
 	// unapplied has the reads of each proposal that the Host has, oldest first.
 	unapplied [][]ReadCallback
-	// roundEnd is the timeout of the last round that had a proposal.
-	roundEnd time.Time
+	// roundStart is that of the last round that had a proposal.
+	roundStart time.Time
 }
 
 func newProposer(group layout.GroupID, term uint64, outbox message.Outbox) *Proposer {
@@ -62,7 +62,7 @@ func (p *Proposer) startRound(now time.Time, expectsCommands bool) bool {
 	if len(p.data) == 0 || now.Before(p.getReadDeadline(expectsCommands)) {
 		return false
 	}
-	p.roundEnd = now.Add(message.RoundTimeout)
+	p.roundStart = now
 	p.postProposal()
 	return true
 }
@@ -71,7 +71,7 @@ func (p *Proposer) startRound(now time.Time, expectsCommands bool) bool {
 // arrive, an entry for reads alone would cost five syncs, and delay them by a round.
 func (p *Proposer) getReadDeadline(expectsCommands bool) time.Time {
 	if len(p.data) == 1 && expectsCommands { // ConfirmRead's empty command
-		return p.roundEnd.Add(message.RoundTimeout)
+		return p.roundStart.Add(2 * message.RoundInterval)
 	}
 	return time.Time{}
 }
@@ -80,7 +80,7 @@ func (p *Proposer) getRoundDeadline() time.Time {
 	if len(p.unapplied) == 0 {
 		return time.Time{}
 	}
-	return p.roundEnd
+	return p.roundStart.Add(message.RoundTimeout)
 }
 
 // finishEntry follows the apply of an entry of this term with size bytes.

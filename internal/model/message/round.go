@@ -2,9 +2,12 @@ package message
 
 import "time"
 
-// RoundTimeout ends a round whose answers are late, so that a distant, slow or dead peer adds little to the latency of
-// work that does not need it. It exceeds two round trips between zones and a sync.
-const RoundTimeout = 6 * time.Millisecond
+// RoundInterval is the least duration of a round under load. It exceeds two round trips between zones and a sync.
+const RoundInterval = 6 * time.Millisecond
+
+// RoundTimeout ends a round whose answers are late, so that a distant or dead peer adds little to the latency of work that
+// does not need it. Up to here, slow or saturated machines lengthen their rounds, which lowers their cost per checkout.
+const RoundTimeout = 2 * RoundInterval
 
 // FullBatchBytes is the held work that ends a round early, as a full segment does in Nagle's algorithm. Its checkouts cost
 // more than the messages and syncs of a round.

@@ -12,13 +12,14 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const backlogBatchCount = 10
+// backlogBatchCount is the number of rounds that time out within the least resend timeout.
+const backlogBatchCount = 7
 
 // sendBacklog sends checkouts that each have their own batch, before a silent participant counts as unreachable.
 func (s *scenario) sendBacklog() (checkouts []*request) {
 	for i := range backlogBatchCount {
 		checkouts = append(checkouts, s.send(s.newCheckout(fmt.Sprint(i), 1)))
-		s.runFor(8 * time.Millisecond)
+		s.runFor(message.RoundTimeout + time.Millisecond)
 	}
 	return checkouts
 }
@@ -38,7 +39,8 @@ func TestSlowParticipantIsNotSentItsBacklogAgain(t *testing.T) {
 		s.holdMessages(isPaymentPrepare)
 		checkouts := s.sendBacklog()
 		s.runFor(400 * time.Millisecond)
-		if len(s.held) >= 2*backlogBatchCount {
+		const maxProbeCount = 9
+		if len(s.held) > backlogBatchCount+maxProbeCount {
 			failf("%d batches were sent %d times in all", backlogBatchCount, len(s.held))
 		}
 		s.releaseMessages()

@@ -7,7 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// busyAttemptCount is the concurrency from which a round lasts until its timeout. Rounds that end with their answers would
+// busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Rounds that end with their answers would
 // save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/rounds.md).
 const busyAttemptCount = 12
 
@@ -27,8 +27,10 @@ func (c *Coordinator) StartRound(now time.Time) (hasSent bool) {
 // GetRoundDeadline implements message.Batcher for a leader's streams.
 func (c *Coordinator) GetRoundDeadline() (deadline time.Time) {
 	for _, s := range c.listStreams() {
-		if len(s.unanswered) > 0 || c.leader.attemptCount >= busyAttemptCount {
+		if len(s.unanswered) > 0 {
 			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundTimeout))
+		} else if c.leader.attemptCount >= busyAttemptCount {
+			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundInterval))
 		}
 	}
 	return deadline
