@@ -83,7 +83,7 @@ func (n *node) probe(path string) {
 
 // poll makes one attempt of a request of the client's own.
 func (n *node) poll(path string) (httpclient.Response, error) {
-	handler := &pollHandler{node: n, future: newFuture()}
+	handler := &pollHandler{node: n, startedAt: httpclient.Now(), future: newFuture()}
 	n.send(n.host, &httpclient.Exchange{
 		Request: httpclient.Request{Method: http.MethodGet, Path: []byte(path)}, Handler: handler, Timeout: n.client.pool.DialTimeout,
 	})
@@ -102,7 +102,8 @@ func (n *node) startPoll(poll func()) {
 }
 
 type pollHandler struct {
-	node *node
+	node      *node
+	startedAt time.Duration
 	future
 }
 
@@ -114,7 +115,7 @@ func (h *pollHandler) HandleStall(isSilent bool) error {
 	if h.node.client.isClosed.Load() {
 		return ErrClosed
 	}
-	if isSilent {
+	if isSilent && httpclient.Now()-h.startedAt >= electionTimeout { // The node may be a leader.
 		h.node.setHealth(unreachable)
 	}
 	return nil
