@@ -208,3 +208,15 @@ func TestHAProxyHidesFailuresFromShoppers(t *testing.T) {
 	}
 	p.RequireCommand("audit")
 }
+
+func TestHAProxyWaitsForClusterThatIsSlowerThanItsFirstAttempts(t *testing.T) {
+	t.Parallel()
+	p := startProxy(t, clustertest.Start(t, clustertest.Options{}))
+	p.RequireCommand("fault", "slow", "all", "--delay", "140ms")
+	_, err := p.admin.GetSKU(t.Context(), "a/b c") // It outlasts the elections that the delay causes.
+	p.RequireNoError(err)
+	for range 3 {
+		_, err := p.sendRequest(http.MethodGet, p.proxyURL+"/v1/skus/a%2Fb%20c", "", http.StatusOK)
+		p.RequireNoError(err)
+	}
+}

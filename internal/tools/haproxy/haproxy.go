@@ -5,7 +5,9 @@ import (
 	"cmp"
 	_ "embed"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"text/template"
@@ -46,14 +48,42 @@ func (o Options) validate() error {
 	return nil
 }
 
-// node has the arguments of a server line that set its connections and those of its health checks.
-type node struct{ Name, Server, Check string }
+// node has the arguments of a server line that set its connections.
+type node struct{ Name, Server string }
 
 // group has a slot range that includes getSlotOffset.
 type group struct {
 	Name                string
 	FirstSlot, LastSlot int
-	Members             []node
+	Backends            []backend
+}
+
+// backend serves a group while its leader is among LocalMembers, which share a zone.
+type backend struct {
+	Name string
+	// RemoteMembers alternates between the other zones.
+	LocalMembers, RemoteMembers []node
+}
+
+func listBackends(clusterConfig *config.Config, g layout.Group, nodes []node) (backends []backend) {
+	membersByZone := map[string][]node{}
+	for _, member := range g.Members {
+		zone := clusterConfig.Nodes[member].Zone
+		membersByZone[zone] = append(membersByZone[zone], nodes[member])
+	}
+	zones := slices.Sorted(maps.Keys(membersByZone))
+	for _, zone := range zones {
+		b := backend{Name: g.Name + ":" + zone, LocalMembers: membersByZone[zone]}
+		for rank := range g.Members {
+			for _, otherZone := range zones {
+				if members := membersByZone[otherZone]; otherZone != zone && rank < len(members) {
+					b.RemoteMembers = append(b.RemoteMembers, members[rank])
+				}
+			}
+		}
+		backends = append(backends, b)
+	}
+	return backends
 }
 
 func getSlotOffset(kind layout.Kind) int { return int(kind) * layout.SlotCount }
@@ -68,14 +98,15 @@ func quoteArgument(text string) (string, error) {
 
 func describeNode(clusterConfig *config.Config, member config.Node) (node, error) {
 	// With init-addr, a name that does not resolve does not keep HAProxy from starting.
-	server := member.APIAddress + " init-addr libc,none"
+	// With only alpn, each request that arrives during a handshake would open a connection of its own.
+	server := member.APIAddress + " init-addr libc,none proto h2"
 	trust := clusterConfig.GetAPITrust(member)
 	if trust == nil {
-		return node{member.Name, server + " proto h2", "check check-proto h1"}, nil
+		return node{member.Name, server}, nil
 	}
 	authorityFile, err := quoteArgument(cmp.Or(trust.AuthorityFile, "@system-ca"))
 	server += fmt.Sprintf(" ssl verify required ca-file %s verifyhost %s alpn h2", authorityFile, trust.HostName)
-	return node{member.Name, server, "check check-alpn http/1.1"}, err
+	return node{member.Name, server}, err
 }
 
 // Generate returns the configuration for a cluster. It refers to files in clusterConfig.Directory, and holds no secret.
@@ -94,11 +125,8 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 	var groups []group
 	for _, g := range clusterConfig.Layout.Groups {
 		offset := getSlotOffset(g.Kind)
-		described := group{Name: g.Name, FirstSlot: offset + int(g.FirstSlot), LastSlot: offset + int(g.EndSlot) - 1}
-		for _, member := range g.Members {
-			described.Members = append(described.Members, nodes[member])
-		}
-		groups = append(groups, described)
+		firstSlot, lastSlot := offset+int(g.FirstSlot), offset+int(g.EndSlot)-1
+		groups = append(groups, group{Name: g.Name, FirstSlot: firstSlot, LastSlot: lastSlot, Backends: listBackends(clusterConfig, g, nodes)})
 	}
 	parsed := template.Must(template.New("haproxy.cfg").Option("missingkey=error").Funcs(template.FuncMap{"quote": quoteArgument}).Parse(templateText))
 	var output strings.Builder
