@@ -158,6 +158,7 @@ func Run(ctx context.Context, options Options) (err error) {
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
 		CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
+		IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },
 		ReadCPUTime:      readCPUTime,
 		ReadRunQueueTime: n.selectRunQueueClock(),
 		Layout:           n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

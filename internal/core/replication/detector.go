@@ -44,6 +44,7 @@ type detector struct {
 	backoff                  time.Duration
 	replacedLeader           int
 	loadAllowances, evidence [layout.ReplicaCount]time.Duration
+	isUnreachable            [layout.ReplicaCount]bool
 	// suspects has the members that this node suspects, and degraded those that a quorum does.
 	suspects, degraded memberMask
 }
@@ -104,11 +105,22 @@ func (d *detector) computeBound(latency time.Duration) time.Duration {
 
 // updateLoadAllowance includes the load of this node, which delays its measurements.
 func (s *replicaSet) updateLoadAllowance(member int) {
+	if s.confirmUnreachable(member) { // Load does not silence a kernel.
+		s.loadAllowances[member] = 0
+		return
+	}
 	allowance := max(s.links[member].last.loadAllowance, s.host.loadMeter.allowance)
 	if allowance > saturationAllowance {
 		allowance += latencyFactor * min(s.getLatency(member), maxAllowance)
 	}
 	s.loadAllowances[member] = max(allowance, s.loadAllowances[member]-TickInterval/2)
+}
+
+// confirmUnreachable requires two ticks in a row, because a delayed acknowledgement causes a brief retransmission too.
+func (s *replicaSet) confirmUnreachable(member int) bool {
+	wasUnreachable := s.isUnreachable[member]
+	s.isUnreachable[member] = s.host.IsUnreachable != nil && s.getOverdueTime(member) > 0 && s.host.IsUnreachable(s.members[member])
+	return wasUnreachable && s.isUnreachable[member]
 }
 
 func (s *replicaSet) getAllowedLatency(member int) time.Duration {

@@ -27,6 +27,8 @@ type HostOptions struct {
 	RetainedLogBytes int
 	// CountSegments is nil for a network without such counts.
 	CountSegments SegmentCounter
+	// IsUnreachable, unless it is nil, reports whether a peer's machine fails to acknowledge packets.
+	IsUnreachable func(peer layout.NodeID) bool
 	// ReadCPUTime, unless it is nil, returns the CPU time that the process has used.
 	ReadCPUTime func() time.Duration
 	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the

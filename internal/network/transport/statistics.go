@@ -66,6 +66,13 @@ func (t *Transport) CountSegments(to layout.NodeID) (sent, lost uint64) {
 	return c.packetCount + uint64(info.Data_segs_out), c.lostPacketCount + uint64(info.Total_retrans-spuriousCount)
 }
 
+// IsUnreachable reports whether a peer's kernel fails to acknowledge data, which a slow process does not cause.
+// It must be called in the Loop.
+func (t *Transport) IsUnreachable(to layout.NodeID) bool {
+	p := t.peers[to]
+	return p.relay == nil && (p.connection == nil || t.isCut(to) || isRetransmitting(p.connection.conn.GetDescriptor()))
+}
+
 func (c *counters) countDrop(f *frame) {
 	if f.kind == messageFrame {
 		c.messagesDropped.Add(1)

@@ -56,7 +56,7 @@ func (m *machine) startProcess() {
 	p := &process{machine: m, drivers: map[message.Port]*driver{}, connections: map[layout.NodeID]*connection{}}
 	options := core.Options{
 		Layout: m.cluster.Layout, Node: m.ID,
-		CountSegments: p.countSegments, ReadCPUTime: func() time.Duration { return m.usage.CPU },
+		CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: func() time.Duration { return m.usage.CPU },
 		ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
 		Log:              (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
@@ -83,6 +83,11 @@ func (m *machine) startProcess() {
 	for range max(1, m.cluster.CoreCount/4) {
 		p.servers = append(p.servers, newServer(p))
 	}
+}
+
+func (m *machine) isUnreachable(id layout.NodeID) bool {
+	peer := m.cluster.machines[id]
+	return peer.isOff || peer.isPartitioned != m.isPartitioned
 }
 
 func (m *machine) newLogger() *slog.Logger {
