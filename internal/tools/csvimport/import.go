@@ -82,9 +82,7 @@ func (f *File) Import(ctx context.Context, store Store, isDryRun bool, onProgres
 	if err != nil {
 		return nil, err
 	}
-	result.Existing += result.Created - createdCount
-	result.Created = createdCount
-	// Such rows come from an attempt whose response was lost, or from another client and then perhaps with other values.
+	// Rows that have appeared since the plan come from an attempt whose response was lost, or from another client and then perhaps with other values.
 	if createdCount < len(p.creations) {
 		if err := f.verifyRows(ctx, store); err != nil {
 			return nil, err
