@@ -123,10 +123,17 @@ func (p *Prepare) Decode(data []byte) error {
 
 // DecodeNext skips to the next prepare among a batch's items and decodes it. It returns false if there is none.
 func (p *Prepare) DecodeNext(items *codec.Reader) bool {
+	return SkipToItem(items, PrepareItem) && p.Decode(items.ReadBytes()) == nil
+}
+
+// SkipToItem advances items beyond the type of the next item that has itemType. It returns false if there is none.
+func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 	for items.HasMore() {
 		switch ItemType(items.ReadUint8()) {
+		case itemType:
+			return true
 		case PrepareItem:
-			return p.Decode(items.ReadBytes()) == nil
+			items.ReadBytes()
 		case AbortFormat1Item:
 		case TallyItem:
 			ReadTally(items)

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 )
 
@@ -198,3 +199,13 @@ func (s *MemoryStore) Poll() {
 
 // MayMissRows implements Store. It is true so that the simulator runs the callers of LoadRows.
 func (*MemoryStore) MayMissRows() bool { return true }
+
+// HasManyRows implements Store. It varies between checkpoints, so that the simulator runs both cases.
+func (s *MemoryStore) HasManyRows() bool { return s.GetCheckpoint().Index%2 == 1 }
+
+// CacheRow implements Store, by checking its precondition.
+func (s *MemoryStore) CacheRow(key []byte, _ *RowHint, value []byte) {
+	if stored, _ := s.Get(Rows, key); !bytes.Equal(stored, value) {
+		panic(fmt.Sprintf("CacheRow got the value %x for row %q, which has %x", value, key, stored))
+	}
+}

@@ -134,6 +134,10 @@ type Store interface {
 	LoadRows(keys [][]byte)
 	IsLoading() bool
 	MayMissRows() bool
+	// HasManyRows reports whether Rows is so large that the first read of each row is a major cost.
+	HasManyRows() bool
+	// CacheRow saves that read. value must be the row's current value.
+	CacheRow(key []byte, hint *RowHint, value []byte)
 
 	// NeedsCheckpoint reports whether the unsaved writes have reached the store's buffer size.
 	NeedsCheckpoint() bool

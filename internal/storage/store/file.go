@@ -104,7 +104,11 @@ func (t *tree) isWorthCaching(table state.Table) bool {
 		return false
 	}
 	defer v.release()
-	return t.isReadOften[table].Load() || table.GetKind() == state.MutableKind && sumFileSizes(v.files[table]) > maxPrefetchedTableSize
+	return t.isReadOften[table].Load() || table.GetKind() == state.MutableKind && v.isLarge(table)
+}
+
+func (c *contents) isLarge(table state.Table) bool {
+	return sumFileSizes(c.files[table]) > maxPrefetchedTableSize
 }
 
 // loadFilter leaves room in the budget for smaller files, of which there are more.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -23,6 +24,19 @@ func (s *Store) PrefetchRows(read, written []state.RowHint) { s.rows.PrefetchRow
 
 // MayMissRows implements state.Store.
 func (s *Store) MayMissRows() bool { return !s.rows.HasAllRows() }
+
+// HasManyRows implements state.Store.
+func (s *Store) HasManyRows() bool { return s.reader.version.isLarge(state.Rows) }
+
+// CacheRow implements state.Store.
+func (s *Store) CacheRow(key []byte, hint *state.RowHint, value []byte) {
+	cached, isCached := s.rows.Find(key, hint)
+	if !isCached {
+		s.rows.Add(key, hint, value)
+	} else if !bytes.Equal(cached, value) {
+		panic(fmt.Sprintf("store: CacheRow got the value %x for row %q, which has %x", value, key, cached))
+	}
+}
 
 // GetRow implements state.Store.
 func (s *Store) GetRow(key []byte, hint *state.RowHint) (value []byte, isFound bool) {

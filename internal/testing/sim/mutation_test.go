@@ -82,6 +82,7 @@ var mutations = []mutation{
 		"an unconfirmed read at a participant", "commit/participant/reads.go",
 		`p.leader.proposer.ConfirmRead\(`, `func(callback func(time.Time, bool)) { callback(time.Time{}, true) }(`, wrongResult,
 	},
+	{"a logged account that has other reservations", "commit/participant/loggedrows.go", `reservationCount == 1`, `reservationCount > 0`, `CacheRow got`},
 	{"votes that pass a barrier", "commit/participant/streams.go", `s.barrier.Epoch < epoch`, `false`, `inconsistent backup`},
 	{"a new leader that accepts all pending prepares", "commit/participant/takeover.go", `p.vote\(r, prepare\)`, `r.isAccepted = true`, wrongResult + `|has the quantity`},
 	{"a decline on contention", "commit/participant/prepare.go", `case amount > possible:`, `case amount > certain:`, `not linearizable`},

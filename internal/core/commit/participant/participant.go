@@ -66,6 +66,8 @@ type leadership struct {
 	positionRound int
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
+	// loggedRows is the scratch space of proposeBatch.
+	loggedRows []byte
 }
 
 // New returns the state machine of a payment or inventory group.
@@ -122,12 +124,14 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 	}
 }
 
-// Apply implements replication.StateMachine. A command is a StreamBatch payload, a catalog write or a reconciledCommand.
+// Apply implements replication.StateMachine. A command starts with its type.
 func (p *Participant) Apply(_ time.Time, command []byte) {
 	var err error
 	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
 	case message.StreamBatch:
 		err = p.applyBatch(&reader)
+	case batchWithRowsCommand:
+		err = p.applyBatchWithRows(&reader)
 	case commit.MaintenanceCommand:
 		p.applyMaintenance(reader.PeekRest())
 	case reconciledCommand:

@@ -15,18 +15,30 @@ func (p *Participant) PrefetchCommands(commands [][]byte) {
 		return
 	}
 	for _, command := range commands {
-		if items := codec.NewReader(command); message.Type(items.ReadUint8()) == message.StreamBatch {
-			for commit.ReadHeader(&items); p.prefetched.DecodeNext(&items); {
-				// A follower reads nothing for a card.
-				if p.leader != nil || len(p.prefetched.Authorization) == 0 {
-					p.queueRows(&p.prefetched)
-					p.queueAuthorization(&p.prefetched)
-				}
-			}
+		reader := codec.NewReader(command)
+		switch message.Type(reader.ReadUint8()) {
+		case message.StreamBatch:
+			p.queueBatch(&reader, true)
+		case batchWithRowsCommand:
+			p.queueUnknownRows(splitLoggedRows(&reader))
+			p.queueBatch(&reader, false)
 		}
 	}
 	p.loadQueuedRows()
 	p.loadQueuedAuthorizations()
+}
+
+// queueBatch queues what the prepares of batch need. A follower reads nothing for a card, and a purchase's account only
+// if needsPurchases is set.
+func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool) {
+	commit.ReadHeader(batch)
+	for prepare := &p.prefetched; prepare.DecodeNext(batch); {
+		isPurchase := len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Purchase
+		if p.leader != nil || len(prepare.Authorization) == 0 && (needsPurchases || !isPurchase) {
+			p.queueRows(prepare)
+			p.queueAuthorization(prepare)
+		}
+	}
 }
 
 func (p *Participant) queueRows(prepare *commit.Prepare) {

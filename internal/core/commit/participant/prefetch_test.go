@@ -3,6 +3,7 @@ package participant
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +72,43 @@ func TestPreparesLoadTheRowsOfTheirCommitsAndSurviveRestore(t *testing.T) {
 	p.Apply(time.Time{}, commits)
 	if count, _ := p.CountInDoubt(); count != 0 {
 		t.Errorf("%d prepares remain after their commits", count)
+	}
+}
+
+func (s *loadCheckingStore) CacheRow(key []byte, hint *state.RowHint, value []byte) {
+	if s.loaded[string(key)] {
+		s.t.Errorf("row %q was loaded although its value is in the log", key)
+	}
+	s.loaded[string(key)] = true
+	s.MemoryStore.CacheRow(key, hint, value)
+}
+
+func TestFollowerLoadsOnlyTheAccountsThatAreLoggedWithoutValue(t *testing.T) {
+	p := newLoadCheckingParticipant(t, nil)
+	var prepares, commits, rows []byte
+	for sequence, name := range []string{"known", "unknown"} {
+		account := schema.Row{Name: []byte(name), Quantity: 10}
+		p.storeRow(&account, new(state.NewRowHint(account.Name)))
+		prepare := commit.Prepare{Sequence: uint64(sequence), Changes: []commit.Change{{Kind: commit.Purchase, Name: account.Name, Amount: 3}}}
+		prepares = codec.AppendBytes(append(prepares, byte(commit.PrepareItem)), prepare.Append(nil))
+		row := loggedRow{attempt: schema.AttemptID{Term: 1, Sequence: prepare.Sequence}, name: account.Name}
+		if name == "known" {
+			row.value = p.encodeValue(&account)
+		}
+		rows, commits = row.append(rows), commit.AppendDecision(commits, row.attempt, true)
+	}
+	// The third batch repeats the commits, with a value that is out of date.
+	for i, batch := range []struct{ rows, items []byte }{{nil, prepares}, {rows, commits}, {rows, commits}} {
+		header := commit.Header{Term: 1, Number: uint64(i + 1)}.NewPayload(message.StreamBatch, 0)
+		command := slices.Concat(codec.AppendBytes([]byte{batchWithRowsCommand}, batch.rows), header, batch.items)
+		p.PrefetchCommands([][]byte{command})
+		p.Apply(time.Time{}, command)
+	}
+	for _, name := range []string{"known", "unknown"} {
+		account := schema.Row{Name: []byte(name)}
+		p.loadRow(&account, new(state.NewRowHint(account.Name)))
+		if account.Quantity != 7 {
+			t.Errorf("account %s has the balance %d, expected 7", name, account.Quantity)
+		}
 	}
 }

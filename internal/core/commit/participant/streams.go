@@ -55,7 +55,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		p.answerDuplicate(m.From, header, applied, reader)
 	case header.Number == view.position+1:
 		view.position++
-		p.leader.proposer.Propose(m.Payload)
+		p.proposeBatch(applied, m.Payload, reader)
 	case header.Number > view.position:
 		p.sendReply(m.From, header.Term, view.position+1, commit.Gap, nil)
 	}
