@@ -142,6 +142,7 @@ func (d *detector) increaseBackoff(leader int) {
 }
 
 func (s *replicaSet) updateSuspects() {
+	maxSlowness := time.Duration(float64(maxSlownessEvidence) * float64(TickInterval) / float64(s.clock.interval))
 	for member := range s.links {
 		if member == s.self {
 			continue
@@ -152,7 +153,7 @@ func (s *replicaSet) updateSuspects() {
 			s.backoff -= backoff / smoothingTicks
 		}
 		if s.hasQuorum {
-			s.addEvidence(member, min(slowness, maxSlownessEvidence*TickInterval/s.clock.interval)+overdueTime)
+			s.addEvidence(member, min(slowness, maxSlowness)+overdueTime)
 		} else { // The fault is more likely this node's own.
 			s.addEvidence(member, -suspicionEvidence)
 		}
