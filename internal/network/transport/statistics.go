@@ -70,7 +70,17 @@ func (t *Transport) CountSegments(to layout.NodeID) (sent, lost uint64) {
 // It must be called in the Loop.
 func (t *Transport) IsUnreachable(to layout.NodeID) bool {
 	p := t.peers[to]
-	return p.relay == nil && (p.connection == nil || t.isCut(to) || isRetransmitting(p.connection.conn.GetDescriptor()))
+	if p.relay != nil {
+		return p.unansweredProbeCount > 1
+	}
+	if p.connection == nil || t.isCut(to) {
+		return true
+	}
+	// TCP's first retransmission can take 200 ms, while a delayed acknowledgement takes 40.
+	const maxAcknowledgementMilliseconds = 80
+	descriptor := p.connection.conn.GetDescriptor()
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return (err == nil && info.Unacked > 0 && info.Last_ack_recv > maxAcknowledgementMilliseconds) || isRetransmitting(descriptor)
 }
 
 func (c *counters) countDrop(f *frame) {
