@@ -56,7 +56,19 @@ members lacks its last committed entry, and the check of appends no longer needs
 
 - The first version checked only the fence, which never comes if the replaced disk was the leader's.
 - The second counted rolled-back members toward that quorum, and asked for the erasure of the latest disks.
-- Not detected: a shorter history with the same terms. That needs a random value per term in the log and in checkpoints.
+
+That left a shorter history with the same terms, which Raft's log matching accepts. It had other rows and a healthy status.
+
+| Option | Result |
+|---|---|
+| A random jump in the term after each recovery without a leader | Not built. Keys have 32 bits for a term, and the jumps must stay far below that of `trust-disk`, which leaves a collision in about 1,000. |
+| A hash of all entries | Not built. It costs time per checkout, and migrated replicas start from different checkpoints. |
+| **Each leader logs a random 64-bit ID together with the previous one, and repeats it after a fence** | One entry per election, 11 bytes per checkpoint. Chosen. |
+
+Proposed in a round of its own, that entry delayed a new leader's first stream opening. One of 1,500 simulated failovers then took 406 ms
+against a limit of 400; the medians were unchanged, and the longest before was 398 ms.
+
+If a leader fails between a fence and the repeated ID, and the diverged member wins the next election, the four others stop instead.
 
 ## IDs and cursors
 

@@ -82,6 +82,8 @@ func (n *node) serveStream(from layout.NodeID, stream io.ReadWriter) error {
 func (s *hostedStore) servePull(header streamHeader, stream io.ReadWriter) error {
 	index, term := s.GetDurablePosition()
 	switch {
+	case s.getReplica().IsDiverged():
+		return errors.New("this replica has writes that its group has lost")
 	case replication.MayHaveLostWrites(term, header.Term):
 		return fmt.Errorf("%w: term %d, while the group is in term %d", store.ErrCheckpointTooOld, term, header.Term)
 	case header.Kind == pullRows:

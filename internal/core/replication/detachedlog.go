@@ -58,7 +58,7 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
-	case MayHaveLostWrites(last.term, term):
+	case g.replica.IsDiverged() || MayHaveLostWrites(last.term, term):
 	case g.log.checkpoint.index >= minIndex:
 		p.isSendingSnapshot = true
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})

@@ -12,22 +12,37 @@ import (
 const divergenceAdvice = "an operator: it has committed writes that the other members lack. " +
 	"To keep them, stop all members and start them from their latest disks; to give them up, erase its data directory"
 
-// getCommitPosition returns the last entry that this replica knows to be committed.
-func (g *raftGroup) getCommitPosition() position {
-	term, _ := g.log.Term(g.log.hardState.Commit) // alignLogWithCheckpoint keeps that index within the log.
-	return position{term, g.log.hardState.Commit}
+// logEnds has the last entry of a log, and the last one that is known to be committed.
+type logEnds struct{ last, committed position }
+
+func (l *memoryLog) getEnds() logEnds {
+	term, _ := l.Term(l.hardState.Commit) // alignLogWithCheckpoint keeps that index within the log.
+	return logEnds{l.getLast(), position{term, l.hardState.Commit}}
 }
 
-// isContradictedByQuorum reports whether a quorum of verified members has reported logs that cannot contain r.committed.
+// isContradictedByQuorum reports whether a quorum of verified members has reported logs that cannot contain r.initial.committed.
 func (r *recovery) isContradictedByQuorum() bool {
 	count := 0
 	for _, report := range r.reports {
 		if report != nil && report.isVerified && !report.hasRolledBackDisk &&
-			(report.last.index < r.committed.index || report.last.term < r.committed.term) {
+			(report.last.index < r.initial.committed.index || report.last.term < r.initial.committed.term) {
 			count++
 		}
 	}
 	return count >= quorumSize
+}
+
+// isContradictedByFence reports whether the log had entries before the recovery that a leader's fence does not follow.
+func (r *recovery) isContradictedByFence(fence position) bool {
+	return fence.index <= r.initial.committed.index || fence.term < r.initial.committed.term ||
+		fence.term == r.initial.last.term && fence.index <= r.initial.last.index
+}
+
+// tickDivergence stops the Raft node of a Replica that has found a divergence.
+func (g *raftGroup) tickDivergence() {
+	if g.replica.IsDiverged() && (g.recovery == nil || !g.recovery.isDiverged) {
+		g.stopDivergedReplica()
+	}
 }
 
 // detectDivergence stops the replica if an append or a snapshot of a current leader contradicts a committed entry.
@@ -54,6 +69,7 @@ func (g *raftGroup) stopDivergedReplica() {
 	}
 	g.startRecovery()
 	g.recovery.isDiverged = true
+	g.replica.isDiverged.Store(true)
 	// After a restart the replica must again meet a leader before it votes.
 	g.log.hardState.IsVerified = false
 	g.writeRecord(raftlog.Record{})

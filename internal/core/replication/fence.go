@@ -37,7 +37,7 @@ func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 	recoveryTerm, isFromLeader := reader.ReadUint(), reader.ReadBool()
 	switch r := g.recovery; {
 	case !g.isAwaitingFloor(nonce, reader):
-	case isFromLeader && (floor.index <= r.committed.index || floor.term < r.committed.term):
+	case isFromLeader && r.isContradictedByFence(floor):
 		g.stopDivergedReplica()
 	default:
 		g.raiseRecoveryTerm(recoveryTerm)

@@ -46,10 +46,10 @@ type recovery struct {
 	isTrusted         bool
 	// isDiverged is final; see detectDivergence.
 	isDiverged bool
-	// committed is the last committed entry from before the nonce was drawn. The group must still have it.
-	committed position
-	hasFloor  bool
-	floor     position
+	// initial describes the log before the nonce was drawn; see divergence.go.
+	initial  logEnds
+	hasFloor bool
+	floor    position
 	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             position
@@ -60,11 +60,12 @@ func (g *raftGroup) startRecovery() {
 	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
 	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount}
 	g.alignLogWithCheckpoint()
-	g.recovery.committed = g.getCommitPosition()
+	g.recovery.initial = g.log.getEnds()
 }
 
 func (g *raftGroup) tickRecovery() {
 	g.tickKnownLoss()
+	g.tickDivergence()
 	r := g.recovery
 	switch {
 	case r == nil || r.isDiverged:
@@ -119,6 +120,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
 		if g.node.Propose(nil) == nil {
 			*f = fence{nonce: nonce, position: position{g.leaderTerm, report.last.index + 1}}
+			g.postToReplica(fenceProposed{})
 		}
 	case f.isCommitted:
 		g.sendFloor(member, f.nonce, f.position)

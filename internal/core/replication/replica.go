@@ -80,6 +80,9 @@ type Replica struct {
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
+	// historyID is replicated, and historyCommand is that of electedTerm; see history.go.
+	historyID      uint64
+	historyCommand []byte
 
 	unsavedBytes       int
 	checkpointAt       time.Time
@@ -88,6 +91,8 @@ type Replica struct {
 
 	appliedIndex   atomic.Uint64
 	isProbePending atomic.Bool
+	// isDiverged is final. Such a replica applies and saves nothing more.
+	isDiverged atomic.Bool
 	publishedReconciliation
 	statusMutex  sync.Mutex
 	status       control.GroupStatus
@@ -113,7 +118,9 @@ func (r *Replica) restoreMachine() {
 	if r.isRestored {
 		return
 	}
-	if err := r.machine.Restore(r.Store.GetCheckpoint().Metadata); err != nil {
+	var metadata []byte
+	r.historyID, metadata = cutHistoryID(r.Store.GetCheckpoint().Metadata)
+	if err := r.machine.Restore(metadata); err != nil {
 		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.index, err))
 	}
 	r.isRestored = true
@@ -134,6 +141,8 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 			r.electedTerm = event.term
 			r.pollStore(now)
 		}
+	case fenceProposed:
+		r.proposeHistory()
 	case replicaProbe:
 		r.isProbePending.Store(false)
 	case CheckpointRequested:
@@ -171,7 +180,7 @@ func (r *Replica) pollStore(now time.Time) {
 // applyEntries stops where the store would make it wait. The store's next event continues from there.
 func (r *Replica) applyEntries(now time.Time) {
 	count := 0
-	for ; count < len(r.unapplied) && len(r.snapshots) == 0 && r.freeBufferSpace(); count++ {
+	for ; count < len(r.unapplied) && len(r.snapshots) == 0 && !r.IsDiverged() && r.freeBufferSpace(); count++ {
 		if r.prefetcher != nil && r.prefetchedCount == 0 {
 			r.prefetchedCount = r.prefetchEntries(r.unapplied[count:])
 		}
@@ -224,8 +233,14 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		if err := reader.Err(); err != nil {
 			panic(fmt.Sprintf("group %s: committed entry %d: %v", r.Group.Name, entry.Index, err))
 		}
-		if len(command) > 0 {
+		switch {
+		case len(command) == 0:
+		case command[0] != historyCommand:
 			r.machine.Apply(now, command)
+		case !r.applyHistory(command):
+			r.isDiverged.Store(true)
+			r.unsavedBytes = 0
+			return
 		}
 	}
 	r.machine.FinishEntry(entry.Index)
@@ -244,6 +259,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	case entry.Term != r.electedTerm:
 	case r.proposer == nil:
 		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
+		r.startHistory()
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
 	default:
@@ -270,7 +286,7 @@ func (r *Replica) stopLeading(now time.Time) {
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {
 	r.restoreMachine()
-	return r.machine.EncodeMetadata()
+	return prependHistoryID(r.historyID, r.machine.EncodeMetadata())
 }
 
 func (r *Replica) saveCheckpoint() {

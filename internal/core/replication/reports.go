@@ -152,7 +152,7 @@ func (g *raftGroup) adoptReports() {
 		}
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
-		*r = recovery{nonce: g.host.Random.Uint64(), committed: r.committed, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
+		*r = recovery{nonce: g.host.Random.Uint64(), initial: r.initial, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
 		g.requestReports()
 	}
 }

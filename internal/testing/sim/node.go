@@ -26,6 +26,8 @@ type node struct {
 	disk        disk
 	clockOffset time.Duration
 	process     *process // nil while the node is down
+	// hasOtherHistory exempts the node's replicas from the comparison with the others.
+	hasOtherHistory bool
 }
 
 // process is one execution of an engine.

@@ -77,6 +77,9 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 }
 
 func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry) {
+	if p.hasOtherHistory {
+		return
+	}
 	h := &p.groups[group]
 	if entry.Index <= uint64(len(h.committed)) {
 		if first := h.committed[entry.Index-1]; first.Term != entry.Term || !bytes.Equal(first.Data, entry.Data) {
@@ -92,6 +95,9 @@ func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry)
 }
 
 func (p *process) checkReplicaState(replica *replication.Replica) {
+	if p.hasOtherHistory {
+		return
+	}
 	group, index := replica.Group.ID, replica.GetAppliedIndex()
 	h, hash := &p.groups[group], xxh3.HashSeed(replica.EncodeMetadata(), p.stores[group].hash)
 	for index > uint64(len(h.stateHashes)) {

@@ -38,7 +38,7 @@ func (s *scenario) restoreGroups(copies ...groupCopy) {
 	for _, c := range copies {
 		for _, n := range s.listMembers(c.group) {
 			n.stopProcess(true)
-			n.disk.diskImage, members = c.images[n], append(members, n)
+			n.disk.diskImage, n.hasOtherHistory, members = c.images[n], false, append(members, n)
 		}
 	}
 	s.runFor(100 * time.Millisecond)
@@ -121,7 +121,7 @@ func (s *scenario) returnLatestDisksInTurn(group layout.GroupID, lostCount int) 
 		requireEqual("whether a waiting member names the cause", strings.Contains(members[1].getStatus(group).WaitingFor, "rolled back"), true)
 	}
 	for _, n := range members[1:] {
-		s.replaceDisk(group, n, latest.images[n])
+		s.replaceDisk(n, latest.images[n])
 		requireWait()
 	}
 	s.restartNodes(true, members...) // Only the first member's disk still has evidence of the rollback.
@@ -136,13 +136,11 @@ func (s *scenario) returnLatestDisksInTurn(group layout.GroupID, lostCount int) 
 	s.checkGuarantees()
 }
 
-// replaceDisk reboots n from an image of another history, whose state is not compared with that of the other replicas.
-func (s *scenario) replaceDisk(group layout.GroupID, n *node, image diskImage) {
+// replaceDisk reboots n from an image of another history than the one that the simulator observes.
+func (s *scenario) replaceDisk(n *node, image diskImage) {
 	n.stopProcess(true)
-	s.groups[group].stateHashes = nil
-	n.disk.diskImage = image
+	n.disk.diskImage, n.hasOtherHistory = image, true
 	n.startProcess()
-	s.groups[group].stateHashes = nil
 }
 
 func TestDiskFromAfterRestoredCopyStaysOut(t *testing.T) {
@@ -158,7 +156,33 @@ func TestDiskFromAfterRestoredCopyStaysOut(t *testing.T) {
 			abandoned := s.copyGroup(orderGroup)
 			s.restoreGroups(copies...)
 			s.executeCheckouts("before", 1)
-			s.replaceDisk(orderGroup, returning, abandoned.images[returning])
+			s.replaceDisk(returning, abandoned.images[returning])
+			s.runUntil("the member to ask for its erasure", func() bool { return strings.Contains(returning.getStatus(orderGroup).WaitingFor, "erase") })
+			s.executeCheckouts("after", 1)
+		})
+	}
+}
+
+// Both histories have the same terms, and the group's is longer, so Raft finds no conflict.
+func TestShortAbandonedHistoryWithEqualTermsStaysOut(t *testing.T) {
+	for _, isGroupRebooted := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			s.retainedLogBytes, s.segmentBytes = 1<<20, 1<<20 // A snapshot would replace the member's rows instead.
+			copies := []groupCopy{s.copyGroup(orderGroup), s.copyGroup(inventoryGroup), s.copyGroup(paymentGroup)}
+			members := s.listMembers(orderGroup)
+			returning := members[len(members)-1]
+			s.restartNodes(true, members...)
+			s.executeCheckouts("lost", 1)
+			abandoned := s.copyGroup(orderGroup)
+			s.restoreGroups(copies...)
+			s.executeCheckouts("before", 10)
+			s.healAndSettle()
+			requireEqual("the term of the second history", s.groups[orderGroup].term, abandoned.history.term)
+
+			s.replaceDisk(returning, abandoned.images[returning])
+			if isGroupRebooted {
+				s.restartNodes(true, members...)
+			}
 			s.runUntil("the member to ask for its erasure", func() bool { return strings.Contains(returning.getStatus(orderGroup).WaitingFor, "erase") })
 			s.executeCheckouts("after", 1)
 		})
