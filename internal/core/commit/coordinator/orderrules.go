@@ -18,9 +18,9 @@ import (
 // The customer's later commits wait behind it while the store is read; other customers do not.
 
 const (
-	// minCachedCandidateCount is the number of orders from which counting them again would be slow.
-	minCachedCandidateCount = 8
-	maxCachedPurchaseCount  = 1 << 17
+	// minCachedCost is the cost of orders.View.CountPurchases from which repeating it would be slow.
+	minCachedCost          = 8
+	maxCachedPurchaseCount = 1 << 17
 )
 
 // purchaseCache has the counts of customers with many orders, by customer and SKU, including the proposed commits.
@@ -59,9 +59,9 @@ type limitCheck struct {
 	sku             []byte
 	maxEarlierCount int64
 	proposedCount   orders.Count
-	// purchases and candidateCount are the results of the read.
-	purchases      orders.Purchases
-	candidateCount int
+	// purchases and cost are the results of the read.
+	purchases orders.Purchases
+	cost      int
 }
 
 // dependsOnEarlierOrders is also true of a refund that exceeds a limit, which the order's earlier refund may have caused.
@@ -130,14 +130,14 @@ func (l *leader) checkPurchaseLimits(a *attempt) {
 	l.readForRules(a, func(reader state.Reader) {
 		for i := range checks {
 			c := &checks[i]
-			c.purchases, c.candidateCount = l.table.NewView(reader).CountPurchases(customer, c.sku, c.proposedCount, c.maxEarlierCount)
+			c.purchases, c.cost = l.table.NewView(reader).CountPurchases(customer, c.sku, c.proposedCount, c.maxEarlierCount)
 		}
 	}, func() { l.applyLimitChecks(a, checks) })
 }
 
 func (l *leader) applyLimitChecks(a *attempt, checks []limitCheck) {
 	for _, check := range checks {
-		if check.candidateCount >= minCachedCandidateCount {
+		if check.cost >= minCachedCost {
 			l.purchases.put(a.transaction.changes[0].Name, check.sku, check.purchases)
 		}
 	}

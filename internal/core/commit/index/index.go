@@ -84,15 +84,22 @@ type Query struct {
 }
 
 // List returns the attempts that q selects, in ascending order.
-func (q Query) List(reader state.Reader) (attempts []schema.AttemptID) {
+func (q Query) List(reader state.Reader) []schema.AttemptID {
+	attempts, _ := q.Scan(reader)
+	return attempts
+}
+
+// Scan is List with the number of entries that it has visited.
+func (q Query) Scan(reader state.Reader) (attempts []schema.AttemptID, visitedCount int) {
 	const entrySize = state.HashSize + schema.AttemptKeySize
 	reader.ScanHash(q.Table, appendEntry(make([]byte, 0, entrySize), q.Hash, q.First), func(key []byte) bool {
+		visitedCount++
 		if q.SKUs == 0 || SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain(q.SKUs) {
 			attempts = append(attempts, schema.ParseAttemptKey(key[:entrySize]))
 		}
 		return q.Limit == 0 || len(attempts) < q.Limit
 	})
-	return attempts
+	return attempts, visitedCount
 }
 
 // RowSource locates the rows that an index leads to: each key is KeyPrefix and the result of AppendRowKey.

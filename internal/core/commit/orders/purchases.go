@@ -8,6 +8,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
+// entriesPerRead is the number of index entries that a scan visits in the time of one read of an order.
+const entriesPerRead = 32
+
 // Count is a sum of quantities in base 2^53, because a customer's orders can sum to more than an int64.
 type Count struct{ high, low int64 }
 
@@ -31,10 +34,10 @@ type Purchases struct {
 }
 
 // CountPurchases adds a customer's stored purchases of sku to initial, and stops once the sum exceeds limit.
-// candidateCount is the number of orders that a complete count reads.
-func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (purchases Purchases, candidateCount int) {
+// cost is the time of a complete count, in reads of an order.
+func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (purchases Purchases, cost int) {
 	purchases.Count = initial
-	candidates := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), SKUs: v.HashSKU(sku)}.List(v.Reader)
+	candidates, visitedCount := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), SKUs: v.HashSKU(sku)}.Scan(v.Reader)
 	for _, attempt := range candidates {
 		if purchases.Exceeds(limit) {
 			purchases.IsLowerBound = true
@@ -45,7 +48,7 @@ func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (
 			purchases.Count = purchases.Add(quantity)
 		}
 	}
-	return purchases, len(candidates)
+	return purchases, len(candidates) + visitedCount/entriesPerRead
 }
 
 // sumQuantity returns 0 for a nil record and for another customer's.

@@ -135,9 +135,10 @@ func TestPurchaseCountSkipsMostOrdersOfOtherSKUs(t *testing.T) {
 	for i := range orderCount {
 		table.addDecision(schema.OK, newRequest(schema.Checkout, fmt.Sprint(i), fmt.Sprint("sku", i)))
 	}
-	purchases, candidateCount := table.view.CountPurchases([]byte("ann"), []byte("sku7"), Count{}, schema.MaxAmount)
-	if purchases.Count != (Count{}).Add(2) || candidateCount > orderCount/20 {
-		t.Errorf("expected 2 units in at most %d candidates, got %+v in %d", orderCount/20, purchases, candidateCount)
+	purchases, cost := table.view.CountPurchases([]byte("ann"), []byte("sku7"), Count{}, schema.MaxAmount)
+	candidateCount := cost - orderCount/entriesPerRead
+	if purchases.Count != (Count{}).Add(2) || candidateCount < 1 || candidateCount > orderCount/20 {
+		t.Errorf("expected 2 units in 1 to %d candidates, got %+v in %d", orderCount/20, purchases, candidateCount)
 	}
 }
 
