@@ -25,6 +25,9 @@ const maxPrefetchBytes = 128 << 10
 // firstCheckpointDivisor shortens the interval after a start, so that repeated restarts do not replay a growing log.
 const firstCheckpointDivisor = 10
 
+// manyRowsDivisor shortens it where a replay is slow, because nearly every command adds a row to the cache.
+const manyRowsDivisor = 3
+
 // StateMachine is the replicated logic of a group. Apply, FinishEntry and Restore must change the store and the
 // metadata in the same way on every replica.
 type StateMachine interface {
@@ -251,6 +254,8 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		delay := r.CheckpointInterval/2 + time.Duration(r.Random.Int64N(int64(r.CheckpointInterval/2)))
 		if r.checkpointAt.IsZero() {
 			delay /= firstCheckpointDivisor
+		} else if r.Store.HasManyRows() {
+			delay /= manyRowsDivisor
 		}
 		r.checkpointAt = now.Add(delay)
 	}
