@@ -7,10 +7,15 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/base/jsonscan"
 )
 
-const maxBatchBytes = 1 << 20
+const (
+	maxBatchBytes = 1 << 20
+	// prefetchDistance is a number of items.
+	prefetchDistance = 3
+)
 
 var (
 	batchPath          = []byte("/v1/checkouts/batch")
@@ -94,7 +99,7 @@ func (b *batch) HandleResponse(response httpclient.Response, err error) {
 		b.replies = appendBatchReplies(b.replies[:0], response.Body)
 	}
 	for i, item := range b.items {
-		b.items[min(i+1, len(b.items)-1)].exchange.PrefetchHandler()
+		cpucache.PrefetchFrom(b.items[min(i+prefetchDistance, len(b.items)-1)], httpclient.HandlerBytes)
 		item.exchange.StartedAt = b.exchange.StartedAt
 		switch {
 		case hasResults && len(b.replies) == len(b.items):

@@ -46,7 +46,7 @@ type Submission struct {
 	// A typical request is encoded inline, so that a Submission is one allocation. The fields after call are
 	// prefetched with its response.
 	inlinePath [56]byte
-	inlineBody [184]byte
+	inlineBody [264]byte
 	call       call
 
 	Request CheckoutRequest

@@ -13,8 +13,6 @@ import (
 	"fmt"
 	"os"
 	"time"
-
-	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 const maxResponseBytes = 1 << 30
@@ -82,11 +80,9 @@ type Exchange struct {
 	response   partialResponse
 }
 
-// PrefetchHandler starts to load e into the CPU cache, with the state of its handler, whose struct e usually starts.
-func (e *Exchange) PrefetchHandler() {
-	const handlerBytes = 896
-	cpucache.PrefetchFrom(e, handlerBytes)
-}
+// HandlerBytes is the size that is prefetched for a response. It covers the exchange and the state of its handler,
+// whose struct it usually starts.
+const HandlerBytes = 896
 
 func (e *Exchange) getLoad() int64 { return int64(max(e.BatchSize, 1)) }
 

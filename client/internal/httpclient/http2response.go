@@ -53,7 +53,7 @@ func (c *http2Connection) deliverParts() {
 	c.mutex.Unlock()
 	for i := -prefetchDistance; i < len(parts); i++ {
 		if ahead := i + prefetchDistance; ahead < len(parts) && parts[ahead].exchange != nil {
-			parts[ahead].exchange.PrefetchHandler()
+			cpucache.PrefetchFrom(parts[ahead].exchange, HandlerBytes)
 		}
 		if i >= 0 && parts[i].exchange != nil {
 			c.notifyHandler(&parts[i])
