@@ -56,7 +56,9 @@ then route to them. A forged answer to a check only changes which verified node 
 
 **Fixed timeouts fail a cluster that is merely slow.** With 280 ms between peers, all 27 attempts of 250 ms expired, although one of 300 ms
 would have succeeded. HAProxy cannot vary a timeout between its own retries, so the first hop stamps the request, and the second sends
-one that is older than 400 ms to a backend whose timeout is that age.
+one that is older than 400 ms to a backend whose timeout is half that age. The first version made one attempt per round, at a ready node,
+and gave a 503 in one of three runs beside 48 busy loops. HAProxy's log of the other two showed that all nodes fail `/readyz` during a slow
+failover, so those few attempts went to unchecked servers, two fifths of them in the failed zone. Now a round has three attempts, at live nodes.
 
 **The cut zone.** A cut leader passes `leader_of` until its quorum check, so the retry at 250 ms went to it again: it was the only active server.
 
