@@ -102,13 +102,19 @@ func (r *router) deliver(messages []message.Message) {
 }
 
 func (r *router) deliverMessage(m message.Message) {
-	if m.To.Port == message.GatewayPort && m.Event != nil {
+	if m.To.Port == message.GatewayPort && isForAllGateways(m) {
 		for index := range r.clientLoops {
 			r.getGatewayDriver(index).enqueue(m)
 		}
 	} else if d := r.drivers[m.To.Port]; d != nil {
 		d.enqueue(m)
 	}
+}
+
+// isForAllGateways includes hints, because a new leader does not know how many gateways a node has.
+func isForAllGateways(m message.Message) bool {
+	messageType, _ := m.Open()
+	return m.Event != nil || messageType == message.LeaderHint
 }
 
 func (r *router) getGatewayDriver(loopIndex int) *driver {

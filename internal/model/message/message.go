@@ -13,7 +13,7 @@ const (
 	ReplicationPort Port = iota
 	LogPort
 	SnapshotPort
-	// GatewayPort is that of the gateway that every node has. An event that is posted to it reaches all of the node's gateways.
+	// GatewayPort is that of the gateway that every node has. An event or a LeaderHint for it reaches all of the node's gateways.
 	GatewayPort
 	firstGroupPort = GatewayPort + MaxGatewayCount
 )
