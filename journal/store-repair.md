@@ -35,7 +35,14 @@ That needs five replicas that are each blocked on another row, and none with a s
   test of a power loss at every write of a migration found.
 - A deleted file that is still open loses nothing, and is rewritten locally. Reads never notice it, so verification lists the directory.
 
+## Independent test
+
+A model reviewer ran `check` and `bench` twice for 150 s, while flipping bits in, truncating and deleting random sstables and manifests on
+up to all ten nodes, with restarts. The nodes reported 184 and 209 repairs. No answer was wrong, and afterwards the five replicas of
+every group had the same rows and metadata at the same index.
+
 ## Limits
 
 The simulator models bad blocks as refused reads on any number of replicas. The repair itself runs only in the store's and the end-to-end tests.
+Stores of the first release are not repaired: with a bad block in all five at the upgrade, the group keeps them and refuses requests.
 A process that restarts to install a snapshot no longer lists the damage as repaired; its log has it.
