@@ -58,7 +58,7 @@ On real processes, with ten nodes and the load on ten cores of a busy machine, o
 - **A healthy link showed 76 ms now and then.** A probe without a new one to echo repeated the oldest, whose hold time looked like lost probes. It repeats the latest.
 - **A blocked leader transferred to the same stalled member forever** (one seed in 1,000). After a failed transfer it tries another.
 
-## Saturation
+## Saturation, first design
 
 With ten nodes on two cores, load still caused elections. The logs showed the same order each time: a quorum found the leader slow, its successor
 went silent under the backlog, and lagging leaders then transferred their groups. A trace of every tick showed why. The leader got 0.2 to 0.5 cores, so
@@ -100,7 +100,55 @@ almost nothing when the successor is in the same zone. So a leader that was degr
 - The pacing of catch-up. It limits bandwidth and detects nothing; `failover.md` has the waits without it.
 - Load enters the score only through the static ranks, which balance hosts, and the condition `lagging`.
 
-## Open: slow disks on all members
+## Slow disks on all members
 
 With `fault slow --iops 4` on all five order nodes and the leader killed, reads failed for all of 32 s, with 22 elections. At 10 IOPS there were 31 elections in 20 s.
 One leader stepped down 4 ms after winning. The vote timeout, 0.1 to 1.6 s, ignores the time that the vote's syncs take.
+
+Quorum checks, transfers and the restart of a recovery had the same flaw, so all of them now count the ticks of one clock per set, which slows down with
+the quorum's latency. `TestUniformlySlowGroupElectsLastingLeader` passes 100 seeds of each of its 12 cases. On real processes, 4 and 10 IOPS took two and three terms.
+
+- **The quorum's latency alone was not enough.** Idle members measure no disk, and a candidate, the only one that wrote, became the suspect.
+  The shorter of the last two writes now stays in a member's latency, and followers assume that the other disks are like theirs.
+- **Slow CPUs slowed the clock twice,** once by the latency and once by late ticks: 7 s per tick. It now advances by real time, at most one tick at once.
+- **Only candidates doubled their vote timeout,** so voters deposed the winner. The doubling now follows the terms without a leader.
+- **Two slow writes in a row condemned a leader** when writes took 0 to 1 s. Slowness now has to last for six ticks of that clock.
+
+## One election instead of two
+
+Under load the longest log won, and then transferred to the best score: three of five `slow` cases had two elections. Followers now forward the missing
+entries to the best candidate. All 12 simulated cases and all 12 leader cases of `scenario slow` then had at most one. Dropping the transfer was
+rejected, because the groups of a set would stay on different nodes.
+
+## Saturation, second design
+
+The discount for work, the exemption for saturation and the rule for unproven successors became two terms of one allowed latency: load and backoff.
+One baseline per set replaced one per member: excluding a member changes the fastest quorum only if the member is too fast to be suspect.
+The number of constants did not fall much, because each attempt to drop one failed as below. Steal time was 5 to 25% in all real runs.
+
+| Load allowance | Result |
+|---|---|
+| Eight times the longest gap between flushes, weighted by that tick's runnable share | A leader with a fifth of its CPU was excused: waits of 2.3 and 3.1 s. The run queue times of its threads had been summed. |
+| The longest wait of any thread; the share smoothed over 100 ms | `overload` had 8 elections. A saturated leader's latency was up to 20 times its longest gap. |
+| Latency ignored above an allowance of 50 ms | Elections in 1 of 2 real runs and 3 of 6 simulated seeds |
+| Above 50 ms, twice the member's own latency is added | 6 of 12 seeds, partly because the first report of an overload came after the verdict |
+| **The same; that report clears the evidence, and run queue time is read every 100 ms** | 1 of 12 seeds, in which the leader's log writes took 2.4 s. No election in one real run. |
+
+- **A busy leader whose zone was cut off kept its groups for 0.7 to 0.9 s.** Load does not stop a kernel's acknowledgements, so their absence cancels the allowance.
+  `tcpi_retransmits` showed that after 150 ms in only 14 of 52 samples, and `tcpi_last_ack_recv` in 48 of 50.
+- **A bound of twice the latency plus four deviations** hid 100 IOPS on a noisy host. It is now the larger of the two.
+- **Not solved: a link that is just full.** With two payment groups, 20 Mbit/s adds only 8 ms to the probes, because rounds wait for their answers. The p99 is 65 to 70 ms
+  and the leader stays. A healthy leader's round trip has a median of 3 ms and a p99 of 10 ms, so a lower margin would elect under normal load.
+
+## The wait after a kill
+
+It was 146 to 196 ms, against 94 to 99 in the first release. The guess was the election, which took 8 to 14 ms. There were two other causes.
+
+| Cause | Change | Gain |
+|---|---|---|
+| A killed process waits in `exit_aio` before it closes its sockets | The log uses io_uring, whose teardown is asynchronous | From the signal to the reset: 86 to 138 ms before, 9 to 19 after |
+| A new leader's announcement reached only the first gateway of a node | It reaches all | At 3,000/s: 120 to 147 ms before, 80 to 126 after; the release, alternating, 118 to 136 |
+
+At 15,000/s, three alternating runs used 1.90 to 2.09 cores with AIO and 2.01 to 2.15 with io_uring, with 2% more context switches. Their p99 was 45 to 70 and 40 to 49 ms.
+AIO stays for seccomp profiles that refuse io_uring. Not built: a second process that shares the address space and so outlives the sockets.
+An io_uring write can outlive its process, so a segment is locked before it is reused.

@@ -59,10 +59,16 @@ leader's checkpoint was 12. The follower discarded each copy of it without telli
 checkpoint never advanced. The follower now acknowledges a snapshot that its checkpoint covers. Acknowledging its own checkpoint instead was rejected:
 that would claim an index that the sender has not offered.
 
-## Open: two stalls in seeds 1,000,000 to 1,099,999
+## Two stalls in seeds 1,000,000 to 1,099,999
 
 At d14c9ce no seed gave a wrong answer, and two did not settle within 20 s of healing.
 
 - **1041638.** A stream has about 13 unanswered batches. The simulated network reorders each resent burst, the participant refuses every batch after the first gap,
   and the next resend waits for a long timeout, so the stream advances by a few batches at a time. The release resent after 20 ms.
-- **1065800.** Two empty disks and a third that reports damage make two groups wait for `trust-disk`. Whether the schedule exceeded the fault model is not established.
+  The limit of one resend per round trip was meant for repeated reports of one gap, but also hid later gaps. A later gap now causes a resend at once.
+- **1065800.** Two empty disks and a third that reports damage make two groups wait for `trust-disk`. The schedule was within the fault model.
+  A byte had been corrupted 1.5 s earlier, and the replica had recovered. The file was then recycled, and the byte turned obsolete frame 14 into "frame 49",
+  which counted as evidence of lost writes. Requiring a valid checksum of such evidence was rejected: the chain passes through the damaged frame, so real losses
+  would be missed. A frame is now disregarded only if its checksum proves that it follows an obsolete one.
+
+Both seeds pass at d14c9ce with these two patches.
