@@ -100,7 +100,7 @@ func (c *call) HandleStall(isSilent bool) error {
 	c.group.refreshes.request()
 	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
 	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-c.exchange.StartedAt >= electionTimeout)
-	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy
+	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy || c.isForwarderStalled()
 	switch {
 	case !isSuspect, c.isSentOnce, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
 		return nil
@@ -112,6 +112,14 @@ func (c *call) HandleStall(isSilent bool) error {
 		return errLeaderChanged
 	}
 	return httpclient.ErrTimeout
+}
+
+// isForwarderStalled reports whether the call waits at a node that answers nothing, while the group's leader does.
+// A node that is cut off from its peers still acknowledges PING frames.
+func (c *call) isForwarderStalled() bool {
+	leader, startedAt := c.group.leader.Load(), int64(c.exchange.StartedAt)
+	return leader != nil && !c.isBulk && c.node.answeredAt.Load() < startedAt+int64(httpclient.StallThreshold) &&
+		leader.answeredAt.Load() > startedAt+int64(electionTimeout)
 }
 
 // HandleResponse ends the call, or arranges its next attempt.

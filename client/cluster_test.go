@@ -216,6 +216,26 @@ func TestUnroutedCallLeavesNodeThatOtherCallsFoundCutOff(t *testing.T) {
 	waitForCount(t, &commitCount, 1)
 }
 
+func TestCallLeavesStalledFollowerWhileLeaderAnswers(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	leader, follower := cluster.nodes[0], cluster.nodes[1]
+	cluster.setRoutes(cluster.nodes, leader)
+	c := newClient(t, client.Config{Endpoints: []string{leader.URL, follower.URL}, AttemptTimeout: time.Hour, RetryTimeout: time.Hour})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	follower.isStalled.Store(true)
+	var isCommitted atomic.Bool
+	c.Submit(&client.Submission{Request: newCheckout("key"), ExcludedEndpoint: leader.URL, OnReply: func(reply client.Reply) {
+		isCommitted.Store(reply.StatusCode == http.StatusCreated && reply.FirstEndpoint == follower.URL)
+	}})
+	for start := time.Now(); !isCommitted.Load(); time.Sleep(10 * time.Millisecond) {
+		if getServingNode(t, c) == "" || time.Since(start) > time.Minute {
+			t.Fatal("the checkout stays at the stalled follower")
+		}
+	}
+}
+
 func TestCallsUseFollowerWhileLeaderLacksConnections(t *testing.T) {
 	cluster := startFakeCluster(t, 2)
 	leader := cluster.nodes[0]
