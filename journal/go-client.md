@@ -132,3 +132,77 @@ To find an authorization that paid twice, the audit sorts 8 bytes per card charg
 
 **The limit of dials is 8 again.** On ten 2-core machines with API TLS, a cold routed HTTP/1.1 client at 15,000/s had a p99 of 3.1 s with 8 dials and
 20 s with 32 (one run each, on different machines). Neither holds the rate.
+
+## Cache misses, not instructions
+
+At 300,000/s the generator's send delay had a p99 of 8 to 30 ms. The guess was the garbage collector. It is a small part: one
+collection of 25 ms every 7 s at 150,000/s, though four times as many with batches, whose responses were copied into new memory.
+The flat profile was cache misses. A checkout's state is written by one core, encoded by a second, and read 20 ms later by a third.
+
+These figures are from three vCPUs against a stub on a fourth, which answers after 20 ms. Steal time was 1 to 13%, so only the
+counts and differences over 10% mean much. Three alternating runs of 4 s at 150,000/s; each row adds to the previous one:
+
+| Change | µs per checkout | Send delay p99, ms | Allocations per checkout |
+|---|---|---|--:|
+| None | 12.8, 11.9, 12.9 | 6.9, 86, 7.3 | 4.6 |
+| Frames parsed in place; one lock and one prefetch pass per read and per write; a sorted stream table; a mutex for senders alone; sweeps stop at the first young stream | 11.0, 10.3, 10.7 | 8.0, 13.8, 8.2 | 2.5 |
+| Inline buffers, the next checkout prefetched, and one schedule that all schedulers share | 9.7, 8.9, 9.3 | 5.1, 3.2, 3.2 | 1.7 |
+| The usual answer compared byte for byte | 7.5, 8.6, 8.8 | 1.7, 2.9, 3.7 | 1.7 |
+| Pooled blocking calls; a binary search instead of a 128 KiB slot table | 7.7, 8.1, 8.5 | 1.5, 2.8, 3.2 | 1.4 |
+
+The last row gains no time, but halves the allocated bytes. The remaining allocations belong to the reads and the samples.
+
+| Other loads, three runs each | Before: µs; send delay p99, ms | After |
+|---|---|---|
+| 300,000/s | Needs more than three cores | 6.4, 6.6, 6.4; 2.0, 1.7, 1.8 |
+| 250,000/s, `--batch 100` | 10.3, 10.1, 9.9; 60, 31, 26 | 6.8, 6.8, 6.7; 2.4, 4.4, 1.9 |
+| 40,000/s to 150 leaders that answer after 50 ms (3 requests per packet) | 28.3, 28.6, 28.4; 11, 7, 7 | 25.0, 25.5, 24.7; 6, 4, 9 |
+| 25,000/s over HTTP/1.1 | 48.9, 43.2, 48.3 | 49.5, 47.3, 45.7: no gain |
+| 15,000/s to ten real nodes, with TLS | 19.3, 19.5, 19.4 | 15.6, 15.4, 15.0 |
+
+With 150 leaders, 60,000/s takes 1.3 cores, at 4 requests per packet. Two thirds of an HTTP/1.1 request are the kernel's, mostly the write,
+which on loopback includes the receiver's work. At 300,000/s the kernel takes 1 µs per checkout, and the reads, which block a goroutine and decode JSON, about as much.
+
+What failed:
+
+- Skipping nested JSON eight bytes at a time gained nothing measurable by itself (10.7, 10.1, 10.9 against 10.3, 10.3, 11.2 µs batched), although its share of the profile fell from 9 to 6%.
+- Prefetching `&item.exchange` did nothing: Go checks `item` for nil by loading from it. The pointer itself must be passed.
+
+## A cold HTTP/1.1 client, second attempt
+
+Tuning the dials could not work, since the leader's handshakes are the limit. Two mechanisms were wrong. A call that had queued for 500 ms
+failed, waited for the retry budget and rejoined the same queue at its end. And all calls queued for one node while its followers were idle.
+
+Ten real nodes on three vCPUs, 4,000/s for 4 s, with 120 ms added to each handshake in the client; 1 to 16% steal time:
+
+| Change | p50, ms | p99, ms | Retries |
+|---|---|---|---|
+| None | 475, 1,016, 24 | 1,081, 2,753, 512 | 1,202, 14,980, 0 |
+| A queued call times out only if the node answers nothing | 356, 1,163, 463 | 664, 1,504, 713 | 0 |
+| New calls also go to a member with a shorter queue | 69, 36, 45 | 377, 430, 549 | 0 |
+| **Without the estimate of demand: always 8 dials** | 59, 19, 38 | 459, 287, 393 | 0 |
+
+The estimate was removed. Against a saturated stub it did not limit the connections either (10,600 with it, 10,700 without, and 7,900 with a stricter
+variant that was no faster). Without the added delay, at 8,000/s and 12 to 27% steal time, the nine other nodes shared two cores and using followers gained
+nothing (p99 524 and 729 ms against 438 and 639). **Separate machines were not measured again.**
+
+## A lost zone
+
+Silence is now detected from `PING` round trips, after 100 ms on a quiet network. Calls at a silent leader still wait up to 240 ms for a successor:
+a follower could only forward them to the same node, which would double the backlog of every short stall. So on ten nodes the gain is not in the first
+wait, which the election sets, but in a second silent node. The dial to a node without a connection still takes 240 ms to count as silent.
+
+Ten nodes with TLS at 1,500/s, 2 to 9% steal time. A lost zone was paused and its packets dropped for 4 s. It had the leaders.
+
+| Case | Longest checkout, ms | After the return, ms |
+|---|---|---|
+| Lost, the earlier client | 268, 241, 243 | 157, 102, 87 |
+| Lost | 262, 278, 903, 282, 241, 301 | 63, 71, 61, 64, 37, 69 |
+| Lost, `--random-nodes` | 297 | 84 |
+| Cut off from its peers only | 533 | 274 |
+| The same, leaving a follower that answers nothing while the leader does | 317, 295, 270 | 268, 45, 79 |
+| Unreachable for the client only | 275 | 67 |
+
+In the run with 903 ms the election alone took 510 ms. The 533 ms were presumably duplicates at cut followers, which acknowledge `PING`: after the change, those
+calls moved at 250 to 289 ms. The 268 ms after a return were first attempts at the healthy leader. No leadership moved back in these runs, so connecting
+before switching has only a test with fake nodes. With 80 ms of delay or a fifth of its CPU, a leader gave 259 and 277 ms, and a follower 121 and 112 ms.

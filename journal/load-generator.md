@@ -54,3 +54,8 @@ Lists are not snapshots. These options were considered, and only the last was bu
 | Scan sales, read the rows, and scan sales again only if something differs | Units sold and units refunded only grow, so the two scans bound every row soundly. Sums in 2^20 hash buckets keep memory constant. |
 
 A cluster with 754,000 orders and 4.25 million other rows took 9.2 s. 30 million orders have not been measured.
+
+## One schedule
+
+Each scheduler used to send every Nth checkout, so one that lost its CPU delayed all of its share. They now claim up to 32 due
+checkouts from one counter. [go-client.md](go-client.md#cache-misses-not-instructions) has the figures, and those of the cheaper check of answers.
