@@ -26,6 +26,7 @@ type retrier struct {
 	runner                   *runner
 	client                   *client.Client
 	maxAttemptCount          int
+	isRouted                 bool
 	pendingCount, retryCount atomic.Int64
 	firstError               atomic.Pointer[error]
 	slots                    [retrySlotCount]struct {
@@ -35,18 +36,19 @@ type retrier struct {
 }
 
 // startRetrier returns a retrier that ends with the case.
-func (r *runner) startRetrier(maxAttemptCount int) *retrier {
+func (r *runner) startRetrier(maxAttemptCount int, isRouted bool) *retrier {
 	config := r.newClientConfig(r.ListNodes())
 	config.AttemptTimeout, config.RetryTimeout, config.DisableHTTP2 = retryInterval, time.Nanosecond, false
-	t, ctx := &retrier{runner: r, client: r.openClient(config), maxAttemptCount: maxAttemptCount}, r.ctx
+	config.DisableRouting = !isRouted
+	t, ctx := &retrier{runner: r, client: r.openClient(config), maxAttemptCount: maxAttemptCount, isRouted: isRouted}, r.ctx
 	r.background.Go(func() { t.sendRetries(ctx) })
 	return t
 }
 
 // startLoad starts the standard workload over HTTP/2, and takes over each checkout whose first attempt fails.
-func (t *retrier) startLoad(rate float64, isRouted bool) *load {
+func (t *retrier) startLoad(rate float64) *load {
 	options := t.runner.newSingleAttemptOptions(rate)
-	options.RandomNodes = !isRouted
+	options.RandomNodes = !t.isRouted
 	return t.runner.startLoadWithHandler(options, t.handleReply)
 }
 

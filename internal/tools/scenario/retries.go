@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/tools/bench"
@@ -43,9 +44,9 @@ func runRetries(r *runner) (err error) {
 			return err
 		}
 	}
-	retries, initialTerms := r.startRetrier(retriesAttemptCount), r.sumTerms()
-	normal := retries.startLoad(normalLoadShare*heldRate, true)
-	excess := retries.startLoad((retriesFactor-normalLoadShare)*heldRate, true)
+	retries, initialTerms := r.startRetrier(retriesAttemptCount, true), r.sumTerms()
+	normal := retries.startLoad(normalLoadShare * heldRate)
+	excess := retries.startLoad((retriesFactor - normalLoadShare) * heldRate)
 	endedAt := excess.startedAt + overloadDuration
 	r.sleep(endedAt - r.getElapsed())
 	if err := runSteps(excess.waitForEnd, retries.waitForAnswers); err != nil {
@@ -64,9 +65,10 @@ func runRetries(r *runner) (err error) {
 		return answeredAt >= excess.startedAt && answeredAt < endedAt && !s.isUnanswered && s.latency-s.retryDelay <= retryInterval
 	}
 	timelyCount := (normal.summarize(isTimely).count + excess.summarize(isTimely).count) / (1 + excess.result.Options.Duplicates)
+	r.narrate("p99 of each second since the last retry: %.0f ms", normal.listP99s(lastRetryAt, observedUntil))
 	r.requireFigure("timely commits of the held rate", 100*timelyCount/overloadDuration.Seconds()/heldRate, "%", ">=", minTimelyPercent)
-	recovery := findRecoveryTime(normal, lastRetryAt, observedUntil, maxP99)
-	r.requireFigure("normal p99 after the last retry", recovery.Seconds(), "s", "<=", maxRecoveryAfterRetries.Seconds())
+	laterP99 := slices.Max(normal.listP99s(lastRetryAt+maxRecoveryAfterRetries, observedUntil))
+	r.requireFigure("highest p99 from 2 s after the last retry", laterP99, "ms", "<=", maxP99)
 	r.requireFigure("elections", float64(r.sumTerms()-initialTerms), "", "<=", 0)
 	r.requireFigure("p99 of the generator's own delay", excess.result.SendDelay.P99, "ms", "<", maxWait)
 	r.addFigure("held rate", heldRate, "/s")

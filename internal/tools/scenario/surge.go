@@ -30,8 +30,8 @@ func listOutageCases() (cases []testCase) {
 }
 
 func (r *runner) cutDatabases(duration time.Duration) error {
-	retries := r.startRetrier(math.MaxInt)
-	traffic := retries.startLoad(r.options.Rate, r.options.Batch > 1)
+	retries := r.startRetrier(math.MaxInt, r.options.Batch > 1)
+	traffic := retries.startLoad(r.options.Rate)
 	paymentNodes, err := r.SelectNodes(r.ctx, "database:payment")
 	if err != nil {
 		return err
