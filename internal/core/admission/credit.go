@@ -10,8 +10,6 @@ const (
 	maxPendingWork = 2 * maxQueuedWork
 	// minCredit is a few checkouts, because a leader can have a thousand gateways.
 	minCredit Work = 2 << 10
-	// creditGrowthDivisor sets the share of its admitted work that an overloaded leader has to shed itself.
-	creditGrowthDivisor = 2
 	// minFloodWork is more than a gateway has pending in a stall at the standard rate.
 	minFloodWork = 8 * minWindow
 )
@@ -23,6 +21,8 @@ type Credit struct {
 	// limit applies until limitedUntil.
 	limit        Work
 	limitedUntil time.Time
+	// The next request is refused if it arrives before skipUntil.
+	skipUntil time.Time
 	// usedWork is maxPendingWork less the work that may still be sent.
 	usedWork atomic.Int64
 }
@@ -32,17 +32,26 @@ func (c *Credit) IsExhausted(precedingWork Work) bool {
 	return Work(c.usedWork.Load())+precedingWork >= maxPendingWork
 }
 
+// ShedRequest is the gateway's verdict on a request.
+func (c *Credit) ShedRequest(now time.Time) bool {
+	isSkipped := now.Before(c.skipUntil)
+	c.skipUntil = time.Time{}
+	return isSkipped || c.IsExhausted(0)
+}
+
 // Take counts a request that is sent.
 func (c *Credit) Take(now time.Time, work Work) {
 	c.pendingWork += work
+	c.limit = max(c.limit, c.pendingWork) // A batch is admitted as a whole.
 	c.publishState(now)
 }
 
 // Return undoes Take. isAnswered is false for a request that was shed or abandoned.
 func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
 	c.pendingWork -= work
-	if isAnswered {
-		c.limit = min(c.limit+work/creditGrowthDivisor, maxPendingWork)
+	if isAnswered && now.Before(c.limitedUntil) {
+		// As in TCP, the growth per round trip is exponential and then linear. An overloaded leader has to shed it.
+		c.limit = min(c.limit+work*min(c.limit/2, minWindow)/c.limit, maxPendingWork)
 	}
 	c.publishState(now)
 }
@@ -50,6 +59,9 @@ func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
 // Limit follows the Return of a request that a leader has shed.
 func (c *Credit) Limit(now time.Time) {
 	c.limit, c.limitedUntil = max(c.pendingWork, minCredit), now.Add(overloadMemory)
+	if c.pendingWork < minCredit { // The limit cannot restrain so small a demand, of which a leader may have a thousand.
+		c.skipUntil = now.Add(clientTimeout)
+	}
 	c.publishState(now)
 }
 

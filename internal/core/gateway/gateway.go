@@ -138,7 +138,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 		g.sweepAt = g.now + sweepInterval
 	}
 	// One verdict covers a whole batch, whose client would otherwise send it again for the remainder.
-	isShed := priority != admission.Urgent && g.IsShedding(priority, submission.Calls[0].Group, 0)
+	isShed := priority != admission.Urgent && g.getCredit(priority, submission.Calls[0].Group).ShedRequest(g.clock)
 	for i := range submission.Calls {
 		call := &submission.Calls[i]
 		switch {

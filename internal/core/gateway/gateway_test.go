@@ -154,6 +154,7 @@ func TestAbandonedFloodLimitsGatewayWithoutLeader(t *testing.T) {
 		}
 		m.run(50*time.Millisecond, 0, 0)
 		m.submitCheckouts(1000)
+		m.submitCheckouts(1000)
 		if m.gateway.IsShedding(admission.Batch, 0, 0) != isExpected {
 			t.Errorf("after a cancellation at %v IsShedding is not %v", age, isExpected)
 		}
