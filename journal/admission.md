@@ -131,3 +131,42 @@ customers who share it. That refusal has its own code, because it must not limit
 
 The bulk window never fell below one request, which keeps three scans and ten nodes' JSON busy. A pause that follows the shoppers' latency lowered the
 simulated p99 beside 1,000 feed consumers from 65 to 53 ms. A lower thread priority was not built: a starved goroutine would delay the collector's pauses.
+
+## On a quiet machine
+
+With 32 cores and no steal time, the 10 s cut resumed after 110 ms and was normal after 0.5 s, and all four greedy cases passed (batches: p99 55 ms, 803 MiB).
+`scenario overload` committed 75% of 44,570/s, and a 429 took 51 ms. `scenario retries` missed; its retries went to random nodes, although its rate was
+measured with routing. Routing them raised timely commits from 76% to 174% of a given 15,000/s (13% and 3% steal time).
+
+The rest ran on the busy host, alternating, with a given capacity of 25,000/s and 2 to 10% steal time.
+
+| Change | Committed | Median of a 429 | Kept |
+|---|---|---|---|
+| 200 ms of work at the leader instead of 150 | 99 and 65%, against 58 and 80% | 65 and 70 ms, against 58 and 50 | No: answers came close to the timeout |
+| A gateway with little demand refuses one request after each 429; linear growth of a large credit | 51, 71 and 78%, against 76 and 72% | 34, 25 and 33 ms, against 62 and 55 | Yes. Only the local half of the 429s is faster. |
+| A third of the leader's work waits in its queue, instead of almost none | 78, 68 and 67%, against 76, 67 and 37% | Unchanged | Yes, for the empty windows in the traces; the gain is within the noise |
+| The bulk pause follows a time average of the shoppers' work | | | No: the simulated p99 beside huge batches rose from 68 to 107 ms |
+
+Checkpoints explain much of the gap to the capacity. From the fifth second they take up to 22% of the two cores, and the runtime's monitor thread 11% instead of 2%.
+Commits then fall from 40,000 to 19,000/s, while the capacity is that of the best 2 s of the ramp.
+
+## Constants
+
+The count covers each named constant with a numeric literal or a time unit in its value, in the non-test code of a node, without `iota`. Formats, protocols
+and documented API limits are separated by a model-labelled list of names, and the rest counts as tuning.
+
+| Kind | First release | Now |
+|---|--:|--:|
+| Formats and protocols | 56 | 126 |
+| API limits | 17 | 21 |
+| **Tuning** | **292** | **342** |
+| Of these, multiples of another | 6 | 22 |
+| In admission, gateway, rpc and pacing | 36 | 29 |
+| In api | 33 | 62 |
+| In replication and leaders | 53 | 72 |
+| In commit | 40 | 40 |
+| In network | 50 | 41 |
+| In storage | 46 | 56 |
+| In the rest | 34 | 42 |
+
+The aim was a third of the first release's. The HTTP servers are now own code, whose limits were a library's before.

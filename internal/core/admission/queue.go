@@ -73,10 +73,14 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request
 	}
 }
 
-// isFull lets an overloaded leader refuse a request when it arrives, and not after it has waited in vain.
+// isFull lets an overloaded leader refuse a request when it arrives, and not after it has waited in vain. A short queue
+// remains, because requests complete in bursts, and the window would otherwise be empty until new ones are decoded.
 func (l *lane[T]) isFull(now time.Time) bool {
-	admittedWork := l.queuedWork + l.window.getStartedWork()
-	return l.queuedWork >= maxQueuedWork || l.detector.isOverloaded(now) && admittedWork >= max(l.completed.get(), l.window.getFloor())
+	if !l.detector.isOverloaded(now) {
+		return l.queuedWork >= maxQueuedWork
+	}
+	limit := max(l.completed.get(), l.window.getSize()+l.window.recent.get()/2)
+	return l.queuedWork+l.window.getStartedWork() >= min(limit, maxQueuedWork)
 }
 
 // Flush starts the requests for which there is room, in the order of priority. Its result is as for message.Actor.
@@ -140,8 +144,6 @@ func (q *Queue[T]) removeOldest(now time.Time, priority Priority) bool {
 	return true
 }
 
-
-
 // getBulkPause returns the time after a bulk request in which no other starts. It grows with the shoppers' latency, because
 // even one bulk request at a time keeps a core busy on several nodes.
 func (q *Queue[T]) getBulkPause(work Work) time.Duration {
@@ -156,13 +158,11 @@ func (q *Queue[T]) getBulkPause(work Work) time.Duration {
 	return min(excess*time.Duration(work)/time.Duration(minOverloadedWindow), delays[Bulk].queueTime)
 }
 
-
 func (l *lane[T]) dropOldest() T {
 	item := l.takeOldest()
 	l.window.owners.remove(item.owner)
 	return item.request
 }
-
 
 func (l *lane[T]) takeOldest() queuedItem[T] {
 	item := l.items[l.head]

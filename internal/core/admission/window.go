@@ -91,15 +91,16 @@ func (w *window) getStartedWork() Work {
 	return w.current.work + w.previous.work
 }
 
-func (w *window) hasRoom() bool { return w.getStartedWork() < w.getFloor()+w.recent.get() }
+func (w *window) hasRoom() bool { return w.getStartedWork() < w.getSize() }
 
-// getFloor returns the work that may start whatever the latency. On a starved node minWindow would outlast a client's
-// timeout, so an overload lowers it to what completes within overloadFactor service times.
-func (w *window) getFloor() Work {
+// getSize returns the work that may be in progress. On a starved node minWindow would outlast a client's timeout, so an
+// overload lowers it to what completes within overloadFactor service times.
+func (w *window) getSize() Work {
+	recentWork := w.recent.get()
 	if !w.isOverloaded {
-		return minWindow
+		return minWindow + recentWork
 	}
-	return min(minWindow, minOverloadedWindow+overloadFactor*w.recent.get())
+	return max(recentWork, min(minWindow, minOverloadedWindow+overloadFactor*recentWork))
 }
 
 func (w *window) issueTicket(work Work, owner ownerHash) Ticket {
