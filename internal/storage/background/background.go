@@ -71,7 +71,8 @@ func (t *Task) YieldCore() {
 	if t == nil || time.Since(t.yieldedAt) < yieldInterval || time.Since(t.dueAt) > maxLag {
 		return
 	}
-	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+	// The runtime would take the processor of an ordinary system call that lasts, and then poll every 20 µs.
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
 	t.yieldedAt = time.Now()
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // checkpointSpeedup is the rate at which a buffer is saved, over the rate at which it was filled.
-const checkpointSpeedup = 3
+const checkpointSpeedup = 2
 
 // startBuffer draws each buffer's size, so that the replicas of a group do not write their checkpoints at the same time.
 func (s *Store) startBuffer(frozen *writeBuffer) {
@@ -25,7 +25,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	if !s.isSaving {
 		return s.active.size >= s.checkpointSize
 	}
-	if s.active.size >= s.checkpointSize/2 {
+	if s.active.size >= s.checkpointSize {
 		s.isSaveUrgent.Store(true)
 	}
 	return s.active.size >= s.directory.budget.bufferSize*3/2
