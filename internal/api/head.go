@@ -38,7 +38,7 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		e.ifMatch = e.copyText(head.IfMatch.Value)
 	}
 	e.setHeldBytes(len(e.text) + len(head.Query))
-	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(e.worker.unsubmittedWork)
+	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(&e.worker.unsubmitted)
 }
 
 func (e *exchange) authorize(header protocol.FieldValue) bool {
@@ -62,17 +62,17 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 // largeRequestBytes is the size from which a request computes for milliseconds, and a batch has the priority admission.Bulk.
 const largeRequestBytes = 1 << 20
 
-// shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after precedingWork.
-func (e *exchange) shedIfOverloaded(precedingWork admission.Work) (isShed bool) {
+// shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after the preceding ones.
+func (e *exchange) shedIfOverloaded(preceding *unsubmittedWork) (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
 		group := e.server.layout.FindGroup(layout.Order, e.slot)
-		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, precedingWork)
+		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, *preceding.findGroup(group))
 		e.connection.backlog.ObserveWrite(isShed)
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:
-		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingWork)
+		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, preceding.batches)
 	case e.route.class == bulkWrite:
-		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, precedingWork) ||
+		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, preceding.batches) ||
 			e.contentLength > largeRequestBytes && time.Since(e.server.startedAt) < time.Duration(e.server.bulkShedUntil.Load())
 	}
 	if isShed {

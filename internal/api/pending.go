@@ -97,7 +97,7 @@ func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
 	case !e.addBodyPart(part, isLast):
 		w.sendResponse(e, nil)
 	case !isLast:
-	case e.route.class == bulkWrite && e.shedIfOverloaded(w.unsubmittedWork): // Other requests have followed its head.
+	case e.route.class == bulkWrite && e.shedIfOverloaded(&w.unsubmitted): // Other requests have followed its head.
 		w.sendResponse(e, nil)
 	case w.admitInline(e):
 		w.runInline(e)
@@ -126,8 +126,11 @@ func (w *worker) runInline(e *exchange) {
 		return
 	}
 	w.submissions = append(w.submissions, &e.Submission)
-	if e.route.class == write || e.route.class == bulkWrite {
-		w.unsubmittedWork += e.MeasureWork()
+	if e.route.class == write {
+		*w.unsubmitted.findGroup(e.Calls[0].Group) += e.MeasureWork()
+	}
+	if e.route.class == bulkWrite {
+		w.unsubmitted.batches += e.MeasureWork()
 	}
 }
 

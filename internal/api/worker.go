@@ -16,6 +16,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
@@ -40,8 +41,7 @@ type worker struct {
 	freeRequests protocol.FreeList[pendingRequest]
 	submissions  []*gateway.Submission
 	finishing    []*pendingRequest
-	// unsubmittedWork is that of the writes in submissions, which the gateway has not counted yet.
-	unsubmittedWork admission.Work
+	unsubmitted  unsubmittedWork
 	// shedCount requests have got shedResponse since the last flush.
 	shedCount    uint32
 	shedResponse protocol.Response
@@ -63,6 +63,17 @@ type worker struct {
 	assignedCount atomic.Int64
 	mutex         sync.Mutex
 	completed     []*pendingRequest
+}
+
+// unsubmittedWork is that of the writes in worker.submissions, which the gateway has not counted yet.
+type unsubmittedWork struct {
+	batches admission.Work
+	// singles has more elements than a node has order groups, whose IDs are consecutive. Other groups can share one.
+	singles [16]admission.Work
+}
+
+func (u *unsubmittedWork) findGroup(group layout.GroupID) *admission.Work {
+	return &u.singles[int(group)%len(u.singles)]
 }
 
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
@@ -89,7 +100,7 @@ func (w *worker) flush(now time.Time) time.Time {
 	if len(w.submissions) > 0 {
 		w.server.backend.Submit(w.index, w.submissions...)
 		clear(w.submissions)
-		w.submissions, w.unsubmittedWork = w.submissions[:0], 0
+		w.submissions, w.unsubmitted = w.submissions[:0], unsubmittedWork{}
 	}
 	w.finishCompleted()
 	if !now.Before(w.sweepAt) {

@@ -7,6 +7,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -52,7 +53,7 @@ func (m *machine) receiveFrames(g *generator, connectionIndex int, frames []fram
 func (s *server) readRequests() {
 	p := s.process
 	var submissions []*gateway.Submission
-	var unsubmittedWork admission.Work
+	unsubmittedWork := map[layout.GroupID]admission.Work{}
 	var readGenerators []*generator
 	count := min(len(s.input), maxPolledSocketCount)
 	if s.input[0].attempt.isMultiplexed {
@@ -73,13 +74,13 @@ func (s *server) readRequests() {
 			a.IsCancelled.Store(true)
 		case a.isMultiplexed && priorities[a.operation.kind] == admission.Write && s.backlog.IsShedding():
 			s.refuseRequest(a, p.costs.UnroutedRefusal)
-		case s.shedIfOverloaded(a, unsubmittedWork):
+		case s.shedIfOverloaded(a, unsubmittedWork[a.Calls[0].Group]):
 			s.refuseRequest(a, p.costs.Refusal)
 		default:
 			s.startRequest(a)
 			submissions = append(submissions, &a.Submission)
 			if a.operation.kind != read && a.operation.kind != feedPage {
-				unsubmittedWork += a.MeasureWork()
+				unsubmittedWork[a.Calls[0].Group] += a.MeasureWork()
 			}
 		}
 	}
