@@ -77,3 +77,11 @@ func testFailedWrite(t *testing.T, usesAIO bool) {
 		t.Errorf("the log has %d entries, expected %d", count, index)
 	}
 }
+
+func TestRingWithoutWriteOpcodeIsRefused(t *testing.T) {
+	for kernelVersion, features := range map[string]uint32{"5.3": 0, "5.4": 0b1, "5.5": 0b111} {
+		if err := new(ringWriter).mapRing(&ringParameters{features: features}); !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("mapRing returned %v for the features of Linux %s, expected ErrUnsupported", err, kernelVersion)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -12,10 +13,15 @@ import (
 // The values of IORING_OP_WRITE, IORING_REGISTER_EVENTFD, IORING_ENTER_GETEVENTS and IORING_OFF_SQES.
 const ringWriteOpcode, ringRegisterEventDescriptor, ringEnterGetEvents, ringEntriesOffset = 23, 4, 1, 0x10000000
 
+// requiredRingFeatures is IORING_FEAT_SINGLE_MMAP, and IORING_FEAT_RW_CUR_POS, which came with IORING_OP_WRITE in Linux 5.6.
+const requiredRingFeatures = 1<<0 | 1<<3
+
 // ringParameters is struct io_uring_params, ringSubmission is struct io_uring_sqe, and ringCompletion is struct io_uring_cqe.
 type (
 	ringParameters struct {
-		_                                                                      [10]uint32
+		_                                                                      [5]uint32
+		features                                                               uint32
+		_                                                                      [4]uint32
 		_, submissionTailOffset, _, _, _, _, indexArrayOffset                  uint32
 		_                                                                      [3]uint32
 		completionHeadOffset, completionTailOffset, _, _, _, completionsOffset uint32
@@ -59,6 +65,9 @@ func newRingWriter(eventDescriptor int) (*ringWriter, error) {
 }
 
 func (w *ringWriter) mapRing(p *ringParameters) (err error) {
+	if p.features&requiredRingFeatures != requiredRingFeatures {
+		return fmt.Errorf("%w: io_uring has the features %#x, expected at least %#x", errors.ErrUnsupported, p.features, requiredRingFeatures)
+	}
 	const protection, indexSize = unix.PROT_READ | unix.PROT_WRITE, 4
 	w.ringMemory, err = unix.Mmap(int(w.descriptor), 0, int(p.indexArrayOffset+indexSize), protection, unix.MAP_SHARED)
 	if err != nil {
