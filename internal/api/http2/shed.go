@@ -10,7 +10,7 @@ type shedBlock struct {
 // the stream's window, which nothing will restore.
 func (s *Session) shedRequest(id uint32, head *parsedHead) (isShed bool) {
 	hasSmallBody := head.ContentLength > 0 && head.ContentLength <= maxFrameSize
-	if s.shedder == nil || !hasSmallBody || head.expectsContinue || min(s.sendWindow, s.initialSendWindow) < maxFrameSize {
+	if s.shedder == nil || !hasSmallBody || head.isMalformed || head.expectsContinue || min(s.sendWindow, s.initialSendWindow) < maxFrameSize {
 		return false
 	}
 	response := s.shedder.ShedRequest(&head.Head)

@@ -49,3 +49,10 @@ func TestShedResponseNeedsSendWindow(t *testing.T) {
 	f.readFrames()
 	protocoltest.ExpectEqual(t, "shedCount", 0, shedder.shedCount)
 }
+
+func TestMalformedRequestIsResetWhileOthersAreShed(t *testing.T) {
+	f := newFixture(t)
+	f.shedder = new(keyShedder)
+	f.sendRequest(1, "POST /", "idempotency-key", "k", "content-length", "2", "content-length", "2000000")
+	f.expectFrames("1: PROTOCOL_ERROR")
+}
