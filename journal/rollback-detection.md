@@ -63,12 +63,17 @@ That left a shorter history with the same terms, which Raft's log matching accep
 |---|---|
 | A random jump in the term after each recovery without a leader | Not built. Keys have 32 bits for a term, and the jumps must stay far below that of `trust-disk`, which leaves a collision in about 1,000. |
 | A hash of all entries | Not built. It costs time per checkout, and migrated replicas start from different checkpoints. |
-| **Each leader logs a random 64-bit ID together with the previous one, and repeats it after a fence** | One entry per election, 11 bytes per checkpoint. Chosen. |
+| **Each leader logs a random 64-bit ID together with the previous one, and repeats it in each fence** | One entry per election, 11 bytes per checkpoint. Chosen. |
 
 Proposed in a round of its own, that entry delayed a new leader's first stream opening. One of 1,500 simulated failovers then took 406 ms
 against a limit of 400; the medians were unchanged, and the longest before was 398 ms.
 
-If a leader fails between a fence and the repeated ID, and the diverged member wins the next election, the four others stop instead.
+At first the fence was empty, and the leader's Replica repeated the ID after it. The gap was thought to cost only availability. But with that
+Replica stalled and its node then killed, the diverged member won 12 of 36 simulated elections, and each time served its abandoned orders before
+the tallies were compared. Now the fence is the ID. The Host takes it from the log, since a blocked Replica may need the fenced member for its repair.
+
+A floor from reports has no such entry. If the next leader fails before it logs its ID, and the diverged member succeeds it, the four others
+stop instead. That member serves nothing, because its peers must first confirm its history. This case was only reasoned through.
 
 ## IDs and cursors
 

@@ -5,45 +5,65 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // A group that returns to older disks repeats its terms, so Raft would take the entries of a disk from the abandoned
 // history for its own. Each leader's first command therefore replaces a replicated random ID, and names the previous one.
-// The leader repeats it after each fence. A replica that has neither ID has diverged, and stops before it can serve.
+// Each fence repeats the current ID. A replica that has neither ID of a command has diverged, and stops before it can serve.
 
 // historyCommand is the first byte of that command, which continues with both IDs. No StateMachine may use the value.
 const historyCommand = 254
 
-const historyIDSize = 8
+const (
+	historyIDSize      = 8
+	historyCommandSize = 1 + 2*historyIDSize
+)
+
+// historyEntryPrefix starts the entry of a historyCommand, which has no other command.
+var historyEntryPrefix = []byte{historyCommandSize, historyCommand}
 
 // historyPrefix precedes the ID at the start of a checkpoint's metadata. The metadata of earlier formats, whose ID is 0,
 // never starts with this overlong encoding of a number.
 var historyPrefix = []byte{0x80, 0, 1}
 
-func (r *Replica) startHistory() {
-	command := binary.LittleEndian.AppendUint64([]byte{historyCommand}, r.historyID)
-	r.historyCommand = binary.LittleEndian.AppendUint64(command, r.Random.Uint64())
-	r.proposeHistory()
+func encodeHistoryEntry(previousID, nextID uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(slices.Clone(historyEntryPrefix), previousID), nextID)
 }
 
-// proposeHistory starts no round, for which the requests after a failover would have to wait.
-func (r *Replica) proposeHistory() {
-	if r.proposer != nil {
-		r.proposer.Propose(r.historyCommand)
-		r.proposer.postProposal()
+func isHistoryEntry(data []byte) bool { return bytes.HasPrefix(data, historyEntryPrefix) }
+
+// startHistory bypasses the Proposer, so it starts no round, for which the requests after a failover would have to wait.
+func (r *Replica) startHistory() {
+	data := encodeHistoryEntry(r.historyID.Load(), r.Random.Uint64())
+	r.Outbox.Post(message.ReplicationPort, proposal{r.Group.ID, r.electedTerm, data})
+}
+
+// encodeFence returns an entry with the ID as of the log's end. It does not wait for the Replica, whose repair may need the fenced member.
+func (g *raftGroup) encodeFence() []byte {
+	appliedIndex := g.replica.GetAppliedIndex()
+	id := g.replica.historyID.Load() // It is at least as recent as appliedIndex.
+	for _, entry := range slices.Backward(g.log.entries) {
+		if entry.GetIndex() <= appliedIndex {
+			break
+		}
+		if isHistoryEntry(entry.Data) {
+			id = binary.LittleEndian.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:])
+			break
+		}
 	}
+	return encodeHistoryEntry(id, id)
 }
 
 // applyHistory executes a historyCommand, and reports whether this replica has the leader's history.
 func (r *Replica) applyHistory(command []byte) bool {
-	if len(command) != 1+2*historyIDSize {
-		panic(fmt.Sprintf("group %s: committed history command has %d bytes, expected %d", r.Group.Name, len(command), 1+2*historyIDSize))
+	if len(command) != historyCommandSize {
+		panic(fmt.Sprintf("group %s: committed history command has %d bytes, expected %d", r.Group.Name, len(command), historyCommandSize))
 	}
 	previousID, nextID := binary.LittleEndian.Uint64(command[1:]), binary.LittleEndian.Uint64(command[1+historyIDSize:])
-	if r.historyID == previousID {
-		r.historyID = nextID
-	}
-	return r.historyID == nextID
+	r.historyID.CompareAndSwap(previousID, nextID)
+	return r.historyID.Load() == nextID
 }
 
 func prependHistoryID(id uint64, metadata []byte) []byte {
@@ -61,6 +81,3 @@ func cutHistoryID(metadata []byte) (id uint64, rest []byte) {
 
 // IsDiverged reports whether the replica's state is known to be from another history. Any goroutine may call it.
 func (r *Replica) IsDiverged() bool { return r.isDiverged.Load() }
-
-// fenceProposed is the event that makes a leader's Replica repeat its historyCommand.
-type fenceProposed struct{}

@@ -83,11 +83,8 @@ func (p *Proposer) getRoundDeadline() time.Time {
 	return p.roundStart.Add(message.RoundTimeout)
 }
 
-// finishEntry follows the apply of an entry of this term with size bytes.
-func (p *Proposer) finishEntry(now time.Time, size int) {
-	if size == 0 {
-		return
-	}
+// finishEntry follows the apply of the oldest unapplied proposal.
+func (p *Proposer) finishEntry(now time.Time) {
 	reads := p.unapplied[0]
 	p.unapplied[0], p.unapplied = nil, p.unapplied[1:]
 	for _, callback := range reads {

@@ -70,11 +70,10 @@ func TestReadIsConfirmedOnlyByLaterProposal(t *testing.T) {
 	f.Propose([]byte("write"))
 	f.startRound(testStart, false)
 	f.startRead("read")
-	f.finishEntry(testStart, len(f.posted[0].data))
+	f.finishEntry(testStart)
 	f.startRound(testStart, false)
-	f.finishEntry(testStart, 0) // One of the Host's own entries
 	f.requireReadResults(t)
-	f.finishEntry(testStart, len(f.posted[1].data))
+	f.finishEntry(testStart)
 	f.requireReadResults(t, "read true")
 }
 
@@ -85,8 +84,8 @@ func TestEntryConfirmsOnlyItsOwnReads(t *testing.T) {
 		f.startRound(testStart, false)
 	}
 	f.startRead("unproposed")
-	f.finishEntry(testStart, len(f.posted[0].data))
-	f.finishEntry(testStart, len(f.posted[1].data))
+	f.finishEntry(testStart)
+	f.finishEntry(testStart)
 	f.requireReadResults(t, "first true", "second true")
 	f.cancelReads(testStart)
 	f.requireReadResults(t, "first true", "second true", "third false", "unproposed false")
@@ -96,10 +95,10 @@ func TestReadStartedByCallbackNeedsAnotherEntry(t *testing.T) {
 	f := newProposerFixture()
 	f.ConfirmRead(func(time.Time, bool) { f.startRead("nested") })
 	f.startRound(testStart, false)
-	f.finishEntry(testStart, len(f.posted[0].data))
+	f.finishEntry(testStart)
 	f.requireReadResults(t)
 	f.startRound(testStart, false)
-	f.finishEntry(testStart, len(f.posted[1].data))
+	f.finishEntry(testStart)
 	f.requireReadResults(t, "nested true")
 }
 
@@ -116,7 +115,7 @@ func TestRoundLastsUntilItsProposalIsApplied(t *testing.T) {
 	requireRound(testStart, true, 0, time.Time{})
 	f.Propose([]byte("first"))
 	requireRound(testStart, true, 1, roundEnd)
-	f.finishEntry(testStart, len(f.posted[0].data))
+	f.finishEntry(testStart)
 	// A read waits for an expected command, but not forever, and not otherwise.
 	f.startRead("shared")
 	requireRound(testStart, true, 1, time.Time{})

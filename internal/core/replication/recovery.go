@@ -118,9 +118,8 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 		g.sendFloor(member, nonce, g.recovery.floor)
 	case !report.isLeader || report.hasRolledBackDisk:
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
-		if g.node.Propose(nil) == nil {
+		if g.node.Propose(g.encodeFence()) == nil {
 			*f = fence{nonce: nonce, position: position{g.leaderTerm, report.last.index + 1}}
-			g.postToReplica(fenceProposed{})
 		}
 	case f.isCommitted:
 		g.sendFloor(member, f.nonce, f.position)

@@ -83,9 +83,8 @@ type Replica struct {
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
-	// historyID is replicated, and historyCommand is that of electedTerm; see history.go.
-	historyID      uint64
-	historyCommand []byte
+	// historyID is replicated; see history.go.
+	historyID atomic.Uint64
 
 	unsavedBytes       int
 	checkpointAt       time.Time
@@ -113,6 +112,8 @@ func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) 
 
 func (r *Replica) adoptCheckpoint() {
 	r.applied, r.unsavedBytes, r.isRestored = r.getDurableCheckpoint().position, 0, false
+	historyID, _ := cutHistoryID(r.Store.GetCheckpoint().Metadata)
+	r.historyID.Store(historyID)
 	r.appliedIndex.Store(r.applied.index)
 }
 
@@ -121,8 +122,7 @@ func (r *Replica) restoreMachine() {
 	if r.isRestored {
 		return
 	}
-	var metadata []byte
-	r.historyID, metadata = cutHistoryID(r.Store.GetCheckpoint().Metadata)
+	_, metadata := cutHistoryID(r.Store.GetCheckpoint().Metadata)
 	if err := r.machine.Restore(metadata); err != nil {
 		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.index, err))
 	}
@@ -144,8 +144,6 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 			r.electedTerm = event.term
 			r.pollStore(now)
 		}
-	case fenceProposed:
-		r.proposeHistory()
 	case replicaProbe:
 		r.isProbePending.Store(false)
 	case CheckpointRequested:
@@ -267,8 +265,8 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		r.startHistory()
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
-	default:
-		r.proposer.finishEntry(now, len(entry.Data)) // The Host's own entries are empty.
+	case !isHistoryEntry(entry.Data):
+		r.proposer.finishEntry(now)
 	}
 }
 
@@ -291,7 +289,7 @@ func (r *Replica) stopLeading(now time.Time) {
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {
 	r.restoreMachine()
-	return prependHistoryID(r.historyID, r.machine.EncodeMetadata())
+	return prependHistoryID(r.historyID.Load(), r.machine.EncodeMetadata())
 }
 
 func (r *Replica) saveCheckpoint() {

@@ -157,33 +157,58 @@ func TestDiskFromAfterRestoredCopyStaysOut(t *testing.T) {
 			s.restoreGroups(copies...)
 			s.executeCheckouts("before", 1)
 			s.replaceDisk(returning, abandoned.images[returning])
-			s.runUntil("the member to ask for its erasure", func() bool { return strings.Contains(returning.getStatus(orderGroup).WaitingFor, "erase") })
+			s.awaitErasureRequest(returning)
 			s.executeCheckouts("after", 1)
 		})
 	}
 }
 
-// Both histories have the same terms, and the group's is longer, so Raft finds no conflict.
+// abandonShortHistory returns the order group's disks of a history with the present terms. The present history is
+// longer, so Raft finds no conflict.
+func (s *scenario) abandonShortHistory() groupCopy {
+	s.retainedLogBytes, s.segmentBytes = 1<<20, 1<<20 // A snapshot would replace a returning member's rows instead.
+	copies := []groupCopy{s.copyGroup(orderGroup), s.copyGroup(inventoryGroup), s.copyGroup(paymentGroup)}
+	s.restartNodes(true, s.listMembers(orderGroup)...)
+	s.executeCheckouts("lost", 1)
+	abandoned := s.copyGroup(orderGroup)
+	s.restoreGroups(copies...)
+	s.executeCheckouts("before", 10)
+	s.healAndSettle()
+	requireEqual("the term of the second history", s.groups[orderGroup].term, abandoned.history.term)
+	return abandoned
+}
+
+func (s *scenario) awaitErasureRequest(n *node) {
+	s.runUntil("the member to ask for its erasure", func() bool { return strings.Contains(n.getStatus(orderGroup).WaitingFor, "erase") })
+}
+
 func TestShortAbandonedHistoryWithEqualTermsStaysOut(t *testing.T) {
 	for _, isGroupRebooted := range []bool{false, true} {
 		runScript(t, func(s *scenario) {
-			s.retainedLogBytes, s.segmentBytes = 1<<20, 1<<20 // A snapshot would replace the member's rows instead.
-			copies := []groupCopy{s.copyGroup(orderGroup), s.copyGroup(inventoryGroup), s.copyGroup(paymentGroup)}
-			members := s.listMembers(orderGroup)
+			abandoned, members := s.abandonShortHistory(), s.listMembers(orderGroup)
 			returning := members[len(members)-1]
-			s.restartNodes(true, members...)
-			s.executeCheckouts("lost", 1)
-			abandoned := s.copyGroup(orderGroup)
-			s.restoreGroups(copies...)
-			s.executeCheckouts("before", 10)
-			s.healAndSettle()
-			requireEqual("the term of the second history", s.groups[orderGroup].term, abandoned.history.term)
-
 			s.replaceDisk(returning, abandoned.images[returning])
 			if isGroupRebooted {
 				s.restartNodes(true, members...)
 			}
-			s.runUntil("the member to ask for its erasure", func() bool { return strings.Contains(returning.getStatus(orderGroup).WaitingFor, "erase") })
+			s.awaitErasureRequest(returning)
+			s.executeCheckouts("after", 1)
+		})
+	}
+}
+
+func TestAbandonedHistoryStaysOutWhenLeaderFailsAfterFence(t *testing.T) {
+	for followerIndex := range layout.ReplicaCount - 1 {
+		runScript(t, func(s *scenario) {
+			abandoned, leader := s.abandonShortHistory(), s.getLeader(orderGroup)
+			expected := s.execute(s.newRead(orderGroup))
+			returning := slices.DeleteFunc(s.listMembers(orderGroup), func(n *node) bool { return n == leader })[followerIndex]
+			leader.blockActors(forever, message.GetGroupPort(orderGroup))
+			s.replaceDisk(returning, abandoned.images[returning])
+			s.runFor(150 * time.Millisecond)
+			leader.stopProcess(false)
+			requireEqual("the customer's orders", fmt.Sprint(s.execute(s.newRead(orderGroup))), fmt.Sprint(expected))
+			s.awaitErasureRequest(returning)
 			s.executeCheckouts("after", 1)
 		})
 	}
