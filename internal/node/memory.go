@@ -25,6 +25,9 @@ const (
 	// would then run continuously and take the CPU time that drains them.
 	minGrowthPercent    = 33
 	memoryCheckInterval = time.Second
+	// A small heap grows to minHeapGoal between collections, by at most maxGCPercent. A step in load would otherwise keep
+	// the collector running, and a heap with a full retained log is larger anyway.
+	minHeapGoal, maxGCPercent = 192 << 20, 400
 )
 
 // getResidentLimit returns the process's budget in bytes. getContainerLimit fails outside a cgroup with a memory limit.
@@ -60,12 +63,21 @@ func limitMemory(ctx context.Context) error {
 			return err
 		}
 		debug.SetMemoryLimit(computeHeapLimit(residentPages*int64(os.Getpagesize()), residentLimit))
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(computeGCPercent())
+		}
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+func computeGCPercent() int {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return min(max(int(100*minHeapGoal/(samples[0].Value.Uint64()+1))-100, 100), maxGCPercent)
 }
 
 // computeHeapLimit returns the runtime's memory limit for a process with residentBytes.

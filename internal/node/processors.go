@@ -4,7 +4,7 @@ import "runtime"
 
 const (
 	// oversubscription lets a busy node use more than its even share of a machine's cores, as one that leads all its groups must.
-	oversubscription = 4
+	oversubscription = 5
 	// minSpareProcessorCount is for the goroutines outside the Loops.
 	minSpareProcessorCount = 2
 )

@@ -12,6 +12,8 @@ const (
 	// A Loop leaves the shared thread above maxSharedPercent of utilization, where queues start to grow, and returns if
 	// the sum stays below minSharedPercent.
 	maxSharedPercent, minSharedPercent = 75, 50
+	// minDedicatedTime lets a step in load reach the last Loop of the pipeline, which is idle until then.
+	minDedicatedTime = 6 * loadWindow
 )
 
 func (t *thread) startWindow() {
@@ -35,14 +37,15 @@ func (t *thread) balanceLoad() bool {
 	case t.isShared():
 		// A saturated thread hides how much more its Loops need, so nearly all leave, and the small ones return.
 		isSaturated := percent > maxSharedPercent
-		for percent > minSharedPercent/2 && isSaturated && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
+		hasCorePerLoop := s.maxThreadCount >= len(s.loops)
+		for (hasCorePerLoop || percent > minSharedPercent/2) && isSaturated && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
 			busiest := slices.MaxFunc(t.loops[1:], func(a, b *Loop) int { return cmp.Compare(t.getBusyPercent(a), t.getBusyPercent(b)) })
 			percent -= t.getBusyPercent(busiest)
 			t.removeLoop(busiest)
 			s.goroutines.Go(s.threads[busiest.index].adoptLoop)
 		}
 		s.sharedPercent.Store(percent)
-	case s.sharedPercent.Load()+percent < minSharedPercent:
+	case s.sharedPercent.Load()+percent < minSharedPercent && t.now.After(t.returnAt):
 		s.sharedPercent.Add(percent)
 		s.GetPrimaryLoop().Post(func() { s.threads[0].insertLoop(t.loops[0]) })
 		return false
@@ -66,6 +69,7 @@ func (t *thread) insertLoop(l *Loop) {
 
 // adoptLoop runs the thread's own Loop, which has left the shared thread.
 func (t *thread) adoptLoop() {
+	t.returnAt = time.Now().Add(minDedicatedTime)
 	t.bindLoop(t.loops[0])
 	t.run()
 }

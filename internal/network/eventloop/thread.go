@@ -31,6 +31,8 @@ type thread struct {
 	// roundCheckedAt is when the thread last tested for the end of the round.
 	now, roundCheckedAt, pollAt time.Time
 	windowStart, yieldAt        time.Time
+	// returnAt is the earliest time at which the Loop goes back to the shared thread.
+	returnAt time.Time
 
 	// stepNumber is odd while the shared thread is in a step of steppingLoop, which is not the primary Loop.
 	// Whoever makes it even again owns the thread.
