@@ -119,7 +119,7 @@ func (c *call) HandleStall(isSilent bool) error {
 func (c *call) isForwarderStalled() bool {
 	leader, startedAt := c.group.leader.Load(), int64(c.exchange.StartedAt)
 	return leader != nil && !c.isBulk && c.node.answeredAt.Load() < startedAt+int64(httpclient.StallThreshold) &&
-		leader.answeredAt.Load() > startedAt+int64(electionTimeout)
+		leader.getLastUse(httpclient.Now()) > c.exchange.StartedAt+electionTimeout
 }
 
 // HandleResponse ends the call, or arranges its next attempt.

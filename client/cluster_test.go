@@ -324,3 +324,21 @@ func TestClientWorksThroughHTTP1Proxy(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsToBusyLeaderGoThroughWorkingFollower(t *testing.T) {
+	cluster := startFakeCluster(t, 2)
+	leader, follower := cluster.nodes[0], cluster.nodes[1]
+	setBusy := func(isBusy bool) {
+		routing := *cluster.routing.Load()
+		routing.IsBusy = isBusy
+		cluster.routing.Store(&routing)
+	}
+	cluster.setRoutes(cluster.nodes, leader)
+	c := newClient(t, client.Config{Endpoints: []string{leader.URL}})
+	for _, expected := range []*fakeNode{leader, follower, leader, follower} {
+		setBusy(expected == follower)
+		waitForServingNode(t, c, expected)
+	}
+	follower.isStalled.Store(true)
+	waitForServingNode(t, c, leader)
+}

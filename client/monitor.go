@@ -139,6 +139,14 @@ func (n *node) updateLatency(now time.Duration, activity httpclient.Activity) {
 	n.expectedLatency.Store(int64(max(n.smoothedLatency, activity.OldestAge/2)))
 }
 
+// getLastUse returns when a leader last answered a call. A busy one answers through its followers.
+func (n *node) getLastUse(now time.Duration) time.Duration {
+	if n.isBusy.Load() {
+		return now
+	}
+	return time.Duration(n.answeredAt.Load())
+}
+
 // selectRefreshSource returns the node to ask for the group's leader at this tick, or nil. A working leader knows its
 // successor. While calls stall or fail, the followers are asked in turn or, if none is healthy, an endpoint.
 func (c *Client) selectRefreshSource(now time.Duration, group *replicaGroup, tick int) (source *node, path string) {
@@ -153,7 +161,7 @@ func (c *Client) selectRefreshSource(now time.Duration, group *replicaGroup, tic
 			return c.selectEndpoint(nil), fullRoutingPath
 		}
 	}
-	if leader != nil && time.Duration(leader.answeredAt.Load()) > leader.refreshedAt+refreshInterval {
+	if leader != nil && leader.getLastUse(now) > leader.refreshedAt+refreshInterval {
 		leader.refreshedAt = now
 		return leader, hostedRoutingPath
 	}

@@ -39,6 +39,8 @@ type node struct {
 	smoothedLatency, sampledAt, refreshedAt time.Duration
 
 	batch batchQueue
+	// isBusy is Routing.IsBusy of its last answer.
+	isBusy atomic.Bool
 }
 
 func (n *node) getHealth() health   { return health(n.health.Load()) }

@@ -56,6 +56,8 @@ type replicaGroup struct {
 	groupIdentity
 	// members changes when a machine is replaced.
 	members atomic.Pointer[[]*node]
+	// followerOffset spreads clients, and the groups of one replica set, over the followers.
+	followerOffset int
 	// reporter is the member that sent the last hint.
 	leader, reporter atomic.Pointer[node]
 	// term is that of the last accepted hint, which arrived at termAt. Client.mutex guards both.
@@ -123,6 +125,7 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 	if slices.ContainsFunc(routing.Groups, func(route GroupRoute) bool { return slices.Contains(route.APIAddresses, source.address) }) {
 		initialHealth = healthy
 	}
+	source.isBusy.Store(routing.IsBusy)
 	var groups []*replicaGroup
 	for _, route := range routing.Groups {
 		if len(route.APIAddresses) == 0 || !isLoopback(source.address) && slices.ContainsFunc(route.APIAddresses, isLoopback) {
@@ -153,7 +156,7 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 // getGroup creates the group if it is new. The caller holds the mutex.
 func (c *Client) getGroup(identity groupIdentity) *replicaGroup {
 	if c.groupsByIdentity[identity] == nil {
-		c.groupsByIdentity[identity] = &replicaGroup{groupIdentity: identity}
+		c.groupsByIdentity[identity] = &replicaGroup{groupIdentity: identity, followerOffset: processOffset + len(c.groups)}
 		c.groups = append(c.groups, c.groupsByIdentity[identity])
 	}
 	return c.groupsByIdentity[identity]

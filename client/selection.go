@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,9 @@ const (
 	maxCandidateCount = 32
 )
 
+// processOffset differs between the processes that use a cluster.
+var processOffset = rand.IntN(1 << 16)
+
 // selectTarget returns the node for an attempt. failed is the previous attempt's node, or nil. A healthy leader also
 // gets the retries, since another node would only forward them to it.
 func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
@@ -21,7 +25,7 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 		return c.selectEndpoint(failed)
 	}
 	if leader.isUsable(healthy) {
-		return group.selectByBacklog(leader)
+		return group.selectByBacklog(group.selectByLoad(leader))
 	}
 	group.refreshes.request()
 	if follower := group.selectFollower(failed); follower != nil {
@@ -34,17 +38,34 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 	return cmp.Or(selectNode(c.endpoints, failed, healthy), selectNode(group.listMembers(), nil, unready), c.selectEndpoint(failed))
 }
 
-// selectByBacklog returns the leader or, while calls wait for a connection to it, a member at which fewer wait.
-// HTTP/1.1 needs a connection per call in progress, and a leader spends more on a handshake than on twenty forwarded calls.
-func (g *replicaGroup) selectByBacklog(leader *node) *node {
-	backlog := leader.host.GetBacklog()
-	if backlog == 0 {
+// selectByLoad returns the leader or, while that is busy, a follower, which then does the work of HTTP and TLS.
+// A group keeps to one follower, so that its requests still share writes.
+func (g *replicaGroup) selectByLoad(leader *node) *node {
+	if !leader.isBusy.Load() {
 		return leader
 	}
-	if member := selectNode(g.listMembers(), leader, healthy); member != nil && member.host.GetBacklog() < backlog {
-		return member
+	members := g.listMembers()
+	leaderIndex, followerCount := slices.Index(members, leader), len(members)-1
+	for i := range followerCount {
+		follower := members[(leaderIndex+1+(g.followerOffset+i)%followerCount)%len(members)]
+		if follower.isUsable(healthy) && (!follower.isSlowerThan(leader) || follower.hasTrial.Swap(false)) {
+			return follower
+		}
 	}
 	return leader
+}
+
+// selectByBacklog returns preferred or, while calls wait for a connection to it, a member at which fewer wait.
+// HTTP/1.1 needs a connection per call in progress, and a leader spends more on a handshake than on twenty forwarded calls.
+func (g *replicaGroup) selectByBacklog(preferred *node) *node {
+	backlog := preferred.host.GetBacklog()
+	if backlog == 0 {
+		return preferred
+	}
+	if member := selectNode(g.listMembers(), preferred, healthy); member != nil && member.host.GetBacklog() < backlog {
+		return member
+	}
+	return preferred
 }
 
 // selectFollower returns a healthy member other than excluded, or nil. It prefers the one that last reported the group's

@@ -163,6 +163,8 @@ type Routing struct {
 	SlotCount int          `json:"slot_count"`
 	Hash      string       `json:"hash"`
 	Groups    []GroupRoute `json:"groups"`
+	// IsBusy means that the answering node prefers to get its requests through its followers.
+	IsBusy bool `json:"busy"`
 }
 
 // GroupRoute describes the group that owns the slots [FirstSlot, EndSlot) of its kind. The leader is a hint.

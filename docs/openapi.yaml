@@ -756,8 +756,9 @@ components:
         next_cursor: {type: string}
     Routing:
       type: object
-      required: [slot_count, hash, groups]
+      required: [slot_count, hash, busy, groups]
       properties:
+        busy: {type: boolean, description: "This node prefers to get requests for the groups that it leads through their followers"}
         slot_count: {type: integer}
         hash: {type: string, enum: [crc32-ieee]}
         groups:

@@ -261,3 +261,5 @@ func (r reply) decodeBody(document any) {
 	r.t.Helper()
 	requireNoError(r.t, json.Unmarshal([]byte(r.body), document))
 }
+
+func (*fakeBackend) IsBusy() bool { return false }

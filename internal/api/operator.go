@@ -20,6 +20,7 @@ type routingDocument struct {
 	SlotCount int            `json:"slot_count"`
 	Hash      string         `json:"hash"`
 	Groups    []routingGroup `json:"groups"`
+	IsBusy    bool           `json:"busy"`
 }
 
 type routingGroup struct {
@@ -35,7 +36,7 @@ type routingGroup struct {
 
 func (e *exchange) handleRouting() {
 	nodes := e.server.settings.Load().config.Nodes
-	document := routingDocument{SlotCount: layout.SlotCount, Hash: "crc32-ieee"}
+	document := routingDocument{SlotCount: layout.SlotCount, Hash: "crc32-ieee", IsBusy: e.server.backend.IsBusy()}
 	hosted := e.query.Get("hosted")
 	if e.query.Has("hosted") && hosted != "true" && hosted != "false" {
 		e.failInvalid("hosted must be true or false, got " + decode.Quote([]byte(hosted)))

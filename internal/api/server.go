@@ -39,6 +39,8 @@ type Backend interface {
 	// IsShedding is gateway.Gateway.IsShedding.
 	IsShedding(loopIndex int, priority admission.Priority, group layout.GroupID, precedingWork admission.Work) bool
 	GetStatus() control.Status
+	// IsBusy reports whether clients should reach the groups that this node leads through their followers.
+	IsBusy() bool
 	// GetLeader returns a hint. Its term is 0 unless this node is a member that follows, or is, that leader.
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
 	// ProbeReadiness tests the path of a checkout. It blocks for up to a second.

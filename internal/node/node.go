@@ -54,10 +54,11 @@ type Options struct {
 
 type node struct {
 	Options
-	config    *config.Config
-	layout    *layout.Layout
-	self      config.Node
-	coreCount int
+	config      *config.Config
+	layout      *layout.Layout
+	self        config.Node
+	coreCount   int
+	utilization utilizationMeter
 	// generations holds the highest generation of each node that was known at the start.
 	generations []uint32
 

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// The kernel's networking takes about as much CPU time again, so queues grow from busyPercent on.
+	// idlePercent is less than what remains of that without client connections (journal/busy-leaders.md).
+	busyPercent, idlePercent = 25, 10
+	minUtilizationWindow     = 250 * time.Millisecond
+)
+
+// utilizationMeter tells whether the process uses much of its cores.
+type utilizationMeter struct {
+	mutex     sync.Mutex
+	sampledAt time.Time
+	cpuTime   time.Duration
+	isBusy    bool
+}
+
+// observe takes the process's CPU time per core.
+func (m *utilizationMeter) observe(now time.Time, cpuTime time.Duration) (isBusy bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if elapsed := now.Sub(m.sampledAt); elapsed >= minUtilizationWindow {
+		percent := 100 * (cpuTime - m.cpuTime) / elapsed
+		m.isBusy = percent >= busyPercent || m.isBusy && percent >= idlePercent
+		m.sampledAt, m.cpuTime = now, cpuTime
+	}
+	return m.isBusy
+}
+
+// IsBusy implements api.Backend. Nodes that share a machine gain nothing from each other's help.
+func (n *node) IsBusy() bool {
+	return n.config.CountColocated(n.self) == 1 && n.utilization.observe(time.Now(), readCPUTime()/time.Duration(n.coreCount))
+}
