@@ -137,7 +137,7 @@ func (a *AsyncLog) NewVerifier() *Verifier { return a.log.NewVerifier() }
 // Close waits for the write in progress, and closes the Log.
 func (a *AsyncLog) Close() error {
 	if a.background != nil {
-		_ = <-a.background // Its records were not acknowledged, so its error loses nothing.
+		<-a.background //nolint:errcheck // Its records were not acknowledged, so its error loses nothing.
 	}
 	return errors.Join(a.writer.close(), a.log.Close())
 }
