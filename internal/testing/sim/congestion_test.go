@@ -43,6 +43,9 @@ func TestSlowParticipantIsNotSentItsBacklogAgain(t *testing.T) {
 		if len(s.held) > backlogBatchCount+maxProbeCount {
 			failf("%d batches were sent %d times in all", backlogBatchCount, len(s.held))
 		}
+		if slices.ContainsFunc(s.held[1:], func(m message.Message) bool { return slices.Equal(m.Payload, s.held[0].Payload) }) {
+			failf("the oldest of %d batches was sent again", backlogBatchCount)
+		}
 		s.releaseMessages()
 		for _, checkout := range checkouts {
 			s.awaitOutcome(checkout, schema.OK)
