@@ -150,6 +150,16 @@ The rest ran on the busy host, alternating, with a given capacity of 25,000/s an
 Checkpoints explain much of the gap to the capacity. From the fifth second they take up to 22% of the two cores, and the runtime's monitor thread 11% instead of 2%.
 Commits then fall from 40,000 to 19,000/s, while the capacity is that of the best 2 s of the ramp.
 
+## Still open: threefold load with six attempts
+
+With 1,000,000 accounts and no steal time, timely commits were 60, 63, 73, 74 and 84.7% of 27,000/s (a rate held for 2 s), and 65 and 103% of 20,000/s, without an election.
+One run with 200,000 accounts gave 95%. HTTP input takes a sixth of the two cores at about 400,000 requests/s, checkpoints up to a fifth, and all of the tripled reads are served.
+In the worst seconds most answers are late. The likely cause is that the HTTP loop's share of the CPU no longer covers the refusals, after which only 32 writes of
+each read pass. Not tried: admitting more of them, and skipping HPACK's literals without decoding them.
+
+Counting unsubmitted writes by group, not in one sum, removed a fourfold undercount of the credit per iteration. Its effect was not separated from that of slower checkpoints,
+which landed at the same time: three runs before those gave 41 to 59%, and one before both gave 56%.
+
 ## Constants
 
 The count covers each named constant with a numeric literal or a time unit in its value, in the non-test code of a node, without `iota`. Formats, protocols
