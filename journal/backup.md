@@ -39,3 +39,10 @@ repeat writes only the files whose rows changed. Under load on random accounts, 
 On a machine with a load average above 100, a backup of 12.5 million orders took 23.5 s, and the restore of 13.2 million
 took 35.6 s and 178 CPU-seconds on all nodes, through 7 to 14 leader changes per group. Its audit was clean. At 15,000/s the
 p99 was 82 ms without the backup and 158 ms with it, so that run says nothing about the limit of 50 ms.
+
+Later, on a quiet host, the p99 was 40 to 43 ms with a backup and 23 to 27 ms without. Before that, a profile showed the command compressing the chunks of all
+groups at once, for up to 38 ms each, and a third of its time in first touches of the page cache. It now uses a quarter of the cores and drops each chunk's
+pages. The nodes' scans lost their 8 MiB readahead at the same time. The host was too noisy to measure these three separately.
+
+A 20-node cluster ran 70 s of checkouts, refunds, cards and sellouts through 20 random faults: leaders restarted, paused or emptied, zones cut or killed, and a
+database or all nodes restarted. All 28 backups succeeded. Every fourth was restored, alternately into 30 and 10 nodes, and all seven audits were clean.

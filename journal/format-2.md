@@ -60,6 +60,8 @@ Ten nodes with 30 million stored accounts at 30,000/s, alternately, with 1% stea
 Other work shared the cores, and the cause of the long waits was not isolated, so the 3 s target is not established. `bench` reported 0.33% wrong answers in the
 runs over all accounts. Those inspected were correct declines of the 100,000 unfunded accounts that an earlier, smaller load had created with the same prefix.
 
+Later measurements and changes are in [background-work.md](background-work.md) and [logged-accounts.md](logged-accounts.md).
+
 ## Steps, failures and wrong guesses
 
 - The floor of the pacing rate was first 400,000 rows/s. At 20,000 checkouts/s on two cores, that made a checkpoint a burst of under a second

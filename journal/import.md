@@ -17,3 +17,6 @@ and any other similar name is an error. Letter case is not folded, because opaqu
 
 Of 124 generated variants of two files, none was misread; the others were refused with the row and the cause. Scientific notation stays
 refused, since spreadsheets round it. An empty `on_sale` cell is an error: people leave it empty for "no", while the default is "yes".
+
+With the lookups, 500,000 new accounts take 4.6 to 5.2 s beside 1 to 2 million stored ones, and 4.2 to 5.8 s beside 2.5 to 3.5 million. The release takes 2.5 to 2.7 s,
+at 14 to 19% steal time like the first three. The 2 s are 1.5 million lookups, and buy the refusal of a differing file before anything is written.

@@ -13,6 +13,9 @@ the group committed nothing for 30 s, and each new leader repeated the scan.
 The count reads only the orders whose filter matches, stops once it exceeds the limit, and leaves the event loop when it
 needs the disk or many rows. Only that customer's later commits wait. The leader then caches the count, or its lower bound.
 
+At first only a count that read 8 orders was cached. On real nodes, a customer with a million orders of other SKUs matched none, and so scanned
+the index for each attempt: 50 concurrent ones took 4.3 s. The scanned entries now count too, and the 50 take 135 ms.
+
 ## Card authorizations
 
 An authorization is reserved at the payment group like a stock of one, and indexed once it is used. A card's reservation
