@@ -72,8 +72,10 @@ At first the fence was empty, and the leader's Replica repeated the ID after it.
 Replica stalled and its node then killed, the diverged member won 12 of 36 simulated elections, and each time served its abandoned orders before
 the tallies were compared. Now the fence is the ID. The Host takes it from the log, since a blocked Replica may need the fenced member for its repair.
 
-A floor from reports has no such entry. If the next leader fails before it logs its ID, and the diverged member succeeds it, the four others
-stop instead. That member serves nothing, because its peers must first confirm its history. This case was only reasoned through.
+A floor from reports has no such entry. If the next leader failed before it logged its ID and the diverged member succeeded it, that member served
+nothing, but its ID stopped the four others for good. Of 2,100 simulated returns, with up to three leaders stalled or killed, 56 ended so.
+Reports now have the ID and the committed indexes that it covers, and a member that three others contradict stops: 0 of 2,100.
+The ranges overlap unless one log has a later ID, or has been truncated beyond the other's commit index.
 
 ## IDs and cursors
 

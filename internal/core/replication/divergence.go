@@ -20,12 +20,16 @@ func (l *memoryLog) getEnds() logEnds {
 	return logEnds{l.getLast(), position{term, l.hardState.Commit}}
 }
 
-// isContradictedByQuorum reports whether a quorum of verified members has reported logs that cannot contain r.initial.committed.
-func (r *recovery) isContradictedByQuorum() bool {
+// isContradictedByQuorum counts the members whose history differs from own, and the verified ones whose logs cannot
+// contain r.initial.committed.
+func (r *recovery) isContradictedByQuorum(own historySpan) bool {
 	count := 0
 	for _, report := range r.reports {
-		if report != nil && report.isVerified && !report.hasRolledBackDisk &&
-			(report.last.index < r.initial.committed.index || report.last.term < r.initial.committed.term) {
+		if report == nil || report.hasRolledBackDisk {
+			continue
+		}
+		lacksCommit := report.last.index < r.initial.committed.index || report.last.term < r.initial.committed.term
+		if report.isVerified && lacksCommit || report.history.contradicts(own) {
 			count++
 		}
 	}

@@ -40,20 +40,39 @@ func (r *Replica) startHistory() {
 	r.Outbox.Post(message.ReplicationPort, proposal{r.Group.ID, r.electedTerm, data})
 }
 
-// encodeFence returns an entry with the ID as of the log's end. It does not wait for the Replica, whose repair may need the fenced member.
 func (g *raftGroup) encodeFence() []byte {
+	id := g.getLastHistoryID()
+	return encodeHistoryEntry(id, id)
+}
+
+// historySpan says that the committed indexes from first to last have one ID. It is empty if first exceeds last.
+type historySpan struct{ id, first, last uint64 }
+
+func (s historySpan) contradicts(other historySpan) bool {
+	return s.id != other.id && max(s.first, other.first) <= min(s.last, other.last)
+}
+
+func (g *raftGroup) getHistorySpan() historySpan {
+	lastIndex := g.log.getLast().index
+	span := historySpan{g.getLastHistoryID(), max(g.log.maxHistoryIndex, g.log.base.index), min(g.log.hardState.Commit, lastIndex)}
+	if appliedIndex := g.replica.GetAppliedIndex(); appliedIndex > lastIndex { // The ID is that of a snapshot.
+		span.first = appliedIndex
+	}
+	return span
+}
+
+// getLastHistoryID returns the ID as of the log's end. It does not wait for the Replica, whose repair may need a recovering member.
+func (g *raftGroup) getLastHistoryID() uint64 {
 	appliedIndex := g.replica.GetAppliedIndex()
-	id := g.replica.historyID.Load() // It is at least as recent as appliedIndex.
 	for _, entry := range slices.Backward(g.log.entries) {
 		if entry.GetIndex() <= appliedIndex {
 			break
 		}
 		if isHistoryEntry(entry.Data) {
-			id = binary.LittleEndian.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:])
-			break
+			return binary.LittleEndian.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:])
 		}
 	}
-	return encodeHistoryEntry(id, id)
+	return g.replica.historyID.Load() // It is at least as recent as appliedIndex.
 }
 
 // applyHistory executes a historyCommand, and reports whether this replica has the leader's history.

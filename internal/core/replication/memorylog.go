@@ -23,6 +23,8 @@ type memoryLog struct {
 	// endOffsets[i] is the cumulative size up to and including entries[i].
 	endOffsets []int
 	baseOffset int
+	// maxHistoryIndex is at least the index of the last entry with a historyCommand.
+	maxHistoryIndex uint64
 }
 
 func newConfState() *pb.ConfState { return &pb.ConfState{Voters: []uint64{1, 2, 3, 4, 5}} }
@@ -91,6 +93,9 @@ func (l *memoryLog) countBytes(after, last uint64) int {
 
 // appendEntry replaces all entries from the index of entry upward.
 func (l *memoryLog) appendEntry(entry *pb.Entry) {
+	if isHistoryEntry(entry.Data) {
+		l.maxHistoryIndex = entry.GetIndex()
+	}
 	keptCount := entry.GetIndex() - l.base.index - 1
 	offset := l.baseOffset + l.countBytes(l.base.index, entry.GetIndex()-1) + len(entry.Data) + entryOverheadBytes
 	clear(l.entries[keptCount:])

@@ -20,6 +20,7 @@ type recoveryReport struct {
 	damage raftlog.Damage
 	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
 	hasKnownLoss, hasRolledBackDisk bool
+	history                         historySpan
 }
 
 func (g *raftGroup) requestReports() {
@@ -35,7 +36,8 @@ func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 	report := g.createReport()
 	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
-		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation))
+		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
+		report.history.id, report.history.first, report.history.last))
 	return report
 }
 
@@ -50,6 +52,7 @@ func (g *raftGroup) createReport() *recoveryReport {
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
+		history: g.getHistorySpan(),
 	}
 }
 
@@ -59,6 +62,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
 	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
 	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	incarnation := reader.ReadUint()
+	report.history = historySpan{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
 	if report.isLeader && report.hasKnownLoss && report.term == g.log.hardState.Term {
 		g.setKnownLoss(true)
 	}
@@ -136,7 +140,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 func (g *raftGroup) adoptReports() {
 	r, summary := g.recovery, g.summarizeReports()
 	switch {
-	case r.isContradictedByQuorum():
+	case r.isContradictedByQuorum(r.reports[g.self].history):
 		g.stopDivergedReplica()
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:

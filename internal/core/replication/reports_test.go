@@ -17,7 +17,7 @@ func TestReportsFromBothSidesOfAnElectionGiveNoRecoveryTerm(t *testing.T) {
 	for lastReportTerm, expected := range map[uint64]uint64{oldTerm: oldTerm, oldTerm + 1: 0} {
 		h := newTestHost()
 		h.Outbox.Sender, h.FormatNodes = discardingSender{}, func([]layout.NodeID) string { return "" }
-		g := &raftGroup{Group: new(layout.Group), host: h, recovery: new(recovery)}
+		g := &raftGroup{replica: new(Replica), Group: new(layout.Group), host: h, recovery: new(recovery)}
 		g.set = h.joinReplicaSet(g)
 		for i, term := range []uint64{oldTerm, oldTerm, oldTerm, oldTerm, oldTerm, oldTerm, oldTerm, lastReportTerm} {
 			member := 1 + i%(layout.ReplicaCount-1)

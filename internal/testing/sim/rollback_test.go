@@ -214,6 +214,22 @@ func TestAbandonedHistoryStaysOutWhenLeaderFailsAfterFence(t *testing.T) {
 	}
 }
 
+// As a leader, the returning member would log an ID at which all others stop for good.
+func TestAbandonedHistoryStaysOutBeforeAnyLeaderLogsItsID(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		abandoned, members := s.abandonShortHistory(), s.listMembers(orderGroup)
+		returning, others := members[0], members[1:]
+		s.replaceDisk(returning, abandoned.images[returning])
+		s.restartNodes(true, others...)
+		for _, n := range others {
+			n.blockActors(forever, message.GetGroupPort(orderGroup))
+		}
+		s.awaitErasureRequest(returning)
+		s.restartNodes(false, others...)
+		s.executeCheckouts("after", 1)
+	})
+}
+
 func TestRestartedGroupStillWaitsForItsPeers(t *testing.T) {
 	for group, other := range map[layout.GroupID]layout.GroupID{orderGroup: paymentGroup, inventoryGroup: orderGroup, paymentGroup: orderGroup} {
 		runScript(t, func(s *scenario) {
