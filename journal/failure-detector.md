@@ -152,3 +152,9 @@ It was 146 to 196 ms, against 94 to 99 in the first release. The guess was the e
 At 15,000/s, three alternating runs used 1.90 to 2.09 cores with AIO and 2.01 to 2.15 with io_uring, with 2% more context switches. Their p99 was 45 to 70 and 40 to 49 ms.
 AIO stays for seccomp profiles that refuse io_uring. Not built: a second process that shares the address space and so outlives the sockets.
 An io_uring write can outlive its process, so a segment is locked before it is reused.
+
+## Open
+
+- With ten nodes on six cores, a restarted zone causes waits of 0.5 to 3.9 s, also when it led nothing. Its replicas replay their logs unpaced on the leaders' cores.
+  That is the probable cause; it was not confirmed by moving them to other cores.
+- Two pauses of a leader gave waits of 472 and 689 ms at 3 and 12% steal time, and two gave 213 and 227 ms after it resumed. Eight traced runs did not repeat the former.
