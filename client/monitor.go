@@ -141,7 +141,7 @@ func (n *node) updateLatency(now time.Duration, activity httpclient.Activity) {
 
 // getLastUse returns when a leader last answered a call. A busy one answers through its followers.
 func (n *node) getLastUse(now time.Duration) time.Duration {
-	if n.isBusy.Load() {
+	if n.isBusy.Load() && n.getHealth() == healthy {
 		return now
 	}
 	return time.Duration(n.answeredAt.Load())
