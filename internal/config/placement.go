@@ -32,7 +32,7 @@ func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount i
 		return counts
 	}
 	// Each group runs on one core, and each payment group then hears from one coordinator (journal/group-counts.md).
-	return GroupCounts{OrderGroups: 3, InventoryGroups: 1, PaymentGroups: 3}
+	return GroupCounts{OrderGroups: 4, InventoryGroups: 1, PaymentGroups: 4}
 }
 
 // placeGroups assigns slot ranges and replica sets to groups. The nodes must have their IDs.
