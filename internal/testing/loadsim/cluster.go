@@ -30,6 +30,9 @@ type Options struct {
 	GeneratorCount  int   // 1
 	// Rows cost the same however many there are, so few suffice.
 	AccountCount, SKUCount int // 2,000 per node; 10,000
+	// HasPipelinedRounds lets a loop start a round while earlier loops of its thread wait for answers, as package eventloop does.
+	// Otherwise all loops of a thread wait for each other, which overstates the latency at a leader that forwards requests.
+	HasPipelinedRounds bool
 	// Log receives the nodes' log records.
 	Log io.Writer
 }
@@ -116,6 +119,11 @@ func (c *Cluster) Run(duration time.Duration) Phase {
 		if c.now/leaderPollInterval > previous/leaderPollInterval {
 			c.pollLeaders()
 		}
+		if c.now/utilizationWindow > previous/utilizationWindow {
+			for _, m := range c.machines {
+				m.sampleUtilization()
+			}
+		}
 	}
 	phase.addUsage(+1)
 	return phase
@@ -164,10 +172,18 @@ func (c *Cluster) Partition(nodes ...layout.NodeID) {
 	}
 }
 
+// Isolate is a Partition that also discards the requests of clients.
+func (c *Cluster) Isolate(nodes ...layout.NodeID) {
+	c.Partition(nodes...)
+	for _, node := range nodes {
+		c.machines[node].isCutFromClients = true
+	}
+}
+
 // Heal ends a partition.
 func (c *Cluster) Heal() {
 	for _, m := range c.machines {
-		m.isPartitioned = false
+		m.isPartitioned, m.isCutFromClients = false, false
 	}
 }
 

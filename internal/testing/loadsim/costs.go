@@ -19,8 +19,19 @@ type Costs struct {
 	CoordinationKiB, ApplyKiB time.Duration
 	StoreAccess               time.Duration
 	Sync, LogKiB              time.Duration
+	// VoteKiB is paid for the stream batches that a participant's leader receives.
+	VoteKiB time.Duration
+	// PageFaultKiB is paid for the part of a write to a peer that exceeds residentBytes.
+	PageFaultKiB time.Duration
+	// These are paid by the tunnel of each machine that a packet leaves or enters. There is none if TunnelPacket is 0.
+	TunnelWakeUp, TunnelPacket, TunnelKiB time.Duration
+	// SpeedRatio, unless it is 0, is that of the fastest machine to the slowest, which has MaxStealPercent.
+	SpeedRatio, MaxStealPercent float64
 
-	SyncLatency time.Duration
+	// SlowSyncLatency is the mean of what one sync in slowSyncPeriod takes longer.
+	SyncLatency, SlowSyncLatency time.Duration
+	// MaxResumeLatency bounds the delay of a packet that finds the tunnel idle, which is a tenth of the idle time.
+	MaxResumeLatency time.Duration
 	// LocalRoundTrip applies within a zone and to clients.
 	LocalRoundTrip, ZoneRoundTrip time.Duration
 	NetworkMbitPerSecond          float64
@@ -47,6 +58,20 @@ func NewSmallVMCosts() Costs {
 	return costs
 }
 
+// NewMeasuredVMCosts returns the costs that were fitted to clusters of 10 and 100 such machines, with the tunnel as a
+// process of its own and with unequal speeds.
+func NewMeasuredVMCosts() Costs {
+	const us = time.Microsecond
+	return Costs{
+		WakeUp: 130 * us, Iteration: 8 * us, SocketWrite: 30 * us, SocketRead: 12 * us, SocketKiB: 2 * us,
+		Message: 5 * us, RPC: 400, Request: 5 * us, Refusal: 2 * us, UnroutedRefusal: 500, RequestKiB: 10 * us,
+		CoordinationKiB: 30 * us, ApplyKiB: 16 * us, StoreAccess: 500, Sync: 250 * us, LogKiB: 700, VoteKiB: 24 * us, PageFaultKiB: 10 * us,
+		TunnelWakeUp: 140 * us, TunnelPacket: 25 * us, TunnelKiB: 3 * us, SpeedRatio: 2, MaxStealPercent: 20,
+		SyncLatency: 500 * us, SlowSyncLatency: 2000 * us, LocalRoundTrip: 1200 * us, ZoneRoundTrip: 1200 * us,
+		MaxResumeLatency: 2000 * us, NetworkMbitPerSecond: 4_000, DiskMiBPerSecond: 500,
+	}
+}
+
 func scaleByKiB(cost time.Duration, byteCount int) time.Duration {
 	return cost * time.Duration(byteCount) / 1024
 }
@@ -68,12 +93,14 @@ const stopPeriod = 100 * time.Millisecond
 
 // Usage counts what a machine has consumed.
 type Usage struct {
-	CPU                                           time.Duration
+	// CPU includes TunnelCPU.
+	CPU, TunnelCPU                                time.Duration
 	WakeUpCount, WriteCount, SyncCount, SentBytes int
 }
 
 func (u *Usage) add(other Usage, sign int) {
 	u.CPU += other.CPU * time.Duration(sign)
+	u.TunnelCPU += other.TunnelCPU * time.Duration(sign)
 	u.WakeUpCount += other.WakeUpCount * sign
 	u.WriteCount += other.WriteCount * sign
 	u.SyncCount += other.SyncCount * sign

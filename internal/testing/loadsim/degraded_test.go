@@ -49,7 +49,7 @@ func TestSlowMachineDoesNotSlowOthers(t *testing.T) {
 					c.Kill(members[2])
 				}
 				c.SetConditions(conditions, faulty[0])
-				phases := append([]Phase{c.Run(settleTime)}, runSeconds(c, steadySeconds)...)
+				phases := append([]Phase{c.Run(settleTime)}, runSeconds(c, float64(steadySeconds))...)
 				c.Run(100 * time.Millisecond)
 				changeCounts := map[layout.GroupID]int{}
 				for i, phase := range phases {

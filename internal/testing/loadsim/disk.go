@@ -38,12 +38,17 @@ func (l *log) Append(records []raftlog.Record) error {
 	p.charge(p.costs.Sync + scaleByKiB(p.costs.LogKiB, size))
 	p.usage.SyncCount++
 	latency := p.addJitter(p.costs.SyncLatency) + time.Duration(float64(size)/(p.costs.DiskMiBPerSecond*(1<<20))*float64(time.Second))
+	if p.costs.SlowSyncLatency > 0 && p.random.IntN(slowSyncPeriod) == 0 {
+		latency += time.Duration(p.random.ExpFloat64() * float64(p.costs.SlowSyncLatency))
+	}
 	if p.conditions.IOPS > 0 {
 		latency = max(latency, time.Duration(operationsPerSync*float64(time.Second)/p.conditions.IOPS))
 	}
 	p.syncEnd = p.shared.now + latency
 	return nil
 }
+
+const slowSyncPeriod = 20
 
 // operationsPerSync counts the write and the flush of the device's cache.
 const operationsPerSync = 2

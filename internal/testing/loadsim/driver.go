@@ -105,6 +105,8 @@ func (c *Costs) getReceiveCost(m *message.Message) time.Duration {
 		}
 	}
 	switch messageType, reader := m.Open(); messageType {
+	case message.StreamBatch:
+		cost += scaleByKiB(c.VoteKiB, len(m.Payload))
 	case message.Requests:
 		for range rpc.ReadRequests(m.From.Node, &reader) {
 			cost += c.RPC

@@ -18,6 +18,8 @@ const (
 	tickInterval = 500 * time.Microsecond
 	// routingLifetime is how long a client that routes uses its table of leaders, and avoids a node that has failed.
 	routingLifetime = time.Second
+	// These are typical of a checkout over HTTP.
+	requestBytes, responseBytes = 250, 400
 )
 
 // Load is the traffic of all generators. Clients retry without a budget.
@@ -28,6 +30,10 @@ type Load struct {
 	IsUnrouted bool
 	// KeepsHTTP2 makes those requests use HTTP/2.
 	KeepsHTTP2 bool
+	// IsBench models `checkoutdb bench`: its kinds of reads, and a Go client that combines writes and relieves busy leaders.
+	IsBench bool
+	// IsDirect makes that client ignore whether a leader is busy, as a proxy does.
+	IsDirect bool
 	// MaxAttemptCount is unlimited if it is 0.
 	MaxAttemptCount int
 	// Each of these clients repeats the largest request of its kind at a random node, without a pause unless it is refused.
@@ -46,12 +52,16 @@ type generator struct {
 	skuRanks      *rand.Zipf
 	activeCounts  [kindCount]int
 	checkoutCount int
+	// lastCheckout is the request of the last answered checkout.
+	lastCheckout []byte
+	tunnel       tunnel
 
 	leaders  []LeaderChange
 	routedAt time.Duration
-	// avoidedUntil, answeredAt and output are by node. written has the nodes with output.
+	// avoidedUntil, answeredAt, connections and output are by node. written has the nodes with output.
 	avoidedUntil, answeredAt []time.Duration
 	output                   [][]frame
+	connections              []clientConnection
 	written                  []layout.NodeID
 	// attempts is in the order of their timeouts.
 	attempts []*attempt
@@ -84,6 +94,7 @@ func newGenerator(c *Cluster, index int) *generator {
 		timeline: c.addTimeline(), cluster: c, index: index, leaders: slices.Clone(c.leaders),
 		answeredAt: make([]time.Duration, len(c.Nodes)), avoidedUntil: make([]time.Duration, len(c.Nodes)), output: make([][]frame, len(c.Nodes)),
 	}
+	g.tunnel, g.connections = tunnel{timeline: g.timeline, costs: &c.Costs}, make([]clientConnection, len(c.Nodes))
 	g.skuRanks = rand.NewZipf(g.random, 1.0001, 1, uint64(c.SKUCount-2))
 	g.schedule(time.Duration(g.random.Int64N(int64(tickInterval))), g.tick)
 	return g
@@ -107,14 +118,28 @@ func (g *generator) tick() {
 		g.refreshRouting()
 	}
 	g.startArrivals()
-	connectionIndex := g.index + int(g.now/tickInterval)
-	for _, node := range g.written {
-		m, frames := g.cluster.machines[node], g.output[node]
-		g.output[node] = nil
-		g.scheduleRemote(m.timeline, g.now+m.costs.LocalRoundTrip/2, func() { m.receiveFrames(g, connectionIndex, frames) })
-	}
-	g.written = g.written[:0]
+	g.written = slices.DeleteFunc(g.written, g.flushOutput)
 	g.schedule(g.now+tickInterval, g.tick)
+}
+
+func (g *generator) flushOutput(node layout.NodeID) (isFlushed bool) {
+	m, output, connectionIndex := g.cluster.machines[node], g.output[node], g.index+int(g.now/tickInterval)
+	framesPerPacket := len(output)
+	if g.load.IsBench && !output[0].attempt.isMultiplexed {
+		framesPerPacket = 1
+	} else if g.load.IsBench && !g.connections[node].startWrite(g.now, len(output)) {
+		return false
+	}
+	g.output[node] = nil
+	for frames := range slices.Chunk(output, framesPerPacket) {
+		size := len(frames) * requestBytes
+		g.tunnel.addPacket(size, func(now time.Duration) {
+			g.scheduleRemote(m.timeline, now+m.costs.LocalRoundTrip/2, func() {
+				m.tunnel.addPacket(size, func(time.Duration) { m.receiveFrames(g, connectionIndex, frames) })
+			})
+		})
+	}
+	return true
 }
 
 func (g *generator) refreshRouting() {
@@ -155,13 +180,17 @@ func (g *generator) failAttempt(a *attempt) {
 
 func (g *generator) isAvoided(node layout.NodeID) bool {
 	// Health checks keep a client from returning to a machine that is still off.
-	return g.now < g.avoidedUntil[node] || g.avoidedUntil[node] > 0 && g.cluster.machines[node].isOff
+	m := g.cluster.machines[node]
+	return g.now < g.avoidedUntil[node] || g.avoidedUntil[node] > 0 && (m.isOff || m.isCutFromClients)
 }
 
 func (g *generator) selectNode(o *operation) layout.NodeID {
 	group := &g.cluster.Layout.Groups[o.calls[0].Group]
 	node := g.leaders[group.ID].Node
 	isUnrouted := g.load.IsUnrouted || o.kind == feedPage || o.kind == largeBatch
+	if g.load.IsBench && !g.load.IsDirect && !isUnrouted {
+		node = g.selectByLoad(group, node)
+	}
 	for i := 0; i < 2*layout.ReplicaCount && (i == 0 && isUnrouted || g.isAvoided(node)); i++ {
 		if isUnrouted {
 			node = layout.NodeID(g.random.IntN(len(g.cluster.Nodes)))
@@ -202,7 +231,16 @@ func (g *generator) writeFrame(node layout.NodeID, f frame) {
 	g.output[node] = append(g.output[node], f)
 }
 
+func (g *generator) receiveResponses(attempts []*attempt) {
+	g.tunnel.addPacket(len(attempts)*responseBytes, func(time.Duration) {
+		for _, a := range attempts {
+			g.receiveResponse(a)
+		}
+	})
+}
+
 func (g *generator) receiveResponse(a *attempt) {
+	g.connections[a.node].observeLatency(g.now - a.sentAt)
 	g.answeredAt[a.node] = g.now
 	if a.isFinished {
 		return
@@ -215,6 +253,9 @@ func (g *generator) receiveResponse(a *attempt) {
 			continue
 		}
 		checkResponse(call)
+		if a.operation.kind == checkout {
+			g.lastCheckout = call.Request
+		}
 		if !a.operation.kind.isStandard() {
 			g.bulkTimes = append(g.bulkTimes, g.now)
 		}

@@ -2,9 +2,13 @@ package loadsim
 
 import (
 	"cmp"
+	"encoding/json"
 	"flag"
+	"fmt"
+	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,8 +26,15 @@ var (
 	rate            = flag.Float64("rate", 15_000, "checkouts per second")
 	isUnrouted      = flag.Bool("unrouted", false, "send HTTP/1.1 requests to random nodes")
 	isSmallVM       = flag.Bool("small-vm", false, "use the costs of small virtual machines")
-	faultName       = flag.String("fault", "", "zone, kill, pause, delay, loss, bandwidth, iops or cpu, at the hot SKU's leader")
-	secondCount     = flag.Int("seconds", 2, "the duration of each of the phases before, during and after the fault")
+	isMeasuredVM    = flag.Bool("measured-vm", false, "use the model that was fitted to runs of bench on virtual machines")
+	costChanges     = flag.String("costs", "{}", "a JSON object that replaces fields of Costs; durations are in nanoseconds")
+	gatewayCount    = flag.Int("gateway-nodes", 0, "how many of the nodes have no replica")
+	rampUp          = flag.Duration("ramp-up", 0, "the time in which the load rises to -rate, before the first phase")
+	hotQuantile     = flag.Float64("hot-quantile", 0, "the share of machines that are faster than the hot SKU's first leader; 0 means random")
+	isDirect        = flag.Bool("direct", false, "send requests to leaders even if they are busy")
+	faultName       = flag.String("fault", "", "zone, cut, kill, pause, delay, loss, bandwidth, iops or cpu, at the hot SKU's leader")
+	secondCount     = flag.Float64("seconds", 2, "the duration of each of the phases before, during and after the fault")
+	faultSeconds    = flag.Float64("fault-seconds", 0, "the duration of the fault; 0 means -seconds")
 	interval        = flag.Duration("interval", time.Second, "the time that each line of the output covers")
 	seed            = flag.Uint64("seed", 1, "the seed of every test")
 )
@@ -39,16 +50,34 @@ func TestPrediction(t *testing.T) {
 		t.Skip("needs -nodes")
 	}
 	options := Options{
-		Seed: *seed, PaymentNodeCount: cmp.Or(*paymentCount, *nodeCount/10*5), CoreCount: *coreCount, GeneratorCount: *generatorCount,
-		SharedCoreCount: *sharedCoreCount, GroupCounts: config.GroupCounts{InventoryGroups: *inventoryGroups},
+		Seed: *seed, Costs: NewLoopbackCosts(), PaymentNodeCount: cmp.Or(*paymentCount, *nodeCount/10*5), CoreCount: *coreCount, GeneratorCount: *generatorCount,
+		GatewayNodeCount: *gatewayCount, SharedCoreCount: *sharedCoreCount, GroupCounts: config.GroupCounts{InventoryGroups: *inventoryGroups},
 	}
-	options.OrderNodeCount = *nodeCount - options.PaymentNodeCount
+	options.OrderNodeCount = *nodeCount - options.PaymentNodeCount - *gatewayCount
 	if *isSmallVM {
 		options.Costs = NewSmallVMCosts()
 	}
+	if *isMeasuredVM {
+		options.Costs, options.HasPipelinedRounds, options.SKUCount = NewMeasuredVMCosts(), true, 120_000
+	}
+	decoder := json.NewDecoder(strings.NewReader(*costChanges))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&options.Costs); err != nil {
+		t.Fatalf("-costs has the invalid value %q: %v", *costChanges, err)
+	}
 	c := Start(options)
-	c.SetLoad(Load{Rate: *rate, IsUnrouted: *isUnrouted, MaxAttemptCount: 6})
+	if m := c.machines[c.GetLeader(c.GetHotSKUGroup())]; *isMeasuredVM && *hotQuantile > 0 {
+		m.processor = newProcessor(m.costs, m.random, *hotQuantile)
+	}
+	const stepCount = 10
+	for step := 1.0; step <= stepCount; step++ {
+		c.SetLoad(Load{Rate: *rate * step / stepCount, IsUnrouted: *isUnrouted, IsBench: *isMeasuredVM, IsDirect: *isDirect, MaxAttemptCount: 6})
+		c.Run(*rampUp / stepCount)
+	}
+	tunnelTime := c.generators[0].tunnel.cpuTime
 	phases := runSeconds(c, *secondCount)
+	logUsage(t, c, phases[len(phases)-1])
+	t.Logf("a generator's tunnel: %.0f%%", 100*(c.generators[0].tunnel.cpuTime-tunnelTime).Seconds() / *secondCount)
 	var faulty []layout.NodeID
 	if *faultName != "" {
 		faulty = []layout.NodeID{c.GetLeader(c.GetHotSKUGroup())}
@@ -62,24 +91,54 @@ func TestPrediction(t *testing.T) {
 		case *faultName == "zone":
 			faulty = c.SelectNodes(c.Nodes[faulty[0]].Zone)
 			c.PowerOff(faulty...)
+		case *faultName == "cut":
+			faulty = c.SelectNodes(c.Nodes[faulty[0]].Zone)
+			c.Isolate(faulty...)
+			repair = func(...layout.NodeID) { c.Heal() }
 		default:
 			t.Fatalf("-fault has the unknown value %q", *faultName)
 		}
-		phases = append(phases, runSeconds(c, *secondCount)...)
+		phases = append(phases, runSeconds(c, cmp.Or(*faultSeconds, *secondCount))...)
 		repair(faulty...)
 		phases = append(phases, runSeconds(c, *secondCount)...)
 	}
 	for _, phase := range phases {
 		t.Logf("%v: %v", phase.Start-phases[0].Start, phase.Summarize(faulty...))
 	}
-	for _, group := range []layout.GroupID{0, c.GetHotSKUGroup(), c.Layout.ListGroups(layout.Payment)[0].ID} {
-		usage, members := phases[*secondCount-1].Usage, c.Layout.Groups[group].Members
-		t.Logf("%s: node %d %+v, follower %+v", c.Layout.Groups[group].Name, members[0], usage[members[0]], usage[members[4]])
+}
+
+// logUsage prints the least, median and greatest CPU utilization of each role's machines, in percent of one core.
+func logUsage(t *testing.T, c *Cluster, phase Phase) {
+	seconds := (phase.End - phase.Start).Seconds()
+	formatUsage := func(usages []Usage) string {
+		slices.SortFunc(usages, func(a, b Usage) int { return cmp.Compare(a.CPU, b.CPU) })
+		getPercent := func(cpuTime time.Duration) float64 { return 100 * cpuTime.Seconds() / seconds }
+		median := usages[len(usages)/2]
+		return fmt.Sprintf("%.0f/%.0f/%.0f%% (tunnel %.0f%%, %.0f writes/s, %.0f syncs/s)",
+			getPercent(usages[0].CPU), getPercent(median.CPU), getPercent(usages[len(usages)-1].CPU),
+			getPercent(median.TunnelCPU), float64(median.WriteCount)/seconds, float64(median.SyncCount)/seconds)
+	}
+	leaders, followers := map[string][]Usage{}, map[string][]Usage{}
+	for _, group := range c.Layout.Groups {
+		role := group.Kind.String()
+		if group.ID == c.GetHotSKUGroup() {
+			role = "hot"
+		}
+		for _, node := range group.Members {
+			if node == c.GetLeader(group.ID) {
+				leaders[role] = append(leaders[role], phase.Usage[node])
+			} else {
+				followers[role] = append(followers[role], phase.Usage[node])
+			}
+		}
+	}
+	for _, role := range slices.Sorted(maps.Keys(leaders)) {
+		t.Logf("%s: leaders %s, followers %s", role, formatUsage(leaders[role]), formatUsage(followers[role]))
 	}
 }
 
-func runSeconds(c *Cluster, count int) (phases []Phase) {
-	for range time.Duration(count) * time.Second / *interval {
+func runSeconds(c *Cluster, count float64) (phases []Phase) {
+	for range time.Duration(count*float64(time.Second)) / *interval {
 		phases = append(phases, c.Run(*interval))
 	}
 	return phases

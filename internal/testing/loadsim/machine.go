@@ -24,9 +24,14 @@ type machine struct {
 	clockEpoch           time.Time
 	conditions           Conditions
 	isPartitioned, isOff bool
+	isCutFromClients     bool
 	usage                Usage
 	logs                 map[layout.GroupID]raftlog.GroupLog
 	egress, ingress      link
+	tunnel               tunnel
+	processor            processor
+	isBusy               bool
+	sampledCPUTime       time.Duration
 	process              *process // nil while the node is down
 }
 
@@ -40,6 +45,8 @@ type process struct {
 	// connections is by peer, and written has those with output in the current iteration.
 	connections map[layout.NodeID]*connection
 	written     []*connection
+	// unacknowledgedSince has the arrival of the first packet from each peer after the last write to it.
+	unacknowledgedSince map[layout.NodeID]time.Duration
 	// syncEnd is when the last write of the log is durable.
 	syncEnd time.Duration
 }
@@ -47,6 +54,7 @@ type process struct {
 func newMachine(c *Cluster, node config.Node) *machine {
 	m := &machine{timeline: c.addTimeline(), Node: node, cluster: c, costs: &c.Costs, logs: map[layout.GroupID]raftlog.GroupLog{}}
 	m.clockEpoch = time.Date(2030, 1, 1, 0, 0, 0, m.random.IntN(int(time.Minute)), time.UTC)
+	m.tunnel, m.processor = tunnel{timeline: m.timeline, costs: m.costs, machine: m}, drawProcessor(m.costs, m.random)
 	return m
 }
 
@@ -54,9 +62,10 @@ func (m *machine) convertTime(now time.Duration) time.Time { return m.clockEpoch
 
 func (m *machine) startProcess() {
 	p := &process{machine: m, drivers: map[message.Port]*driver{}, connections: map[layout.NodeID]*connection{}}
+	p.unacknowledgedSince = map[layout.NodeID]time.Duration{}
 	options := core.Options{
 		Layout: m.cluster.Layout, Node: m.ID,
-		CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: func() time.Duration { return m.usage.CPU },
+		CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: m.getProcessCPUTime,
 		ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
 		Log:              (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },

@@ -14,6 +14,8 @@ const (
 	// A write has TCP, IP and TLS headers, and each message in it a frame header.
 	writeOverheadBytes, frameOverheadBytes = 88, 10
 	segmentBytes                           = 1448
+	// residentBytes of a write fit into memory that earlier writes have used.
+	residentBytes = 256 << 10
 	// minRetransmissionTimeout is Linux's.
 	minRetransmissionTimeout = 200 * time.Millisecond
 )
@@ -87,8 +89,11 @@ func (p *process) queueForPeer(m message.Message) {
 
 func (p *process) writePeerSockets() {
 	for _, c := range p.written {
-		p.chargeWrite(c.output.size)
-		c.write(p.shared.now, c.output)
+		output := c.output
+		delete(p.unacknowledgedSince, c.peer.ID)
+		p.chargeWrite(output.size)
+		p.charge(scaleByKiB(p.costs.PageFaultKiB, max(output.size-residentBytes, 0)))
+		p.shared.writePacket(output.size, func(now time.Duration) { c.write(now, output) })
 		c.output = packet{}
 	}
 	p.written = p.written[:0]
@@ -198,8 +203,11 @@ func (c *connection) transmit(now time.Duration, p packet) {
 	sender.scheduleRemote(receiver.timeline, c.lastArrival, func() {
 		if target := receiver.process; target != nil {
 			target.schedule(receiver.reserveLink(&receiver.ingress, sender.ID, receiver.now, p.size), func() {
-				receiver.ingress.received = append(receiver.ingress.received, p)
-				target.primary.wake()
+				receiver.tunnel.addPacket(p.size, func(time.Duration) {
+					receiver.ingress.received = append(receiver.ingress.received, p)
+					target.primary.wake()
+					target.scheduleAcknowledgement(sender)
+				})
 			})
 		}
 	})

@@ -40,7 +40,7 @@ func newServer(p *process) *server {
 
 func (m *machine) receiveFrames(g *generator, connectionIndex int, frames []frame) {
 	switch p := m.process; {
-	case m.isOff:
+	case m.isOff || m.isCutFromClients:
 	case p == nil:
 		m.scheduleRemote(g.timeline, m.now+m.costs.LocalRoundTrip/2, func() { g.resetConnection(m.ID) })
 	default:
@@ -145,10 +145,8 @@ func (s *server) writeResponses() {
 		written := completed[:count]
 		completed = completed[count:]
 		p.chargeWrite(0) // Costs.Request covers the bytes.
-		p.scheduleRemote(g.timeline, s.loop.thread.now+p.costs.LocalRoundTrip/2+p.conditions.Delay, func() {
-			for _, a := range written {
-				g.receiveResponse(a)
-			}
+		s.loop.thread.writePacket(count*responseBytes, func(now time.Duration) {
+			p.scheduleRemote(g.timeline, now+p.costs.LocalRoundTrip/2+p.conditions.Delay, func() { g.receiveResponses(written) })
 		})
 	}
 }

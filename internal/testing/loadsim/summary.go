@@ -41,6 +41,8 @@ type Summary struct {
 	// The latencies are those of the checkouts and reads that were scheduled in the phase, over all their attempts.
 	// One that is still unanswered counts with its age.
 	P50, P99, Max time.Duration
+	// CheckoutP99 leaves out the reads, as bench does.
+	CheckoutP99 time.Duration
 	// ShedCount counts the attempts that got 429 or 503.
 	ShedCount, TimeoutCount int
 	// BulkCount counts the answered feed pages and items of batches.
@@ -71,7 +73,7 @@ func (p Phase) countTimes(sorted []time.Duration) int {
 func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 	duration := p.End - p.Start
 	s := Summary{FirstCommit: duration}
-	var latencies []time.Duration
+	var latencies, checkoutLatencies []time.Duration
 	for _, g := range p.cluster.generators {
 		s.BulkCount += p.countTimes(g.bulkTimes)
 		s.ShedCount += p.countTimes(g.shedTimes)
@@ -82,6 +84,9 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 			}
 			if r.kind.isStandard() && p.contains(r.scheduledAt) && !slices.Contains(excludedNodes, r.firstNode) {
 				latencies = append(latencies, r.finishedAt-r.scheduledAt)
+				if r.kind != read {
+					checkoutLatencies = append(checkoutLatencies, r.finishedAt-r.scheduledAt)
+				}
 			}
 			if r.kind == checkout && r.result == answered && p.contains(r.finishedAt) {
 				s.CommitRate += 1 / duration.Seconds()
@@ -92,6 +97,10 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 	slices.Sort(latencies)
 	if count := len(latencies); count > 0 {
 		s.P50, s.P99, s.Max = latencies[count/2], latencies[count*99/100], latencies[count-1]
+	}
+	slices.Sort(checkoutLatencies)
+	if count := len(checkoutLatencies); count > 0 {
+		s.CheckoutP99 = checkoutLatencies[count*99/100]
 	}
 	for _, change := range p.cluster.leaderChanges {
 		if p.contains(change.At) {
@@ -111,7 +120,7 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 
 func (s Summary) String() string {
 	const unit = 100 * time.Microsecond
-	return fmt.Sprintf("%.0f commits/s, p50 %v, p99 %v, max %v, %d shed, %d timeouts, %d leader changes, %.2f cores (%.2f on node %d)",
-		s.CommitRate, s.P50.Round(unit), s.P99.Round(unit), s.Max.Round(unit), s.ShedCount, s.TimeoutCount, len(s.LeaderChanges),
+	return fmt.Sprintf("%.0f commits/s, p50 %v, p99 %v (checkouts %v), max %v, %d shed, %d timeouts, %d leader changes, %.2f cores (%.2f on node %d)",
+		s.CommitRate, s.P50.Round(unit), s.P99.Round(unit), s.CheckoutP99.Round(unit), s.Max.Round(unit), s.ShedCount, s.TimeoutCount, len(s.LeaderChanges),
 		s.CoreCount, s.BusiestCoreCount, s.BusiestNode)
 }

@@ -21,7 +21,8 @@ const (
 type scheduler struct {
 	primary                  *loop
 	shared, running          *thread
-	loopCount, threadCount   int
+	threads                  []*thread
+	loopCount                int
 	sharedUtilizationPercent int
 	runQueueTime             time.Duration
 }
@@ -45,11 +46,16 @@ type thread struct {
 	// runAt is the time of the next iteration.
 	runAt      time.Duration
 	contention float64
+	// written has the packets that have not reached the tunnel, by which the thread was delayed for preemptedTime.
+	written       []tunnelPacket
+	preemptedTime time.Duration
+	// roundCheckedAt is when the thread last tested for the end of its loops' rounds.
+	roundCheckedAt time.Duration
 }
 
 func (p *process) startScheduler() {
 	p.shared = &thread{process: p, runAt: never}
-	p.running, p.threadCount = p.shared, 1
+	p.running, p.threads = p.shared, []*thread{p.shared}
 	p.primary = p.addLoop()
 	p.shared.scheduleIteration(p.now)
 }
@@ -66,9 +72,10 @@ func (p *process) charge(cost time.Duration) {
 	if p.conditions.Slowdown > 0 {
 		cost = time.Duration(float64(cost) * p.conditions.Slowdown)
 	}
-	elapsed := time.Duration(float64(cost) * p.running.contention)
+	cost, runningTime := p.processor.execute(cost)
+	elapsed := time.Duration(float64(runningTime) * p.running.contention)
 	p.running.now += elapsed
-	p.runQueueTime += max(elapsed-cost, 0)
+	p.runQueueTime += max(elapsed-runningTime, 0)
 	p.usage.CPU += cost
 }
 
@@ -108,12 +115,18 @@ func (t *thread) iterate() {
 		t.scheduleIteration(resumeAt)
 		return
 	}
+	if t.now > p.now && t.preemptedTime > 0 {
+		t.scheduleIteration(t.now)
+		return
+	}
 	t.contention = p.cluster.cores.addRunnable(t)
 	p.running = t
 	if t.now < p.now {
 		t.now = p.now
 		p.usage.WakeUpCount++
-		p.charge(p.costs.WakeUp)
+		if !t.waitForTunnel() {
+			p.charge(p.costs.WakeUp)
+		}
 	}
 	p.charge(p.costs.Iteration)
 	if t == p.shared {
@@ -121,9 +134,12 @@ func (t *thread) iterate() {
 	}
 	t.runDueLoops()
 	isRoundOver := t.now >= t.getRoundDeadline()
+	t.roundCheckedAt = t.now
 	t.pollServers(isRoundOver)
-	if isRoundOver {
-		t.startRound()
+	if p.cluster.HasPipelinedRounds {
+		t.startRound(t.listAnsweredLoops())
+	} else if isRoundOver {
+		t.startRound(t.loops)
 	}
 	for _, l := range t.loops {
 		t.runStep(l, (*loop).writeOutput)
@@ -153,6 +169,9 @@ func (t *thread) getWakeTime(hasStartedRound bool) time.Duration {
 			return t.now
 		}
 		wakeAt = min(wakeAt, l.wakeAt)
+		if t.process.cluster.HasPipelinedRounds && l.roundDeadline > t.roundCheckedAt {
+			wakeAt = min(wakeAt, l.roundDeadline)
+		}
 		if l.server != nil && len(l.server.input) > 0 {
 			wakeAt = min(wakeAt, roundDeadline)
 		}
@@ -190,8 +209,16 @@ func (t *thread) pollServers(isRoundOver bool) {
 	t.runDueLoops()
 }
 
-func (t *thread) startRound() {
-	for _, l := range t.loops {
+func (t *thread) listAnsweredLoops() []*loop {
+	first := len(t.loops)
+	for first > 0 && t.now >= t.loops[first-1].roundDeadline {
+		first--
+	}
+	return t.loops[first:]
+}
+
+func (t *thread) startRound(loops []*loop) {
+	for _, l := range loops {
 		if l.isPending {
 			t.runStep(l, (*loop).runPending)
 		}
@@ -238,16 +265,17 @@ func (t *thread) balanceLoad() {
 	}
 	if t == p.shared {
 		isBusy := percent > maxSharedPercent
-		for isBusy && percent > minSharedPercent/2 && len(t.loops) > 1 && p.threadCount < p.cluster.CoreCount {
+		for isBusy && percent > minSharedPercent/2 && len(t.loops) > 1 && len(p.threads) < p.cluster.CoreCount {
 			busiest := slices.MaxFunc(t.loops[1:], func(a, b *loop) int { return cmp.Compare(a.windowBusyTime, b.windowBusyTime) })
 			percent -= getPercent(busiest)
-			p.threadCount++
-			busiest.moveTo(&thread{process: p, now: t.now, windowStart: t.now, runAt: never})
+			dedicated := &thread{process: p, now: t.now, windowStart: t.now, runAt: never}
+			p.threads = append(p.threads, dedicated)
+			busiest.moveTo(dedicated)
 		}
 		p.sharedUtilizationPercent = percent
 	} else if len(t.loops) > 0 && p.sharedUtilizationPercent+percent < minSharedPercent {
 		p.sharedUtilizationPercent += percent
-		p.threadCount--
+		p.threads = slices.DeleteFunc(p.threads, func(other *thread) bool { return other == t })
 		p.shared.now = max(p.shared.now, t.now) // The loop's clock must not go back.
 		t.loops[0].moveTo(p.shared)
 	}

@@ -108,7 +108,19 @@ func (g *generator) newCheckout(customer []byte, lineCount int) gateway.Call {
 }
 
 func (g *generator) newRead() gateway.Call {
-	if g.random.IntN(2) == 0 {
+	readKindCount := 2
+	if g.load.IsBench && g.lastCheckout != nil {
+		readKindCount = 5 // SKU; account and charge; order and outcome
+	}
+	kindIndex := g.random.IntN(readKindCount)
+	if kindIndex >= 3 {
+		var last schema.Request
+		if err := last.Decode(g.lastCheckout); err != nil {
+			panic(err)
+		}
+		return g.newCall(layout.Order, schema.Request{Operation: schema.GetOutcome, Owner: last.Owner, Key: last.Key})
+	}
+	if kindIndex == 0 {
 		return g.newCall(layout.Inventory, schema.Request{Operation: schema.GetRow, Owner: g.drawSKU(true)})
 	}
 	return g.newCall(layout.Payment, schema.Request{Operation: schema.GetRow, Owner: g.drawCustomer()})
