@@ -19,6 +19,8 @@ type Costs struct {
 	CoordinationKiB, ApplyKiB time.Duration
 	StoreAccess               time.Duration
 	Sync, LogKiB              time.Duration
+	// RecentRowAccess, unless it is 0, replaces StoreAccess for a row that is in the processor's cache.
+	RecentRowAccess time.Duration
 	// VoteKiB is paid for the stream batches that a participant's leader receives.
 	VoteKiB time.Duration
 	// PageFaultKiB is paid for the part of a write to a peer that exceeds residentBytes.
@@ -65,7 +67,8 @@ func NewMeasuredVMCosts() Costs {
 	return Costs{
 		WakeUp: 130 * us, Iteration: 8 * us, SocketWrite: 30 * us, SocketRead: 12 * us, SocketKiB: 2 * us,
 		Message: 5 * us, RPC: 400, Request: 5 * us, Refusal: 2 * us, UnroutedRefusal: 500, RequestKiB: 10 * us,
-		CoordinationKiB: 30 * us, ApplyKiB: 16 * us, StoreAccess: 500, Sync: 250 * us, LogKiB: 700, VoteKiB: 24 * us, PageFaultKiB: 10 * us,
+		CoordinationKiB: 30 * us, ApplyKiB: 16 * us, StoreAccess: 500, RecentRowAccess: 125,
+		Sync: 250 * us, LogKiB: 700, VoteKiB: 14 * us, PageFaultKiB: 10 * us,
 		TunnelWakeUp: 140 * us, TunnelPacket: 25 * us, TunnelKiB: 3 * us, SpeedRatio: 2, MaxStealPercent: 20,
 		SyncLatency: 500 * us, SlowSyncLatency: 2000 * us, LocalRoundTrip: 1200 * us, ZoneRoundTrip: 1200 * us,
 		MaxResumeLatency: 2000 * us, NetworkMbitPerSecond: 4_000, DiskMiBPerSecond: 500,

@@ -81,6 +81,8 @@ type store struct {
 	// locations is keyed by a hash of the table and the key. It has no pointers, so the garbage collector skips it.
 	locations map[uint64]location
 	chunks    [][]byte
+	// recentRows is a direct-mapped cache of the hashes of keys.
+	recentRows [64]uint64
 }
 
 type location struct{ chunk, start, end uint32 }
@@ -110,8 +112,22 @@ func hashIndexKey(table state.Table, key []byte) uint64 {
 	return binary.BigEndian.Uint64(key) + uint64(table)<<56
 }
 
+func (s *store) chargeAccess(table state.Table, key []byte) {
+	costs := s.process.costs
+	cost := costs.StoreAccess
+	if table == state.Rows && costs.RecentRowAccess > 0 {
+		hash := xxh3.Hash(key)
+		slot := &s.recentRows[hash%uint64(len(s.recentRows))]
+		if *slot == hash {
+			cost = costs.RecentRowAccess
+		}
+		*slot = hash
+	}
+	s.process.charge(cost)
+}
+
 func (s *store) Get(table state.Table, key []byte) ([]byte, bool) {
-	s.process.charge(s.process.costs.StoreAccess)
+	s.chargeAccess(table, key)
 	if table == state.Events {
 		return s.MemoryStore.Get(table, key)
 	}
@@ -119,7 +135,7 @@ func (s *store) Get(table state.Table, key []byte) ([]byte, bool) {
 }
 
 func (s *store) Put(table state.Table, key, value []byte) {
-	s.process.charge(s.process.costs.StoreAccess)
+	s.chargeAccess(table, key)
 	switch {
 	case table == state.CustomerIndex || table == state.Charges: // The workload never reads them.
 	case table == state.Events:

@@ -19,14 +19,27 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
-// BenchmarkApply measures one prepare and its commit on a follower, with the production store.
+// BenchmarkApply measures one prepare and its commit on a follower or a leader, with the production store.
 func BenchmarkApply(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	zipf := rand.NewZipf(random, 1.001, 1, 119_999)
 	b.Run("payment", func(b *testing.B) {
-		runApply(b, layout.Payment, 500_000, func() uint64 { return random.Uint64N(500_000) })
+		runApply(b, layout.Payment, false, 500_000, func() uint64 { return random.Uint64N(500_000) })
 	})
-	b.Run("inventory", func(b *testing.B) { runApply(b, layout.Inventory, 120_000, zipf.Uint64) })
+	b.Run("inventory", func(b *testing.B) { runApply(b, layout.Inventory, false, 120_000, zipf.Uint64) })
+	// The hot SKU has a larger share of its group's prepares if there are more inventory groups.
+	for _, split := range []struct{ groupCount, hotPercent uint64 }{{3, 33}, {16, 75}} {
+		for _, isLeader := range []bool{false, true} {
+			b.Run(fmt.Sprintf("hot/groups=%d/leader=%t", split.groupCount, isLeader), func(b *testing.B) {
+				runApply(b, layout.Inventory, isLeader, 120_000/split.groupCount, func() uint64 {
+					if random.Uint64N(100) < split.hotPercent {
+						return 0
+					}
+					return zipf.Uint64() / split.groupCount
+				})
+			})
+		}
+	}
 }
 
 func getCPUTime(b *testing.B, clock int32) (nanoseconds float64) {
@@ -37,7 +50,7 @@ func getCPUTime(b *testing.B, clock int32) (nanoseconds float64) {
 	return float64(elapsed.Nano())
 }
 
-func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() uint64) {
+func runApply(b *testing.B, kind layout.Kind, isLeader bool, rowCount uint64, drawRow func() uint64) {
 	const batchSize, decisionLag = 500, 2000
 	directory, err := store.OpenDirectory(store.Options{Directory: b.TempDir(), GroupCount: 3, Logger: slog.New(slog.DiscardHandler), OnError: func(error) {}})
 	if err != nil {
@@ -74,6 +87,9 @@ func runApply(b *testing.B, kind layout.Kind, rowCount uint64, drawRow func() ui
 	}
 	if err := p.Restore(nil); err != nil {
 		b.Fatal(err)
+	}
+	if isLeader { // The view has an older term, so the votes are not sent.
+		p.leader = &leadership{streams: map[layout.GroupID]*streamView{0: {}}}
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
