@@ -32,7 +32,7 @@ func findLargestZone(nodes []Node) (largest string) {
 //
 // The result must never change, because a stored vote is an index in Members. rankLeaders may change.
 func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone string) {
-	isScaledOut := layout.New(groups, 0).CountStorageNodes() > 2*layout.ReplicaCount
+	isScaledOut := layout.New(groups, 0).IsScaledOut()
 	getWeight := func(group *layout.Group) int {
 		if isScaledOut {
 			return leaderWeights[group.Kind]

@@ -25,13 +25,29 @@ type catchUp struct {
 	creditBytes   int
 }
 
+// burstLimits bound what a leader sends to a follower without pacing: an append for each heartbeat until the first
+// acknowledgement is released, the first window, and the last part of the lag.
+type burstLimits struct {
+	appendBytes, inflightBytes uint64
+	lagBytes                   int
+}
+
+// getBurstLimits returns lower limits for a scaled-out cluster, where a checkout waits for the bursts of several leaders.
+// They still allow a window per tick, or 20 MiB/s (journal/zone-return.md).
+func (g *raftGroup) getBurstLimits() burstLimits {
+	if g.host.Layout.IsScaledOut() {
+		return burstLimits{appendBytes: 64 << 10, inflightBytes: 512 << 10, lagBytes: 512 << 10}
+	}
+	return burstLimits{appendBytes: maxAppendBytes, inflightBytes: maxInflightBytes, lagBytes: minPacedLagBytes}
+}
+
 // delayAcknowledgement reports whether tickCatchUp will step m instead of the caller.
 func (g *raftGroup) delayAcknowledgement(m *pb.Message) bool {
 	if m.GetType() != pb.MsgAppResp || m.GetReject() {
 		return false
 	}
 	c := &g.peers[m.GetFrom()-1].catchUp
-	if m.GetIndex() >= g.deliveredIndex || g.log.countBytes(m.GetIndex(), g.deliveredIndex) < minPacedLagBytes {
+	if m.GetIndex() >= g.deliveredIndex || g.log.countBytes(m.GetIndex(), g.deliveredIndex) < g.getBurstLimits().lagBytes {
 		return false
 	}
 	if len(c.delayed) == 0 && (c.releasedIndex > m.GetIndex() || g.log.countBytes(c.releasedIndex, m.GetIndex()) > maxAcknowledgedBytes) {

@@ -14,7 +14,7 @@ import (
 const testTerm = 1
 
 func newTestHost() *Host {
-	return NewHost(HostOptions{Random: rand.New(rand.NewPCG(1, 2))})
+	return NewHost(HostOptions{Layout: layout.New(nil, 0), Random: rand.New(rand.NewPCG(1, 2))})
 }
 
 // addLeadingGroup returns a group that two other members have elected in testTerm.

@@ -110,12 +110,13 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 func (g *raftGroup) scheduleRaftStart() { g.host.runAfterSync(g, nil) }
 
 func (g *raftGroup) startRaft() {
+	limits := g.getBurstLimits()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: getRaftID(g.self), Storage: &g.log, Applied: g.deliveredIndex, Logger: raftLogger{g.logger},
 		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
-		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+		MaxSizePerMsg: limits.appendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: limits.inflightBytes,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("group %s: invalid raft configuration: %v", g.Name, err))

@@ -74,6 +74,9 @@ func New(groups []Group, hashSeed uint64) *Layout {
 // CountStorageNodes returns the number of nodes that host a group.
 func (l *Layout) CountStorageNodes() int { return l.storageNodeCount }
 
+// IsScaledOut reports whether a database has more than one replica set.
+func (l *Layout) IsScaledOut() bool { return l.CountStorageNodes() > 2*ReplicaCount }
+
 // HashSlot returns the slot of a customer ID or SKU. CRC-32 (IEEE) is in every client language's standard library.
 func HashSlot(name []byte) Slot { return Slot(crc32.ChecksumIEEE(name) % SlotCount) }
 

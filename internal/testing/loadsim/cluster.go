@@ -147,6 +147,21 @@ func (c *Cluster) pollLeaders() {
 // GetLeader returns the node that leads, or last led, a group.
 func (c *Cluster) GetLeader(group layout.GroupID) layout.NodeID { return c.leaders[group].Node }
 
+// measureMaxLagBytes returns the most bytes of a leader's log that one of its followers lacks.
+func (c *Cluster) measureMaxLagBytes() (maxLagBytes int) {
+	for _, group := range c.Layout.Groups {
+		entries := c.machines[c.GetLeader(group.ID)].logs[group.ID].Entries
+		for _, member := range group.Members {
+			lagBytes := 0
+			for _, entry := range entries[min(len(c.machines[member].logs[group.ID].Entries), len(entries)):] {
+				lagBytes += len(entry.Data)
+			}
+			maxLagBytes = max(maxLagBytes, lagBytes)
+		}
+	}
+	return maxLagBytes
+}
+
 // SelectNodes returns the nodes that have a role or a zone ("a", "b" or "c").
 func (c *Cluster) SelectNodes(roleOrZone string) (nodes []layout.NodeID) {
 	for _, node := range c.Nodes {

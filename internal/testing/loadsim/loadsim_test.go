@@ -105,6 +105,7 @@ func TestPrediction(t *testing.T) {
 	for _, phase := range phases {
 		t.Logf("%v: %v", phase.Start-phases[0].Start, phase.Summarize(faulty...))
 	}
+	t.Logf("the longest lag of a follower at the end: %d KiB", c.measureMaxLagBytes()>>10)
 }
 
 // logUsage prints the least, median and greatest CPU utilization of each role's machines, in percent of one core.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // startScaledOut returns two-core machines under load: 30, or with -full-matrix 100 at 60% of their capacity.
@@ -58,4 +60,40 @@ func TestScaledOutClusterHoldsItsRateWithDegradedLeaders(t *testing.T) {
 	firstSummary, secondSummary := first.Summarize(faulty...), second.Summarize(faulty...)
 	expectSummary(t, "the first 2 s", firstSummary, firstSummary.Max < AttemptTimeout)
 	expectSummary(t, "the next second", secondSummary, secondSummary.P99 <= normalP99 && len(secondSummary.LeaderChanges) == 0)
+}
+
+func TestSlowInventoryLeaderGetsFewerBatches(t *testing.T) {
+	t.Parallel()
+	const coordinatorCount, rate = 25, 5000
+	c := Start(Options{
+		Seed: *seed, OrderNodeCount: (coordinatorCount + 1) * layout.ReplicaCount, GroupCounts: config.GroupCounts{InventoryGroups: 1},
+		AccountCount: 20_000, Costs: NewSmallVMCosts(),
+	})
+	c.SetConditions(Conditions{Delay: 15 * time.Millisecond}, c.Layout.Groups[c.GetHotSKUGroup()].Members[:]...)
+	c.SetLoad(Load{Rate: rate, IsBench: true})
+	c.Run(500 * time.Millisecond)
+	phase := c.Run(time.Second)
+	summary := phase.Summarize()
+	expectSummary(t, "the load", summary, summary.CommitRate > 0.95*rate && summary.Max < AttemptTimeout)
+	// A reply for each round of each coordinator would take twice as many writes.
+	const maxWriteCount = coordinatorCount * int(time.Second/message.RoundTimeout) / 2
+	if count := phase.Usage[c.GetLeader(c.GetHotSKUGroup())].WriteCount; count > maxWriteCount {
+		t.Errorf("the inventory leader made %d writes in 1 s, expected at most %d", count, maxWriteCount)
+	}
+}
+
+func TestCatchUpOfReturnedZoneDelaysCheckoutsLittle(t *testing.T) {
+	t.Parallel()
+	costs := NewMeasuredVMCosts()
+	costs.SpeedRatio = 0
+	c := Start(Options{Seed: *seed, OrderNodeCount: 10, CoreCount: 1, Costs: costs, HasPipelinedRounds: true})
+	c.SetLoad(Load{Rate: 20_000, IsBench: true})
+	c.Isolate(c.SelectNodes("a")...)
+	c.Run(8 * time.Second)
+	c.Heal()
+	summary := c.Run(4 * time.Second).Summarize()
+	expectSummary(t, "the return", summary, summary.Max < 200*time.Millisecond)
+	if lagBytes := c.measureMaxLagBytes(); lagBytes > 256<<10 {
+		t.Errorf("a follower lags by %d bytes 4 s after the return, expected at most 256 KiB", lagBytes)
+	}
 }
