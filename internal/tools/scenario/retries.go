@@ -2,9 +2,12 @@ package scenario
 
 import (
 	"errors"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
@@ -13,10 +16,12 @@ const (
 	retriesAttemptCount     = 6
 	minTimelyPercent        = 85
 	maxRecoveryAfterRetries = 2 * time.Second
+	// sustainedDuration includes checkpoints and merges.
+	sustainedDuration = 2 * time.Minute
 )
 
 // measureHeldRate raises the rate of single requests until their median exceeds maxP99, and returns the highest rate
-// whose p99 did not. That is at least the rate which a longer run sustains.
+// whose p99 did not.
 func (r *runner) measureHeldRate() (heldRate float64, err error) {
 	heldRate = firstRampRate
 	for rate := heldRate; ; rate *= rampFactor {
@@ -36,17 +41,51 @@ func (r *runner) measureHeldRate() (heldRate float64, err error) {
 	}
 }
 
+// measureSustainedRate lowers the rate, from half a step above the held rate, until it is held for sustainedDuration.
+func (r *runner) measureSustainedRate() (float64, error) {
+	peakRate, err := r.measureHeldRate()
+	if err != nil {
+		return 0, err
+	}
+	factor := math.Sqrt(rampFactor)
+	for rate := peakRate * factor; rate > firstRampRate; rate /= factor {
+		if isSustained, err := r.checkSustainedRate(rate); isSustained || err != nil {
+			return rate, err
+		}
+	}
+	return firstRampRate, nil
+}
+
+// checkSustainedRate stops as soon as so many checkouts are late that the p99 of the whole run must exceed maxP99.
+func (r *runner) checkSustainedRate(rate float64) (isSustained bool, err error) {
+	var lateCount atomic.Int64
+	maxLateCount := int64(rate * sustainedDuration.Seconds() / 100)
+	options := r.newGoClientOptions()
+	options.Rate, options.Duration, options.Warmup, options.Stop = rate, sustainedDuration, recoveryWindow, new(atomic.Bool)
+	options.OnReply = func(_ *client.CheckoutRequest, _ *client.Reply, _ time.Time, latency time.Duration) {
+		if latency > maxP99*time.Millisecond && lateCount.Add(1) > maxLateCount {
+			options.Stop.Store(true)
+		}
+	}
+	result, err := bench.Run(r.ctx, r.newClientConfig(r.ListNodes()), options)
+	if err != nil {
+		return false, err
+	}
+	r.narrate("offered %.0f/s for up to %v, p99 %.0f ms, %d errors", rate, sustainedDuration, result.Latency.P99, result.Errors)
+	return result.IsHeld && !options.Stop.Load(), r.acceptLoad(result)
+}
+
 func runRetries(r *runner) (err error) {
-	heldRate := r.options.Capacity
-	if heldRate == 0 {
-		r.narrate("measuring the rate that the nodes hold on %d cores", r.options.OverloadCores)
-		if heldRate, err = r.measureHeldRate(); err != nil {
+	sustainedRate := r.options.Capacity
+	if sustainedRate == 0 {
+		r.narrate("measuring the rate that the nodes sustain on %d cores", r.options.OverloadCores)
+		if sustainedRate, err = r.measureSustainedRate(); err != nil {
 			return err
 		}
 	}
 	retries, initialTerms := r.startRetrier(retriesAttemptCount, true), r.sumTerms()
-	normal := retries.startLoad(normalLoadShare * heldRate)
-	excess := retries.startLoad((retriesFactor - normalLoadShare) * heldRate)
+	normal := retries.startLoad(normalLoadShare * sustainedRate)
+	excess := retries.startLoad((retriesFactor - normalLoadShare) * sustainedRate)
 	endedAt := excess.startedAt + overloadDuration
 	r.sleep(endedAt - r.getElapsed())
 	if err := runSteps(excess.waitForEnd, retries.waitForAnswers); err != nil {
@@ -66,12 +105,12 @@ func runRetries(r *runner) (err error) {
 	}
 	timelyCount := (normal.summarize(isTimely).count + excess.summarize(isTimely).count) / (1 + excess.result.Options.Duplicates)
 	r.narrate("p99 of each second since the last retry: %.0f ms", normal.listP99s(lastRetryAt, observedUntil))
-	r.requireFigure("timely commits of the held rate", 100*timelyCount/overloadDuration.Seconds()/heldRate, "%", ">=", minTimelyPercent)
+	r.requireFigure("timely commits of the sustained rate", 100*timelyCount/overloadDuration.Seconds()/sustainedRate, "%", ">=", minTimelyPercent)
 	laterP99 := slices.Max(normal.listP99s(lastRetryAt+maxRecoveryAfterRetries, observedUntil))
 	r.requireFigure("highest p99 from 2 s after the last retry", laterP99, "ms", "<=", maxP99)
 	r.requireFigure("elections", float64(r.sumTerms()-initialTerms), "", "<=", 0)
 	r.requireFigure("p99 of the generator's own delay", excess.result.SendDelay.P99, "ms", "<", maxWait)
-	r.addFigure("held rate", heldRate, "/s")
+	r.addFigure("sustained rate", sustainedRate, "/s")
 	r.addFigure("retries", float64(retries.retryCount.Load()), "")
 	r.addFigure("last retry after the overload", (lastRetryAt - endedAt).Seconds(), "s")
 	return errors.Join(r.acceptLoad(normal.result), r.acceptLoad(excess.result), r.waitUntilReady())

@@ -24,7 +24,7 @@ type Options struct {
 	BasePort      int           `default:"7300" help:"First of 20 loopback ports."`
 	Backlog       int           `default:"200000" help:"backlog: number of prepared transactions."`
 	OverloadCores int           `default:"2" help:"overload, retries: cores for all nodes together."`
-	Capacity      float64       `placeholder:"RATE" help:"overload: the cluster's capacity in checkouts per second; retries: its held rate. Default: measured."`
+	Capacity      float64       `placeholder:"RATE" help:"overload: the cluster's capacity in checkouts per second; retries: its sustained rate. Default: measured."`
 	Duration      time.Duration `default:"10m" help:"steady: length of the run."`
 	SafetyOnly    bool          `help:"Judge only safety and eventual progress, for a machine that is too small or busy for the other requirements."`
 
