@@ -90,11 +90,13 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 		l := &q.lanes[priority]
 		l.advance(now, priority)
 		for l.queuedWork > 0 && stepWork < maxStepWork {
-			work := l.items[l.head].work
-			if !q.removeOldest(now, priority) {
+			if q.dropOldestIfLate(now, priority) {
+				continue // This is too cheap to end a step, and the window would stay empty until the last drop.
+			}
+			if !l.window.hasRoom() || now.Before(l.pausedUntil) {
 				break
 			}
-			stepWork += work
+			stepWork += q.startOldest(now, priority)
 		}
 		switch {
 		case l.queuedWork == 0:
@@ -118,8 +120,8 @@ func (l *lane[T]) advance(now time.Time, priority Priority) {
 	l.completed.add(completedWork)
 }
 
-// removeOldest drops, sheds or starts the oldest request of a priority. It returns false if that request must wait.
-func (q *Queue[T]) removeOldest(now time.Time, priority Priority) bool {
+// dropOldestIfLate drops or sheds the oldest request of a priority if it has waited too long, and reports whether it did.
+func (q *Queue[T]) dropOldestIfLate(now time.Time, priority Priority) bool {
 	l := &q.lanes[priority]
 	switch oldest := &l.items[l.head]; {
 	case q.DropIfExpired(now, oldest.request):
@@ -132,16 +134,21 @@ func (q *Queue[T]) removeOldest(now time.Time, priority Priority) bool {
 	case l.detector.isOverloaded(now) && now.Sub(oldest.addedAt) > delays[priority].queueTime:
 		l.detector.markOverloaded(now)
 		q.Shed(l.dropOldest(), schema.Overloaded)
-	case l.window.hasRoom() && !now.Before(l.pausedUntil):
-		item := l.takeOldest()
-		if priority == Bulk {
-			l.pausedUntil = now.Add(q.getBulkPause(item.work))
-		}
-		q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
 	default:
 		return false
 	}
 	return true
+}
+
+// startOldest returns the work of the request that it starts.
+func (q *Queue[T]) startOldest(now time.Time, priority Priority) Work {
+	l := &q.lanes[priority]
+	item := l.takeOldest()
+	if priority == Bulk {
+		l.pausedUntil = now.Add(q.getBulkPause(item.work))
+	}
+	q.Start(now, item.request, l.window.issueTicket(item.work, item.owner))
+	return item.work
 }
 
 // getBulkPause returns the time after a bulk request in which no other starts. It grows with the shoppers' latency, because
