@@ -53,7 +53,7 @@ func (e *exchange) runBackground() {
 	e.acquireCPU()
 	if e.IsCancelled.Load() {
 		e.failCode(schema.Unavailable)
-	} else if !e.shedIfOverloaded(&unsubmittedWork{}) { // The requests ahead of this one may have used the credit.
+	} else if !e.shedIfOverloaded(0) { // The requests ahead of this one may have used the credit.
 		e.joinChunks()
 		e.runStep((*exchange).startHandler)
 	}

@@ -52,6 +52,8 @@ type connection struct {
 	activeAt time.Time
 	// heldBytes is the connection's share of worker.heldBytes. It includes bodyBytes, the small incomplete bodies.
 	heldBytes, bodyBytes int
+	// throttledReadSize is that of the read after which a readThrottle paused the connection.
+	throttledReadSize int
 
 	isAuthenticated, isTouched, isThrottled bool
 	hasEnded, isLingering, isClosed         bool

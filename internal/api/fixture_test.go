@@ -34,6 +34,7 @@ type fakeBackend struct {
 	mutex        sync.Mutex
 	respond      respondFunc
 	callCount    atomic.Int64
+	isFlooded    atomic.Bool
 	isOverloaded atomic.Bool
 	// onSubmit, if set, runs before a submission is answered.
 	onSubmit atomic.Pointer[func(*gateway.Submission)]
@@ -79,6 +80,7 @@ func (b *fakeBackend) setResponder(respond respondFunc) {
 func (b *fakeBackend) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return b.isOverloaded.Load()
 }
+func (b *fakeBackend) IsFlooded(int, admission.Work) bool             { return b.isFlooded.Load() }
 func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0, 7 }
 func (*fakeBackend) ProbeReadiness() control.Readiness                { return control.Readiness{{Group: "order-0"}} }
 func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }

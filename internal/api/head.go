@@ -38,7 +38,7 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		e.ifMatch = e.copyText(head.IfMatch.Value)
 	}
 	e.setHeldBytes(len(e.text) + len(head.Query))
-	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(&e.worker.unsubmitted)
+	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(e.worker.unstartedWork)
 }
 
 func (e *exchange) authorize(header protocol.FieldValue) bool {
@@ -63,16 +63,16 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 const largeRequestBytes = 1 << 20
 
 // shedIfOverloaded saves the decoding of a body whose calls the gateway would refuse after the preceding ones.
-func (e *exchange) shedIfOverloaded(preceding *unsubmittedWork) (isShed bool) {
+func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed bool) {
 	switch backend := e.server.backend; {
 	case e.route.class == write:
 		group := e.server.layout.FindGroup(layout.Order, e.slot)
-		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, *preceding.findGroup(group))
+		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, *e.worker.unsubmitted.findGroup(group))
 		e.connection.backlog.ObserveWrite(isShed)
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:
-		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, preceding.batches)
+		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingBatchWork)
 	case e.route.class == bulkWrite:
-		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, preceding.batches) ||
+		isShed = backend.IsShedding(e.worker.index, admission.Bulk, 0, precedingBatchWork) ||
 			e.contentLength > largeRequestBytes && time.Since(e.server.startedAt) < time.Duration(e.server.bulkShedUntil.Load())
 	}
 	if isShed {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -29,7 +30,7 @@ type loopLimits struct {
 	uploads, discards       readThrottle
 }
 
-// readThrottle is a token bucket for large reads. Without tokens, connections are paused and resume one at a time.
+// readThrottle is a token bucket for large reads. Without tokens, connections are paused and resume at the same rate.
 type readThrottle struct {
 	bytesPerSecond int
 	// emptyUntil is when the bucket has tokens again.
@@ -45,6 +46,7 @@ func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
 	t.emptyUntil = now.Add(debt)
 	if debt > 0 && !c.isThrottled {
 		c.isThrottled, t.paused = true, append(t.paused, c)
+		c.throttledReadSize = size
 		c.touch()
 	}
 }
@@ -67,9 +69,11 @@ func (t *readThrottle) resumeNext(now time.Time) time.Time {
 	if now.Before(t.emptyUntil) {
 		return t.emptyUntil
 	}
-	if !now.Before(t.resumeAt) {
+	// A long iteration resumes several, or the last would wait beyond its client's timeout.
+	t.resumeAt = message.GetLater(t.resumeAt, t.emptyUntil)
+	for len(t.paused) > 0 && !now.Before(t.resumeAt) {
 		c := t.takeFirst()
-		c.isThrottled, t.resumeAt = false, now.Add(t.getDuration(largeReadSize))
+		c.isThrottled, t.resumeAt = false, t.resumeAt.Add(t.getDuration(c.throttledReadSize))
 		c.touch()
 	}
 	return t.resumeAt

@@ -40,6 +40,8 @@ type requestState struct {
 	// slot is that of the path's customer, SKU or order.
 	slot           layout.Slot
 	keyHeaderCount int32
+	// unstartedWork is the request's share of worker.unstartedWork.
+	unstartedWork int32
 
 	// fullChunks and body are the body so far, unless all of it came at once. heldBytes is its share of connection.bodyBytes.
 	body                     []byte
@@ -53,7 +55,7 @@ type requestState struct {
 func (w *worker) takeRequest() *pendingRequest {
 	r := w.freeRequests.Take()
 	if r.worker == nil {
-		r.worker, r.OnDone = w, r.resume
+		r.worker, r.OnStart, r.OnDone = w, r.removeUnstartedWork, r.resume
 	}
 	r.Calls, r.text, r.Timeout, r.startedAt = r.callArray[:0], r.textArray[:0], gateway.DefaultTimeout, w.loop.Now()
 	return r
@@ -97,11 +99,25 @@ func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
 	case !e.addBodyPart(part, isLast):
 		w.sendResponse(e, nil)
 	case !isLast:
-	case e.route.class == bulkWrite && e.shedIfOverloaded(&w.unsubmitted): // Other requests have followed its head.
-		w.sendResponse(e, nil)
-	case w.admitInline(e):
-		w.runInline(e)
+	case e.isOrdinaryBatch() && (len(w.waitingBatches) > 0 || w.isFlooded()):
+		w.addWaitingBatch(e)
 	default:
+		w.runRequest(e)
+	}
+}
+
+// runRequest takes a request whose body is complete.
+func (w *worker) runRequest(e *exchange) {
+	if e.route.class == bulkWrite && e.shedIfOverloaded(w.unstartedWork) { // Other requests have followed its head.
+		w.sendResponse(e, nil)
+		return
+	}
+	if e.isOrdinaryBatch() {
+		e.addUnstartedWork()
+	}
+	if w.admitInline(e) {
+		w.runInline(e)
+	} else {
 		w.startBackground(e)
 	}
 }
@@ -128,9 +144,6 @@ func (w *worker) runInline(e *exchange) {
 	w.submissions = append(w.submissions, &e.Submission)
 	if e.route.class == write {
 		*w.unsubmitted.findGroup(e.Calls[0].Group) += e.MeasureWork()
-	}
-	if e.route.class == bulkWrite {
-		w.unsubmitted.batches += e.MeasureWork()
 	}
 }
 

@@ -42,6 +42,10 @@ type worker struct {
 	submissions  []*gateway.Submission
 	finishing    []*pendingRequest
 	unsubmitted  unsubmittedWork
+	// waitingBatches are not yet decoded.
+	waitingBatches []*pendingRequest
+	// unstartedWork estimates the batches that are being decoded, or wait in the gateway's mailbox.
+	unstartedWork admission.Work
 	// shedCount requests have got shedResponse since the last flush.
 	shedCount    uint32
 	shedResponse protocol.Response
@@ -65,15 +69,12 @@ type worker struct {
 	completed     []*pendingRequest
 }
 
-// unsubmittedWork is that of the writes in worker.submissions, which the gateway has not counted yet.
-type unsubmittedWork struct {
-	batches admission.Work
-	// singles has more elements than a node has order groups, whose IDs are consecutive. Other groups can share one.
-	singles [16]admission.Work
-}
+// unsubmittedWork is that of the single writes in worker.submissions, which the gateway has not counted yet.
+// It has more elements than a node has order groups, whose IDs are consecutive. Other groups can share one.
+type unsubmittedWork [16]admission.Work
 
 func (u *unsubmittedWork) findGroup(group layout.GroupID) *admission.Work {
-	return &u.singles[int(group)%len(u.singles)]
+	return &u[int(group)%len(u)]
 }
 
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
@@ -97,6 +98,7 @@ func (w *worker) addCompleted(r *pendingRequest) {
 
 // flush is the Loop's flusher.
 func (w *worker) flush(now time.Time) time.Time {
+	w.runWaitingBatches(now)
 	if len(w.submissions) > 0 {
 		w.server.backend.Submit(w.index, w.submissions...)
 		clear(w.submissions)
@@ -154,6 +156,7 @@ func prefetchRequests(requests []*pendingRequest) {
 // sendResponse ends a request. onRelease, if set, lets the session keep e.output until it calls that function.
 func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
+	r.removeUnstartedWork()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
 	e.addField("Date", w.getDate())
 	e.fillResponse(&w.response)

@@ -28,6 +28,10 @@ func (n *node) IsShedding(loopIndex int, priority admission.Priority, group layo
 	return n.engine.Gateways[loopIndex].IsShedding(priority, group, precedingWork) && !n.isHolding.Load()
 }
 
+func (n *node) IsFlooded(loopIndex int, precedingWork admission.Work) bool {
+	return n.engine.Gateways[loopIndex].IsFlooded(precedingWork)
+}
+
 func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.ID == group {

@@ -12,6 +12,9 @@ const (
 	minCredit Work = 2 << 10
 	// minFloodWork is more than a gateway has pending in a stall at the standard rate.
 	minFloodWork = 8 * minWindow
+	// intakeRatio is the work that a flooded gateway decodes for each answered unit. The leader's queue still grows, and
+	// shows the overload within its three intervals.
+	intakeRatio = 3
 )
 
 // Credit limits the unanswered work of one gateway. When a leader sheds a request, the limit becomes what that leader has
@@ -23,6 +26,8 @@ type Credit struct {
 	limitedUntil time.Time
 	// The next request is refused if it arrives before skipUntil.
 	skipUntil time.Time
+	// intakeWork is what the answers allow beyond minFloodWork.
+	intakeWork Work
 	// usedWork is maxPendingWork less the work that may still be sent.
 	usedWork atomic.Int64
 }
@@ -30,6 +35,12 @@ type Credit struct {
 // IsExhausted reports whether a request that follows precedingWork must be refused. Any goroutine may call it.
 func (c *Credit) IsExhausted(precedingWork Work) bool {
 	return Work(c.usedWork.Load())+precedingWork >= maxPendingWork
+}
+
+// IsFlooded reports whether a request that follows precedingWork should wait before it is decoded. A node decodes
+// many times faster than it commits, and would otherwise starve the requests whose completions show the overload.
+func (c *Credit) IsFlooded(precedingWork Work) bool {
+	return c.pendingWork+precedingWork >= minFloodWork && precedingWork >= c.intakeWork
 }
 
 // ShedRequest is the gateway's verdict on a request.
@@ -42,6 +53,7 @@ func (c *Credit) ShedRequest(now time.Time) bool {
 // Take counts a request that is sent.
 func (c *Credit) Take(now time.Time, work Work) {
 	c.pendingWork += work
+	c.intakeWork = max(c.intakeWork-work, -MaxBatchWork) // Any surplus admits a whole batch.
 	c.limit = max(c.limit, c.pendingWork) // A batch is admitted as a whole.
 	c.publishState(now)
 }
@@ -49,6 +61,9 @@ func (c *Credit) Take(now time.Time, work Work) {
 // Return undoes Take. isAnswered is false for a request that was shed or abandoned.
 func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
 	c.pendingWork -= work
+	if isAnswered {
+		c.intakeWork = min(c.intakeWork+intakeRatio*work, c.pendingWork+minFloodWork)
+	}
 	if isAnswered && now.Before(c.limitedUntil) {
 		// As in TCP, the growth per round trip is exponential and then linear. An overloaded leader has to shed it.
 		c.limit = min(c.limit+work*min(c.limit/2, minWindow)/c.limit, maxPendingWork)

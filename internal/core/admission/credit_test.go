@@ -20,3 +20,26 @@ func TestIdleCreditShedsOneRequestSoonAfterLimit(t *testing.T) {
 		t.Errorf("a request after %v is shed", clientTimeout)
 	}
 }
+
+func TestFloodedCreditAdmitsBatchesInProportionToAnswers(t *testing.T) {
+	const batchWork, answerCount = minWindow, 1000
+	var credit Credit
+	now := time.Unix(1000, 0)
+	admitBatches := func() (work Work) {
+		for ; !credit.IsFlooded(0); work += batchWork {
+			credit.Take(now, batchWork)
+		}
+		return work
+	}
+	if work := admitBatches(); work != minFloodWork {
+		t.Errorf("without an answer, the admitted work is %d, expected %d", work, minFloodWork)
+	}
+	admittedWork := Work(0)
+	for range answerCount {
+		credit.Return(now, minCredit, true)
+		admittedWork += admitBatches()
+	}
+	if expected := intakeRatio * answerCount * minCredit; admittedWork > expected || admittedWork < expected-MaxBatchWork {
+		t.Errorf("the answers admitted a work of %d, expected about %d", admittedWork, expected)
+	}
+}

@@ -11,6 +11,11 @@ func (g *Gateway) IsShedding(priority admission.Priority, group layout.GroupID, 
 	return g.getCredit(priority, group).IsExhausted(precedingWork)
 }
 
+// IsFlooded reports whether a batch that follows precedingWork should wait before it is decoded.
+func (g *Gateway) IsFlooded(precedingWork admission.Work) bool {
+	return g.getCredit(admission.Batch, 0).IsFlooded(precedingWork)
+}
+
 // CountPending returns the number of unanswered calls. Any goroutine may call it.
 func (g *Gateway) CountPending() int64 { return g.publishedCount.Load() }
 

@@ -26,6 +26,8 @@ type Call struct {
 type Submission struct {
 	Calls   []Call
 	Timeout time.Duration
+	// OnStart, if set, runs in the gateway when it starts to count the calls.
+	OnStart func()
 	// OnDone runs in the gateway when every call has its Response.
 	OnDone func()
 	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.

@@ -132,6 +132,9 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 }
 
 func (g *Gateway) startCalls(submission *Submission, priority admission.Priority) {
+	if submission.OnStart != nil {
+		submission.OnStart()
+	}
 	// The extra count keeps OnDone from running before this function has finished with the submission.
 	submission.remainingCount, submission.deadline = len(submission.Calls)+1, g.now+submission.Timeout
 	if len(g.pending) == 0 {
