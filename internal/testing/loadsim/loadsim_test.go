@@ -32,7 +32,7 @@ var (
 	rampUp          = flag.Duration("ramp-up", 0, "the time in which the load rises to -rate, before the first phase")
 	hotQuantile     = flag.Float64("hot-quantile", 0, "the share of machines that are faster than the hot SKU's first leader; 0 means random")
 	isDirect        = flag.Bool("direct", false, "send requests to leaders even if they are busy")
-	faultName       = flag.String("fault", "", "zone, cut, kill, pause, delay, loss, bandwidth, iops or cpu, at the hot SKU's leader")
+	faultName       = flag.String("fault", "", "zone, cut, degraded, kill, pause, delay, loss, bandwidth, iops or cpu, at the hot SKU's leader")
 	secondCount     = flag.Float64("seconds", 2, "the duration of each of the phases before, during and after the fault")
 	faultSeconds    = flag.Float64("fault-seconds", 0, "the duration of the fault; 0 means -seconds")
 	interval        = flag.Duration("interval", time.Second, "the time that each line of the output covers")
@@ -91,6 +91,14 @@ func TestPrediction(t *testing.T) {
 		case *faultName == "zone":
 			faulty = c.SelectNodes(c.Nodes[faulty[0]].Zone)
 			c.PowerOff(faulty...)
+		case *faultName == "degraded":
+			for node := 50; node < *nodeCount; node += 50 { // 2% of the machines
+				faulty = append(faulty, layout.NodeID(node))
+			}
+			for i, node := range faulty {
+				c.SetConditions(degradations[[]string{"cpu", "delay", "loss", "iops"}[i%4]], node)
+			}
+			repair = func(nodes ...layout.NodeID) { c.SetConditions(Conditions{}, nodes...) }
 		case *faultName == "cut":
 			faulty = c.SelectNodes(c.Nodes[faulty[0]].Zone)
 			c.Isolate(faulty...)
