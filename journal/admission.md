@@ -160,6 +160,53 @@ each read pass. Not tried: admitting more of them, and skipping HPACK's literals
 Counting unsubmitted writes by group, not in one sum, removed a fourfold undercount of the credit per iteration. Its effect was not separated from that of slower checkpoints,
 which landed at the same time: three runs before those gave 41 to 59%, and one before both gave 56%.
 
+## The start of a tenfold overload
+
+Ten nodes on 2 cores, the generator on 6 more, which it saturated. Other work kept the host busy: steal time was mostly under 3%, but equal runs differed by a factor of two.
+
+Wrong guess: that refusals take the CPU. In a lasting overload, all HTTP input and batch JSON took 11% of the nodes' time, the collector 2% and checkpoints 13%
+(8% in the ramp's best step). The node with the order and inventory leaders got 0.66 cores. Half of the decoded items were shed, for an estimated 3%.
+
+The largest single loss was at the start. In a trace of every 100 ms, the gateway decoded up to 39,000 to 65,000 calls before the leaders had their three intervals, and completions
+nearly stopped meanwhile. The leaders then started nothing for up to 300 ms, because each shed request counted against the work of a step. Batches timed out, and the client moved
+to followers, which decoded as much again. Commits were near 0 for 1 to 1.5 s in many runs, and for 3 s in the two of about 40 that had an election.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Batches that are being decoded count against the credit | 30,200 and 28,200/s over 4 s, against 16,700 twice. Ten more runs ranged from 1,000 to 36,900/s, with and without it. | Yes, the wait below needs it |
+| Shedding does not end a step | Not separable from the noise; one of three runs still collapsed | Yes |
+| Batches wait undecoded beyond 8,000 calls, and each answer admits three | Two versions had no effect: one missed the gateway's mailbox, and one forgave the excess of each batch. The third had 15,000 to 27,000 calls at the peak. | Yes |
+| Throttled connections resume at the throttle's rate | Up to 150 had waited for one iteration each. Its gain was not measured; without any throttle, one run was within the noise. | Yes |
+
+Together, alternating, `scenario overload --capacity 35000` committed 79, 94 and 72%, against 81, 62 and 82%. That is within the noise.
+The p99 was normal after 4, 7 and 3.5 s, against 2.5, 4.5 and 3.5 s. Some starts still commit almost nothing for 0.5 to 1 s. In one trace, a group never saw its queue grow
+three times, because the others' 429s had limited the shared credit, and its 400 ms of queue delayed every batch.
+
+These variants alternated every 1.5 s within one overload of 200,000/s, six or seven times each. None was kept.
+
+| Variant | Commits/s | Without |
+|---|--:|--:|
+| A 429 lowers an existing credit only by its own work | 25,700; 27,400 | 27,700; 24,500 |
+| With that: the window of an overloaded leader keeps its extra 1,000 checkouts | 22,900 | 25,700 |
+| With both: rounds last 12 ms longer and ignore full batches | 22,700 | 22,900 |
+| With the first: a queue as long as the window | 26,500 | 25,700 |
+| With the first: the credit grows a quarter as fast | 26,600 | 27,400 |
+| With the first: no extra thread, not even from the watchdog | 23,200 | 27,400 |
+| With the first: checkpoints and merges are paused | 33,400 | 27,400 |
+
+Pausing checkpoints only moves their work behind a 10 s measurement, and a longer overload would fill the buffers. Since fewer threads lose, more threads for a node that
+leads may gain. That was not tried.
+
+## The rate of `scenario retries`
+
+It offered three times the best 2 s of a ramp, although the requirement names the rate that is held for 120 s. It now searches for that rate.
+At 81,000 single requests/s with six attempts, timely commits were 22,000 and 19,000/s over 6 s, with medians of 130 to 360 ms. HTTP/2 input took 18% of the nodes' time,
+mostly on the node with the leaders, which got 0.83 cores. Checkpoints took 11%. The credit that falls only by the shed work gave 20,700 and 10,000/s,
+because answers timed out and the client moved to followers.
+
+The first search took 7 minutes. The busy host held 13,700/s for 2 s, but no rate from 16,200 down to 5,000/s for 120 s (p99 55 to 115 ms). Three times 5,000/s
+caused no retry, so that pass shows nothing. With given rates, timely commits were 106% of 14,000/s and 69% of 19,000/s, without an election and with 0.2% steal time at most.
+
 ## Constants
 
 The count covers each named constant with a numeric literal or a time unit in its value, in the non-test code of a node, without `iota`. Formats, protocols
