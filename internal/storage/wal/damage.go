@@ -17,14 +17,19 @@ func (l *Log) GetDamage() error { return l.damage }
 
 // assessDamage looks for evidence that completed writes follow the last valid frame, and records it in every group.
 func (r *recovery) assessDamage(voidNames []string) error {
-	r.voidSequence = r.findLaterSequence(r.tail)
+	r.voidSequence = r.findLaterSequence(r.tail, 0)
 	var obsoleteNames []string
+	var contents [][]byte
+	totalSize := len(r.tail)
 	for _, name := range voidNames {
 		data, err := r.options.Files.ReadFile(name, math.MaxInt)
 		if err != nil {
 			return err
 		}
-		if sequence := r.findLaterSequence(data); sequence > 0 {
+		contents, totalSize = append(contents, data), totalSize+len(data)
+	}
+	for i, name := range voidNames {
+		if sequence := r.findLaterSequence(contents[i], uint64(totalSize-len(contents[i]))); sequence > 0 {
 			// The file is the evidence until the next header overwrites it.
 			r.voidSequence, r.spares = max(r.voidSequence, sequence), slices.Insert(r.spares, 0, &segment{name: name})
 		} else {
@@ -78,7 +83,8 @@ func (r *recovery) copyAside(name string) error {
 // findLaterSequence returns the highest sequence among the frames in data that were written after the first invalid
 // one, or 0. A write starts only when the previous one is durable, so such a frame rules out a torn write.
 // The checksums continue that of the invalid frame, so only the other header fields identify a frame.
-func (r *recovery) findLaterSequence(data []byte) (highest uint64) {
+// At most precedingSize bytes were written between the invalid frame and data.
+func (r *recovery) findLaterSequence(data []byte, precedingSize uint64) (highest uint64) {
 	blockSize := uint64(r.options.Files.GetBlockSize())
 	invalidSequence := r.last.Sequence + 1
 	predecessorsByOffset := map[uint64]position{}
@@ -90,7 +96,7 @@ func (r *recovery) findLaterSequence(data []byte) (highest uint64) {
 			continue
 		}
 		predecessorsByOffset[offset+frameHeaderSize+payloadSize+paddingSize] = position{sequence, byteOrder.Uint32(header)}
-		if sequence <= invalidSequence || sequence > invalidSequence+offset/blockSize {
+		if sequence <= invalidSequence || sequence > invalidSequence+(precedingSize+offset)/blockSize {
 			continue
 		}
 		// A recycled file ends with obsolete frames, and one with a corrupt sequence number can resemble a later one.

@@ -100,3 +100,19 @@ func TestSegmentWithCorruptHeaderIsKept(t *testing.T) {
 		}
 	}
 }
+
+// A void frame with a higher number would count as a lost write at the next start.
+func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
+	for seed := range 20 {
+		h, files := newMemoryHarness(t, seed)
+		h.appendRecords(40)
+		highest := h.log.last.Sequence
+		data := files.files[h.log.segments[0].name].data
+		clear(data[len(data)/2:])
+		h.runFiles = nil
+		h.reopen()
+		if actual := h.log.last.Sequence; actual < highest {
+			t.Errorf("seed %d: the log continues after frame %d, although frame %d was written", seed, actual, highest)
+		}
+	}
+}
