@@ -37,11 +37,11 @@ func TestCorruptObsoleteFrameIsNoEvidenceOfLoss(t *testing.T) {
 	r := recovery{Log: &Log{options: Options{Files: files}, last: position{Sequence: 40}}}
 	corruptFrame := tail[2*blockSize : 3*blockSize]
 	corruptFrame[12] = 42
-	if sequence := r.findLaterSequence(tail); sequence != 0 {
+	if sequence := r.findLaterSequence(tail, 0); sequence != 0 {
 		t.Errorf("obsolete frame 13 counts as frame %d", sequence)
 	}
 	sealFrame(corruptFrame, 1, position{Sequence: 41})
-	if sequence := r.findLaterSequence(tail); sequence != 42 {
+	if sequence := r.findLaterSequence(tail, 0); sequence != 42 {
 		t.Errorf("the later sequence number is %d after the lost write of frame 41, expected 42", sequence)
 	}
 }
@@ -105,7 +105,9 @@ func TestSegmentWithCorruptHeaderIsKept(t *testing.T) {
 func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
 	for seed := range 20 {
 		h, files := newMemoryHarness(t, seed)
-		h.appendRecords(40)
+		for h.log.CountSegments() < 3 { // Frames of one block have the most sequence numbers per byte.
+			requireNoError(t, h.log.Append([]raftlog.Record{{Group: testGroups[0]}}))
+		}
 		highest := h.log.last.Sequence
 		data := files.files[h.log.segments[0].name].data
 		clear(data[len(data)/2:])
