@@ -54,7 +54,7 @@ func (c *Credit) ShedRequest(now time.Time) bool {
 func (c *Credit) Take(now time.Time, work Work) {
 	c.pendingWork += work
 	c.intakeWork = max(c.intakeWork-work, -MaxBatchWork) // Any surplus admits a whole batch.
-	c.limit = max(c.limit, c.pendingWork) // A batch is admitted as a whole.
+	c.limit = max(c.limit, c.pendingWork)                // A batch is admitted as a whole.
 	c.publishState(now)
 }
 
