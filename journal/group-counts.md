@@ -35,3 +35,14 @@ Three alternating runs. The first pair met a busy host.
 | 300,000/s batched: committed | 173,000, 236,000, 242,000/s | 280,000, 300,000, 300,000/s |
 
 One group per kind saves a quarter of the CPU at the customer's rate, and holds neither peak rate.
+
+## Four of each, for a sustained 300,000/s
+
+| Groups | Coordinators busy | p99 over a minute, one run | 450,000/s batched, p99 | Cores at 15,000/s |
+|---|---|---|---|---|
+| 3/1/3 | 67% | 56 ms at best, with seconds of 688 ms | 195, 71, 90 ms | 1.52, 1.16, 1.07 |
+| 4/1/2 | 48% | 40 ms | 69, 67, 67 ms | 0.99, 1.16, 0.98 |
+| **4/1/4** | | | | 1.25, 1.31, 1.36, on another machine |
+
+4/1/2 is the fastest. But with it a payment leader limited to 20 Mbit/s only just fills its link, the failure detector leaves it in place, and p99 stays at 70 ms.
+4/1/4 passes that test, and probably costs the target of 1.2 cores. A detector that sees a full link would allow 4/1/2.

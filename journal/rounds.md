@@ -41,3 +41,18 @@ size says when without measuring a rate.
 
 A timeout of 12 ms for entries, so that rounds lengthen on starved nodes: on 2 cores it did not lower the syncs (1,340 against 1,370/s), and on ten
 2-core machines p50 at 15,000/s was 28.7 ms against 19.5 ms (one run each, minutes apart).
+
+## A timeout that exceeds the interval
+
+On virtual machines a payment vote takes 6 to 9 ms. It missed the 6 ms round, and its decision waited for the next. Interleaved runs:
+
+| Setting | Result |
+|---|---|
+| **Wait for the answers, at least 6 ms** (measured with a timeout of 20 ms) | Ten machines, HTTP/1.1: p50 24.3 to 22.8 ms. A hundred at 15,000/s: order leaders use 52-94% of a core before and 42-73% after. |
+| A timeout of 18 ms | Three simulator tests failed; one because a leader with a full link no longer looked slow. **12 ms** passes them. |
+| No full-batch rule | 300,000/s on one machine: p50 37-41 against 20-22 ms |
+| A full batch of 40 KiB; of 5 KiB | A hundred machines: a fifth less CPU at participants, but p50 5 to 7 ms higher. One machine: up to 2.6 ms lower. |
+| One unanswered batch per stream | A hundred machines at 15,000/s: p50 27 against 23 ms |
+| An interval of 8 or 9 ms | 5 to 14% less CPU, 4 to 6 ms more p50, and no better tail on 2 cores |
+| A gateway's round starts with the leader's response | p50 1.3 ms higher |
+| The time for a round's input counts as part of it | p50 0.6 ms lower for 3% more CPU; worse on a saturated leader |

@@ -40,3 +40,30 @@ lasts 20 ms; the blocked goroutine keeps the loop. That needs no hook in the sto
 
 By `perf` on 8 vCPUs: replicas and coordinators 19%, waiting in epoll 12%, the Go scheduler and its monitor 11%, socket writes 11%, Raft 9%, log submission 8%,
 checkpoints 7%, peer reads 7%, HTTP input 3%. About half is paid per round, not per checkout. The scheduler's share and one group per kind are the next candidates.
+
+## Interleaved experiments
+
+Runs minutes apart differ more than most changes do. These experiments switched a setting in all nodes every 2 s during one run, and grouped the latencies by setting.
+
+| Setting | Result | Kept |
+|---|---|---|
+| `runtime.goyield` every 3 ms | 300,000/s, three runs: p50 23.3-24.1 to 18.7-20.2 ms. 15,000/s: 3 and 7% less CPU. The earlier verdict above was wrong. | Yes |
+| Locked threads with a kernel time slice of 0.3 ms | The same gain at 300,000/s, for 4% more CPU | No |
+| That slice for all threads; `SCHED_BATCH`; Reno instead of BBR | No consistent gain | No |
+| One thread on a 2-core leader at 60,000/s | 113% CPU against 140%, but p50 48 against 30 ms | No |
+| Evicted loops return at once when threads exceed cores | No gain on 2 cores | No |
+
+The watchdog became a `timerfd` that the loop postpones, which removes 50 wake-ups per second and node. It was not measured alone.
+Evicting by CPU time instead of wall time was dropped on paper: a loop that blocks on a disk must leave too.
+
+## A step from idle to 300,000/s
+
+The first eviction came after 55 ms, and each later stage of the pipeline needed another window. Three runs each, p99 of the first 2 s:
+
+| | p99, ms | Retries |
+|---|---|---|
+| Before | 410, 418, 467 | 52,000 to 90,000 |
+| All loops leave together if each has a core, and stay out for 150 ms | 227, 190, 205 | 0 |
+| With `GOGC=400`, now the setting of a small heap | 111, 99, 156 | 0 |
+
+First touches of memory were a fifth of the leader's CPU in that second.

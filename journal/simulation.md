@@ -72,3 +72,8 @@ At d14c9ce no seed gave a wrong answer, and two did not settle within 20 s of he
   would be missed. A frame is now disregarded only if its checksum proves that it follows an obsolete one.
 
 Both seeds pass at d14c9ce with these two patches.
+
+## Seed 2041214
+
+One of 100,000 seeds ended with a group that waited for `trust-disk` with only two damaged disks. After a corrupt frame, the search for later frames bounded their sequence
+numbers by their offset in their own file, which is too low in the next segment. The log continued at 28 although frame 40 existed, and its next start took that frame for a lost write.
