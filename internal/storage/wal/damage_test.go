@@ -105,8 +105,8 @@ func TestSegmentWithCorruptHeaderIsKept(t *testing.T) {
 func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
 	for seed := range 20 {
 		h, files := newMemoryHarness(t, seed)
-		for h.log.CountSegments() < 3 { // Frames of one block have the most sequence numbers per byte.
-			requireNoError(t, h.log.Append([]raftlog.Record{{Group: testGroups[0]}}))
+		for i := range uint64(200) { // Small frames have the most sequence numbers per byte.
+			requireNoError(t, h.log.Append([]raftlog.Record{{Group: testGroups[0], Entries: []raftlog.Entry{{Term: 1, Index: i + 1}}}}))
 		}
 		highest := h.log.last.Sequence
 		data := files.files[h.log.segments[0].name].data
