@@ -77,3 +77,4 @@ Both seeds pass at d14c9ce with these two patches.
 
 One of 100,000 seeds ended with a group that waited for `trust-disk` with only two damaged disks. After a corrupt frame, the search for later frames bounded their sequence
 numbers by their offset in their own file, which is too low in the next segment. The log continued at 28 although frame 40 existed, and its next start took that frame for a lost write.
+A wider bound alone took payload for a header in one of 200 crash tests, so a frame beyond the old bound must continue its predecessor's checksum.

@@ -102,7 +102,9 @@ func (r *recovery) findLaterSequence(data []byte, precedingSize uint64) (highest
 		// A recycled file ends with obsolete frames, and one with a corrupt sequence number can resemble a later one.
 		predecessor, hasPredecessor := predecessorsByOffset[offset]
 		isObsolete := hasPredecessor && predecessor.Sequence < invalidSequence && hasChecksumOfSuccessor(header, predecessor)
-		if !isObsolete {
+		// Payload can resemble a header, so a sequence number that needs precedingSize also needs its checksum.
+		isChained := hasPredecessor && predecessor.Sequence+1 == sequence && hasChecksumOfSuccessor(header, predecessor)
+		if !isObsolete && (isChained || sequence <= invalidSequence+offset/blockSize) {
 			highest = max(highest, sequence)
 		}
 	}

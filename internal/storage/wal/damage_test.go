@@ -105,16 +105,18 @@ func TestSegmentWithCorruptHeaderIsKept(t *testing.T) {
 func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
 	for seed := range 20 {
 		h, files := newMemoryHarness(t, seed)
-		for i := range uint64(200) { // Small frames have the most sequence numbers per byte.
-			requireNoError(t, h.log.Append([]raftlog.Record{{Group: testGroups[0], Entries: []raftlog.Entry{{Term: 1, Index: i + 1}}}}))
+		h.appendRecords(40)
+		for range 200 {
+			requireNoError(t, h.log.Append([]raftlog.Record{{Group: testGroups[0]}}))
 		}
 		highest := h.log.last.Sequence
-		data := files.files[h.log.segments[0].name].data
-		clear(data[len(data)/2:])
+		for _, s := range h.log.segments[1:] {
+			clear(files.files[s.name].data[:files.GetBlockSize()])
+		}
 		h.runFiles = nil
 		h.reopen()
 		if actual := h.log.last.Sequence; actual < highest {
-			t.Errorf("seed %d: the log continues after frame %d, although frame %d was written", seed, actual, highest)
+			t.Errorf("seed %d: continues %d < %d", seed, actual, highest)
 		}
 	}
 }
