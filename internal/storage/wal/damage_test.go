@@ -106,7 +106,8 @@ func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
 	for seed := range 20 {
 		h, files := newMemoryHarness(t, seed)
 		h.appendRecords(40)
-		for range 200 {
+		// A void segment with a single frame has no checksum to continue, and is deleted instead. The last one gets more.
+		for i := 0; i < 200 || i < 300 && 2*int64(h.log.offset) < int64(h.segmentSize); i++ {
 			requireNoError(t, h.log.Append([]raftlog.Record{{Group: testGroups[0]}}))
 		}
 		highest := h.log.last.Sequence
@@ -116,7 +117,7 @@ func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
 		h.runFiles = nil
 		h.reopen()
 		if actual := h.log.last.Sequence; actual < highest {
-			t.Errorf("seed %d: continues %d < %d", seed, actual, highest)
+			t.Errorf("seed %d: the log continues after frame %d, although frame %d was written", seed, actual, highest)
 		}
 	}
 }
