@@ -156,6 +156,8 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	}
 	c.check(200, "POST /v1/skus", "", `{"skus":[{"sku":"TENT 2P","price":100,"stock":2,"purchase_limit":5},{"sku":"PEG","price":1,"stock":0}]}`)
 	c.check(200, "POST /v1/accounts", "", `{"accounts":[{"customer_id":"ann/1","balance":1000}]}`)
+	c.check(200, "POST /v1/lookups/skus", "", `{"names":["TENT 2P","absent"]}`)
+	c.check(200, "POST /v1/lookups/accounts", "", `{"names":["ann/1","absent"]}`)
 	order := c.check(201, "POST "+customer+"/checkouts", "k1", `{`+lines+`,"tax":8,"shipping":5,"discount":1,"metadata":{"cart":"c"}}`)
 	c.parameters["{order_id}"] = order["order_id"].(string)
 	c.check(422, "POST "+customer+"/checkouts", "k1", `{`+lines+`}`)
