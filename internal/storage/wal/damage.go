@@ -121,7 +121,8 @@ func (r *recovery) hasNextFrame() bool {
 
 // hasChecksumOfSuccessor reports whether data starts with the frame after previous, whatever its sequence field holds.
 func hasChecksumOfSuccessor(data []byte, previous position) bool {
-	corrected := slices.Clone(data)
+	frameSize := frameHeaderSize + uint64(byteOrder.Uint32(data[4:]))
+	corrected := slices.Clone(data[:min(frameSize, uint64(len(data)))])
 	byteOrder.PutUint64(corrected[12:], previous.Sequence+1)
 	_, isValid := parseFrame(corrected, previous.Checksum)
 	return isValid
