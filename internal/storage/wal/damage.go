@@ -17,7 +17,12 @@ func (l *Log) GetDamage() error { return l.damage }
 
 // assessDamage looks for evidence that completed writes follow the last valid frame, and records it in every group.
 func (r *recovery) assessDamage(voidNames []string) error {
-	r.voidSequence = r.findLaterSequence(r.tail, 0)
+	hasMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage
+	isShort := hasMark && r.last.Sequence < r.mark.Last.Sequence
+	r.voidSequence = r.findLaterSequence(r.tail)
+	if !hasMark || isShort { // Otherwise the mark shows that no acknowledged frame follows, and untagged ones can be forged.
+		r.voidSequence = max(r.voidSequence, r.findLaterUntaggedSequence(r.tail, 0))
+	}
 	var obsoleteNames []string
 	var contents [][]byte
 	totalSize := len(r.tail)
@@ -29,15 +34,14 @@ func (r *recovery) assessDamage(voidNames []string) error {
 		contents, totalSize = append(contents, data), totalSize+len(data)
 	}
 	for i, name := range voidNames {
-		if sequence := r.findLaterSequence(contents[i], uint64(totalSize-len(contents[i]))); sequence > 0 {
+		data := contents[i]
+		if sequence := max(r.findLaterSequence(data), r.findLaterUntaggedSequence(data, uint64(totalSize-len(data)))); sequence > 0 {
 			// The file is the evidence until the next header overwrites it.
 			r.voidSequence, r.spares = max(r.voidSequence, sequence), slices.Insert(r.spares, 0, &segment{name: name})
 		} else {
 			obsoleteNames = append(obsoleteNames, name)
 		}
 	}
-	hasMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage
-	isShort := hasMark && r.last.Sequence < r.mark.Last.Sequence
 	damage := raftlog.Undamaged
 	switch {
 	case r.voidSequence > 0 || isShort && (len(voidNames) > 0 || r.hasNextFrame()):
@@ -78,37 +82,6 @@ func (r *recovery) copyAside(name string) error {
 		return err
 	}
 	return errors.Join(writeAndSync(file, data, 0), file.Close(), files.SyncDirectory())
-}
-
-// findLaterSequence returns the highest sequence among the frames in data that were written after the first invalid
-// one, or 0. A write starts only when the previous one is durable, so such a frame rules out a torn write.
-// The checksums continue that of the invalid frame, so only the other header fields identify a frame.
-// At most precedingSize bytes were written between the invalid frame and data.
-func (r *recovery) findLaterSequence(data []byte, precedingSize uint64) (highest uint64) {
-	blockSize := uint64(r.options.Files.GetBlockSize())
-	invalidSequence := r.last.Sequence + 1
-	predecessorsByOffset := map[uint64]position{}
-	for offset := uint64(0); offset+frameHeaderSize <= uint64(len(data)); offset += blockSize {
-		header := data[offset:]
-		payloadSize, paddingSize, sequence := uint64(byteOrder.Uint32(header[4:])), uint64(byteOrder.Uint32(header[8:])), byteOrder.Uint64(header[12:])
-		isPadded := paddingSize < blockSize && (frameHeaderSize+payloadSize+paddingSize)%blockSize == 0
-		if !isPadded {
-			continue
-		}
-		predecessorsByOffset[offset+frameHeaderSize+payloadSize+paddingSize] = position{sequence, byteOrder.Uint32(header)}
-		if sequence <= invalidSequence || sequence > invalidSequence+(precedingSize+offset)/blockSize {
-			continue
-		}
-		// A recycled file ends with obsolete frames, and one with a corrupt sequence number can resemble a later one.
-		predecessor, hasPredecessor := predecessorsByOffset[offset]
-		isObsolete := hasPredecessor && predecessor.Sequence < invalidSequence && hasChecksumOfSuccessor(header, predecessor)
-		// Payload can resemble a header, so a sequence number that needs precedingSize also needs its checksum.
-		isChained := hasPredecessor && predecessor.Sequence+1 == sequence && hasChecksumOfSuccessor(header, predecessor)
-		if !isObsolete && (isChained || sequence <= invalidSequence+offset/blockSize) {
-			highest = max(highest, sequence)
-		}
-	}
-	return highest
 }
 
 // hasNextFrame reports whether the tail starts with a corrupt copy of the next frame, rather than with unused space.

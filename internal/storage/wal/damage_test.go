@@ -28,21 +28,32 @@ func TestCorruptionBeforeLastFrameIsFoundWithoutMark(t *testing.T) {
 }
 
 func TestCorruptObsoleteFrameIsNoEvidenceOfLoss(t *testing.T) {
-	files := NewMemoryFileSystem()
-	blockSize := files.GetBlockSize()
-	tail, previous := make([]byte, 4*blockSize), position{Sequence: 10}
-	for frame := range slices.Chunk(tail, blockSize) {
-		previous = sealFrame(frame, 1, previous)
-	}
-	r := recovery{Log: &Log{options: Options{Files: files}, last: position{Sequence: 40}}}
-	corruptFrame := tail[2*blockSize : 3*blockSize]
-	corruptFrame[12] = 42
-	if sequence := r.findLaterSequence(tail, 0); sequence != 0 {
-		t.Errorf("obsolete frame 13 counts as frame %d", sequence)
-	}
-	sealFrame(corruptFrame, 1, position{Sequence: 41})
-	if sequence := r.findLaterSequence(tail, 0); sequence != 42 {
-		t.Errorf("the later sequence number is %d after the lost write of frame 41, expected 42", sequence)
+	for _, version := range []uint32{firstTaggedVersion - 1, formatVersion} {
+		h, files := newMemoryHarness(t, 1)
+		writeFrame := func(frame []byte, previous position) position {
+			var payload []byte
+			if version >= firstTaggedVersion {
+				payload = byteOrder.AppendUint64(nil, computeTag(h.log.tagKey, previous.Sequence+1))
+			}
+			return sealFrame(frame, copy(frame[frameHeaderSize:], appendRecord(payload, &raftlog.Record{Group: testGroups[0]})), previous)
+		}
+		blockSize := files.GetBlockSize()
+		tail, previous := make([]byte, 4*blockSize), position{Sequence: 10}
+		for frame := range slices.Chunk(tail, blockSize) {
+			previous = writeFrame(frame, previous)
+		}
+		r := recovery{Log: h.log, version: version}
+		r.last = position{Sequence: 40}
+		findSequence := func() uint64 { return max(r.findLaterSequence(tail), r.findLaterUntaggedSequence(tail, 0)) }
+		corruptFrame := tail[2*blockSize : 3*blockSize]
+		corruptFrame[12] = 42
+		if sequence := findSequence(); sequence != 0 {
+			t.Errorf("version %d: obsolete frame 13 counts as frame %d", version, sequence)
+		}
+		writeFrame(corruptFrame, position{Sequence: 41})
+		if sequence := findSequence(); sequence != 42 {
+			t.Errorf("version %d: the later sequence number is %d after the lost write of frame 41, expected 42", version, sequence)
+		}
 	}
 }
 

@@ -13,12 +13,15 @@ import (
 
 // docs/storage.md describes the format.
 const (
-	formatVersion = 3
+	formatVersion = 4
 	segmentMagic  = "CKDB-WAL"
 	// preambleSize covers the magic, the version and their checksum. Every version keeps this layout.
 	preambleSize    = 16
 	frameHeaderSize = 20
 	maxPayloadSize  = 1 << 31
+	// From firstTaggedVersion on, a record frame's payload starts with a tag, and the tags' key follows the segmentHeader.
+	firstTaggedVersion = 4
+	tagSize            = 8
 )
 
 // ErrNewerFormat reports a log that a later release wrote.
@@ -37,7 +40,7 @@ type position struct {
 
 type lineageID [16]byte
 
-// segmentHeader is the payload of a segment's first frame, followed by one groupSummary per group.
+// segmentHeader is the payload of a segment's first frame, followed by the tags' key and one groupSummary per group.
 type segmentHeader struct {
 	Lineage lineageID
 	// Salt makes the frames left by the file's previous use fail their checksums.
@@ -136,6 +139,10 @@ func sealFrame(frame []byte, payloadSize int, previous position) position {
 	return position{previous.Sequence + 1, checksum}
 }
 
+// computeTag returns the tag that identifies a frame without its predecessor. Clients never see a key or a tag, so
+// they cannot forge one. The odd factor keeps a flipped bit in both the sequence and the tag from canceling out.
+func computeTag(key, sequence uint64) uint64 { return key ^ sequence*0x9e3779b97f4a7c15 }
+
 type frame struct {
 	position position
 	payload  []byte
@@ -161,8 +168,10 @@ func parseFrame(data []byte, previousChecksum uint32) (result frame, isValid boo
 // segmentStart is a segment's decoded first frame.
 type segmentStart struct {
 	segmentHeader
-	groups []groupSummary
-	frame  frame
+	version uint32
+	tagKey  uint64
+	groups  []groupSummary
+	frame   frame
 }
 
 // parseSegmentStart returns nil, and no error, if data does not start with an intact header.
@@ -181,8 +190,14 @@ func parseSegmentStart(data []byte) (*segmentStart, error) {
 	if !isValid {
 		return nil, nil
 	}
-	start := &segmentStart{frame: first}
+	start := &segmentStart{version: version, frame: first}
 	size, err := binary.Decode(first.payload, byteOrder, &start.segmentHeader)
+	// The first tagged segment inherits this key, so its frames are recognized even if its own header is lost.
+	start.tagKey = byteOrder.Uint64(start.Salt[:])
+	if err == nil && version >= firstTaggedVersion {
+		_, err = binary.Decode(first.payload[size:], byteOrder, &start.tagKey)
+		size += tagSize
+	}
 	if err == nil {
 		start.groups, err = parseSummaries(first.payload[size:], version)
 	}

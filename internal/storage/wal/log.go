@@ -39,6 +39,8 @@ type Log struct {
 	options Options
 	lineage lineageID
 	last    position
+	// tagKey is the secret of computeTag. Each segment inherits it from the previous one.
+	tagKey uint64
 	// voidSequence is the highest sequence among the frames that corruption has made void. New frames exceed it.
 	voidSequence uint64
 	// damage is what Open found, if anything.
@@ -104,6 +106,7 @@ type sealedFrame struct {
 
 func (l *Log) encodeFrame(records []raftlog.Record, maxSize int) sealedFrame {
 	buffer := l.reserveBuffer(frameHeaderSize + maxSize)[:frameHeaderSize]
+	buffer = byteOrder.AppendUint64(buffer, computeTag(l.tagKey, l.last.Sequence+1))
 	for i := range records {
 		buffer = appendRecord(buffer, &records[i])
 	}
@@ -156,9 +159,9 @@ func (l *Log) Close() error {
 	return errors.Join(errs...)
 }
 
-// validateRecords checks records against the log's state and returns an upper bound of their encoded size.
+// validateRecords checks records against the log's state and returns an upper bound of their frame's payload size.
 func (l *Log) validateRecords(records []raftlog.Record) (maxSize int, err error) {
-	l.lastIndexes = l.lastIndexes[:0]
+	maxSize, l.lastIndexes = tagSize, l.lastIndexes[:0]
 	for i := range l.groups {
 		l.lastIndexes = append(l.lastIndexes, l.groups[i].LastIndex)
 	}

@@ -370,8 +370,8 @@ func FuzzOpen(f *testing.F) {
 			h, files := newMemoryHarness(t, 2)
 			h.runFiles = nil
 			if contents := files.files["000001.wal"]; isPayload {
-				frame := append(make([]byte, frameHeaderSize), data...)
-				sealFrame(frame, len(data), h.log.last)
+				frame := append(make([]byte, frameHeaderSize+tagSize), data...)
+				sealFrame(frame, tagSize+len(data), h.log.last)
 				contents.data = append(contents.data, frame...)
 			} else if _, err := parseSegmentStart(data); err == nil {
 				contents.data = bytes.Clone(data)

@@ -33,6 +33,8 @@ type recovery struct {
 	isMarkConsistent bool
 	// tail is the data that follows the last valid frame.
 	tail []byte
+	// version is the format of the last replayed segment, or 0.
+	version uint32
 }
 
 // Open recovers each group's last consecutive entries. Unless the mark proves that no acknowledged write is missing, it
@@ -191,7 +193,7 @@ func (r *recovery) replaySegment(stored storedSegment, end position) error {
 	r.segments = append(r.segments, &segment{
 		name: stored.name, number: stored.Number, fileSize: len(data), maxIndexes: make([]uint64, len(r.groups)),
 	})
-	r.lineage = stored.Lineage
+	r.lineage, r.tagKey, r.version = stored.Lineage, stored.tagKey, stored.version
 	for _, summary := range stored.groups {
 		if i, isKnown := r.groupIndexes[summary.Group]; isKnown {
 			if summary.LastIndex != r.groups[i].LastIndex {
@@ -220,6 +222,9 @@ func (r *recovery) advance(next frame) {
 
 // replayFrame applies all of a frame's records or none.
 func (r *recovery) replayFrame(payload []byte) (isValid bool) {
+	if r.version >= firstTaggedVersion {
+		payload = payload[min(tagSize, len(payload)):]
+	}
 	records, isValid := parseRecords(payload)
 	records = slices.DeleteFunc(records, func(record raftlog.Record) bool {
 		_, isKnown := r.groupIndexes[record.Group]

@@ -51,8 +51,11 @@ func (l *Log) startSegment() error {
 	if _, err := io.ReadFull(l.options.Random, header.Salt[:]); err != nil {
 		return err
 	}
+	if len(l.segments) == 0 {
+		l.tagKey = byteOrder.Uint64(header.Salt[:])
+	}
 	payload, headerErr := binary.Append(nil, byteOrder, header)
-	payload, groupsErr := appendSummaries(payload, l.groups)
+	payload, groupsErr := appendSummaries(byteOrder.AppendUint64(payload, l.tagKey), l.groups)
 	if err := errors.Join(headerErr, groupsErr); err != nil {
 		return err
 	}
