@@ -132,6 +132,8 @@ type row struct {
 	// cell is the text from which cleanName made name.
 	name, cell string
 	values     values
+	// lacksLimitCell is set if the row ends before that column. Unlike an empty cell, this clears no stored limit.
+	lacksLimitCell bool
 }
 
 // File is a completely checked input file.
@@ -144,6 +146,7 @@ type File struct {
 	// rowIndexes maps normalizeName of each row's name to its index in rows.
 	rowIndexes      map[string]int
 	ignoredColumns  []string
+	titleRows       []string
 	skippedRowCount int
 }
 
@@ -163,10 +166,13 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
 	}
 	numbers := &numberParser{NumberFormat: options.NumberFormat}
+	file.checkTitleRows(t)
 	for t.readRecord() {
+		file.checkMergedRows(t)
 		if t.isSkipped() {
 			file.skippedRowCount++
 		} else {
+			t.checkTruncation()
 			file.addRow(t, numbers)
 		}
 	}
@@ -187,7 +193,7 @@ func (f *File) hasField(field field) bool {
 func (f *File) addRow(t *table, numbers *numberParser) {
 	// The clone releases the rest of the record, which can hold long descriptions.
 	cell := strings.Clone(t.getRawCell(t.indexes[nameField]))
-	r := row{number: t.rowNumber, name: cleanName(cell), cell: cell, values: defaultValues}
+	r := row{number: t.rowNumber, name: cleanName(cell), cell: cell, values: defaultValues, lacksLimitCell: t.indexes[limitField] >= len(t.record)}
 	key := normalizeName(cell)
 	if err := validateName(r.name); err != nil {
 		t.checkCell(f.nameColumn, err)

@@ -27,6 +27,7 @@ type Result struct {
 	IgnoredStockCount int      `json:"ignored_stock,omitempty"`
 	SkippedRowCount   int      `json:"skipped_rows,omitempty"`
 	IgnoredColumns    []string `json:"ignored_columns,omitempty"`
+	TitleRows         []string `json:"title_rows,omitempty"`
 	// Preview shows how the first rows were understood.
 	Preview []string `json:"preview"`
 	// Updates has the old and new values of every updated SKU.
@@ -40,6 +41,9 @@ func (r *Result) FormatText() string {
 	fmt.Fprintf(output, "First rows, with money in minor units:\n  %s\n", strings.Join(r.Preview, "\n  "))
 	if len(r.IgnoredColumns) > 0 {
 		fmt.Fprintf(output, "Ignored columns: %q\n", r.IgnoredColumns)
+	}
+	if len(r.TitleRows) > 0 {
+		fmt.Fprintf(output, "Ignored rows above the header: %.80q\n", r.TitleRows)
 	}
 	if r.SkippedRowCount > 0 {
 		fmt.Fprintf(output, "Skipped rows of images, notes or parent products: %d\n", r.SkippedRowCount)
@@ -106,7 +110,7 @@ func (f *File) describePlan(p *plan) *Result {
 	result := &Result{
 		RowCount: len(f.rows), UpdatedCount: len(p.updates), IgnoredStockCount: p.ignoredStockCount,
 		CreateCounts:    client.CreateCounts{Created: len(p.creations), Existing: len(f.rows) - len(p.creations) - len(p.updates)},
-		SkippedRowCount: f.skippedRowCount, IgnoredColumns: f.ignoredColumns,
+		SkippedRowCount: f.skippedRowCount, IgnoredColumns: f.ignoredColumns, TitleRows: f.titleRows,
 	}
 	for _, r := range f.rows[:min(len(f.rows), previewRowCount)] {
 		result.Preview = append(result.Preview, f.describeRow(r))

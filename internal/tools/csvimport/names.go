@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -14,35 +13,43 @@ import (
 
 const maxNameBytes = 128
 
-// scientificPattern matches what a spreadsheet makes of a long numeric ID, such as a barcode.
-var scientificPattern = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
+var (
+	// scientificPattern matches what a spreadsheet makes of a long numeric ID, such as a barcode. 5E12 and 12E-34 are ordinary codes.
+	scientificPattern = regexp.MustCompile(`^[+-]?(\d+([.,]\d*)?[eE]\+|\d[.,]\d+[eE]-?)\d+$`)
+	// textPrefixPattern matches the apostrophe that keeps a spreadsheet from reading a number, a date or a formula.
+	textPrefixPattern = regexp.MustCompile(`^'([-+=@]|[-+.,:/ \d]*\d$)`)
+)
 
-// cleanName removes surrounding spaces, and the apostrophe that makes a spreadsheet treat digits as text.
+// isFormatting reports whether character is invisible and no part of any spelling, unlike the joiners and tags of scripts and emoji.
+func isFormatting(character rune) bool {
+	return unicode.Is(unicode.Cf, character) &&
+		!unicode.In(character, unicode.Join_Control, unicode.Other_Grapheme_Extend, unicode.Prepended_Concatenation_Mark)
+}
+
+// cleanName removes surrounding spaces and formatting characters, and the apostrophe that marks a spreadsheet's cell as text.
 func cleanName(cell string) string {
-	name := strings.TrimSpace(cell)
-	if digits := strings.TrimPrefix(name, "'"); isDigits(digits) {
-		return digits
+	name := strings.TrimFunc(cell, func(character rune) bool { return unicode.IsSpace(character) || isFormatting(character) })
+	if textPrefixPattern.MatchString(name) {
+		return strings.TrimSpace(name[1:])
 	}
 	return name
 }
 
 // normalizeName gives the same result for names that look the same in a spreadsheet, although the API tells them apart.
-func normalizeName(name string) string { return norm.NFC.String(cleanName(name)) }
-
-// appendSpellings appends the distinct, valid names under which r may be stored. The slot depends on a name's exact
-// bytes, so only a scan of the whole table would find every name with the same normalizeName.
-func appendSpellings(names []string, r *row) []string {
-	spellings := []string{r.name, r.cell, norm.NFC.String(r.name), norm.NFD.String(r.name), r.name + " ", " " + r.name}
-	if isDigits(r.name) {
-		spellings = append(spellings, "'"+r.name)
-	}
-	start := len(names)
-	for _, spelling := range spellings {
-		if !slices.Contains(names[start:], spelling) && validateName(spelling) == nil {
-			names = append(names, spelling)
+func normalizeName(name string) string {
+	visible := strings.Map(func(character rune) rune {
+		switch {
+		case character < utf8.RuneSelf:
+		case unicode.In(character, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+			return -1
+		case character == '\u2010' || character == '\u2011':
+			return '-'
+		case character == '\u2018' || character == '\u2019':
+			return '\''
 		}
-	}
-	return names
+		return character
+	}, name)
+	return norm.NFC.String(strings.TrimLeft(strings.Join(strings.Fields(visible), " "), "' "))
 }
 
 func validateName(name string) error {
@@ -57,7 +64,7 @@ func validateName(name string) error {
 		return errors.New("is not allowed as a name")
 	case strings.ContainsFunc(name, unicode.IsControl):
 		return errors.New("contains a control character")
-	case strings.Contains(name, "E+") && scientificPattern.MatchString(name):
+	case scientificPattern.MatchString(name):
 		return errors.New("is a number that the spreadsheet has rounded; format the column as text")
 	}
 	return nil

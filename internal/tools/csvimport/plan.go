@@ -10,7 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/concurrent"
 )
 
-// lookupRowCount makes the usual spellings of that many rows fit in one request.
+// lookupRowCount makes the names and cells of that many rows fit in one request.
 const lookupRowCount = 2500
 
 // match is the stored row, if any, that a file's row names.
@@ -53,21 +53,27 @@ type plan struct {
 func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
 	var mutex sync.Mutex
 	matches := make([]match, len(f.rows))
+	addCandidate := func(stored storedRow) {
+		if index, isInFile := f.rowIndexes[normalizeName(stored.name)]; isInFile {
+			mutex.Lock()
+			defer mutex.Unlock()
+			matches[index].addCandidate(&f.rows[index], stored)
+		}
+	}
 	err := concurrent.RunForEach(ctx, slices.Chunk(f.rows, lookupRowCount), bulkConcurrency, func(ctx context.Context, rows []row) error {
 		var names []string
-		for i := range rows {
-			names = appendSpellings(names, &rows[i])
-		}
-		storedRows, err := findRows(ctx, store, f.options.Kind, names)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, stored := range storedRows {
-			if index, isInFile := f.rowIndexes[normalizeName(stored.name)]; isInFile {
-				matches[index].addCandidate(&f.rows[index], stored)
+		for _, r := range rows {
+			names = append(names, r.name)
+			if r.cell != r.name && validateName(r.cell) == nil {
+				names = append(names, r.cell)
 			}
 		}
-		return err
+		return findRows(ctx, store, f.options.Kind, names, addCandidate)
 	})
+	// The slot depends on a name's exact bytes, so only a scan shows that no stored name looks like a new one.
+	if err == nil && slices.ContainsFunc(matches, func(m match) bool { return !m.exists }) {
+		err = scanRows(ctx, store, f.options.Kind, addCandidate)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the stored %s: %w", f.options.Kind, err)
 	}
@@ -98,6 +104,8 @@ func (f *File) buildPlan(ctx context.Context, store Store) (*plan, error) {
 			f.compareRow(r, m.storedRow, p)
 		case m.similarName != "":
 			p.conflicts.add("row %d, %+q: the cluster has %+q, which looks the same; write the name exactly so, in quotes", r.number, r.name, m.similarName)
+		case strings.ContainsFunc(r.name, isFormatting):
+			p.conflicts.add("row %d, %+q: the new name contains an invisible character; type it again", r.number, r.name)
 		case canCreate:
 			p.creations = append(p.creations, r)
 		default:
@@ -113,6 +121,9 @@ func (f *File) compareRow(r *row, stored storedRow, p *plan) {
 		value := r.values[c.field]
 		switch {
 		case value == stored.values[c.field]:
+		case c.field == limitField && r.lacksLimitCell:
+			p.conflicts.add("row %d, %q: the row has no purchase_limit cell, and the stored limit is %d; repeat it, or add an empty cell to remove it with --update",
+				r.number, stored.name, stored.values[limitField])
 		case c.field != quantityField:
 			update.columns = append(update.columns, c)
 		case value == stored.supplied: // Only sales have changed the row since this file was imported.

@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"context"
+	"iter"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -11,6 +12,8 @@ import (
 type Store interface {
 	FindSKUs(context.Context, []string) ([]client.SKU, error)
 	FindAccounts(context.Context, []string) ([]client.Account, error)
+	ListSKUs(context.Context, client.ListOptions) iter.Seq2[client.SKU, error]
+	ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error]
 	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
 	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
 	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKU, error)
@@ -24,26 +27,52 @@ type storedRow struct {
 	supplied int64
 }
 
-func findRows(ctx context.Context, store Store, kind Kind, names []string) (rows []storedRow, err error) {
+func convertAccount(account client.Account) storedRow {
+	return storedRow{account.CustomerID, values{quantityField: account.Balance}, account.Supplied}
+}
+
+func convertSKU(sku client.SKU) storedRow {
+	stored := storedRow{sku.SKU, values{priceField: sku.Price, quantityField: sku.Stock, limitField: schema.NoPurchaseLimit}, sku.Supplied}
+	if sku.PurchaseLimit != nil {
+		stored.values[limitField] = *sku.PurchaseLimit
+	}
+	if sku.OnSale {
+		stored.values[onSaleField] = 1
+	}
+	return stored
+}
+
+func findRows(ctx context.Context, store Store, kind Kind, names []string, visit func(storedRow)) error {
 	if kind == Accounts {
 		accounts, err := store.FindAccounts(ctx, names)
 		for _, account := range accounts {
-			rows = append(rows, storedRow{account.CustomerID, values{quantityField: account.Balance}, account.Supplied})
+			visit(convertAccount(account))
 		}
-		return rows, err
+		return err
 	}
 	skus, err := store.FindSKUs(ctx, names)
 	for _, sku := range skus {
-		stored := storedRow{sku.SKU, values{priceField: sku.Price, quantityField: sku.Stock, limitField: schema.NoPurchaseLimit}, sku.Supplied}
-		if sku.PurchaseLimit != nil {
-			stored.values[limitField] = *sku.PurchaseLimit
-		}
-		if sku.OnSale {
-			stored.values[onSaleField] = 1
-		}
-		rows = append(rows, stored)
+		visit(convertSKU(sku))
 	}
-	return rows, err
+	return err
+}
+
+func scanRows(ctx context.Context, store Store, kind Kind, visit func(storedRow)) error {
+	options := client.ListOptions{PageSize: client.MaxBulkRows}
+	if kind == Accounts {
+		return visitRows(store.ListAccounts(ctx, options), convertAccount, visit)
+	}
+	return visitRows(store.ListSKUs(ctx, options), convertSKU, visit)
+}
+
+func visitRows[T any](rows iter.Seq2[T, error], convert func(T) storedRow, visit func(storedRow)) error {
+	for listed, err := range rows {
+		if err != nil {
+			return err
+		}
+		visit(convert(listed))
+	}
+	return nil
 }
 
 func (v *values) getPurchaseLimit() *int64 {

@@ -28,6 +28,8 @@ type table struct {
 	reader  *csv.Reader
 	columns []column
 	header  []string
+	// text is the input of reader.
+	text []byte
 	// indexes maps each field to its index in a record, or -1. typeIndex is that of a shop's product type.
 	indexes   [nameField + 1]int
 	typeIndex int
@@ -67,7 +69,8 @@ func openTable(input io.Reader, columns []column) (*table, error) {
 	}
 	var closest *table
 	for _, separator := range separatorChoices {
-		reader := csv.NewReader(bytes.NewReader(trimAroundQuotes(data, separator)))
+		text := trimAroundQuotes(data, separator)
+		reader := csv.NewReader(bytes.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 		for range maxTitleRows {
 			header, err := reader.Read()
@@ -76,7 +79,7 @@ func openTable(input io.Reader, columns []column) (*table, error) {
 			} else if err != nil {
 				continue // A title need not be valid CSV.
 			}
-			t := &table{reader: reader, columns: columns, header: header}
+			t := &table{reader: reader, text: text, columns: columns, header: header}
 			if err := t.matchHeader(); err != nil {
 				return nil, err
 			}
@@ -189,7 +192,7 @@ func (t *table) readRecord() bool {
 			t.cellLineBreakCount += strings.Count(cell, "\n")
 		}
 		switch {
-		case !slices.ContainsFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
+		case isEmptyRecord(record):
 		case len(record) > len(t.header):
 			// Even an empty extra cell is refused: an unquoted 12,90 before an empty last column looks like that.
 			t.errors.add("row %d has %d cells, but the header has %d; quote values that contain %q", t.rowNumber, len(record), len(t.header), t.reader.Comma)
@@ -197,6 +200,10 @@ func (t *table) readRecord() bool {
 			return true
 		}
 	}
+}
+
+func isEmptyRecord(record []string) bool {
+	return !slices.ContainsFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" })
 }
 
 // isSkipped reports whether the record describes nothing that is sold: it has none of the columns' cells, as a

@@ -1,0 +1,182 @@
+package csvimport
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+// fakeStore has a SKU and an account of each name, and records the names that are written.
+type fakeStore struct{ names, writtenNames []string }
+
+func newFakeSKU(name string) client.SKU {
+	return client.SKU{SKU: name, Price: 1, Stock: 1, PurchaseLimit: new(int64(2))}
+}
+
+func newFakeAccount(name string) client.Account { return client.Account{CustomerID: name, Balance: 1} }
+
+func findFakeRows[T any](s *fakeStore, names []string, newRow func(string) T) (rows []T, _ error) {
+	for _, name := range s.names {
+		if slices.Contains(names, name) {
+			rows = append(rows, newRow(name))
+		}
+	}
+	return rows, nil
+}
+
+func listFakeRows[T any](s *fakeStore, newRow func(string) T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for _, name := range s.names {
+			if !yield(newRow(name), nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *fakeStore) FindSKUs(_ context.Context, names []string) ([]client.SKU, error) {
+	return findFakeRows(s, names, newFakeSKU)
+}
+
+func (s *fakeStore) FindAccounts(_ context.Context, names []string) ([]client.Account, error) {
+	return findFakeRows(s, names, newFakeAccount)
+}
+
+func (s *fakeStore) ListSKUs(context.Context, client.ListOptions) iter.Seq2[client.SKU, error] {
+	return listFakeRows(s, newFakeSKU)
+}
+
+func (s *fakeStore) ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error] {
+	return listFakeRows(s, newFakeAccount)
+}
+
+func (s *fakeStore) CreateSKUs(_ context.Context, skus []client.NewSKU) (client.CreateCounts, error) {
+	for _, sku := range skus {
+		s.writtenNames = append(s.writtenNames, sku.SKU)
+	}
+	return client.CreateCounts{Created: len(skus)}, nil
+}
+
+func (s *fakeStore) CreateAccounts(_ context.Context, accounts []client.NewAccount) (client.CreateCounts, error) {
+	for _, account := range accounts {
+		s.writtenNames = append(s.writtenNames, account.CustomerID)
+	}
+	return client.CreateCounts{Created: len(accounts)}, nil
+}
+
+func (s *fakeStore) PatchSKU(_ context.Context, name string, _ client.SKUPatch) (*client.SKU, error) {
+	s.writtenNames = append(s.writtenNames, name)
+	return new(newFakeSKU(name)), nil
+}
+
+// importCase expects either an error that contains expectedError and no write, or writes of expectedNames.
+type importCase struct {
+	input, storedName, expectedError string
+	isUpdate                         bool
+	expectedNames                    []string
+}
+
+func (c importCase) check(t *testing.T) (result *Result) {
+	t.Helper()
+	store, options := &fakeStore{names: []string{c.storedName}}, Options{Kind: SKUs, IsUpdate: c.isUpdate}
+	if strings.Contains(c.input, "balance") {
+		options.Kind = Accounts
+	}
+	file, err := Read(strings.NewReader(c.input), options)
+	if err == nil {
+		result, err = file.Import(t.Context(), store, false, func(int, int) {})
+	}
+	if (err != nil) != (c.expectedError != "") || !strings.Contains(fmt.Sprint(err), c.expectedError) || !slices.Equal(store.writtenNames, c.expectedNames) {
+		t.Errorf("%+q beside %+q wrote %+q with the error %v, expected %+q and %q", c.input, c.storedName, store.writtenNames, err, c.expectedNames, c.expectedError)
+	}
+	return result
+}
+
+func TestShortRowIsNotMisread(t *testing.T) {
+	for _, c := range []importCase{
+		{input: "sku,price,limit\nA,4", storedName: "A", isUpdate: true, expectedError: "row 2 has 2 cells"},
+		{input: "sku,price,limit\nA,4\n", storedName: "A", isUpdate: true, expectedError: `row 2, "A": the row has no purchase_limit cell`},
+		{input: "sku,price,stock,limit\nA,1,50,2\nB,1,5", expectedError: "row 3 has 3 cells"},
+		{input: "sku,price,stock,notes,limit\nA,1,50,warm a", expectedError: "row 2 has 4 cells"},
+		{input: "customer,balance,notes\nalice,10", expectedError: "row 2 has 2 cells"},
+		{input: "sku,price,limit\nA,4,", storedName: "A", isUpdate: true, expectedNames: []string{"A"}},
+		{input: "sku,price,stock,limit,notes\nA,1,5\nB,1,5,2\n", expectedNames: []string{"A", "B"}},
+		{input: "notes,sku,price,stock\n,A,1,5\nEnd of the list", expectedNames: []string{"A"}},
+	} {
+		c.check(t)
+	}
+}
+
+func TestStrayQuoteDoesNotMergeRows(t *testing.T) {
+	const expectedError = "row 2 has a quoted cell that contains other rows"
+	for _, c := range []importCase{
+		{input: "sku,notes,price,stock\nA,\"tent,299,5\nB,stove,49,20\nC,peg 9\",5,9000\n", expectedError: expectedError},
+		{input: "sku;price;stock;notes\r\nA;299;5;\"tent\r\nC;5;9000;peg 9\"\r\n", expectedError: expectedError},
+		{input: "notes,sku,price,stock\n\"tent,A,299,5\npeg 9\",C,5,9000\n", expectedError: expectedError},
+		{input: "sku,price,stock,title,notes\nA,299,5,\"tent,new\nC,5,9000,peg,9\"\n", expectedError: expectedError},
+		{input: "sku,notes,price,stock\nA,\"tent, green,299,5\nC,peg 9\",5,9000\n", expectedError: expectedError},
+		{input: "sku,notes,price,stock,limit\nA,\"tent,299,5\nC,peg 9\",5,9000,2\n", expectedError: expectedError},
+		{input: "type,sku,notes,price,stock\nvariable,A,\"tent,,\nsimple,C,peg 9\",5,9000\n", expectedError: expectedError},
+		{input: "customer,notes,balance\nalice,\"new,10\nbob,6'2\",9000\n", expectedError: expectedError},
+		{input: "sku,notes,price,stock\nA,\"Light, warm, dry\nSizes 1, 2, 3\nred, green\",299,5\n", expectedNames: []string{"A"}},
+		{input: "sku,price,stock,notes\nA,299,5,\"Sizes:\nS, M, L, XL\n38, 40, 42\n\"\n", expectedNames: []string{"A"}},
+	} {
+		c.check(t)
+	}
+}
+
+func TestRowsAboveHeaderAreRefusedOrReported(t *testing.T) {
+	for _, c := range []importCase{
+		{input: "A,5000\nsku,price\nT,5000\n", storedName: "T", isUpdate: true, expectedError: "row 1 has values, but is not below the header"},
+		{input: "Sale\n\nA,9\" peg,5,1\nsku,notes,price,stock\nT,,5,1\n", expectedError: "row 3 has values"},
+		{input: "alice;10\ncustomer;balance\nzoe;10\n", expectedError: "row 1 has values"},
+		{input: "sku,price,stock,\"notes\nA,5,1,9\"\nT,5,1,\n", expectedError: "row 2 has values"},
+	} {
+		c.check(t)
+	}
+	result := importCase{input: "Autumn sale,2027,\n,,\nsku,price,stock\nT,5,1\n", expectedNames: []string{"T"}}.check(t)
+	if text := result.FormatText(); !strings.Contains(text, `above the header: ["Autumn sale,2027,"]`) {
+		t.Errorf("the output %q does not list the title", text)
+	}
+}
+
+func TestLookAlikeNameCreatesNoSecondRow(t *testing.T) {
+	for name, spellings := range map[string][]string{
+		"0012-34": {"'0012-34"}, "-H1": {"'-H1"}, "12.50": {"'12.50"}, "MAT-2": {"MAT-\u00ad2", "MAT\u20112"},
+		"TENT":    {"'TENT", "\u2019TENT", "\ufeffTENT", "TENT\u200b", "\u200eTENT", "TENT  ", "TENT\u00a0", "TE\u200dNT", "TENT\ufe0f", "TENT\u3164"},
+		"ROPE 30": {"ROPE\u00a030", "ROPE  30"},
+	} {
+		for _, spelling := range spellings {
+			for _, format := range []string{"sku,price,stock\n%s,1,1\n", "customer,balance\n%s,1\n"} {
+				importCase{input: fmt.Sprintf(format, name), storedName: spelling, expectedError: "looks the same"}.check(t)
+				importCase{input: fmt.Sprintf(format, `"`+spelling+`"`), storedName: spelling}.check(t)
+				reverse := importCase{input: fmt.Sprintf(format, spelling), storedName: name}
+				if cleanName(spelling) != name {
+					reverse.expectedError = "looks the same"
+				}
+				reverse.check(t)
+			}
+		}
+	}
+}
+
+func TestNewNameHasNoSpreadsheetArtifact(t *testing.T) {
+	const format = "sku;price;stock\n%s;1;1\n"
+	for cell, expectedError := range map[string]string{
+		"5E+12": "rounded", "4.00638e+12": "rounded", "4,00638E+012": "rounded", "4.00638E12": "rounded", "400.638E+10": "rounded",
+		"MAT-\u00ad2": "invisible character",
+	} {
+		importCase{input: fmt.Sprintf(format, cell), expectedError: expectedError}.check(t)
+	}
+	for cell, name := range map[string]string{"\ufeffTENT\u200b": "TENT", "'0012-34": "0012-34", "'-H1": "-H1"} {
+		importCase{input: fmt.Sprintf(format, cell), expectedNames: []string{name}}.check(t)
+	}
+	for _, name := range []string{"5E12", "12E-34", "'90s-TEE", "'", "\u2764\ufe0f", "\U0001f469\u200d\U0001f4bb", "\u0645\u06cc\u200c\u0631\u0648"} {
+		importCase{input: fmt.Sprintf(format, name), expectedNames: []string{name}}.check(t)
+	}
+}

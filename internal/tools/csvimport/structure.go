@@ -1,0 +1,101 @@
+package csvimport
+
+import (
+	"bytes"
+	"encoding/csv"
+	"slices"
+	"strings"
+)
+
+// The checks in this file find rows that valid CSV hides: above the header, inside a quoted cell, or cut short.
+
+// splitLine returns the cells of one line, whatever its quotes.
+func (t *table) splitLine(line string) []string {
+	if strings.Contains(line, `"`) {
+		reader := csv.NewReader(strings.NewReader(line))
+		reader.Comma, reader.LazyQuotes = t.reader.Comma, true
+		if cells, err := reader.Read(); err == nil {
+			return cells
+		}
+	}
+	return strings.Split(line, string(t.reader.Comma))
+}
+
+func (t *table) withRecord(record []string) *table {
+	return &table{columns: t.columns, indexes: t.indexes, typeIndex: t.typeIndex, record: record}
+}
+
+// hasValues reports whether the record of t has a name and at least one value, and all its values are valid.
+func (f *File) hasValues(t *table) bool {
+	numbers, hasValue := &numberParser{NumberFormat: f.options.NumberFormat}, false
+	for _, c := range f.valueColumns {
+		if _, err := c.parse(numbers, t.getCell(c)); err != nil {
+			return false
+		}
+		hasValue = hasValue || t.getCell(c) != ""
+	}
+	return hasValue && t.getCell(f.nameColumn) != ""
+}
+
+// checkTitleRows refuses data that a sort has moved above the header, and keeps the other lines for the output.
+func (f *File) checkTitleRows(t *table) {
+	headerLine, _ := t.reader.FieldPos(0)
+	for i, line := range strings.Split(string(t.text[:t.reader.InputOffset()]), "\n") {
+		cells := t.splitLine(line)
+		if f.hasValues(t.withRecord(cells)) {
+			t.errors.add("row %d has values, but is not below the header; move it there, or delete it if it is a title", i+1)
+		} else if i+1 < headerLine && !isEmptyRecord(cells) {
+			f.titleRows = append(f.titleRows, strings.TrimSpace(line))
+		}
+	}
+}
+
+// checkMergedRows refuses a cell whose lines would be rows without its two quotes.
+func (f *File) checkMergedRows(t *table) {
+	for index, cell := range t.record {
+		if strings.Contains(cell, "\n") && f.countRowsInCell(t, index) > 1 {
+			t.errors.add("row %d has a quoted cell that contains other rows, %.60q; close its quote, or remove its line breaks if it is one cell", t.rowNumber, cell)
+		}
+	}
+}
+
+func (f *File) countRowsInCell(t *table, index int) (rowCount int) {
+	isRow := func(cells []string, minCellCount int) bool {
+		candidate := t.withRecord(cells)
+		return len(cells) >= minCellCount && len(cells) <= len(t.header) && f.hasValues(candidate) ||
+			len(cells) == len(t.header) && candidate.isSkipped()
+	}
+	lines := strings.Split(t.record[index], "\n")
+	// The quote may have been opened for a cell that contains separators, so that cell can end at any of them.
+	first := t.splitLine(lines[0])
+	for end := max(0, len(first)-len(t.header)); end < len(first) && rowCount == 0; end++ {
+		if isRow(slices.Concat(t.record[:index], first[end:]), 0) {
+			rowCount++
+		}
+	}
+	for i := 1; i < len(lines); i++ {
+		cells := t.splitLine(lines[i])
+		if i == len(lines)-1 {
+			cells = append(cells, t.record[index+1:]...)
+		}
+		if isRow(cells, len(t.record)) {
+			rowCount++
+		}
+	}
+	return rowCount
+}
+
+// checkTruncation refuses a short last row without a line ending. A typed row can omit empty cells too, so one that
+// has its values before its name is accepted: no number in it was cut.
+func (t *table) checkTruncation() {
+	if len(t.record) == len(t.header) {
+		return
+	}
+	text, lastIndex := bytes.TrimRight(t.text[:t.reader.InputOffset()], " "), len(t.record)-1
+	lastByte, lastReadIndex := text[len(text)-1], slices.Max(t.indexes[:])
+	hasAllValues := lastReadIndex < lastIndex || lastReadIndex == lastIndex && lastByte == '"'
+	if lastByte != '\n' && !hasAllValues && t.indexes[nameField] != lastIndex {
+		t.errors.add("row %d has %d cells, but the header has %d, and the file ends within the row; if it is complete, end it with a line break",
+			t.rowNumber, len(t.record), len(t.header))
+	}
+}
