@@ -21,8 +21,9 @@ const stallPollInterval = 10 * time.Millisecond
 type monitoredLog struct {
 	// AsyncLog is nil on a node without groups.
 	*wal.AsyncLog
-	node *node
-	loop *eventloop.Loop
+	node           *node
+	loop           *eventloop.Loop
+	wakeDescriptor int
 	// startedAt is the start of the Append in progress, or zero.
 	startedAt         time.Time
 	stallTimer        *time.Timer
@@ -36,17 +37,19 @@ type monitoredLog struct {
 }
 
 func (l *monitoredLog) open(n *node, options wal.Options) (map[layout.GroupID]raftlog.GroupLog, error) {
-	l.node, l.loop = n, n.router.drivers[message.LogPort].loop
-	l.stallTimer = time.AfterFunc(0, l.loop.Wake)
-	wakeDescriptor, err := n.router.scheduler.AddWakeDescriptor(l.loop)
-	if err != nil {
-		return nil, err
+	if l.node == nil { // A start on a full disk repeats this call, and the scheduler keeps the descriptor until it stops.
+		loop := n.router.drivers[message.LogPort].loop
+		wakeDescriptor, err := n.router.scheduler.AddWakeDescriptor(loop)
+		if err != nil {
+			return nil, err
+		}
+		l.node, l.loop, l.wakeDescriptor, l.stallTimer = n, loop, wakeDescriptor, time.AfterFunc(0, loop.Wake)
 	}
 	log, storedLogs, err := wal.Open(options)
 	if err != nil {
 		return nil, err
 	}
-	l.AsyncLog, err = wal.NewAsyncLog(log, wakeDescriptor, l.loop.Wake)
+	l.AsyncLog, err = wal.NewAsyncLog(log, l.wakeDescriptor, l.loop.Wake)
 	return storedLogs, err
 }
 
