@@ -27,7 +27,7 @@ func (r *recovery) assessDamage(voidNames []string) error {
 	var contents [][]byte
 	totalSize := len(r.tail)
 	for _, name := range voidNames {
-		data, err := r.options.Files.ReadFile(name, math.MaxInt)
+		data, err := r.readSegment(name, math.MaxInt)
 		if err != nil {
 			return err
 		}
@@ -44,10 +44,12 @@ func (r *recovery) assessDamage(voidNames []string) error {
 	}
 	damage := raftlog.Undamaged
 	switch {
-	case r.voidSequence > 0 || isShort && (len(voidNames) > 0 || r.hasNextFrame()):
+	case r.voidSequence > 0 || isShort && (len(voidNames) > 0 || r.hasNextFrame() || r.mayHaveUnreadableFrames(voidNames)):
 		damage, r.damage = raftlog.Corrupt, fmt.Errorf("frame %d is corrupt", r.last.Sequence+1)
 	case isShort:
 		damage, r.damage = raftlog.RolledBack, fmt.Errorf("the log ends at frame %d, but frame %d was written", r.last.Sequence, r.mark.Last.Sequence)
+	case !hasMark && r.mayHaveUnreadableFrames(voidNames):
+		damage, r.damage = raftlog.Corrupt, fmt.Errorf("an unreadable block may hold frame %d", r.last.Sequence+1)
 	case hasMark && r.isStartMissing():
 		r.damage = fmt.Errorf("segment %d is missing or has a corrupt header", r.firstNeeded)
 	}
@@ -73,7 +75,7 @@ func (r *recovery) assessDamage(voidNames []string) error {
 // copyAside keeps a segment with a corrupt header for an operator, since its frames may be the last copy of their entries.
 func (r *recovery) copyAside(name string) error {
 	files := r.options.Files
-	data, err := files.ReadFile(name, math.MaxInt)
+	data, err := r.readSegment(name, math.MaxInt)
 	if err != nil || len(data) <= files.GetBlockSize() {
 		return err
 	}

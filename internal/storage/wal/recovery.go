@@ -35,6 +35,8 @@ type recovery struct {
 	tail []byte
 	// version is the format of the last replayed segment, or 0.
 	version uint32
+	// unreadableEnds has, per file, the offset after its last bad sector.
+	unreadableEnds map[string]int
 }
 
 // Open recovers each group's last consecutive entries. Unless the mark proves that no acknowledged write is missing, it
@@ -49,7 +51,7 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 		l.groups = append(l.groups, groupSummary{Group: group})
 		l.groupIndexes[group] = i
 	}
-	r := recovery{Log: l, entries: make([][]raftlog.Entry, len(l.groups))}
+	r := recovery{Log: l, entries: make([][]raftlog.Entry, len(l.groups)), unreadableEnds: map[string]int{}}
 	if err := r.recoverLog(); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the write-ahead log: %w", err), l.Close())
 	}
@@ -162,7 +164,7 @@ func (r *recovery) readHeaders() (stored []storedSegment, voidNames []string, er
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
-		data, err := r.options.Files.ReadFile(name, maxHeaderSize)
+		data, err := r.readSegment(name, maxHeaderSize)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -182,7 +184,7 @@ func (r *recovery) readHeaders() (stored []storedSegment, voidNames []string, er
 
 // replaySegment applies a segment's frames up to end, or up to the first invalid one.
 func (r *recovery) replaySegment(stored storedSegment, end position) error {
-	data, err := r.options.Files.ReadFile(stored.name, math.MaxInt)
+	data, err := r.readSegment(stored.name, math.MaxInt)
 	if err != nil {
 		return err
 	}

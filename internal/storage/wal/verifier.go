@@ -118,15 +118,18 @@ func (v *Verifier) markDamaged(damaged extent) bool {
 // verifyFrames reads one window at a time into the same buffer. Each window starts at a frame, and so at a block.
 func (v *Verifier) verifyFrames(expected extent) error {
 	var last position
+	blockSize := v.files.GetBlockSize()
 	for offset, windowSize := 0, verifiedWindowSize; last != expected.last; {
+		remainingSize := expected.size - offset // A bad sector beyond it is no damage.
+		windowSize = min(windowSize, (remainingSize+blockSize-1)/blockSize*blockSize)
 		if len(v.buffer) < windowSize {
-			v.buffer = allocateAligned(windowSize, v.files.GetBlockSize())
+			v.buffer = allocateAligned(windowSize, blockSize)
 		}
 		size, err := v.files.ReadUncached(expected.name, v.buffer[:windowSize], offset)
 		if err != nil {
 			return err
 		}
-		isLastWindow := size < windowSize || offset+size > expected.size
+		isLastWindow := size < windowSize || offset+size >= expected.size
 		rest, verifiedSize := v.buffer[:size], 0
 		if offset == 0 {
 			if start, _ := parseSegmentStart(rest); start == nil {
