@@ -88,6 +88,9 @@ func Open(fileSystem vfs.FS, path string, checkError func(error)) (*Database, er
 	}
 	d := &Database{pebble: db, checkError: checkError}
 	levels, err := db.SSTables(pebble.WithProperties())
+	if err == nil {
+		err = checkManifest(fileSystem, path, slices.Concat(levels...))
+	}
 	if err != nil {
 		d.Close()
 		return nil, classifyError(err)

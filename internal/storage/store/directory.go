@@ -83,6 +83,8 @@ type Directory struct {
 	background *background.Budget
 	// filterSize is the memory that the filters of all stores take.
 	filterSize atomic.Int64
+	// reservedSize is the most that the running merges and migrations write.
+	reservedSize atomic.Int64
 	// coldReadSlots and longReadSlots are semaphores. They are separate so that lookups do not queue behind scans.
 	coldReadSlots, longReadSlots chan struct{}
 

@@ -1,10 +1,8 @@
 package store
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"syscall"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/background"
@@ -91,8 +89,7 @@ func (t *tree) runMerge(inputs []*file) {
 	output, err := t.mergeInputs(inputs)
 	if err == nil {
 		defer output.release()
-		output.loadFilter()
-	} else if t.ctx.Err() == nil {
+	} else if t.ctx.Err() == nil && !t.isBuilding {
 		t.directory.options.Logger.Warn("cannot merge files", "path", t.path, "error", err)
 	}
 	_ = t.commitChange(func(c *contents) bool { // A store that closes does not need the result.
@@ -104,7 +101,9 @@ func (t *tree) runMerge(inputs []*file) {
 }
 
 func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
-	if err := t.checkFreeSpace(sumFileSizes(inputs)); err != nil {
+	reservedSize := t.directory.reservedSize.Add(sumFileSizes(inputs))
+	defer t.directory.reservedSize.Add(-sumFileSizes(inputs))
+	if err := t.checkFreeSpace(reservedSize); err != nil {
 		return nil, err
 	}
 	table, span := inputs[0].table, inputs[0].logSpan
@@ -150,13 +149,4 @@ func (t *tree) mergeFiles(table state.Table, span logSpan, inputs []*sstable.Fil
 		}
 		return nil
 	})
-}
-
-// checkFreeSpace keeps work that cannot finish from filling the disk, which would stop the log.
-func (t *tree) checkFreeSpace(size int64) error {
-	usage, err := t.directory.fileSystem.GetDiskUsage(t.path)
-	if err == nil && usage.AvailBytes < uint64(size) {
-		return fmt.Errorf("%w: %s needs %d bytes and has %d", syscall.ENOSPC, t.path, size, usage.AvailBytes)
-	}
-	return nil
 }

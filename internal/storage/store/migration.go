@@ -31,6 +31,7 @@ func (d *Directory) MigrateStore(ctx context.Context, groupName string, convert 
 	if databaseName == "" || hasManifest(names) {
 		return nil
 	}
+	defer d.reserveMigrationSpace(filepath.Join(path, databaseName))()
 	logger, start := d.options.Logger.With("group", groupName), time.Now()
 	logger.Info("migrating a store", "from_version", 1, "to_version", formatVersion)
 	err = d.BuildStore(ctx, groupName, func(put state.PutFunc) (checkpoint state.Checkpoint, err error) {
