@@ -34,6 +34,8 @@ type File struct {
 	filter     atomic.Pointer[[]byte]
 	damage     atomic.Pointer[error]
 	onDamage   func()
+	// isSalvaged restricts reads to the page cache, where Salvage checked the blocks. The disk may have a bad copy.
+	isSalvaged bool
 }
 
 // IsDamage reports whether an error of the file system concerns a file's contents, as opposed to the process's resources.
@@ -172,6 +174,7 @@ func (f *File) Salvage() Salvage {
 	intact := &index{dictionary: f.index.dictionary}
 	salvage := Salvage{Intact: &File{
 		Descriptor: f.Descriptor, fileSystem: f.fileSystem, path: f.path, handle: f.handle, descriptor: f.descriptor, index: intact, onDamage: func() {},
+		isSalvaged: true,
 	}}
 	input := input{mode: Blocking}
 	ranges, first, wasLost := f.Ranges, f.Ranges[0].First, false

@@ -1,6 +1,7 @@
 package sstable
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"unsafe"
@@ -50,9 +51,12 @@ type input struct {
 }
 
 func (in *input) read(f *File, offset int64, size int) ([]byte, error) {
-	if in.mode >= Sequential {
+	if in.mode >= Sequential && !f.isSalvaged {
 		if !in.isInWindow(offset, size) {
-			in.moveWindow(f, offset)
+			// Other modes try the smaller read below, which may avoid a bad sector or find it in the page cache.
+			if err := in.moveWindow(f, offset); in.mode == uncached && errors.Is(err, unix.EIO) {
+				return nil, err
+			}
 		}
 		if in.isInWindow(offset, size) {
 			return in.window[offset-in.windowOffset:][:size], nil
@@ -80,8 +84,7 @@ func (in *input) isInWindow(offset int64, size int) bool {
 	return offset >= in.windowOffset && offset+int64(size) <= in.windowOffset+int64(len(in.window))
 }
 
-// moveWindow leaves errors to the caller's smaller read, so that a bad sector costs only the blocks that it touches.
-func (in *input) moveWindow(f *File, offset int64) {
+func (in *input) moveWindow(f *File, offset int64) error {
 	if in.transferBuffer == nil {
 		in.transferBuffer = transferBuffers.Get().(*[transferSize]byte)
 		in.direct = openDirect(f)
@@ -89,14 +92,13 @@ func (in *input) moveWindow(f *File, offset int64) {
 	in.windowOffset = offset &^ (directAlignment - 1)
 	in.window = in.transferBuffer[:min(transferSize, f.Size-in.windowOffset)]
 	if in.mode == Sequential && isCached(f.descriptor, in.windowOffset, len(in.window)) || in.direct == nil {
-		in.fillWindow(f.handle)
-	} else {
-		in.fillWindow(in.direct)
+		return in.fillWindow(f.handle)
 	}
+	return in.fillWindow(in.direct)
 }
 
-func (in *input) fillWindow(handle vfs.File) {
-	_ = in.task.RunBlocking(func() error {
+func (in *input) fillWindow(handle vfs.File) error {
+	return in.task.RunBlocking(func() error {
 		size, err := handle.ReadAt(in.transferBuffer[:], in.windowOffset)
 		in.window = in.transferBuffer[:size]
 		return err

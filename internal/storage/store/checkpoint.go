@@ -114,9 +114,6 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, spa
 	if err != nil {
 		return err
 	}
-	for _, f := range files {
-		f.loadFilter()
-	}
 	return s.commitChange(func(c *contents) bool {
 		if c.checkpoint.Index != span.baseIndex {
 			return false // ReplaceIfBlocked has installed a snapshot, and the process is about to restart.

@@ -82,7 +82,7 @@ func (t *tree) createFile(info fileInfo, write func(path string, info *fileInfo)
 
 // writeRows creates a file with the rows that addRows supplies, of which there must be at least one.
 func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dictionary, task *background.Task, addRows func(*sstable.Writer) error) (*file, error) {
-	return t.createFile(fileInfo{table: table, logSpan: span}, func(path string, info *fileInfo) error {
+	f, err := t.createFile(fileInfo{table: table, logSpan: span}, func(path string, info *fileInfo) error {
 		output, err := sstable.CreateOutput(t.directory.fileSystem, path, t.isWorthCaching(table), task)
 		if err != nil {
 			return err
@@ -94,6 +94,15 @@ func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dic
 		}
 		return errors.Join(err, output.Close())
 	})
+	if err != nil {
+		return nil, err
+	}
+	// The caller still has the rows, so it can write them again.
+	if err := task.RunBlocking(func() error { f.loadFilter(); return f.GetDamage() }); err != nil {
+		f.release()
+		return nil, err
+	}
+	return f, nil
 }
 
 // isWorthCaching reports whether a table's new files go through the page cache, whose pages are expensive to allocate.

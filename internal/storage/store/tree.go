@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -136,6 +138,9 @@ func (t *tree) commitChange(change func(*contents) bool) error {
 
 // startMaintenance starts the work that the current files need. The caller holds commitMutex.
 func (t *tree) startMaintenance() {
+	if t.GetDamage() != nil { // A file signals its damage only once, which may have been before it became current.
+		t.signalDamage()
+	}
 	t.startMerges()
 	t.startTask(func() { t.visitFiles((*file).loadFilter) })
 }
@@ -159,7 +164,13 @@ func (t *tree) retryOperation(description string, operation func() error) error 
 	if t.isBuilding {
 		return operation()
 	}
-	return t.directory.retryOperation(t.ctx, description+" in "+t.path, operation)
+	return t.directory.retryOperation(t.ctx, description+" in "+t.path, func() error {
+		err := operation()
+		if errors.Is(err, fs.ErrNotExist) { // verifyDirectory may be waiting for the caller's commitMutex.
+			err = errors.Join(err, t.verifyFileNames())
+		}
+		return err
+	})
 }
 
 // CountRuns returns the highest number of files that a lookup in one table must consider. It grows if merges fall behind.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 
@@ -20,9 +21,9 @@ func (t *tree) repeatVerification(verify func() error) {
 	}
 }
 
-// verifyDirectory checks the manifests, and that no file has been deleted. Reads of an open file would not notice.
+// verifyDirectory checks the manifests, and that no file has been deleted.
 func (t *tree) verifyDirectory() error {
-	if err := t.directory.restoreSmallFiles(); err != nil {
+	if err := t.verifyFileNames(); err != nil {
 		return err
 	}
 	t.commitMutex.Lock()
@@ -31,23 +32,33 @@ func (t *tree) verifyDirectory() error {
 		return nil
 	}
 	_, damage, err := t.readManifests()
-	if err != nil {
-		return err
-	}
 	if damage != nil {
 		t.reportManifestDamage(damage)
 	}
-	names, err := t.directory.fileSystem.List(t.path)
-	if err != nil && !sstable.IsDamage(err) {
+	return err
+}
+
+// verifyFileNames reports deleted files, which reads would not notice, and recreates a deleted directory.
+func (t *tree) verifyFileNames() error {
+	v, err := t.acquireVersion(&t.current)
+	if err != nil {
 		return err
 	}
+	defer v.release()
+	names, listError := t.directory.fileSystem.List(t.path)
+	if listError != nil && !sstable.IsDamage(listError) {
+		return listError
+	}
 	slices.Sort(names)
-	for _, f := range t.current.listFiles() {
+	for _, f := range v.listFiles() {
 		if _, exists := slices.BinarySearch(names, f.getName()); !exists {
 			_ = f.ReportDamage(errors.New("it has been deleted"))
 		}
 	}
-	return nil
+	if err := t.directory.restoreSmallFiles(); err != nil || !errors.Is(listError, fs.ErrNotExist) {
+		return err
+	}
+	return createDirectory(t.directory.fileSystem, t.path)
 }
 
 // verifyFiles checks every byte of the files that exist at its start. It keeps only one of them from being deleted.
