@@ -17,6 +17,8 @@ type ReadServer struct {
 	// queuedScans wait while isScanning. Admission bounds their number.
 	queuedScans []queuedScan
 	isScanning  bool
+	// endedTermCount tells whether a read has outlived the leadership that started it.
+	endedTermCount uint64
 }
 
 type queuedScan struct {
@@ -32,6 +34,17 @@ func NewReadServer(store state.Store, responder *rpc.Responder) *ReadServer {
 // Serve responds to caller with the result of read. limit is the size of the requested page, or 0.
 func (s *ReadServer) Serve(caller rpc.Caller, limit int, read ReadFunc) {
 	s.Start(limit, read, func(response schema.Response) { s.responder.Respond(caller, response) })
+}
+
+// EndTerm makes the result of every unfinished read schema.NotLeader. Its callback would otherwise combine it with
+// the state of a follower or of a later leadership.
+func (s *ReadServer) EndTerm() {
+	s.endedTermCount++
+	scans := s.queuedScans
+	s.queuedScans = nil
+	for _, scan := range scans {
+		scan.done(schema.Response{Code: schema.NotLeader})
+	}
 }
 
 // Start passes done the result of read, or a refusal. A scan may see a later state than that of this call.
@@ -59,8 +72,11 @@ func (s *ReadServer) startNextScan() {
 
 func (s *ReadServer) startRead(read ReadFunc, done func(schema.Response)) {
 	var response schema.Response
+	endedTermCount := s.endedTermCount
 	s.store.StartRead(func(reader state.Reader) { response = read(reader) }, func(isComplete bool) {
-		if !isComplete {
+		if s.endedTermCount != endedTermCount {
+			response = schema.Response{Code: schema.NotLeader}
+		} else if !isComplete {
 			response = schema.Response{Code: schema.Unavailable}
 		}
 		done(response)

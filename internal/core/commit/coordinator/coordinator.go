@@ -151,6 +151,7 @@ func (c *Coordinator) StopLeading() {
 func (c *Coordinator) endTerm() {
 	c.leader.refuseWaiters()
 	c.leader = nil
+	c.reads.EndTerm()
 	c.purchases = purchaseCache{}
 }
 

@@ -96,6 +96,7 @@ func (p *Participant) StopLeading() {
 	p.abandonWrites()
 	p.leader, p.hasCardPayments = nil, false
 	p.dropReservations()
+	p.reads.EndTerm()
 }
 
 // Receive implements message.Actor.

@@ -59,11 +59,11 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 		if len(request.Owner) > 0 {
 			p.waitForRow(caller, request.Owner, respondWithPage)
 		} else {
-			p.waitForAllRows(respondWithPage)
+			p.waitForAllRows(caller, respondWithPage)
 		}
 	case schema.ListRows:
 		if p.isPayment { // A reservation can open an account, but cannot create a SKU.
-			p.waitForAllRows(func() { p.listRows(caller, request) })
+			p.waitForAllRows(caller, func() { p.listRows(caller, request) })
 		} else {
 			p.listRows(caller, request)
 		}
@@ -87,10 +87,6 @@ func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 // readRow passes done the row's current value with those of its current reservations that commit.
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
 func (p *Participant) readRow(name []byte, done func(schema.Response)) {
-	if p.leader == nil {
-		done(schema.Response{Code: schema.NotLeader})
-		return
-	}
 	if reserved := p.findRow(name); reserved != nil {
 		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, func(row *schema.Row, exists bool) {
 			done(encodeRow(row, exists, (*schema.Row).Append))
@@ -168,25 +164,28 @@ func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 
 // waitForRow runs callback after the row's current reservations, or refuses caller if the leadership ends first.
 func (p *Participant) waitForRow(caller rpc.Caller, name []byte, callback func()) {
-	finish := func(*schema.Row, bool) {
-		if p.leader != nil {
+	if row := p.findRow(name); row != nil {
+		p.waitFor(&row.waitList, &row.Row, row.exists, p.refuseIfCancelled(caller, callback))
+	} else {
+		callback()
+	}
+}
+
+func (p *Participant) waitForAllRows(caller rpc.Caller, callback func()) {
+	if p.escrow.all.reservationCount > 0 {
+		p.waitFor(&p.escrow.all, &schema.Row{}, false, p.refuseIfCancelled(caller, callback))
+	} else {
+		callback()
+	}
+}
+
+func (p *Participant) refuseIfCancelled(caller rpc.Caller, callback func()) func(*schema.Row, bool) {
+	return func(row *schema.Row, _ bool) {
+		if row != nil {
 			callback()
 		} else {
 			p.responder.RespondCode(caller, schema.NotLeader)
 		}
-	}
-	if row := p.findRow(name); row != nil {
-		p.waitFor(&row.waitList, &row.Row, row.exists, finish)
-	} else {
-		finish(nil, false)
-	}
-}
-
-func (p *Participant) waitForAllRows(callback func()) {
-	if p.escrow.all.reservationCount == 0 {
-		callback()
-	} else {
-		p.waitFor(&p.escrow.all, &schema.Row{}, false, func(*schema.Row, bool) { callback() })
 	}
 }
 

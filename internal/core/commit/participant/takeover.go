@@ -44,7 +44,7 @@ func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
 	p.adjustHolds(r, +1)
 }
 
-// dropReservations ends a leadership. The reads that wait for a row get a nil row.
+// dropReservations ends a leadership. The waiting reads get a nil row.
 func (p *Participant) dropReservations() {
 	rows := slices.SortedFunc(p.escrow.rows.All(), func(a, b *reservedRow) int { return bytes.Compare(a.Name, b.Name) })
 	p.escrow.reservations = reservations{}
@@ -54,10 +54,7 @@ func (p *Participant) dropReservations() {
 		}
 	}
 	for _, row := range rows {
-		for _, w := range row.waiters {
-			for _, callback := range w.callbacks {
-				callback(nil, false)
-			}
-		}
+		row.cancelWaiters()
 	}
+	p.escrow.all.cancelWaiters()
 }

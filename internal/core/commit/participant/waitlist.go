@@ -46,3 +46,14 @@ func (l *waitList) notify(serial uint64, committed *effect, complete []*waiter) 
 	}
 	return complete
 }
+
+// cancelWaiters passes a nil row to every callback.
+func (l *waitList) cancelWaiters() {
+	waiters := l.waiters
+	l.waiters = nil
+	for _, w := range waiters {
+		for _, callback := range w.callbacks {
+			callback(nil, false)
+		}
+	}
+}
