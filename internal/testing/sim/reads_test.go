@@ -53,33 +53,23 @@ func TestCustomerCommitsInPrepareOrder(t *testing.T) {
 	})
 }
 
-// The first attempt commits last, because a sold-out hint delays its payment prepare. A list of charges waits for
-// the second attempt while a new coordinator delivers all three decisions.
+// A sold-out hint delays the first attempt's payment prepare. A list of charges waits for two attempts while a new
+// coordinator delivers all three decisions.
 func TestRecoveryDeliversCustomerCommitsInOrder(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		scarce := schema.Row{Name: []byte("scarce"), PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
-		s.execute(s.newSKUCreation(scarce))
-		declined, first := s.newCheckout("declined", 2), s.newCheckout("first", 1)
-		declined.Cart.Lines[0], first.Cart.Lines[0] = schema.Line{SKU: scarce.Name, Quantity: 1}, schema.Line{SKU: scarce.Name, Quantity: 1}
-		s.awaitOutcome(s.send(declined), schema.OutOfStock)
-		s.awaitOutcome(s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Adjustment, Owner: scarce.Name, Key: []byte("restock"), Amount: 1})), schema.OK)
-		s.healAndSettle()
-
+		first := s.startStagedCheckout()
 		s.getLeader(orderGroup).setHold(coordinator.Hold{Delivery: true})
-		s.holdMessages(func(m message.Message) bool {
-			return isInventoryVote(m) && (len(s.held) == 0 || parseVotes(m)[0].Sequence == parseVotes(s.held[0])[0].Sequence)
-		})
-		s.send(first)
+		second := s.send(s.newCheckout("second", 1))
 		s.runFor(10 * time.Millisecond)
-		s.awaitOutcome(s.send(s.newCheckout("second", 1)), schema.OK)
+		requireEqual("the code of the first key", s.execute(s.newKeyed(schema.GetOutcome, "staged")).Code, schema.NotFound)
+		s.releaseMessages()
+		s.awaitOutcome(first, schema.OK)
+		s.awaitOutcome(second, schema.OK)
 		s.history.gateways = []*node{s.client}
 		charges := s.newOwnedRequest(layout.Payment, schema.Request{Operation: schema.ListCharges, Owner: customerName, Limit: schema.MaxPageSize})
 		s.recordListing(charges, func() {})
 		s.runFor(10 * time.Millisecond)
 		s.awaitOutcome(s.send(s.newCheckout("third", 1)), schema.OK)
-		requireEqual("the code of the first key", s.execute(s.newKeyed(schema.GetOutcome, "first")).Code, schema.NotFound)
-		s.releaseMessages()
-		s.awaitOutcome(first, schema.OK)
 		requireEqual("the answer to the list", charges.answer, nil)
 		s.getLeader(orderGroup).stopProcess(false)
 		s.await(charges)

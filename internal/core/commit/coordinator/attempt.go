@@ -38,7 +38,9 @@ type leg struct {
 	// A leg is sent once all legs of lower stages have voted Yes. isHinted means that it is expected to vote No.
 	stage            int
 	isSent, isHinted bool
-	verdict          commit.Verdict
+	// isDeferred means that it passes through outgoingStream.deferred.
+	isDeferred bool
+	verdict    commit.Verdict
 }
 
 // attempt is one run of two-phase commit.
@@ -54,6 +56,8 @@ type attempt struct {
 	code schema.Code
 	sku  []byte
 	legs []leg
+	// stage is the highest that has started.
+	stage int
 	// purchaseLimits joins the details of inventory's Yes votes.
 	purchaseLimits []byte
 	createdCount   uint64
@@ -113,38 +117,37 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 		}
 	}
 	l.assignStages(now, a)
+	l.enqueueBehindCustomers(a)
+	l.deferPrepares(a)
 	l.sendPrepares(now, a, 0)
 }
 
+// sendPrepares starts a stage.
 func (l *leader) sendPrepares(now time.Time, a *attempt, stage int) {
-	t := a.transaction
+	a.stage = stage
 	for i := range a.legs {
-		leg := &a.legs[i]
-		if leg.stage != stage {
-			continue
+		switch leg := &a.legs[i]; {
+		case leg.stage != stage:
+		case leg.isDeferred:
+			l.sendDeferredPrepares(now, leg.stream, a.transaction.ownerHash)
+		default:
+			l.sendPrepare(now, a, leg)
 		}
-		leg.isSent = true
-		l.prepare = commit.Prepare{Sequence: a.sequence, Changes: l.prepare.Changes[:0]}
-		for _, change := range leg.changes {
-			l.prepare.Changes = append(l.prepare.Changes, change.Change)
-		}
-		if leg.stream.isPayment {
-			l.prepare.CreatedAt, l.prepare.Order, l.prepare.Authorization = a.createdAt, t.refundedOrder.Attempt, t.authorization
-			for _, change := range leg.changes {
-				l.enqueueBehindCustomer(a, l.table.HashName(change.Name))
-			}
-		}
-		l.buffer = l.prepare.Append(l.buffer[:0])
-		leg.stream.addPrepare(now, l.buffer)
 	}
 }
 
-// enqueueBehindCustomer fixes an attempt's position among its customer's, in the order that the payment group sees.
-func (l *leader) enqueueBehindCustomer(a *attempt, customerHash uint64) {
-	if previous := l.lastByCustomer.Swap(customerHash, a); previous != nil && previous != a {
-		previous.successors = append(previous.successors, a)
-		a.predecessorCount++
+func (l *leader) sendPrepare(now time.Time, a *attempt, leg *leg) {
+	t := a.transaction
+	leg.isSent = true
+	l.prepare = commit.Prepare{Sequence: a.sequence, Changes: l.prepare.Changes[:0]}
+	for _, change := range leg.changes {
+		l.prepare.Changes = append(l.prepare.Changes, change.Change)
 	}
+	if leg.stream.isPayment {
+		l.prepare.CreatedAt, l.prepare.Order, l.prepare.Authorization = a.createdAt, t.refundedOrder.Attempt, t.authorization
+	}
+	l.buffer = l.prepare.Append(l.buffer[:0])
+	leg.stream.addPrepare(now, l.buffer)
 }
 
 // prefetchAttempts overlaps the cache misses of the attempts that follow queue[0], one level of pointers per distance.
@@ -180,17 +183,17 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	}
 	l.prefetchAttempts(l.attempts[index:])
 	a := l.attempts[index]
-	isAwaitingVote, hasUnsentLeg, isContended, stage := false, false, false, 0
+	isAwaitingVote, hasUnsentLeg, isContended := false, false, false
 	for i := range a.legs {
 		leg := &a.legs[i]
 		if leg.stream == from {
-			leg.verdict, stage = vote.Verdict, leg.stage
+			leg.verdict = vote.Verdict
 			l.updateHints(now, leg, vote)
 			if vote.IsShortage {
 				l.observeShortage(now, a, leg, vote)
 			}
 		}
-		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.isSent && leg.verdict == 0), hasUnsentLeg || !leg.isSent
+		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.stage <= a.stage && leg.verdict == 0), hasUnsentLeg || !leg.isSent
 		isContended = isContended || leg.verdict == commit.Contended
 	}
 	switch vote.Verdict {
@@ -212,7 +215,7 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	case isContended:
 		l.concludeAttempt(a, abortAttempt)
 	case hasUnsentLeg:
-		l.sendPrepares(now, a, stage+1)
+		l.sendPrepares(now, a, a.stage+1)
 	default:
 		l.concludeAttempt(a, schema.OK)
 	}

@@ -9,6 +9,7 @@ import (
 
 func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 	a.phase, a.code = concluded, code
+	l.dropDeferredPrepares(a)
 	l.advanceAttempts(a)
 }
 
@@ -36,10 +37,8 @@ func (l *leader) clearAttempt(a *attempt) {
 		}
 	}
 	a.successors = nil
-	for i := 0; i < len(a.legs) && a.legs[i].stream.isPayment; i++ {
-		for _, change := range a.legs[i].changes {
-			l.lastByCustomer.Remove(l.table.HashName(change.Name), a)
-		}
+	for _, change := range a.transaction.listAccountChanges() {
+		l.lastByCustomer.Remove(l.table.HashName(change.Name), a)
 	}
 }
 

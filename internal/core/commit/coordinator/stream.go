@@ -47,10 +47,13 @@ type outgoingStream struct {
 	lostSince time.Time
 	// parked has the transactions that wait for the participant to be reachable.
 	parked []*transaction
+	// deferred has the unsent prepares by the hash of their customer, in the order of their attempts.
+	deferred map[uint64][]deferredPrepare
 }
 
 func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
 	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
+	s.deferred = map[uint64][]deferredPrepare{}
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
 	l.tracker.Query(now, group)
