@@ -68,6 +68,7 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	requireSettlements("capture 100 on auth_1 for order " + firstID)
 
 	requireOutput(buyTent("alice", "cart-3", "auth_3", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\nvoid auth_3\n")
+	requireOutput(buyTent("guest", "cart-3", "auth_1", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\n")
 	output := buyTent("alice", "cart-4", "auth_4", "-endpoints", startLossyProxy(t, c, true))
 	secondID := parseOrderID(output)
 	requireOutput(output, "order "+secondID+", found by its key\n")

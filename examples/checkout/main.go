@@ -60,7 +60,7 @@ func buySKU(config client.Config, customerID, skuName, cartID, authorization str
 		// The consumer of the event feed captures the card (see examples/capture).
 		fmt.Printf("order %s, total %d, replayed %t\n", order.OrderID, order.Total, order.IsReplayed)
 	case errors.As(err, &decline):
-		handleDecline(checkout, decline.Code)
+		return handleDecline(store, checkout, decline.Code)
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return resolveOutcome(store, checkout)
 	default:
@@ -70,12 +70,24 @@ func buySKU(config client.Config, customerID, skuName, cartID, authorization str
 }
 
 // handleDecline ends a cart. Another try needs a new cart ID and a new authorization.
-func handleDecline(checkout client.CheckoutRequest, code client.Code) {
+func handleDecline(store *client.Client, checkout client.CheckoutRequest, code client.Code) error {
 	fmt.Printf("declined: %s\n", code)
 	// An authorization that is already used pays for another order, which still has to be captured.
-	if checkout.Payment.Authorization != "" && code != client.AuthorizationUsed {
-		fmt.Printf("void %s\n", checkout.Payment.Authorization) // This stands in for the call to the card processor.
+	if checkout.Payment.Authorization == "" || code == client.AuthorizationUsed {
+		return nil
 	}
+	if code == client.Cancelled { // The key may have been cancelled before the store saw the authorization.
+		for order, err := range store.ListCustomerOrders(context.Background(), checkout.CustomerID, client.ListOptions{}) {
+			if err != nil {
+				return fmt.Errorf("keep the authorization, and retry with the same cart ID: %w", err)
+			}
+			if order.Payment.Authorization == checkout.Payment.Authorization {
+				return nil
+			}
+		}
+	}
+	fmt.Printf("void %s\n", checkout.Payment.Authorization) // This stands in for the call to the card processor.
+	return nil
 }
 
 // resolveOutcome gives up on a checkout without an answer. Cancelling its key either finds the order or prevents it.
@@ -87,7 +99,7 @@ func resolveOutcome(store *client.Client, checkout client.CheckoutRequest) error
 	case outcome.Status == client.StatusCommitted:
 		fmt.Printf("order %s, found by its key\n", outcome.OrderID)
 	default:
-		handleDecline(checkout, outcome.Code)
+		return handleDecline(store, checkout, outcome.Code)
 	}
 	return nil
 }

@@ -52,7 +52,9 @@ type attempt struct {
 	startedAt time.Time
 	phase     phase
 	ruleCheck checkState
-	// code and sku are the decision, from the phase concluded on.
+	// isLast means that no retry follows an abort.
+	isLast bool
+	// code and sku are the decision, from the phase concluded on. Before that, they are those of a No.
 	code schema.Code
 	sku  []byte
 	legs []leg
@@ -198,11 +200,11 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	}
 	switch vote.Verdict {
 	case commit.No:
-		if !from.isPayment {
-			a.sku = vote.Detail
+		if from.isPayment {
+			a.code, a.sku = vote.Code, nil
+		} else {
+			a.code, a.sku = vote.Code, vote.Detail
 		}
-		l.concludeAttempt(a, vote.Code)
-		return
 	case commit.Yes:
 		if reader := codec.NewReader(vote.Detail); a.transaction.operation == schema.CreateAccounts {
 			a.createdCount += reader.ReadUint()
@@ -211,6 +213,8 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 		}
 	}
 	switch {
+	case a.code != schema.OK && !a.isAwaitingAuthorization():
+		l.concludeAttempt(a, a.code)
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
 	case isContended:
 		l.concludeAttempt(a, abortAttempt)
@@ -226,6 +230,7 @@ func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.C
 	a := t.attempt
 	if a == nil {
 		a = l.newAttempt(now, t)
+		l.enqueueBehindCustomers(a)
 	}
 	// A Hold can delay the proposal, and a parked or retrying transaction must not start another attempt meanwhile.
 	a.sku, t.isDecided = sku, true

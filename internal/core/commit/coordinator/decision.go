@@ -99,6 +99,8 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 		l.deliverDecision(now, a)
 	}
 	switch {
+	case a.code == abortAttempt && a.isLast:
+		l.refuseTransaction(t, schema.Unavailable)
 	case a.code == abortAttempt:
 		l.scheduleRetry(now, t)
 	case t.operation == schema.CreateAccounts:

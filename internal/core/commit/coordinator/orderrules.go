@@ -66,7 +66,7 @@ type limitCheck struct {
 
 // dependsOnEarlierOrders is also true of a refund that exceeds a limit, which the order's earlier refund may have caused.
 func (a *attempt) dependsOnEarlierOrders() bool {
-	return a.code == schema.OK || a.code == schema.LimitExceeded && a.transaction.operation == schema.Refund
+	return a.code == schema.OK || a.code == schema.LimitExceeded && a.transaction.operation == schema.Refund || a.mayHideUsedAuthorization()
 }
 
 // checkOrderRules may change a commit into a decline. It returns false while a read is running, and then advances a itself.
@@ -75,6 +75,8 @@ func (l *leader) checkOrderRules(a *attempt) (isChecked bool) {
 	case a.ruleCheck != unchecked:
 	case a.transaction.operation == schema.Refund:
 		l.checkRefund(a)
+	case a.mayHideUsedAuthorization():
+		l.checkAuthorization(a)
 	case len(a.purchaseLimits) > 0:
 		l.checkPurchaseLimits(a)
 	}

@@ -83,6 +83,7 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 	}
 	for i := range a.legs {
 		switch leg := &a.legs[i]; {
+		case i == 0 && len(t.authorization) > 0: // Any decline needs this vote, and its reservation blocks no other cart.
 		case isSoldOut && !leg.isHinted:
 			leg.stage = 1
 		case isSoldOut:
