@@ -37,6 +37,8 @@ type leaderView struct {
 	term       uint64
 	queriedAt  time.Time
 	queryCount int
+	// requestedAt is the time of the last call of Query while the group is in waitingGroups, and otherwise zero.
+	requestedAt time.Time
 	// confirmedCount is queryCount when a hint last named this leader and term.
 	confirmedCount int
 }
@@ -52,6 +54,8 @@ type Tracker struct {
 	leaders []leaderView
 	// budgetSpentUntil is when the queries so far would have ended at one per querySpacing.
 	budgetSpentUntil time.Time
+	// waitingGroups get the budget in this order, so that silent groups cannot take all of it.
+	waitingGroups []layout.GroupID
 }
 
 // NewTracker returns a Tracker that first assumes each group's preferred leader.
@@ -78,11 +82,26 @@ func (t *Tracker) ObserveWait(now time.Time, group layout.GroupID, oldestAge tim
 
 // Query asks the members of a group for its leader, unless it did so recently.
 func (t *Tracker) Query(now time.Time, group layout.GroupID) {
-	view := &t.leaders[group]
-	if now.Sub(view.queriedAt) < queryInterval || !t.spendBudget(now) {
-		return
+	if view := &t.leaders[group]; now.Sub(view.queriedAt) >= queryInterval {
+		if view.requestedAt.IsZero() {
+			t.waitingGroups = append(t.waitingGroups, group)
+		}
+		view.requestedAt = now
 	}
-	view.queriedAt = now
+	for len(t.waitingGroups) > 0 {
+		first := t.waitingGroups[0]
+		if now.Sub(t.leaders[first].requestedAt) < watchDuration {
+			if !t.spendBudget(now) {
+				return
+			}
+			t.sendQuery(now, first)
+		}
+		t.leaders[first].requestedAt, t.waitingGroups = time.Time{}, t.waitingGroups[1:]
+	}
+}
+
+func (t *Tracker) sendQuery(now time.Time, group layout.GroupID) {
+	t.leaders[group].queriedAt = now
 	payload := codec.AppendUint([]byte{byte(message.LeaderQuery)}, uint64(group))
 	for _, member := range t.selectAskedMembers(group) {
 		t.outbox.Send(message.Address{Node: member, Port: message.ReplicationPort}, payload)
