@@ -16,8 +16,8 @@ const (
 	// pingTimeout leaves a coordinator time to name the participants that did not commit.
 	pingTimeout       = 700 * time.Millisecond
 	readinessLifetime = 100 * time.Millisecond
-	// minProbedGroupCount keeps probes from connecting every node to every leader of a large cluster.
-	minProbedGroupCount = 3
+	// Many groups lengthen that lifetime, which bounds a node's pings per second.
+	readinessLifetimePerGroup, maxReadinessLifetime = 25 * time.Millisecond, time.Second
 )
 
 // readinessCache bounds the rate of probes, because /readyz is open to anyone.
@@ -32,14 +32,10 @@ func (n *node) ProbeReadiness() control.Readiness {
 	cache := &n.readiness
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if time.Since(cache.checkedAt) < readinessLifetime {
+	if time.Since(cache.checkedAt) < min(max(readinessLifetime, time.Duration(len(cache.readiness))*readinessLifetimePerGroup), maxReadinessLifetime) {
 		return cache.readiness
 	}
-	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
-	var calls []gateway.Call
-	for _, group := range listProbedGroups(n.layout, n.self.ID, len(n.config.Nodes)) {
-		calls = append(calls, gateway.Call{Group: group, Request: ping})
-	}
+	calls := buildProbeCalls(n.layout)
 	done := make(chan struct{})
 	n.Submit(0, &gateway.Submission{Calls: calls, Timeout: pingTimeout, IsUrgent: true, OnDone: func() { close(done) }})
 	<-done
@@ -50,15 +46,13 @@ func (n *node) ProbeReadiness() control.Readiness {
 	return cache.readiness
 }
 
-// listProbedGroups returns a node's sample of the order groups. The samples of all nodes cover every group.
-func listProbedGroups(l *layout.Layout, node layout.NodeID, nodeCount int) []layout.GroupID {
-	groups := l.ListGroups(layout.Order)
-	sample := make([]layout.GroupID, min(len(groups), max(minProbedGroupCount, len(groups)/nodeCount+1)))
-	for i := range sample {
-		// The groups are far apart, and so in different replica sets.
-		sample[i] = groups[(int(node)+i*len(groups)/len(sample))%len(groups)].ID
+// buildProbeCalls pings every order group, since a sample can miss most of the failed groups, or have only those.
+func buildProbeCalls(l *layout.Layout) (calls []gateway.Call) {
+	ping := (&schema.Request{Operation: schema.Ping}).Append(nil)
+	for _, group := range l.ListGroups(layout.Order) {
+		calls = append(calls, gateway.Call{Group: group.ID, Request: ping})
 	}
-	return sample
+	return calls
 }
 
 func decodeProbe(l *layout.Layout, group layout.GroupID, response schema.Response) control.Probe {

@@ -23,18 +23,14 @@ func buildProbedLayout(groupCounts ...int) *layout.Layout {
 	return layout.New(groups, 0)
 }
 
-func TestProbesOfAllNodesCoverEveryOrderGroup(t *testing.T) {
-	for _, nodeCount := range []int{10, 11, 100} {
-		for groupCount := 1; groupCount <= 350; groupCount++ {
-			l, isProbed := buildProbedLayout(groupCount, 1, 1), map[layout.GroupID]bool{}
-			for node := range nodeCount {
-				for _, group := range listProbedGroups(l, layout.NodeID(node), nodeCount) {
-					isProbed[group] = true
-				}
-			}
-			if len(isProbed) != groupCount {
-				t.Fatalf("%d nodes probe %d of %d groups", nodeCount, len(isProbed), groupCount)
-			}
+func TestEachNodeProbesEveryOrderGroup(t *testing.T) {
+	for groupCount := 1; groupCount <= 350; groupCount++ {
+		isProbed := map[layout.GroupID]bool{}
+		for _, call := range buildProbeCalls(buildProbedLayout(groupCount, 1, 1)) {
+			isProbed[call.Group] = true
+		}
+		if len(isProbed) != groupCount {
+			t.Fatalf("a node probes %d of %d groups", len(isProbed), groupCount)
 		}
 	}
 }

@@ -17,7 +17,7 @@ type Probe struct {
 	WorkingShare float64 `json:"working_share"`
 }
 
-// Readiness holds one node's probes of a sample of the order groups.
+// Readiness holds one node's probes of the order groups.
 type Readiness []Probe
 
 // Check returns an error unless most checkouts can commit. It tolerates the rest, because one failed group of a large
