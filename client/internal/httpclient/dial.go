@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http/httptrace"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -61,16 +63,27 @@ func (h *Host) startDial(isHTTP1 bool) {
 	h.dialCount++
 	h.pool.connectionCount.Add(1)
 	go func() {
-		ctx, cancel := context.WithTimeout(h.lifetime, h.pool.DialTimeout)
-		defer cancel()
-		socket, multiplexed, err := h.negotiate(ctx, isHTTP1)
+		socket, multiplexed, err := h.negotiate(isHTTP1)
 		h.finishDial(socket, multiplexed, err)
 	}()
 }
 
+// withTimeoutAfterResolution starts the timeout at a dial's first connect. The resolver has its own timeouts, and would
+// never reach its second name server if every lookup were cancelled early.
+func withTimeoutAfterResolution(parent context.Context, timeout time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	startTimer := sync.OnceFunc(func() { time.AfterFunc(timeout, func() { cancel(os.ErrDeadlineExceeded) }) })
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(_, _ string) { startTimer() }}), func() { cancel(nil) }
+}
+
 // negotiate opens a connection. multiplexed is nil if its protocol is HTTP/1.1.
-func (h *Host) negotiate(ctx context.Context, isHTTP1 bool) (socket net.Conn, multiplexed *http2Connection, err error) {
+func (h *Host) negotiate(isHTTP1 bool) (socket net.Conn, multiplexed *http2Connection, err error) {
+	ctx, cancel := withTimeoutAfterResolution(h.lifetime, h.pool.DialTimeout)
+	defer cancel()
 	socket, err = h.openSocket(ctx, isHTTP1)
+	if err != nil && ctx.Err() != nil {
+		err = &net.OpError{Op: "dial", Net: "tcp", Err: context.Cause(ctx)}
+	}
 	tlsSocket, isTLS := socket.(*tls.Conn)
 	if err != nil || isHTTP1 || isTLS && tlsSocket.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
 		return socket, nil, err
@@ -79,7 +92,7 @@ func (h *Host) negotiate(ctx context.Context, isHTTP1 bool) (socket net.Conn, mu
 	multiplexed = newHTTP2Connection(h, socket)
 	err = multiplexed.exchangePrefaces()
 	if !stopTimeout() {
-		return socket, nil, ctx.Err()
+		return socket, nil, context.Cause(ctx)
 	}
 	if err == nil {
 		return socket, multiplexed, nil
@@ -89,7 +102,7 @@ func (h *Host) negotiate(ctx context.Context, isHTTP1 bool) (socket net.Conn, mu
 		return socket, nil, err
 	}
 	// Plain HTTP has no negotiation: an HTTP/1.1 server answers the preface with an error, or closes the connection.
-	return h.negotiate(ctx, true)
+	return h.negotiate(true)
 }
 
 func (h *Host) openSocket(ctx context.Context, isHTTP1 bool) (net.Conn, error) {

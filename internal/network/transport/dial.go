@@ -8,17 +8,15 @@ import (
 	"time"
 )
 
-// connectTimeout allows for slow name resolution.
-const connectTimeout = 5 * time.Second
+// synRetryCount ends a connect within 7 s. A timeout of the dialer would also cancel a slow name resolution, on every attempt.
+const synRetryCount = 2
 
 // dialState paces connection attempts. TCP connects are cheap and overlap, because the kernel retransmits a lost SYN only
 // after a second. TLS handshakes are not cheap, so only the first connect proceeds to one.
 type dialState struct {
 	// connectContext is that of the TCP connects in progress, or nil.
-	connectContext context.Context
-	cancelConnects context.CancelFunc
-	// lastConnectTime is when the peer's kernel last accepted or refused a connection.
-	lastConnectTime                     time.Duration
+	connectContext                      context.Context
+	cancelConnects                      context.CancelFunc
 	nextHandshakeTime, handshakeBackoff time.Duration
 	// handshakeCount is the number of outgoing handshakes in progress.
 	handshakeCount int
@@ -51,8 +49,16 @@ func (p *peer) resetDials() {
 	p.nextHandshakeTime, p.handshakeBackoff = 0, 0
 }
 
+func limitSYNRetries(_, _ string, conn syscall.RawConn) error {
+	var optionErr error
+	err := conn.Control(func(descriptor uintptr) {
+		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_SYNCNT, synRetryCount)
+	})
+	return errors.Join(err, optionErr)
+}
+
 func (t *Transport) dialSocket(ctx context.Context, address string) (*socket, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Control: limitSYNRetries, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -97,7 +103,7 @@ func (p *peer) handleConnectError(ctx context.Context, err error) {
 	if !errors.Is(err, syscall.ECONNREFUSED) {
 		return
 	}
-	p.lastConnectTime, p.handshakeBackoff = now, 0
+	p.handshakeBackoff = 0
 	if p.connection != nil {
 		p.connection.retire()
 	}
@@ -110,7 +116,6 @@ func (p *peer) beginHandshake(ctx context.Context, startTime time.Duration) uint
 		return 0
 	}
 	now := p.transport.readClock()
-	p.lastConnectTime = now
 	p.abandonConnects()
 	if !p.needsConnection() {
 		return 0

@@ -12,13 +12,13 @@ import (
 const MaxPayloadSize = 32 << 20
 
 // A frame header is little-endian: payload size (4 bytes), kind (1), then origin, From.Node, From.Port, To.Node
-// and To.Port (2 each), then the origin's generation and the timestamp (4 each).
-const frameHeaderSize = 23
+// and To.Port (2 each), then the origin's generation and the timestamp (4 each), and otherRelay (2).
+const frameHeaderSize = 25
 
 type frameKind uint8
 
 const (
-	// These kinds are addressed to To.Node and may pass through one relay.
+	// These kinds are addressed to To.Node and may pass through relays.
 	messageFrame frameKind = iota
 	probeFrame
 	probeReplyFrame
@@ -32,11 +32,20 @@ const (
 	frameKindCount
 )
 
+// optionalNode is a node's ID plus 1, or 0 for none.
+type optionalNode uint16
+
+func newOptionalNode(id layout.NodeID) optionalNode { return optionalNode(id + 1) }
+
+func (n optionalNode) getNode() (id layout.NodeID, exists bool) { return layout.NodeID(n - 1), n != 0 }
+
 type frame struct {
 	message.Message
 	// origin is the machine that created the frame. It differs from the connection's peer after a relay.
 	origin machine
 	kind   frameKind
+	// otherRelay is set on a route with two relays: to the second one on the first hop, and then to the first one.
+	otherRelay optionalNode
 	// timestamp is when a ping was sent. Its pong returns it, plus the time for which the pong was deferred.
 	timestamp uint32
 }
@@ -50,7 +59,8 @@ func appendFrameHeader(buffer []byte, f *frame) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Node))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Port))
 	buffer = binary.LittleEndian.AppendUint32(buffer, f.origin.Generation)
-	return binary.LittleEndian.AppendUint32(buffer, f.timestamp)
+	buffer = binary.LittleEndian.AppendUint32(buffer, f.timestamp)
+	return binary.LittleEndian.AppendUint16(buffer, uint16(f.otherRelay))
 }
 
 // frameParser decodes a byte stream that is split at arbitrary offsets. Each payload gets its own allocation,
@@ -102,6 +112,7 @@ func (p *frameParser) decodeHeader() error {
 	f.To.Port = message.Port(binary.LittleEndian.Uint16(p.header[13:]))
 	f.origin.Generation = binary.LittleEndian.Uint32(p.header[15:])
 	f.timestamp = binary.LittleEndian.Uint32(p.header[19:])
+	f.otherRelay = optionalNode(binary.LittleEndian.Uint16(p.header[23:]))
 	if size > MaxPayloadSize {
 		return fmt.Errorf("frame payload size %d exceeds the limit of %d", size, MaxPayloadSize)
 	}
@@ -110,6 +121,9 @@ func (p *frameParser) decodeHeader() error {
 	}
 	if node := max(f.origin.Node, f.From.Node, f.To.Node); int(node) >= p.nodeCount {
 		return fmt.Errorf("frame names node %d, but the cluster has %d nodes", node, p.nodeCount)
+	}
+	if relay, exists := f.otherRelay.getNode(); exists && int(relay) >= p.nodeCount {
+		return fmt.Errorf("frame names relay %d, but the cluster has %d nodes", relay, p.nodeCount)
 	}
 	p.payloadSize = int(size)
 	return nil

@@ -50,6 +50,8 @@ func (b *repairBudget) takeToken(now time.Duration) {
 type linkState struct {
 	isPingPending, isUrgentPingPending, isPongPending, isPongUrgent bool
 	isAwaitingPong, isMonitored                                     bool
+	// awaitStartTime is when the wait for a pong began.
+	awaitStartTime time.Duration
 	// repairTime is when the wait for a pong times out, and timeoutCount how often it has.
 	repairTime   time.Duration
 	timeoutCount int
@@ -98,7 +100,7 @@ func (p *peer) awaitPong(now time.Duration) {
 	if p.isAwaitingPong {
 		return
 	}
-	p.isAwaitingPong, p.timeoutCount, p.repairTime = true, 0, now+p.getTimeout()
+	p.isAwaitingPong, p.timeoutCount, p.awaitStartTime, p.repairTime = true, 0, now, now+p.getTimeout()
 	m := &p.transport.monitor
 	if !p.isMonitored {
 		p.isMonitored = true

@@ -67,7 +67,7 @@ func (c *connection) handleFrame(f *frame, now time.Duration) {
 		p.forwardFrame(f, now)
 	default:
 		if f.origin.Node != p.id {
-			t.peers[f.origin.Node].handleRelayedFrame(f.kind, p, now)
+			t.peers[f.origin.Node].handleRelayedFrame(f.kind, route{p, f.otherRelay}, now)
 		}
 		if f.kind == messageFrame {
 			t.messages = append(t.messages, f.Message)

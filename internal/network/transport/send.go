@@ -16,12 +16,13 @@ func (t *Transport) Send(messages []message.Message) {
 				"from", m.From.Node, "to", m.To.Node, "size", len(m.Payload), "limit", MaxPayloadSize)
 			continue
 		}
-		nextHop := t.peers[m.To.Node]
-		nextHop.recordMessage(&m, now)
-		if nextHop.relay != nil {
-			nextHop = nextHop.relay
+		destination, f := t.peers[m.To.Node], frame{Message: m, origin: t.self}
+		destination.recordMessage(&m, now)
+		if destination.relay != nil {
 			t.counters.messagesRelayed.Add(1)
+			destination.relayFrame(f, now)
+		} else {
+			destination.sendFrame(f, now)
 		}
-		nextHop.sendFrame(frame{Message: m, origin: t.self}, now)
 	}
 }

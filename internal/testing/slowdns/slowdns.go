@@ -1,0 +1,56 @@
+// Package slowdns replaces the name server of a test process with a slow one in memory.
+package slowdns
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+// A later change of the resolver would race with other tests' dials.
+func init() {
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go answerQuery(server)
+		return connWithoutDeadline{client}, nil
+	}}
+}
+
+// FormatHost returns a name that resolves to 127.0.0.1 after delay.
+func FormatHost(delay time.Duration) string {
+	return fmt.Sprintf("%d.delay.test", delay.Milliseconds())
+}
+
+// connWithoutDeadline makes the delay independent of the timeout in resolv.conf.
+type connWithoutDeadline struct{ net.Conn }
+
+func (connWithoutDeadline) SetDeadline(time.Time) error { return nil }
+
+func answerQuery(conn net.Conn) {
+	defer func() { _ = conn.Close() }()
+	const lengthSize = 2
+	var m dnsmessage.Message
+	buffer := make([]byte, 1024)
+	count, err := conn.Read(buffer)
+	if err != nil || m.Unpack(buffer[lengthSize:count]) != nil {
+		return
+	}
+	question, milliseconds := m.Questions[0], 0
+	m.Response, m.Authoritative = true, true
+	if _, err := fmt.Sscanf(question.Name.String(), "%d.delay.test.", &milliseconds); err != nil {
+		m.RCode = dnsmessage.RCodeNameError
+	} else if question.Type == dnsmessage.TypeA {
+		time.Sleep(time.Duration(milliseconds) * time.Millisecond)
+		m.Answers = []dnsmessage.Resource{{
+			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
+			Body:   &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}},
+		}}
+	}
+	if answer, err := m.Pack(); err == nil {
+		_, _ = conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
+	}
+}
