@@ -35,7 +35,7 @@ func Check(history History) *Report {
 	// Each step relies on the earlier ones having found nothing. The simple checks precede the search, which would
 	// also find many of their violations, because their messages are more precise.
 	for _, check := range []func(){
-		c.checkResponses, c.checkKeys, c.linkRefunds, c.checkRows, c.checkVisibility, c.checkEventFeed, c.checkConservation, c.checkLinearizability,
+		c.checkResponses, c.checkKeys, c.linkRefunds, c.checkRows, c.checkDetails, c.checkVisibility, c.checkEventFeed, c.checkConservation, c.checkLinearizability,
 	} {
 		check()
 		if !c.IsClean() {

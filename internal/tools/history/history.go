@@ -58,10 +58,14 @@ type Request struct {
 
 // formatCanonical is equal for the requests that the API treats as the same one.
 func (r Request) formatCanonical() string {
-	r.Lines = slices.SortedFunc(slices.Values(r.Lines), func(a, b client.Line) int {
+	r.Lines = sortLines(r.Lines)
+	return fmt.Sprint(r)
+}
+
+func sortLines(lines []client.Line) []client.Line {
+	return slices.SortedFunc(slices.Values(lines), func(a, b client.Line) int {
 		return cmp.Or(cmp.Compare(a.SKU, b.SKU), cmp.Compare(a.Quantity, b.Quantity), cmp.Compare(a.UnitPrice, b.UnitPrice))
 	})
-	return fmt.Sprint(r)
 }
 
 func (r *Request) isCardPayment() bool { return r.Payment.Authorization != "" }
@@ -129,6 +133,10 @@ type Call struct {
 	// Body is kept only for keyed writes and unexpected responses.
 	Body     string   `json:",omitzero"`
 	Response Response `json:",omitzero"`
+	// Details has the canonical details of each row of the response, and EventIDs the event_id of each of its Items.
+	Details, EventIDs []string `json:",omitzero"`
+	// IsPaged marks a customer's list that took several exchanges, and so is not a snapshot.
+	IsPaged bool `json:",omitzero"`
 	// IsEmptyPage marks a page of the event feed that has no event of any customer.
 	IsEmptyPage bool `json:",omitzero"`
 	// IsFinal marks a read that started after every key was resolved.

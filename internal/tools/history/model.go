@@ -124,7 +124,7 @@ func (c *checker) newReadTransition(call *Call) linearizability.Transition {
 		return linearizability.NewOutcomeRead(&c.byKey[call.Request.getScopedKey()].write, isFound)
 	case (operation == GetOrder || operation == GetCharge) && c.orders[call.Request.OrderID] != nil:
 		return linearizability.NewOrderRead(&c.orders[call.Request.OrderID].write, isFound, response.Status == client.StatusRefunded)
-	case call.isCompleteList():
+	case call.isCompleteList() && !call.IsPaged:
 		var listed linearizability.OrderList
 		for _, item := range response.Items {
 			listed.AddOrder(&c.orders[item.OrderID].write, item.Status == client.StatusRefunded)

@@ -119,7 +119,7 @@ func (c *checker) checkKey(o *outcome, calls []*Call) {
 		var isConsistent bool
 		switch {
 		case !call.Request.Operation.hasStoredResponse():
-			isConsistent = call.Response.OrderID == o.Response.OrderID && call.Response.Code == o.Response.Code &&
+			isConsistent = call.Response.OrderID == o.Response.OrderID && call.Response.Code == o.Response.Code && call.Response.SKU == o.Response.SKU &&
 				(call.Response.Status == client.StatusCommitted) == o.IsCommitted()
 		case isOriginal || isCancelled:
 			isConsistent = call.StatusCode == o.StatusCode && call.Body == o.Body

@@ -111,8 +111,9 @@ func (r *Recorder) Send(ctx context.Context, endpoint string, request Request, t
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	call := &Call{Request: request, Endpoint: endpoint, Start: time.Since(r.origin)}
-	if body, err := r.exchange(ctx, call); err == nil {
-		r.decodeBody(call, body)
+	r.performCall(ctx, call)
+	if request.Operation == ListOrders || request.Operation == ListCharges {
+		r.appendLaterPages(ctx, call)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -122,6 +123,29 @@ func (r *Recorder) Send(ctx context.Context, endpoint string, request Request, t
 	}
 	return call
 }
+
+func (r *Recorder) performCall(ctx context.Context, call *Call) {
+	if body, err := r.exchange(ctx, call); err == nil {
+		r.decodeBody(call, body)
+	}
+}
+
+// appendLaterPages gives call the status of its last page, which is negative if a cursor repeats.
+func (r *Recorder) appendLaterPages(ctx context.Context, call *Call) {
+	isUsed := map[string]bool{}
+	for response := &call.Response; call.StatusCode == http.StatusOK && response.NextCursor != ""; {
+		page := Call{Request: call.Request, Endpoint: call.Endpoint}
+		page.Request.Cursor, isUsed[response.NextCursor] = response.NextCursor, true
+		r.performCall(ctx, &page)
+		call.StatusCode, call.Body, call.Details, call.IsPaged = page.StatusCode, page.Body, append(call.Details, page.Details...), true
+		response.Items, response.NextCursor = append(response.Items, page.Response.Items...), page.Response.NextCursor
+		if isUsed[response.NextCursor] {
+			call.StatusCode, call.Body = -http.StatusOK, "the list repeats the cursor "+response.NextCursor
+		}
+	}
+}
+
+func (r *Recorder) hasPrefix(name string) bool { return strings.HasPrefix(name, r.history.Prefix) }
 
 // SendUntilAnswered repeats request at random nodes. The result is unknown only if ctx ended.
 func (r *Recorder) SendUntilAnswered(ctx context.Context, request Request) *Call {
@@ -174,7 +198,10 @@ func (r *Recorder) exchange(ctx context.Context, call *Call) ([]byte, error) {
 }
 
 func (r *Request) encode() (path string, fields map[string]any) {
-	const pageSize = "?limit=10000"
+	query := "?limit=10000"
+	if r.Cursor != "" {
+		query += "&cursor=" + url.QueryEscape(r.Cursor)
+	}
 	customer, sku := "customers/"+r.Owner, "skus/"+r.Owner
 	switch r.Operation {
 	case Checkout:
@@ -206,14 +233,11 @@ func (r *Request) encode() (path string, fields map[string]any) {
 	case GetAvailability:
 		return sku + "/availability", nil
 	case ListOrders:
-		return customer + "/orders" + pageSize, nil
+		return customer + "/orders" + query, nil
 	case ListCharges:
-		return customer + "/charges" + pageSize, nil
+		return customer + "/charges" + query, nil
 	}
-	if r.Cursor == "" {
-		return "events" + pageSize, nil
-	}
-	return "events" + pageSize + "&cursor=" + url.QueryEscape(r.Cursor), nil
+	return "events" + query, nil
 }
 
 // decodeBody marks a body that it cannot decode with a negative status code, which the checker reports.
@@ -234,6 +258,9 @@ func (r *Recorder) decodeBody(call *Call, body []byte) {
 		err = r.decodeEvents(call, body)
 	default:
 		err = json.Unmarshal(body, &call.Response)
+	}
+	if err == nil && call.StatusCode < http.StatusBadRequest {
+		err = decodeDetails(call, body, r.hasPrefix)
 	}
 	if err != nil {
 		call.StatusCode = -call.StatusCode
@@ -256,7 +283,7 @@ func (r *Recorder) decodeEvents(call *Call, body []byte) error {
 		if event.Type != "order."+string(event.Order.Status) {
 			return fmt.Errorf("an event of type %q has an order with status %q", event.Type, event.Order.Status)
 		}
-		if strings.HasPrefix(event.Order.CustomerID, r.history.Prefix) {
+		if r.hasPrefix(event.Order.CustomerID) {
 			call.Response.Items = append(call.Response.Items, event.Order)
 		}
 	}

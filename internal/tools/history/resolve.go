@@ -53,9 +53,10 @@ func (r *Recorder) Resolve(ctx context.Context) (History, error) {
 	for _, call := range calls {
 		call.IsFinal = true
 	}
-	// Other clients can keep the feed from ever returning an empty page.
+	// Other clients can keep the feed from ever returning an empty page. One page after the last expected event shows repeats.
 	for hasMore := true; hasMore; {
-		hasMore = r.readEvents(ctx) && r.eventCount < expectedEventCount
+		isIncomplete := r.eventCount < expectedEventCount
+		hasMore = r.readEvents(ctx) && isIncomplete
 	}
 	if ctx.Err() != nil {
 		return r.GetHistory(), fmt.Errorf("read the event feed: %w", ctx.Err())

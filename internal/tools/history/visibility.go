@@ -17,7 +17,7 @@ func (c *Call) listItems() []Item {
 	return c.Response.Items
 }
 
-// isCompleteList reports whether the call returned all of a customer's orders or charges in one page.
+// isCompleteList reports whether the call returned all of a customer's orders or charges.
 func (c *Call) isCompleteList() bool {
 	return (c.Request.Operation == ListOrders || c.Request.Operation == ListCharges) && c.Response.NextCursor == ""
 }
