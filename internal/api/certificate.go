@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
@@ -33,6 +34,18 @@ func getValidity(serverTLS *tls.Config) (validity, error) {
 	return v, nil
 }
 
+// loadCertificate returns settings that have only serverTLS and validity. previous is nil at the start.
+func loadCertificate(config *config.Config, node config.Node, previous *settings) (loaded settings, err error) {
+	if loaded.serverTLS, err = config.LoadAPIServerTLS(node); loaded.serverTLS == nil {
+		return loaded, err
+	}
+	loaded.serverTLS.NextProtos = []string{http2Protocol, http1Protocol}
+	if loaded.validity, err = getValidity(loaded.serverTLS); err != nil {
+		return loaded, err
+	}
+	return loaded, loaded.checkReplacement(previous, time.Now())
+}
+
 // checkCertificate returns an error if clients would refuse the certificate chain at now.
 func (s *settings) checkCertificate(now time.Time) error {
 	switch {
@@ -47,7 +60,7 @@ func (s *settings) checkCertificate(now time.Time) error {
 }
 
 // checkReplacement refuses to change to an invalid certificate. A node does start with one, because its replicas
-// serve other nodes' clients, and the certificate that it already has never blocks the reload of tokens.
+// serve other nodes' clients, and the certificate that it already has fails no reload.
 func (s *settings) checkReplacement(previous *settings, now time.Time) error {
 	if previous == nil || s.serverTLS == nil {
 		return nil

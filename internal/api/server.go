@@ -105,6 +105,7 @@ type Server struct {
 // settings is what Reload replaces.
 type settings struct {
 	config                                       *config.Config
+	tokens                                       config.Tokens
 	adminTokens, storefrontTokens, metricsTokens [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
@@ -162,38 +163,32 @@ func (s *Server) serve(socket net.Listener, connectionLimit int) {
 }
 
 // Reload applies new tokens, a new API certificate and new node addresses. Open connections stay open.
-// After an error, the previous settings remain.
+// Each part is applied even if another fails, and a part that fails keeps its previous value.
 func (s *Server) Reload(config *config.Config) error {
 	if int(s.node) >= len(config.Nodes) {
 		return fmt.Errorf("node index %d is not among the configuration's %d nodes", s.node, len(config.Nodes))
 	}
-	tokens, err := config.LoadTokens()
+	previous := s.settings.Load()
+	loaded := *cmp.Or(previous, new(settings))
+	tokens, err := config.ReloadTokens(loaded.tokens)
 	if err != nil {
-		return fmt.Errorf("load API tokens: %w", err)
+		err = fmt.Errorf("load API tokens: %w", err)
 	}
-	serverTLS, err := config.LoadAPIServerTLS(config.Nodes[s.node])
-	if err != nil {
-		return fmt.Errorf("load API certificate: %w", err)
+	loaded.config, loaded.tokens = config, tokens
+	loaded.adminTokens, loaded.storefrontTokens, loaded.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
+	if candidate, certificateErr := loadCertificate(config, config.Nodes[s.node], previous); certificateErr == nil {
+		loaded.serverTLS, loaded.validity = candidate.serverTLS, candidate.validity
+	} else {
+		err = errors.Join(err, fmt.Errorf("load API certificate: %w", certificateErr))
 	}
-	loaded := &settings{
-		config: config, serverTLS: serverTLS,
-		adminTokens: convertTokens(tokens.Admin), storefrontTokens: convertTokens(tokens.Storefront), metricsTokens: convertTokens(tokens.Metrics),
-		collector: statuspage.NewCollector(statuspage.Options{
-			Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock,
-		}),
-	}
-	if serverTLS != nil {
-		serverTLS.NextProtos = []string{http2Protocol, http1Protocol}
-		loaded.validity, err = getValidity(serverTLS)
-		if err != nil {
-			return fmt.Errorf("load API certificate: %w", err)
-		}
-	}
-	if err := loaded.checkReplacement(s.settings.Load(), time.Now()); err != nil {
+	if err != nil && previous == nil {
 		return err
 	}
-	s.settings.Store(loaded)
-	return nil
+	loaded.collector = statuspage.NewCollector(statuspage.Options{
+		Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock,
+	})
+	s.settings.Store(&loaded)
+	return err
 }
 
 // Shutdown stops accepting connections and requests, and waits for the requests in flight, or for the end of ctx.

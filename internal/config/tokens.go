@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -58,26 +59,40 @@ func readToken(path string) (string, error) {
 }
 
 // LoadTokens reads the accepted tokens of all roles.
-func (c *Config) LoadTokens() (Tokens, error) {
-	admin, err := c.loadRoleTokens(AdminToken)
-	if err != nil {
-		return Tokens{}, err
+func (c *Config) LoadTokens() (Tokens, error) { return c.ReloadTokens(Tokens{}) }
+
+// ReloadTokens returns usable tokens even with an error, so that one invalid file prevents no revocation. A role whose
+// files are invalid keeps its tokens in accepted, apart from one whose rotation has finished.
+func (c *Config) ReloadTokens(accepted Tokens) (Tokens, error) {
+	admin, adminErr := c.loadRoleTokens(AdminToken)
+	storefront, storefrontErr := c.loadRoleTokens(StorefrontToken)
+	metrics, metricsErr := c.loadRoleTokens(MetricsToken)
+	var conflictErr error
+	if adminErr == nil && storefrontErr == nil && admin[0] == storefront[0] {
+		conflictErr = fmt.Errorf("%s and %s must contain different tokens", c.getTokenPath(AdminToken), c.getTokenPath(StorefrontToken))
 	}
-	storefront, err := c.loadRoleTokens(StorefrontToken)
-	if err != nil {
-		return Tokens{}, err
+	if adminErr != nil || conflictErr != nil {
+		admin = c.removeRevokedToken(AdminToken, accepted.Admin)
 	}
-	if admin[0] == storefront[0] {
-		return Tokens{}, fmt.Errorf("%s and %s must contain different tokens", c.getTokenPath(AdminToken), c.getTokenPath(StorefrontToken))
+	if storefrontErr != nil || conflictErr != nil {
+		storefront = c.removeRevokedToken(StorefrontToken, accepted.Storefront)
 	}
-	metrics, err := c.loadRoleTokens(MetricsToken)
-	if err != nil {
-		return Tokens{}, err
+	for _, other := range [][]string{admin, storefront} {
+		if len(other) > 0 && slices.Contains(metrics, other[0]) {
+			metricsErr = fmt.Errorf("%s must not contain the token of another role", c.getTokenPath(MetricsToken))
+		}
 	}
-	if slices.Contains(metrics, admin[0]) || slices.Contains(metrics, storefront[0]) {
-		return Tokens{}, fmt.Errorf("%s must not contain the token of another role", c.getTokenPath(MetricsToken))
+	if metricsErr != nil {
+		metrics = c.removeRevokedToken(MetricsToken, accepted.Metrics)
 	}
-	return Tokens{Admin: admin, Storefront: storefront, Metrics: metrics}, nil
+	return Tokens{Admin: admin, Storefront: storefront, Metrics: metrics}, cmp.Or(adminErr, storefrontErr, conflictErr, metricsErr)
+}
+
+func (c *Config) removeRevokedToken(role TokenRole, tokens []string) []string {
+	if _, err := os.Stat(c.getTokenPath(role) + previousTokenSuffix); errors.Is(err, fs.ErrNotExist) {
+		return tokens[:min(len(tokens), 1)]
+	}
+	return tokens
 }
 
 func (c *Config) loadRoleTokens(role TokenRole) ([]string, error) {

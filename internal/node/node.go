@@ -4,16 +4,13 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api"
@@ -81,9 +78,10 @@ type node struct {
 // Run serves until ctx ends, and then transfers its leaderships and stops. SIGHUP reloads the configuration.
 // It returns an error when it learns that this node has been replaced.
 func Run(ctx context.Context, options Options) (err error) {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	defer signal.Stop(hangups)
+	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
+	apiReloader, peerReloader := newReloader(apiReloadProblem), newReloader(peerReloadProblem)
+	defer apiReloader.close()
+	defer peerReloader.close()
 	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}}
 	if n.config, err = config.Load(options.ConfigDirectory); err != nil {
 		return err
@@ -139,20 +137,16 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.Logger.Info("node started", "version", n.Version, "api_address", n.self.APIAddress, "peer_address", n.self.PeerAddress)
-	for {
-		select {
-		case <-hangups:
-			if err := n.reloadConfig(server); err != nil {
-				n.Logger.Error("the configuration was not reloaded", "error", err)
-			}
-		case <-replaced.Done():
-			n.Logger.Error("this node has been replaced, and its peers refuse it", "error", context.Cause(replaced))
-			n.drain(server)
-			return context.Cause(replaced)
-		case <-ctx.Done():
-			n.drain(server)
-			return nil
-		}
+	n.goroutines.Go(func() { apiReloader.run(actorContext, n, n.newAPIReload(server)) })
+	n.goroutines.Go(func() { peerReloader.run(actorContext, n, n.reloadPeers) })
+	select {
+	case <-replaced.Done():
+		n.Logger.Error("this node has been replaced, and its peers refuse it", "error", context.Cause(replaced))
+		n.drain(server)
+		return context.Cause(replaced)
+	case <-ctx.Done():
+		n.drain(server)
+		return nil
 	}
 }
 
@@ -206,33 +200,6 @@ func (n *node) formatNodes(nodes []layout.NodeID) string {
 		names[i] = n.config.Nodes[id].Name
 	}
 	return strings.Join(names, ", ")
-}
-
-// reloadConfig adopts new generations, tokens, API certificates and addresses. Placement cannot change.
-func (n *node) reloadConfig(server *api.Server) error {
-	clusterConfig, err := config.Load(n.ConfigDirectory)
-	if err != nil {
-		return err
-	}
-	if differences := clusterConfig.ComputeFingerprint().ListDifferences(n.config.ComputeFingerprint()); len(differences) > 0 {
-		return fmt.Errorf("%s differs in %s from the running node's", config.FileName, strings.Join(differences, ", "))
-	}
-	if !slices.EqualFunc(clusterConfig.Nodes, n.config.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }) {
-		return fmt.Errorf("%s differs in its gateway nodes from the running node's", config.FileName)
-	}
-	if err := n.router.transport.RaiseGenerations(listGenerations(clusterConfig)); err != nil {
-		return err
-	}
-	if err := server.Reload(clusterConfig); err != nil {
-		return err
-	}
-	addresses := make([]string, len(clusterConfig.Nodes))
-	for i, peer := range clusterConfig.Nodes {
-		addresses[i] = peer.PeerAddress
-	}
-	n.router.transport.UpdateAddresses(addresses, listGenerations(clusterConfig))
-	n.Logger.Info("configuration reloaded")
-	return nil
 }
 
 // drain transfers the node's leaderships and finishes its requests, within bounded times.

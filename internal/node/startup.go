@@ -95,11 +95,19 @@ func (s *startup) startServer() error {
 	}
 	scheduler.Start()
 	n, loop := s.node, scheduler.GetPrimaryLoop()
+	apiReloader := newReloader(apiReloadProblem)
 	server, err := api.Listen(api.Options{Loops: []*eventloop.Loop{loop}, Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1})
 	if err != nil {
+		apiReloader.close()
 		return errors.Join(err, scheduler.Stop())
 	}
+	reloadContext, stopReloads := context.WithCancel(context.Background())
+	var reloads sync.WaitGroup
+	reloads.Go(func() { apiReloader.run(reloadContext, n, n.newAPIReload(server)) })
 	s.stopServer = func() {
+		stopReloads()
+		reloads.Wait()
+		apiReloader.close()
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		_, _ = server.Shutdown(ctx), scheduler.Stop() // No request has changed anything.

@@ -93,6 +93,11 @@ func (c *Cluster) Reload() error {
 		return err
 	}
 	c.client.Store(client)
+	return c.SendHangups()
+}
+
+// SendHangups sends SIGHUP to all running nodes.
+func (c *Cluster) SendHangups() error {
 	return c.applyToNodes(c.ListNodes(), func(node *supervisedNode) error {
 		if !node.isRunning() {
 			return nil

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+)
+
+const (
+	reloadRetryInterval = time.Second
+
+	apiReloadProblem  control.ProblemKind = "api_reload_failed"
+	peerReloadProblem control.ProblemKind = "peer_reload_failed"
+)
+
+// reloader reloads one part of the configuration after each SIGHUP, including one that arrives before run.
+type reloader struct {
+	problemKind control.ProblemKind
+	hangups     chan os.Signal
+}
+
+func newReloader(problemKind control.ProblemKind) *reloader {
+	r := &reloader{problemKind, make(chan os.Signal, 1)}
+	signal.Notify(r.hangups, syscall.SIGHUP)
+	return r
+}
+
+func (r *reloader) close() { signal.Stop(r.hangups) }
+
+// run returns when ctx ends. While reload fails, it is retried and is a problem of n.
+func (r *reloader) run(ctx context.Context, n *node, reload func() error) {
+	var retry <-chan time.Time
+	logger := n.Logger.With("part", strings.TrimSuffix(string(r.problemKind), "_reload_failed"))
+	for {
+		isRetry := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.hangups:
+		case <-retry:
+			isRetry = true
+		}
+		err := reload()
+		if err == nil {
+			retry = nil
+			n.problems.Clear(r.problemKind, "")
+			logger.Info("configuration reloaded")
+			continue
+		}
+		retry = time.After(reloadRetryInterval)
+		n.problems.Set(control.Problem{Kind: r.problemKind, Detail: fmt.Sprintf("%v; the node keeps the previous value, and retries until the cause is corrected", err)})
+		if !isRetry {
+			logger.Error("the configuration was not reloaded completely", "error", err)
+		}
+	}
+}
+
+// loadClusterFile refuses a change of the placement.
+func (n *node) loadClusterFile() (*config.Config, error) {
+	clusterConfig, err := config.Load(n.ConfigDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if differences := clusterConfig.ComputeFingerprint().ListDifferences(n.config.ComputeFingerprint()); len(differences) > 0 {
+		return nil, fmt.Errorf("%s differs in %s from the running node's", config.FileName, strings.Join(differences, ", "))
+	}
+	if !slices.EqualFunc(clusterConfig.Nodes, n.config.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }) {
+		return nil, fmt.Errorf("%s differs in its gateway nodes from the running node's", config.FileName)
+	}
+	return clusterConfig, nil
+}
+
+// newAPIReload returns a function that reloads the tokens and the certificate of server even if the cluster file is invalid.
+func (n *node) newAPIReload(server *api.Server) func() error {
+	lastValid := n.config
+	return func() error {
+		loaded, err := n.loadClusterFile()
+		if err == nil {
+			lastValid = loaded
+		}
+		return errors.Join(err, server.Reload(lastValid))
+	}
+}
+
+// reloadPeers adopts new generations and peer addresses.
+func (n *node) reloadPeers() error {
+	clusterConfig, err := n.loadClusterFile()
+	if err != nil {
+		return err
+	}
+	if err := n.router.transport.RaiseGenerations(listGenerations(clusterConfig)); err != nil {
+		return err
+	}
+	addresses := make([]string, len(clusterConfig.Nodes))
+	for i, peer := range clusterConfig.Nodes {
+		addresses[i] = peer.PeerAddress
+	}
+	n.router.transport.UpdateAddresses(addresses, listGenerations(clusterConfig))
+	return nil
+}
