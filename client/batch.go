@@ -76,7 +76,7 @@ func (n *node) flushBatch() {
 
 func (n *node) sendBatch(b *batch) {
 	e := &b.exchange
-	e.Request = httpclient.Request{Method: http.MethodPost, Path: batchPath, Body: append(e.Body, "]}"...)}
+	e.Request = httpclient.Request{Method: http.MethodPost, Path: batchPath, Cluster: b.items[0].exchange.Cluster, Body: append(e.Body, "]}"...)}
 	e.Handler, e.BatchSize, e.QueueDeadline = b, len(b.items), b.items[0].deadline
 	n.send(n.host, e)
 }
@@ -107,7 +107,7 @@ func (b *batch) HandleResponse(response httpclient.Response, err error) {
 			item.HandleResponse(b.replies[i], nil)
 		case hasResults:
 			item.HandleResponse(httpclient.Response{}, errMalformedResult)
-		case err == nil && !isRetryable(response.StatusCode) && item.mayHaveExecuted:
+		case err == nil && !isRetryable(response.StatusCode) && !item.isRouteStale(response) && item.mayHaveExecuted:
 			// A refusal of the whole batch does not settle earlier attempts, which were in other batches.
 			item.attemptCount++
 			item.recordFailure(response, nil)

@@ -77,6 +77,10 @@ func (c *call) startAttempt(target *node) {
 	}
 	c.node, c.wasLeader = target, target == c.group.leader.Load()
 	c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount/4, 3)
+	c.exchange.Cluster = c.group.clusterHeader
+	if target.isEndpoint {
+		c.exchange.Cluster = c.client.config.ClusterID
+	}
 	switch {
 	case c.isBatchItem:
 		target.addBatchItem(c)
@@ -125,6 +129,10 @@ func (c *call) isForwarderStalled() bool {
 // HandleResponse ends the call, or arranges its next attempt.
 func (c *call) HandleResponse(response httpclient.Response, err error) {
 	c.attemptCount++
+	if c.isRouteStale(response) {
+		c.retryAtEndpoint(response)
+		return
+	}
 	isAnswer := err == nil && !isRetryable(response.StatusCode)
 	if isAnswer && (!c.mayHaveExecuted || settlesWrite(response.StatusCode, response.Body)) {
 		c.node.recordAnswer(response.ReceivedAt)
@@ -155,6 +163,25 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 		}
 	}
 	c.group.budget.add(now, c, isShed)
+}
+
+func (c *call) isRouteStale(response httpclient.Response) bool {
+	return response.StatusCode == http.StatusMisdirectedRequest && !c.node.isEndpoint
+}
+
+// retryAtEndpoint discards the routes, because only the endpoints define the client's cluster. The call's remaining
+// attempts go to them, so this happens once.
+func (c *call) retryAtEndpoint(response httpclient.Response) {
+	if table := c.client.routes.Load(); table != nil && table.byName[c.group.name] == c.group {
+		c.client.routes.CompareAndSwap(table, nil)
+	}
+	c.recordFailure(response, nil)
+	if c.isSentOnce || httpclient.Now() > c.deadline {
+		c.fail(nil)
+		return
+	}
+	c.group = &c.client.unrouted
+	c.startAttempt(c.client.selectEndpoint(nil))
 }
 
 func (c *call) recordFailure(response httpclient.Response, err error) {

@@ -38,6 +38,8 @@ type Config struct {
 	// Endpoints are base URLs of any nodes, such as "https://order-1.example:7200".
 	Endpoints []string
 	Token     string
+	// ClusterID, if set, is the cluster_id in cluster.toml. An endpoint of another cluster then refuses every call.
+	ClusterID string
 	// TLS verifies https endpoints; nil uses the system's roots.
 	TLS *tls.Config
 	// AttemptTimeout limits one attempt of a checkout, another keyed write or a point read. Default 500 ms.
@@ -106,6 +108,7 @@ func New(config Config) (*Client, error) {
 		}
 		port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
 		c.endpoints = append(c.endpoints, c.getNode(parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port), healthy))
+		c.endpoints[len(c.endpoints)-1].isEndpoint = true
 	}
 	go c.runMonitor()
 	return c, nil
@@ -117,6 +120,8 @@ func (config *Config) validate() error {
 		return errors.New("Config.Endpoints is empty")
 	case !isPrintableASCII(config.Token):
 		return errors.New("Config.Token contains a character that is not printable ASCII, such as a trailing newline")
+	case !isPrintableASCII(config.ClusterID):
+		return errors.New("Config.ClusterID contains a character that is not printable ASCII")
 	case config.BatchSize < 0 || config.BatchSize > MaxBatchSize:
 		return fmt.Errorf("Config.BatchSize is %d, expected 0 to %d", config.BatchSize, MaxBatchSize)
 	case config.MaxConnections < 0:

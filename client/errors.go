@@ -36,6 +36,8 @@ const (
 	RequestTooLarge      Code = "request_too_large"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"
+	// Misdirected means that the endpoint belongs to another cluster than Config.ClusterID.
+	Misdirected Code = "misdirected"
 	// PreconditionFailed means that the SKU no longer has the ETag in SKUPatch.IfMatch.
 	PreconditionFailed Code = "precondition_failed"
 	// CursorInvalidated means that the history behind an event cursor was rolled back. Read the feed again from its start.

@@ -23,6 +23,8 @@ const (
 type node struct {
 	client               *Client
 	url, scheme, address string
+	// isEndpoint is set for the nodes in Config.Endpoints.
+	isEndpoint bool
 	// bulkHost has its own connections, so that a page of megabytes delays no checkout.
 	host, bulkHost *httpclient.Host
 

@@ -42,18 +42,20 @@ type routeTable struct {
 	byName   map[string]*replicaGroup
 }
 
-// groupIdentity changes only when the cluster is replaced by one of another size.
+// groupIdentity changes only when the cluster is replaced.
 type groupIdentity struct {
-	name, kind         string
-	firstSlot, endSlot int
+	clusterID, name, kind string
+	firstSlot, endSlot    int
 }
 
-func (r *GroupRoute) getIdentity() groupIdentity {
-	return groupIdentity{r.Group, r.Kind, r.FirstSlot, r.EndSlot}
+func (r *GroupRoute) getIdentity(clusterID string) groupIdentity {
+	return groupIdentity{clusterID, r.Group, r.Kind, r.FirstSlot, r.EndSlot}
 }
 
 type replicaGroup struct {
 	groupIdentity
+	// clusterHeader makes a member refuse a call if it belongs to another cluster, or if its cluster may have been replaced.
+	clusterHeader string
 	// members changes when a machine is replaced.
 	members atomic.Pointer[[]*node]
 	// followerOffset spreads clients, and the groups of one replica set, over the followers.
@@ -118,6 +120,9 @@ func (c *Client) refreshRoutes(source *node, path string) {
 }
 
 func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
+	if c.config.ClusterID != "" && routing.ClusterID != c.config.ClusterID {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A client that reaches no node at its own address may be behind a proxy, so it probes a node before it uses it.
@@ -135,7 +140,7 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 		for _, address := range route.APIAddresses {
 			members = append(members, c.getNode(getScheme(address, source), address, initialHealth))
 		}
-		group := c.getGroup(route.getIdentity())
+		group := c.getGroup(route.getIdentity(routing.ClusterID))
 		previousLeader := group.leader.Load()
 		group.adoptRoute(httpclient.Now(), &route, members, source)
 		if leader := group.leader.Load(); previousLeader != nil && leader != previousLeader && !leader.host.IsConnected() {
@@ -156,7 +161,7 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 // getGroup creates the group if it is new. The caller holds the mutex.
 func (c *Client) getGroup(identity groupIdentity) *replicaGroup {
 	if c.groupsByIdentity[identity] == nil {
-		c.groupsByIdentity[identity] = &replicaGroup{groupIdentity: identity, followerOffset: processOffset + len(c.groups)}
+		c.groupsByIdentity[identity] = &replicaGroup{groupIdentity: identity, clusterHeader: identity.clusterID + ";routed", followerOffset: processOffset + len(c.groups)}
 		c.groups = append(c.groups, c.groupsByIdentity[identity])
 	}
 	return c.groupsByIdentity[identity]

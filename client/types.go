@@ -160,6 +160,7 @@ type Event struct {
 
 // Routing is the slot map. A customer's slot is crc32.ChecksumIEEE(customer_id) % SlotCount.
 type Routing struct {
+	ClusterID string       `json:"cluster_id"`
 	SlotCount int          `json:"slot_count"`
 	Hash      string       `json:"hash"`
 	Groups    []GroupRoute `json:"groups"`

@@ -756,8 +756,9 @@ components:
         next_cursor: {type: string}
     Routing:
       type: object
-      required: [slot_count, hash, busy, groups]
+      required: [cluster_id, slot_count, hash, busy, groups]
       properties:
+        cluster_id: {type: string, description: "The value for the request header Checkoutdb-Cluster"}
         busy: {type: boolean, description: "This node prefers to get requests for the groups that it leads through their followers"}
         slot_count: {type: integer}
         hash: {type: string, enum: [crc32-ieee]}
@@ -845,7 +846,7 @@ components:
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
         cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
         cursor_invalidated, writes_stopped, overloaded,
-        unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, internal_error]
+        unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected, internal_error]
     Problem:
       type: object
       description: RFC 9457

@@ -47,7 +47,7 @@ func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
 			return client.Config{}, fmt.Errorf("--targets: %q is not a node, role or zone of this cluster", target)
 		}
 	}
-	clientConfig := client.Config{Token: tokens.Admin[0], DisableRouting: len(f.Targets) > 0}
+	clientConfig := client.Config{Token: tokens.Admin[0], ClusterID: clusterConfig.ClusterID, DisableRouting: len(f.Targets) > 0}
 	for _, node := range clusterConfig.Nodes {
 		if len(f.Targets) == 0 || slices.ContainsFunc(f.Targets, func(target string) bool { return isSelected(node, target) }) {
 			clientConfig.Endpoints = append(clientConfig.Endpoints, clusterConfig.GetAPIURL(node))

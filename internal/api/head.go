@@ -26,6 +26,9 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 	if e.route.role != anonymous && !e.authorize(head.Authorization) {
 		return false
 	}
+	if !e.acceptCluster(head.Cluster) {
+		return false
+	}
 	if e.route == e.server.unrouted {
 		e.failUnrouted(head.Method, segments)
 		return false

@@ -21,6 +21,7 @@ type routingDocument struct {
 	Hash      string         `json:"hash"`
 	Groups    []routingGroup `json:"groups"`
 	IsBusy    bool           `json:"busy"`
+	ClusterID string         `json:"cluster_id"`
 }
 
 type routingGroup struct {
@@ -35,8 +36,9 @@ type routingGroup struct {
 }
 
 func (e *exchange) handleRouting() {
-	nodes := e.server.settings.Load().config.Nodes
-	document := routingDocument{SlotCount: layout.SlotCount, Hash: "crc32-ieee", IsBusy: e.server.backend.IsBusy()}
+	config := e.server.settings.Load().config
+	nodes := config.Nodes
+	document := routingDocument{ClusterID: config.ClusterID, SlotCount: layout.SlotCount, Hash: "crc32-ieee", IsBusy: e.server.backend.IsBusy()}
 	hosted := e.query.Get("hosted")
 	if e.query.Has("hosted") && hosted != "true" && hosted != "false" {
 		e.failInvalid("hosted must be true or false, got " + decode.Quote([]byte(hosted)))

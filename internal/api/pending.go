@@ -33,7 +33,9 @@ type requestState struct {
 	// text holds the copied parts of the head, and then the Request of each of Calls.
 	text                     []byte
 	path, keyHeader, ifMatch []byte
-	query                    url.Values
+	// isRouted means that the client took this node's address from cached routes.
+	isRouted bool
+	query    url.Values
 	// owner (a customer or SKU), key and order are the path's parameters, and name is any other.
 	owner, name, key []byte
 	order            schema.OrderID

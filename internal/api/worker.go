@@ -157,6 +157,7 @@ func prefetchRequests(requests []*pendingRequest) {
 func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
 	r.removeUnstartedWork()
+	e.refuseStaleRoute()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
 	e.addField("Date", w.getDate())
 	e.fillResponse(&w.response)

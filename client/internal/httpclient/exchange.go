@@ -36,6 +36,8 @@ type Request struct {
 	Method                  string
 	Path, Body              []byte
 	IdempotencyKey, IfMatch string
+	// Cluster is the value of Checkoutdb-Cluster.
+	Cluster string
 }
 
 // Response has the parts of an HTTP response that the client reads. Body is valid only until HandleResponse returns.

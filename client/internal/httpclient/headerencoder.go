@@ -17,6 +17,7 @@ const (
 	pathName           = "\x04"
 	contentLengthName  = "\x0f\x0d"
 	ifMatchName        = "\x0f\x18"
+	clusterName        = "\x00\x12checkoutdb-cluster"
 	idempotencyKeyName = "\x00\x0fidempotency-key"
 )
 
@@ -71,6 +72,9 @@ func (e *headerEncoder) encode(r *Request) []byte {
 	block = e.block.AvailableBuffer()
 	if r.IdempotencyKey != "" {
 		block = appendLiteral(block, idempotencyKeyName, r.IdempotencyKey)
+	}
+	if r.Cluster != "" {
+		block = appendLiteral(block, clusterName, r.Cluster)
 	}
 	if r.IfMatch != "" {
 		block = appendLiteral(block, ifMatchName, r.IfMatch)

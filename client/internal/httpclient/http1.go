@@ -73,6 +73,9 @@ func (c *http1Connection) encodeRequest(e *Exchange) *bytes.Buffer {
 	if e.IdempotencyKey != "" {
 		writeText("\r\nIdempotency-Key: ", e.IdempotencyKey)
 	}
+	if e.Cluster != "" {
+		writeText("\r\nCheckoutdb-Cluster: ", e.Cluster)
+	}
 	if e.IfMatch != "" {
 		writeText("\r\nIf-Match: ", e.IfMatch)
 	}

@@ -15,6 +15,7 @@ const (
 	Authorization
 	IdempotencyKey
 	IfMatch
+	Cluster
 	Host
 	ContentLength
 	TransferEncoding
@@ -33,6 +34,8 @@ func ClassifyField(name []byte) FieldKind {
 		return IdempotencyKey
 	case "if-match":
 		return IfMatch
+	case "checkoutdb-cluster":
+		return Cluster
 	case "host":
 		return Host
 	case "content-length":

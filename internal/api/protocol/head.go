@@ -9,9 +9,9 @@ import (
 // Head has the parts of a request's line and header fields that the API interprets.
 type Head struct {
 	// Path and Query are neither decoded nor normalized.
-	Method, Path, Query                    []byte
-	Authorization, IdempotencyKey, IfMatch FieldValue
-	ContentLength                          int64
+	Method, Path, Query                             []byte
+	Authorization, IdempotencyKey, IfMatch, Cluster FieldValue
+	ContentLength                                   int64
 	// Refusal, if set, is the only valid member, and the Handler must respond with it during StartRequest.
 	Refusal *Refusal
 }
@@ -35,6 +35,8 @@ func (h *Head) AddField(kind FieldKind, value []byte) {
 		h.Authorization.Add(value)
 	case IdempotencyKey:
 		h.IdempotencyKey.Add(value)
+	case Cluster:
+		h.Cluster.Add(value)
 	case IfMatch:
 		if h.IfMatch.Count > 0 { // The lines of a list are one list (RFC 9110 5.3).
 			value = slices.Concat(h.IfMatch.Value, []byte(","), value)

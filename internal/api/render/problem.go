@@ -17,6 +17,7 @@ const (
 	RequestTimeout
 	RequestTooLarge
 	Conflict
+	Misdirected
 	InternalError
 	// OutcomeCount is the exclusive upper bound of Outcome.
 	OutcomeCount
@@ -53,6 +54,7 @@ var problems = [OutcomeCount]struct {
 	RequestTimeout:               {http.StatusRequestTimeout, "request_timeout", "the request did not arrive within the read timeout"},
 	RequestTooLarge:              {http.StatusRequestEntityTooLarge, "request_too_large", "the request is too large"},
 	Conflict:                     {http.StatusConflict, "conflict", "the request conflicts with the node's state"},
+	Misdirected:                  {http.StatusMisdirectedRequest, "misdirected", "the request is for another cluster"},
 	InternalError:                {http.StatusInternalServerError, "internal_error", "the outcome is unknown; the node's log has the cause"},
 }
 

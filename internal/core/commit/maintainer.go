@@ -32,7 +32,9 @@ type Maintainer struct {
 
 // NewMaintainer returns the Maintainer of the store that reads serves.
 func NewMaintainer(group *layout.Group, reads *ReadServer) *Maintainer {
-	return &Maintainer{group: group, reads: reads}
+	m := &Maintainer{group: group, reads: reads}
+	reads.responder.Mode = &m.Mode
+	return m
 }
 
 // Decode returns the argument of a request, and whether this group can execute it without breaking an invariant.

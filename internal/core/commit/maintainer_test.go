@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -14,7 +15,7 @@ const testBackupID, testRestoredTerm = 7, 3
 // newRestoringMaintainer returns that of a group whose only slot is that of "ann".
 func newRestoringMaintainer(kind layout.Kind) *Maintainer {
 	slot := layout.HashSlot([]byte("ann"))
-	m := NewMaintainer(&layout.Group{Kind: kind, FirstSlot: slot, EndSlot: slot + 1}, NewReadServer(state.NewMemoryStore(), nil))
+	m := NewMaintainer(&layout.Group{Kind: kind, FirstSlot: slot, EndSlot: slot + 1}, NewReadServer(state.NewMemoryStore(), new(rpc.Responder)))
 	m.Apply((&schema.Maintenance{Action: schema.StopWrites}).Append(nil))
 	m.Apply((&schema.Maintenance{Action: schema.StartRestore, BackupID: testBackupID, Number: testRestoredTerm}).Append(nil))
 	return m

@@ -58,6 +58,8 @@ type Response struct {
 	Code Code
 	// IsReplayed is set if another request created the Record in Body.
 	IsReplayed bool
+	// IsReadOnly is set by the rpc.Responder of a group whose writes are stopped.
+	IsReadOnly bool
 	Body       []byte
 }
 

@@ -263,6 +263,9 @@ type chunkWriter struct {
 }
 
 func (w *chunkWriter) add(item []byte, isBoundary bool) error {
+	if err := w.part.checkItem(item); err != nil {
+		return err
+	}
 	w.items, w.itemCount = codec.AppendBytes(w.items, item), w.itemCount+1
 	if isBoundary || len(w.items) >= maxChunkBytes {
 		return w.flush()

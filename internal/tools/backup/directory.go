@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -61,6 +62,16 @@ type partKey struct {
 // isAppendOnly reports whether the part's items never change, and new ones sort last.
 func (k partKey) isAppendOnly() bool {
 	return k.Section == schema.RecordSection || k.Section == schema.ChargeSection
+}
+
+// checkItem returns an error unless item belongs to the part. A restore would skip any other item.
+func (k partKey) checkItem(item []byte) error {
+	id, err := k.Section.LocateItem(item)
+	if err == nil && (id.Slot < k.FirstSlot || id.Slot >= k.EndSlot) {
+		return fmt.Errorf("the %s group of the slots %d to %d has an item of slot %d, so the backup's configuration was not the cluster's",
+			k.Kind, k.FirstSlot, k.EndSlot-1, id.Slot)
+	}
+	return err
 }
 
 // chunk is a compressed file of length-prefixed items, named by its checksum.
@@ -162,6 +173,15 @@ func (d *directory) readItems(c chunk, buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	return d.decoder.DecodeAll(content, buffer[:0])
+}
+
+// visitItems passes visit each item of c, until it returns an error.
+func (d *directory) visitItems(c chunk, visit func(item []byte) error) error {
+	items, err := d.readItems(c, nil)
+	for reader := codec.NewReader(items); err == nil && reader.HasMore(); {
+		err = visit(reader.ReadBytes())
+	}
+	return err
 }
 
 func (d *directory) readManifest() (*manifest, error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,9 +49,13 @@ func (c *Cluster) Restore(ctx context.Context, path string, progress *Progress) 
 }
 
 func (r *restoreRun) verifyChunks(ctx context.Context) error {
-	return runConcurrently(ctx, r.manifest.listChunks(), func(_ context.Context, c chunk) error {
-		_, err := r.directory.readChunkFile(c)
-		return err
+	return runConcurrently(ctx, r.manifest.Parts, func(ctx context.Context, p *part) error {
+		for _, c := range p.Chunks {
+			if err := cmp.Or(context.Cause(ctx), r.directory.visitItems(c, p.checkItem)); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

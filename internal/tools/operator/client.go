@@ -107,6 +107,7 @@ func (c *Client) SendRequest(ctx context.Context, node config.Node, method, path
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.adminToken)
+	request.Header.Set("Checkoutdb-Cluster", c.Config.ClusterID)
 	if len(body) > 0 {
 		request.Header.Set("Content-Type", contentType)
 	}

@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+)
+
+func TestCommandsRefuseAnotherClusterAtTheSameAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	outdated := t.TempDir()
+	for _, name := range []string{config.FileName, "ca.pem", "admin.token", "storefront.token"} {
+		content, err := os.ReadFile(filepath.Join(c.GetConfigDirectory(), name))
+		c.RequireNoError(err)
+		edited := strings.ReplaceAll(string(content), c.GetConfig().ClusterID, strings.Repeat("a", 32))
+		c.RequireNoError(os.WriteFile(filepath.Join(outdated, name), []byte(edited), 0o600))
+	}
+	for _, arguments := range [][]string{{"backup", "--out", t.TempDir()}, {"audit"}, {"status"}, {"stop-writes"}} {
+		output, err := clustertest.RunCommand(t, append(arguments, "--config", outdated)...)
+		if err == nil || !strings.Contains(output+err.Error(), c.GetConfig().ClusterID) {
+			t.Errorf("%s returned the error %v, expected one with the answering cluster's ID", arguments[0], err)
+		}
+	}
+	requireDepositResult(t, c, "still served", "created_at")
+}
+
+func TestClientReadsFromStoppedClusterOnlyThroughItsEndpoint(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	createShop(t, c, 10, 1000)
+	target, err := url.Parse(c.ListAPIURLs()[0])
+	c.RequireNoError(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	var isSwitched atomic.Bool
+	var readCount atomic.Int64
+	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/skus/tent" {
+			readCount.Add(1)
+		}
+		if isSwitched.Load() {
+			http.Error(w, `{"code":"not_found"}`, http.StatusNotFound) // The new cluster's answer differs from the old one's.
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	defer balancer.Close()
+	for _, isHTTP1 := range []bool{false, true} {
+		store := openGoClient(t, client.Config{Endpoints: []string{balancer.URL}, Token: c.Tokens.Admin[0], DisableHTTP2: isHTTP1})
+		clustertest.WaitUntil(t, "reads bypass the endpoint", func() error {
+			previousCount := readCount.Load()
+			if _, err := store.GetSKU(t.Context(), "tent"); err != nil || readCount.Load() == previousCount {
+				return err
+			}
+			return errors.New("the endpoint got the read")
+		})
+		c.RequireCommand("stop-writes")
+		_, err = store.GetSKU(t.Context(), "tent")
+		c.RequireNoError(err)
+		isSwitched.Store(true)
+		if _, err := store.GetSKU(t.Context(), "tent"); !errors.Is(err, client.NotFound) {
+			t.Errorf("the first read after the switch returned the error %v, expected the new cluster's not_found", err)
+		}
+		isSwitched.Store(false)
+		c.RequireCommand("resume-writes")
+	}
+}
