@@ -26,11 +26,14 @@ func listenTCP(address string) (net.Listener, error) {
 	return net.Listen("tcp", net.JoinHostPort(host, port))
 }
 
+// ComputeStorageReserve returns the descriptors that client connections leave to the log and the stores.
+func ComputeStorageReserve(descriptorLimit int) int { return min(3000, descriptorLimit/2) }
+
 // computeConnectionLimit returns the descriptors that remain after the reserve for storage and, for each node, two
 // peer connections and the status page's.
 func computeConnectionLimit(descriptorLimit, nodeCount int) int {
-	const storageReserve, minimum, maximum = 3000, 16, 65536
-	return min(max(descriptorLimit-min(storageReserve, descriptorLimit/2)-3*nodeCount, minimum), maximum)
+	const minimum, maximum = 16, 65536
+	return min(max(descriptorLimit-ComputeStorageReserve(descriptorLimit)-3*nodeCount, minimum), maximum)
 }
 
 // listener accepts connections, and hands them to the workers after their TLS handshakes. At its limit, a new

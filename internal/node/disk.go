@@ -11,11 +11,13 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"heathmoor.example/checkoutdb/internal/api"
 	"heathmoor.example/checkoutdb/internal/core"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
@@ -32,6 +34,8 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
 		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, RestartProcess: n.restartProcess,
 		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
+		// The other half is for the log, and for the files that are being read or written.
+		MaxOpenFileCount: api.ComputeStorageReserve(rawsocket.GetDescriptorLimit()) / 2,
 	})
 	if err != nil {
 		return err

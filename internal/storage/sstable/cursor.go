@@ -88,7 +88,7 @@ func (c *Cursor) Next() (bool, error) {
 func (c *Cursor) readAhead() {
 	offset := c.file.index.blocks[c.block+1].offset
 	for c.readAheadEnd = max(c.readAheadEnd, offset); c.readAheadEnd < offset+readAheadSize; c.readAheadEnd += readAheadSize {
-		_ = c.file.handle.Prefetch(c.readAheadEnd, readAheadSize) // It is only advice.
+		c.file.handle.prefetch(c.readAheadEnd, readAheadSize)
 	}
 }
 

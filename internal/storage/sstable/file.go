@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/offheap"
 )
@@ -25,15 +23,12 @@ var (
 // File is an open sstable. Any number of goroutines may read it, each with its own Cursor.
 type File struct {
 	Descriptor
-	fileSystem vfs.FS
-	path       string
-	// handle and index are nil if damage prevented Open from getting them.
-	handle     vfs.File
-	descriptor uintptr
-	index      *index
-	filter     atomic.Pointer[[]byte]
-	damage     atomic.Pointer[error]
-	onDamage   func()
+	handle *handle
+	// index is nil if damage prevented Open from reading it.
+	index    *index
+	filter   atomic.Pointer[[]byte]
+	damage   atomic.Pointer[error]
+	onDamage func()
 	// isSalvaged restricts reads to the page cache, where Salvage checked the blocks. The disk may have a bad copy.
 	isSalvaged bool
 }
@@ -49,8 +44,8 @@ func IsDamage(err error) bool {
 }
 
 // Open also succeeds for a damaged or missing file, whose reads then fail. It calls onDamage when damage is first found.
-func Open(fileSystem vfs.FS, path string, descriptor Descriptor, onDamage func()) (*File, error) {
-	f := &File{Descriptor: descriptor, fileSystem: fileSystem, path: path, onDamage: onDamage}
+func Open(cache *HandleCache, path string, descriptor Descriptor, onDamage func()) (*File, error) {
+	f := &File{Descriptor: descriptor, handle: &handle{cache: cache, path: path, size: descriptor.Size}, onDamage: onDamage}
 	err := f.readIndex()
 	if err != nil && !IsDamage(err) {
 		return nil, errors.Join(err, f.Close())
@@ -61,16 +56,9 @@ func Open(fileSystem vfs.FS, path string, descriptor Descriptor, onDamage func()
 	return f, nil
 }
 
-func (f *File) readIndex() error {
-	// The kernel's own readahead can be megabytes, which a cached read would allocate in an event loop, and for which
-	// a write to the log would wait.
-	handle, err := f.fileSystem.Open(f.path, vfs.RandomReadsOption)
-	if err != nil {
-		return err
-	}
-	f.handle, f.descriptor = handle, handle.Fd()
+func (f *File) readIndex() (err error) {
 	encoded := make([]byte, f.Size-f.IndexOffset)
-	if size, err := handle.ReadAt(encoded, f.IndexOffset); size < len(encoded) {
+	if size, err := f.handle.readAt(encoded, f.IndexOffset); size < len(encoded) {
 		return err
 	}
 	if !f.hasValidChecksum(f.IndexOffset, encoded) {
@@ -85,15 +73,12 @@ func (f *File) Close() error {
 	if filter := f.filter.Swap(nil); filter != nil {
 		offheap.FreeSlice(*filter)
 	}
-	if f.handle == nil {
-		return nil
-	}
-	return f.handle.Close()
+	return f.handle.close()
 }
 
 // ReportDamage marks the file as damaged, and returns cause with ErrDamaged and the path.
 func (f *File) ReportDamage(cause error) error {
-	err := fmt.Errorf("%w %s: %w", ErrDamaged, f.path, cause)
+	err := fmt.Errorf("%w %s: %w", ErrDamaged, f.handle.path, cause)
 	if f.damage.CompareAndSwap(nil, &err) {
 		f.onDamage()
 	}
@@ -172,10 +157,7 @@ func (f *File) Salvage() Salvage {
 		return Salvage{LostRanges: f.Ranges}
 	}
 	intact := &index{dictionary: f.index.dictionary}
-	salvage := Salvage{Intact: &File{
-		Descriptor: f.Descriptor, fileSystem: f.fileSystem, path: f.path, handle: f.handle, descriptor: f.descriptor, index: intact, onDamage: func() {},
-		isSalvaged: true,
-	}}
+	salvage := Salvage{Intact: &File{Descriptor: f.Descriptor, handle: f.handle, index: intact, onDamage: func() {}, isSalvaged: true}}
 	input := input{mode: Blocking}
 	ranges, first, wasLost := f.Ranges, f.Ranges[0].First, false
 	for block, handle := range f.index.blocks {
@@ -202,8 +184,8 @@ func (f *File) Salvage() Salvage {
 // Prefetch starts to read the file into the page cache.
 func (f *File) Prefetch() {
 	// The kernel reads at most its readahead size per request.
-	for offset := int64(0); f.handle != nil && offset < f.Size; offset += readAheadSize {
-		_ = f.handle.Prefetch(offset, readAheadSize) // It is only advice.
+	for offset := int64(0); f.index != nil && offset < f.Size; offset += readAheadSize {
+		f.handle.prefetch(offset, readAheadSize)
 	}
 }
 
@@ -214,6 +196,6 @@ func (f *File) PrefetchBlock(key []byte) {
 	}
 	if block := f.index.findBlock(key); block < len(f.index.blocks) {
 		handle := f.index.blocks[block]
-		_ = f.handle.Prefetch(handle.offset, int64(handle.size)) // It is only advice.
+		f.handle.prefetch(handle.offset, int64(handle.size))
 	}
 }

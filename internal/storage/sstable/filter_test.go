@@ -27,7 +27,7 @@ func TestFilterHasNoFalseNegativeAndFewFalsePositives(t *testing.T) {
 	writer := NewWriter(output, state.KeyIndex, Dictionary{"middle"})
 	addError := writer.AddEntries(entries)
 	descriptor, finishError := writer.Finish()
-	file, err := Open(disk, "file", descriptor, func() { t.Error("the file is damaged") })
+	file, err := Open(NewHandleCache(disk, 1), "file", descriptor, func() { t.Error("the file is damaged") })
 	if err := errors.Join(addError, finishError, output.Close(), err); err != nil {
 		t.Fatal(err)
 	}

@@ -47,7 +47,6 @@ type input struct {
 	transferBuffer *[transferSize]byte
 	window         []byte
 	windowOffset   int64
-	direct         vfs.File
 }
 
 func (in *input) read(f *File, offset int64, size int) ([]byte, error) {
@@ -64,7 +63,8 @@ func (in *input) read(f *File, offset int64, size int) ([]byte, error) {
 	}
 	in.buffer = slices.Grow(in.buffer[:0], size)[:size]
 	if in.mode == Cached {
-		readSize, isSupported := readCached(f.descriptor, in.buffer, offset)
+		readSize, isSupported := 0, true // Opening the file could wait for the disk.
+		f.handle.useIfOpen(func(file vfs.File) { readSize, isSupported = readCached(file.Fd(), in.buffer, offset) })
 		if readSize == size {
 			return in.buffer, nil
 		}
@@ -73,7 +73,7 @@ func (in *input) read(f *File, offset int64, size int) ([]byte, error) {
 		}
 	}
 	return in.buffer, in.task.RunBlocking(func() error {
-		if readSize, err := f.handle.ReadAt(in.buffer, offset); readSize < size {
+		if readSize, err := f.handle.readAt(in.buffer, offset); readSize < size {
 			return err
 		}
 		return nil
@@ -87,28 +87,28 @@ func (in *input) isInWindow(offset int64, size int) bool {
 func (in *input) moveWindow(f *File, offset int64) error {
 	if in.transferBuffer == nil {
 		in.transferBuffer = transferBuffers.Get().(*[transferSize]byte)
-		in.direct = openDirect(f)
 	}
 	in.windowOffset = offset &^ (directAlignment - 1)
-	in.window = in.transferBuffer[:min(transferSize, f.Size-in.windowOffset)]
-	if in.mode == Sequential && isCached(f.descriptor, in.windowOffset, len(in.window)) || in.direct == nil {
-		return in.fillWindow(f.handle)
-	}
-	return in.fillWindow(in.direct)
-}
-
-func (in *input) fillWindow(handle vfs.File) error {
 	return in.task.RunBlocking(func() error {
-		size, err := handle.ReadAt(in.transferBuffer[:], in.windowOffset)
+		read, isWindowCached := f.handle.readAt, false
+		if in.mode == Sequential {
+			f.handle.useIfOpen(func(file vfs.File) {
+				isWindowCached = isCached(file.Fd(), in.windowOffset, int(min(transferSize, f.Size-in.windowOffset)))
+			})
+		}
+		if !isWindowCached {
+			if direct := openDirect(f); direct != nil {
+				defer closeReadFile(direct) // A paced task would keep one descriptor per input for minutes.
+				read = direct.ReadAt
+			}
+		}
+		size, err := read(in.transferBuffer[:], in.windowOffset)
 		in.window = in.transferBuffer[:size]
 		return err
 	})
 }
 
 func (in *input) close() {
-	if in.direct != nil {
-		_ = in.direct.Close() // It was only read.
-	}
 	if in.transferBuffer != nil {
 		transferBuffers.Put(in.transferBuffer)
 	}
@@ -117,12 +117,12 @@ func (in *input) close() {
 
 // openDirect returns nil if the file is gone or its file system has no direct I/O.
 func openDirect(f *File) vfs.File {
-	handle, err := f.fileSystem.Open(f.path)
+	handle, err := f.handle.cache.fileSystem.Open(f.handle.path)
 	if err != nil {
 		return nil
 	}
 	if setDirectIO(handle, true) != nil {
-		_ = handle.Close() // It was not used.
+		closeReadFile(handle)
 		return nil
 	}
 	return handle

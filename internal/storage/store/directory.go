@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -24,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/storage/background"
+	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
 const (
@@ -58,7 +60,9 @@ type Options struct {
 	GroupCount int
 	// MemoryPercent scales that budget down. 0 means 100.
 	MemoryPercent int
-	Logger        *slog.Logger
+	// MaxOpenFileCount bounds the sstables that stay open between reads. 0 means no bound.
+	MaxOpenFileCount int
+	Logger           *slog.Logger
 	// OnError receives the error that currently blocks a store, or nil once none does. It must not block.
 	OnError func(error)
 	// RestartProcess is for ReplaceIfBlocked. It must not return.
@@ -71,6 +75,7 @@ type Directory struct {
 	fileSystem vfs.FS
 	lock       io.Closer
 	budget     budget
+	handles    *sstable.HandleCache
 
 	// smallFiles has the contents of the files at the top level, for restoreSmallFiles.
 	smallFilesMutex sync.Mutex
@@ -136,6 +141,7 @@ func openLockedDirectory(options Options, fileSystem vfs.FS, lock io.Closer) (*D
 	d := &Directory{
 		options: options, fileSystem: fileSystem, lock: lock, budget: newBudget(options.GroupCount, options.MemoryPercent),
 		stores: map[string]*Store{}, blockingErrors: map[*int]error{},
+		handles:       sstable.NewHandleCache(fileSystem, cmp.Or(options.MaxOpenFileCount, math.MaxInt)),
 		background:    background.NewBudget((runtime.GOMAXPROCS(0) + 3) / 4),
 		coldReadSlots: make(chan struct{}, maxColdReadCount), longReadSlots: make(chan struct{}, maxLongReadCount),
 	}

@@ -50,7 +50,7 @@ func (t *tree) getFilePath(info *fileInfo) string { return filepath.Join(t.path,
 
 // openFile returns a file with one reference.
 func (t *tree) openFile(info fileInfo) (*file, error) {
-	table, err := sstable.Open(t.directory.fileSystem, t.getFilePath(&info), info.descriptor, t.signalDamage)
+	table, err := sstable.Open(t.directory.handles, t.getFilePath(&info), info.descriptor, t.signalDamage)
 	if err != nil {
 		return nil, err
 	}
