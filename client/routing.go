@@ -209,7 +209,10 @@ func buildRouteTable(routing *Routing, groups []*replicaGroup) *routeTable {
 // getScheme returns the scheme for an address that source has reported. A node serves plain HTTP on loopback even if
 // the others use TLS, so that is no reason to send the token in plain text to another host.
 func getScheme(address string, source *node) string {
-	if isLoopback(source.address) && !isLoopback(address) {
+	host, _, _ := net.SplitHostPort(address)
+	sourceHost, _, _ := net.SplitHostPort(source.address)
+	isSourceLoopback := isLoopback(source.address) || source.host.HasLoopbackPeer.Load() || source.bulkHost.HasLoopbackPeer.Load()
+	if isSourceLoopback && !isLoopback(address) && host != sourceHost {
 		return "https"
 	}
 	return source.scheme

@@ -84,6 +84,11 @@ func (h *Host) negotiate(isHTTP1 bool) (socket net.Conn, multiplexed *http2Conne
 	if err != nil && ctx.Err() != nil {
 		err = &net.OpError{Op: "dial", Net: "tcp", Err: context.Cause(ctx)}
 	}
+	if socket != nil {
+		if peer, isTCP := socket.RemoteAddr().(*net.TCPAddr); isTCP && peer.IP.IsLoopback() {
+			h.HasLoopbackPeer.Store(true)
+		}
+	}
 	tlsSocket, isTLS := socket.(*tls.Conn)
 	if err != nil || isHTTP1 || isTLS && tlsSocket.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
 		return socket, nil, err

@@ -34,6 +34,9 @@ type Pool struct {
 
 // Host is the connections to one server. It is safe for concurrent use.
 type Host struct {
+	// HasLoopbackPeer is set once the address has resolved to loopback for a connection.
+	HasLoopbackPeer atomic.Bool
+
 	pool            *Pool
 	scheme, address string
 	// sessionCache is not shared, because crypto/tls keys it by host name and nodes can differ only in their ports.
