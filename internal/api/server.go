@@ -80,6 +80,8 @@ type Server struct {
 	settings  atomic.Pointer[settings]
 	startedAt time.Time
 	problems  *control.ProblemSet
+	// boundAddress is the api_address at the start. A reload does not move the listener.
+	boundAddress string
 
 	routes   []*route
 	unrouted *route
@@ -176,7 +178,13 @@ func (s *Server) Reload(config *config.Config) error {
 	}
 	loaded.config, loaded.tokens = config, tokens
 	loaded.adminTokens, loaded.storefrontTokens, loaded.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
-	if candidate, certificateErr := loadCertificate(config, config.Nodes[s.node], previous); certificateErr == nil {
+	node := config.Nodes[s.node]
+	if previous == nil {
+		s.boundAddress = node.APIAddress
+	} else if config.GetAPITrust(node) == nil {
+		node.APIAddress = s.boundAddress // Plain HTTP must be permitted on the listener's address too.
+	}
+	if candidate, certificateErr := loadCertificate(config, node, previous); certificateErr == nil {
 		loaded.serverTLS, loaded.validity = candidate.serverTLS, candidate.validity
 	} else {
 		err = errors.Join(err, fmt.Errorf("load API certificate: %w", certificateErr))
