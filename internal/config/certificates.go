@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -202,5 +203,26 @@ func (c *Config) LoadAPIClientTLS() (*tls.Config, error) {
 	if err := addCertificates(pool, filepath.Join(c.Directory, apiAuthorityFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS12}, nil
+	clusterRoots := x509.NewCertPool()
+	if err := addCertificates(clusterRoots, filepath.Join(c.Directory, authorityFile)); err != nil {
+		return nil, err
+	}
+	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS12, VerifyConnection: func(state tls.ConnectionState) error {
+		return c.checkRevocation(state.PeerCertificates[0], clusterRoots)
+	}}, nil
+}
+
+// checkRevocation refuses a node certificate of an earlier generation. A later one means only that c is outdated.
+func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.CertPool) error {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == leaf.Subject.CommonName })
+	generation, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 32)
+	if index < 0 || generation >= uint64(c.Nodes[index].Generation) {
+		return nil
+	}
+	// The user's API certificate may have a node's name too, but it is not a peer certificate.
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: clusterRoots}); err == nil && slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageClientAuth) {
+		return fmt.Errorf("the certificate for generation %d of node %s is revoked: %s has generation %d",
+			generation, leaf.Subject.CommonName, FileName, c.Nodes[index].Generation)
+	}
+	return nil
 }

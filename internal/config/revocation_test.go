@@ -1,0 +1,28 @@
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"testing"
+)
+
+func TestAPIClientRefusesCertificateOfEarlierGeneration(t *testing.T) {
+	config := createTestConfig(t)
+	issuer, err := loadAuthority(config.Directory)
+	requireNoError(t, err)
+	config.Nodes[0].Generation = 1
+	clientTLS, err := config.LoadAPIClientTLS()
+	requireNoError(t, err)
+	for generation := range uint32(3) {
+		node := config.Nodes[0]
+		node.Generation = generation
+		requireNoError(t, issuer.issueNodeCertificate(config.Directory, node))
+		pair, _, err := config.LoadPeerCredentials(node)
+		requireNoError(t, err)
+		state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{pair.Leaf}}
+		isRefused := clientTLS.VerifyConnection != nil && clientTLS.VerifyConnection(state) != nil
+		if expected := generation == 0; isRefused != expected {
+			t.Errorf("generation %d: isRefused is %t, expected %t", generation, isRefused, expected)
+		}
+	}
+}
