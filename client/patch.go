@@ -51,15 +51,8 @@ func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SK
 		group:   c.findGroup(inventoryKind, hashName(sku)), isBulk: true,
 		isSentOnce: patch.IfMatch == "", // The first release has no ETag.
 	}
-	patched, err := fetch[SKU](ctx, c, r, validateName("sku", sku), err)
-	if errors.Is(err, ErrOutcomeUnknown) && errors.Is(err, PreconditionFailed) {
-		// The ETag may have been changed by an earlier attempt whose response was lost.
-		current, readErr := c.GetSKU(ctx, sku)
-		if readErr == nil && patch.isAppliedTo(current) {
-			return current, nil
-		}
-	}
-	return patched, err
+	// A 412 after an unanswered attempt stays unknown. Reading the SKU cannot tell whose patch set its values.
+	return fetch[SKU](ctx, c, r, validateName("sku", sku), err)
 }
 
 func (p *SKUPatch) encode() ([]byte, error) {
@@ -76,14 +69,4 @@ func (p *SKUPatch) encode() ([]byte, error) {
 		fields["purchase_limit"] = p.PurchaseLimit
 	}
 	return json.Marshal(fields)
-}
-
-func (p *SKUPatch) isAppliedTo(sku *SKU) bool {
-	switch {
-	case p.Price != nil && *p.Price != sku.Price, p.OnSale != nil && *p.OnSale != sku.OnSale:
-		return false
-	case p.ClearPurchaseLimit:
-		return sku.PurchaseLimit == nil
-	}
-	return p.PurchaseLimit == nil || sku.PurchaseLimit != nil && *p.PurchaseLimit == *sku.PurchaseLimit
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
@@ -29,7 +30,7 @@ func TestPatchAppliesAtMostOnce(t *testing.T) {
 		{name: "no conflict", expected: versionedSKU{patchedPrice, 1}},
 		{name: "patch between the read and the write", isPreceded: true, expected: versionedSKU{patchedPrice, 2}},
 		{name: "stale IfMatch", ifMatch: `"0"`, isPreceded: true, expectedErr: client.PreconditionFailed, expected: versionedSKU{otherPrice, 1}},
-		{name: "lost response", isResponseLost: true, expected: versionedSKU{patchedPrice, 1}},
+		{name: "lost response", isResponseLost: true, expectedErr: client.ErrOutcomeUnknown, expected: versionedSKU{patchedPrice, 1}},
 		{name: "later patch before the retry", isResponseLost: true, isOverwritten: true, expectedErr: client.ErrOutcomeUnknown, expected: versionedSKU{otherPrice, 2}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -83,5 +84,24 @@ func TestPatchIsNotResentWithoutETag(t *testing.T) {
 	_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1))})
 	if !errors.Is(err, client.ErrOutcomeUnknown) || len(patches) != 1 {
 		t.Fatalf("got %v after %d requests, expected an unknown outcome after 1", err, len(patches))
+	}
+}
+
+func TestPatchIsNotConfirmedByAnotherWritersEqualValues(t *testing.T) {
+	var patchCount atomic.Int64
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method != http.MethodPatch:
+			w.Header().Set("ETag", `"1"`)
+			_, _ = fmt.Fprint(w, `{"price":101}`)
+		case patchCount.Add(1) == 1:
+			http.Error(w, formatProblem("unavailable"), http.StatusServiceUnavailable)
+		default:
+			http.Error(w, formatProblem("precondition_failed"), http.StatusPreconditionFailed)
+		}
+	})
+	patch := client.SKUPatch{Price: new(int64(101)), IfMatch: `"0"`}
+	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", patch); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("got the error %v, expected an unknown outcome", err)
 	}
 }
