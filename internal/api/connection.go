@@ -44,8 +44,9 @@ type connection struct {
 	// The other fields belong to the worker's Loop.
 	conn *eventloop.Conn
 	// session is nil until ALPN or the first bytes, which prefix collects, have selected the protocol.
-	session protocol.Session
-	prefix  string
+	session  protocol.Session
+	prefix   string
+	arrivals arrivalLog
 	// index is that in worker.connections.
 	index int
 	// activeAt is the time of the last input, response or completed write.
@@ -89,6 +90,7 @@ func (c *connection) HandleInput(data []byte) {
 		data = c.selectProtocol(data)
 	}
 	if len(data) > 0 {
+		c.arrivals.addInput(c.conn.GetEarliestArrival(), len(data), c.session.GetState().QueuedBytes)
 		c.session.Receive(now, data)
 		c.markActive()
 		c.updateHeldBytes(c.session.GetState())

@@ -38,10 +38,16 @@ type fakeBackend struct {
 	isOverloaded atomic.Bool
 	// onSubmit, if set, runs before a submission is answered.
 	onSubmit atomic.Pointer[func(*gateway.Submission)]
+	// diverted, if set, gets the submissions, which the test completes.
+	diverted atomic.Pointer[chan *gateway.Submission]
 }
 
 func (b *fakeBackend) Submit(_ int, submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
+		if diverted := b.diverted.Load(); diverted != nil {
+			*diverted <- submission
+			continue
+		}
 		go func() {
 			if onSubmit := b.onSubmit.Load(); onSubmit != nil {
 				(*onSubmit)(submission)

@@ -69,7 +69,7 @@ func (r *pendingRequest) release() {
 	if r.IsCancelled.Load() {
 		r.IsCancelled.Store(false)
 	}
-	r.requestState, r.Calls, r.callArray, r.IsUrgent = requestState{}, nil, [1]gateway.Call{}, false
+	r.requestState, r.Calls, r.callArray, r.IsUrgent, r.OnVersionRead = requestState{}, nil, [1]gateway.Call{}, false, nil
 	r.worker.freeRequests.Put(r)
 }
 

@@ -44,6 +44,8 @@ type worker struct {
 	unsubmitted  unsubmittedWork
 	// waitingBatches are not yet decoded.
 	waitingBatches []*pendingRequest
+	// probedPatches have read a version, and await proof that their clients still wait.
+	probedPatches []pendingPatch
 	// unstartedWork estimates the batches that are being decoded, or wait in the gateway's mailbox.
 	unstartedWork admission.Work
 	// shedCount requests have got shedResponse since the last flush.
@@ -99,6 +101,7 @@ func (w *worker) addCompleted(r *pendingRequest) {
 // flush is the Loop's flusher.
 func (w *worker) flush(now time.Time) time.Time {
 	w.runWaitingBatches(now)
+	pollAt := w.resumePatches(now)
 	if len(w.submissions) > 0 {
 		w.server.backend.Submit(w.index, w.submissions...)
 		clear(w.submissions)
@@ -120,10 +123,10 @@ func (w *worker) flush(now time.Time) time.Time {
 		w.deferredCount++
 		w.loop.Defer(w.updateFunction)
 	}
-	if len(w.connections) == 0 {
+	if len(w.connections) == 0 && len(w.probedPatches) == 0 {
 		return time.Time{}
 	}
-	return message.GetEarlier(w.sweepAt, resumeAt)
+	return message.GetEarlier(w.sweepAt, message.GetEarlier(resumeAt, pollAt))
 }
 
 func (w *worker) finishCompleted() {

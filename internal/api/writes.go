@@ -7,7 +7,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 type decodeFunc func(*decode.Decoder, []byte, *schema.Request) error
@@ -85,27 +84,3 @@ func newOutcomeHandler(operation schema.Operation, mismatchCode schema.Code) han
 		e.output = render.AppendCheckoutOutcome(e.output, &record)
 	}}
 }
-
-// startPatch is exempt from shedding, so that an operator can take a SKU off sale during the overload that it causes.
-func (e *exchange) startPatch() {
-	e.IsUrgent = true
-	if !e.decodeBody((*decode.Decoder).DecodePatch) {
-		return
-	}
-	versions, err := parseIfMatch(e.ifMatch)
-	if err != nil {
-		e.failInvalid(err.Error())
-		return
-	}
-	// The request may have waited in the socket of a paused process.
-	state, err := rawsocket.GetReceiveState(e.connection.conn.GetDescriptor())
-	if err != nil || state.IsClosed || state.InputAge >= e.Timeout {
-		e.fail(render.Outcome(schema.Unavailable), "the patch was dropped, because its connection closed or its deadline passed before it started")
-		return
-	}
-	e.Timeout -= state.InputAge
-	e.request.Patch.ExpectedVersions = versions
-	e.addSlotCall(schema.PatchSKU, layout.Inventory)
-}
-
-func (e *exchange) finishPatch() { e.finishRow((*render.Renderer).AppendSKU) }

@@ -36,6 +36,7 @@ func (s *Session) appendHead(output []byte, response *protocol.Response) []byte 
 	if !s.hasSentVersion {
 		output = append(output, responseVersion...)
 	}
+	s.hasSentVersion = false
 	output = strconv.AppendInt(output, int64(response.StatusCode), 10)
 	output = append(append(output, ' '), http.StatusText(response.StatusCode)...)
 	for _, field := range response.Fields {

@@ -54,8 +54,10 @@ type Session struct {
 
 	phase      phase
 	hasRequest bool
-	// hasSentVersion means that EndInput has sent the last response's responseVersion.
+	// hasSentVersion means that the current response's responseVersion is already in the output.
 	hasSentVersion bool
+	// wasInputFull means that the client has pipelined enough to fill the socket.
+	wasInputFull bool
 	// isLast means that the connection ends after this response. isContinueDue means that the client awaits a 100.
 	isHead, isHTTP10, isLast, isContinueDue bool
 }
@@ -70,10 +72,14 @@ func (s *Session) Receive(now time.Time, data []byte) {
 	if len(s.input) > 0 {
 		s.input = append(s.input, data...)
 		s.consumeBuffered(now)
-		return
+	} else {
+		s.input = append(s.input, s.consume(now, data)...)
 	}
-	s.input = append(s.input, s.consume(now, data)...)
+	s.wasInputFull = s.wasInputFull || s.isInputFull()
 }
+
+// isInputFull has a threshold above any incomplete head or line, which only more input can complete.
+func (s *Session) isInputFull() bool { return len(s.input) > 2*s.pool.limits.MaxHeadSize }
 
 func (s *Session) consumeBuffered(now time.Time) {
 	s.input = s.consume(now, s.input)
@@ -237,9 +243,8 @@ func (s *Session) EndInput() {
 		s.phase = finished
 	case s.phase < responding:
 		s.refuseRequest(protocol.Truncated)
-	case s.receiver != nil && !s.hasSentVersion:
-		s.hasSentVersion = true
-		s.output.SetOutput(append(s.output.GetOutput(), responseVersion...))
+	case s.receiver != nil:
+		s.sendVersion()
 	}
 }
 
@@ -281,8 +286,8 @@ func (s *Session) GetState() protocol.State {
 	return protocol.State{
 		BufferedBytes: cap(s.input) + s.unsentBody.CopiedSize,
 		IsIdle:        s.phase == readingHead && len(s.input) == 0,
-		// The threshold exceeds any incomplete head or line, which only more input can complete.
-		IsInputFull: len(s.input) > 2*s.pool.limits.MaxHeadSize,
-		IsFinished:  s.phase == finished,
+		QueuedBytes:   len(s.input),
+		IsInputFull:   s.isInputFull(),
+		IsFinished:    s.phase == finished,
 	}
 }

@@ -70,6 +70,9 @@ type Session struct {
 	blockedIDs []uint32
 	copiedSize int
 
+	// A probe is a PING with its number as the payload.
+	sentProbeNumber, answeredProbeNumber uint64
+
 	// shutdownDeadline is set by the first GOAWAY. The second one lowers maxAcceptedID.
 	shutdownDeadline       time.Time
 	maxAcceptedID          uint32
@@ -191,6 +194,8 @@ func (s *Session) receivePing(f *frame) {
 		s.sendFrame(pingFrame, ackFlag, 0, f.payload)
 	} else if !s.shutdownDeadline.IsZero() && string(f.payload) == shutdownPingPayload {
 		s.startDraining()
+	} else {
+		s.receiveProbeAnswer(f.payload)
 	}
 }
 

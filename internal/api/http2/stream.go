@@ -24,8 +24,9 @@ type stream struct {
 	// windowOffset is the send window less Session.initialSendWindow.
 	windowOffset int64
 	// deadline is zero unless the stream waits for the client.
-	deadline   time.Time
-	unsentBody protocol.UnsentBody
+	deadline    time.Time
+	unsentBody  protocol.UnsentBody
+	probeNumber uint64
 }
 
 func (s *Session) openStream(id uint32) *stream {

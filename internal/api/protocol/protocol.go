@@ -29,6 +29,8 @@ type Session interface {
 type State struct {
 	// BufferedBytes is the memory that waits for the client. It excludes bodies that have an OnRelease.
 	BufferedBytes int
+	// QueuedBytes is the input that waits behind a request. While a request from it starts, it still includes that request.
+	QueuedBytes int
 	// IsIdle means that no request is in progress.
 	IsIdle bool
 	// IsInputFull asks the owner to stop reading.
@@ -66,7 +68,23 @@ type Stream interface {
 	Respond(response *Response)
 	// Prefetch starts to load what Respond needs into the CPU cache.
 	Prefetch()
+	// StartProbe tests whether the client still waits for the response to a complete request. If it has left by now, then
+	// by the end of the probe the request is cancelled or the socket has the client's FIN or reset.
+	StartProbe()
+	GetProbeState() ProbeState
 }
+
+// ProbeState is the progress of a Stream's last probe.
+type ProbeState uint8
+
+const (
+	// ProbeFinished is final.
+	ProbeFinished ProbeState = iota
+	// ProbeAwaitsInput lasts until the Session receives the client's answer.
+	ProbeAwaitsInput
+	// ProbeAwaitsDelivery means that the probe ends when TCP has acknowledged all of the Output.
+	ProbeAwaitsDelivery
+)
 
 // Output is the buffer of a connection's socket.
 type Output interface {

@@ -30,6 +30,9 @@ type Submission struct {
 	OnStart func()
 	// OnDone runs in the gateway when every call has its Response.
 	OnDone func()
+	// OnVersionRead, if set, runs in the gateway each time that a patch has read its SKU's version. The caller must then
+	// submit the Submission again: once it knows that its client has waited beyond this call, or with IsCancelled set.
+	OnVersionRead func()
 	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.
 	IsUrgent bool
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
@@ -37,6 +40,8 @@ type Submission struct {
 	IsCancelled atomic.Bool
 	// isFromGateway marks a call that this node relays.
 	isFromGateway bool
+	// suspendedPatch is set from OnVersionRead until the Submission returns.
+	suspendedPatch *patchOperation
 	// parent is the patch of which this is a step, or nil.
 	parent         *Submission
 	remainingCount int

@@ -9,8 +9,8 @@ import (
 )
 
 // patchOperation is a PatchSKU in progress. It reads the SKU's version, and then writes on the condition that the version
-// is unchanged. However long the write is delayed, it cannot overwrite a patch that began after its client gave up.
-// The read also gives the HTTP layer time to notice a disconnect, and tells the leader's clock for the write's deadline.
+// is unchanged. However long the write is delayed, it cannot overwrite a patch that began after its client gave up,
+// provided that the client outlasted the read (see OnVersionRead). The read also tells the leader's clock for the write's deadline.
 type patchOperation struct {
 	gateway    *Gateway
 	submission *Submission
@@ -20,6 +20,11 @@ type patchOperation struct {
 }
 
 func (g *Gateway) startPatch(submission *Submission) {
+	if o := submission.suspendedPatch; o != nil {
+		submission.suspendedPatch = nil
+		o.writePatch()
+		return
+	}
 	submission.deadline = g.now + submission.Timeout
 	o := &patchOperation{gateway: g, submission: submission}
 	if o.request.Decode(submission.Calls[0].Request) != nil {
@@ -32,10 +37,10 @@ func (g *Gateway) startPatch(submission *Submission) {
 
 // readVersion uses GetAvailability, which does not wait for transactions in doubt.
 func (o *patchOperation) readVersion() {
-	o.startStep(&schema.Request{Operation: schema.GetAvailability, Owner: o.request.Owner}, o.writePatch)
+	o.startStep(&schema.Request{Operation: schema.GetAvailability, Owner: o.request.Owner}, o.receiveVersion)
 }
 
-func (o *patchOperation) writePatch(read schema.Response) {
+func (o *patchOperation) receiveVersion(read schema.Response) {
 	availability, err := schema.DecodeAvailability(read.Body)
 	if err != nil {
 		o.finish(schema.Response{Code: cmp.Or(read.Code, schema.Unavailable)})
@@ -44,6 +49,15 @@ func (o *patchOperation) writePatch(read schema.Response) {
 	if !o.hasClientCondition {
 		o.request.Patch.ExpectedVersions = []schema.Version{availability.Row.Version}
 	}
+	if o.submission.OnVersionRead == nil {
+		o.writePatch()
+		return
+	}
+	o.submission.suspendedPatch = o
+	o.submission.OnVersionRead()
+}
+
+func (o *patchOperation) writePatch() {
 	o.startStep(&o.request, func(written schema.Response) {
 		if written.Code == schema.PreconditionFailed && !o.hasClientCondition {
 			o.readVersion()

@@ -34,6 +34,7 @@ type Conn struct {
 	// flushFunction is flushOutput, bound once.
 	flushFunction func()
 	eventFlags    uint32
+	arrival       arrivalBound
 
 	isFlushScheduled, isBacklogged          bool
 	isPaused, hasEnded, isPeerClosed        bool
@@ -49,6 +50,9 @@ func (l *Loop) Adopt(socket *Socket, session *tls.Conn, handler Handler) (*Conn,
 	}
 	c := &Conn{loop: l, handler: handler, descriptor: descriptor, socket: socket, session: session}
 	c.flushFunction, c.eventFlags = c.flushOutput, c.computeEventFlags()
+	if err := c.startArrivalBound(); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
 	if err := l.sockets.add(descriptor, c.eventFlags, c.handleEvent); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
@@ -86,6 +90,13 @@ func (c *Conn) SetOutput(output []byte) {
 
 // SetReadPaused stops or resumes reading from the socket. HandleInput still gets the rest of the current read.
 func (c *Conn) SetReadPaused(isPaused bool) {
+	switch {
+	case isPaused == c.isPaused || c.isClosed:
+	case isPaused:
+		c.advanceArrivalBound()
+	default:
+		c.measureBacklog()
+	}
 	c.isPaused = isPaused
 	c.updateEventFlags()
 }
@@ -143,6 +154,7 @@ func (c *Conn) handleEvent(flags uint32) {
 
 func (c *Conn) readInput() {
 	buffer := c.loop.buffers.received
+	c.advanceArrivalBound()
 	size, err := rawsocket.ReadDescriptor(uintptr(c.descriptor), buffer)
 	c.loop.hasBacklog = c.loop.hasBacklog || size == len(buffer)
 	switch {
@@ -153,6 +165,7 @@ func (c *Conn) readInput() {
 	case size > 0:
 		c.handler.HandleInput(buffer[:size])
 	}
+	c.consumeBacklog(size, size < len(buffer))
 	if err != nil {
 		c.endInput(err)
 	} else if size == 0 && !c.hasEnded {

@@ -125,7 +125,7 @@ func (l *Loop) runFunctions() {
 }
 
 func (l *Loop) pollSockets() {
-	l.sockets.wait(0)
+	l.sockets.wait(l.now, 0)
 	l.handleEvents()
 }
 

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // maxEventCount bounds the sockets that one step reads.
@@ -20,6 +22,11 @@ type poller struct {
 	events     [maxEventCount]unix.EpollEvent
 	// ready has the events that are not yet dispatched.
 	ready []unix.EpollEvent
+	// Every descriptor that was ready at drainedAt has been dispatched since.
+	drainedAt time.Time
+	// cycleStart becomes drainedAt after cycleEventCount more events, since epoll reports ready descriptors in rotation.
+	cycleStart      time.Time
+	cycleEventCount int
 }
 
 func newPoller() (*poller, error) {
@@ -65,7 +72,8 @@ var hasPreciseWait = func() bool {
 
 // wait keeps the goroutine's processor, because releasing it costs more than an iteration (journal/runtime.md).
 // The runtime's preemption signal interrupts the call, so the garbage collector does not wait for it.
-func (p *poller) wait(timeout time.Duration) {
+// now must not be later than the call.
+func (p *poller) wait(now time.Time, timeout time.Duration) {
 	var count uintptr
 	var errno unix.Errno
 	if hasPreciseWait {
@@ -78,10 +86,22 @@ func (p *poller) wait(timeout time.Duration) {
 	switch errno {
 	case 0:
 		p.ready = p.events[:count]
+		p.advanceCycle(now)
 	case unix.EINTR:
 		p.ready = nil
 	default:
 		panic(fmt.Sprintf("wait on epoll descriptor %d: %v", p.descriptor, errno))
+	}
+}
+
+func (p *poller) advanceCycle(now time.Time) {
+	switch {
+	case !p.isTruncated():
+		p.cycleStart, p.cycleEventCount = now, 0
+	case p.cycleEventCount <= 0:
+		p.cycleStart, p.cycleEventCount = now, len(p.handlers)+1-maxEventCount // A thread's wakeDescriptor has no handler.
+	default:
+		p.cycleEventCount -= maxEventCount
 	}
 }
 
@@ -96,6 +116,9 @@ func (p *poller) dispatch() (hasHandled bool) {
 		}
 	}
 	p.ready = nil
+	if p.cycleEventCount <= 0 {
+		p.drainedAt = message.GetLater(p.drainedAt, p.cycleStart)
+	}
 	return hasHandled
 }
 

@@ -110,7 +110,8 @@ func (t *thread) waitForEvents() {
 			t.waiter.modify(l.sockets.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
 		}
 	}
-	t.waiter.wait(max(wakeAt.Sub(t.now), 0))
+	waitStart := t.now
+	t.waiter.wait(waitStart, max(wakeAt.Sub(t.now), 0))
 	t.isWaiting.Store(false)
 	t.now = time.Now()
 	if t.isShared() {
@@ -118,6 +119,11 @@ func (t *thread) waitForEvents() {
 		t.runStep(t.loops[0], (*Loop).handleEvents)
 	} else {
 		t.waiter.dispatch()
+	}
+	for _, l := range t.loops {
+		if l.isGateOpen && t.waiter.drainedAt.Equal(waitStart) { // Any input would have closed the gate.
+			l.sockets.drainedAt = waitStart
+		}
 	}
 }
 

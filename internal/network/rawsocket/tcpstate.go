@@ -1,25 +1,40 @@
 package rawsocket
 
 import (
+	"math"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// ReceiveState is what the kernel knows about a TCP connection's input. It keeps counting while the process is paused.
-type ReceiveState struct {
-	// InputAge is the time since data last arrived. Any unread request has waited at least that long.
-	InputAge time.Duration
+// TCPState is what the kernel knows about a connection. It stays current while the process is paused.
+type TCPState struct {
+	// SendIdleTime is the time since data was last sent or, if none was, since the connection was established.
+	SendIdleTime time.Duration
 	// IsClosed means that the peer has closed or reset the connection, possibly behind unread input.
 	IsClosed bool
+	// IsOutputAcknowledged means that the peer's kernel has accepted everything that was written.
+	IsOutputAcknowledged bool
 }
 
-// GetReceiveState makes one system call.
-func GetReceiveState(descriptor int) (ReceiveState, error) {
+// GetTCPState makes one system call.
+func GetTCPState(descriptor int) (TCPState, error) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return ReceiveState{}, os.NewSyscallError("getsockopt", err)
+		return TCPState{}, os.NewSyscallError("getsockopt", err)
 	}
-	return ReceiveState{InputAge: time.Duration(info.Last_data_recv) * time.Millisecond, IsClosed: info.State != unix.BPF_TCP_ESTABLISHED}, nil
+	return TCPState{
+		SendIdleTime: time.Duration(info.Last_data_sent) * time.Millisecond, IsClosed: info.State != unix.BPF_TCP_ESTABLISHED,
+		IsOutputAcknowledged: info.Unacked == 0 && info.Notsent_bytes == 0,
+	}, nil
+}
+
+// CountUnreadBytes returns the size of a socket's receive queue, or math.MaxInt if it is unknown.
+func CountUnreadBytes(descriptor int) int {
+	size, err := unix.IoctlGetUint32(descriptor, unix.SIOCINQ)
+	if err != nil {
+		return math.MaxInt
+	}
+	return int(size)
 }

@@ -1,0 +1,194 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const patchBody = `{"price":1}`
+
+func respondWithNotFound(layout.GroupID, *schema.Request) schema.Response {
+	return schema.Response{Code: schema.NotFound}
+}
+
+// patchFixture lets a test take the gateway's part.
+type patchFixture struct {
+	*fixture
+	submissions chan *gateway.Submission
+}
+
+func newPatchFixture(t *testing.T) *patchFixture {
+	f := &patchFixture{newFixture(t, respondWithNotFound), make(chan *gateway.Submission, 100)}
+	f.backend.diverted.Store(&f.submissions)
+	return f
+}
+
+func (f *patchFixture) takeSubmission() *gateway.Submission {
+	f.t.Helper()
+	waitUntil(f.t, "the gateway gets a submission", func() bool { return len(f.submissions) > 0 })
+	return <-f.submissions
+}
+
+func (f *patchFixture) finishSubmission(submission *gateway.Submission) {
+	f.backend.answerCalls(submission.Calls)
+	submission.OnDone()
+}
+
+func (f *patchFixture) expectResumption(isCancelled bool) {
+	f.t.Helper()
+	expectEqual(f.t, "IsCancelled", isCancelled, f.takeSubmission().IsCancelled.Load())
+}
+
+// pauseLoops returns the function that resumes them.
+func (f *patchFixture) pauseLoops() func() {
+	resumed := make(chan struct{})
+	for _, loop := range f.server.loops {
+		paused := make(chan struct{})
+		loop.Post(func() {
+			close(paused)
+			<-resumed
+		})
+		<-paused
+	}
+	return func() { close(resumed) }
+}
+
+func (f *patchFixture) sendHTTP1Patch(conn net.Conn) {
+	_, err := fmt.Fprintf(conn, "PATCH /v1/skus/a HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+		f.tokens.Admin[0], len(patchBody), patchBody)
+	requireNoError(f.t, err)
+}
+
+func (f *patchFixture) sendHTTP2Patch(conn net.Conn) *http2.Framer {
+	_, err := io.WriteString(conn, http2.ClientPreface)
+	requireNoError(f.t, err)
+	var block bytes.Buffer
+	framer, encoder := http2.NewFramer(conn, conn), hpack.NewEncoder(&block)
+	for _, field := range [][2]string{{":method", "PATCH"}, {":scheme", "http"}, {":path", "/v1/skus/a"}, {"authorization", "Bearer " + f.tokens.Admin[0]}} {
+		requireNoError(f.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	requireNoError(f.t, framer.WriteSettings())
+	requireNoError(f.t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+	requireNoError(f.t, framer.WriteData(1, true, []byte(patchBody)))
+	return framer
+}
+
+func TestPatchWaitsForPingAnswerAfterEachVersionRead(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	framer := f.sendHTTP2Patch(conn)
+	submission := f.takeSubmission()
+	defer f.finishSubmission(submission)
+	for _, isReset := range []bool{false, true} {
+		submission.OnVersionRead()
+		var ping *http2.PingFrame
+		for ping == nil {
+			frame, err := framer.ReadFrame()
+			requireNoError(t, err)
+			ping, _ = frame.(*http2.PingFrame)
+		}
+		expectEqual(t, "submissions before the answer to PING", 0, len(f.submissions))
+		if isReset {
+			requireNoError(t, framer.WriteRSTStream(1, http2.ErrCodeCancel))
+		}
+		requireNoError(t, framer.WritePing(true, ping.Data))
+		f.expectResumption(isReset)
+	}
+}
+
+func TestPatchIsCancelledByFINBeforeVersionRead(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	f.sendHTTP1Patch(conn)
+	submission := f.takeSubmission()
+	defer f.finishSubmission(submission)
+	submission.OnVersionRead()
+	f.expectResumption(false)
+	requireNoError(t, conn.(*net.TCPConn).CloseWrite())
+	_, err := conn.Read(make([]byte, 1))
+	requireNoError(t, err)
+	submission.OnVersionRead()
+	f.expectResumption(true)
+}
+
+func TestPatchIsCancelledByCloseBehindPipelinedInput(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		t.Run(fmt.Sprint("isClosed=", isClosed), func(t *testing.T) {
+			f := newPatchFixture(t)
+			conn := f.dial()
+			f.sendHTTP1Patch(conn)
+			submission := f.takeSubmission()
+			defer f.finishSubmission(submission)
+			for err := error(nil); err == nil; {
+				requireNoError(t, conn.SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
+				_, err = io.WriteString(conn, strings.Repeat("GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n", 1000))
+			}
+			if isClosed {
+				requireNoError(t, conn.Close())
+			}
+			submission.OnVersionRead()
+			f.expectResumption(isClosed)
+		})
+	}
+}
+
+func TestPatchTimeoutIncludesEveryWait(t *testing.T) {
+	const delay = 1500 * time.Millisecond
+	expectTimeout := func(f *patchFixture, maxTimeout time.Duration) {
+		submission := f.takeSubmission()
+		defer f.finishSubmission(submission)
+		const kernelResolution = 10 * time.Millisecond
+		if submission.Timeout > maxTimeout+kernelResolution {
+			f.t.Errorf("Timeout is %v, expected at most %v", submission.Timeout, maxTimeout)
+		}
+	}
+	for _, isAdopted := range []bool{false, true} {
+		t.Run(fmt.Sprint("paused with newer input, isAdopted=", isAdopted), func(t *testing.T) {
+			f := newPatchFixture(t)
+			conn := f.dial()
+			f.send("GET /healthz", "")
+			resumeLoops := f.pauseLoops()
+			if !isAdopted {
+				conn = f.dial()
+			}
+			framer := f.sendHTTP2Patch(conn)
+			time.Sleep(delay)
+			requireNoError(t, framer.WritePing(false, [8]byte{}))
+			resumeLoops()
+			expectTimeout(f, gateway.DefaultTimeout-delay)
+		})
+	}
+	t.Run("pipelined with newer input", func(t *testing.T) {
+		f := newPatchFixture(t)
+		conn := f.dial()
+		f.sendHTTP1Patch(conn)
+		f.sendHTTP1Patch(conn)
+		first := f.takeSubmission()
+		time.Sleep(delay)
+		f.sendHTTP1Patch(conn)
+		time.Sleep(arrivalResolution)
+		f.finishSubmission(first)
+		expectTimeout(f, gateway.DefaultTimeout-delay)
+		expectTimeout(f, gateway.DefaultTimeout)
+	})
+	t.Run("idle time is no wait", func(t *testing.T) {
+		f := newPatchFixture(t)
+		conn := f.dial()
+		time.Sleep(gateway.DefaultTimeout)
+		f.sendHTTP1Patch(conn)
+		expectTimeout(f, gateway.DefaultTimeout)
+	})
+}
