@@ -29,6 +29,8 @@ type pendingCall struct {
 	roundNumber uint64
 	// copyCount counts the copies for the current leader that it has not refused.
 	copyCount int16
+	// unrefusedCount counts the copies, for any leader, that may have been executed.
+	unrefusedCount int16
 	// isResent means that the current leader may have an earlier copy too.
 	isResent bool
 	priority admission.Priority
@@ -189,6 +191,7 @@ func (g *Gateway) sendCall(index int) {
 	}
 	to := g.selectDestination(p)
 	p.copyCount++
+	p.unrefusedCount++
 	p.sentAt, p.isRefused, p.isRelayed = g.now, false, to.Port == message.GatewayPort
 	g.selectRequester(p).Request(to, rpc.Request{
 		Caller: rpc.Caller{ID: g.firstID + uint64(index)}, Group: p.call.Group, Priority: p.priority,
@@ -208,8 +211,12 @@ func (g *Gateway) convertTime(deadline instant, node layout.NodeID) rpc.Timestam
 func (g *Gateway) receiveResponse(p *pendingCall, header rpc.ResponseHeader, response schema.Response) {
 	p.copyCount = max(p.copyCount-1, 0)
 	if response.Code == schema.NotLeader || response.Code == schema.Expired {
+		p.unrefusedCount--
 		g.receiveRefusal(p, response.Code)
 		return
+	}
+	if p.isCountUncertain(response) {
+		response = schema.Response{Code: schema.Unavailable}
 	}
 	group := &g.groups[p.call.Group]
 	group.answeredAt = g.now
