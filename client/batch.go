@@ -53,7 +53,8 @@ func (n *node) addBatchItem(item *call) {
 	}
 	b.items = append(b.items, item)
 	b.exchange.Body = append(append(b.exchange.Body, separator...), item.exchange.Body...)
-	b.exchange.Timeout = min(b.exchange.Timeout, item.exchange.Timeout)
+	// A new item must not cut short the retries beside it, whose timeouts have grown.
+	b.exchange.Timeout = max(b.exchange.Timeout, item.exchange.Timeout)
 	isFull := len(b.items) == n.client.getBatchLimit() || len(b.exchange.Body) >= maxBatchBytes
 	if isFull {
 		q.open = nil

@@ -187,7 +187,8 @@ func (c *call) retryAtEndpoint(response httpclient.Response) {
 func (c *call) recordFailure(response httpclient.Response, err error) {
 	c.lastErr, c.lastStatusCode, c.lastBody = err, response.StatusCode, append(c.lastBody[:0], response.Body...)
 	// This includes 429: a node resends internally, and the copy that is shed can follow one that commits.
-	c.mayHaveExecuted = c.mayHaveExecuted || !errors.Is(err, httpclient.ErrNotSent)
+	// HAProxy sends REFUSED_STREAM also for a request that it has forwarded.
+	c.mayHaveExecuted = c.mayHaveExecuted || !errors.Is(err, httpclient.ErrNotSent) || errors.Is(err, httpclient.ErrRefused)
 }
 
 // fail ends the call with its last attempt's error, and with cancellation if that is not nil. Every write is then
