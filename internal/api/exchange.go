@@ -102,6 +102,13 @@ func (e *exchange) observeRequest(buffer *metrics.Buffer, latency time.Duration)
 	case e.route.isCheckout && e.outcome != render.Unauthorized && e.outcome != render.Forbidden:
 		buffer.ObserveCheckouts(e.outcome, e.isReplayed, latency, 1)
 	}
+	if unavailable := render.Outcome(schema.Unavailable); e.IsCancelled.Load() {
+		if len(e.itemErrors) > 0 {
+			e.server.metrics.AbandonedCheckouts.Add(e.checkouts.GetCount(unavailable))
+		} else if e.route.isCheckout && e.outcome == unavailable {
+			e.server.metrics.AbandonedCheckouts.Add(1)
+		}
+	}
 }
 
 // addCall encodes e.request for a group. If that reallocates e.text, the earlier calls keep the previous array.

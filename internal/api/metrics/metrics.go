@@ -49,7 +49,9 @@ type Registry struct {
 	Checkouts Operation
 	// CheckoutArrivals counts the same checkouts before they are answered, which in an outage is seconds later.
 	CheckoutArrivals atomic.Uint64
-	HotSKUs          HotSKUs
+	// AbandonedCheckouts counts those that ended as unavailable after their clients had left.
+	AbandonedCheckouts atomic.Uint64
+	HotSKUs            HotSKUs
 }
 
 // AddOperation registers an endpoint. It must precede any concurrent use of r.
@@ -64,6 +66,9 @@ type Tally struct {
 	outcomes    [render.OutcomeCount]uint16
 	replayCount uint16
 }
+
+// GetCount returns the number of checkouts with outcome.
+func (t *Tally) GetCount(outcome render.Outcome) uint64 { return uint64(t.outcomes[outcome]) }
 
 // Add counts one checkout.
 func (t *Tally) Add(outcome render.Outcome, isReplayed bool) {

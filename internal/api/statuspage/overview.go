@@ -27,6 +27,7 @@ type Overview struct {
 	HotSKUs        []HotSKU           `json:"hot_skus"`
 	Groups         []GroupOverview    `json:"groups"`
 	Nodes          []NodeOverview     `json:"nodes"`
+	abandonedRate  float64
 }
 
 // LatencyBucket is the rate of checkouts between the previous bucket's bound and this one's.
@@ -59,6 +60,8 @@ type GroupOverview struct {
 	OldestInDoubtMilliseconds int64  `json:"oldest_in_doubt_ms"`
 	// hasProblem means that the replica has a problem that is not repaired.
 	hasProblem bool
+	// storageErrorCount is the number of members that cannot write.
+	storageErrorCount int
 }
 
 // NodeOverview is a node as the collecting node sees it.
@@ -127,6 +130,7 @@ func (o *Overview) addRates(previous, latest *Report) {
 		o.OutcomeRates[outcome] += computeRate(previous.Outcomes[outcome], count)
 	}
 	o.HasRates = true
+	o.abandonedRate += computeRate(previous.Abandoned, latest.Abandoned)
 	o.ArrivalRate += computeRate(previous.Arrivals, latest.Arrivals)
 	o.WrongTokenRate += computeRate(previous.WrongTokens, latest.WrongTokens)
 	o.ShedBatchRate += computeRate(previous.ShedBatches, latest.ShedBatches)
@@ -161,9 +165,7 @@ func (o *Overview) listNodeProblems(status *control.Status) (problems []string) 
 	if status.StorageError != "" {
 		problems = append(problems, status.StorageError)
 	}
-	for _, problem := range status.Problems {
-		problems = append(problems, problem.String())
-	}
+	problems = append(problems, o.describeProblems(status.Problems)...)
 	leaderlessGroups := nameSet{}
 	for _, replica := range status.Groups {
 		switch {
@@ -183,6 +185,33 @@ func (o *Overview) listNodeProblems(status *control.Status) (problems []string) 
 	return problems
 }
 
+const repairedPrefix = "repaired: "
+
+// describeProblems lists a problem that several groups have only once.
+func (o *Overview) describeProblems(problems []control.Problem) (texts []string) {
+	groupsByProblem := map[control.Problem]nameSet{}
+	for _, problem := range problems {
+		group := problem.Group
+		problem.Group = ""
+		if groupsByProblem[problem] == nil {
+			groupsByProblem[problem] = nameSet{}
+		}
+		groupsByProblem[problem][group] = true
+	}
+	for problem, groups := range groupsByProblem {
+		text := string(problem.Kind)
+		if names := o.describeGroups(groups); names != "" {
+			text += " in " + names
+		}
+		if problem.IsRepaired {
+			text = repairedPrefix + text
+		}
+		texts = append(texts, text+": "+problem.Detail)
+	}
+	slices.Sort(texts)
+	return texts
+}
+
 func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 	overview := GroupOverview{Group: group.Name, Kind: group.Kind.String()}
 	var best *control.GroupStatus
@@ -196,6 +225,9 @@ func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 			continue
 		}
 		overview.ReportingReplicas++
+		if report.Status.StorageError != "" {
+			overview.storageErrorCount++
+		}
 		if replica := &report.Status.Groups[index]; best == nil || replica.Term > best.Term ||
 			replica.Term == best.Term && rankAuthority(replica) > rankAuthority(best) {
 			best = replica

@@ -19,9 +19,11 @@ type Report struct {
 	Readiness          control.Readiness `json:"readiness"`
 	Arrivals           uint64            `json:"arrivals"`
 	// WrongTokens and ShedBatches count checkout requests that were refused before their bodies were read.
-	WrongTokens    uint64               `json:"wrong_tokens"`
-	ShedBatches    uint64               `json:"shed_batches"`
-	Outcomes       map[string]uint64    `json:"outcomes"`
+	WrongTokens uint64            `json:"wrong_tokens"`
+	ShedBatches uint64            `json:"shed_batches"`
+	Outcomes    map[string]uint64 `json:"outcomes"`
+	// Abandoned counts the checkouts in Outcomes["unavailable"] whose clients stopped waiting.
+	Abandoned      uint64               `json:"abandoned"`
 	Replays        uint64               `json:"replays"`
 	LatencyBuckets metrics.BucketCounts `json:"latency_buckets"`
 	HotSKUs        []metrics.HotSKU     `json:"hot_skus"`
@@ -30,7 +32,7 @@ type Report struct {
 // NewReport reads a node's registry.
 func NewReport(readiness control.Readiness, status control.Status, registry *metrics.Registry, uptime time.Duration) *Report {
 	report := &Report{
-		Readiness: readiness, Arrivals: registry.CheckoutArrivals.Load(),
+		Readiness: readiness, Abandoned: registry.AbandonedCheckouts.Load(), Arrivals: registry.CheckoutArrivals.Load(),
 		Status: status, UptimeMilliseconds: uptime.Milliseconds(), Outcomes: map[string]uint64{},
 		Replays: registry.Checkouts.Replays.Load(), LatencyBuckets: registry.Checkouts.Latency.LoadBuckets(),
 		HotSKUs: registry.HotSKUs.ListTop(reportedSKUCount, time.Now()),

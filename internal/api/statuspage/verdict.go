@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -13,6 +14,8 @@ const (
 	clientTimeoutMilliseconds = 500
 	// maxFailedShare is the share of late or refused checkouts above which the verdict says so.
 	maxFailedShare = 0.01
+	// maxInDoubtMilliseconds exceeds a failover.
+	maxInDoubtMilliseconds = 2000
 )
 
 // Verdict says whether checkouts work and, if not, where and why.
@@ -37,29 +40,35 @@ type probeSummary struct {
 	leaderlessGroups nameSet
 	// problemGroups failed a probe and report a problem, which explains it better than the network.
 	problemGroups nameSet
+	// unwritableGroups failed a probe, and a majority of their members, which are among unwritableNodes, have storage errors.
+	unwritableGroups, unwritableNodes nameSet
 }
 
 func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 	s := &probeSummary{
 		unreadyNodes: nameSet{}, unansweredNodes: nameSet{}, silentCoordinators: nameSet{}, silentParticipants: nameSet{},
-		leaderlessGroups: nameSet{}, problemGroups: nameSet{},
+		leaderlessGroups: nameSet{}, problemGroups: nameSet{}, unwritableGroups: nameSet{}, unwritableNodes: nameSet{},
 	}
-	hasLeader, hasProblem := nameSet{}, nameSet{}
+	hasLeader, hasProblem, isUnwritable := nameSet{}, nameSet{}, nameSet{}
 	for _, group := range o.Groups {
 		hasLeader[group.Group] = group.Leader != ""
 		hasProblem[group.Group] = group.hasProblem
+		isUnwritable[group.Group] = group.storageErrorCount > layout.ReplicaCount/2
 	}
 	for i, node := range nodes {
 		if node.latest == nil {
 			continue
 		}
 		s.reportingNodeCount++
+		s.unwritableNodes[o.Nodes[i].Name] = node.latest.Status.StorageError != ""
 		if node.latest.Readiness.Check() != nil {
 			s.unreadyNodes[o.Nodes[i].Name] = true
 		}
 		for _, probe := range node.latest.Readiness {
 			switch {
 			case probe.IsAnswered:
+			case isUnwritable[probe.Group]:
+				s.unwritableGroups[probe.Group] = true
 			case hasProblem[probe.Group]:
 				s.problemGroups[probe.Group] = true
 			case hasLeader[probe.Group]:
@@ -69,6 +78,8 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 			}
 			for _, participant := range probe.FailedParticipants {
 				switch {
+				case isUnwritable[participant]:
+					s.unwritableGroups[participant] = true
 				case hasProblem[participant]:
 					s.problemGroups[participant] = true
 				case hasLeader[participant]:
@@ -85,7 +96,8 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 // buildVerdict needs all other fields of o.
 func (o *Overview) buildVerdict(nodes []nodeState) Verdict {
 	probes := o.summarizeProbes(nodes)
-	verdict := Verdict{Causes: append(o.listProbeCauses(probes), o.listTrafficCauses()...), Warnings: o.listWarnings()}
+	trafficCauses := append(o.listInDoubtCauses(), o.listTrafficCauses()...)
+	verdict := Verdict{Causes: append(o.listProbeCauses(probes), trafficCauses...), Warnings: o.listWarnings()}
 	switch unreadyCount := len(probes.unreadyNodes); {
 	case probes.reportingNodeCount == 0:
 		verdict.State, verdict.Headline = "pending", "Checking whether checkouts work"
@@ -95,6 +107,8 @@ func (o *Overview) buildVerdict(nodes []nodeState) Verdict {
 		verdict.State, verdict.Headline = "failing", fmt.Sprintf("Checkouts fail at every node that %s can reach", o.Node)
 	case unreadyCount > 0:
 		verdict.State, verdict.Headline = "impaired", "Checkouts fail at "+o.describeNodes(probes.unreadyNodes)
+	case len(trafficCauses) > 0 && o.HasRates && !o.hasDecidedCheckouts():
+		verdict.State, verdict.Headline = "failing", "Checkouts fail"
 	case len(verdict.Causes) > 0:
 		verdict.State, verdict.Headline = "impaired", "Some checkouts fail"
 	default:
@@ -103,7 +117,33 @@ func (o *Overview) buildVerdict(nodes []nodeState) Verdict {
 	return verdict
 }
 
+func (o *Overview) hasDecidedCheckouts() bool {
+	for outcome, rate := range o.OutcomeRates {
+		if rate > 0 && outcome != "unavailable" && outcome != "overloaded" {
+			return true
+		}
+	}
+	return false
+}
+
+// listInDoubtCauses covers what the probes miss: every group commits log entries, and yet transactions get no decision.
+func (o *Overview) listInDoubtCauses() []string {
+	groups, oldestMilliseconds := nameSet{}, int64(0)
+	for _, group := range o.Groups {
+		if group.InDoubt > 0 && group.OldestInDoubtMilliseconds > maxInDoubtMilliseconds {
+			groups[group.Group], oldestMilliseconds = true, max(oldestMilliseconds, group.OldestInDoubtMilliseconds)
+		}
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Transactions have been in doubt for %d s in %s.", oldestMilliseconds/1000, o.describeGroups(groups))}
+}
+
 func (o *Overview) listProbeCauses(probes *probeSummary) (causes []string) {
+	if len(probes.unwritableGroups) > 0 {
+		causes = append(causes, fmt.Sprintf("Storage errors at %s stop %s. Check their disks.", o.describeNodes(probes.unwritableNodes), o.describeGroups(probes.unwritableGroups)))
+	}
 	if len(probes.problemGroups) > 0 {
 		causes = append(causes, fmt.Sprintf("A problem listed below stops %s.", o.describeGroups(probes.problemGroups)))
 	}
@@ -137,7 +177,8 @@ func (o *Overview) listTrafficCauses() (causes []string) {
 			causes = append(causes, fmt.Sprintf("%.0f%% of checkouts %s.", 100*rate/max(rate, answerRate), text))
 		}
 	}
-	addCause(o.OutcomeRates["unavailable"], "end with 503")
+	addCause(o.abandonedRate, "are abandoned by their clients, as after a timeout")
+	addCause(o.OutcomeRates["unavailable"]-o.abandonedRate, "end with 503")
 	addCause(o.OutcomeRates["overloaded"], "are refused with 429")
 	addCause(lateRate, fmt.Sprintf("take longer than %d ms", clientTimeoutMilliseconds))
 	if o.ShedBatchRate > 0 {
@@ -167,8 +208,13 @@ func (o *Overview) listWarnings() (warnings []string) {
 	if o.WrongTokenRate > 0 {
 		warnings = append(warnings, fmt.Sprintf("%.1f checkout requests/s are refused for a missing or wrong token.", o.WrongTokenRate))
 	}
+	var repaired []string
 	for _, problem := range slices.Sorted(maps.Keys(nodesByProblem)) {
-		warnings = append(warnings, "At "+o.describeNodes(nodesByProblem[problem])+": "+problem)
+		if text := "At " + o.describeNodes(nodesByProblem[problem]) + ": " + problem; strings.HasPrefix(problem, repairedPrefix) {
+			repaired = append(repaired, text)
+		} else {
+			warnings = append(warnings, text)
+		}
 	}
-	return truncateList(warnings)
+	return truncateList(append(warnings, repaired...))
 }

@@ -148,6 +148,8 @@ function renderVerdict({ state, headline, causes, warnings }) {
   getElement("warnings").replaceChildren(...warnings.map((text) => createElement("li", "", text)));
 }
 
+const clearVerdict = () => renderVerdict({ state: "pending", headline: "Unknown whether checkouts work", causes: [], warnings: [] });
+
 /** @param {Overview} overview */
 function renderZones({ nodes }) {
   const zones = [...Map.groupBy(nodes, (node) => node.zone)].sort(([a], [b]) => a.localeCompare(b));
@@ -189,6 +191,7 @@ function setToken(token) {
   getElement("sign-in").hidden = Boolean(token);
   getElement("sign-out").hidden = !token;
   getElement("dashboard").hidden = true;
+  clearVerdict();
   clearTimeout(pollTimer);
   if (token) void pollOverview(token);
 }
@@ -214,9 +217,10 @@ async function pollOverview(token) {
     }
   } catch (error) {
     if (!isCurrent()) return;
-    renderVerdict({ state: "pending", headline: "Unknown whether checkouts work", causes: [], warnings: [] });
+    clearVerdict();
     showError(`This node does not answer, so the figures are out of date. Any other node serves this page too. (${error})`);
   }
+  if (document.hidden) clearVerdict();
   clearTimeout(pollTimer);
   if (isCurrent()) pollTimer = setTimeout(pollOverview, POLL_INTERVAL_MS, token);
 }
@@ -232,4 +236,5 @@ getElement("sign-in").addEventListener("submit", (event) => {
   if (isValid) setToken(token);
 });
 getElement("sign-out").addEventListener("click", () => setToken(null));
+document.addEventListener("visibilitychange", () => document.hidden && clearVerdict());
 setToken(sessionStorage.getItem(TOKEN_STORAGE_KEY));
