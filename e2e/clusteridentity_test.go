@@ -6,27 +6,18 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 func TestCommandsRefuseAnotherClusterAtTheSameAddresses(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
-	outdated := t.TempDir()
-	for _, name := range []string{config.FileName, "ca.pem", "admin.token", "storefront.token"} {
-		content, err := os.ReadFile(filepath.Join(c.GetConfigDirectory(), name))
-		c.RequireNoError(err)
-		edited := strings.ReplaceAll(string(content), c.GetConfig().ClusterID, strings.Repeat("a", 32))
-		c.RequireNoError(os.WriteFile(filepath.Join(outdated, name), []byte(edited), 0o600))
-	}
+	outdated := copyCommandConfig(t, c, c.GetConfig().ClusterID, strings.Repeat("a", 32))
 	for _, arguments := range [][]string{{"backup", "--out", t.TempDir()}, {"audit"}, {"status"}, {"stop-writes"}} {
 		output, err := clustertest.RunCommand(t, append(arguments, "--config", outdated)...)
 		if err == nil || !strings.Contains(output+err.Error(), c.GetConfig().ClusterID) {

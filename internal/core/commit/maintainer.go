@@ -17,6 +17,9 @@ import (
 // MaintenanceCommand starts the log command, of any group, that continues with a schema.Maintenance.
 const MaintenanceCommand = 161
 
+// maxEpochIncrease keeps requests from exhausting the epochs of backups.
+const maxEpochIncrease = 1 << 20
+
 const (
 	writesStopped     control.ProblemKind = "writes_stopped"
 	restoreIncomplete control.ProblemKind = "restore_incomplete"
@@ -28,7 +31,11 @@ type Maintainer struct {
 	schema.MaintenanceState
 	group *layout.Group
 	reads *ReadServer
+	// proposedBatch is the last batch of a restore that this replica has proposed.
+	proposedBatch batchProposal
 }
+
+type batchProposal struct{ term, backupID, number uint64 }
 
 // NewMaintainer returns the Maintainer of the store that reads serves.
 func NewMaintainer(group *layout.Group, reads *ReadServer) *Maintainer {
@@ -46,6 +53,7 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 	hasSection := slices.Contains(schema.ListSections(m.group.Kind), action.Section)
 	switch action.Action {
 	case schema.StartBackup:
+		action.Number = min(action.Number, m.Barrier.Epoch+maxEpochIncrease)
 		return action, m.group.Kind == layout.Order
 	case schema.ExportItems:
 		return action, hasSection
@@ -84,8 +92,15 @@ func isValidItem(section schema.Section, item []byte, scratch *schema.Request) b
 	return true
 }
 
-// Propose logs an action.
-func (*Maintainer) Propose(proposer *replication.Proposer, action *schema.Maintenance) {
+// Propose logs an action. It omits copies of a batch, which would congest the links that made the original slow.
+func (m *Maintainer) Propose(proposer *replication.Proposer, action *schema.Maintenance) {
+	if action.Action == schema.ImportItems {
+		batch := batchProposal{proposer.GetTerm(), action.BackupID, action.Number}
+		if !m.isNextRestoreStep(action) || batch == m.proposedBatch {
+			return
+		}
+		m.proposedBatch = batch
+	}
 	if action.Action != schema.GetState {
 		proposer.Propose(action.Append([]byte{MaintenanceCommand}))
 	}
@@ -125,7 +140,6 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 	if err != nil {
 		panic(fmt.Sprintf("group %s: committed maintenance command: %v", m.group.Name, err))
 	}
-	isNextRestoreStep := m.Mode == schema.Restoring && action.BackupID == m.BackupID && action.Number == m.ImportCount
 	switch {
 	case action.Action == schema.StopWrites && m.Mode == schema.Serving && action.Number == m.ModeVersion:
 		m.setMode(schema.ReadOnly)
@@ -134,17 +148,25 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 	case action.Action == schema.StartBackup && action.Number > m.Barrier.Epoch:
 		m.Barrier = schema.Barrier{Epoch: action.Number, Boundary: action.To}
 	case action.Action == schema.FinishBackup && action.Number == m.Barrier.Epoch:
-	case action.Action == schema.StartRestore && m.Mode == schema.ReadOnly && isEmpty(m.reads.store):
+	case action.Action == schema.ReserveRestore && !m.Mode.IsInRestore() && action.Number == m.ModeVersion:
+		m.setMode(schema.Reserved)
+	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && action.Number == m.ModeVersion:
+		m.setMode(schema.ReadOnly)
+	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && isEmpty(m.reads.store):
 		m.setMode(schema.Restoring)
 		m.BackupID, m.RestoredTerm, m.ImportCount = action.BackupID, action.Number, 0
-	case action.Action == schema.ImportItems && isNextRestoreStep:
+	case action.Action == schema.ImportItems && m.isNextRestoreStep(&action):
 		m.ImportCount++
-	case action.Action == schema.FinishRestore && isNextRestoreStep:
+	case action.Action == schema.FinishRestore && m.isNextRestoreStep(&action):
 		m.setMode(schema.Serving)
 	default:
 		return schema.Maintenance{}
 	}
 	return action
+}
+
+func (m *Maintainer) isNextRestoreStep(action *schema.Maintenance) bool {
+	return m.Mode == schema.Restoring && action.BackupID == m.BackupID && action.Number == m.ImportCount
 }
 
 func (m *Maintainer) setMode(mode schema.Mode) { m.Mode, m.ModeVersion = mode, m.ModeVersion+1 }
@@ -154,7 +176,7 @@ func (m *Maintainer) AppendProblems(problems []control.Problem) []control.Proble
 	switch m.Mode {
 	case schema.ReadOnly:
 		return append(problems, control.Problem{Kind: writesStopped, Group: m.group.Name, Detail: "an operator has stopped writes; run resume-writes to accept them again"})
-	case schema.Restoring:
+	case schema.Reserved, schema.Restoring:
 		return append(problems, control.Problem{Kind: restoreIncomplete, Group: m.group.Name, Detail: "a restore has not finished; if it was interrupted, run it again with the same backup"})
 	}
 	return problems

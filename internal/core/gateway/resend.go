@@ -14,6 +14,8 @@ const (
 	sweepInterval = 20 * time.Millisecond
 	// refusalDelay leaves time for the query that a refusal causes.
 	refusalDelay = 2 * sweepInterval
+	// maxResentMaintenanceBytes exceeds every maintenance request but a batch of a restore.
+	maxResentMaintenanceBytes = 4 << 10
 	// maxProbeCount bounds the overdue calls that one sweep sends again without evidence of their loss.
 	maxProbeCount = 8
 	// copyLifetime is how long a copy of a request may wait to start. Only a call whose client still waits gets another,
@@ -76,6 +78,8 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 	switch p.getOperation() {
 	case schema.PatchSKU: // A second copy would fail its condition, although the first has applied.
 		return false
+	case schema.Maintain: // A restore repeats a batch itself, once it knows that the first copy is lost.
+		return len(p.call.Request) <= maxResentMaintenanceBytes
 	case schema.CreateAccounts, schema.CreateSKUs: // A second copy counts the rows of the first as existing.
 		return age >= 2*copyLifetime
 	}

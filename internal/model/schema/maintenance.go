@@ -16,7 +16,14 @@ const (
 	Serving   Mode = iota
 	ReadOnly       // reads and replays
 	Restoring      // only maintenance
+	Reserved       // the same; it precedes Restoring, and can be cancelled
 )
+
+// IsInRestore reports whether the group serves only maintenance.
+func (m Mode) IsInRestore() bool { return m == Reserved || m == Restoring }
+
+// CanStartRestore reports whether the mode allows the action StartRestore.
+func (m Mode) CanStartRestore() bool { return m == Reserved || m == ReadOnly }
 
 // Action is the type of a Maintenance request. An action whose precondition fails changes nothing, so any may be repeated.
 type Action uint8
@@ -34,6 +41,8 @@ const (
 	// ExportItems is the action of the operation Export: Section; Number: the epoch. Records and charges are those from
 	// From to before To, charges also of one Coordinator.
 	ExportItems
+	ReserveRestore // Number: the expected ModeVersion
+	CancelRestore  // the same; it leads from Reserved to ReadOnly
 )
 
 // Section is one type of item in a backup.
@@ -73,7 +82,7 @@ func DecodeMaintenance(data []byte) (Maintenance, error) {
 		Coordinator: layout.GroupID(reader.ReadUint()), From: ReadAttemptID(&reader), To: ReadAttemptID(&reader),
 	}
 	m.Items = reader.PeekRest()
-	if m.Action < GetState || m.Action > ExportItems || m.Section > RowSection {
+	if m.Action < GetState || m.Action > CancelRestore || m.Section > RowSection {
 		return m, fmt.Errorf("unknown maintenance action %d or section %d", m.Action, m.Section)
 	}
 	return m, reader.Err()

@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -34,10 +32,11 @@ const (
 // backupRun is one call of Backup.
 type backupRun struct {
 	*Cluster
-	directory   *directory
-	progress    *Progress
-	manifest    *manifest
-	copiedBytes atomic.Int64
+	directory *directory
+	progress  *Progress
+	// previous is the directory's backup, or empty.
+	manifest, previous *manifest
+	copiedBytes        atomic.Int64
 	// epoch is that of the current barrier. states has, by group ID, the state at or just before it.
 	epoch  uint64
 	states []schema.GroupState
@@ -54,10 +53,13 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 	}
 	defer d.close()
 	b := &backupRun{Cluster: c, directory: d, progress: progress}
-	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.copyAppendOnlyParts} {
+	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.checkRows, b.copyAppendOnlyParts} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if slices.EqualFunc(b.manifest.Parts, b.previous.Parts, (*part).hasSameChunks) {
+		b.manifest.ID = b.previous.ID // An interrupted restore of the previous backup can continue with this one.
 	}
 	summary := b.manifest.summarize()
 	summary.CopiedBytes = b.copiedBytes.Load()
@@ -76,10 +78,11 @@ func (b *backupRun) planParts(context.Context) error {
 	case previous.ClusterID != b.manifest.ClusterID:
 		return fmt.Errorf("the directory has a backup of cluster_id %s, not %s; use another directory", previous.ClusterID, b.manifest.ClusterID)
 	}
+	b.previous = previous
 	for _, key := range b.listPartKeys() {
 		p := &part{partKey: key}
-		if i := slices.IndexFunc(previous.Parts, func(other *part) bool { return other.partKey == key }); i >= 0 && key.isAppendOnly() {
-			p = previous.Parts[i]
+		if old := previous.findPart(key); old != nil && key.isAppendOnly() {
+			p.Chunks, p.LastItem = slices.Clone(old.Chunks), old.LastItem
 		}
 		b.manifest.Parts = append(b.manifest.Parts, p)
 		if key.isAppendOnly() {
@@ -129,13 +132,15 @@ func (b *backupRun) startBarrier(ctx context.Context) (err error) {
 		return err
 	}
 	for id, state := range b.states {
-		if state.Mode == schema.Restoring {
+		if state.Mode.IsInRestore() {
 			return newRestoringError(&b.layout.Groups[id])
 		}
 		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
 	}
 	err = runConcurrently(ctx, b.listGroups(layout.Order), func(ctx context.Context, group *layout.Group) (err error) {
-		b.states[group.ID], err = b.maintain(ctx, group, schema.Maintenance{Action: schema.StartBackup, Number: b.epoch})
+		for err == nil && b.states[group.ID].Barrier.Epoch < b.epoch { // A group that is far behind needs several steps.
+			b.states[group.ID], err = b.maintain(ctx, group, schema.Maintenance{Action: schema.StartBackup, Number: b.epoch})
+		}
 		if err == nil && b.states[group.ID].Barrier.Epoch != b.epoch {
 			return fmt.Errorf("another backup has started in group %s; run one at a time", group.Name)
 		}
@@ -152,11 +157,7 @@ func (b *backupRun) copyMutablePart(ctx context.Context, p *part) error {
 	writer := chunkWriter{run: b, part: p}
 	err := b.exportPages(ctx, p, schema.Maintenance{}, func(items [][]byte) error {
 		for _, item := range items {
-			identity := item
-			if reader := codec.NewReader(item); p.Section == schema.RowSection {
-				identity = reader.ReadBytes()
-			}
-			if err := writer.add(item, xxh3.Hash(identity)%meanChunkRowCount == 0); err != nil {
+			if err := writer.add(item, hashIdentity(p.Section, item)%meanChunkRowCount == 0); err != nil {
 				return err
 			}
 		}
@@ -229,7 +230,7 @@ func (b *backupRun) findContinuation(ctx context.Context, p *part) (next schema.
 		})
 	}
 	if err == nil && !isFound {
-		err = fmt.Errorf("the directory's backup has writes that group %s has lost; keep it, and use another directory", b.layout.Groups[p.Group].Name)
+		err = b.newLostWritesError(p)
 	}
 	return next, err
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// requestTimeout exceeds a node's own, so that only a silent node reaches it.
+	// requestTimeout exceeds a node's own, so that only a silent node or a slow link reaches it.
 	requestTimeout = 7 * time.Second
 	// progressTimeout is how long a group may be unavailable.
 	progressTimeout = time.Minute
@@ -45,7 +45,7 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 	}
 	return &Cluster{
 		config: access.Config, layout: access.Config.Layout,
-		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: maxConcurrency}, requestTimeout),
+		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: maxConcurrency}, progressTimeout),
 		failureCounts: make([]atomic.Uint32, len(access.Config.Layout.Groups)),
 	}, nil
 }
@@ -75,17 +75,41 @@ func retry(ctx context.Context, attempt func() (isDone bool, err error)) error {
 
 // call returns the body of the group's response. It tries the group's members in turn.
 func (c *Cluster) call(ctx context.Context, group *layout.Group, request *schema.Request) (body []byte, err error) {
-	encoded := request.Append(nil)
+	pending := newGroupRequest(group, request)
 	err = retry(ctx, func() (bool, error) {
-		node := c.config.Nodes[group.Members[c.failureCounts[group.ID].Load()%layout.ReplicaCount]]
-		body, err = c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", encoded)
-		if err == nil {
-			return true, nil
-		}
-		c.failureCounts[group.ID].Add(1)
-		return hasStatusCode(err, isFinalStatusCode), fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
+		body, err = c.sendAttempt(ctx, pending)
+		return err == nil || hasStatusCode(err, isFinalStatusCode), err
 	})
 	return body, err
+}
+
+type groupRequest struct {
+	group   *layout.Group
+	encoded []byte
+	// timeout doubles after each attempt that reaches it, so that a slow link still makes progress.
+	timeout time.Duration
+}
+
+func newGroupRequest(group *layout.Group, request *schema.Request) *groupRequest {
+	return &groupRequest{group, request.Append(nil), requestTimeout}
+}
+
+func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, request.timeout)
+	defer cancel()
+	group := request.group
+	failureCount := c.failureCounts[group.ID].Load()
+	node := c.config.Nodes[group.Members[failureCount%layout.ReplicaCount]]
+	body, err := c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", request.encoded)
+	if err == nil {
+		return body, nil
+	}
+	// Concurrent failures at one member count once. Five of them would otherwise select it again.
+	c.failureCounts[group.ID].CompareAndSwap(failureCount, failureCount+1)
+	if ctx.Err() != nil {
+		request.timeout *= 2
+	}
+	return nil, fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
 }
 
 func (c *Cluster) maintain(ctx context.Context, group *layout.Group, action schema.Maintenance) (schema.GroupState, error) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -86,6 +87,18 @@ type manifestFile struct {
 	Version  int             `json:"version"`
 	SHA256   string          `json:"sha256"`
 	Manifest json.RawMessage `json:"manifest"`
+}
+
+// findPart returns nil if m has no part with key.
+func (m *manifest) findPart(key partKey) *part {
+	if i := slices.IndexFunc(m.Parts, func(p *part) bool { return p.partKey == key }); i >= 0 {
+		return m.Parts[i]
+	}
+	return nil
+}
+
+func (p *part) hasSameChunks(other *part) bool {
+	return p.partKey == other.partKey && slices.Equal(p.Chunks, other.Chunks)
 }
 
 func (m *manifest) listChunks() (chunks []chunk) {

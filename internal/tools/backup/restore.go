@@ -25,6 +25,9 @@ type restoreRun struct {
 	directory *directory
 	progress  *Progress
 	manifest  *manifest
+	// batchCounts has, by group ID, the number of batches that the backup has for the group.
+	batchCounts []uint64
+	throttle    batchThrottle
 }
 
 // Restore loads the backup in the directory at path into an empty cluster, or continues to. The cluster serves nothing
@@ -39,8 +42,8 @@ func (c *Cluster) Restore(ctx context.Context, path string, progress *Progress) 
 	if err != nil {
 		return nil, err
 	}
-	r := &restoreRun{Cluster: c, directory: d, progress: progress, manifest: m}
-	for _, step := range []func(context.Context) error{r.verifyChunks, r.checkCluster, r.startGroups, r.loadGroups, r.finishGroups} {
+	r := &restoreRun{Cluster: c, directory: d, progress: progress, manifest: m, batchCounts: make([]uint64, len(c.layout.Groups))}
+	for _, step := range []func(context.Context) error{r.verifyChunks, r.reserveGroups, r.startGroups, r.loadGroups, r.finishGroups} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -59,38 +62,45 @@ func (r *restoreRun) verifyChunks(ctx context.Context) error {
 	})
 }
 
-// checkCluster leaves the cluster with stopped writes and no data, unless this backup's restore has already started.
-func (r *restoreRun) checkCluster(ctx context.Context) error {
-	states, err := r.getStates(ctx)
+// reserveGroups leaves each group that has not started this restore empty, idle and in the mode Reserved.
+func (r *restoreRun) reserveGroups(ctx context.Context) error {
+	initial, err := r.getStates(ctx)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(states, func(s schema.GroupState) bool { return s.Mode == schema.Restoring && s.BackupID == r.manifest.ID }) {
-		return nil
+	isStarted := false
+	for id, state := range initial {
+		if state.Mode == schema.Restoring && state.BackupID != r.manifest.ID {
+			return newRestoringError(&r.layout.Groups[id])
+		}
+		isStarted = isStarted || state.Mode == schema.Restoring
 	}
+	groups := slices.DeleteFunc(r.listAllGroups(), func(group *layout.Group) bool { return isStarted && initial[group.ID].BackupID == r.manifest.ID })
 	// This first check spares a cluster that was named by mistake any interruption.
-	if err := r.checkEmpty(states); err != nil {
+	states := initial
+	if len(groups) > 0 && r.checkEmpty(groups, states) == nil {
+		if err := r.changeModes(ctx, groups, schema.ReserveRestore, schema.Serving, schema.ReadOnly); err != nil {
+			return err
+		}
+		if err := r.waitUntilAllIdle(ctx); err != nil {
+			return err
+		}
+		if states, err = r.getStates(ctx); err != nil {
+			return err
+		}
+	}
+	if err = r.checkEmpty(groups, states); err == nil || isStarted {
 		return err
 	}
-	serving := slices.DeleteFunc(r.listAllGroups(), func(group *layout.Group) bool { return states[group.ID].Mode != schema.Serving })
-	if err := r.StopWrites(ctx); err != nil {
-		return err
-	}
-	states, err = r.getStates(ctx)
-	if err != nil {
-		return err
-	}
-	if err := r.checkEmpty(states); err != nil {
-		return errors.Join(err, r.setModes(ctx, serving, schema.ResumeWrites, schema.Serving))
-	}
-	return nil
+	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return states[group.ID].Mode != schema.Reserved })
+	err = errors.Join(err, r.changeModes(ctx, groups, schema.CancelRestore, schema.Reserved))
+	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return initial[group.ID].Mode == schema.ReadOnly })
+	return errors.Join(err, r.changeModes(ctx, groups, schema.ResumeWrites, schema.ReadOnly))
 }
 
-func (r *restoreRun) checkEmpty(states []schema.GroupState) error {
-	for id, state := range states {
-		switch group := &r.layout.Groups[id]; {
-		case state.Mode == schema.Restoring:
-			return newRestoringError(group)
+func (r *restoreRun) checkEmpty(groups []*layout.Group, states []schema.GroupState) error {
+	for _, group := range groups {
+		switch state := states[group.ID]; {
 		case state.BackupID == r.manifest.ID: // A run that was interrupted at its very end must not lead to erasing the cluster.
 			return errors.New("the restore of this backup has already finished, and the cluster may have later writes")
 		case !state.IsEmpty:
@@ -140,17 +150,18 @@ func (r *restoreRun) loadGroup(ctx context.Context, group *layout.Group) error {
 		for batch := range batches {
 			if number == state.ImportCount {
 				action := schema.Maintenance{Action: schema.ImportItems, BackupID: r.manifest.ID, Number: number, Section: batch.section, Items: batch.items}
-				state, err = r.maintain(ctx, group, action)
+				state, err = r.sendBatch(ctx, group, action)
 			}
 			number++
 			if err != nil {
 				return err
 			} else if state.ImportCount < number {
-				return fmt.Errorf("group %s has %d batches of the backup, expected %d", group.Name, state.ImportCount, number)
+				return newMissingBatchError(group, state, number)
 			}
 			r.progress.update(group.ID, batch.itemCount, batch.fraction)
 		}
 		r.progress.update(group.ID, 0, 1)
+		r.batchCounts[group.ID] = number
 		return nil
 	})
 	return tasks.Wait()
@@ -205,15 +216,30 @@ func splitChunk(ctx context.Context, group *layout.Group, items []byte, empty im
 
 // finishGroups lets the participants serve first, so that no checkout finds one that is still restoring.
 func (r *restoreRun) finishGroups(ctx context.Context) error {
-	finishGroup := func(ctx context.Context, group *layout.Group) error {
-		state, err := r.maintain(ctx, group, schema.Maintenance{Action: schema.GetState})
-		if err == nil {
-			_, err = r.maintain(ctx, group, schema.Maintenance{Action: schema.FinishRestore, BackupID: r.manifest.ID, Number: state.ImportCount})
+	for _, step := range []struct {
+		action schema.Action
+		groups []*layout.Group
+	}{
+		{schema.GetState, r.listAllGroups()}, // No group serves unless all still have their batches.
+		{schema.FinishRestore, r.listGroups(layout.Inventory, layout.Payment)},
+		{schema.FinishRestore, r.listGroups(layout.Order)},
+	} {
+		err := runConcurrently(ctx, step.groups, func(ctx context.Context, group *layout.Group) error {
+			expected := r.batchCounts[group.ID]
+			state, err := r.maintain(ctx, group, schema.Maintenance{Action: step.action, BackupID: r.manifest.ID, Number: expected})
+			isRefused := step.action == schema.FinishRestore && state.Mode.IsInRestore()
+			if err == nil && (state.BackupID != r.manifest.ID || state.ImportCount != expected || isRefused) {
+				return newMissingBatchError(group, state, expected)
+			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		return err
 	}
-	if err := runConcurrently(ctx, r.listGroups(layout.Inventory, layout.Payment), finishGroup); err != nil {
-		return err
-	}
-	return runConcurrently(ctx, r.listGroups(layout.Order), finishGroup)
+	return nil
+}
+
+func newMissingBatchError(group *layout.Group, state schema.GroupState, expected uint64) error {
+	return fmt.Errorf("group %s has lost a part of the restore, and has %d of %d batches; run restore again", group.Name, state.ImportCount, expected)
 }

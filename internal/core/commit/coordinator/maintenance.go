@@ -22,7 +22,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 		return
 	case action.Action == schema.StartBackup:
 		l.startBarrier(action.Number)
-	case action.Action == schema.StartRestore && (l.maintainer.Mode != schema.ReadOnly || l.countTransactions() > 0):
+	case action.Action == schema.StartRestore && (!l.maintainer.Mode.CanStartRestore() || l.countTransactions() > 0):
 		// A transaction could commit after the command has found the store empty.
 	default:
 		l.maintainer.Propose(l.proposer, &action)

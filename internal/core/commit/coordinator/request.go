@@ -52,7 +52,7 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 	switch operation := schema.PeekOperation(encoded); {
 	case operation.IsMaintenance() && request.Decode(encoded) == nil:
 		l.receiveMaintenance(caller, request)
-	case l.maintainer.Mode == schema.Restoring:
+	case l.maintainer.Mode.IsInRestore():
 		l.responder.RespondCode(caller, schema.Unavailable)
 	case l.maintainer.Mode == schema.ReadOnly && (operation == schema.Ping || operation == schema.CreateAccounts):
 		l.responder.RespondCode(caller, schema.WritesStopped)

@@ -24,7 +24,7 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case request.Operation.IsMaintenance():
 		p.receiveMaintenance(caller, request)
-	case p.maintainer.Mode == schema.Restoring:
+	case p.maintainer.Mode.IsInRestore():
 		p.responder.RespondCode(caller, schema.Unavailable)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeCatalogWrite(caller, encoded)

@@ -1,0 +1,156 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/backup"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+)
+
+// copyCommandConfig returns a directory with the files that commands need, after the replacements.
+func copyCommandConfig(t *testing.T, c *clustertest.Cluster, replacements ...string) string {
+	directory := t.TempDir()
+	for _, name := range []string{config.FileName, "ca.pem", "admin.token", "storefront.token"} {
+		content, err := os.ReadFile(filepath.Join(c.GetConfigDirectory(), name))
+		c.RequireNoError(err)
+		c.RequireNoError(os.WriteFile(filepath.Join(directory, name), []byte(strings.NewReplacer(replacements...).Replace(string(content))), 0o600))
+	}
+	return directory
+}
+
+// maintenanceFilter may change action, or set the returned flags, which both give the command 503.
+type maintenanceFilter func(group string, action *schema.Maintenance) (isRequestLost, isResponseLost bool)
+
+func restoreThroughProxy(ctx context.Context, t *testing.T, c *clustertest.Cluster, directory string, filter maintenanceFilter) error {
+	var replacements []string
+	for _, node := range c.GetConfig().Nodes {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.APIAddress})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var request schema.Request
+			if body, err := io.ReadAll(r.Body); err != nil || request.Decode(body) != nil {
+				return
+			}
+			action, _ := schema.DecodeMaintenance(request.Argument)
+			isRequestLost, isResponseLost := filter(strings.Split(r.URL.Path, "/")[3], &action)
+			if isRequestLost || isResponseLost {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				w = httptest.NewRecorder()
+			}
+			if !isRequestLost {
+				request.Argument = action.Append(nil)
+				body := request.Append(nil)
+				r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+				proxy.ServeHTTP(w, r)
+			}
+		}))
+		defer server.Close()
+		replacements = append(replacements, node.APIAddress, server.Listener.Addr().String())
+	}
+	cluster, err := backup.OpenCluster(copyCommandConfig(t, c, replacements...))
+	c.RequireNoError(err)
+	_, err = cluster.Restore(ctx, directory, new(backup.Progress))
+	return err
+}
+
+func TestInterruptedRestores(t *testing.T) {
+	t.Parallel()
+	directory, repeated := t.TempDir(), t.TempDir()
+	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+		_, err := createShop(t, c, 10, 1000).Checkout(t.Context(), newTentCheckout("first", 1))
+		c.RequireNoError(err)
+		takeBackup(c, directory)
+		c.RequireNoError(os.CopyFS(repeated, os.DirFS(directory)))
+		takeBackup(c, repeated)
+	})
+	run := func(name string, test func(t *testing.T, c *clustertest.Cluster)) {
+		t.Run(name, func(t *testing.T) { test(t, clustertest.Start(t, clustertest.Options{})) })
+	}
+	interruptRestore := func(t *testing.T, c *clustertest.Cluster, before schema.Action) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_ = restoreThroughProxy(ctx, t, c, directory, func(_ string, action *schema.Maintenance) (bool, bool) {
+			if action.Action == before {
+				cancel()
+			}
+			return action.Action == before, false
+		})
+	}
+	run("cannot be resumed before its start", func(t *testing.T, c *clustertest.Cluster) {
+		interruptRestore(t, c, schema.StartRestore)
+		requireCommandError(t, c, "unfinished restore", "resume-writes")
+		requireCommandError(t, c, "restore has not finished", "status")
+		requireDepositResult(t, c, "early", "unavailable")
+		c.RequireCommand("restore", "--from", directory)
+	})
+	run("continues after a backup of unchanged data", func(t *testing.T, c *clustertest.Cluster) {
+		interruptRestore(t, c, schema.ImportItems)
+		c.RequireCommand("restore", "--from", repeated)
+		c.RequireCommand("audit")
+	})
+	run("does not resend an applied batch", func(t *testing.T, c *clustertest.Cluster) {
+		var copyCount atomic.Int64
+		c.RequireNoError(restoreThroughProxy(t.Context(), t, c, directory, func(_ string, action *schema.Maintenance) (bool, bool) {
+			return false, action.Section == schema.RecordSection && copyCount.Add(1) == 1
+		}))
+		if copyCount.Load() != 1 {
+			t.Errorf("the batch of records was sent %d times, expected 1", copyCount.Load())
+		}
+	})
+	run("fails if a group does not finish", func(t *testing.T, c *clustertest.Cluster) {
+		err := restoreThroughProxy(t.Context(), t, c, directory, func(group string, action *schema.Maintenance) (bool, bool) {
+			if action.Action == schema.FinishRestore && group == "payment-0" {
+				action.Number++ // The group behaves as if it had lost a batch.
+			}
+			return false, false
+		})
+		if err == nil {
+			t.Error("the restore succeeded, expected an error")
+		}
+	})
+}
+
+func TestBackupKeepsRowsThatTheClusterHasLost(t *testing.T) {
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{GroupCounts: restoreTargets["fewer groups"]}), t.TempDir()
+	createSKU := func(name string) {
+		c.RequireReady()
+		_, err := openGoClient(t, getAdminConfig(c)).CreateSKUs(t.Context(), []client.NewSKU{{SKU: name, Price: 1, Stock: 1}})
+		c.RequireNoError(err)
+	}
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.SaveDisk(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
+	createSKU("lost")
+	takeBackup(c, directory)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
+	createSKU("later") // The number of rows is the same again.
+	requireCommandError(t, c, "has lost", "backup", "--out", directory)
+}
+
+func TestBackupWorksAfterRequestWithHighestEpoch(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	request := schema.Request{Operation: schema.Maintain, Argument: (&schema.Maintenance{Action: schema.StartBackup, Number: math.MaxUint64}).Append(nil)}
+	sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/groups/order-0/maintenance", c.Tokens.Admin[0], "", string(request.Append(nil)))
+	requireDepositResult(t, c, "key", "created_at")
+	if summary := takeBackup(c, t.TempDir()); summary.OutcomeCount != 1 || summary.AccountCount != 1 {
+		t.Errorf("the backup is %+v, expected 1 outcome and 1 account", summary)
+	}
+}

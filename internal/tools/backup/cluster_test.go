@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+// silentTransport answers every request, except those to port 0.
+type silentTransport struct{}
+
+func (silentTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Port() == "0" {
+		<-r.Context().Done()
+		return nil, context.DeadlineExceeded
+	}
+	return httptest.NewRecorder().Result(), nil
+}
+
+func TestConcurrentCallsLeaveSilentMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var group layout.Group
+		access := operator.AdminAccess{Config: new(config.Config)}
+		for i, port := range "01234" {
+			group.Members[i] = layout.NodeID(i)
+			access.Config.Nodes = append(access.Config.Nodes, config.Node{APIAddress: "localhost:" + string(port)})
+		}
+		transport := new(http.Transport)
+		transport.RegisterProtocol("http", silentTransport{})
+		c := &Cluster{config: access.Config, client: access.NewClient(transport, 10*time.Second), failureCounts: make([]atomic.Uint32, 1)}
+		var calls sync.WaitGroup
+		for range layout.ReplicaCount {
+			calls.Go(func() {
+				if _, err := c.call(t.Context(), &group, &schema.Request{Operation: schema.Maintain}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
