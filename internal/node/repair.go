@@ -52,6 +52,7 @@ func (n *node) newHostedStore(group *layout.Group, groupStore *store.Store) *hos
 // startStoreMonitors needs the engine and the transport.
 func (n *node) startStoreMonitors(ctx context.Context) {
 	for _, s := range n.stores {
+		s.TrackEntries(s.getReplica().GetAppliedIndex)
 		n.goroutines.Go(func() { s.monitorDamage(ctx) })
 		n.goroutines.Go(func() { s.monitorRecovery(ctx) })
 	}

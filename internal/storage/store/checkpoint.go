@@ -56,7 +56,7 @@ func (s *Store) startSaving(save func() error, finish func()) {
 func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 	checkpoint.Metadata = bytes.Clone(checkpoint.Metadata)
 	s.rows.FlushDirtyRows()
-	buffer, span := s.active, logSpan{s.checkpoint.Index, checkpoint.Index, checkpoint.Index}
+	buffer, baseIndex, spans := s.active, s.checkpoint.Index, s.takeWrittenSpans(checkpoint.Index)
 	rate := max(minTaskRate, checkpointSpeedup*s.recordUsage(buffer))
 	s.isSaveUrgent.Store(s.isBuilding)
 	getRate := func() float64 {
@@ -65,7 +65,7 @@ func (s *Store) SaveCheckpoint(checkpoint state.Checkpoint) {
 		}
 		return rate
 	}
-	s.startSaving(func() error { return s.saveBuffer(buffer, checkpoint, span, getRate) }, func() {
+	s.startSaving(func() error { return s.saveBuffer(buffer, checkpoint, baseIndex, &spans, getRate) }, func() {
 		s.checkpoint = checkpoint
 		s.setBuffers(s.active, nil)
 		s.releaseBuffer(buffer)
@@ -87,7 +87,7 @@ func (s *Store) recordUsage(buffer *writeBuffer) (totalRate float64) {
 }
 
 // saveBuffer durably and atomically adds buffer and checkpoint.
-func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, span logSpan, getRate func() float64) error {
+func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, baseIndex uint64, spans *[state.TableCount]logSpan, getRate func() float64) error {
 	var files []*file
 	defer func() { releaseFiles(files) }()
 	table := state.Table(0)
@@ -97,7 +97,7 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, spa
 			if view.CountRows() == 0 {
 				continue
 			}
-			f, err := s.writeRows(table, span, view.SortDictionary(), task, func(writer *sstable.Writer) error { return s.sorter.WriteView(view, writer, task) })
+			f, err := s.writeRows(table, spans[table], view.SortDictionary(), task, func(writer *sstable.Writer) error { return s.sorter.WriteView(view, writer, task) })
 			if err != nil {
 				return err
 			}
@@ -115,7 +115,7 @@ func (s *Store) saveBuffer(buffer *writeBuffer, checkpoint state.Checkpoint, spa
 		return err
 	}
 	return s.commitChange(func(c *contents) bool {
-		if c.checkpoint.Index != span.baseIndex {
+		if c.checkpoint.Index != baseIndex {
 			return false // ReplaceIfBlocked has installed a snapshot, and the process is about to restart.
 		}
 		c.checkpoint = checkpoint

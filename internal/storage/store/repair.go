@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/memtable"
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
@@ -22,19 +23,35 @@ import (
 // patchCapacity bounds the memory for received rows.
 const patchCapacity = 16 << 20
 
+// maxFailedRepairCount allows for the first attempts, which fail until the other members have saved a checkpoint.
+const maxFailedRepairCount = 6
+
+var _ state.RepairReporter = (*Store)(nil)
+
 // RepairSource opens a stream to another replica's ServeRepair.
 type RepairSource func() (io.ReadWriteCloser, error)
 
 // IsWaitingForRepair reports whether damage keeps the replica from applying its next entry.
 func (s *Store) IsWaitingForRepair() bool { return s.hasBlockedLoads.Load() || s.isReadBlocked.Load() }
 
+// IsRepairFailing implements state.RepairReporter.
+func (t *tree) IsRepairFailing() bool {
+	return t.failedRepairCount.Load() >= maxFailedRepairCount && t.GetDamage() != nil
+}
+
 // Repair repairs as much of the known damage as sources allow. The store must have all writes up to appliedIndex.
 // Calls must not overlap.
-func (t *tree) Repair(sources []RepairSource, appliedIndex uint64) error {
+func (t *tree) Repair(sources []RepairSource, appliedIndex uint64) (err error) {
+	defer func() {
+		if err != nil {
+			t.failedRepairCount.Add(1)
+		} else {
+			t.failedRepairCount.Store(0)
+		}
+	}()
 	if err := createDirectory(t.directory.fileSystem, t.path); err != nil {
 		return err
 	}
-	var err error
 	t.visitFiles(func(f *file) {
 		if f.GetDamage() != nil {
 			err = cmp.Or(err, t.repairFile(f, sources, appliedIndex))

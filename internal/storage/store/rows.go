@@ -17,7 +17,10 @@ const (
 )
 
 // PutRow implements state.Store.
-func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) { s.rows.Write(key, hint, value) }
+func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {
+	s.recordWrite(state.Rows)
+	s.rows.Write(key, hint, value)
+}
 
 // PrefetchRows implements state.Store.
 func (s *Store) PrefetchRows(read, written []state.RowHint) { s.rows.PrefetchRows(read, written) }

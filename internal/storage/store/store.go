@@ -25,6 +25,10 @@ type Store struct {
 	inlineReader *inlineReader
 	wasRead      [state.TableCount]bool
 
+	// writtenSpans has the entries that wrote to each table since the last checkpoint started.
+	writtenSpans    [state.TableCount]logSpan
+	getAppliedIndex atomic.Pointer[func() uint64]
+
 	isSaving bool
 	// saveError is set only when the store closes, or in BuildStore.
 	saveError error
@@ -62,6 +66,7 @@ func (s *Store) resetContents() {
 		s.active.size += s.active.tables[state.Rows].Put(key, value)
 	})
 	s.startBuffer(nil)
+	clear(s.writtenSpans[:])
 }
 
 func (s *Store) releaseContents() {
@@ -127,6 +132,7 @@ func (s *Store) refreshVersion() {
 
 // Put implements state.Store.
 func (s *Store) Put(table state.Table, key, value []byte) {
+	s.recordWrite(table)
 	if table == state.Rows {
 		hint := state.NewRowHint(key)
 		s.rows.Write(key, &hint, value)

@@ -44,6 +44,8 @@ type tree struct {
 
 	manifestDamage atomic.Pointer[error]
 	damageSignal   chan struct{}
+	// failedRepairCount counts the failed calls of Repair since the store was last intact.
+	failedRepairCount atomic.Int64
 }
 
 // newTree returns an empty tree, and creates its directory if needed.
@@ -140,6 +142,8 @@ func (t *tree) commitChange(change func(*contents) bool) error {
 func (t *tree) startMaintenance() {
 	if t.GetDamage() != nil { // A file signals its damage only once, which may have been before it became current.
 		t.signalDamage()
+	} else {
+		t.failedRepairCount.Store(0)
 	}
 	t.startMerges()
 	t.startTask(func() { t.visitFiles((*file).loadFilter) })
