@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // condition is a node's own assessment of how well it would lead, from best to worst. Its probes carry it, so all
@@ -79,7 +80,7 @@ func (s *replicaSet) updateCondition() {
 	switch {
 	case s.host.isDraining || slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.recovery != nil || g.detached != nil || g.isApplyStalled() }):
 		own.condition = ineligible
-	case s.isDegraded(s.self):
+	case slices.ContainsFunc(s.groups, (*raftGroup).isRepairFailing) || s.isDegraded(s.self):
 		own.condition = degraded
 	case !own.isLeading && slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
 		own.condition = lagging
@@ -135,6 +136,12 @@ func (g *raftGroup) tickApplyProgress() {
 
 func (g *raftGroup) countApplyStallTicks() int {
 	return g.set.clock.tickCount - g.applyProgress.progressTick
+}
+
+// isRepairFailing reports whether this replica, as a leader, would refuse rows that other members may have.
+func (g *raftGroup) isRepairFailing() bool {
+	reporter, isReporter := g.replica.Store.(state.RepairReporter)
+	return isReporter && reporter.IsRepairFailing()
 }
 
 func (g *raftGroup) isApplyStalled() bool {

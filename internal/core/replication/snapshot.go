@@ -13,6 +13,8 @@ const (
 	catchUpRetentionFactor = 4
 	// snapshotRetryTicks separates transfers, and gives the receiver time to install one and reply.
 	snapshotRetryTicks = 40
+	// The release of the stored log is repeated every releaseIntervalTicks, from firstReleaseTick on.
+	firstReleaseTick, releaseIntervalTicks = 40, 400
 )
 
 func (g *raftGroup) setCheckpoint(checkpoint position) {
@@ -21,6 +23,10 @@ func (g *raftGroup) setCheckpoint(checkpoint position) {
 }
 
 func (g *raftGroup) truncateLog() {
+	// An idle group has no next checkpoint to release the entries that a start found, or that were written after the last one.
+	if g.host.tickCount%releaseIntervalTicks == firstReleaseTick {
+		g.setCheckpoint(g.log.checkpoint)
+	}
 	maxIndex, retainedBytes := min(g.log.checkpoint.index, g.node.BasicStatus().Applied), g.host.RetainedLogBytes
 	if g.log.countBytes(0, g.log.getLast().index) <= retainedBytes {
 		return

@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+type releaseRecorder struct{ releases []logRelease }
+
+func (r *releaseRecorder) Send(m message.Message) {
+	if release, isRelease := m.Event.(logRelease); isRelease {
+		r.releases = append(r.releases, release)
+	}
+}
+
+func TestIdleGroupReleasesLogUpToInitialCheckpoint(t *testing.T) {
+	h, recorder := newTestHost(), new(releaseRecorder)
+	g := addLeadingGroup(t, h)
+	h.Outbox.Sender, g.log.checkpoint = recorder, position{testTerm, 1}
+	for h.tickCount = 1; h.tickCount <= releaseIntervalTicks; h.tickCount++ {
+		g.truncateLog()
+	}
+	if expected := []logRelease{{g.ID, 1}}; !slices.Equal(recorder.releases, expected) {
+		t.Fatalf("the releases are %v, expected %v", recorder.releases, expected)
+	}
+}
+
+type repairingStore struct {
+	*state.MemoryStore
+	isFailing bool
+}
+
+func (s *repairingStore) IsRepairFailing() bool { return s.isFailing }
+
+func TestNodeIsDegradedWhileRepairFails(t *testing.T) {
+	g, store := addLeadingGroup(t, newTestHost()), &repairingStore{MemoryStore: state.NewMemoryStore()}
+	g.replica = newTestReplica(t, new(recordingMachine), store)
+	for _, expected := range []condition{healthy, degraded, healthy} {
+		store.isFailing = expected == degraded
+		if g.set.updateCondition(); g.set.own.condition != expected {
+			t.Fatalf("the condition is %d with isFailing %t, expected %d", g.set.own.condition, store.isFailing, expected)
+		}
+	}
+}
