@@ -64,6 +64,13 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 
 	firstID := parseOrderID(buyTent("guest", "cart-1", "auth_1"))
 	requireOutput(buyTent("guest", "cart-1", "auth_1"), "order "+firstID+", total 100, replayed true\n")
+	setPrice := func(price int64) {
+		_, err := store.PatchSKU(t.Context(), "tent", client.SKUPatch{Price: &price})
+		c.RequireNoError(err)
+	}
+	setPrice(120)
+	requireOutput(buyTent("guest", "cart-1", "auth_1"), "order "+firstID+", total 100, replayed true\n")
+	setPrice(100)
 	requireOutput(buyTent("guest", "cart-2", "auth_1"), "declined: authorization_used\n")
 	requireSettlements("capture 100 on auth_1 for order " + firstID)
 

@@ -35,6 +35,8 @@ func (c *nodeCommand) Validate() error { return validateZoneRoundTrip(c.ZoneRTT)
 func (c *nodeCommand) Run(ctx context.Context) error {
 	// Package sighup has ignored it so far, without the runtime knowing. node.Run installs the handler.
 	signal.Ignore(syscall.SIGHUP)
+	// Otherwise the runtime ends the process at its first log record after the reader of standard error has exited.
+	signal.Ignore(syscall.SIGPIPE)
 	handlerOptions := &slog.HandlerOptions{Level: c.LogLevel}
 	// The node logs from the Loop that runs Raft, which must not wait for the journal or for a file.
 	output := logqueue.NewWriter(os.Stderr, func(count int64) {

@@ -54,6 +54,9 @@ func buySKU(config client.Config, customerID, skuName, cartID, authorization str
 		checkout.Payment = client.Payment{Authorization: authorization, Amount: sku.Price}
 	}
 	order, err := store.Checkout(ctx, checkout)
+	if errors.Is(err, client.IdempotencyKeyReused) {
+		order, err = retryAtOriginalPrice(ctx, store, checkout)
+	}
 	var decline *client.DeclineError
 	switch {
 	case err == nil:
@@ -67,6 +70,24 @@ func buySKU(config client.Config, customerID, skuName, cartID, authorization str
 		return err
 	}
 	return nil
+}
+
+// retryAtOriginalPrice repeats a checkout whose price has changed since its first run, because a retry must be the same
+// request. A storefront keeps the price in its cart instead.
+func retryAtOriginalPrice(ctx context.Context, store *client.Client, checkout client.CheckoutRequest) (*client.Order, error) {
+	outcome, err := store.GetOutcome(ctx, checkout.CustomerID, checkout.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	if outcome.Status != client.StatusCommitted {
+		return nil, fmt.Errorf("cart %q was declined with %s for another request; use a new cart ID", checkout.IdempotencyKey, outcome.Code)
+	}
+	order, err := store.GetOrder(ctx, outcome.OrderID)
+	if err != nil {
+		return nil, err
+	}
+	checkout.Lines[0].UnitPrice, checkout.Payment.Amount = order.Lines[0].UnitPrice, order.Payment.Amount
+	return store.Checkout(ctx, checkout)
 }
 
 // handleDecline ends a cart. Another try needs a new cart ID and a new authorization.

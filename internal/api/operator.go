@@ -126,9 +126,7 @@ func (e *exchange) handleMetrics() {
 	metrics.WriteScalar(output, "checkoutdb_http_connection_limit", "gauge", "Maximum open client connections.", s.listener.limit)
 	metrics.WriteScalar(output, "checkoutdb_http_refused_connections_total", "counter", "Connections refused or evicted for lack of descriptors or buffer memory.", s.listener.refusedCount.Load())
 	metrics.WriteScalar(output, "checkoutdb_http_buffered_bytes", "gauge", "Request bodies and list pages in memory.", s.bufferedBytes.Load())
-	if settings := s.settings.Load(); settings.serverTLS != nil {
-		metrics.WriteCertificateExpiry(output, "api", settings.validity.notAfter)
-	}
+	metrics.WriteCertificateExpiry(output, s.settings.Load().validity.notAfter, s.nodeCertificateExpiry)
 	metrics.WriteRuntime(output)
 	s.backend.WriteMetrics(output)
 	e.output, e.contentType = output.Bytes(), "text/plain; version=0.0.4; charset=utf-8"

@@ -65,6 +65,8 @@ type Options struct {
 	Problems *control.ProblemSet
 	// Loops serve the connections. They are running.
 	Loops []*eventloop.Loop
+	// NodeCertificateExpiry is exported as a metric.
+	NodeCertificateExpiry time.Time
 	// CoreCount is the number of cores that the node may use.
 	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
@@ -81,7 +83,8 @@ type Server struct {
 	startedAt time.Time
 	problems  *control.ProblemSet
 	// boundAddress is the api_address at the start. A reload does not move the listener.
-	boundAddress string
+	boundAddress          string
+	nodeCertificateExpiry time.Time
 
 	routes   []*route
 	unrouted *route
@@ -133,7 +136,8 @@ func Listen(options Options) (*Server, error) {
 func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
-		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
+		nodeCertificateExpiry: options.NodeCertificateExpiry,
+		startedAt:             time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
 		loops: options.Loops, handshakes: handshakeSet{slots: make(chan struct{}, maxHandshakeCount)},
 	}

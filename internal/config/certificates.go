@@ -156,7 +156,8 @@ func (c *Config) LoadPeerCredentials(node Node) (tls.Certificate, *x509.CertPool
 		return pair, nil, fmt.Errorf("%s is for generation %s of node %s, but %s has generation %d; a replaced machine must not run the node again",
 			path, cmp.Or(generation, "0"), node.Name, FileName, node.Generation)
 	}
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: pool}); err != nil {
+	// Peers ignore the validity period, so neither an expiry nor a wrong clock may prevent a start.
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: pool, CurrentTime: pair.Leaf.NotBefore}); err != nil {
 		return pair, nil, fmt.Errorf("verify %s against %s: %w", path, authorityFile, err)
 	}
 	return pair, pool, nil

@@ -37,15 +37,15 @@ func Create(directory string, topology Topology) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkNoCluster(directory); err != nil {
-		return nil, err
-	}
 	config := &Config{
 		Directory:        directory,
 		ClusterID:        hex.EncodeToString(generateRandomBytes(16)),
 		Nodes:            nodes,
 		Layout:           layout.New(groups, binary.LittleEndian.Uint64(generateRandomBytes(8))),
 		isAPITLSDisabled: topology.APITLS != nil && !*topology.APITLS,
+	}
+	if err := checkAbsent(config.listCreatedPaths()); err != nil {
+		return nil, err
 	}
 	authority, err := createAuthority(directory, config.ClusterID)
 	if err != nil {
@@ -65,9 +65,26 @@ func Create(directory string, topology Topology) (*Config, error) {
 	return config, config.writeClusterFile(directory)
 }
 
-func checkNoCluster(directory string) error {
-	for _, name := range []string{FileName, authorityKeyFile} {
-		path := filepath.Join(directory, name)
+// listCreatedPaths returns the files that Create writes.
+func (c *Config) listCreatedPaths() []string {
+	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile))
+	for _, role := range tokenRoles {
+		paths = append(paths, c.getTokenPath(role))
+	}
+	for _, node := range c.Nodes {
+		directory := getNodeDirectory(c.Directory, node)
+		paths = append(paths, filepath.Join(directory, nodeCertificateFile), filepath.Join(directory, nodeKeyFile))
+	}
+	return paths
+}
+
+// listClusterPaths returns the files that show that a directory belongs to a cluster.
+func listClusterPaths(directory string) []string {
+	return []string{filepath.Join(directory, FileName), filepath.Join(directory, authorityKeyFile)}
+}
+
+func checkAbsent(paths []string) error {
+	for _, path := range paths {
 		if _, err := os.Stat(path); err == nil {
 			return fmt.Errorf("%s already exists; refusing to overwrite a cluster's configuration", path)
 		} else if !errors.Is(err, fs.ErrNotExist) {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/x509"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -62,6 +63,25 @@ func TestLoadReturnsCreatedConfig(t *testing.T) {
 	}
 	_, err = Create(created.Directory, buildTestTopology(5, 5, 1))
 	expectError(t, err, "refusing to overwrite")
+}
+
+func TestCreateOverwritesNoFile(t *testing.T) {
+	created, err := Create(t.TempDir(), buildTestTopology(5, 5, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range listFileModes(t, created.Directory) {
+		directory := t.TempDir()
+		path := filepath.Join(directory, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("earlier content"), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Create(directory, buildTestTopology(5, 5, 1))
+		expectError(t, err, "refusing to overwrite")
+		if files := listFileModes(t, directory); len(files) != 1 {
+			t.Errorf("beside %s, Create wrote %v", name, files)
+		}
+	}
 }
 
 func TestCreateRefusesInvalidTopology(t *testing.T) {

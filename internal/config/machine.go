@@ -89,7 +89,7 @@ func (c *Config) ExportNode(name, outputDirectory string) error {
 func (c *Config) checkExportDirectory(directory string, node Node) error {
 	existing, err := Load(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return checkNoCluster(directory)
+		return checkAbsent(listClusterPaths(directory))
 	}
 	if err != nil {
 		return err

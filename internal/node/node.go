@@ -132,6 +132,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	server, err := api.Listen(api.Options{
 		Loops:  n.router.clientLoops,
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
+		NodeCertificateExpiry: certificate.Leaf.NotAfter,
 	})
 	if err != nil {
 		return err
