@@ -80,7 +80,7 @@ func retryAtOriginalPrice(ctx context.Context, store *client.Client, checkout cl
 		return nil, err
 	}
 	if outcome.Status != client.StatusCommitted {
-		return nil, fmt.Errorf("cart %q was declined with %s for another request; use a new cart ID", checkout.IdempotencyKey, outcome.Code)
+		return nil, fmt.Errorf("cart %q was declined with %w for another request; use a new cart ID", checkout.IdempotencyKey, outcome.Code)
 	}
 	order, err := store.GetOrder(ctx, outcome.OrderID)
 	if err != nil {
