@@ -427,7 +427,7 @@ components:
 
   responses:
     PaymentDeclined:
-      description: The stored decline insufficient_funds or unknown_account
+      description: The stored decline insufficient_funds, unknown_account or authorization_used
       headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Conflict:
@@ -447,7 +447,7 @@ components:
     Error:
       description: >-
         400, 401, 403, 408 and 413 store nothing. After 429 the outcome is unknown.
-        After 500 and 503 the outcome is unknown.
+        After 500 and 503 the outcome is unknown, except that writes_stopped stores nothing.
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
