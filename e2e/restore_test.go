@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -37,7 +38,7 @@ func copyCommandConfig(t *testing.T, c *clustertest.Cluster, replacements ...str
 // maintenanceFilter may change action, or set the returned flags, which both give the command 503.
 type maintenanceFilter func(group string, action *schema.Maintenance) (isRequestLost, isResponseLost bool)
 
-func restoreThroughProxy(ctx context.Context, t *testing.T, c *clustertest.Cluster, directory string, filter maintenanceFilter) error {
+func openFilteredCluster(t *testing.T, c *clustertest.Cluster, filter maintenanceFilter) *backup.Cluster {
 	var replacements []string
 	for _, node := range c.GetConfig().Nodes {
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.APIAddress})
@@ -59,24 +60,29 @@ func restoreThroughProxy(ctx context.Context, t *testing.T, c *clustertest.Clust
 				proxy.ServeHTTP(w, r)
 			}
 		}))
-		defer server.Close()
+		t.Cleanup(server.Close)
 		replacements = append(replacements, node.APIAddress, server.Listener.Addr().String())
 	}
 	cluster, err := backup.OpenCluster(copyCommandConfig(t, c, replacements...))
 	c.RequireNoError(err)
-	_, err = cluster.Restore(ctx, directory, new(backup.Progress))
+	return cluster
+}
+
+func restoreThroughProxy(ctx context.Context, t *testing.T, c *clustertest.Cluster, directory string, filter maintenanceFilter) error {
+	_, err := openFilteredCluster(t, c, filter).Restore(ctx, directory, new(backup.Progress))
 	return err
 }
 
 func TestInterruptedRestores(t *testing.T) {
 	t.Parallel()
-	directory, repeated := t.TempDir(), t.TempDir()
+	directory, repeated, other := t.TempDir(), t.TempDir(), t.TempDir()
 	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
 		_, err := createShop(t, c, 10, 1000).Checkout(t.Context(), newTentCheckout("first", 1))
 		c.RequireNoError(err)
 		takeBackup(c, directory)
 		c.RequireNoError(os.CopyFS(repeated, os.DirFS(directory)))
 		takeBackup(c, repeated)
+		takeBackup(c, other)
 	})
 	run := func(name string, test func(t *testing.T, c *clustertest.Cluster)) {
 		t.Run(name, func(t *testing.T) { test(t, clustertest.Start(t, clustertest.Options{})) })
@@ -102,6 +108,19 @@ func TestInterruptedRestores(t *testing.T) {
 		interruptRestore(t, c, schema.ImportItems)
 		c.RequireCommand("restore", "--from", repeated)
 		c.RequireCommand("audit")
+	})
+	run("ignores the delayed start of an abandoned restore", func(t *testing.T, c *clustertest.Cluster) {
+		deliver := abandonCommand(t, c, schema.StartRestore, func(cluster *backup.Cluster, ctx context.Context) error {
+			_, err := cluster.Restore(ctx, other, new(backup.Progress))
+			return err
+		})
+		deliverOnce := sync.OnceFunc(deliver)
+		c.RequireNoError(restoreThroughProxy(t.Context(), t, c, directory, func(_ string, action *schema.Maintenance) (bool, bool) {
+			if action.Action == schema.StartRestore {
+				deliverOnce()
+			}
+			return false, false
+		}))
 	})
 	run("does not resend an applied batch", func(t *testing.T, c *clustertest.Cluster) {
 		var copyCount atomic.Int64
@@ -147,8 +166,7 @@ func TestBackupKeepsRowsThatTheClusterHasLost(t *testing.T) {
 func TestBackupWorksAfterRequestWithHighestEpoch(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
-	request := schema.Request{Operation: schema.Maintain, Argument: (&schema.Maintenance{Action: schema.StartBackup, Number: math.MaxUint64}).Append(nil)}
-	sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/groups/order-0/maintenance", c.Tokens.Admin[0], "", string(request.Append(nil)))
+	sendMaintenance(t, c, "order-0", schema.Maintenance{Action: schema.StartBackup, Number: math.MaxUint64})
 	requireDepositResult(t, c, "key", "created_at")
 	if summary := takeBackup(c, t.TempDir()); summary.OutcomeCount != 1 || summary.AccountCount != 1 {
 		t.Errorf("the backup is %+v, expected 1 outcome and 1 account", summary)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -141,18 +142,18 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 		panic(fmt.Sprintf("group %s: committed maintenance command: %v", m.group.Name, err))
 	}
 	switch {
-	case action.Action == schema.StopWrites && m.Mode == schema.Serving && action.Number == m.ModeVersion:
+	case action.Action == schema.StopWrites && !m.Mode.IsInRestore() && action.Number == m.ModeVersion:
 		m.setMode(schema.ReadOnly)
-	case action.Action == schema.ResumeWrites && m.Mode == schema.ReadOnly && action.Number == m.ModeVersion:
+	case action.Action == schema.ResumeWrites && !m.Mode.IsInRestore() && action.Number == m.ModeVersion:
 		m.setMode(schema.Serving)
 	case action.Action == schema.StartBackup && action.Number > m.Barrier.Epoch:
 		m.Barrier = schema.Barrier{Epoch: action.Number, Boundary: action.To}
 	case action.Action == schema.FinishBackup && action.Number == m.Barrier.Epoch:
-	case action.Action == schema.ReserveRestore && !m.Mode.IsInRestore() && action.Number == m.ModeVersion:
+	case action.Action == schema.ReserveRestore && m.Mode != schema.Restoring && action.Number == m.ModeVersion:
 		m.setMode(schema.Reserved)
 	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && action.Number == m.ModeVersion:
 		m.setMode(schema.ReadOnly)
-	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && isEmpty(m.reads.store):
+	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && cmp.Or(action.ModeVersion, m.ModeVersion) == m.ModeVersion && isEmpty(m.reads.store):
 		m.setMode(schema.Restoring)
 		m.BackupID, m.RestoredTerm, m.ImportCount = action.BackupID, action.Number, 0
 	case action.Action == schema.ImportItems && m.isNextRestoreStep(&action):

@@ -35,7 +35,7 @@ const (
 	ResumeWrites         // the same
 	StartBackup          // order group; Number: the new epoch. The leader sets To, the boundary.
 	FinishBackup         // participant; Number: the epoch
-	StartRestore         // BackupID; Number: the highest term in the backup
+	StartRestore         // BackupID, ModeVersion; Number: the highest term in the backup
 	ImportItems          // BackupID, Section, Items; Number: the expected ImportCount
 	FinishRestore        // BackupID; Number: the expected ImportCount
 	// ExportItems is the action of the operation Export: Section; Number: the epoch. Records and charges are those from
@@ -63,6 +63,8 @@ type Maintenance struct {
 	BackupID, Number uint64
 	Coordinator      layout.GroupID
 	From, To         AttemptID
+	// ModeVersion is the expected one, or 0 in the logs of earlier releases, which have no condition.
+	ModeVersion uint64
 	// Items is a series of length-prefixed items.
 	Items []byte
 }
@@ -71,7 +73,11 @@ type Maintenance struct {
 func (m *Maintenance) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(m.Action), byte(m.Section))
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, m.BackupID), m.Number), uint64(m.Coordinator))
-	return append(m.To.Append(m.From.Append(buffer)), m.Items...)
+	buffer = m.To.Append(m.From.Append(buffer))
+	if m.Action == StartRestore {
+		return codec.AppendUint(buffer, m.ModeVersion)
+	}
+	return append(buffer, m.Items...)
 }
 
 // DecodeMaintenance decodes the output of Maintenance.Append.
@@ -80,6 +86,9 @@ func DecodeMaintenance(data []byte) (Maintenance, error) {
 	m := Maintenance{
 		Action: Action(reader.ReadUint8()), Section: Section(reader.ReadUint8()), BackupID: reader.ReadUint(), Number: reader.ReadUint(),
 		Coordinator: layout.GroupID(reader.ReadUint()), From: ReadAttemptID(&reader), To: ReadAttemptID(&reader),
+	}
+	if m.Action == StartRestore && reader.HasMore() {
+		m.ModeVersion = reader.ReadUint()
 	}
 	m.Items = reader.PeekRest()
 	if m.Action < GetState || m.Action > CancelRestore || m.Section > RowSection {
@@ -107,7 +116,7 @@ func ReadBarrier(reader *codec.Reader) Barrier {
 // MaintenanceState is what the actions change in a group.
 type MaintenanceState struct {
 	Mode Mode
-	// ModeVersion counts the changes of Mode.
+	// ModeVersion counts the actions that have set Mode, even to its current value, so that each invalidates all delayed ones.
 	ModeVersion uint64
 	// BackupID is that of the backup that was or is being restored, or 0. RestoredTerm is its highest term.
 	BackupID, RestoredTerm, ImportCount uint64

@@ -131,10 +131,10 @@ func (b *backupRun) startBarrier(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for id, state := range b.states {
-		if state.Mode.IsInRestore() {
-			return newRestoringError(&b.layout.Groups[id])
-		}
+	if err := b.checkNoRestore(b.states); err != nil {
+		return err
+	}
+	for _, state := range b.states {
 		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
 	}
 	err = runConcurrently(ctx, b.listGroups(layout.Order), func(ctx context.Context, group *layout.Group) (err error) {

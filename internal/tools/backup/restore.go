@@ -25,6 +25,8 @@ type restoreRun struct {
 	directory *directory
 	progress  *Progress
 	manifest  *manifest
+	// states has, by group ID, the state at the end of reserveGroups.
+	states []schema.GroupState
 	// batchCounts has, by group ID, the number of batches that the backup has for the group.
 	batchCounts []uint64
 	throttle    batchThrottle
@@ -77,30 +79,32 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 	}
 	groups := slices.DeleteFunc(r.listAllGroups(), func(group *layout.Group) bool { return isStarted && initial[group.ID].BackupID == r.manifest.ID })
 	// This first check spares a cluster that was named by mistake any interruption.
-	states := initial
-	if len(groups) > 0 && r.checkEmpty(groups, states) == nil {
-		if err := r.changeModes(ctx, groups, schema.ReserveRestore, schema.Serving, schema.ReadOnly); err != nil {
+	r.states = slices.Clone(initial)
+	if len(groups) > 0 && r.checkEmpty(groups) == nil {
+		if err := r.setModes(ctx, groups, r.states, schema.ReserveRestore, schema.Reserved); err != nil {
 			return err
 		}
 		if err := r.waitUntilAllIdle(ctx); err != nil {
 			return err
 		}
-		if states, err = r.getStates(ctx); err != nil {
+		if r.states, err = r.getStates(ctx); err != nil {
 			return err
 		}
 	}
-	if err = r.checkEmpty(groups, states); err == nil || isStarted {
+	if err = r.checkEmpty(groups); err == nil || isStarted {
 		return err
 	}
-	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return states[group.ID].Mode != schema.Reserved })
-	err = errors.Join(err, r.changeModes(ctx, groups, schema.CancelRestore, schema.Reserved))
+	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return r.states[group.ID].Mode != schema.Reserved })
+	if cancelErr := r.setModes(ctx, groups, r.states, schema.CancelRestore, schema.ReadOnly); cancelErr != nil {
+		return errors.Join(err, cancelErr)
+	}
 	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return initial[group.ID].Mode == schema.ReadOnly })
-	return errors.Join(err, r.changeModes(ctx, groups, schema.ResumeWrites, schema.ReadOnly))
+	return errors.Join(err, r.setModes(ctx, groups, r.states, schema.ResumeWrites, schema.Serving))
 }
 
-func (r *restoreRun) checkEmpty(groups []*layout.Group, states []schema.GroupState) error {
+func (r *restoreRun) checkEmpty(groups []*layout.Group) error {
 	for _, group := range groups {
-		switch state := states[group.ID]; {
+		switch state := r.states[group.ID]; {
 		case state.BackupID == r.manifest.ID: // A run that was interrupted at its very end must not lead to erasing the cluster.
 			return errors.New("the restore of this backup has already finished, and the cluster may have later writes")
 		case !state.IsEmpty:
@@ -112,9 +116,10 @@ func (r *restoreRun) checkEmpty(groups []*layout.Group, states []schema.GroupSta
 
 func (r *restoreRun) startGroups(ctx context.Context) error {
 	return runConcurrently(ctx, r.listAllGroups(), func(ctx context.Context, group *layout.Group) error {
-		state, err := r.maintain(ctx, group, schema.Maintenance{Action: schema.StartRestore, BackupID: r.manifest.ID, Number: r.manifest.MaxTerm})
+		action := schema.Maintenance{Action: schema.StartRestore, BackupID: r.manifest.ID, Number: r.manifest.MaxTerm, ModeVersion: r.states[group.ID].ModeVersion}
+		state, err := r.maintain(ctx, group, action)
 		if err == nil && state.BackupID != r.manifest.ID {
-			return fmt.Errorf("group %s did not start the restore: its writes were resumed, or another restore is running", group.Name)
+			return fmt.Errorf("group %s did not start the restore: another restore is running, or was interrupted", group.Name)
 		}
 		r.progress.update(group.ID, 0, 0)
 		return err

@@ -11,46 +11,64 @@ import (
 
 // StopWrites makes every group refuse new writes until ResumeWrites, and waits until no transaction is in doubt.
 func (c *Cluster) StopWrites(ctx context.Context) error {
-	if err := c.switchWrites(ctx, schema.StopWrites, schema.Serving); err != nil {
-		return err
-	}
-	return c.waitUntilAllIdle(ctx)
+	return c.switchWrites(ctx, schema.StopWrites, schema.ReadOnly)
 }
 
 // ResumeWrites undoes StopWrites.
 func (c *Cluster) ResumeWrites(ctx context.Context) error {
-	return c.switchWrites(ctx, schema.ResumeWrites, schema.ReadOnly)
+	return c.switchWrites(ctx, schema.ResumeWrites, schema.Serving)
 }
 
 // switchWrites changes no group if any is in a restore.
-func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, from schema.Mode) error {
-	if err := c.checkNoRestore(ctx); err != nil {
+func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, mode schema.Mode) error {
+	states, err := c.getStates(ctx)
+	if err != nil {
 		return err
 	}
-	if err := c.changeModes(ctx, c.listAllGroups(), action, from); err != nil {
+	if err := c.checkNoRestore(states); err != nil {
 		return err
 	}
-	return c.checkNoRestore(ctx)
+	if err := c.setModes(ctx, c.listAllGroups(), states, action, mode); err != nil {
+		return err
+	}
+	if mode == schema.ReadOnly {
+		if err := c.waitUntilAllIdle(ctx); err != nil {
+			return err
+		}
+	}
+	if states, err = c.getStates(ctx); err != nil {
+		return err
+	}
+	if id := slices.IndexFunc(states, func(state schema.GroupState) bool { return state.Mode != mode }); id >= 0 {
+		return newModeConflictError(&c.layout.Groups[id])
+	}
+	return nil
 }
 
-func (c *Cluster) checkNoRestore(ctx context.Context) error {
-	states, err := c.getStates(ctx)
+func (c *Cluster) checkNoRestore(states []schema.GroupState) error {
 	if id := slices.IndexFunc(states, func(state schema.GroupState) bool { return state.Mode.IsInRestore() }); id >= 0 {
 		return newRestoringError(&c.layout.Groups[id])
 	}
-	return err
+	return nil
 }
 
 func newRestoringError(group *layout.Group) error {
 	return fmt.Errorf("group %s has an unfinished restore; run restore again with the same backup, or erase the cluster", group.Name)
 }
 
-// changeModes applies action to each of groups whose mode is one of from.
-func (c *Cluster) changeModes(ctx context.Context, groups []*layout.Group, action schema.Action, from ...schema.Mode) error {
-	return runConcurrently(ctx, groups, func(ctx context.Context, group *layout.Group) error {
-		state, err := c.maintain(ctx, group, schema.Maintenance{Action: schema.GetState})
-		for err == nil && slices.Contains(from, state.Mode) {
-			state, err = c.maintain(ctx, group, schema.Maintenance{Action: action, Number: state.ModeVersion})
+func newModeConflictError(group *layout.Group) error {
+	return fmt.Errorf("another stop-writes, resume-writes or restore has changed group %s; run this command again", group.Name)
+}
+
+// setModes applies action, which leads to mode, and updates states. It includes the groups that already have mode: the new
+// ModeVersion keeps a delayed request of an abandoned command from applying afterwards.
+func (c *Cluster) setModes(ctx context.Context, groups []*layout.Group, states []schema.GroupState, action schema.Action, mode schema.Mode) error {
+	return runConcurrently(ctx, groups, func(ctx context.Context, group *layout.Group) (err error) {
+		state := &states[group.ID]
+		version := state.ModeVersion
+		*state, err = c.maintain(ctx, group, schema.Maintenance{Action: action, Number: version})
+		if err == nil && (state.Mode != mode || state.ModeVersion <= version) {
+			return newModeConflictError(group)
 		}
 		return err
 	})
