@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -122,4 +123,33 @@ func TestRotateNodeKeyUnderLoad(t *testing.T) {
 	m.startNode().WaitForOutput("disk verified")
 	c.RequireCommand("status", "--wait", "2m")
 	c.checkHistory()
+}
+
+func TestRestartedGatewayRefusesReplacedMachine(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{GatewayNodeCount: 1})
+	name, gateway := c.GetConfig().Nodes[0].Name, c.GetConfig().Nodes[len(c.ListNodes())-1]
+	// waitForMessage makes the gateway contact the order nodes until readLog returns text.
+	waitForMessage := func(readLog func() string, text string) {
+		clustertest.WaitUntil(t, "the log has "+text, func() error {
+			err := c.GetOperator().CheckReady(t.Context(), gateway)
+			if strings.Contains(readLog(), text) {
+				return nil
+			}
+			return errors.Join(errors.New("the message is missing"), err)
+		})
+	}
+	old := detachMachine(c, name)
+	editedDirectory := filepath.Join(t.TempDir(), "config")
+	c.RequireNoError(os.CopyFS(editedDirectory, os.DirFS(c.GetConfigDirectory())))
+	newNode := replaceMachine(c, editedDirectory, name).startNode()
+	waitForMessage(func() string { return c.ReadLogEnd(gateway.Name, 1<<20) }, "a node was replaced")
+
+	// Only the gateway's data directory can now tell the old machine of its replacement.
+	newNode.Stop(syscall.SIGKILL)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, gateway.Name))
+	oldNode := old.startNode()
+	waitForMessage(oldNode.ReadOutput, "was replaced by generation")
+	requireReplacedExit(t, oldNode)
 }

@@ -12,7 +12,7 @@ type initCommand struct {
 }
 
 func (*initCommand) Help() string {
-	return `Each database (role order or payment) needs a multiple of 5 nodes, with at most 2 of every 5 in one zone. A gateway stores nothing. Each node is one table:
+	return `Each database (role order or payment) needs a multiple of 5 nodes, with at most 2 of every 5 in one zone. A gateway stores no rows. Each node is one table:
 
     [[nodes]]
     name = "order-1"

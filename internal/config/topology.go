@@ -12,7 +12,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// Node roles. Order nodes also host the inventory groups; a gateway stores nothing.
+// Node roles. Order nodes also host the inventory groups; a gateway stores no rows.
 const (
 	RoleOrder   = "order"
 	RolePayment = "payment"

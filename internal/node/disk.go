@@ -27,9 +27,6 @@ const bootIDPath = "/proc/sys/kernel/random/boot_id"
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
 func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Group) error) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
-	if len(groups) == 0 {
-		return nil
-	}
 	n.directory, err = store.OpenDirectory(store.Options{
 		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
 		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, RestartProcess: n.restartProcess,
@@ -39,6 +36,9 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	})
 	if err != nil {
 		return err
+	}
+	if len(groups) == 0 { // A gateway stores only the generations.
+		return n.mergeStoredGenerations("")
 	}
 	if err := migrateStores(groups); err != nil {
 		return err

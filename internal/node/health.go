@@ -34,7 +34,7 @@ func (d *stallDetector) sampleLog(log *monitoredLog, problems *control.ProblemSe
 	}
 }
 
-// readDiskSpace returns nil if the node stores nothing or its data directory is missing.
+// readDiskSpace returns nil if the node has no replicas or its data directory is missing.
 func (n *node) readDiskSpace() *control.DiskSpace {
 	var fileSystem syscall.Statfs_t
 	if len(n.layout.ListHostedGroups(n.self.ID)) == 0 || syscall.Statfs(n.DataDirectory, &fileSystem) != nil {

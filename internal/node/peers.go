@@ -17,7 +17,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/network/transport"
 )
 
-const refusedPeerProblem control.ProblemKind = "refused_peer"
+const (
+	refusedPeerProblem       control.ProblemKind = "refused_peer"
+	unsavedGenerationProblem control.ProblemKind = "unsaved_generation"
+)
 
 // listPeerProblems returns one problem for each reason for which peers are refused.
 func (n *node) listPeerProblems() (problems []control.Problem) {
@@ -52,7 +55,7 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 	n.router.transport, err = transport.Listen(transport.Options{
 		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
 		Loop: n.router.scheduler.GetPrimaryLoop(), ZoneRoundTrip: n.ZoneRoundTrip, Logger: n.Logger,
-		Deliver: n.router.deliver, SaveGenerations: n.saveGenerations, OnReplaced: onReplaced,
+		Deliver: n.router.deliver, SaveGenerations: n.saveRaisedGenerations, OnReplaced: onReplaced,
 		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
 		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
 			if err := errors.Join(n.serveStream(from, stream), stream.Close()); err != nil {
@@ -60,6 +63,18 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 			}
 		},
 	})
+	return err
+}
+
+// saveRaisedGenerations reports a failure as a problem, because the transport then closes its links to informed peers.
+func (n *node) saveRaisedGenerations(generations []uint32) error {
+	err := n.saveGenerations(generations)
+	if err == nil {
+		n.problems.Clear(unsavedGenerationProblem, "")
+		return nil
+	}
+	n.problems.Set(control.Problem{Kind: unsavedGenerationProblem, Detail: fmt.Sprintf("%v; the node exchanges no messages with the peers that know of a "+
+		"replaced machine until it has saved that; free space in its data directory, or restart the node if the directory was removed", err)})
 	return err
 }
 
