@@ -197,7 +197,7 @@ func (s *Server) Reload(config *config.Config) error {
 		return err
 	}
 	loaded.collector = statuspage.NewCollector(statuspage.Options{
-		Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock,
+		Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
 	})
 	s.settings.Store(&loaded)
 	return err

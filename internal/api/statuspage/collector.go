@@ -40,6 +40,8 @@ type Options struct {
 	GetReport func() *Report
 	// ReadStock returns the bounds of those SKUs that it can read. It may block.
 	ReadStock func(skus []string) map[string]Stock
+	// Previous is the Collector of the last configuration, or nil. Its reports are kept, since rates need two of them.
+	Previous *Collector
 }
 
 // Collector caches all nodes' reports. Only GetOverview starts polls, so it is idle while no page is open, and its
@@ -50,7 +52,10 @@ type Collector struct {
 	getClient    func() (*http.Client, error)
 	// Nodes whose last poll failed have their own semaphore, so that their timeouts do not delay the others.
 	reachableSemaphore, unreachableSemaphore chan struct{}
+	*cache
+}
 
+type cache struct {
 	mutex sync.Mutex
 	nodes []nodeState
 	stock map[string]Stock
@@ -85,8 +90,13 @@ type nodeState struct {
 // NewCollector returns an idle Collector.
 func NewCollector(options Options) *Collector {
 	nodeCount := len(options.Config.Nodes)
+	reports := &cache{nodes: make([]nodeState, nodeCount)}
+	if options.Previous != nil && len(options.Previous.nodes) == nodeCount {
+		reports = options.Previous.cache
+	}
+	options.Previous = nil // Otherwise each reload would retain all earlier ones.
 	return &Collector{
-		options: options, nodes: make([]nodeState, nodeCount),
+		options: options, cache: reports,
 		pollInterval:       max(minPollInterval, time.Duration(nodeCount)*pollIntervalPerNode),
 		reachableSemaphore: make(chan struct{}, maxPollCount), unreachableSemaphore: make(chan struct{}, maxPollCount),
 		getClient: sync.OnceValues(func() (*http.Client, error) {

@@ -148,6 +148,8 @@ type File struct {
 	ignoredColumns  []string
 	titleRows       []string
 	skippedRowCount int
+	// mayEndWithinName is set if the last row is short, and the file ends with its name.
+	mayEndWithinName bool
 }
 
 // Read parses and checks a whole file.
@@ -172,7 +174,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 		if t.isSkipped() {
 			file.skippedRowCount++
 		} else {
-			t.checkTruncation()
+			file.checkTruncation(t)
 			file.addRow(t, numbers)
 		}
 	}

@@ -104,6 +104,9 @@ func TestShortRowIsNotMisread(t *testing.T) {
 		{input: "sku,price,stock,limit\nA,1,50,2\nB,1,5", expectedError: "row 3 has 3 cells"},
 		{input: "sku,price,stock,notes,limit\nA,1,50,warm a", expectedError: "row 2 has 4 cells"},
 		{input: "customer,balance,notes\nalice,10", expectedError: "row 2 has 2 cells"},
+		{input: "price,sku,limit\n4,A", storedName: "A-4P", isUpdate: true, expectedError: `the file may be cut within the name "A-4P"`},
+		{input: "price,stock,sku,limit\n4,1,A\n", storedName: "A-4P", expectedNames: []string{"A"}},
+		{input: "price,stock,sku\n4,1,A", storedName: "A-4P", expectedNames: []string{"A"}},
 		{input: "sku,price,limit\nA,4,", storedName: "A", isUpdate: true, expectedNames: []string{"A"}},
 		{input: "sku,price,stock,limit,notes\nA,1,5\nB,1,5,2\n", expectedNames: []string{"A", "B"}},
 		{input: "notes,sku,price,stock\n,A,1,5\nEnd of the list", expectedNames: []string{"A"}},
@@ -123,6 +126,9 @@ func TestStrayQuoteDoesNotMergeRows(t *testing.T) {
 		{input: "sku,notes,price,stock,limit\nA,\"tent,299,5\nC,peg 9\",5,9000,2\n", expectedError: expectedError},
 		{input: "type,sku,notes,price,stock\nvariable,A,\"tent,,\nsimple,C,peg 9\",5,9000\n", expectedError: expectedError},
 		{input: "customer,notes,balance\nalice,\"new,10\nbob,6'2\",9000\n", expectedError: expectedError},
+		{input: "sku,notes,limit\nA,\"tent,\nB,peg 9\",200\n", storedName: "A", isUpdate: true, expectedError: expectedError},
+		{input: "sku,notes,price,stock\nA,\"tent\nfor two,299,5\nC,peg 9\",1,9000\n", expectedError: expectedError},
+		{input: "sku,notes,limit\nA,\"Light, warm\nred, green\",5\n", storedName: "A", isUpdate: true, expectedNames: []string{"A"}},
 		{input: "sku,notes,price,stock\nA,\"Light, warm, dry\nSizes 1, 2, 3\nred, green\",299,5\n", expectedNames: []string{"A"}},
 		{input: "sku,price,stock,notes\nA,299,5,\"Sizes:\nS, M, L, XL\n38, 40, 42\n\"\n", expectedNames: []string{"A"}},
 	} {
@@ -134,6 +140,7 @@ func TestRowsAboveHeaderAreRefusedOrReported(t *testing.T) {
 	for _, c := range []importCase{
 		{input: "A,5000\nsku,price\nT,5000\n", storedName: "T", isUpdate: true, expectedError: "row 1 has values, but is not below the header"},
 		{input: "Sale\n\nA,9\" peg,5,1\nsku,notes,price,stock\nT,,5,1\n", expectedError: "row 3 has values"},
+		{input: "Sale\nA,\"steel\nhead\",40,7\nsku,notes,price,stock\nT,,5,1\n", expectedError: "row 2 has values"},
 		{input: "alice;10\ncustomer;balance\nzoe;10\n", expectedError: "row 1 has values"},
 		{input: "sku,price,stock,\"notes\nA,5,1,9\"\nT,5,1,\n", expectedError: "row 2 has values"},
 	} {
@@ -147,7 +154,7 @@ func TestRowsAboveHeaderAreRefusedOrReported(t *testing.T) {
 
 func TestLookAlikeNameCreatesNoSecondRow(t *testing.T) {
 	for name, spellings := range map[string][]string{
-		"0012-34": {"'0012-34"}, "-H1": {"'-H1"}, "12.50": {"'12.50"}, "MAT-2": {"MAT-\u00ad2", "MAT\u20112"},
+		"0012-34": {"'0012-34"}, "-H1": {"'-H1"}, "12.50": {"'12.50"}, "MAT-2": {"MAT-\u00ad2", "MAT\u20112", "MAT\u20132", "MAT\u22122"},
 		"TENT":    {"'TENT", "\u2019TENT", "\ufeffTENT", "TENT\u200b", "\u200eTENT", "TENT  ", "TENT\u00a0", "TE\u200dNT", "TENT\ufe0f", "TENT\u3164"},
 		"ROPE 30": {"ROPE\u00a030", "ROPE  30"},
 	} {
@@ -169,7 +176,7 @@ func TestNewNameHasNoSpreadsheetArtifact(t *testing.T) {
 	const format = "sku;price;stock\n%s;1;1\n"
 	for cell, expectedError := range map[string]string{
 		"5E+12": "rounded", "4.00638e+12": "rounded", "4,00638E+012": "rounded", "4.00638E12": "rounded", "400.638E+10": "rounded",
-		"MAT-\u00ad2": "invisible character",
+		"MAT-\u00ad2": "invisible character", "TENT\u200c": "invisible character", "TE\u200dNT": "invisible character", "TENT\u3164": "invisible character",
 	} {
 		importCase{input: fmt.Sprintf(format, cell), expectedError: expectedError}.check(t)
 	}

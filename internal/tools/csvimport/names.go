@@ -16,6 +16,8 @@ const maxNameBytes = 128
 var (
 	// scientificPattern matches what a spreadsheet makes of a long numeric ID, such as a barcode. 5E12 and 12E-34 are ordinary codes.
 	scientificPattern = regexp.MustCompile(`^[+-]?(\d+([.,]\d*)?[eE]\+|\d[.,]\d+[eE]-?)\d+$`)
+	// strayJoinerPattern matches a joiner that follows no character of a script or an emoji that uses one.
+	strayJoinerPattern = regexp.MustCompile(`(^|[[:ascii:]])[\x{200c}\x{200d}]`)
 	// textPrefixPattern matches the apostrophe that keeps a spreadsheet from reading a number, a date or a formula.
 	textPrefixPattern = regexp.MustCompile(`^'([-+=@]|[-+.,:/ \d]*\d$)`)
 )
@@ -24,6 +26,12 @@ var (
 func isFormatting(character rune) bool {
 	return unicode.Is(unicode.Cf, character) &&
 		!unicode.In(character, unicode.Join_Control, unicode.Other_Grapheme_Extend, unicode.Prepended_Concatenation_Mark)
+}
+
+func hasInvisibleCharacter(name string) bool {
+	return strayJoinerPattern.MatchString(name) || strings.ContainsFunc(name, func(character rune) bool {
+		return isFormatting(character) || unicode.Is(unicode.Other_Default_Ignorable_Code_Point, character)
+	})
 }
 
 // cleanName removes surrounding spaces and formatting characters, and the apostrophe that marks a spreadsheet's cell as text.
@@ -42,7 +50,7 @@ func normalizeName(name string) string {
 		case character < utf8.RuneSelf:
 		case unicode.In(character, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
 			return -1
-		case character == '\u2010' || character == '\u2011':
+		case character >= '\u2010' && character <= '\u2015' || character == '\u2212':
 			return '-'
 		case character == '\u2018' || character == '\u2019':
 			return '\''

@@ -19,6 +19,8 @@ type match struct {
 	exists bool
 	// similarName is a stored name that looks like the row's, and is neither its cell nor its name.
 	similarName string
+	// longerName is a stored name that starts with the row's, if that may have been cut.
+	longerName string
 }
 
 // change is an existing row whose values differ from the file's.
@@ -54,6 +56,11 @@ func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
 	var mutex sync.Mutex
 	matches := make([]match, len(f.rows))
 	addCandidate := func(stored storedRow) {
+		if last := len(f.rows) - 1; f.mayEndWithinName && stored.name != f.rows[last].name && strings.HasPrefix(stored.name, f.rows[last].name) {
+			mutex.Lock()
+			matches[last].longerName = stored.name
+			mutex.Unlock()
+		}
 		if index, isInFile := f.rowIndexes[normalizeName(stored.name)]; isInFile {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -71,7 +78,7 @@ func (f *File) matchRows(ctx context.Context, store Store) ([]match, error) {
 		return findRows(ctx, store, f.options.Kind, names, addCandidate)
 	})
 	// The slot depends on a name's exact bytes, so only a scan shows that no stored name looks like a new one.
-	if err == nil && slices.ContainsFunc(matches, func(m match) bool { return !m.exists }) {
+	if err == nil && (f.mayEndWithinName || slices.ContainsFunc(matches, func(m match) bool { return !m.exists })) {
 		err = scanRows(ctx, store, f.options.Kind, addCandidate)
 	}
 	if err != nil {
@@ -100,11 +107,13 @@ func (f *File) buildPlan(ctx context.Context, store Store) (*plan, error) {
 	for i, m := range matches {
 		r := &f.rows[i]
 		switch {
+		case m.longerName != "":
+			p.conflicts.add("row %d, %q: the row is short, and the file may be cut within the name %q; if it is complete, end it with a line break", r.number, r.name, m.longerName)
 		case m.exists:
 			f.compareRow(r, m.storedRow, p)
 		case m.similarName != "":
 			p.conflicts.add("row %d, %+q: the cluster has %+q, which looks the same; write the name exactly so, in quotes", r.number, r.name, m.similarName)
-		case strings.ContainsFunc(r.name, isFormatting):
+		case hasInvisibleCharacter(r.name):
 			p.conflicts.add("row %d, %+q: the new name contains an invisible character; type it again", r.number, r.name)
 		case canCreate:
 			p.creations = append(p.creations, r)

@@ -9,12 +9,16 @@ import (
 
 // The checks in this file find rows that valid CSV hides: above the header, inside a quoted cell, or cut short.
 
+func (t *table) newLazyReader(text string) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.LazyQuotes, reader.FieldsPerRecord = t.reader.Comma, true, -1
+	return reader
+}
+
 // splitLine returns the cells of one line, whatever its quotes.
 func (t *table) splitLine(line string) []string {
 	if strings.Contains(line, `"`) {
-		reader := csv.NewReader(strings.NewReader(line))
-		reader.Comma, reader.LazyQuotes = t.reader.Comma, true
-		if cells, err := reader.Read(); err == nil {
+		if cells, err := t.newLazyReader(line).Read(); err == nil {
 			return cells
 		}
 	}
@@ -26,13 +30,14 @@ func (t *table) withRecord(record []string) *table {
 }
 
 // hasValues reports whether the record of t has a name and at least one value, and all its values are valid.
-func (f *File) hasValues(t *table) bool {
+// An empty limit removes the stored one, but a title has empty cells too, so the caller says whether it counts.
+func (f *File) hasValues(t *table, countsEmptyCell bool) bool {
 	numbers, hasValue := &numberParser{NumberFormat: f.options.NumberFormat}, false
 	for _, c := range f.valueColumns {
 		if _, err := c.parse(numbers, t.getCell(c)); err != nil {
 			return false
 		}
-		hasValue = hasValue || t.getCell(c) != ""
+		hasValue = hasValue || t.getCell(c) != "" || countsEmptyCell && t.indexes[c.field] < len(t.record)
 	}
 	return hasValue && t.getCell(f.nameColumn) != ""
 }
@@ -40,9 +45,17 @@ func (f *File) hasValues(t *table) bool {
 // checkTitleRows refuses data that a sort has moved above the header, and keeps the other lines for the output.
 func (f *File) checkTitleRows(t *table) {
 	headerLine, _ := t.reader.FieldPos(0)
-	for i, line := range strings.Split(string(t.text[:t.reader.InputOffset()]), "\n") {
+	text := string(t.text[:t.reader.InputOffset()])
+	// A row may span lines, and a stray quote may merge rows, so both records and lines are tested.
+	isRowStart := map[int]bool{}
+	reader := t.newLazyReader(text)
+	for cells, err := reader.Read(); err == nil; cells, err = reader.Read() {
+		lineNumber, _ := reader.FieldPos(0)
+		isRowStart[lineNumber] = f.hasValues(t.withRecord(cells), false)
+	}
+	for i, line := range strings.Split(text, "\n") {
 		cells := t.splitLine(line)
-		if f.hasValues(t.withRecord(cells)) {
+		if isRowStart[i+1] || f.hasValues(t.withRecord(cells), false) {
 			t.errors.add("row %d has values, but is not below the header; move it there, or delete it if it is a title", i+1)
 		} else if i+1 < headerLine && !isEmptyRecord(cells) {
 			f.titleRows = append(f.titleRows, strings.TrimSpace(line))
@@ -62,19 +75,29 @@ func (f *File) checkMergedRows(t *table) {
 func (f *File) countRowsInCell(t *table, index int) (rowCount int) {
 	isRow := func(cells []string, minCellCount int) bool {
 		candidate := t.withRecord(cells)
-		return len(cells) >= minCellCount && len(cells) <= len(t.header) && f.hasValues(candidate) ||
+		return len(cells) >= minCellCount && len(cells) <= len(t.header) && f.hasValues(candidate, true) ||
 			len(cells) == len(t.header) && candidate.isSkipped()
 	}
 	lines := strings.Split(t.record[index], "\n")
 	// The quote may have been opened for a cell that contains separators, so that cell can end at any of them.
-	first := t.splitLine(lines[0])
-	for end := max(0, len(first)-len(t.header)); end < len(first) && rowCount == 0; end++ {
-		if isRow(slices.Concat(t.record[:index], first[end:]), 0) {
-			rowCount++
+	endsFirstRow := func(cells []string) bool {
+		for end := max(0, len(cells)-len(t.header)); end < len(cells); end++ {
+			if isRow(slices.Concat(t.record[:index], cells[end:]), 0) {
+				return true
+			}
 		}
+		return false
+	}
+	if endsFirstRow(t.splitLine(lines[0])) {
+		rowCount++
 	}
 	for i := 1; i < len(lines); i++ {
 		cells := t.splitLine(lines[i])
+		// The cell may have several lines. Prose such as "Sizes 1, 2, 3" differs from its end by the spaces.
+		if rowCount == 0 && i < len(lines)-1 && len(cells) > 1 && !strings.HasPrefix(cells[len(cells)-1], " ") && endsFirstRow(cells) {
+			rowCount++
+			continue
+		}
 		if i == len(lines)-1 {
 			cells = append(cells, t.record[index+1:]...)
 		}
@@ -86,15 +109,19 @@ func (f *File) countRowsInCell(t *table, index int) (rowCount int) {
 }
 
 // checkTruncation refuses a short last row without a line ending. A typed row can omit empty cells too, so one that
-// has its values before its name is accepted: no number in it was cut.
-func (t *table) checkTruncation() {
+// has its values before its name is accepted: no number in it was cut. Its name is compared with the stored ones.
+func (f *File) checkTruncation(t *table) {
 	if len(t.record) == len(t.header) {
 		return
 	}
 	text, lastIndex := bytes.TrimRight(t.text[:t.reader.InputOffset()], " "), len(t.record)-1
 	lastByte, lastReadIndex := text[len(text)-1], slices.Max(t.indexes[:])
 	hasAllValues := lastReadIndex < lastIndex || lastReadIndex == lastIndex && lastByte == '"'
-	if lastByte != '\n' && !hasAllValues && t.indexes[nameField] != lastIndex {
+	switch {
+	case lastByte == '\n' || hasAllValues:
+	case t.indexes[nameField] == lastIndex:
+		f.mayEndWithinName = true
+	default:
 		t.errors.add("row %d has %d cells, but the header has %d, and the file ends within the row; if it is complete, end it with a line break",
 			t.rowNumber, len(t.record), len(t.header))
 	}
