@@ -1,6 +1,10 @@
 package api
 
 import (
+	"net/url"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/api/cursor"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -63,4 +67,13 @@ func (e *exchange) handleEvents() {
 		return
 	}
 	w.finishPage(true)
+}
+
+// hasForeignFeedCursor reports whether a truncated request target reads the feed with another cluster's cursor. That of a
+// cluster with more order groups can exceed this cluster's limit for a head.
+func (e *exchange) hasForeignFeedCursor(target string) bool {
+	encodedQuery, isFeed := strings.CutPrefix(target, "/v1/events?")
+	query, _ := url.ParseQuery(encodedQuery) // It omits a parameter that is cut within an escape.
+	list := cursor.List{ClusterID: []byte(e.server.settings.Load().config.ClusterID)}
+	return isFeed && list.IsForeignPrefix([]byte(query.Get("cursor")))
 }

@@ -134,7 +134,11 @@ func (e *exchange) bindParameters(segments [][]byte) bool {
 func (e *exchange) failRefusal(refusal *protocol.Refusal) {
 	switch refusal.Cause {
 	case protocol.TooLarge:
-		e.fail(render.RequestTooLarge, refusal.Detail)
+		if e.hasForeignFeedCursor(refusal.Target) {
+			e.failCode(schema.CursorInvalidated)
+		} else {
+			e.fail(render.RequestTooLarge, refusal.Detail)
+		}
 	case protocol.TimedOut:
 		e.fail(render.RequestTimeout, refusal.Detail)
 	default:

@@ -76,6 +76,9 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 	payload, checksum := data[:len(data)-crc32.Size], data[len(data)-crc32.Size:]
 	reader := codec.NewReader(payload)
 	if binary.BigEndian.Uint32(checksum) != l.computeChecksum(payload) {
+		if data[0] == 1 { // In version 1, only the checksum shows another cluster.
+			return Cursor{}, ErrOtherCluster
+		}
 		return Cursor{}, ErrInvalid
 	}
 	switch reader.ReadUint8() {
@@ -96,4 +99,15 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 	}
 	c.GroupIndex = int(groupIndex)
 	return c, nil
+}
+
+// IsForeignPrefix reports whether text starts a cursor that is not known to be from this cluster.
+func (l *List) IsForeignPrefix(text []byte) bool {
+	const prefixSize = 8 // The version and the hash take at most six bytes.
+	data, err := encoding.AppendDecode(nil, text[:min(len(text), prefixSize)])
+	if err != nil || len(data) < encoding.DecodedLen(prefixSize) {
+		return false
+	}
+	reader := codec.NewReader(data[1:])
+	return data[0] == 1 || data[0] == version && reader.ReadUint() != uint64(l.hashClusterID())
 }

@@ -3,6 +3,7 @@ package cursor
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"testing"
@@ -64,5 +65,9 @@ func TestVersion1CursorStaysValid(t *testing.T) {
 	parsed, err := list.Parse(encoding.AppendEncode(nil, binary.BigEndian.AppendUint32(payload, checksum)))
 	if expected := (Cursor{GroupIndex: 1, Positions: [][]byte{{7, 9}}}); err != nil || !areEqual(parsed, expected) {
 		t.Errorf("got %v with the error %v, expected %v", parsed, err, expected)
+	}
+	list.ClusterID = []byte("restored")
+	if _, err := list.Parse(encoding.AppendEncode(nil, binary.BigEndian.AppendUint32(payload, checksum))); !errors.Is(err, ErrOtherCluster) {
+		t.Errorf("another cluster returned the error %v, expected ErrOtherCluster", err)
 	}
 }

@@ -135,7 +135,9 @@ func (s *Session) readHead(now time.Time, data []byte) int {
 	case size > 0:
 		s.startRequest(now, head)
 	case len(data) == limits.MaxHeadSize:
-		s.refuseRequest(limits.NewHeadTooLarge())
+		_, target, _ := bytes.Cut(data, []byte(" "))
+		target, _, _ = bytes.Cut(target, []byte(" "))
+		s.refuseRequest(limits.NewTargetTooLarge(target))
 	case s.scannedSize == 0:
 		s.scannedSize, s.deadline = len(data), now.Add(limits.ReadTimeout)
 	default:

@@ -197,12 +197,15 @@ func (s *Session) decodeBlock(block []byte, head *parsedHead) *connectionError {
 	reader := blockReader{rest: block, decoded: s.pool.decoded[:0]}
 	s.decoder.startBlock(&reader)
 	var f field
+	var target []byte
 	listSize := 0
 	for len(reader.rest) > 0 && listSize <= maxBlockFactor*limits.MaxHeadSize {
 		s.decoder.readField(&reader, &f)
 		listSize += len(f.name) + len(f.value) + entryOverhead
 		if listSize <= limits.MaxHeadSize {
 			head.addField(&f)
+		} else if string(f.name) == ":path" {
+			target = f.value
 		}
 	}
 	s.pool.decoded = reader.decoded
@@ -213,7 +216,7 @@ func (s *Session) decodeBlock(block []byte, head *parsedHead) *connectionError {
 	case len(reader.rest) > 0:
 		return newError(enhanceYourCalm, "a header block expands to over %d bytes", listSize)
 	case listSize > limits.MaxHeadSize:
-		head.Refusal = limits.NewHeadTooLarge()
+		head.Refusal = limits.NewTargetTooLarge(target)
 	}
 	return nil
 }

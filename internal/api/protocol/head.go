@@ -72,6 +72,8 @@ type Refusal struct {
 	Cause Cause
 	// Detail is for the client. It never quotes a line that could have a token.
 	Detail string
+	// Target is the beginning of the request target of a head that is too large, if that is known.
+	Target string
 }
 
 // The refusals that have no parameters.
@@ -88,6 +90,14 @@ func NewMalformed(format string, arguments ...any) *Refusal {
 // NewHeadTooLarge returns the Refusal for a head or trailer section over the limit.
 func (l *Limits) NewHeadTooLarge() *Refusal {
 	return &Refusal{Cause: TooLarge, Detail: fmt.Sprintf("the request line and headers exceed %d bytes", l.MaxHeadSize)}
+}
+
+// NewTargetTooLarge is NewHeadTooLarge for a head whose request target starts with target.
+func (l *Limits) NewTargetTooLarge(target []byte) *Refusal {
+	const maxKeptSize = 256
+	refusal := l.NewHeadTooLarge()
+	refusal.Target = string(target[:min(len(target), maxKeptSize)])
+	return refusal
 }
 
 // CheckTrailer refuses a trailer field that would have had an effect as a header field (RFC 9110 6.5.1).
