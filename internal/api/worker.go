@@ -161,6 +161,7 @@ func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
 	r.removeUnstartedWork()
 	e.refuseStaleRoute()
+	e.markStoppedWrites()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
 	e.addField("Date", w.getDate())
 	e.fillResponse(&w.response)

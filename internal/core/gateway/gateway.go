@@ -118,7 +118,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		g.clockOffsets[m.From.Node] = header.Clock - rpc.NewTimestamp(now)
 		for id, response := range rpc.ReadResponses(&reader) {
 			if index := id - g.firstID; index < uint64(len(g.pending)) && g.pending[index].call != nil {
-				g.receiveResponse(&g.pending[index], header, response)
+				g.receiveResponse(&g.pending[index], m.From, header, response)
 			} else if response.Code == schema.OK || response.Code == schema.Overloaded {
 				g.lateAnswerAt = now
 			}
@@ -208,12 +208,22 @@ func (g *Gateway) convertTime(deadline instant, node layout.NodeID) rpc.Timestam
 	return rpc.NewTimestamp(g.clock) + offset + rpc.Timestamp((deadline - g.now).Milliseconds())
 }
 
-func (g *Gateway) receiveResponse(p *pendingCall, header rpc.ResponseHeader, response schema.Response) {
+func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header rpc.ResponseHeader, response schema.Response) {
 	p.copyCount = max(p.copyCount-1, 0)
 	if response.Code == schema.NotLeader || response.Code == schema.Expired {
-		p.unrefusedCount--
+		if from.Port != message.GatewayPort { // A relay has given up on its own copies, which may still be executed.
+			p.unrefusedCount--
+		}
 		g.receiveRefusal(p, response.Code)
 		return
+	}
+	if response.Code == schema.WritesStopped && p.unrefusedCount > 1 && p.getOperation() != schema.Ping {
+		// That code means that nothing is stored, which must hold for every copy.
+		p.unrefusedCount--
+		if p.copyCount > 0 {
+			return
+		}
+		response.Code = schema.Unavailable
 	}
 	if p.isCountUncertain(response) {
 		response = schema.Response{Code: schema.Unavailable}

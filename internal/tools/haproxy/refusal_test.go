@@ -2,12 +2,15 @@ package haproxy
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,4 +116,29 @@ func TestUpgradeHeaderIsIgnored(t *testing.T) {
 	conn := startProxy(t, func(http.ResponseWriter, *http.Request) {})
 	sendRequest(t, conn, "GET /v1/skus/tent", "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk")
 	expectStatus(t, conn, http.StatusOK)
+}
+
+func TestStoppedWritesSayNothingAboutEarlierCopies(t *testing.T) {
+	var count atomic.Int64
+	conn := startProxy(t, func(w http.ResponseWriter, r *http.Request) {
+		if count.Add(1) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Checkoutdb-Writes-Stopped", "true")
+		if !strings.HasSuffix(r.URL.Path, "/batch") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(w, `"code":"writes_stopped"`)
+	})
+	for _, step := range [][2]string{{"POST /v1/checkouts/batch", "unavailable"}, {checkoutTarget, "unavailable"}, {patchTarget, "writes_stopped"}} {
+		sendRequest(t, conn, step[0], keyHeader)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		requireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if !strings.Contains(string(body), `"code":"`+step[1]) {
+			t.Errorf("%s returned %s, expected the code %s", step[0], body, step[1])
+		}
+	}
 }

@@ -167,8 +167,12 @@ func (l *leader) refuseWaiters() {
 		l.responder.RespondCode(w.caller, schema.NotLeader)
 	}
 	for _, t := range slices.AppendSeq(l.creations, l.transactions.All()) {
+		code := schema.NotLeader
+		if t.operation == schema.CreateAccounts && t.isDecided {
+			code = schema.Unavailable // The next leader can commit it, and has no key by which to replay it.
+		}
 		for _, w := range t.waiters {
-			l.responder.RespondCode(w.caller, schema.NotLeader)
+			l.responder.RespondCode(w.caller, code)
 		}
 	}
 }

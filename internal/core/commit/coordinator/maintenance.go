@@ -37,6 +37,15 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 	})
 }
 
+// refuseStoppedWrite confirms the leadership, because a later leader may have stored an outcome under the key.
+func (l *leader) refuseStoppedWrite(t *transaction) {
+	for _, w := range t.waiters {
+		l.confirmRead(w.caller, func() { l.responder.RespondCode(w.caller, schema.WritesStopped) })
+	}
+	t.isDecided = true
+	l.removeTransaction(t)
+}
+
 func (l *leader) countTransactions() int { return l.transactions.Len() + len(l.creations) }
 
 // startBarrier puts all attempts so far into the backup with epoch, and all later ones outside it. Those that are still

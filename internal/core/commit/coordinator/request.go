@@ -103,7 +103,7 @@ func (l *leader) startTransaction(now time.Time, t *transaction, request *schema
 	l.planChanges(t, request, order)
 	switch {
 	case l.maintainer.Mode != schema.Serving:
-		l.refuseTransaction(t, schema.WritesStopped)
+		l.refuseStoppedWrite(t)
 	case request.Operation == schema.Cancel:
 		l.declineTransaction(now, t, schema.Cancelled, nil)
 	case request.Operation == schema.Refund && order.IsRefunded:
