@@ -122,6 +122,21 @@ func TestInterruptedRestores(t *testing.T) {
 			return false, false
 		}))
 	})
+	run("fails a backup that overlaps it", func(t *testing.T, c *clustertest.Cluster) {
+		var restoreErr error
+		restoreOnce := sync.OnceFunc(func() { _, restoreErr = c.RunCommand("restore", "--from", directory) })
+		cluster := openFilteredCluster(t, c, func(_ string, action *schema.Maintenance) (bool, bool) {
+			if action.Section == schema.RecordSection {
+				restoreOnce()
+			}
+			return false, false
+		})
+		_, err := cluster.Backup(t.Context(), t.TempDir(), new(backup.Progress))
+		c.RequireNoError(restoreErr)
+		if err == nil || !strings.Contains(err.Error(), "a restore has started") {
+			t.Errorf("the backup returned the error %v, expected one that names the restore", err)
+		}
+	})
 	run("does not resend an applied batch", func(t *testing.T, c *clustertest.Cluster) {
 		var copyCount atomic.Int64
 		c.RequireNoError(restoreThroughProxy(t.Context(), t, c, directory, func(_ string, action *schema.Maintenance) (bool, bool) {

@@ -37,9 +37,9 @@ type backupRun struct {
 	// previous is the directory's backup, or empty.
 	manifest, previous *manifest
 	copiedBytes        atomic.Int64
-	// epoch is that of the current barrier. states has, by group ID, the state at or just before it.
-	epoch  uint64
-	states []schema.GroupState
+	// epoch is that of the current barrier. By group ID, initialStates precede it, and an order group's states follow it.
+	epoch                 uint64
+	initialStates, states []schema.GroupState
 }
 
 // Backup replaces the backup in the directory at path, if any, by a current one that reuses its files.
@@ -53,7 +53,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 	}
 	defer d.close()
 	b := &backupRun{Cluster: c, directory: d, progress: progress}
-	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.checkRows, b.copyAppendOnlyParts} {
+	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.checkRows, b.copyAppendOnlyParts, b.checkNoLaterRestore} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -134,8 +134,10 @@ func (b *backupRun) startBarrier(ctx context.Context) (err error) {
 	if err := b.checkNoRestore(b.states); err != nil {
 		return err
 	}
+	b.initialStates = slices.Clone(b.states)
 	for _, state := range b.states {
 		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
+		b.manifest.RestoredID = max(b.manifest.RestoredID, state.BackupID)
 	}
 	err = runConcurrently(ctx, b.listGroups(layout.Order), func(ctx context.Context, group *layout.Group) (err error) {
 		for err == nil && b.states[group.ID].Barrier.Epoch < b.epoch { // A group that is far behind needs several steps.
@@ -148,6 +150,15 @@ func (b *backupRun) startBarrier(ctx context.Context) (err error) {
 	})
 	for _, state := range b.states {
 		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
+	}
+	return err
+}
+
+// checkNoLaterRestore refuses a backup that overlaps a restore, which inserts items before those that were already copied.
+func (b *backupRun) checkNoLaterRestore(ctx context.Context) error {
+	states, err := b.getStates(ctx)
+	if err == nil && !slices.EqualFunc(states, b.initialStates, func(s, initial schema.GroupState) bool { return s.BackupID == initial.BackupID }) {
+		return errors.New("a restore has started during the backup; run backup again when it has finished")
 	}
 	return err
 }
@@ -177,7 +188,8 @@ func (b *backupRun) copyAppendOnlyParts(ctx context.Context) error {
 	return runConcurrently(ctx, b.listParts(true), b.extendPart)
 }
 
-// extendPart appends the items after p.LastItem, or copies all of them again if one of the part's files is damaged.
+// extendPart appends the items after p.LastItem, or copies all of them again if one of the part's files is damaged, or
+// may lack restored items.
 func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 	coordinator := &b.states[p.Coordinator]
 	from, err := b.findContinuation(ctx, p)
@@ -186,7 +198,7 @@ func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 	}
 	var itemCount int64
 	for _, c := range p.Chunks {
-		if _, err := b.directory.readChunkFile(c); err != nil {
+		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.RestoredID != b.manifest.RestoredID {
 			p.Chunks, from, itemCount = nil, schema.AttemptID{}, 0
 			break
 		}

@@ -39,8 +39,10 @@ type manifest struct {
 	ClusterID string    `json:"cluster_id"`
 	CreatedAt time.Time `json:"created_at"`
 	// MaxTerm is at least the term of every attempt.
-	MaxTerm uint64  `json:"max_term"`
-	Parts   []*part `json:"parts"`
+	MaxTerm uint64 `json:"max_term"`
+	// RestoredID is the ID of the backup from which the cluster was restored, or 0. Earlier releases omit it.
+	RestoredID uint64  `json:"restored_id,omitempty"`
+	Parts      []*part `json:"parts"`
 }
 
 // part is one section of one group. Charges have one part for each coordinator.
