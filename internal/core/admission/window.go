@@ -58,7 +58,7 @@ func (t Ticket) Cancel() {
 	}
 }
 
-// Suspend makes room for other requests while this one waits for an unavailable group.
+// Suspend makes room for other requests while this one waits for a row or an unavailable group.
 func (t *Ticket) Suspend() {
 	if t.account == nil || t.account.window.suspended.work >= maxSuspendedWork {
 		return

@@ -49,7 +49,7 @@ func (c Caller) IsSame(other Caller) bool { return c.Node == other.Node && c.ID 
 // Discard ends a copy that gets no response, because an earlier copy will.
 func (c Caller) Discard() { c.ticket.Cancel() }
 
-// Suspend makes room for other requests while this one waits for an unavailable group.
+// Suspend makes room for other requests while this one waits for a row or an unavailable group.
 func (c *Caller) Suspend() { c.ticket.Suspend() }
 
 // Timestamp is a reading of one node's clock, in milliseconds.
@@ -182,7 +182,7 @@ func (r *Responder) Flush(now time.Time) {
 
 // Respond queues a copy of response.
 func (r *Responder) Respond(caller Caller, response schema.Response) {
-	if response.Code == schema.Unavailable {
+	if response.Code == schema.Unavailable || response.Code == schema.Expired {
 		caller.ticket.Cancel()
 	} else {
 		caller.ticket.Finish()

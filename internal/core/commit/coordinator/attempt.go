@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -52,6 +51,8 @@ type attempt struct {
 	startedAt time.Time
 	phase     phase
 	ruleCheck checkState
+	// isLate means that a vote may be from a time at which no request waited.
+	isLate bool
 	// isLast means that no retry follows an abort.
 	isLast bool
 	// code and sku are the decision, from the phase concluded on. Before that, they are those of a No.
@@ -74,14 +75,6 @@ type attempt struct {
 	firstLegs [2]leg
 }
 
-// isExpired spares an attempt whose participants are working through a backlog, to which its abort and retry would add.
-func (a *attempt) isExpired(now time.Time) bool {
-	age := now.Sub(a.startedAt)
-	return age >= transactionTimeout || age >= attemptTimeout && slices.ContainsFunc(a.legs, func(leg leg) bool {
-		return leg.isSent && leg.verdict == 0 && now.Sub(leg.stream.progressAt) >= attemptTimeout/2
-	})
-}
-
 func (l *leader) getNextSequence() uint64 { return l.firstSequence + uint64(len(l.attempts)) }
 
 func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
@@ -98,6 +91,10 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 // startAttempt sends the first prepares, unless a participant is unreachable: reservations at the others would only block stock.
 func (l *leader) startAttempt(now time.Time, t *transaction) {
 	if l.expireTransaction(now, t) {
+		return
+	}
+	if now.After(t.deadline) {
+		l.suspendTransaction(t)
 		return
 	}
 	if l.mustDelayCredit(t) {
@@ -185,18 +182,14 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	}
 	l.prefetchAttempts(l.attempts[index:])
 	a := l.attempts[index]
-	isAwaitingVote, hasUnsentLeg, isContended := false, false, false
 	for i := range a.legs {
-		leg := &a.legs[i]
-		if leg.stream == from {
+		if leg := &a.legs[i]; leg.stream == from {
 			leg.verdict = vote.Verdict
 			l.updateHints(now, leg, vote)
 			if vote.IsShortage {
 				l.observeShortage(now, a, leg, vote)
 			}
 		}
-		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.stage <= a.stage && leg.verdict == 0), hasUnsentLeg || !leg.isSent
-		isContended = isContended || leg.verdict == commit.Contended
 	}
 	switch vote.Verdict {
 	case commit.No:
@@ -212,8 +205,24 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 			a.purchaseLimits = append(a.purchaseLimits, vote.Detail...)
 		}
 	}
+	l.advanceVoting(now, a)
+}
+
+// advanceVoting concludes a, or starts its next stage, if its votes allow that.
+func (l *leader) advanceVoting(now time.Time, a *attempt) {
+	isAwaitingVote, hasUnsentLeg, isContended := false, false, false
+	for i := range a.legs {
+		leg := &a.legs[i]
+		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.stage <= a.stage && leg.verdict == 0), hasUnsentLeg || !leg.isSent
+		isContended = isContended || leg.verdict == commit.Contended
+	}
+	isDeclined := a.code != schema.OK && !a.isAwaitingAuthorization()
+	a.isLate = !a.transaction.isWithinRequest(now, a)
 	switch {
-	case a.code != schema.OK && !a.isAwaitingAuthorization():
+	case isDeclined && now.After(a.transaction.deadline): // The next copy shows whether the request still waits.
+	case isDeclined && a.isLate:
+		l.concludeAttempt(a, abortAttempt)
+	case isDeclined:
 		l.concludeAttempt(a, a.code)
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
 	case isContended:

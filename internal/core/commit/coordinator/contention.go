@@ -86,7 +86,7 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 		switch t := debit.transaction; {
 		case row.hasEnded(debit):
 			return true
-		case debit.amount > maxQuantity && t.arrivalSequence <= voter.sequence && t != voter.transaction && (t.attempt == nil || t.attempt.phase == voting):
+		case debit.amount > maxQuantity && t.isWithinRequest(now, voter) && t != voter.transaction && (t.attempt == nil || t.attempt.phase == voting):
 			l.declineTransaction(now, t, code, sku)
 			return true
 		}

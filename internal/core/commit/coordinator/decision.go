@@ -51,6 +51,9 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.dependsOnEarlierOrders() && !l.checkOrderRules(a) {
 		return
 	}
+	if a.code == schema.PurchaseLimitExceeded && a.isLate {
+		a.code = abortAttempt
+	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
 	t.isDecided = t.isDecided || a.code != abortAttempt
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {

@@ -13,13 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const (
-	// attemptTimeout bounds how long an unreachable participant keeps reservations at the others.
-	attemptTimeout = time.Second
-	// transactionTimeout is the time after its last request at which a transaction stops making attempts.
-	transactionTimeout = 5 * time.Second
-	sweepInterval      = 10 * time.Millisecond
-)
+const sweepInterval = 10 * time.Millisecond
 
 // leader is the state of one term as coordinator. None of it survives the term: the log and the participants have what matters.
 type leader struct {
@@ -38,13 +32,13 @@ type leader struct {
 	retryAt        time.Time
 	contendedRows  hashmap.Map[contendedRow]
 	delayedCredits []*transaction
+	// suspended includes all transactions with isSuspended.
+	suspended []*transaction
 
 	// attempts[i] has the sequence firstSequence+i, or is nil if its decision is applied. attempts[0] is not nil.
 	attempts      []*attempt
 	firstSequence uint64
 	attemptCount  int
-	// expirySequence is the first attempt whose timeout has not been checked.
-	expirySequence uint64
 	// proposed has the attempts whose decisions are not yet applied, in log order.
 	proposed []*attempt
 	// lastByCustomer and lastCommitByCustomer are keyed by the customer's hash; a collision only delays a commit.
@@ -100,13 +94,14 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	if !now.Before(l.sweepAt) {
 		l.sweepAt = now.Add(sweepInterval)
 		l.abortExpiredAttempts(now)
+		l.expireTransactions(now)
 		l.removeUncontendedRows()
 		for _, s := range l.streams {
 			s.sweep(now)
 		}
 	}
 	l.startDelayedCredits(now)
-	isBusy := l.attemptCount > 0 || len(l.delayedCredits) > 0
+	isBusy := l.attemptCount > 0 || len(l.delayedCredits) > 0 || len(l.suspended) > 0
 	for _, s := range l.streams {
 		s.startParked(now)
 	}
@@ -123,21 +118,6 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)
 	}
 	return message.GetEarlier(wakeAt, l.finishProbe(now))
-}
-
-func (l *leader) abortExpiredAttempts(now time.Time) {
-	for l.expirySequence = max(l.expirySequence, l.firstSequence); !l.hold.isActive(); l.expirySequence++ {
-		index := l.expirySequence - l.firstSequence
-		if index == uint64(len(l.attempts)) {
-			return
-		}
-		if a := l.attempts[index]; a != nil && a.phase == voting {
-			if !a.isExpired(now) {
-				return
-			}
-			l.concludeAttempt(a, abortAttempt)
-		}
-	}
 }
 
 // releaseHeld continues what the current Hold no longer stops.

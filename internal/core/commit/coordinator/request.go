@@ -22,7 +22,7 @@ const requestChunkSize = 32
 // addToChunk takes an admitted request.
 func (l *leader) addToChunk(now time.Time, request rpc.Request) {
 	l.prefetchKey(request.Body)
-	l.received = append(l.received, waiter{request.Caller, request.Body})
+	l.received = append(l.received, newWaiter(now, &request))
 	if len(l.received) == requestChunkSize {
 		l.startChunk(now)
 	}
@@ -30,7 +30,7 @@ func (l *leader) addToChunk(now time.Time, request rpc.Request) {
 
 func (l *leader) startChunk(now time.Time) {
 	for _, w := range l.received {
-		l.receiveRequest(now, w.caller, w.request)
+		l.receiveRequest(now, w)
 	}
 	l.received = l.received[:0]
 }
@@ -47,8 +47,8 @@ func (l *leader) prefetchKey(encoded []byte) {
 	}
 }
 
-func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte) {
-	request := &l.request
+func (l *leader) receiveRequest(now time.Time, w waiter) {
+	request, caller, encoded := &l.request, w.caller, w.request
 	switch operation := schema.PeekOperation(encoded); {
 	case operation.IsMaintenance() && request.Decode(encoded) == nil:
 		l.receiveMaintenance(caller, request)
@@ -63,11 +63,11 @@ func (l *leader) receiveRequest(now time.Time, caller rpc.Caller, encoded []byte
 	case request.Decode(encoded) != nil:
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 	case operation == schema.CreateAccounts:
-		l.startCreation(now, caller, request)
+		l.startCreation(now, w, request)
 	case operation == schema.Refund:
-		l.startRefund(waiter{caller, encoded}, *request, false)
+		l.startRefund(w, *request, false)
 	default:
-		l.startKeyed(now, waiter{caller, encoded}, request, nil)
+		l.startKeyed(now, w, request, nil)
 	}
 }
 
@@ -114,16 +114,19 @@ func (l *leader) startTransaction(now time.Time, t *transaction, request *schema
 }
 
 func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
-	t.deadline = now.Add(transactionTimeout)
-	if slices.ContainsFunc(t.waiters[:min(len(t.waiters), maxComparedWaiterCount)], func(other waiter) bool { return other.caller.IsSame(w.caller) }) {
+	if i := slices.IndexFunc(t.waiters[:min(len(t.waiters), maxComparedWaiterCount)], func(other waiter) bool { return other.caller.IsSame(w.caller) }); i >= 0 {
 		w.caller.Discard()
+		t.waiters[i].deadline = w.deadline
+		l.extendDeadline(now, t, w.deadline, true)
 		return
 	}
+	l.expireDuplicates(now, t)
 	w.caller.Suspend() // A duplicate needs no work.
 	t.waiters = append(t.waiters, w)
 	if schema.PeekOperation(w.request) == schema.Cancel && !t.isLookingUp {
 		l.cancelTransaction(now, t, w.request)
 	}
+	l.extendDeadline(now, t, w.deadline, false)
 }
 
 func (l *leader) cancelTransaction(now time.Time, t *transaction, cancel []byte) {
@@ -133,18 +136,19 @@ func (l *leader) cancelTransaction(now time.Time, t *transaction, cancel []byte)
 	}
 }
 
-func (l *leader) startCreation(now time.Time, caller rpc.Caller, request *schema.Request) {
+func (l *leader) startCreation(now time.Time, w waiter, request *schema.Request) {
 	if len(request.Rows) == 0 || slices.ContainsFunc(request.Rows, func(row schema.Row) bool { return !l.isOwner(row.Name) }) {
-		l.responder.RespondCode(caller, schema.InvalidRequest)
+		l.responder.RespondCode(w.caller, schema.InvalidRequest)
 		return
 	}
-	if slices.ContainsFunc(l.creations, func(t *transaction) bool { return t.waiters[0].caller.IsSame(caller) }) {
-		caller.Discard()
+	if i := slices.IndexFunc(l.creations, func(t *transaction) bool { return t.waiters[0].caller.IsSame(w.caller) }); i >= 0 {
+		w.caller.Discard()
+		l.extendDeadline(now, l.creations[i], w.deadline, true)
 		return
 	}
 	// The record only has to name the attempt; the payment database has the rows.
 	record := schema.Request{Operation: schema.CreateAccounts}
-	t := l.newTransaction(now, waiter{caller, record.Append(nil)}, schema.CreateAccounts)
+	t := l.newTransaction(now, waiter{w.caller, record.Append(nil), w.deadline}, schema.CreateAccounts)
 	l.planChanges(t, request, nil)
 	l.creations = append(l.creations, t)
 	l.startAttempt(now, t)

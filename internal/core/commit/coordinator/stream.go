@@ -43,6 +43,7 @@ type outgoingStream struct {
 	timedNumber uint64
 	timedAt     time.Time
 	roundTrip   rtt.Estimator
+	voteTimer   voteTimer
 	// lostSince is when the participant began to ask for an answered batch, or zero.
 	lostSince time.Time
 	// parked has the transactions that wait for the participant to be reachable.
@@ -93,6 +94,7 @@ func (s *outgoingStream) sendBatch(now time.Time) {
 	if s.timedNumber == 0 {
 		s.timedNumber, s.timedAt = header.Number, now
 	}
+	s.voteTimer.observeSend(now, header.Number)
 	if len(s.unanswered) == 0 {
 		s.progressAt = now
 	}
@@ -132,9 +134,6 @@ func (s *outgoingStream) sendProbe(now time.Time) {
 }
 
 func (s *outgoingStream) sweep(now time.Time) {
-	for len(s.parked) > 0 && s.leader.expireTransaction(now, s.parked[0]) {
-		s.parked[0], s.parked = nil, s.parked[1:]
-	}
 	if len(s.unanswered) == 0 {
 		return
 	}
@@ -199,6 +198,7 @@ func (s *outgoingStream) markAnswered(now time.Time, index uint64) {
 		s.roundTrip.Observe(now.Sub(s.timedAt))
 		s.timedNumber = 0
 	}
+	s.voteTimer.observeAnswer(now, s.firstNumber+index)
 	s.unanswered[index], s.lostSince = nil, time.Time{}
 	// A participant replies in order, so the earlier replies are lost.
 	if index > 0 && s.mayResend(now) {

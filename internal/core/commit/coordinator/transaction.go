@@ -21,6 +21,8 @@ const (
 type waiter struct {
 	caller  rpc.Caller
 	request []byte
+	// deadline is that of the request's latest copy.
+	deadline time.Time
 }
 
 // transaction is a request that has no outcome yet, with its duplicates. It has at most one undecided attempt.
@@ -46,6 +48,8 @@ type transaction struct {
 	contendedRow *contendedRow
 	// isReleased marks a credit that has waited for maxCreditDelay.
 	isReleased bool
+	// isSuspended is set while it waits for a copy of a request.
+	isSuspended bool
 
 	// These arrays back the slices above, so that a typical checkout is one allocation.
 	firstWaiter  [1]waiter
@@ -55,7 +59,7 @@ type transaction struct {
 
 func (l *leader) newTransaction(now time.Time, w waiter, operation schema.Operation) *transaction {
 	t := l.allocateTransaction()
-	t.operation, t.request, t.arrivedAt, t.deadline, t.arrivalSequence = operation, w.request, now, now.Add(transactionTimeout), l.getNextSequence()
+	t.operation, t.request, t.arrivedAt, t.deadline, t.arrivalSequence = operation, w.request, now, w.deadline, l.getNextSequence()
 	t.waiters, t.changes = append(t.firstWaiter[:0], w), t.firstChanges[:0]
 	return t
 }
@@ -83,6 +87,7 @@ func (l *leader) freeTransaction(t *transaction) {
 func (l *leader) scheduleRetry(now time.Time, t *transaction) {
 	backoff := max(firstRetryBackoff<<min(t.retryCount, maxRetryBackoffShift), time.Duration(len(l.retries))*backoffPerRetry)
 	t.retryCount++
+	t.waiters[0].caller.Suspend() // It waits for a row or a participant, and not for capacity.
 	t.retryAt = now.Add(time.Duration(l.random.Int64N(int64(backoff))))
 	if len(l.retries) == 0 || t.retryAt.Before(l.retryAt) {
 		l.retryAt = t.retryAt
@@ -120,14 +125,6 @@ func (l *leader) answerWaiters(t *transaction, record []byte) {
 		}
 	}
 	l.removeTransaction(t)
-}
-
-// expireTransaction ends a transaction that has no attempt, if its deadline has passed. It reports whether t has ended.
-func (l *leader) expireTransaction(now time.Time, t *transaction) bool {
-	if !t.isDecided && now.After(t.deadline) && !l.hold.isActive() {
-		l.refuseTransaction(t, schema.Unavailable)
-	}
-	return t.isDecided
 }
 
 // refuseTransaction ends a transaction that has no attempt, without an outcome.
