@@ -19,6 +19,8 @@ const (
 	// Position is unsolicited. Its Header has the applied term and the number of the expected batch. The answer is a
 	// message.StreamTallies: a Header, the coordinator's Tally and the participant's, which are equal if all is well.
 	Position
+	// Dequeued is unsolicited. It continues with the final Vote of prepares that were Queued.
+	Dequeued
 )
 
 // Opening is a participant's state when it has fenced a coordinator's earlier terms.
@@ -59,6 +61,8 @@ const (
 	Contended
 	// BarrierPassed answers no prepare. It precedes votes from after the barrier whose epoch is its Sequence.
 	BarrierPassed
+	// Queued means that the prepare reserves nothing yet, and that another vote follows unless the leader changes.
+	Queued
 )
 
 // Vote is the verdict on one prepare.
@@ -67,26 +71,36 @@ type Vote struct {
 	Verdict  Verdict
 	// Code is the decline of a No.
 	Code schema.Code
-	// Detail is the name of the row that caused a No or a Contended. For a Yes it is the number of accounts created,
+	// Detail is the name of the row that caused any verdict but Yes. For a Yes it is the number of accounts created,
 	// as a varint, or a series of AppendPurchaseLimit.
 	Detail []byte
-	// IsShortage marks a No or Contended on a debit. The row then has at most MaxQuantity, however its reservations end.
+	// IsShortage marks such a verdict on a debit. The row then has at most MaxQuantity, however its reservations end.
 	IsShortage  bool
 	MaxQuantity int64
+	// PurchaseLimits is a series of AppendPurchaseLimit. Only a Queued vote has it.
+	PurchaseLimits []byte
 }
 
 // Append appends the encoding of v.
 func (v *Vote) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(codec.AppendUint(buffer, v.Sequence), byte(v.Verdict), byte(v.Code)), v.Detail)
-	return codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
+	buffer = codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
+	if v.Verdict == Queued {
+		buffer = codec.AppendBytes(buffer, v.PurchaseLimits)
+	}
+	return buffer
 }
 
 // ReadVote reads a value written by Vote.Append.
 func ReadVote(reader *codec.Reader) Vote {
-	return Vote{
+	v := Vote{
 		Sequence: reader.ReadUint(), Verdict: Verdict(reader.ReadUint8()), Code: schema.Code(reader.ReadUint8()), Detail: reader.ReadBytes(),
 		IsShortage: reader.ReadBool(), MaxQuantity: reader.ReadInt(),
 	}
+	if v.Verdict == Queued {
+		v.PurchaseLimits = reader.ReadBytes()
+	}
+	return v
 }
 
 // AppendPurchaseLimit appends the number of units of a SKU that the customer may already have bought.

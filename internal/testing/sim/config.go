@@ -60,7 +60,7 @@ func (s *simulation) createTopology() {
 			group := layout.Group{ID: layout.GroupID(len(groups)), Kind: layout.Kind(kind), FirstSlot: firstSlot, EndSlot: layout.SlotCount}
 			group.Name = fmt.Sprintf("%v-%d", group.Kind, i)
 			if i < count-1 { // Uneven boundaries make order groups span two payment groups.
-				group.EndSlot = layout.Slot(layout.SlotCount*(i+1)/count + s.random.IntN(4096) - 2048)
+				group.EndSlot = layout.Slot(layout.SlotCount*(i+1)/count + (s.random.IntN(4096)-2048)/(1+count/4))
 			}
 			set := len(groups) % s.orderSetCount
 			if group.Kind == layout.Payment {

@@ -39,13 +39,13 @@ var mutations = []mutation{
 	{
 		// The leader proposes the timeout, as a real implementation would, so that the replicas stay equal.
 		"release on a timer", "commit/participant/participant.go",
-		`(?s)(switch reader := codec.NewReader\(command\); message.Type\(reader.ReadUint8\(\)\) \{)(.*)p.escrow.trackAge\(now\)`,
+		`(?s)(switch reader := codec.NewReader\(command\); message.Type\(reader.ReadUint8\(\)\) \{)(.*)p.saved.expire\(now\)`,
 		`${1}
 		case 255:
 			for group := range layout.GroupID(len(p.layout.Groups)) {
 				if s := p.escrow.sources[group]; s != nil { for _, r := range s.listPending() { p.abortPrepare(s, r.id) } }
-			}${2}p.escrow.trackAge(now)
-		if since := p.escrow.heldSince; p.leader != nil && !since.IsZero() && now.Sub(since) > 200*time.Millisecond { p.leader.proposer.Propose([]byte{255}) }`,
+			}${2}p.saved.expire(now)
+		if since := p.escrow.all.heldSince; p.leader != nil && !since.IsZero() && now.Sub(since) > 200*time.Millisecond { p.leader.proposer.Propose([]byte{255}) }`,
 		wrongResult,
 	},
 	{

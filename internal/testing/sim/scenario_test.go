@@ -55,16 +55,22 @@ func runScript(t *testing.T, script func(s *scenario)) {
 // runScriptOnSets chooses the number of the order database's replica sets. With two, the cluster is scaled out.
 func runScriptOnSets(t *testing.T, orderSetCount int, script func(s *scenario)) {
 	t.Helper()
+	runScriptOnGroups(t, orderSetCount, [3]int{1, 1, 1}, script)
+}
+
+// runScriptOnGroups also chooses config.groupCounts. The constants for group IDs hold only for one group of each kind.
+func runScriptOnGroups(t *testing.T, orderSetCount int, groupCounts [3]int, script func(s *scenario)) {
+	t.Helper()
 	for seed := range *scenarioSeedCount {
 		s := &scenario{simulation: newSimulation(rand.New(rand.NewPCG(seed, 0)), config{
-			groupCounts: [3]int{1, 1, 1}, orderSetCount: orderSetCount, gatewayNodeCount: 1,
+			groupCounts: groupCounts, orderSetCount: orderSetCount, gatewayNodeCount: 1,
 			retainedLogBytes: 1, segmentBytes: 512, checkpointLogBytes: 600, checkpointInterval: time.Second,
 			linkDelay: time.Millisecond, syncDelay: time.Millisecond, actorDelay: 50 * time.Microsecond, gatewayTimeout: gateway.DefaultTimeout,
 		}, getTraceWriter())}
 		s.client = s.nodes[len(s.nodes)-1]
 		result := s.runProtected(func() {
 			s.execute(s.newSKUCreation(schema.Row{Name: skuName, Quantity: initialStock, Price: unitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
-			s.execute(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: customerName, Quantity: initialBalance}}}))
+			s.execute(s.newRequest(layout.Order, layout.HashSlot(customerName), schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: customerName, Quantity: initialBalance}}}))
 			s.healAndSettle()
 			script(s)
 		})

@@ -75,6 +75,15 @@ type attempt struct {
 	firstLegs [2]leg
 }
 
+func (a *attempt) findLeg(s *outgoingStream) *leg {
+	for i := range a.legs {
+		if a.legs[i].stream == s {
+			return &a.legs[i]
+		}
+	}
+	return nil
+}
+
 func (l *leader) getNextSequence() uint64 { return l.firstSequence + uint64(len(l.attempts)) }
 
 func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
@@ -101,6 +110,11 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 		l.delayedCredits = append(l.delayedCredits, t)
 		return
 	}
+	if l.isBlockedByCustomer(t) {
+		l.blocked = append(l.blocked, t)
+		t.waiters[0].caller.Suspend()
+		return
+	}
 	for i := range t.changes {
 		if s := t.changes[i].stream; !s.isReachable(now) {
 			l.parkTransaction(now, s, t)
@@ -116,6 +130,10 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 		}
 	}
 	l.assignStages(now, a)
+	if t.needsExclusiveAttempt() {
+		l.exclusiveByCustomer.Add(t.ownerHash, a)
+	}
+	t.hasYielded = false
 	l.enqueueBehindCustomers(a)
 	l.deferPrepares(a)
 	l.sendPrepares(now, a, 0)
@@ -171,27 +189,39 @@ func (l *leader) prefetchAttempts(queue []*attempt) {
 	}
 }
 
-func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.Vote) {
+// findVotingAttempt returns nil once the attempt with sequence has concluded.
+func (l *leader) findVotingAttempt(sequence uint64) *attempt {
+	if index := sequence - l.firstSequence; index < uint64(len(l.attempts)) && l.attempts[index] != nil && l.attempts[index].phase == voting {
+		return l.attempts[index]
+	}
+	return nil
+}
+
+func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.Vote, isOutOfOrder bool) {
 	if vote.Verdict == commit.BarrierPassed {
 		l.startBarrier(vote.Sequence)
 		return
 	}
-	index := vote.Sequence - l.firstSequence
-	if index >= uint64(len(l.attempts)) || l.attempts[index] == nil || l.attempts[index].phase != voting {
+	a := l.findVotingAttempt(vote.Sequence)
+	if a == nil {
 		return
 	}
-	l.prefetchAttempts(l.attempts[index:])
-	a := l.attempts[index]
-	for i := range a.legs {
-		if leg := &a.legs[i]; leg.stream == from {
-			leg.verdict = vote.Verdict
-			l.updateHints(now, leg, vote)
-			if vote.IsShortage {
-				l.observeShortage(now, a, leg, vote)
-			}
-		}
+	l.prefetchAttempts(l.attempts[vote.Sequence-l.firstSequence:])
+	leg := a.findLeg(from)
+	if leg == nil || leg.verdict != 0 && leg.verdict != commit.Queued {
+		return
+	}
+	if isOutOfOrder && vote.Verdict == commit.Yes && !from.isPayment && a.mustYieldToSuccessor() {
+		*vote = commit.Vote{Verdict: commit.Contended}
+	}
+	leg.verdict = vote.Verdict
+	l.updateHints(now, leg, vote)
+	if vote.IsShortage {
+		l.observeShortage(now, a, leg, vote)
 	}
 	switch vote.Verdict {
+	case commit.Queued:
+		l.checkQueuedPurchase(a, vote.PurchaseLimits)
 	case commit.No:
 		if from.isPayment {
 			a.code, a.sku = vote.Code, nil
@@ -225,8 +255,11 @@ func (l *leader) advanceVoting(now time.Time, a *attempt) {
 	case isDeclined:
 		l.concludeAttempt(a, a.code)
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
-	case isContended:
+	case isContended || a.isQueued() && !a.mayWait():
+		a.transaction.hasYielded, a.transaction.wasQueued = true, a.isQueued()
 		l.concludeAttempt(a, abortAttempt)
+	case a.isQueued():
+		a.transaction.waiters[0].caller.Suspend()
 	case hasUnsentLeg:
 		l.sendPrepares(now, a, a.stage+1)
 	default:

@@ -9,16 +9,16 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// A decline needs a moment at which the row is short whatever its reservations do. A sold-out SKU with a stream of
-// refunds, or an empty account with a stream of deposits, may never have one, and its buyers would retry forever.
-// So a credit waits for the contended debits that arrived before it, which lets the pending credits end, and one vote
-// that shows the shortage declines all of them.
+// A decline needs a moment at which the row is short whatever its reservations do. An empty account with a stream of
+// deposits may never have one, and its buyers would retry forever. So a credit waits for the account's contended debits
+// that arrived before it, which lets the pending credits end. A SKU has many coordinators, so its participant does that.
+// For either kind of row, one vote that shows the shortage declines all contended debits.
 
 // maxCreditDelay bounds the wait, since those debits can depend on other rows and other coordinators.
 // All delayed credits then start together: released one by one, they would form the same stream again.
 const maxCreditDelay = 150 * time.Millisecond
 
-// contendedRow has the transactions whose last Contended vote was for a debit of one row, oldest first.
+// contendedRow has the transactions whose last Contended or Queued vote was for a debit of one row, oldest first.
 type contendedRow struct {
 	hash   uint64
 	stream *outgoingStream
@@ -63,7 +63,7 @@ func (l *leader) observeShortage(now time.Time, a *attempt, leg *leg, vote *comm
 	}
 	t := a.transaction
 	index := slices.IndexFunc(leg.changes, func(change plannedChange) bool { return bytes.Equal(change.Name, vote.Detail) })
-	if vote.Verdict != commit.Contended || index < 0 || (row != nil && t.contendedRow == row) {
+	if vote.Verdict == commit.No || index < 0 || (row != nil && t.contendedRow == row) {
 		return
 	}
 	change := leg.changes[index]
@@ -95,13 +95,13 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 	})
 }
 
-// mustDelayCredit reports whether t credits a row on which an earlier debit still waits.
+// mustDelayCredit reports whether t credits an account on which an earlier debit still waits.
 func (l *leader) mustDelayCredit(t *transaction) bool {
 	if l.contendedRows.Len() == 0 || t.operation == schema.Checkout || t.retryCount > 0 || t.isReleased {
 		return false
 	}
 	return slices.ContainsFunc(t.changes, func(change plannedChange) bool {
-		if change.Kind != commit.Return && change.Kind != commit.Supply {
+		if !change.stream.isPayment || change.Kind != commit.Return && change.Kind != commit.Supply {
 			return false
 		}
 		row := l.findContendedRow(change.stream, change.Name)

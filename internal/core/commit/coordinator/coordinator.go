@@ -218,6 +218,7 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 	case messageType == message.LeaderHint:
 		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil && c.leader.streamsByGroup[group] != nil {
 			c.leader.streamsByGroup[group].resendBatches(now, 0)
+			c.leader.abortQueuedAttempts(c.leader.streamsByGroup[group])
 		}
 	case messageType == message.StreamReply && c.leader != nil:
 		c.leader.receiveReply(now, m.From, &reader)

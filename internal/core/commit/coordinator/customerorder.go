@@ -27,6 +27,9 @@ func (l *leader) enqueueBehindCustomers(a *attempt) {
 		if previous := l.lastByCustomer.Swap(l.table.HashName(change.Name), a); previous != nil && previous != a {
 			previous.successors = append(previous.successors, a)
 			a.predecessorCount++
+			if previous.phase == voting && previous.isQueued() {
+				l.advanceVoting(l.now, previous)
+			}
 		}
 	}
 }

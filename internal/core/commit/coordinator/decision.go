@@ -9,6 +9,9 @@ import (
 
 func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 	a.phase, a.code = concluded, code
+	if l.exclusiveByCustomer.Len() > 0 {
+		l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a)
+	}
 	l.dropDeferredPrepares(a)
 	l.advanceAttempts(a)
 }

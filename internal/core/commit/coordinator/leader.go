@@ -32,6 +32,9 @@ type leader struct {
 	retryAt        time.Time
 	contendedRows  hashmap.Map[contendedRow]
 	delayedCredits []*transaction
+	// blocked has the transactions for which isBlockedByCustomer was true.
+	blocked             []*transaction
+	exclusiveByCustomer hashmap.Map[attempt]
 	// suspended includes all transactions with isSuspended.
 	suspended []*transaction
 
@@ -94,6 +97,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	if !now.Before(l.sweepAt) {
 		l.sweepAt = now.Add(sweepInterval)
 		l.abortExpiredAttempts(now)
+		l.abortSlowCounts(now)
 		l.expireTransactions(now)
 		l.removeUncontendedRows()
 		for _, s := range l.streams {
@@ -101,7 +105,8 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 		}
 	}
 	l.startDelayedCredits(now)
-	isBusy := l.attemptCount > 0 || len(l.delayedCredits) > 0 || len(l.suspended) > 0
+	l.startBlocked(now)
+	isBusy := l.attemptCount > 0 || len(l.delayedCredits) > 0 || len(l.suspended) > 0 || len(l.blocked) > 0
 	for _, s := range l.streams {
 		s.startParked(now)
 	}

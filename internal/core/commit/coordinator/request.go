@@ -132,6 +132,7 @@ func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 func (l *leader) cancelTransaction(now time.Time, t *transaction, cancel []byte) {
 	if t.operation == schema.Checkout && !t.isDecided {
 		t.operation, t.request = schema.Cancel, cancel
+		l.cancelCount(t)
 		l.declineTransaction(now, t, schema.Cancelled, nil)
 	}
 }

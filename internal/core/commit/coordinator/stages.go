@@ -11,8 +11,6 @@ import (
 const (
 	hintLifetime = time.Second
 	maxHintCount = 1 << 16
-	// serialRetryCount is the retry from which a cart also prepares its inventory groups one at a time.
-	serialRetryCount = 3
 )
 
 // stockHint has a SKU's recent refusals. Hints only order the prepares; every decline needs a fresh vote.
@@ -48,7 +46,7 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
 			if change.Amount >= hint.refusedAmount {
 				hint.refusedAmount = 0
 			}
-			if isCause && vote.Verdict == commit.Contended {
+			if isCause && (vote.Verdict == commit.Contended || vote.Verdict == commit.Queued) {
 				hint.contendedUntil = now.Add(hintLifetime)
 			}
 		}
@@ -60,14 +58,14 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
 //
 // A SKU that is probably sold out goes first, so that the decline reserves nothing. Otherwise retries, and carts with a
 // contended SKU, all take one order: payment, then inventory. An attempt that reserves the stock then has the funds and
-// commits. With any other order, retries can livelock on each other's reservations (journal/reservations.md).
+// commits. After contention a retry prepares one participant at a time, so that it may wait in any queue.
 func (l *leader) assignStages(now time.Time, a *attempt) {
 	t := a.transaction
 	if len(a.legs) < 2 || (len(l.hints) == 0 && t.retryCount == 0) {
 		return
 	}
 	isContended, isSoldOut := t.retryCount > 0, false
-	for i := 1; i < len(a.legs) && t.operation == schema.Checkout; i++ {
+	for i := 1; i < len(a.legs) && t.operation == schema.Checkout && !t.hasYielded; i++ {
 		for _, change := range a.legs[i].changes {
 			hash := l.table.HashName(change.Name)
 			switch hint, isFound := l.hints[hash]; {
@@ -87,7 +85,7 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 		case isSoldOut && !leg.isHinted:
 			leg.stage = 1
 		case isSoldOut:
-		case t.retryCount >= serialRetryCount:
+		case t.hasYielded:
 			leg.stage = i
 		case isContended:
 			leg.stage = min(i, 1)

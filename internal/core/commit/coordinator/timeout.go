@@ -49,7 +49,7 @@ func (a *attempt) isExpired(now time.Time) bool {
 		longestTimeout = max(longestTimeout, timeout)
 	}
 	isAbandoned := now.Sub(a.transaction.deadline) > resendGracePeriod
-	return age >= backlogFactor*longestTimeout || age >= longestTimeout && isAbandoned
+	return age >= backlogFactor*longestTimeout || age >= longestTimeout && (isAbandoned || a.isQueued()) // A commit.Dequeued reply is never resent.
 }
 
 func (l *leader) abortExpiredAttempts(now time.Time) {

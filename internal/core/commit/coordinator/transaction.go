@@ -46,6 +46,10 @@ type transaction struct {
 	retryCount   int
 	retryAt      time.Time
 	contendedRow *contendedRow
+	// hasYielded means that contention, and not a timeout, has aborted its last attempt, and wasQueued that it was for a SKU.
+	hasYielded, wasQueued bool
+	// awaitedCount is the count of purchases that has aborted its last attempt, or nil.
+	awaitedCount *purchaseCount
 	// isReleased marks a credit that has waited for maxCreditDelay.
 	isReleased bool
 	// isSuspended is set while it waits for a copy of a request.

@@ -20,6 +20,9 @@ func (c Count) Add(quantity int64) Count {
 	return Count{c.high + c.low>>53, c.low & schema.MaxAmount}
 }
 
+// AddCount returns the sum of c and other.
+func (c Count) AddCount(other Count) Count { return Count{c.high + other.high, c.low}.Add(other.low) }
+
 // Exceeds reports whether c is greater than a limit whose magnitude is at most schema.MaxAmount.
 func (c Count) Exceeds(limit int64) bool {
 	difference := c.Add(-limit)

@@ -136,7 +136,7 @@ func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 	for _, item := range p.chunk.items {
 		switch {
 		case item.prepare != nil:
-			vote := p.applyPrepare(s, item.prepare)
+			vote := p.applyPrepare(coordinator, s, item.prepare)
 			p.votes = vote.Append(p.votes)
 		case item.isCommit:
 			p.commitReservation(coordinator, s, item.id)

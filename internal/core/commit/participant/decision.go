@@ -32,6 +32,9 @@ func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, i
 }
 
 func (p *Participant) releaseReservation(pending *pendingPrepare, isCommit bool) {
+	if pending.queued != nil {
+		pending.queued.pending = nil
+	}
 	var complete []*waiter
 	if r := pending.reservation; r != nil {
 		p.adjustHolds(r, -1)
@@ -40,7 +43,7 @@ func (p *Participant) releaseReservation(pending *pendingPrepare, isCommit bool)
 			if isCommit {
 				committed = &r.holds[i].effect
 			}
-			complete = r.holds[i].row.notify(pending.serial, committed, complete)
+			complete = r.holds[i].row.notify(r.serial, committed, complete)
 		}
 		p.closeReservation(r)
 	}

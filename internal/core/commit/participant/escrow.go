@@ -1,8 +1,6 @@
 package participant
 
 import (
-	"time"
-
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -17,9 +15,7 @@ type escrow struct {
 	// all covers every pending prepare.
 	all waitList
 	// serial numbers the prepares.
-	serial uint64
-	// heldSince is a time since which some reservation has existed, or zero.
-	heldSince        time.Time
+	serial           uint64
 	waitingReadCount int
 
 	pendingPool pool[pendingPrepare]
@@ -52,7 +48,9 @@ type pendingPrepare struct {
 	encoded []byte
 	// reservation is nil on a follower, and if this leader refused the prepare.
 	reservation *reservation
-	poolIndex   uint32
+	// queued is set while it waits at this leader.
+	queued    *queuedPrepare
+	poolIndex uint32
 }
 
 type reservation struct {
@@ -62,6 +60,8 @@ type reservation struct {
 	poolIndex  uint32
 	detail     []byte
 	holds      []hold
+	// serial is escrow.serial when it was made, which is later than its prepare's if that was queued.
+	serial uint64
 	// firstHolds backs holds for a typical cart.
 	firstHolds [3]hold
 }
@@ -175,12 +175,4 @@ func (e *escrow) peekSource(group layout.GroupID) *source {
 		return s
 	}
 	return &source{}
-}
-
-// trackAge observes one generation of reservations at a time, which costs nothing per reservation.
-func (e *escrow) trackAge(now time.Time) {
-	if e.heldSince.IsZero() && e.all.reservationCount > 0 {
-		e.heldSince = now
-		e.all.wait(e.serial, &schema.Row{}, false, func(*schema.Row, bool) { e.heldSince = time.Time{} })
-	}
 }

@@ -68,6 +68,9 @@ type leadership struct {
 	writers []rpc.Caller
 	// loggedRows is the scratch space of proposeBatch.
 	loggedRows []byte
+	// queues has the values of queuesBySKU, in a deterministic order.
+	queues      []*prepareQueue
+	queuesBySKU map[string]*prepareQueue
 }
 
 // New returns the state machine of a payment or inventory group.
@@ -84,7 +87,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) {
 	p.leader = &leadership{
 		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
-		proposer: proposer, streams: map[layout.GroupID]*streamView{},
+		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
 		reconciliation: commit.NewReconciliation(p.layout, p.group, p.terms, proposer.GetTerm()),
 	}
 	p.reservePending()
@@ -156,15 +159,15 @@ func (*Participant) FinishEntry(uint64) {}
 // Flush implements message.Actor.
 func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	if p.leader != nil {
-		wakeAt = p.leader.server.Flush(now)
+		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
 	}
 	p.responder.Flush(now)
-	p.escrow.trackAge(now)
+	p.escrow.all.trackAge(now, p.escrow.serial, &schema.Row{}, false)
 	p.saved.expire(now)
 	return message.GetEarlier(wakeAt, p.sendPositions(now))
 }
 
 // CountInDoubt implements replication.StateMachine.
 func (p *Participant) CountInDoubt() (int, time.Time) {
-	return p.escrow.all.reservationCount, p.escrow.heldSince
+	return p.escrow.all.reservationCount, p.escrow.all.heldSince
 }

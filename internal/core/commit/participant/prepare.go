@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -88,7 +89,7 @@ func (p *Participant) reserve(r *reservation) {
 		}
 		kept = append(kept, h)
 	}
-	r.holds = kept
+	r.holds, r.serial = kept, p.escrow.serial
 	p.adjustHolds(r, +1)
 }
 
@@ -116,13 +117,13 @@ func (p *Participant) vote(r *reservation, prepare *decodedPrepare) commit.Vote 
 		switch verdict, code := p.evaluateChange(change, row, prepare.Authorization); {
 		case verdict != commit.Yes:
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
-			isDebit := change.Kind == commit.Purchase || change.Kind == commit.Withdraw
 			lowest, highest := row.getBounds()
-			vote.IsShortage, vote.MaxQuantity = isDebit && row.exists && change.Amount > lowest, highest
+			vote.IsShortage, vote.MaxQuantity = isDebit(change.Kind) && row.exists && change.Amount > lowest, highest
 		case change.Kind == commit.Create && !row.exists:
 			createdCount++
 			r.detail = codec.AppendUint(r.detail[:0], createdCount)
-		case !p.isPayment && change.Kind == commit.Purchase && row.PurchaseLimit != schema.NoPurchaseLimit:
+		}
+		if !p.isPayment && change.Kind == commit.Purchase && row.exists && row.PurchaseLimit != schema.NoPurchaseLimit {
 			r.detail = commit.AppendPurchaseLimit(r.detail, change.Name, row.PurchaseLimit-change.Amount)
 		}
 	}
@@ -132,11 +133,19 @@ func (p *Participant) vote(r *reservation, prepare *decodedPrepare) commit.Vote 
 	return vote
 }
 
-// applyPrepare reserves all changes of a prepare or none.
-func (p *Participant) applyPrepare(s *source, prepare *decodedPrepare) commit.Vote {
+func (p *Participant) applyPrepare(coordinator layout.GroupID, s *source, prepare *decodedPrepare) commit.Vote {
 	pending := p.escrow.addPending(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, prepare.encoded)
+	return p.tryReserve(coordinator, pending, prepare, nil)
+}
+
+// tryReserve reserves all changes of a prepare or none. previous is the queue that it has just left, or nil.
+func (p *Participant) tryReserve(coordinator layout.GroupID, pending *pendingPrepare, prepare *decodedPrepare, previous *prepareQueue) commit.Vote {
 	r := p.openReservation(prepare)
 	vote := p.vote(r, prepare)
+	if change := p.findBlockedChange(pending, prepare, &vote, previous); change != nil {
+		p.enqueuePrepare(coordinator, pending, change)
+		r.isAccepted, vote.Verdict, vote.Detail, vote.PurchaseLimits = false, commit.Queued, change.Name, r.detail
+	}
 	if r.isAccepted {
 		pending.reservation = r
 		p.reserve(r)

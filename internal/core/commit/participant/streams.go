@@ -13,6 +13,8 @@ import (
 type streamView struct {
 	term, position uint64
 	coordinator    message.Address
+	// dequeuedVotes is the body of the next commit.Dequeued reply.
+	dequeuedVotes []byte
 }
 
 func (p *Participant) sendReply(to message.Address, term, number uint64, status commit.Status, body []byte) {
@@ -77,7 +79,7 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 
 // sendApplied answers a batch with its votes or, if it opens the stream, with a commit.Opening.
 func (p *Participant) sendApplied(to message.Address, header commit.Header, s *source, votes []byte) {
-	body := votes
+	var body []byte
 	if header.Number == commit.OpeningNumber {
 		opening := commit.Opening{Tally: s.tally, IsLossAccepted: p.leader.reconciliation.IsLossAccepted()}
 		for _, r := range s.listPending() {
@@ -86,11 +88,19 @@ func (p *Participant) sendApplied(to message.Address, header commit.Header, s *s
 			}
 		}
 		body = opening.Append(nil)
-	} else if epoch := p.maintainer.Barrier.Epoch; s.barrier.Epoch < epoch {
-		marker := commit.Vote{Sequence: epoch, Verdict: commit.BarrierPassed}
-		body = append(marker.Append(nil), votes...)
+	} else {
+		body = p.prependBarrier(s, votes)
 	}
 	p.sendReply(to, header.Term, header.Number, commit.Applied, body)
+}
+
+// prependBarrier marks votes that follow a barrier which s has yet to pass.
+func (p *Participant) prependBarrier(s *source, votes []byte) []byte {
+	if epoch := p.maintainer.Barrier.Epoch; s.barrier.Epoch < epoch {
+		marker := commit.Vote{Sequence: epoch, Verdict: commit.BarrierPassed}
+		return append(marker.Append(nil), votes...)
+	}
+	return votes
 }
 
 func (p *Participant) applyBatch(items *codec.Reader) error {

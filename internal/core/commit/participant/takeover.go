@@ -50,7 +50,7 @@ func (p *Participant) dropReservations() {
 	p.escrow.reservations = reservations{}
 	for _, s := range p.escrow.sources {
 		for pending := range s.pending.listAll() {
-			pending.reservation = nil
+			pending.reservation, pending.queued = nil, nil
 		}
 	}
 	for _, row := range rows {

@@ -1,11 +1,17 @@
 package participant
 
-import "heathmoor.example/checkoutdb/internal/model/schema"
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
 
 // waitList has the reads that wait for the reservations that existed at their read points.
 type waitList struct {
 	reservationCount int
 	waiters          []*waiter
+	// heldSince is a time since which some reservation has existed, or zero. Only trackAge sets it.
+	heldSince time.Time
 }
 
 type waiter struct {
@@ -55,5 +61,13 @@ func (l *waitList) cancelWaiters() {
 		for _, callback := range w.callbacks {
 			callback(nil, false)
 		}
+	}
+}
+
+// trackAge observes one generation of reservations at a time, which costs nothing per reservation. The other parameters are those of wait.
+func (l *waitList) trackAge(now time.Time, serial uint64, row *schema.Row, exists bool) {
+	if l.heldSince.IsZero() && l.reservationCount > 0 {
+		l.heldSince = now
+		l.wait(serial, row, exists, func(*schema.Row, bool) { l.heldSince = time.Time{} })
 	}
 }

@@ -1,0 +1,231 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+const (
+	// minCachedCost is the cost of orders.View.CountPurchases from which repeating it would be slow.
+	minCachedCost          = 8
+	maxCachedPurchaseCount = 1 << 17
+	// maxReservedCountTime bounds how long a count keeps a cart reserved, because reads of its SKUs wait meanwhile.
+	maxReservedCountTime = 50 * time.Millisecond
+)
+
+// purchaseCache has the counts of customers with many orders, by customer and SKU, including the proposed commits.
+type purchaseCache struct {
+	byCustomer map[string]map[string]*orders.Purchases
+	entryCount int
+	// running has at most one count per customer. reserving has those that started with reservations, oldest first.
+	running   map[string]*purchaseCount
+	reserving []*purchaseCount
+}
+
+func (c *purchaseCache) put(customer, sku []byte, purchases orders.Purchases) {
+	if c.byCustomer == nil || c.entryCount == maxCachedPurchaseCount {
+		c.byCustomer, c.entryCount = map[string]map[string]*orders.Purchases{}, 0
+	}
+	if c.byCustomer[string(customer)] == nil {
+		c.byCustomer[string(customer)] = map[string]*orders.Purchases{}
+	}
+	c.byCustomer[string(customer)][string(sku)] = &purchases
+	c.entryCount++
+}
+
+// addCommit counts a proposed checkout or refund.
+func (c *purchaseCache) addCommit(t *transaction) {
+	customer := t.changes[0].Name
+	if count := c.running[string(customer)]; count != nil {
+		for i := range count.checks {
+			check := &count.checks[i]
+			check.laterCount = check.laterCount.Add(t.countUnits(customer, check.sku))
+		}
+	}
+	bySKU := c.byCustomer[string(customer)]
+	if bySKU == nil {
+		return
+	}
+	for _, change := range t.changes[1:] {
+		if purchases := bySKU[string(change.Name)]; purchases != nil {
+			purchases.Count = purchases.Add(t.countUnits(customer, change.Name))
+		}
+	}
+}
+
+// limitCheck is one purchase limit of a cart that needs the store.
+type limitCheck struct {
+	sku             []byte
+	maxEarlierCount int64
+	// proposedCount has the commits that are unapplied when the read starts, and laterCount those that are proposed during it.
+	proposedCount, laterCount orders.Count
+	// purchases and cost are the results of the read.
+	purchases orders.Purchases
+	cost      int
+}
+
+// purchaseCount is a read of one customer's orders. It can outlast its attempt, and then serves the retry through the cache.
+type purchaseCount struct {
+	customer []byte
+	checks   []limitCheck
+	// transaction is the one whose commit needs it, or nil.
+	transaction *transaction
+	// attempt is nil unless it waits for the result with its reservations.
+	attempt   *attempt
+	startedAt time.Time
+	// isAwaited means that a retry needs the result.
+	isAwaited, isFinished bool
+}
+
+// listLimitChecks returns the limits that need the store, or else a SKU whose cached count exceeds its limit.
+func (l *leader) listLimitChecks(t *transaction, limits []byte) (checks []limitCheck, exceededSKU []byte) {
+	customer := t.changes[0].Name
+	for reader := codec.NewReader(limits); reader.HasMore(); {
+		var check limitCheck
+		check.sku, check.maxEarlierCount = commit.ReadPurchaseLimit(&reader)
+		switch cached := l.purchases.byCustomer[string(customer)][string(check.sku)]; {
+		case cached != nil && cached.Exceeds(check.maxEarlierCount):
+			return nil, check.sku
+		case cached == nil || cached.IsLowerBound:
+			for earlier := range l.listProposedCommits(t.ownerHash) {
+				check.proposedCount = check.proposedCount.Add(earlier.countUnits(customer, check.sku))
+			}
+			checks = append(checks, check)
+		}
+	}
+	return checks, nil
+}
+
+func (a *attempt) declineIfExceeded(sku []byte) {
+	if sku != nil {
+		a.code, a.sku = schema.PurchaseLimitExceeded, sku
+	}
+}
+
+func (l *leader) checkPurchaseLimits(a *attempt) {
+	checks, exceededSKU := l.listLimitChecks(a.transaction, a.purchaseLimits)
+	if len(checks) == 0 {
+		a.declineIfExceeded(exceededSKU)
+		return
+	}
+	customer := a.transaction.changes[0].Name
+	if running := l.purchases.running[string(customer)]; running != nil {
+		a.code, a.transaction.awaitedCount, running.isAwaited = abortAttempt, running, true
+		return
+	}
+	count, isInline := &purchaseCount{customer: customer, checks: checks, transaction: a.transaction, attempt: a, startedAt: l.now}, true
+	a.ruleCheck = checking
+	l.startCount(count, func(exceededSKU []byte, isComplete bool) {
+		if count.attempt == nil {
+			return
+		}
+		a.ruleCheck = checked
+		a.declineIfExceeded(exceededSKU)
+		if !isComplete {
+			a.code = abortAttempt
+		}
+		if !isInline {
+			l.advanceAttempts(a)
+		}
+	})
+	isInline = false
+	if !count.isFinished {
+		l.purchases.reserving = append(l.purchases.reserving, count)
+	}
+}
+
+// checkQueuedPurchase declines a cart that exceeds a limit before it gets the stock, which such carts would otherwise
+// hold one after the other. The customer's undecided attempts are concurrent with the decline, so they need not count.
+func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
+	checks, exceededSKU := l.listLimitChecks(a.transaction, limits)
+	a.declineIfExceeded(exceededSKU)
+	customer, sequence, isInline := a.transaction.changes[0].Name, a.sequence, true
+	if len(checks) == 0 || l.purchases.running[string(customer)] != nil {
+		return
+	}
+	l.startCount(&purchaseCount{customer: customer, checks: checks}, func(exceededSKU []byte, _ bool) {
+		if exceededSKU != nil && l.findVotingAttempt(sequence) != nil {
+			a.declineIfExceeded(exceededSKU)
+			if !isInline {
+				l.advanceVoting(l.now, a)
+			}
+		}
+	})
+	isInline = false
+}
+
+// startCount calls done unless the term ends or the count is cancelled first.
+func (l *leader) startCount(count *purchaseCount, done func(exceededSKU []byte, isComplete bool)) {
+	if l.purchases.running == nil {
+		l.purchases.running = map[string]*purchaseCount{}
+	}
+	l.purchases.running[string(count.customer)] = count
+	customer, results := count.customer, slices.Clone(count.checks)
+	l.store.StartRead(func(reader state.Reader) {
+		for i := range results {
+			c := &results[i]
+			c.purchases, c.cost = l.table.NewView(reader).CountPurchases(customer, c.sku, c.proposedCount, c.maxEarlierCount)
+		}
+	}, func(isComplete bool) {
+		if l.leader != l || count.isFinished {
+			return
+		}
+		l.purchases.finishCount(count)
+		var exceededSKU []byte
+		for i := 0; i < len(results) && isComplete; i++ {
+			result := &results[i]
+			if exceededSKU == nil && result.purchases.Exceeds(result.maxEarlierCount) {
+				exceededSKU = result.sku
+			}
+			if result.cost >= minCachedCost || count.isAwaited {
+				result.purchases.Count = result.purchases.AddCount(count.checks[i].laterCount)
+				l.purchases.put(customer, result.sku, result.purchases)
+			}
+		}
+		done(exceededSKU, isComplete)
+	})
+}
+
+func (c *purchaseCache) finishCount(count *purchaseCount) {
+	count.isFinished = true
+	delete(c.running, string(count.customer))
+}
+
+// cancelCount abandons the count that a checkout has started, if any, so that it delays no other checkout.
+func (l *leader) cancelCount(t *transaction) {
+	if count := l.purchases.running[string(t.changes[0].Name)]; count != nil && count.transaction == t {
+		l.purchases.finishCount(count)
+	}
+}
+
+// abortSlowCounts releases the reservations of the attempts whose count has taken maxReservedCountTime.
+func (l *leader) abortSlowCounts(now time.Time) {
+	for c := &l.purchases; len(c.reserving) > 0 && now.Sub(c.reserving[0].startedAt) >= maxReservedCountTime; {
+		count := c.reserving[0]
+		c.reserving[0], c.reserving = nil, c.reserving[1:]
+		if a := count.attempt; !count.isFinished {
+			count.attempt, count.isAwaited, a.transaction.awaitedCount = nil, true, count
+			l.concludeAttempt(a, abortAttempt)
+		}
+	}
+}
+
+// countUnits returns what a checkout adds to, or a refund removes from, a customer's purchases of a SKU.
+func (t *transaction) countUnits(customer, sku []byte) int64 {
+	for _, change := range t.changes[1:] {
+		if bytes.Equal(change.Name, sku) && bytes.Equal(t.changes[0].Name, customer) {
+			if t.operation == schema.Refund {
+				return -change.Amount
+			}
+			return change.Amount
+		}
+	}
+	return 0
+}

@@ -1,0 +1,163 @@
+package participant
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+// A debit that a SKU's reservations leave undecided waits in that SKU's queue, without reserving anything. No later
+// prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
+// When a credit is the oldest, all queued credits are reserved together. coordinator/queueing.go shows why reservations end.
+
+// stallTimeout is the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the queue,
+// so that a failed coordinator blocks only the units that it has reserved.
+const stallTimeout = 500 * time.Millisecond
+
+// prepareQueue has the prepares that wait for one SKU, by serial.
+type prepareQueue struct {
+	sku       []byte
+	prepares  []*queuedPrepare
+	isStalled bool
+}
+
+type queuedPrepare struct {
+	// pending is nil once the prepare has left the queue.
+	pending     *pendingPrepare
+	serial      uint64
+	coordinator layout.GroupID
+	effect
+}
+
+func isDebit(kind commit.ChangeKind) bool { return kind == commit.Purchase || kind == commit.Withdraw }
+
+// blocks reports whether a debit that precedes serial is waiting.
+func (q *prepareQueue) blocks(serial uint64) bool {
+	for i := 0; !q.isStalled && i < len(q.prepares) && q.prepares[i].serial < serial; i++ {
+		if queued := q.prepares[i]; queued.pending != nil && isDebit(queued.kind) {
+			return true
+		}
+	}
+	return false
+}
+
+// findBlockedChange returns the change for which a prepare with vote must wait, or nil.
+func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *prepareQueue) *commit.Change {
+	isShort := !p.isPayment && vote.Verdict == commit.Contended && vote.IsShortage
+	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0) {
+		return nil
+	}
+	for i := range prepare.Changes {
+		change := &prepare.Changes[i]
+		if isShort {
+			if bytes.Equal(change.Name, vote.Detail) {
+				return change
+			}
+		} else if q := p.leader.queuesBySKU[string(change.Name)]; q != nil && q != previous && change.Kind != commit.WriteOff && q.blocks(pending.serial) {
+			return change
+		}
+	}
+	return nil
+}
+
+// enqueuePrepare keeps the seniority of a prepare that comes from another SKU's queue.
+func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, change *commit.Change) {
+	q := p.leader.queuesBySKU[string(change.Name)]
+	if q == nil {
+		q = &prepareQueue{sku: change.Name}
+		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
+	}
+	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, effect{change.Kind, change.Amount}}
+	index, _ := slices.BinarySearchFunc(q.prepares, pending.serial, func(queued *queuedPrepare, serial uint64) int { return cmp.Compare(queued.serial, serial) })
+	q.prepares = slices.Insert(q.prepares, index, pending.queued)
+}
+
+// advanceQueues sends the votes of all queued prepares that need not wait any longer. Its result is as for Flush.
+func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
+	l := p.leader
+	if len(l.queues) == 0 {
+		return wakeAt
+	}
+	for hasChanged := true; hasChanged; { // A prepare can move to a queue that was already visited, or to a new one.
+		hasChanged = false
+		for _, q := range l.queues {
+			hasChanged = p.advanceQueue(now, q) || hasChanged
+		}
+	}
+	l.queues = slices.DeleteFunc(l.queues, func(q *prepareQueue) bool {
+		if len(q.prepares) == 0 {
+			delete(l.queuesBySKU, string(q.sku))
+		} else if !q.isStalled {
+			wakeAt = message.GetEarlier(wakeAt, p.findRow(q.sku).heldSince.Add(stallTimeout))
+		}
+		return len(q.prepares) == 0
+	})
+	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
+		if view := l.streams[coordinator]; view != nil && len(view.dequeuedVotes) > 0 {
+			s := p.escrow.peekSource(coordinator)
+			p.sendReply(view.coordinator, s.term, 0, commit.Dequeued, p.prependBarrier(s, view.dequeuedVotes))
+			view.dequeuedVotes = nil
+		}
+	}
+	return wakeAt
+}
+
+func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged bool) {
+	row := p.findRow(q.sku)
+	if row != nil {
+		row.trackAge(now, p.escrow.serial, &row.Row, row.exists)
+	}
+	q.isStalled = row != nil && now.Sub(row.heldSince) >= stallTimeout
+	isBehindDebit := false
+	for _, queued := range q.prepares {
+		switch {
+		case queued.pending == nil || !isDebit(queued.kind):
+		case row != nil && row.mustDebitWait(queued.amount, isBehindDebit):
+			isBehindDebit = !q.isStalled
+		default:
+			p.dequeuePrepare(q, queued)
+			row, hasChanged = p.findRow(q.sku), true
+		}
+	}
+	hasLeft := func(queued *queuedPrepare) bool { return queued.pending == nil }
+	q.prepares = slices.DeleteFunc(q.prepares, hasLeft)
+	if len(q.prepares) > 0 && (q.isStalled || !isDebit(q.prepares[0].kind)) {
+		for _, queued := range q.prepares {
+			if !isDebit(queued.kind) {
+				p.dequeuePrepare(q, queued)
+				hasChanged = true
+			}
+		}
+	}
+	return hasChanged
+}
+
+// mustDebitWait is false if the vote is No, which needs no reservation and so delays no earlier debit.
+func (r *reservedRow) mustDebitWait(amount int64, isBehindDebit bool) bool {
+	lowest, highest := r.getBounds()
+	return amount <= highest && (isBehindDebit || amount > lowest)
+}
+
+// dequeuePrepare votes again, or moves the prepare to the queue of another SKU.
+func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare) {
+	pending := queued.pending
+	queued.pending, pending.queued = nil, nil
+	if pending.id.Term != p.escrow.peekSource(queued.coordinator).term {
+		return // The coordinator's new term aborts it.
+	}
+	p.escrow.serial++ // The reads that already wait do not wait for this reservation.
+	vote := p.tryReserve(queued.coordinator, pending, p.mustDecode(pending), q)
+	if vote.Verdict == commit.Queued {
+		return
+	}
+	view := p.leader.streams[queued.coordinator]
+	view.dequeuedVotes = vote.Append(view.dequeuedVotes)
+	if pending.reservation != nil {
+		pending.reservation.isAccepted = false // answerDuplicate would present it as a vote in the stream's order.
+	}
+}
