@@ -13,7 +13,8 @@ Any other attempt retries in the groups' order. `coordinator/queueing.go` has th
 
 A queued prepare gets its vote late, possibly after the same customer's next checkout, which would reopen the
 [purchase limit's race](purchase-limit-patch-race.md). So a checkout yields to its successor, and from its third retry the successors wait instead.
-A new leader's repeated vote can be late too, and follows the same rule.
+A new leader's repeated vote can be late too, and follows the same rule. Inferring lateness from the order of replies failed: it also aborted
+attempts whose reply was only delayed. The participant marks such votes instead.
 
 **Test.** `TestBundleAcrossInventoryGroupsSellsOut` (sim).
 

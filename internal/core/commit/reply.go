@@ -63,6 +63,8 @@ const (
 	BarrierPassed
 	// Queued means that the prepare reserves nothing yet, and that another vote follows unless the leader changes.
 	Queued
+	// LateYes is a Yes that may have been cast after the votes on later prepares: from a queue, or by a new leader.
+	LateYes
 )
 
 // Vote is the verdict on one prepare.

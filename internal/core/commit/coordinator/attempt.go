@@ -197,7 +197,7 @@ func (l *leader) findVotingAttempt(sequence uint64) *attempt {
 	return nil
 }
 
-func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.Vote, isOutOfOrder bool) {
+func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.Vote) {
 	if vote.Verdict == commit.BarrierPassed {
 		l.startBarrier(vote.Sequence)
 		return
@@ -211,8 +211,10 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	if leg == nil || leg.verdict != 0 && leg.verdict != commit.Queued {
 		return
 	}
-	if isOutOfOrder && vote.Verdict == commit.Yes && !from.isPayment && a.mustYieldToSuccessor() {
+	if vote.Verdict == commit.LateYes && a.mustYieldToSuccessor() {
 		*vote = commit.Vote{Verdict: commit.Contended}
+	} else if vote.Verdict == commit.LateYes {
+		vote.Verdict = commit.Yes
 	}
 	leg.verdict = vote.Verdict
 	l.updateHints(now, leg, vote)

@@ -33,8 +33,8 @@ type outgoingStream struct {
 	items           []byte
 	flushAt, sentAt time.Time
 	// unanswered[i] is the payload of batch firstNumber+i, or nil if it is answered. unanswered[0] is not nil.
-	unanswered                      [][]byte
-	firstNumber, lastAnsweredNumber uint64
+	unanswered  [][]byte
+	firstNumber uint64
 	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
 	progressAt, resentAt, probedAt time.Time
 	// resentNumber is the batch at which the last resend started.
@@ -181,21 +181,19 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 			s.observeLostBatch(now)
 		}
 	case status == commit.Dequeued:
-		s.receiveVotes(now, reader, true)
+		s.receiveVotes(now, reader)
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
 		s.markAnswered(now, index)
-		s.lastAnsweredNumber = max(s.lastAnsweredNumber, header.Number)
-		s.receiveVotes(now, reader, header.Number < s.lastAnsweredNumber) // A new leader may have voted again.
+		s.receiveVotes(now, reader)
 	}
 }
 
-// receiveVotes takes isOutOfOrder if the votes may have been cast after those on later prepares.
-func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader, isOutOfOrder bool) {
+func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader) {
 	for reader.HasMore() {
 		if vote := commit.ReadVote(reader); reader.Err() == nil {
-			s.leader.receiveVote(now, s, &vote, isOutOfOrder)
+			s.leader.receiveVote(now, s, &vote)
 		}
 	}
 }

@@ -57,9 +57,11 @@ type reservation struct {
 	chargeFields
 	// isAccepted means that this leader's vote is Yes, with detail.
 	isAccepted bool
-	poolIndex  uint32
-	detail     []byte
-	holds      []hold
+	// isLate makes that vote commit.LateYes.
+	isLate    bool
+	poolIndex uint32
+	detail    []byte
+	holds     []hold
 	// serial is escrow.serial when it was made, which is later than its prepare's if that was queued.
 	serial uint64
 	// firstHolds backs holds for a typical cart.

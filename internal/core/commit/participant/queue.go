@@ -155,9 +155,9 @@ func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare) {
 	if vote.Verdict == commit.Queued {
 		return
 	}
+	if pending.reservation != nil {
+		pending.reservation.isLate, vote.Verdict = true, commit.LateYes
+	}
 	view := p.leader.streams[queued.coordinator]
 	view.dequeuedVotes = vote.Append(view.dequeuedVotes)
-	if pending.reservation != nil {
-		pending.reservation.isAccepted = false // answerDuplicate would present it as a vote in the stream's order.
-	}
 }

@@ -71,6 +71,9 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 		pending := s.pending.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence})
 		if pending != nil && pending.reservation != nil && pending.reservation.isAccepted {
 			vote.Verdict, vote.Detail = commit.Yes, pending.reservation.detail
+			if pending.reservation.isLate {
+				vote.Verdict = commit.LateYes
+			}
 		}
 		votes = vote.Append(votes)
 	}

@@ -42,6 +42,7 @@ func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
 	p.adjustHolds(r, -1)
 	p.vote(r, prepare)
 	p.adjustHolds(r, +1)
+	r.isLate = !p.isPayment
 }
 
 // dropReservations ends a leadership. The waiting reads get a nil row.
