@@ -10,7 +10,10 @@ import (
 
 const maxEntryBytes = 256 << 10
 
-// ReadCallback runs when a read may proceed, or with isConfirmed false when the leadership has ended.
+// readExpiryInterval bounds the reads of a leader that cannot commit: each waits for one to two intervals.
+const readExpiryInterval = 5 * time.Second
+
+// ReadCallback runs when a read may proceed, or with isConfirmed false when it has expired or the leadership has ended.
 type ReadCallback func(now time.Time, isConfirmed bool)
 
 // Proposer passes one term's commands to the Host, as one log entry per proposal.
@@ -23,6 +26,9 @@ type Proposer struct {
 	encoder entryEncoder
 	// unapplied has the reads of each proposal that the Host has, oldest first.
 	unapplied [][]ReadCallback
+	// The reads of unapplied[:expiringCount] expire at expiryAt.
+	expiringCount int
+	expiryAt      time.Time
 	// roundStart is that of the last round that had a proposal.
 	roundStart time.Time
 }
@@ -64,7 +70,22 @@ func (p *Proposer) startRound(now time.Time, expectsCommands bool) bool {
 	}
 	p.roundStart = now
 	p.postProposal()
+	p.expireReads(now)
 	return true
+}
+
+func (p *Proposer) expireReads(now time.Time) {
+	if now.Before(p.expiryAt) {
+		return
+	}
+	for i := range p.expiringCount {
+		reads := p.unapplied[i]
+		p.unapplied[i] = nil
+		for _, callback := range reads {
+			callback(now, false)
+		}
+	}
+	p.expiringCount, p.expiryAt = len(p.unapplied), now.Add(readExpiryInterval)
 }
 
 // getReadDeadline returns until when the queued reads wait for a command, or the zero time. If commands are about to
@@ -87,6 +108,7 @@ func (p *Proposer) getRoundDeadline() time.Time {
 func (p *Proposer) finishEntry(now time.Time) {
 	reads := p.unapplied[0]
 	p.unapplied[0], p.unapplied = nil, p.unapplied[1:]
+	p.expiringCount = max(p.expiringCount-1, 0)
 	for _, callback := range reads {
 		callback(now, true)
 	}

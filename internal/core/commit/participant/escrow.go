@@ -157,7 +157,7 @@ func (e *escrow) finishPending(pending *pendingPrepare, complete []*waiter) {
 	*pending = pendingPrepare{}
 	for _, w := range complete {
 		for _, callback := range w.callbacks {
-			callback(&w.row, w.exists)
+			callback.run(&w.row, w.exists)
 		}
 	}
 }

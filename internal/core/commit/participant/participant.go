@@ -43,6 +43,8 @@ type Participant struct {
 	chunk      chunk
 	terms      commit.ReconciliationTerms
 	leader     *leadership // nil on a follower
+	// now is the time of the last input.
+	now, readSweepAt time.Time
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
 	buffer, votes []byte
 	// rowNames and prefetched are scratch space for the rows to load.
@@ -104,6 +106,7 @@ func (p *Participant) StopLeading() {
 
 // Receive implements message.Actor.
 func (p *Participant) Receive(now time.Time, m message.Message) {
+	p.now = now
 	switch event := m.Event.(type) {
 	case replication.RecoveredFromReports:
 		p.terms.Unverified = event.Term
@@ -129,7 +132,8 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 }
 
 // Apply implements replication.StateMachine. A command starts with its type.
-func (p *Participant) Apply(_ time.Time, command []byte) {
+func (p *Participant) Apply(now time.Time, command []byte) {
+	p.now = now
 	var err error
 	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
 	case message.StreamBatch:
@@ -158,9 +162,11 @@ func (*Participant) FinishEntry(uint64) {}
 
 // Flush implements message.Actor.
 func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
+	p.now = now
 	if p.leader != nil {
 		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
 	}
+	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)
 	p.escrow.all.trackAge(now, p.escrow.serial, &schema.Row{}, false)
 	p.saved.expire(now)

@@ -9,9 +9,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// maxWaitingReadCount bounds the reads that wait on one row, or on all rows, for a coordinator that has no quorum.
-const maxWaitingReadCount = 1 << 16
-
 // maxSKUPageSize keeps rereadSKUs, which runs in the replica, under a millisecond.
 const maxSKUPageSize = 1000
 
@@ -28,8 +25,6 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.Unavailable)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeCatalogWrite(caller, encoded)
-	case p.escrow.waitingReadCount >= maxWaitingReadCount && request.Operation != schema.GetAvailability:
-		p.responder.RespondCode(caller, schema.Overloaded)
 	default:
 		p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
 			if isConfirmed {
@@ -44,6 +39,15 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 // serveRead runs at the read point. It waits for the reservations that exist then, since any may already be reported
 // as committed. One coordinator decides all of a customer's transactions, in order, so charges are read as they are afterwards.
 func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
+	if row := p.findRow(request.Owner); row != nil && request.Operation != schema.GetAvailability {
+		if p.isWaitListFull(&row.waitList) {
+			p.responder.RespondCode(caller, schema.Throttled)
+			return
+		}
+		if request.Limit <= schema.DefaultPageSize {
+			caller.Suspend()
+		}
+	}
 	switch request.Operation {
 	case schema.GetRow:
 		caller.Suspend() // A popular SKU waits for every coordinator, which must not delay the reads of other rows.
@@ -147,6 +151,7 @@ func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 	readLater := func() { p.reads.Serve(caller, 0, read) }
 	pending := p.escrow.peekSource(p.layout.FindGroup(layout.Order, id.Slot)).pending.find(id.Attempt)
 	if pending != nil && pending.reservation != nil && len(pending.reservation.holds) > 0 {
+		caller.Suspend()
 		p.waitForRow(caller, pending.reservation.holds[0].row.Name, readLater)
 		return
 	}
@@ -155,6 +160,7 @@ func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 		charge, err := schema.DecodeCharge(response.Body)
 		// A refund may be reserved, or may have been decided during the read.
 		if err == nil && !charge.IsRefunded && (p.refundCount != refundCount || p.findRow(charge.Customer) != nil) {
+			caller.Suspend()
 			p.waitForRow(caller, charge.Customer, readLater)
 		} else {
 			p.responder.Respond(caller, response)
@@ -187,14 +193,6 @@ func (p *Participant) refuseIfCancelled(caller rpc.Caller, callback func()) func
 			p.responder.RespondCode(caller, schema.NotLeader)
 		}
 	}
-}
-
-func (p *Participant) waitFor(list *waitList, row *schema.Row, exists bool, callback func(*schema.Row, bool)) {
-	p.escrow.waitingReadCount++
-	list.wait(p.escrow.serial, row, exists, func(row *schema.Row, exists bool) {
-		p.escrow.waitingReadCount--
-		callback(row, exists)
-	})
 }
 
 // listRows returns stored accounts as they are, because one coordinator decides each account's changes in order.

@@ -1,7 +1,6 @@
 package participant
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,15 +46,14 @@ func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
 
 // dropReservations ends a leadership. The waiting reads get a nil row.
 func (p *Participant) dropReservations() {
-	rows := slices.SortedFunc(p.escrow.rows.All(), func(a, b *reservedRow) int { return bytes.Compare(a.Name, b.Name) })
+	lists := p.listWaitLists()
 	p.escrow.reservations = reservations{}
 	for _, s := range p.escrow.sources {
 		for pending := range s.pending.listAll() {
 			pending.reservation, pending.queued = nil, nil
 		}
 	}
-	for _, row := range rows {
-		row.cancelWaiters()
+	for _, list := range lists {
+		list.cancelWaiters()
 	}
-	p.escrow.all.cancelWaiters()
 }

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -10,6 +11,8 @@ import (
 type waitList struct {
 	reservationCount int
 	waiters          []*waiter
+	// callbackCount is the sum over waiters.
+	callbackCount int
 	// heldSince is a time since which some reservation has existed, or zero. Only trackAge sets it.
 	heldSince time.Time
 }
@@ -21,11 +24,19 @@ type waiter struct {
 	row    schema.Row
 	exists bool
 	// callbacks are the reads that share the read point.
-	callbacks []func(row *schema.Row, exists bool)
+	callbacks []waitCallback
+}
+
+type waitCallback struct {
+	// run gets a nil row if the wait is cancelled or expires.
+	run func(row *schema.Row, exists bool)
+	// expiresAt is zero if it never does.
+	expiresAt time.Time
 }
 
 // wait runs callback when the list's current reservations are resolved. There must be at least one.
-func (l *waitList) wait(serial uint64, row *schema.Row, exists bool, callback func(*schema.Row, bool)) {
+func (l *waitList) wait(serial uint64, row *schema.Row, exists bool, callback waitCallback) {
+	l.callbackCount++
 	if n := len(l.waiters); n > 0 && l.waiters[n-1].maxSerial == serial {
 		l.waiters[n-1].callbacks = append(l.waiters[n-1].callbacks, callback)
 		return
@@ -48,6 +59,7 @@ func (l *waitList) notify(serial uint64, committed *effect, complete []*waiter) 
 	}
 	for len(l.waiters) > 0 && l.waiters[0].remainingCount == 0 {
 		complete = append(complete, l.waiters[0])
+		l.callbackCount -= len(l.waiters[0].callbacks)
 		l.waiters[0], l.waiters = nil, l.waiters[1:]
 	}
 	return complete
@@ -56,10 +68,10 @@ func (l *waitList) notify(serial uint64, committed *effect, complete []*waiter) 
 // cancelWaiters passes a nil row to every callback.
 func (l *waitList) cancelWaiters() {
 	waiters := l.waiters
-	l.waiters = nil
+	l.waiters, l.callbackCount = nil, 0
 	for _, w := range waiters {
 		for _, callback := range w.callbacks {
-			callback(nil, false)
+			callback.run(nil, false)
 		}
 	}
 }
@@ -68,6 +80,20 @@ func (l *waitList) cancelWaiters() {
 func (l *waitList) trackAge(now time.Time, serial uint64, row *schema.Row, exists bool) {
 	if l.heldSince.IsZero() && l.reservationCount > 0 {
 		l.heldSince = now
-		l.wait(serial, row, exists, func(*schema.Row, bool) { l.heldSince = time.Time{} })
+		l.wait(serial, row, exists, waitCallback{run: func(*schema.Row, bool) { l.heldSince = time.Time{} }})
 	}
+}
+
+func (l *waitList) expireWaiters(now time.Time) {
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		w.callbacks = slices.DeleteFunc(w.callbacks, func(callback waitCallback) bool {
+			isExpired := !callback.expiresAt.IsZero() && now.After(callback.expiresAt)
+			if isExpired {
+				l.callbackCount--
+				callback.run(nil, false)
+			}
+			return isExpired
+		})
+		return len(w.callbacks) == 0
+	})
 }
