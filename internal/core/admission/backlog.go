@@ -9,6 +9,8 @@ const (
 	maxBacklogDuration = clientTimeout / 2
 	// sampleCount consecutive refusals are unlikely while some of a connection's groups accept writes.
 	sampleCount = 32
+	// lateReadPeriod late reads admit their writes together. A few writes from each would cost every replica a round.
+	lateReadPeriod = 8
 )
 
 // InputBacklog decides when the remaining writes of one read from a connection are shed without being examined.
@@ -17,9 +19,12 @@ const (
 // refuse. It is also so if the event loop cannot keep up with the connection. That queue is in a socket, where no leader
 // sees it, and serving it in order would serve only requests whose clients have given up.
 type InputBacklog struct {
-	since  time.Time
-	isLate bool
-	// runLength counts the last writes of this read that were shed or late.
+	since time.Time
+	// lateReadCount counts the consecutive late reads, and is 0 if the last one was timely.
+	lateReadCount int
+	// allowedCount more writes of a late read may pass.
+	allowedCount int
+	// runLength counts the last writes of this read that were shed.
 	runLength int
 }
 
@@ -30,12 +35,22 @@ func (b *InputBacklog) ObserveRead(now time.Time, hasMoreInput bool) {
 	} else if b.since.IsZero() {
 		b.since = now
 	}
-	b.isLate, b.runLength = hasMoreInput && now.Sub(b.since) >= maxBacklogDuration, 0
+	b.lateReadCount++
+	b.allowedCount, b.runLength = 0, 0
+	switch {
+	case !hasMoreInput || now.Sub(b.since) < maxBacklogDuration:
+		b.lateReadCount = 0
+	case b.lateReadCount == 1:
+		b.allowedCount = sampleCount
+	case b.lateReadCount%lateReadPeriod == 0:
+		b.allowedCount = lateReadPeriod * sampleCount
+	}
 }
 
 // ObserveWrite takes the gateway's verdict on a write that was examined.
 func (b *InputBacklog) ObserveWrite(isShed bool) {
-	if isShed || b.isLate {
+	b.allowedCount--
+	if isShed {
 		b.runLength++
 	} else {
 		b.runLength = 0
@@ -43,4 +58,6 @@ func (b *InputBacklog) ObserveWrite(isShed bool) {
 }
 
 // IsShedding reports whether the remaining writes of the last read must be refused.
-func (b *InputBacklog) IsShedding() bool { return b.runLength >= sampleCount }
+func (b *InputBacklog) IsShedding() bool {
+	return b.runLength >= sampleCount || b.lateReadCount > 0 && b.allowedCount <= 0
+}

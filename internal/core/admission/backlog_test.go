@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -48,5 +49,26 @@ func TestInputBacklogShedsRestOfReadAfterConsecutiveRefusals(t *testing.T) {
 	backlog.ObserveRead(time.Unix(1000, 0), false)
 	if backlog.IsShedding() {
 		t.Error("it sheds the first write of the next read")
+	}
+}
+
+func TestLateReadsAdmitTheirWritesTogether(t *testing.T) {
+	var backlog InputBacklog
+	now := time.Unix(1000, 0)
+	backlog.ObserveRead(now.Add(-maxBacklogDuration), true)
+	backlog.ObserveRead(now, true)
+	var admittedCounts []int
+	for range 2 * lateReadPeriod {
+		backlog.ObserveRead(now, true)
+		count := 0
+		for ; !backlog.IsShedding(); count++ {
+			backlog.ObserveWrite(false)
+		}
+		if count > 0 {
+			admittedCounts = append(admittedCounts, count)
+		}
+	}
+	if expected := []int{lateReadPeriod * sampleCount, lateReadPeriod * sampleCount}; !slices.Equal(admittedCounts, expected) {
+		t.Errorf("the reads admitted %v writes, expected %v", admittedCounts, expected)
 	}
 }

@@ -15,15 +15,19 @@ const (
 	// intakeRatio is the work that a flooded gateway decodes for each answered unit. The leader's queue still grows, and
 	// shows the overload within its three intervals.
 	intakeRatio = 3
+	// maxTimelyLatency leaves room for the latency that another round trip of growth adds.
+	maxTimelyLatency = serviceTime * 3 / 2
 )
 
 // Credit limits the unanswered work of one gateway. When a leader sheds a request, the limit becomes what that leader has
-// accepted, and each answer then raises it. It involves no latency, which a starved node could not meet.
+// accepted, and each answer then raises it. No latency lowers it, because a starved node could meet no target.
 type Credit struct {
 	pendingWork Work
 	// limit applies until limitedUntil.
 	limit        Work
 	limitedUntil time.Time
+	// isLimitedByTimeout means that only answers within maxTimelyLatency raise limit.
+	isLimitedByTimeout bool
 	// The next request is refused if it arrives before skipUntil.
 	skipUntil time.Time
 	// intakeWork is what the answers allow beyond minFloodWork.
@@ -59,12 +63,12 @@ func (c *Credit) Take(now time.Time, work Work) {
 }
 
 // Return undoes Take. isAnswered is false for a request that was shed or abandoned.
-func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
+func (c *Credit) Return(now time.Time, work Work, age time.Duration, isAnswered bool) {
 	c.pendingWork -= work
 	if isAnswered {
 		c.intakeWork = min(c.intakeWork+intakeRatio*work, c.pendingWork+minFloodWork)
 	}
-	if isAnswered && now.Before(c.limitedUntil) {
+	if isAnswered && now.Before(c.limitedUntil) && (!c.isLimitedByTimeout || age < maxTimelyLatency) {
 		// As in TCP, the growth per round trip is exponential and then linear. An overloaded leader has to shed it.
 		c.limit = min(c.limit+work*min(c.limit/2, minWindow)/c.limit, maxPendingWork)
 	}
@@ -73,7 +77,7 @@ func (c *Credit) Return(now time.Time, work Work, isAnswered bool) {
 
 // Limit follows the Return of a request that a leader has shed.
 func (c *Credit) Limit(now time.Time) {
-	c.limit, c.limitedUntil = max(c.pendingWork, minCredit), now.Add(overloadMemory)
+	c.limit, c.limitedUntil, c.isLimitedByTimeout = max(c.pendingWork, minCredit), now.Add(overloadMemory), false
 	if c.pendingWork < minCredit { // The limit cannot restrain so small a demand, of which a leader may have a thousand.
 		c.skipUntil = now.Add(clientTimeout)
 	}
@@ -85,6 +89,7 @@ func (c *Credit) Limit(now time.Time) {
 func (c *Credit) ObserveTimeout(now time.Time, age time.Duration, hadLateAnswer bool) {
 	if age >= clientTimeout*4/5 && (hadLateAnswer || c.pendingWork >= minFloodWork || now.Before(c.limitedUntil)) {
 		c.Limit(now)
+		c.isLimitedByTimeout = true
 	}
 }
 

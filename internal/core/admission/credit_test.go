@@ -36,10 +36,23 @@ func TestFloodedCreditAdmitsBatchesInProportionToAnswers(t *testing.T) {
 	}
 	admittedWork := Work(0)
 	for range answerCount {
-		credit.Return(now, minCredit, true)
+		credit.Return(now, minCredit, 0, true)
 		admittedWork += admitBatches()
 	}
 	if expected := intakeRatio * answerCount * minCredit; admittedWork > expected || admittedWork < expected-MaxBatchWork {
 		t.Errorf("the answers admitted a work of %d, expected about %d", admittedWork, expected)
+	}
+}
+
+func TestOnlyTimelyAnswersRaiseLimitAfterTimeout(t *testing.T) {
+	for latency, isExpected := range map[time.Duration]bool{maxTimelyLatency / 2: false, clientTimeout / 2: true} {
+		var credit Credit
+		now := time.Unix(1000, 0)
+		credit.Take(now, minWindow)
+		credit.ObserveTimeout(now, clientTimeout, true)
+		credit.Return(now, minCredit, latency, true)
+		if credit.IsExhausted(minCredit) != isExpected {
+			t.Errorf("after an answer within %v IsExhausted is not %v", latency, isExpected)
+		}
 	}
 }

@@ -260,7 +260,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	p.call.Response = response
 	g.groups[p.call.Group].pendingCount--
 	g.pendingCount--
-	g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, response.Code != schema.Overloaded && response.Code != schema.Unavailable)
+	g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, g.now-p.getStart(), response.Code != schema.Overloaded && response.Code != schema.Unavailable)
 	g.round.removeCall(p)
 	*p = pendingCall{}
 	submission.finishCall()
