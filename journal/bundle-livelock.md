@@ -16,7 +16,10 @@ A queued prepare gets its vote late, possibly after the same customer's next che
 A new leader's repeated vote can be late too, and follows the same rule. Inferring lateness from the order of replies failed: it also aborted
 attempts whose reply was only delayed. The participant marks such votes instead.
 
-**Test.** `TestBundleAcrossInventoryGroupsSellsOut` (sim).
+A review (by a model) found that a queued first attempt can commit, after which its transaction was recycled while the row's list of debits still
+had it. The next buyer could have been declined for that stale amount. Such transactions are no longer recycled.
+
+**Tests.** `TestBundleAcrossInventoryGroupsSellsOut` (sim), `TestCommittedDebitStaysEndedWhenNextTransactionContends`.
 
 **Cost.** Peer protocol 6; the log is unchanged. A lost late vote costs the attempt's timeout. A customer's writes can wait 1 s behind that
 customer's cart for a unit in doubt.

@@ -79,9 +79,9 @@ func (l *leader) allocateTransaction() *transaction {
 	return t
 }
 
-// freeTransaction requires that nothing refers to t. Transactions are half of what a leader would otherwise allocate.
+// freeTransaction requires that nothing but t.contendedRow refers to t. Transactions are half of what a leader would otherwise allocate.
 func (l *leader) freeTransaction(t *transaction) {
-	if len(l.freeTransactions) < maxFreeTransactionCount {
+	if len(l.freeTransactions) < maxFreeTransactionCount && t.contendedRow == nil {
 		*t = transaction{}
 		l.freeTransactions = append(l.freeTransactions, t)
 	}
