@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,4 +64,47 @@ func TestCancelReportsUsedAuthorizationWithoutPaymentGroup(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSlowAuthorizationSearchIsSharedAndKeepsNoReservation(t *testing.T) {
+	const cancelCount = 20
+	runScenario(t, func(s *scenario) {
+		s.awaitOutcome(s.send(s.newCardCheckout("first", availableLine)), schema.OK)
+		finishRead := s.stallNextRead(cancelCount)
+		s.holdMessages(isPaymentVote)
+		var cancels []*request
+		for i := range cancelCount {
+			checkout := s.newCardCheckout(fmt.Sprint(i), availableLine)
+			if i < cancelCount-1 {
+				checkout.Cart.Payment.Authorization = checkout.Key
+			}
+			s.send(checkout)
+			s.runFor(time.Millisecond)
+		}
+		s.runFor(20 * time.Millisecond)
+		for i := range cancelCount {
+			cancels = append(cancels, s.send(s.newKeyed(schema.Cancel, fmt.Sprint(i))))
+		}
+		s.runFor(20 * time.Millisecond)
+		s.releaseMessages()
+		later := s.send(s.newCheckout("later", 1))
+		s.runFor(100 * time.Millisecond)
+		read := s.send(s.newRead(inventoryGroup))
+		s.runFor(100 * time.Millisecond)
+		requireEqual("whether the first cancellation has an answer", cancels[0].answer != nil, false)
+		requireEqual("whether the read of the SKU has an answer", read.answer != nil, true)
+
+		readCount := 0
+		s.getLeader(orderGroup).process.stores[orderGroup].ShouldDefer = func() bool {
+			readCount++
+			return false
+		}
+		finishRead()
+		for _, cancel := range cancels[:cancelCount-1] {
+			s.awaitOutcome(cancel, schema.Cancelled)
+		}
+		s.awaitOutcome(cancels[cancelCount-1], schema.AuthorizationUsed)
+		requireEqual("whether the cancellations shared their searches", readCount < cancelCount/2, true)
+		s.awaitOutcome(later, schema.OK)
+	})
 }

@@ -55,6 +55,8 @@ type attempt struct {
 	isLate bool
 	// isLast means that no retry follows an abort.
 	isLast bool
+	// isDelivered means that the decision is in the participants' streams.
+	isDelivered bool
 	// code and sku are the decision, from the phase concluded on. Before that, they are those of a No.
 	code schema.Code
 	sku  []byte

@@ -124,8 +124,9 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 // deliverDecision tells each participant that got a prepare. Its followers do not know whether it was refused.
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
 	for _, leg := range a.legs {
-		if leg.isSent {
+		if leg.isSent && !a.isDelivered {
 			leg.stream.addDecision(now, l.getAttemptID(a), a.code == schema.OK)
 		}
 	}
+	a.isDelivered = true
 }

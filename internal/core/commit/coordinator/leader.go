@@ -35,6 +35,9 @@ type leader struct {
 	// blocked has the transactions for which isBlockedByCustomer was true.
 	blocked             []*transaction
 	exclusiveByCustomer hashmap.Map[attempt]
+	// searches is in the order of their starts. The slow ones move to searchersByCustomer.
+	searches            []authorizationSearch
+	searchersByCustomer hashmap.Map[attempt]
 	// suspended includes all transactions with isSuspended.
 	suspended []*transaction
 
@@ -98,6 +101,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 		l.sweepAt = now.Add(sweepInterval)
 		l.abortExpiredAttempts(now)
 		l.abortSlowCounts(now)
+		l.abortAttemptsBehindSlowSearches(now)
 		l.expireTransactions(now)
 		l.removeUncontendedRows()
 		for _, s := range l.streams {

@@ -63,6 +63,7 @@ func (l *leader) readForRules(a *attempt, read func(state.Reader), evaluate func
 	a.ruleCheck = checking
 	l.store.StartRead(read, func(isComplete bool) {
 		a.ruleCheck = checked
+		l.searchersByCustomer.Remove(a.transaction.ownerHash, a)
 		if l.leader != l || a.code != code {
 			return
 		}

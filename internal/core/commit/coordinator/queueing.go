@@ -48,7 +48,9 @@ func (t *transaction) needsExclusiveAttempt() bool {
 }
 
 func (l *leader) isBlockedByCustomer(t *transaction) bool {
-	return t.awaitedCount != nil && !t.awaitedCount.isFinished || l.exclusiveByCustomer.Len() > 0 && l.exclusiveByCustomer.Find(t.ownerHash, nil) != nil
+	return t.awaitedCount != nil && !t.awaitedCount.isFinished ||
+		l.exclusiveByCustomer.Len() > 0 && l.exclusiveByCustomer.Find(t.ownerHash, nil) != nil ||
+		l.searchersByCustomer.Len() > 0 && l.searchersByCustomer.Find(t.ownerHash, nil) != nil
 }
 
 // startBlocked starts exclusive attempts last, so that other writes wait for at most one of them.
