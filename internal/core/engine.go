@@ -35,7 +35,7 @@ type Options struct {
 	// See replication.HostOptions and replication.ReplicaOptions.
 	RetainedLogBytes, CheckpointLogBytes int
 	CountSegments                        replication.SegmentCounter
-	IsUnreachable                        func(peer layout.NodeID) bool
+	IsUnreachable, IsRelayed             func(peer layout.NodeID) bool
 	ReadCPUTime, ReadRunQueueTime        func() time.Duration
 	CheckpointInterval                   time.Duration
 }
@@ -70,7 +70,7 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
-		CountSegments: o.CountSegments, IsUnreachable: o.IsUnreachable, ReadCPUTime: o.ReadCPUTime, ReadRunQueueTime: o.ReadRunQueueTime,
+		CountSegments: o.CountSegments, IsUnreachable: o.IsUnreachable, IsRelayed: o.IsRelayed, ReadCPUTime: o.ReadCPUTime, ReadRunQueueTime: o.ReadRunQueueTime,
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {

@@ -14,8 +14,6 @@ import (
 const (
 	problemLogInterval = 250 * time.Millisecond
 	diskStallTimeout   = 2 * time.Second
-
-	stalledDiskProblem control.ProblemKind = "stalled_disk"
 )
 
 // stallDetector counts samples and not elapsed time, so that a paused process does not blame its disk.
@@ -28,9 +26,9 @@ func (d *stallDetector) sampleLog(log *monitoredLog, problems *control.ProblemSe
 	d.duration += problemLogInterval
 	if appendCount := log.appendCount.Load(); appendCount != d.appendCount || !log.isAppending.Load() {
 		*d = stallDetector{appendCount: appendCount}
-		problems.Clear(stalledDiskProblem, "")
+		problems.Clear(control.StalledDiskProblem, "")
 	} else if d.duration >= diskStallTimeout {
-		problems.Set(control.Problem{Kind: stalledDiskProblem, Detail: fmt.Sprintf("a log write has taken more than %v; check the data directory's disk", diskStallTimeout)})
+		problems.Set(control.Problem{Kind: control.StalledDiskProblem, Detail: fmt.Sprintf("a log write has taken more than %v; check the data directory's disk", diskStallTimeout)})
 	}
 }
 

@@ -155,6 +155,7 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
 		CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
 		IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },
+		IsRelayed:        func(peer layout.NodeID) bool { return n.router.transport.IsRelayed(peer) },
 		ReadCPUTime:      readCPUTime,
 		ReadRunQueueTime: n.selectRunQueueClock(),
 		Layout:           n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

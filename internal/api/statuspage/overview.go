@@ -225,7 +225,7 @@ func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 			continue
 		}
 		overview.ReportingReplicas++
-		if report.Status.StorageError != "" {
+		if isUnableToWrite(&report.Status) {
 			overview.storageErrorCount++
 		}
 		if replica := &report.Status.Groups[index]; best == nil || replica.Term > best.Term ||
@@ -238,6 +238,11 @@ func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 		overview.hasProblem = slices.ContainsFunc(best.Problems, func(problem control.Problem) bool { return !problem.IsRepaired })
 	}
 	return overview
+}
+
+func isUnableToWrite(status *control.Status) bool {
+	return status.StorageError != "" ||
+		slices.ContainsFunc(status.Problems, func(problem control.Problem) bool { return problem.Kind == control.StalledDiskProblem })
 }
 
 // rankAuthority orders the replicas of one term: the leader, those that know it, and the rest.

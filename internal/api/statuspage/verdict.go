@@ -40,7 +40,7 @@ type probeSummary struct {
 	leaderlessGroups nameSet
 	// problemGroups failed a probe and report a problem, which explains it better than the network.
 	problemGroups nameSet
-	// unwritableGroups failed a probe, and a majority of their members, which are among unwritableNodes, have storage errors.
+	// unwritableGroups failed a probe, and lack a quorum without their members in unwritableNodes.
 	unwritableGroups, unwritableNodes nameSet
 }
 
@@ -53,14 +53,14 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 	for _, group := range o.Groups {
 		hasLeader[group.Group] = group.Leader != ""
 		hasProblem[group.Group] = group.hasProblem
-		isUnwritable[group.Group] = group.storageErrorCount > layout.ReplicaCount/2
+		isUnwritable[group.Group] = group.storageErrorCount > 0 && group.ReportingReplicas-group.storageErrorCount <= layout.ReplicaCount/2
 	}
 	for i, node := range nodes {
 		if node.latest == nil {
 			continue
 		}
 		s.reportingNodeCount++
-		s.unwritableNodes[o.Nodes[i].Name] = node.latest.Status.StorageError != ""
+		s.unwritableNodes[o.Nodes[i].Name] = isUnableToWrite(&node.latest.Status)
 		if node.latest.Readiness.Check() != nil {
 			s.unreadyNodes[o.Nodes[i].Name] = true
 		}

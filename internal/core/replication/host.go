@@ -29,6 +29,8 @@ type HostOptions struct {
 	CountSegments SegmentCounter
 	// IsUnreachable, unless it is nil, reports whether a peer's machine fails to acknowledge packets.
 	IsUnreachable func(peer layout.NodeID) bool
+	// IsRelayed, unless it is nil, reports whether messages to a peer pass through another node.
+	IsRelayed func(peer layout.NodeID) bool
 	// ReadCPUTime, unless it is nil, returns the CPU time that the process has used.
 	ReadCPUTime func() time.Duration
 	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the

@@ -80,7 +80,7 @@ func (s *replicaSet) updateCondition() {
 	switch {
 	case s.host.isDraining || slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.recovery != nil || g.detached != nil || g.isApplyStalled() }):
 		own.condition = ineligible
-	case slices.ContainsFunc(s.groups, (*raftGroup).isRepairFailing) || s.isDegraded(s.self):
+	case slices.ContainsFunc(s.groups, (*raftGroup).isRepairFailing) || s.isDegraded(s.self) || s.needsRelayForQuorum():
 		own.condition = degraded
 	case !own.isLeading && slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.applyProgress.isLagging }):
 		own.condition = lagging
@@ -89,6 +89,22 @@ func (s *replicaSet) updateCondition() {
 	default:
 		own.condition = healthy
 	}
+}
+
+// needsRelayForQuorum reports whether this node has direct links to too few members to be part of a connected majority.
+// A route has at most two relays, so the other database may be unable to reach such a leader.
+func (s *replicaSet) needsRelayForQuorum() bool {
+	directCount, relayedCount := 0, 0
+	for member, node := range s.members {
+		switch {
+		case s.isSilent(member):
+		case member != s.self && s.host.IsRelayed != nil && s.host.IsRelayed(node):
+			relayedCount++
+		default:
+			directCount++
+		}
+	}
+	return directCount < quorumSize && directCount+relayedCount >= quorumSize
 }
 
 // updateDemotion runs after each change of the group's leader. Without it, a leader that fails under its load would

@@ -10,6 +10,9 @@ import (
 // kind declares its constant, and docs/monitoring.md lists it.
 type ProblemKind string
 
+// StalledDiskProblem is declared here because the status page reads it.
+const StalledDiskProblem ProblemKind = "stalled_disk"
+
 // Problem is a lasting condition that needs an operator's attention.
 type Problem struct {
 	Kind ProblemKind `json:"kind"`

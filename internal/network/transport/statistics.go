@@ -83,6 +83,9 @@ func (t *Transport) IsUnreachable(to layout.NodeID) bool {
 	return (err == nil && info.Unacked > 0 && info.Last_ack_recv > maxAcknowledgementMilliseconds) || isRetransmitting(descriptor)
 }
 
+// IsRelayed reports whether messages to a peer pass through another node. It must be called in the Loop.
+func (t *Transport) IsRelayed(to layout.NodeID) bool { return t.peers[to].relay != nil }
+
 func (c *counters) countDrop(f *frame) {
 	if f.kind == messageFrame {
 		c.messagesDropped.Add(1)
