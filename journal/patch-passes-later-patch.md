@@ -12,8 +12,7 @@ receive queue. After each read of the version, the gateway returns the patch to 
 | Protocol | Proof |
 |---|---|
 | HTTP/2 | The answer to a `PING`, which follows any earlier `RST_STREAM` |
-| HTTP/1.1 | The kernel has no FIN. A half-close counts as a departure, as before, and gets 503. |
-| HTTP/1.1 after pipelining has filled the input | Also, TCP acknowledges the response's first bytes. A closed socket would send a reset. |
+| HTTP/1.1 | The kernel has no FIN, and [TCP acknowledges a byte of the response](patch-after-lost-fin.md). A half-close counts as a departure, as before, and gets 503. |
 
 **Cost.** One round trip to an HTTP/2 client per attempt of a patch, and one `ioctl` per connection and per backlog. Not measured.
 

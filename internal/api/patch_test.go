@@ -1,16 +1,19 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -118,10 +121,64 @@ func TestPatchIsCancelledByFINBeforeVersionRead(t *testing.T) {
 	submission.OnVersionRead()
 	f.expectResumption(false)
 	requireNoError(t, conn.(*net.TCPConn).CloseWrite())
-	_, err := conn.Read(make([]byte, 1))
+	_, err := io.ReadFull(conn, make([]byte, len("HTTP/1.1 "))) // The server has seen the FIN.
 	requireNoError(t, err)
 	submission.OnVersionRead()
 	f.expectResumption(true)
+}
+
+// setInputDropped makes the kernel drop the packets for conn, so that it acknowledges nothing.
+func setInputDropped(t *testing.T, conn net.Conn, isDropped bool) {
+	rawConn, err := conn.(*net.TCPConn).SyscallConn()
+	requireNoError(t, err)
+	requireNoError(t, rawConn.Control(func(descriptor uintptr) {
+		if isDropped {
+			program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+			err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
+		} else {
+			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		}
+	}))
+	requireNoError(t, err)
+}
+
+func TestPatchWaitsForUnreachableHTTP1ClientAfterEachVersionRead(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	f.sendHTTP1Patch(conn)
+	submission := f.takeSubmission()
+	defer f.finishSubmission(submission)
+	for range 2 {
+		setInputDropped(t, conn, true)
+		submission.OnVersionRead()
+		time.Sleep(100 * time.Millisecond)
+		expectEqual(t, "submissions while the client is unreachable", 0, len(f.submissions))
+		setInputDropped(t, conn, false)
+		f.expectResumption(false)
+	}
+}
+
+func TestProbesLeaveHTTP1ResponseValid(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	reader := bufio.NewReader(conn)
+	for _, probeCount := range []int{1, 9, 10, 25, 26} {
+		f.sendHTTP1Patch(conn)
+		submission := f.takeSubmission()
+		for range probeCount {
+			submission.OnVersionRead()
+			f.takeSubmission()
+		}
+		f.finishSubmission(submission)
+		response, err := http.ReadResponse(reader, nil)
+		if err == nil && probeCount > len("HTTP/1.1 ") {
+			expectEqual(t, "interim status", http.StatusContinue, response.StatusCode)
+			response, err = http.ReadResponse(reader, nil)
+		}
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		expectEqual(t, "status", http.StatusNotFound, response.StatusCode)
+	}
 }
 
 func TestPatchIsCancelledByCloseBehindPipelinedInput(t *testing.T) {

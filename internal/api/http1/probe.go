@@ -2,26 +2,29 @@ package http1
 
 import "heathmoor.example/checkoutdb/internal/api/protocol"
 
-// StartProbe implements protocol.Stream. A client leaves by closing, which the socket's state shows, unless the FIN waits
-// behind pipelined requests for which the socket had no room.
+// StartProbe implements protocol.Stream with one more byte of the response, which a closed socket answers with a reset.
+// The absence of a FIN proves nothing: it can be lost, or wait behind pipelined requests.
+//
+// Only responseVersion is known in advance, so further probes continue it as an interim response.
 func (s *Session) StartProbe() {
-	if s.wasInputFull && s.phase != finished {
-		s.sendVersion()
+	switch {
+	case s.phase == finished:
+	case s.isHTTP10 && s.earlySize == len(responseVersion): // HTTP/1.0 has no interim responses.
+		s.receiver.Cancel()
+	default:
+		s.output.SetOutput(append(s.output.GetOutput(), continueResponse[s.earlySize]))
+		s.earlySize = (s.earlySize + 1) % len(continueResponse)
 	}
 }
 
 // GetProbeState implements protocol.Stream.
-func (s *Session) GetProbeState() protocol.ProbeState {
-	if s.hasSentVersion {
-		return protocol.ProbeAwaitsDelivery
-	}
-	return protocol.ProbeFinished
-}
+func (s *Session) GetProbeState() protocol.ProbeState { return protocol.ProbeAwaitsDelivery }
 
-// sendVersion sends the constant start of the response early. A closed socket answers it with a reset.
-func (s *Session) sendVersion() {
-	if !s.hasSentVersion {
-		s.hasSentVersion = true
-		s.output.SetOutput(append(s.output.GetOutput(), responseVersion...))
+// appendVersion completes the constant start of the final response.
+func (s *Session) appendVersion(output []byte) []byte {
+	if s.earlySize > len(responseVersion) {
+		output, s.earlySize = append(output, continueResponse[s.earlySize:]...), 0
 	}
+	output, s.earlySize = append(output, responseVersion[s.earlySize:]...), len(responseVersion)
+	return output
 }

@@ -8,7 +8,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
-const responseVersion = "HTTP/1.1 "
+const (
+	responseVersion  = "HTTP/1.1 "
+	continueResponse = responseVersion + "100 Continue\r\n\r\n"
+)
 
 // Prefetch implements protocol.Stream.
 func (s *Session) Prefetch() { cpucache.PrefetchValue(s) }
@@ -33,10 +36,8 @@ func (s *Session) Respond(response *protocol.Response) {
 }
 
 func (s *Session) appendHead(output []byte, response *protocol.Response) []byte {
-	if !s.hasSentVersion {
-		output = append(output, responseVersion...)
-	}
-	s.hasSentVersion = false
+	output = s.appendVersion(output)
+	s.earlySize = 0
 	output = strconv.AppendInt(output, int64(response.StatusCode), 10)
 	output = append(append(output, ' '), http.StatusText(response.StatusCode)...)
 	for _, field := range response.Fields {

@@ -54,10 +54,8 @@ type Session struct {
 
 	phase      phase
 	hasRequest bool
-	// hasSentVersion means that the current response's responseVersion is already in the output.
-	hasSentVersion bool
-	// wasInputFull means that the client has pipelined enough to fill the socket.
-	wasInputFull bool
+	// earlySize bytes of continueResponse are in the output ahead of the current response.
+	earlySize int
 	// isLast means that the connection ends after this response. isContinueDue means that the client awaits a 100.
 	isHead, isHTTP10, isLast, isContinueDue bool
 }
@@ -75,7 +73,6 @@ func (s *Session) Receive(now time.Time, data []byte) {
 	} else {
 		s.input = append(s.input, s.consume(now, data)...)
 	}
-	s.wasInputFull = s.wasInputFull || s.isInputFull()
 }
 
 // isInputFull has a threshold above any incomplete head or line, which only more input can complete.
@@ -161,7 +158,7 @@ func (s *Session) startRequest(now time.Time, head *parsedHead) {
 	s.isContinueDue = head.expectsContinue && head.ContentLength != 0
 	s.receiver = s.handler.StartRequest(s, &head.Head)
 	if s.isContinueDue && s.receiver != nil {
-		s.output.SetOutput(append(s.output.GetOutput(), "HTTP/1.1 100 Continue\r\n\r\n"...))
+		s.output.SetOutput(append(s.output.GetOutput(), continueResponse...))
 	}
 	s.isContinueDue = false
 	if s.phase == readingBody && s.remainingSize == 0 {
@@ -246,7 +243,7 @@ func (s *Session) EndInput() {
 	case s.phase < responding:
 		s.refuseRequest(protocol.Truncated)
 	case s.receiver != nil:
-		s.sendVersion()
+		s.output.SetOutput(s.appendVersion(s.output.GetOutput()))
 	}
 }
 

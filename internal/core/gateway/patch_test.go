@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+func TestPatchWritesOnlyAfterItsCallerConfirmsEachVersionRead(t *testing.T) {
+	m, readCount := newQueueModel(), 0
+	request := schema.Request{Operation: schema.PatchSKU, Owner: []byte("tent"), Patch: schema.Patch{HasPrice: true}}
+	submission := &Submission{
+		Calls: []Call{{Request: request.Append(nil)}}, Timeout: DefaultTimeout, OnDone: func() {}, OnVersionRead: func() { readCount++ },
+	}
+	submit := func() {
+		m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+		m.run(baseLatency, 0, 0)
+	}
+	respond := func(response schema.Response) {
+		m.responder.Respond(m.started[len(m.started)-1].caller, response)
+		m.run(baseLatency, 0, 0)
+	}
+	expectCounts := func(expectedReadCount, expectedRequestCount int) {
+		t.Helper()
+		if readCount != expectedReadCount || len(m.started) != expectedRequestCount {
+			t.Fatalf("got %d calls of OnVersionRead and %d requests, expected %d and %d", readCount, len(m.started), expectedReadCount, expectedRequestCount)
+		}
+	}
+	availability := schema.Response{Body: new(schema.Availability).Append(nil)}
+	submit()
+	respond(availability)
+	expectCounts(1, 1)
+	submit()
+	respond(schema.Response{Code: schema.PreconditionFailed})
+	respond(availability)
+	expectCounts(2, 3)
+	submission.IsCancelled.Store(true)
+	submit()
+	expectCounts(2, 3)
+}
