@@ -5,4 +5,7 @@
 - **Cause:** `LoadAPIClientTLS` ignored the certificate's generation.
 - **Fix:** it refuses a node certificate of an earlier generation than that in `cluster.toml`.
 - **Test:** `TestAPIClientRefusesCertificateOfEarlierGeneration`. The tester's script was not rerun.
-- **Cost and limits:** HAProxy and storefronts that have only `ca.pem` still accept the old certificate.
+- **HAProxy** can compare only a name. A replacement's certificate therefore has a DNS name for its generation, and those of the last 31, so that
+  an older file keeps working. The file requires the current one. A revocation list is impossible: existing authorities may not sign one. Test: `TestOnlyRetiredNodeKeysAreRefused`.
+- **Limits:** a storefront that has only `ca.pem` still accepts the old certificate, since it has nothing that tells the two apart. A key that an
+  earlier release rotated has no such name until its next rotation.

@@ -13,7 +13,7 @@ type haproxyCommand struct {
 	Bind           string `default:"127.0.0.1:7000" placeholder:"HOST:PORT" help:"The address that storefronts connect to. Default: ${default}."`
 	Certificate    string `type:"path" placeholder:"FILE" help:"PEM file with the certificate chain and key that the proxy serves."`
 	PlainHTTP      bool   `name:"plain-http" help:"Serve plain HTTP although --bind is not a loopback address."`
-	MaxConnections int    `default:"4000" help:"The most client connections. HAProxy needs four file descriptors for each."`
+	MaxConnections int    `default:"4000" help:"The most client connections. HAProxy needs two file descriptors for each, and as many again, at least 8,000, for requests."`
 	SingleHop      bool   `help:"Use a third less CPU time, but leave it to clients to retry the requests in flight to a node that dies."`
 }
 

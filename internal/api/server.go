@@ -185,7 +185,7 @@ func (s *Server) Reload(config *config.Config) error {
 	node := config.Nodes[s.node]
 	if previous == nil {
 		s.boundAddress = node.APIAddress
-	} else if config.GetAPITrust(node) == nil {
+	} else if !config.UsesAPITLS(node) {
 		node.APIAddress = s.boundAddress // Plain HTTP must be permitted on the listener's address too.
 	}
 	if candidate, certificateErr := loadCertificate(config, node, previous); certificateErr == nil {

@@ -1,30 +1,106 @@
 package config
 
 import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
-// APITrust says how a client that takes one authority file verifies a node's API certificate.
+const (
+	generationDomain       = ".generation.invalid"
+	maxGenerationNameCount = 32
+)
+
+// APITrust says how a client that takes one authority file and compares only DNS names verifies a node's API certificate.
 type APITrust struct {
 	// AuthorityFile is empty if the system's roots apply.
 	AuthorityFile string
-	// HostName is a name in the certificate.
+	// HostName is a DNS name or the common name of the certificate.
 	HostName string
 }
 
-// GetAPITrust returns nil if the node's API is plain HTTP.
-func (c *Config) GetAPITrust(node Node) *APITrust {
-	if !c.usesAPITLS(node) {
-		return nil
+// LoadAPITrust returns nil if the node's API is plain HTTP.
+func (c *Config) LoadAPITrust(node Node) (*APITrust, error) {
+	if !c.UsesAPITLS(node) {
+		return nil, nil
 	}
-	if c.findAPICertificateDirectory(node) == "" {
-		return &APITrust{AuthorityFile: filepath.Join(c.Directory, authorityFile), HostName: node.Name}
+	directory := c.findAPICertificateDirectory(node)
+	if directory == "" {
+		name, err := c.selectNodeCertificateName(node)
+		return &APITrust{AuthorityFile: filepath.Join(c.Directory, authorityFile), HostName: name}, err
 	}
-	trust := &APITrust{HostName: getHost(node.APIAddress)}
+	name, err := selectAPICertificateName(filepath.Join(directory, apiCertificateFile), getHost(node.APIAddress))
+	trust := &APITrust{HostName: name}
 	path := filepath.Join(c.Directory, apiAuthorityFile)
 	if _, err := os.Stat(path); err == nil {
 		trust.AuthorityFile = path
 	}
-	return trust
+	return trust, err
+}
+
+// formatGenerationName returns a DNS name that only the node's certificates from this generation on have. A client that can
+// verify nothing but a name thus refuses earlier keys, and still accepts later ones.
+func formatGenerationName(node Node) string {
+	return fmt.Sprintf("%s.%d%s", strings.TrimRight(node.Name, "."), node.Generation, generationDomain)
+}
+
+// listGenerationNames returns none if the certificate at path is unreadable, which must not prevent its replacement.
+func listGenerationNames(path string) []string {
+	leaf, err := readLeaf(path)
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(leaf.DNSNames, func(name string) bool { return !strings.HasSuffix(name, generationDomain) })
+}
+
+// selectNodeCertificateName returns the name of the node's generation, unless its certificate lacks that: earlier
+// releases issued none. An export has only its own node's certificate.
+func (c *Config) selectNodeCertificateName(node Node) (string, error) {
+	name := formatGenerationName(node)
+	leaf, err := readLeaf(filepath.Join(getNodeDirectory(c.Directory, node), nodeCertificateFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return node.Name, nil
+	case err == nil && slices.Contains(leaf.DNSNames, name):
+		return name, nil
+	}
+	return node.Name, err
+}
+
+// selectAPICertificateName returns host or, if that is an IP address, a name of the certificate at path.
+func selectAPICertificateName(path, host string) (string, error) {
+	if net.ParseIP(host) == nil {
+		return host, nil
+	}
+	leaf, err := readLeaf(path)
+	switch {
+	case err != nil:
+		return "", err
+	case len(leaf.DNSNames) > 0:
+		return leaf.DNSNames[0], nil
+	case leaf.Subject.CommonName == "":
+		return "", fmt.Errorf("%s needs a DNS name or a common name, because the IP address %s cannot be verified", path, host)
+	}
+	return leaf.Subject.CommonName, nil
+}
+
+// readLeaf returns the first certificate of a PEM file.
+func readLeaf(path string) (*x509.Certificate, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			return x509.ParseCertificate(block.Bytes)
+		}
+	}
+	return nil, fmt.Errorf("%s contains no PEM certificate", path)
 }

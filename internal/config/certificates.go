@@ -92,6 +92,10 @@ func (a *authority) issueNodeCertificate(directory string, node Node) error {
 		}
 	}
 	directory = getNodeDirectory(directory, node)
+	if node.Generation > 0 {
+		names := append(listGenerationNames(filepath.Join(directory, nodeCertificateFile)), formatGenerationName(node))
+		template.DNSNames = append(template.DNSNames, names[max(len(names)-maxGenerationNameCount, 0):]...)
+	}
 	return writeKeyPair(template, a, filepath.Join(directory, nodeCertificateFile), filepath.Join(directory, nodeKeyFile))
 }
 
@@ -178,7 +182,7 @@ func (c *Config) findAPICertificateDirectory(node Node) string {
 
 // LoadAPIServerTLS returns the TLS configuration of a node's API, or nil if that API is plain HTTP.
 func (c *Config) LoadAPIServerTLS(node Node) (*tls.Config, error) {
-	if !c.usesAPITLS(node) {
+	if !c.UsesAPITLS(node) {
 		return nil, nil
 	}
 	directory, certificateFile, keyFile := c.findAPICertificateDirectory(node), apiCertificateFile, apiKeyFile

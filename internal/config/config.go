@@ -132,13 +132,14 @@ func (c *Config) CountColocated(node Node) (count int) {
 
 // GetAPIURL returns the base URL of a node's API, without a trailing slash.
 func (c *Config) GetAPIURL(node Node) string {
-	if c.usesAPITLS(node) {
+	if c.UsesAPITLS(node) {
 		return "https://" + node.APIAddress
 	}
 	return "http://" + node.APIAddress
 }
 
-func (c *Config) usesAPITLS(node Node) bool {
+// UsesAPITLS reports whether the API of node uses TLS.
+func (c *Config) UsesAPITLS(node Node) bool {
 	host := getHost(node.APIAddress)
 	return !c.isAPITLSDisabled && host != "localhost" && !net.ParseIP(host).IsLoopback()
 }

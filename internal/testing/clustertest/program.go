@@ -74,6 +74,9 @@ func (p *Program) WaitForOutput(text string) string {
 	return p.ReadOutput()
 }
 
+// GetPID returns the process ID.
+func (p *Program) GetPID() int { return p.command.Process.Pid }
+
 // SendSignal signals the program, unless it has exited.
 func (p *Program) SendSignal(signal os.Signal) { _ = p.command.Process.Signal(signal) }
 

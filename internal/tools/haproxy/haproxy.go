@@ -5,6 +5,7 @@ import (
 	"cmp"
 	_ "embed"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"net"
 	"slices"
@@ -19,6 +20,9 @@ import (
 
 //go:embed haproxy.cfg.tmpl
 var templateText string
+
+// minRequestLimit keeps a limit that suits a few HTTP/2 connections from limiting their requests.
+const minRequestLimit = 4000
 
 // Options configures the side of the proxy that clients connect to.
 type Options struct {
@@ -49,7 +53,7 @@ func (o Options) validate() error {
 }
 
 // node has the arguments of a server line that set its connections.
-type node struct{ Name, Server string }
+type node struct{ Name, SharedServer, UnsharedServer string }
 
 // group has a slot range that includes getSlotOffset.
 type group struct {
@@ -88,6 +92,14 @@ func listBackends(clusterConfig *config.Config, g layout.Group, nodes []node) (b
 
 func getSlotOffset(kind layout.Kind) int { return int(kind) * layout.SlotCount }
 
+// getRouterAddress returns the second hop's address: the port of bindAddress, on a loopback address that depends on it.
+// Two processes must share it during a reload, which rules out an abstract socket.
+func getRouterAddress(bindAddress string) string {
+	_, port, _ := net.SplitHostPort(bindAddress)
+	hash := crc32.ChecksumIEEE([]byte(bindAddress))
+	return fmt.Sprintf("127.%d.%d.%d:%s", 128+hash>>16%127, byte(hash>>8), byte(hash), port)
+}
+
 // quoteArgument keeps HAProxy from splitting text or expanding variables in it.
 func quoteArgument(text string) (string, error) {
 	if strings.ContainsFunc(text, unicode.IsControl) {
@@ -98,15 +110,17 @@ func quoteArgument(text string) (string, error) {
 
 func describeNode(clusterConfig *config.Config, member config.Node) (node, error) {
 	// With init-addr, a name that does not resolve does not keep HAProxy from starting.
+	server := member.APIAddress + " init-addr libc,none"
 	// With only alpn, each request that arrives during a handshake would open a connection of its own.
-	server := member.APIAddress + " init-addr libc,none proto h2"
-	trust := clusterConfig.GetAPITrust(member)
-	if trust == nil {
-		return node{member.Name, server}, nil
+	shared := " proto h2"
+	trust, err := clusterConfig.LoadAPITrust(member)
+	if trust == nil || err != nil {
+		return node{member.Name, server + shared, server}, err
 	}
 	authorityFile, err := quoteArgument(cmp.Or(trust.AuthorityFile, "@system-ca"))
-	server += fmt.Sprintf(" ssl verify required ca-file %s verifyhost %s alpn h2", authorityFile, trust.HostName)
-	return node{member.Name, server}, err
+	hostName, nameErr := quoteArgument(trust.HostName)
+	server += fmt.Sprintf(" ssl verify required ca-file %s verifyhost %s", authorityFile, hostName)
+	return node{member.Name, server + shared + " alpn h2", server}, cmp.Or(err, nameErr)
 }
 
 // Generate returns the configuration for a cluster. It refers to files in clusterConfig.Directory, and holds no secret.
@@ -129,12 +143,14 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 		groups = append(groups, group{Name: g.Name, FirstSlot: firstSlot, LastSlot: lastSlot, Backends: listBackends(clusterConfig, g, nodes)})
 	}
 	parsed := template.Must(template.New("haproxy.cfg").Option("missingkey=error").Funcs(template.FuncMap{"quote": quoteArgument}).Parse(templateText))
+	maxRequestCount := max(options.MaxConnectionCount, minRequestLimit)
 	var output strings.Builder
 	err := parsed.Execute(&output, map[string]any{
 		"ClusterID": clusterConfig.ClusterID, "Nodes": nodes, "Groups": groups, "ErrorStatusCodes": []int{502, 503, 504},
 		"BindAddress": options.BindAddress, "CertificateFile": options.CertificateFile,
-		"MaxConnectionCount": options.MaxConnectionCount, "TotalConnectionCount": 2 * options.MaxConnectionCount,
-		"IsSingleHop": options.IsSingleHop, "RouterAddress": "abns@checkoutdb-router-" + options.BindAddress,
+		"MaxConnectionCount": options.MaxConnectionCount, "TotalConnectionCount": options.MaxConnectionCount + maxRequestCount,
+		"MaxRequestCount": maxRequestCount, "MaxIdleCount": maxRequestCount / 4,
+		"IsSingleHop": options.IsSingleHop, "RouterAddress": getRouterAddress(options.BindAddress),
 		"SlotCount": layout.SlotCount, "InventoryOffset": getSlotOffset(layout.Inventory), "PaymentOffset": getSlotOffset(layout.Payment),
 	})
 	return output.String(), err

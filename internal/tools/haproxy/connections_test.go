@@ -1,0 +1,70 @@
+package haproxy
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestClientThatStopsReadingBlocksNoOtherClient(t *testing.T) {
+	for _, path := range []string{"/v1/orders", "/v1/customers/ann/orders"} {
+		p := startProxy(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+			for page, err := make([]byte, 1<<20), error(nil); r.URL.RawQuery != "" && err == nil; {
+				_, err = w.Write(page)
+			}
+		})
+		stalled := p.dial()
+		sendRequest(t, stalled, "GET "+path+"?limit=10000", keyHeader)
+		_, err := stalled.Read(make([]byte, 1))
+		requireNoError(t, err)
+		time.Sleep(500 * time.Millisecond) // The buffers fill.
+		for range 100 {                    // Requests go to the nodes in turn.
+			conn := p.dial()
+			sendRequest(t, conn, "GET "+path, keyHeader)
+			expectStatus(t, conn, http.StatusOK)
+			requireNoError(t, conn.Close())
+		}
+	}
+}
+
+func TestConnectionLimitDoesNotLimitStreams(t *testing.T) {
+	const requestCount = 50
+	received, released := make(chan struct{}, requestCount), make(chan struct{})
+	p := startProxy(t, Options{MaxConnectionCount: 5}, func(http.ResponseWriter, *http.Request) {
+		received <- struct{}{}
+		<-released
+	})
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer close(released)
+	httpClient := newHTTP2Client(t)
+	for range requestCount {
+		requests.Go(func() {
+			if response, err := httpClient.Get("http://" + p.address + "/v1/orders"); err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+				t.Errorf("got the response %v and the error %v, expected 200", response, err)
+			}
+		})
+	}
+	for range requestCount {
+		waitForSignal(t, received)
+	}
+}
+
+func TestReloadFinishesRequestsInFlight(t *testing.T) {
+	received, released := make(chan struct{}, 1), make(chan struct{})
+	p := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) {
+		received <- struct{}{}
+		<-released
+	})
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
+	conn := p.dial()
+	sendRequest(t, conn, "GET /v1/orders", keyHeader)
+	waitForSignal(t, received)
+	startHAProxy(t, p.Directory, "-sf", strconv.Itoa(p.GetPID()))
+	p.WaitForOutput("Proxy checkoutdb stopped")
+	release()
+	expectStatus(t, conn, http.StatusOK)
+}

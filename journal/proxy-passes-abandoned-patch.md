@@ -1,0 +1,15 @@
+# A paused proxy forwarded an abandoned patch
+
+**Found by** a developer (a model) who tried [the node's fix](patch-passes-later-patch.md) through HAProxy. With the proxy paused for 1 s and
+3,000 checkouts/s from the same HTTP/2 client, the abandoned patch replaced a later one in 3 of 3 rounds. A paused node did not show it.
+
+**Cause.** HAProxy answers the node's probe itself, while the client's reset is still unread behind other requests.
+
+**Fix.** The health checks record the time, so a gap of 400 ms reveals a pause. For 5 s after one, a patch without an `ETag` gets 503 (0 of 6 rounds showed the bug).
+A patch also has its own connection to the node, so its cancellation waits behind nothing.
+
+**Failed attempts.** `inspect-delay` does not delay a complete request. A tarpit of 500 ms left 1 of 6 rounds, and would time out clients with a short timeout.
+
+**Limit.** HAProxy cannot probe its client. If the network between the two fails and loses the reset, only `If-Match` orders the patch.
+
+**Test.** `TestUnconditionalPatchIsRefusedAfterPauseOfProxy`.
