@@ -34,6 +34,7 @@ type Maintainer struct {
 	reads *ReadServer
 	// proposedBatch is the last batch of a restore that this replica has proposed.
 	proposedBatch batchProposal
+	pause         pause
 }
 
 type batchProposal struct{ term, backupID, number uint64 }
@@ -93,18 +94,25 @@ func isValidItem(section schema.Section, item []byte, scratch *schema.Request) b
 	return true
 }
 
-// Propose logs an action. It omits copies of a batch, which would congest the links that made the original slow.
-func (m *Maintainer) Propose(proposer *replication.Proposer, action *schema.Maintenance) {
-	if action.Action == schema.ImportItems {
+// Propose executes an action. It omits copies of a batch, which would congest the links that made the original slow.
+func (m *Maintainer) Propose(now time.Time, proposer *replication.Proposer, action *schema.Maintenance) {
+	switch action.Action {
+	case schema.GetState:
+		return
+	case schema.StartPause:
+		m.startPause(now, proposer, action)
+		return
+	case schema.EndPause:
+		m.endPause(now, proposer, action)
+		return
+	case schema.ImportItems:
 		batch := batchProposal{proposer.GetTerm(), action.BackupID, action.Number}
 		if !m.isNextRestoreStep(action) || batch == m.proposedBatch {
 			return
 		}
 		m.proposedBatch = batch
 	}
-	if action.Action != schema.GetState {
-		proposer.Propose(action.Append([]byte{MaintenanceCommand}))
-	}
+	proposer.Propose(action.Append([]byte{MaintenanceCommand}))
 }
 
 // RespondWithState answers with the schema.GroupState after all proposed commands.
@@ -115,6 +123,9 @@ func (m *Maintainer) RespondWithState(proposer *replication.Proposer, caller rpc
 			return
 		}
 		result := schema.GroupState{MaintenanceState: m.MaintenanceState}
+		if m.pause.term == proposer.GetTerm() { // Otherwise another leader may have served during the pause.
+			result.CompletedPauseID = m.pause.completedID
+		}
 		setCounts(&result)
 		m.reads.Serve(caller, 0, func(reader state.Reader) schema.Response {
 			result.IsEmpty = isEmpty(reader)

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -43,6 +44,9 @@ const (
 	ExportItems
 	ReserveRestore // Number: the expected ModeVersion
 	CancelRestore  // the same; it leads from Reserved to ReadOnly
+	// StartPause and EndPause enclose a barrier, and are not logged. BackupID identifies the pause; Number: the epoch; Timeout.
+	StartPause
+	EndPause
 )
 
 // Section is one type of item in a backup.
@@ -65,6 +69,8 @@ type Maintenance struct {
 	From, To         AttemptID
 	// ModeVersion is the expected one, or 0 in the logs of earlier releases, which have no condition.
 	ModeVersion uint64
+	// Timeout ends a pause whose EndPause does not arrive.
+	Timeout time.Duration
 	// Items is a series of length-prefixed items.
 	Items []byte
 }
@@ -74,8 +80,11 @@ func (m *Maintenance) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(m.Action), byte(m.Section))
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, m.BackupID), m.Number), uint64(m.Coordinator))
 	buffer = m.To.Append(m.From.Append(buffer))
-	if m.Action == StartRestore {
+	switch m.Action {
+	case StartRestore:
 		return codec.AppendUint(buffer, m.ModeVersion)
+	case StartPause:
+		return codec.AppendUint(buffer, uint64(m.Timeout))
 	}
 	return append(buffer, m.Items...)
 }
@@ -89,9 +98,11 @@ func DecodeMaintenance(data []byte) (Maintenance, error) {
 	}
 	if m.Action == StartRestore && reader.HasMore() {
 		m.ModeVersion = reader.ReadUint()
+	} else if m.Action == StartPause {
+		m.Timeout = time.Duration(reader.ReadUint())
 	}
 	m.Items = reader.PeekRest()
-	if m.Action < GetState || m.Action > CancelRestore || m.Section > RowSection {
+	if m.Action < GetState || m.Action > EndPause || m.Section > RowSection {
 		return m, fmt.Errorf("unknown maintenance action %d or section %d", m.Action, m.Section)
 	}
 	return m, reader.Err()
@@ -148,18 +159,21 @@ type GroupState struct {
 	// CommitCount is about the number of an order group's records, for a progress bar.
 	CommitCount uint64
 	IsEmpty     bool
+	// CompletedPauseID is that of the last pause that has lasted from before its barrier until its EndPause, or 0.
+	CompletedPauseID uint64
 }
 
 // Append appends the encoding of s.
 func (s *GroupState) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
-	return codec.AppendBool(buffer, s.IsEmpty)
+	return codec.AppendUint(codec.AppendBool(buffer, s.IsEmpty), s.CompletedPauseID)
 }
 
 // DecodeGroupState decodes the output of GroupState.Append.
 func DecodeGroupState(data []byte) (GroupState, error) {
 	reader := codec.NewReader(data)
 	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint(), IsEmpty: reader.ReadBool()}
+	s.CompletedPauseID = reader.ReadUint()
 	return s, reader.Err()
 }
 

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -123,35 +122,6 @@ func (b *backupRun) copyMutableParts(ctx context.Context) (err error) {
 		}
 	}
 	return fmt.Errorf("the backup's point was lost %d times, to restarting nodes, another backup, or too many changed accounts", maxBarrierCount)
-}
-
-func (b *backupRun) startBarrier(ctx context.Context) (err error) {
-	b.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
-	b.states, err = b.getStates(ctx)
-	if err != nil {
-		return err
-	}
-	if err := b.checkNoRestore(b.states); err != nil {
-		return err
-	}
-	b.initialStates = slices.Clone(b.states)
-	for _, state := range b.states {
-		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
-		b.manifest.RestoredID = max(b.manifest.RestoredID, state.BackupID)
-	}
-	err = runConcurrently(ctx, b.listGroups(layout.Order), func(ctx context.Context, group *layout.Group) (err error) {
-		for err == nil && b.states[group.ID].Barrier.Epoch < b.epoch { // A group that is far behind needs several steps.
-			b.states[group.ID], err = b.maintain(ctx, group, schema.Maintenance{Action: schema.StartBackup, Number: b.epoch})
-		}
-		if err == nil && b.states[group.ID].Barrier.Epoch != b.epoch {
-			return fmt.Errorf("another backup has started in group %s; run one at a time", group.Name)
-		}
-		return err
-	})
-	for _, state := range b.states {
-		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
-	}
-	return err
 }
 
 // checkNoLaterRestore refuses a backup that overlaps a restore, which inserts items before those that were already copied.

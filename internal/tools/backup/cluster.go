@@ -45,7 +45,7 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 	}
 	return &Cluster{
 		config: access.Config, layout: access.Config.Layout,
-		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: maxConcurrency}, progressTimeout),
+		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: max(maxConcurrency, len(access.Config.Layout.Groups))}, progressTimeout),
 		failureCounts: make([]atomic.Uint32, len(access.Config.Layout.Groups)),
 	}, nil
 }

@@ -46,7 +46,7 @@ func (l *leader) clearAttempt(a *attempt) {
 }
 
 func (l *leader) proposeDecision(a *attempt) {
-	if l.hold.Decisions {
+	if l.isHoldingDecisions() {
 		l.heldAttempts = append(l.heldAttempts, a)
 		return
 	}

@@ -52,7 +52,7 @@ type leader struct {
 	lastCommitByCustomer hashmap.Map[attempt]
 	// ready is the work list of advanceAttempts.
 	ready []*attempt
-	// heldAttempts and heldDeliveries are stopped by a Hold.
+	// heldAttempts and heldDeliveries are stopped by a Hold, the former also by a backup's pause.
 	heldAttempts, heldDeliveries []*attempt
 
 	streams        []*outgoingStream
@@ -94,6 +94,7 @@ func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
 func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	wakeAt = l.server.Flush(now)
 	l.startChunk(now)
+	l.proposeHeldDecisions()
 	if len(l.retries) > 0 && !now.Before(l.retryAt) {
 		l.startRetries(now)
 	}
@@ -142,11 +143,7 @@ func (l *leader) releaseHeld(now time.Time) {
 		}
 		l.heldDeliveries = nil
 	}
-	held := l.heldAttempts
-	l.heldAttempts = nil
-	for _, a := range held {
-		l.advanceAttempts(a)
-	}
+	l.proposeHeldDecisions()
 }
 
 // refuseWaiters sends every waiting request back to its gateway, which asks the next leader for the outcome.

@@ -25,7 +25,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 	case action.Action == schema.StartRestore && (!l.maintainer.Mode.CanStartRestore() || l.countTransactions() > 0):
 		// A transaction could commit after the command has found the store empty.
 	default:
-		l.maintainer.Propose(l.proposer, &action)
+		l.maintainer.Propose(l.now, l.proposer, &action)
 	}
 	l.maintainer.RespondWithState(l.proposer, caller, func(result *schema.GroupState) {
 		result.PendingCount = uint64(l.countTransactions())
@@ -61,7 +61,24 @@ func (l *leader) startBarrier(epoch uint64) {
 		}
 	}
 	boundary := schema.AttemptID{Term: l.term, Sequence: l.getNextSequence()}
-	l.maintainer.Propose(l.proposer, &schema.Maintenance{Action: schema.StartBackup, Number: epoch, To: boundary})
+	l.maintainer.Propose(l.now, l.proposer, &schema.Maintenance{Action: schema.StartBackup, Number: epoch, To: boundary})
+}
+
+// isHoldingDecisions reports whether decisions wait for a Hold, or for the other groups' barriers.
+func (l *leader) isHoldingDecisions() bool {
+	epoch := l.maintainer.GetPausedEpoch(l.now, l.proposer)
+	return l.hold.Decisions || epoch != 0 && epoch <= max(l.proposedEpoch, l.maintainer.Barrier.Epoch)
+}
+
+func (l *leader) proposeHeldDecisions() {
+	if len(l.heldAttempts) == 0 || l.isHoldingDecisions() {
+		return
+	}
+	held := l.heldAttempts
+	l.heldAttempts = nil
+	for _, a := range held {
+		l.advanceAttempts(a)
+	}
 }
 
 // addBarrier must precede the decision of every attempt from the boundary on.

@@ -25,6 +25,10 @@ func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
 }
 
 func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
+	if p.maintainer.GetPausedEpoch(p.now, p.leader.proposer) != 0 {
+		p.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again.
+		return
+	}
 	command := codec.AppendUint([]byte{byte(catalogCommand)}, uint64(schema.NewVersion(p.random)))
 	p.leader.proposer.Propose(append(command, request...))
 	p.leader.writers = append(p.leader.writers, caller)

@@ -111,6 +111,9 @@ func (p *Participant) adjustHolds(r *reservation, sign int64) {
 // vote evaluates a prepare whose reservation r does not count yet, and records a Yes in r.
 func (p *Participant) vote(r *reservation, prepare *decodedPrepare) commit.Vote {
 	vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Yes}
+	if p.maintainer.Mode.IsInRestore() { // The rows are incomplete, and the restore would overwrite a change.
+		return commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Contended}
+	}
 	var createdCount uint64
 	for i := 0; i < len(prepare.Changes) && vote.Verdict != commit.No; i++ {
 		change, row := &prepare.Changes[i], r.holds[i].row

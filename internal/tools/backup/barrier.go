@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/concurrent"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// firstPauseTimeout is how long writes wait if this command or a group fails during the pause. It doubles with each retry.
+	firstPauseTimeout = 400 * time.Millisecond
+	// maxPauseCount bounds the retries after a pause has timed out, or has ended with a leadership.
+	maxPauseCount = 10
+)
+
+// startBarrier divides the writes of all groups at one point in time.
+func (b *backupRun) startBarrier(ctx context.Context) error {
+	for i := range maxPauseCount {
+		if err := b.selectEpoch(ctx); err != nil {
+			return err
+		}
+		if isCompleted, err := b.passBarrier(ctx, firstPauseTimeout<<i); isCompleted || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the groups did not reach a common point in %d attempts, because of leader changes or slow responses", maxPauseCount)
+}
+
+// selectEpoch also waits until every group is available, so that no pause waits for one.
+func (b *backupRun) selectEpoch(ctx context.Context) (err error) {
+	b.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
+	if b.states, err = b.getStates(ctx); err != nil {
+		return err
+	}
+	b.initialStates = slices.Clone(b.states)
+	for _, state := range b.states {
+		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
+		b.manifest.RestoredID = max(b.manifest.RestoredID, state.BackupID)
+	}
+	return b.checkNoRestore(b.states)
+}
+
+// passBarrier reports whether no group has logged a write after its barrier until all groups had theirs. Payment groups
+// need no pause, since only order groups decide their writes.
+func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isCompleted bool, err error) {
+	groups := b.listGroups(layout.Order, layout.Inventory)
+	runForAll := func(run func(context.Context, *layout.Group) error) error {
+		return concurrent.RunForEach(ctx, slices.Values(groups), len(groups), run)
+	}
+	pause := schema.Maintenance{Action: schema.StartPause, BackupID: 1 + rand.Uint64N(math.MaxUint64), Number: b.epoch, Timeout: timeout}
+	sendPause := func(ctx context.Context, group *layout.Group) (err error) {
+		state, err := b.maintain(ctx, group, pause)
+		b.states[group.ID].CompletedPauseID = state.CompletedPauseID
+		return err
+	}
+	if err := runForAll(sendPause); err != nil {
+		return false, err
+	}
+	err = runForAll(b.waitForBarrier)
+	pause.Action = schema.EndPause
+	if err := errors.Join(err, runForAll(sendPause)); err != nil {
+		return false, err
+	}
+	for _, state := range b.states {
+		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
+	}
+	return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return b.states[group.ID].CompletedPauseID != pause.BackupID }), nil
+}
+
+// waitForBarrier starts an order group's barrier, in several steps if its epoch is far behind. An inventory group gets it from them.
+func (b *backupRun) waitForBarrier(ctx context.Context, group *layout.Group) (err error) {
+	state, action := &b.states[group.ID], schema.Maintenance{Action: schema.GetState}
+	if group.Kind == layout.Order {
+		action = schema.Maintenance{Action: schema.StartBackup, Number: b.epoch}
+	}
+	// The loop needs no delay, because each response waits for a log entry.
+	for deadline := time.Now().Add(progressTimeout); err == nil && state.Barrier.Epoch < b.epoch; {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("group %s has not received the backup's barrier within %v", group.Name, progressTimeout)
+		}
+		*state, err = b.maintain(ctx, group, action)
+	}
+	if err == nil && state.Barrier.Epoch != b.epoch {
+		return fmt.Errorf("another backup has started in group %s; run one at a time", group.Name)
+	}
+	return err
+}
