@@ -61,7 +61,7 @@ func (c *checker) checkResponses() {
 		if !call.IsUnknown() && !slices.Contains(listExpectedStatusCodes(call.Request.Operation), call.StatusCode) {
 			c.addViolation(UnexpectedResponse, "%v", call)
 		}
-		if response := &call.Response; min(response.Balance, response.Stock, response.MinStock) < 0 {
+		if response := &call.Response; min(response.Balance, response.Stock, response.MinStock, response.Supplied) < 0 {
 			c.addViolation(NegativeQuantity, "%v: %+v", call, *response)
 		}
 	}

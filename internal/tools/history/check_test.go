@@ -30,6 +30,11 @@ func newCheckout(customer, key string, quantity int64) Request {
 	return Request{Operation: Checkout, Owner: customer, Key: key, Lines: []client.Line{{SKU: "tent", Quantity: quantity, UnitPrice: 10}}}
 }
 
+func newCharge(order Item) Item {
+	order.Total, order.Amount = 0, order.Total
+	return order
+}
+
 func newScript() *script {
 	s := &script{calls: map[string]*Call{}, History: History{
 		Accounts: []client.NewAccount{{CustomerID: "ann", Balance: 100}, {CustomerID: "bob", Balance: 5}},
@@ -44,7 +49,7 @@ func newScript() *script {
 	s.addCall("unknown checkout", first, 0, Response{})
 	s.addCall("balance before", Request{Operation: GetAccount, Owner: "ann"}, http.StatusOK, Response{Balance: 100})
 	s.addCall("orders", Request{Operation: ListOrders, Owner: "ann"}, http.StatusOK, Response{Items: []Item{firstOrder}})
-	s.addCall("charge", Request{Operation: GetCharge, Owner: "ann", OrderID: "order-1"}, http.StatusOK, Response{Item: firstOrder})
+	s.addCall("charge", Request{Operation: GetCharge, Owner: "ann", OrderID: "order-1"}, http.StatusOK, Response{Item: newCharge(firstOrder)})
 	s.addCall("balance", Request{Operation: GetAccount, Owner: "ann"}, http.StatusOK, Response{Balance: 90})
 	s.addCall("stock", Request{Operation: GetSKU, Owner: "tent"}, http.StatusOK, Response{Stock: 4})
 	s.addCall("outcome", Request{Operation: GetOutcome, Owner: "ann", Key: "first"}, http.StatusOK, Response{Item: firstOrder})
@@ -61,7 +66,7 @@ func newScript() *script {
 	s.addCall("refund", refund, http.StatusCreated, Response{})
 	refund.Key = "second refund"
 	s.addCall("second refund", refund, http.StatusConflict, Response{Code: client.AlreadyRefunded})
-	s.addCall("charges", Request{Operation: ListCharges, Owner: "ann"}, http.StatusOK, Response{Items: []Item{refundedOrder, secondOrder}})
+	s.addCall("charges", Request{Operation: ListCharges, Owner: "ann"}, http.StatusOK, Response{Items: []Item{newCharge(refundedOrder), newCharge(secondOrder)}})
 	s.addCall("no events", Request{Operation: ListEvents}, http.StatusOK, Response{})
 	s.addCall("events", Request{Operation: ListEvents}, http.StatusOK, Response{Items: []Item{firstOrder, secondOrder, refundedOrder}})
 	s.addCall("final balance", Request{Operation: GetAccount, Owner: "ann"}, http.StatusOK, Response{Balance: 80})
@@ -150,7 +155,7 @@ func TestCheckRejectsPlantedViolations(t *testing.T) {
 		{"order without a charge", "charge", MissingEffect, setNotFound},
 		{"lost charge", "charges", MissingEffect, func(c *Call) { c.Response.Items = c.Response.Items[:1] }},
 		{"lost refund", "charges", MissingEffect, func(c *Call) { c.Response.Items[0].Status = client.StatusCommitted }},
-		{"charge of another amount", "charge", WrongRow, func(c *Call) { c.Response.Total++ }},
+		{"charge of another amount", "charge", WrongRow, func(c *Call) { c.Response.Amount++ }},
 		{"refunded without a refund", "charges", WrongRow, func(c *Call) { c.Response.Items[1].Status = client.StatusRefunded }},
 		{"list out of order", "charges", WrongRow, func(c *Call) { slices.Reverse(c.Response.Items) }},
 		{"negative stock", "stock", NegativeQuantity, func(c *Call) { c.Response.Stock = -1 }},

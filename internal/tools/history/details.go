@@ -22,6 +22,8 @@ type details struct {
 	Price         int64         `json:"price,omitzero"`
 	OnSale        bool          `json:"on_sale,omitzero"`
 	PurchaseLimit *int64        `json:"purchase_limit,omitzero"`
+	// No request of a history has metadata.
+	Metadata map[string]string `json:"metadata,omitempty"`
 }
 
 func (d details) formatCanonical() string {

@@ -114,6 +114,7 @@ type Response struct {
 	SKU      string        `json:"sku,omitzero"`
 	Balance  int64         `json:"balance,omitzero"`
 	Stock    int64         `json:"stock,omitzero"`
+	Supplied int64         `json:"supplied,omitzero"`
 	MinStock int64         `json:"min_stock,omitzero"`
 	MaxStock int64         `json:"max_stock,omitzero"`
 	// Items is a page of a list. An event is represented by its order, whose status gives the event's type.

@@ -272,8 +272,9 @@ func (r *Recorder) decodeBody(call *Call, body []byte) {
 
 func (r *Recorder) decodeEvents(call *Call, body []byte) error {
 	var page client.Page[struct {
-		Type  string
-		Order Item
+		Type    string
+		OrderID string `json:"order_id"`
+		Order   Item
 	}]
 	if err := json.Unmarshal(body, &page); err != nil {
 		return err
@@ -282,6 +283,9 @@ func (r *Recorder) decodeEvents(call *Call, body []byte) error {
 	for _, event := range page.Data {
 		if event.Type != "order."+string(event.Order.Status) {
 			return fmt.Errorf("an event of type %q has an order with status %q", event.Type, event.Order.Status)
+		}
+		if event.OrderID != event.Order.OrderID {
+			return fmt.Errorf("an event of the order %q has the order %q", event.OrderID, event.Order.OrderID)
 		}
 		if r.hasPrefix(event.Order.CustomerID) {
 			call.Response.Items = append(call.Response.Items, event.Order)

@@ -22,12 +22,12 @@ func (c *Call) isCompleteList() bool {
 	return (c.Request.Operation == ListOrders || c.Request.Operation == ListCharges) && c.Response.NextCursor == ""
 }
 
-// hasPayment reports whether the item, from a response to operation, repeats a checkout's payment.
-func (item *Item) hasPayment(operation Operation, expected client.Payment) bool {
+// hasPayment reports whether the item, from a response to operation, repeats a checkout's total and payment.
+func (item *Item) hasPayment(operation Operation, checkout *Request) bool {
 	if operation == GetCharge || operation == ListCharges {
-		return item.Authorization == expected.Authorization
+		return item.Amount == checkout.getTotal() && item.Total == 0 && item.Authorization == checkout.Payment.Authorization
 	}
-	return item.Payment == expected
+	return item.Total == checkout.getTotal() && item.Amount == 0 && item.Payment == checkout.Payment
 }
 
 // hasRefundTime reports whether the item's refunded_at agrees with its status and with the order's refund.
@@ -48,9 +48,9 @@ func (c *checker) checkRows() {
 			case o == nil:
 				c.addViolation(RepeatedEffect, "%v: no key has %+v as its outcome", call, item)
 				continue
-			case item.CustomerID != o.Request.Owner || item.Total+item.Amount != o.Request.getTotal() || !item.CreatedAt.Equal(o.Response.CreatedAt),
+			case item.CustomerID != o.Request.Owner || !item.CreatedAt.Equal(o.Response.CreatedAt),
 				request.Owner != "" && request.Owner != item.CustomerID, request.OrderID != "" && request.OrderID != item.OrderID,
-				!item.hasPayment(request.Operation, o.Request.Payment), !item.hasRefundTime(o):
+				!item.hasPayment(request.Operation, &o.Request), !item.hasRefundTime(o):
 				c.addViolation(WrongRow, "%v: %+v differs from %v", call, item, o.Call)
 			case item.Status == client.StatusRefunded && o.refund != nil:
 				o.refund.observeAt(call.End)
