@@ -140,6 +140,13 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 			}
 		})
 	}
+
+	node := c.GetConfig().Nodes[0]
+	proxyURL := plantedMismatch{"skus", "sku", "tent", set("stock", -1)}.startProxy(t, c.GetConfig().GetAPIURL(node))
+	directory := copyCommandConfig(t, c, node.APIAddress, strings.TrimPrefix(proxyURL, "http://"))
+	if output, err := clustertest.RunCommand(t, "audit", "--shard=0/1", "--targets", node.Name, "--config", directory); err == nil || !strings.Contains(output, audit.InvalidRow) {
+		t.Errorf("a shard with a negative stock returned the error %v and the output %s, expected an error and the mismatch", err, output)
+	}
 }
 
 func TestAuditIsCleanUnderMixedLoad(t *testing.T) {

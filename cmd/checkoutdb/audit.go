@@ -32,7 +32,10 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the audit did not finish: %w", err)
 		}
-		return printJSON(report)
+		if err := printJSON(report); err != nil || report.IsClean() {
+			return err
+		}
+		return errMismatches
 	}
 	report, err := audit.Run(ctx, store, audit.Options{})
 	if err != nil {
