@@ -189,7 +189,7 @@ func (r *Responder) Respond(caller Caller, response schema.Response) {
 	}
 	payload := r.getPayload(caller.getAddress())
 	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
-	*payload = codec.AppendBool(*payload, r.Mode != nil && *r.Mode == schema.ReadOnly)
+	*payload = codec.AppendBool(*payload, response.IsReadOnly || r.Mode != nil && *r.Mode == schema.ReadOnly)
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
 }
 

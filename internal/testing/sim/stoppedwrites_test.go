@@ -111,3 +111,18 @@ func TestCreationThatOutlivesLeadershipDoesNotCountItsRowsAsExisting(t *testing.
 		}
 	})
 }
+
+func TestRelayedReadIsMarkedWhileWritesAreStopped(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.setMode(orderGroup, schema.StopWrites)
+		s.findRelay()
+		isRelayed := false
+		s.holdMessages(func(m message.Message) bool {
+			isRelayed = isRelayed || isRelayedRequest(m)
+			return false
+		})
+		requireEqual("the mark", s.execute(s.newKeyed(schema.GetOutcome, "absent")).IsReadOnly, true)
+		requireEqual("whether the read was relayed", isRelayed, true)
+		s.setMode(orderGroup, schema.ResumeWrites)
+	})
+}
