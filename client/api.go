@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -161,19 +162,29 @@ func (c *Client) CreateAccounts(ctx context.Context, accounts []NewAccount) (Cre
 
 func createRows[T any](ctx context.Context, c *Client, collection string, rows []T) (CreateCounts, error) {
 	var total CreateCounts
+	storedCount := 0
 	for chunk := range slices.Chunk(rows, MaxBulkRows) {
-		body, err := json.Marshal(map[string][]T{collection: chunk})
-		if err != nil {
-			return total, newInvalidRequestError("%v", err)
+		counts, err := createChunk(ctx, c, collection, chunk)
+		if err != nil && storedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
+			// An APIError would claim that nothing was stored.
+			err = &UnknownOutcomeError{Cause: fmt.Errorf("the first %d rows are stored, and the next request was refused: %w", storedCount, err)}
 		}
-		r := newPostRequest(nil, []byte("/v1/"+collection), body)
-		r.isBulk = true
-		counts, err := fetch[CreateCounts](ctx, c, r)
 		if err != nil {
 			return total, err
 		}
 		total.Created += counts.Created
 		total.Existing += counts.Existing
+		storedCount += len(chunk)
 	}
 	return total, nil
+}
+
+func createChunk[T any](ctx context.Context, c *Client, collection string, rows []T) (*CreateCounts, error) {
+	body, err := json.Marshal(map[string][]T{collection: rows})
+	if err != nil {
+		return nil, newInvalidRequestError("%v", err)
+	}
+	r := newPostRequest(nil, []byte("/v1/"+collection), body)
+	r.isBulk = true
+	return fetch[CreateCounts](ctx, c, r)
 }

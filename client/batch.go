@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 
 const (
 	maxBatchBytes = 1 << 20
+	// A batch with a retry gets one more timeout per bytesPerTimeout, in case its size was the cause on a slow link.
+	bytesPerTimeout = 64 << 10
 	// prefetchDistance is a number of items.
 	prefetchDistance = 3
 )
@@ -79,6 +82,9 @@ func (n *node) sendBatch(b *batch) {
 	e := &b.exchange
 	e.Request = httpclient.Request{Method: http.MethodPost, Path: batchPath, Cluster: b.items[0].exchange.Cluster, Body: append(e.Body, "]}"...)}
 	e.Handler, e.BatchSize, e.QueueDeadline = b, len(b.items), b.items[0].deadline
+	if slices.ContainsFunc(b.items, func(item *call) bool { return item.attemptCount > 0 }) {
+		e.Timeout *= time.Duration(1 + len(e.Body)/bytesPerTimeout)
+	}
 	n.send(n.host, e)
 }
 

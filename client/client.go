@@ -135,12 +135,25 @@ func (config *Config) validate() error {
 // Connect loads the routes, and connects to the endpoints and leaders, so that the first calls do not wait for that.
 // It is optional. A node that cannot be reached is no error.
 func (c *Client) Connect(ctx context.Context) error {
-	const maxConcurrentDials = 32
 	if !c.config.DisableRouting {
 		if _, err := c.GetRouting(ctx); err != nil {
 			return err
 		}
 	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		c.probeTargets(ctx)
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done(): // The probes in progress end with their own timeout.
+	}
+	return ctx.Err()
+}
+
+func (c *Client) probeTargets(ctx context.Context) {
+	const maxConcurrentDials = 32
 	targets := map[*node]bool{}
 	for _, group := range c.listGroups() {
 		targets[group.leader.Load()] = true
@@ -155,7 +168,7 @@ func (c *Client) Connect(ctx context.Context) error {
 			})
 		}
 	}
-	return cmp.Or(probes.Wait(), ctx.Err())
+	_ = probes.Wait() // A probe returns no error.
 }
 
 // Close releases connections and background goroutines. Calls in progress end after their current attempt.

@@ -86,10 +86,11 @@ type UnknownOutcomeError struct {
 
 func (e *UnknownOutcomeError) Error() string { return "outcome unknown: " + e.Cause.Error() }
 
-// Is matches ErrOutcomeUnknown and whatever Cause matches. There is no Unwrap method, so that errors.As
-// cannot present the last attempt's APIError as the result of the whole write.
+// Is matches ErrOutcomeUnknown and whatever Cause matches, except PreconditionFailed, after which a caller applies its
+// change again. There is no Unwrap method, so that errors.As cannot present the last attempt's APIError as the result of
+// the whole write.
 func (e *UnknownOutcomeError) Is(target error) bool {
-	return target == ErrOutcomeUnknown || errors.Is(e.Cause, target)
+	return target == ErrOutcomeUnknown || target != PreconditionFailed && errors.Is(e.Cause, target)
 }
 
 func newInvalidRequestError(format string, arguments ...any) error {

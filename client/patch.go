@@ -29,13 +29,14 @@ func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU
 	}
 	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
 		current, err := c.GetSKU(ctx, sku)
-		if err != nil {
+		if _, isRefusal := errors.AsType[*APIError](err); isRefusal {
 			return nil, err
+		} else if err != nil {
+			return nil, wrapFailure(http.MethodPatch, err)
 		}
 		patch.IfMatch = current.ETag
 		patched, err := c.sendPatch(ctx, sku, patch)
-		hasLostRace := errors.Is(err, PreconditionFailed) && !errors.Is(err, ErrOutcomeUnknown)
-		if !hasLostRace || time.Now().After(deadline) {
+		if !errors.Is(err, PreconditionFailed) || time.Now().After(deadline) {
 			return patched, err
 		}
 	}
@@ -49,7 +50,7 @@ func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SK
 	r := &request{
 		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch},
 		group:   c.findGroup(inventoryKind, hashName(sku)), isBulk: true,
-		isSentOnce: patch.IfMatch == "", // The first release has no ETag.
+		isSentOnce: patch.IfMatch == "" || patch.IfMatch == "*", // The first release has no ETag.
 	}
 	// A 412 after an unanswered attempt stays unknown. Reading the SKU cannot tell whose patch set its values.
 	return fetch[SKU](ctx, c, r, validateName("sku", sku), err)

@@ -65,6 +65,9 @@ func TestPatchAppliesAtMostOnce(t *testing.T) {
 			_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", patch)
 			mutex.Lock()
 			defer mutex.Unlock()
+			if errors.Is(err, client.ErrOutcomeUnknown) && errors.Is(err, client.PreconditionFailed) {
+				t.Errorf("the unknown outcome %v matches PreconditionFailed", err)
+			}
 			if !errors.Is(err, test.expectedErr) || sku != test.expected {
 				t.Fatalf("got the SKU %+v and error %v, expected %+v and %v", sku, err, test.expected, test.expectedErr)
 			}
@@ -73,6 +76,13 @@ func TestPatchAppliesAtMostOnce(t *testing.T) {
 }
 
 func TestPatchIsNotResentWithoutETag(t *testing.T) {
+	for _, ifMatch := range []string{"", "*"} {
+		requirePatchIsSentOnce(t, ifMatch)
+	}
+}
+
+func requirePatchIsSentOnce(t *testing.T, ifMatch string) {
+	t.Helper()
 	patches := make(chan struct{}, 1000)
 	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPatch {
@@ -81,7 +91,7 @@ func TestPatchIsNotResentWithoutETag(t *testing.T) {
 		}
 		_, _ = fmt.Fprint(w, "{}")
 	})
-	_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1))})
+	_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1)), IfMatch: ifMatch})
 	if !errors.Is(err, client.ErrOutcomeUnknown) || len(patches) != 1 {
 		t.Fatalf("got %v after %d requests, expected an unknown outcome after 1", err, len(patches))
 	}

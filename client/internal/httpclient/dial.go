@@ -1,17 +1,10 @@
 package httpclient
 
 import (
-	"cmp"
-	"context"
-	"crypto/tls"
 	"net"
-	"net/http/httptrace"
 	"os"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 const (
@@ -29,6 +22,8 @@ type dialState struct {
 	http1Until  time.Duration
 	// nextExtraDialAt delays a further HTTP/2 connection after a failed dial.
 	nextExtraDialAt time.Duration
+	// failedAddresses are the host name's IP addresses whose last dial failed.
+	failedAddresses []string
 }
 
 // dialForWaiting opens connections for the waiting exchanges. The caller holds the mutex.
@@ -66,62 +61,6 @@ func (h *Host) startDial(isHTTP1 bool) {
 		socket, multiplexed, err := h.negotiate(isHTTP1)
 		h.finishDial(socket, multiplexed, err)
 	}()
-}
-
-// withTimeoutAfterResolution starts the timeout at a dial's first connect. The resolver has its own timeouts, and would
-// never reach its second name server if every lookup were cancelled early.
-func withTimeoutAfterResolution(parent context.Context, timeout time.Duration) (context.Context, func()) {
-	ctx, cancel := context.WithCancelCause(parent)
-	startTimer := sync.OnceFunc(func() { time.AfterFunc(timeout, func() { cancel(os.ErrDeadlineExceeded) }) })
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectStart: func(_, _ string) { startTimer() }}), func() { cancel(nil) }
-}
-
-// negotiate opens a connection. multiplexed is nil if its protocol is HTTP/1.1.
-func (h *Host) negotiate(isHTTP1 bool) (socket net.Conn, multiplexed *http2Connection, err error) {
-	ctx, cancel := withTimeoutAfterResolution(h.lifetime, h.pool.DialTimeout)
-	defer cancel()
-	socket, err = h.openSocket(ctx, isHTTP1)
-	if err != nil && ctx.Err() != nil {
-		err = &net.OpError{Op: "dial", Net: "tcp", Err: context.Cause(ctx)}
-	}
-	if socket != nil {
-		if peer, isTCP := socket.RemoteAddr().(*net.TCPAddr); isTCP && peer.IP.IsLoopback() {
-			h.HasLoopbackPeer.Store(true)
-		}
-	}
-	tlsSocket, isTLS := socket.(*tls.Conn)
-	if err != nil || isHTTP1 || isTLS && tlsSocket.ConnectionState().NegotiatedProtocol != http2.NextProtoTLS {
-		return socket, nil, err
-	}
-	stopTimeout := context.AfterFunc(ctx, func() { closeSocket(socket) })
-	multiplexed = newHTTP2Connection(h, socket)
-	err = multiplexed.exchangePrefaces()
-	if !stopTimeout() {
-		return socket, nil, context.Cause(ctx)
-	}
-	if err == nil {
-		return socket, multiplexed, nil
-	}
-	closeSocket(socket)
-	if isTLS {
-		return socket, nil, err
-	}
-	// Plain HTTP has no negotiation: an HTTP/1.1 server answers the preface with an error, or closes the connection.
-	return h.negotiate(true)
-}
-
-func (h *Host) openSocket(ctx context.Context, isHTTP1 bool) (net.Conn, error) {
-	if h.scheme == "http" {
-		return new(net.Dialer).DialContext(ctx, "tcp", h.address)
-	}
-	config := cmp.Or(h.pool.TLS.Clone(), new(tls.Config))
-	config.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
-	if isHTTP1 {
-		config.NextProtos = config.NextProtos[1:]
-	}
-	config.ClientSessionCache = cmp.Or(config.ClientSessionCache, h.sessionCache)
-	config.DynamicRecordSizingDisabled = true // Each record is a write of its own.
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", h.address)
 }
 
 func (h *Host) finishDial(socket net.Conn, multiplexed *http2Connection, err error) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -19,6 +20,9 @@ func init() {
 		return connWithoutDeadline{client}, nil
 	}}
 }
+
+// HostWithTwoAddresses resolves to FirstOfTwoAddresses and then to 127.0.0.1.
+const HostWithTwoAddresses, FirstOfTwoAddresses = "0.delay.test.two.test", "127.0.0.2"
 
 // FormatHost returns a name that resolves to 127.0.0.1 after delay.
 func FormatHost(delay time.Duration) string {
@@ -45,10 +49,16 @@ func answerQuery(conn net.Conn) {
 		m.RCode = dnsmessage.RCodeNameError
 	} else if question.Type == dnsmessage.TypeA {
 		time.Sleep(time.Duration(milliseconds) * time.Millisecond)
-		m.Answers = []dnsmessage.Resource{{
-			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
-			Body:   &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}},
-		}}
+		addresses := []string{"127.0.0.1"}
+		if question.Name.String() == HostWithTwoAddresses+"." {
+			addresses = []string{FirstOfTwoAddresses, "127.0.0.1"}
+		}
+		for _, address := range addresses {
+			m.Answers = append(m.Answers, dnsmessage.Resource{
+				Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
+				Body:   &dnsmessage.AResource{A: netip.MustParseAddr(address).As4()},
+			})
+		}
 	}
 	if answer, err := m.Pack(); err == nil {
 		_, _ = conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))

@@ -1,0 +1,13 @@
+# A large batch never finished on a slow link
+
+**Found by** an independent tester of the clients (a model), after the fix in `batch-timeout-never-grew.md`.
+
+**Symptom.** A batch whose upload took longer than eight attempt timeouts was resent until its checkouts ended unknown.
+
+**Cause.** A batch of up to 1 MiB had the timeout of one checkout.
+
+**Fix.** A batch that contains a retry gets the timeout once more per 64 KiB. Smaller batches would share the same link, and all time out together.
+
+**Test.** `TestRetryOfLargeBatchGetsTimeForItsSize`, with an emulated link. The tester's script was not kept.
+
+**Cost.** A retried large batch at a node that acknowledges it and never answers waits up to 17 times as long.
