@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
 // generationsFileName is in the data directory. The file has the highest known generation of each node, which may exceed
@@ -25,7 +26,7 @@ func listGenerations(config *config.Config) []uint32 {
 }
 
 // mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. After a corrupt
-// file it first removes markDirectory, if any, because the verification of the disk restores the lost generations.
+// file it first revokes the mark in markDirectory, if any, because the verification of the disk restores the lost generations.
 func (n *node) mergeStoredGenerations(markDirectory string) error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	stored, err := readGenerations(path, len(n.generations))
@@ -39,7 +40,7 @@ func (n *node) mergeStoredGenerations(markDirectory string) error {
 		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", n.self.Generation, n.Name, generation, path)
 	}
 	if markDirectory != "" && isCorrupt {
-		if err := os.RemoveAll(markDirectory); err != nil {
+		if err := wal.RevokeMark(wal.NewOSFileSystem(markDirectory)); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,10 @@ func TestMergeStoredGenerations(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			markPath := filepath.Join(markDirectory, "wal-mark")
+			if err := os.WriteFile(markPath, nil, 0o600); err != nil {
+				t.Fatal(err)
+			}
 			err = n.mergeStoredGenerations(markDirectory)
 			if test.expectedError != "" {
 				if err == nil || !strings.Contains(err.Error(), test.expectedError) {
@@ -60,8 +64,8 @@ func TestMergeStoredGenerations(t *testing.T) {
 			if !slices.Equal(n.generations, test.expected) || !slices.Equal(saved, test.expected) {
 				t.Errorf("merged %v and saved %v; expected %v", n.generations, saved, test.expected)
 			}
-			if _, err := os.Stat(markDirectory); (err == nil) != test.isMarkKept {
-				t.Errorf("stat of the mark directory returned %v; expected it to exist: %t", err, test.isMarkKept)
+			if _, err := os.Stat(markPath); (err == nil) != test.isMarkKept {
+				t.Errorf("stat of the mark returned %v; expected it to exist: %t", err, test.isMarkKept)
 			}
 		})
 	}

@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+	"unicode"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -26,9 +28,12 @@ const (
 	verificationPause = 50 * time.Millisecond
 )
 
-// switchMarkDirectory removes both marks if the previous process had another mark directory, or none. A mark that
-// does not follow the log's writes would later prove an old copy of the disk.
+// switchMarkDirectory revokes the marks of earlier generations and, if the previous process had another mark directory or
+// none, both of theirs. A mark that does not follow the log's writes would later prove an old copy of the disk.
 func (n *node) switchMarkDirectory(markDirectory string) error {
+	if err := inheritMarks(markDirectory); err != nil {
+		return fmt.Errorf("move the mark of an earlier generation to %s: %w", markDirectory, err)
+	}
 	previous, err := os.ReadFile(filepath.Join(n.DataDirectory, markPathFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -40,11 +45,33 @@ func (n *node) switchMarkDirectory(markDirectory string) error {
 		if !filepath.IsAbs(directory) {
 			continue
 		}
-		if err := wal.RemoveMark(wal.NewOSFileSystem(directory)); err != nil {
+		if err := wal.RevokeMark(wal.NewOSFileSystem(directory)); err != nil {
 			return fmt.Errorf("invalidate the proof of the disk in the run directory: %w", err)
 		}
 	}
 	return n.directory.ReplaceFile(markPathFileName, []byte(markDirectory))
+}
+
+// inheritMarks creates markDirectory from that of another generation in this boot, whose mark can still show a loss.
+func inheritMarks(markDirectory string) error {
+	if _, err := os.Stat(markDirectory); markDirectory == "" || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	runDirectory, name := filepath.Split(markDirectory)
+	entries, err := os.ReadDir(runDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	trimGeneration := func(name string) string { return strings.TrimRightFunc(name, unicode.IsDigit) }
+	for _, entry := range entries {
+		if path := filepath.Join(runDirectory, entry.Name()); trimGeneration(entry.Name()) == trimGeneration(name) {
+			if err := wal.RevokeMark(wal.NewOSFileSystem(path)); err != nil {
+				return err
+			}
+			return os.Rename(path, markDirectory)
+		}
+	}
+	return nil
 }
 
 // verifyLog reports the damage that the log had at the start, and then finds and repairs new damage until ctx ends.

@@ -121,7 +121,7 @@ func (g *raftGroup) receiveBootstrapReply(from layout.NodeID, reader *codec.Read
 		}
 	}
 	if g.log.hardState.Term == 0 && g.hasEmptyLog() && g.describeBootstrapWait(0) == "" {
-		g.log.hardState.Term, g.log.hardState.Damage = preparedTerm, raftlog.Undamaged
+		g.log.hardState.Term = preparedTerm
 		g.writeTerm()
 	}
 }

@@ -91,12 +91,20 @@ func (g *raftGroup) summarizeReports() reportSummary {
 			continue
 		}
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
-		s.damageCounts[report.damage]++
 		if report.hasRolledBackDisk {
 			s.rolledBackMembers = append(s.rolledBackMembers, g.Members[member])
 		}
 		if s.floor.isBefore(report.last) {
 			s.floor = report.last
+		}
+	}
+	for _, report := range g.recovery.reports {
+		switch {
+		case report == nil:
+		case report.damage == raftlog.Empty && report.term >= preparedTerm && max(s.floor.index, s.commit) == 0:
+			s.damageCounts[raftlog.Undamaged]++ // Neither the witnesses nor the members know of anything that it could have lost.
+		default:
+			s.damageCounts[report.damage]++
 		}
 	}
 	return s

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"math"
 	"slices"
-	"syscall"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
@@ -50,6 +48,8 @@ func (r *recovery) assessDamage(voidNames []string) error {
 		damage, r.damage = raftlog.RolledBack, fmt.Errorf("the log ends at frame %d, but frame %d was written", r.last.Sequence, r.mark.Last.Sequence)
 	case !hasMark && r.mayHaveUnreadableFrames(voidNames):
 		damage, r.damage = raftlog.Corrupt, fmt.Errorf("an unreadable block may hold frame %d", r.last.Sequence+1)
+	case r.isMarkPresent && !hasMark && len(r.segments) > 0:
+		damage, r.damage = raftlog.RolledBack, fmt.Errorf("the log is not the one to which this node has written frame %d", r.mark.Last.Sequence)
 	case hasMark && r.isStartMissing():
 		r.damage = fmt.Errorf("segment %d is missing or has a corrupt header", r.firstNeeded)
 	}
@@ -101,13 +101,4 @@ func hasChecksumOfSuccessor(data []byte, previous position) bool {
 	byteOrder.PutUint64(corrected[12:], previous.Sequence+1)
 	_, isValid := parseFrame(corrected, previous.Checksum)
 	return isValid
-}
-
-// RemoveMark makes the next Open with runFiles return unverified groups.
-func RemoveMark(runFiles FileSystem) error {
-	// A corrupt path can be invalid, and names no mark either.
-	if err := runFiles.RemoveFile(markFileName); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) {
-		return err
-	}
-	return nil
 }

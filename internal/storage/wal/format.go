@@ -100,29 +100,6 @@ func parseSummaries(data []byte, version uint32) (groups []groupSummary, err err
 	return groups, err
 }
 
-// mark is the contents of the mark file, followed by a checksum.
-type mark struct {
-	Lineage     lineageID
-	Last        position
-	FirstNeeded uint64
-}
-
-const markSize = 16 + 12 + 8 + 4
-
-func (m mark) append(buffer []byte) []byte {
-	start := len(buffer)
-	buffer = append(buffer, m.Lineage[:]...)
-	buffer = byteOrder.AppendUint64(buffer, m.Last.Sequence)
-	buffer = byteOrder.AppendUint32(buffer, m.Last.Checksum)
-	buffer = byteOrder.AppendUint64(buffer, m.FirstNeeded)
-	return byteOrder.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
-}
-
-func parseMark(data []byte) (m mark, isValid bool) {
-	_, err := binary.Decode(data, byteOrder, &m)
-	return m, err == nil && bytes.Equal(m.append(nil), data)
-}
-
 func appendPreamble(buffer []byte, version uint32) []byte {
 	start := len(buffer)
 	buffer = byteOrder.AppendUint32(append(buffer, segmentMagic...), version)

@@ -57,7 +57,7 @@ func (h *harness) writeVersion3Log(obsoleteData []byte, previous position, recor
 		return result
 	}
 	files = createFiles("000001.wal", append(data, obsoleteData[min(len(data), len(obsoleteData)):]...))
-	h.files, h.runFiles = files, createFiles(markFileName, mark{Lineage: header.Lineage, Last: last, FirstNeeded: header.Number}.append(nil))
+	h.files, h.runFiles = files, createFiles(markFileName, mark{markFields: markFields{Lineage: header.Lineage, Last: last, FirstNeeded: header.Number}}.append(nil))
 	h.model = logModel{}.withRecords(records)
 	return files, offsets
 }

@@ -19,7 +19,6 @@ const (
 	maxPreallocation = 256 << 10
 	// maxRetainedBufferSize keeps one huge Append from pinning its buffer.
 	maxRetainedBufferSize = 8 << 20
-	markFileName          = "wal-mark"
 )
 
 // Options configures Open.
@@ -240,17 +239,6 @@ func writeAndSync(file File, data []byte, offset int) error {
 		return err
 	}
 	return file.Sync()
-}
-
-func (l *Log) writeMark(firstNeeded uint64) error {
-	if l.markFile == nil {
-		return nil
-	}
-	l.markBuffer = mark{l.lineage, l.last, firstNeeded}.append(l.markBuffer[:0])
-	if _, err := l.markFile.WriteAt(l.markBuffer, 0); err != nil {
-		return fmt.Errorf("write the log mark in the run directory: %w", err)
-	}
-	return nil
 }
 
 // reserveBuffer returns an empty, block-aligned buffer with capacity for size bytes, padding and preallocation.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -29,6 +28,8 @@ type recovery struct {
 	// firstNeeded is the number of the oldest needed segment, according to the newest header and the mark.
 	firstNeeded uint64
 	mark        mark
+	// isMarkPresent means that mark is set, and isMarkCurrent that it can prove the disk.
+	isMarkPresent, isMarkCurrent bool
 	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
 	isMarkConsistent bool
 	// tail is the data that follows the last valid frame.
@@ -63,9 +64,6 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 }
 
 func (r *recovery) recoverLog() error {
-	if err := r.readMark(); err != nil {
-		return err
-	}
 	voidNames, err := r.replayFiles()
 	if err != nil {
 		return err
@@ -73,10 +71,13 @@ func (r *recovery) recoverLog() error {
 	if err := r.assessDamage(voidNames); err != nil {
 		return err
 	}
-	isProven := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage &&
+	isProven := r.isMarkCurrent && r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage &&
 		r.mark.Last.Sequence <= r.last.Sequence && !r.isStartMissing() && r.damage == nil
 	if !isProven {
 		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
+			return err
+		}
+		if err := r.announceLineage(); err != nil {
 			return err
 		}
 		for i := range r.groups {
@@ -97,18 +98,6 @@ func (r *recovery) recoverLog() error {
 	return r.writeMark(r.segments[0].number)
 }
 
-func (r *recovery) readMark() error {
-	if r.options.RunFiles == nil {
-		return nil
-	}
-	data, err := r.options.RunFiles.ReadFile(markFileName, markSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	r.mark, r.isMarkConsistent = parseMark(data)
-	return err
-}
-
 // replayFiles replays the segments from the oldest needed one, and returns the names of the files without an intact header.
 func (r *recovery) replayFiles() (voidNames []string, err error) {
 	stored, voidNames, err := r.readHeaders()
@@ -117,6 +106,9 @@ func (r *recovery) replayFiles() (voidNames []string, err error) {
 	}
 	if len(stored) > 0 {
 		newest := stored[len(stored)-1]
+		if err := r.selectMark(newest.Lineage); err != nil {
+			return nil, err
+		}
 		r.firstNeeded = newest.FirstNeeded
 		if r.isMarkConsistent && r.mark.Lineage == newest.Lineage && r.mark.FirstNeeded <= newest.Number {
 			r.firstNeeded = max(r.firstNeeded, r.mark.FirstNeeded)

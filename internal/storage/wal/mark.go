@@ -1,0 +1,139 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"syscall"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// The run directory has two marks. The current one follows the log's writes, and is the only one that can prove a disk.
+// The earlier one is the last mark of a lineage that may have served clients. It keeps that evidence while the node runs
+// on a disk that cannot have served any, so a start on a wrong disk neither hides a loss nor discredits the right disk.
+const (
+	markFileName        = "wal-mark"
+	earlierMarkFileName = "wal-mark-earlier"
+	markSize            = 16 + 12 + 8 + 4
+	// provisionalBit is stored in the field FirstNeeded.
+	provisionalBit = 1 << 63
+)
+
+// markFields is the contents of a mark file, followed by a checksum.
+type markFields struct {
+	Lineage     lineageID
+	Last        position
+	FirstNeeded uint64
+}
+
+type mark struct {
+	markFields
+	// isProvisional means that no client depends on the lineage, so the mark is no evidence against another one.
+	isProvisional bool
+}
+
+func (m mark) append(buffer []byte) []byte {
+	if m.isProvisional {
+		m.FirstNeeded |= provisionalBit
+	}
+	start := len(buffer)
+	buffer = append(buffer, m.Lineage[:]...)
+	buffer = byteOrder.AppendUint64(buffer, m.Last.Sequence)
+	buffer = byteOrder.AppendUint32(buffer, m.Last.Checksum)
+	buffer = byteOrder.AppendUint64(buffer, m.FirstNeeded)
+	return byteOrder.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
+}
+
+// readMark returns nil if the file is missing or invalid.
+func readMark(runFiles FileSystem, name string) (*mark, error) {
+	data, err := runFiles.ReadFile(name, markSize)
+	// A corrupt path can be invalid, and names no mark either.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) {
+		return nil, err
+	}
+	m := new(mark)
+	_, _ = binary.Decode(data, byteOrder, &m.markFields) // Short data fails the comparison.
+	m.isProvisional, m.FirstNeeded = m.FirstNeeded&provisionalBit != 0, m.FirstNeeded&^provisionalBit
+	if !bytes.Equal(m.append(nil), data) {
+		m = nil
+	}
+	return m, nil
+}
+
+func saveMark(runFiles FileSystem, name string, m mark) error {
+	file, err := runFiles.OpenFile(name, false)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(m.append(nil), 0)
+	return errors.Join(err, file.Close())
+}
+
+// RevokeMark makes the next Open with runFiles return unverified groups. The mark can still show a loss.
+func RevokeMark(runFiles FileSystem) error {
+	current, err := readMark(runFiles, markFileName)
+	if current != nil && !current.isProvisional {
+		err = saveMark(runFiles, earlierMarkFileName, *current)
+	}
+	if err != nil {
+		return err
+	}
+	if err := runFiles.RemoveFile(markFileName); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return nil
+}
+
+// selectMark chooses the mark by which a log of lineage is judged.
+func (r *recovery) selectMark(lineage lineageID) error {
+	if r.options.RunFiles == nil {
+		return nil
+	}
+	selected, err := readMark(r.options.RunFiles, markFileName)
+	r.isMarkCurrent = selected != nil && (selected.Lineage == lineage || !selected.isProvisional)
+	if err == nil && !r.isMarkCurrent {
+		selected, err = readMark(r.options.RunFiles, earlierMarkFileName)
+	}
+	if selected != nil {
+		r.mark, r.isMarkPresent, r.isMarkConsistent = *selected, true, true
+	}
+	return err
+}
+
+// announceLineage precedes the first header of a new lineage, so that a crash before or after it leaves the same evidence.
+func (r *recovery) announceLineage() error {
+	if r.options.RunFiles == nil {
+		return nil
+	}
+	if err := RevokeMark(r.options.RunFiles); err != nil {
+		return err
+	}
+	return saveMark(r.options.RunFiles, markFileName, mark{markFields{Lineage: r.lineage}, true})
+}
+
+func (l *Log) writeMark(firstNeeded uint64) error {
+	if l.markFile == nil {
+		return nil
+	}
+	l.markBuffer = mark{markFields{l.lineage, l.last, firstNeeded}, !l.mayHaveServed()}.append(l.markBuffer[:0])
+	if _, err := l.markFile.WriteAt(l.markBuffer, 0); err != nil {
+		return fmt.Errorf("write the log mark in the run directory: %w", err)
+	}
+	return nil
+}
+
+// mayHaveServed is false for a disk that is known to be rolled back, or whose groups are all empty or damaged.
+func (l *Log) mayHaveServed() (mayHaveServed bool) {
+	for i := range l.groups {
+		group := &l.groups[i]
+		if group.HardState.HasKnownLoss {
+			return false
+		}
+		mayHaveServed = mayHaveServed || group.LastIndex > 0 && group.HardState.Damage == raftlog.Undamaged
+	}
+	return mayHaveServed
+}

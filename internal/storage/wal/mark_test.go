@@ -1,0 +1,48 @@
+package wal
+
+import (
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+func (h *harness) appendEntry(state raftlog.HardState) {
+	h.Helper()
+	entries := []raftlog.Entry{{Index: h.log.groups[0].LastIndex + 1, Term: 1}}
+	requireNoError(h, h.log.Append([]raftlog.Record{{Group: testGroups[0], Entries: entries, HardState: state}}))
+}
+
+func (h *harness) requireUnverifiedStart(files FileSystem, expected raftlog.Damage) {
+	h.Helper()
+	h.files = files
+	if state := h.reopen()[testGroups[0]].HardState; state.IsVerified || state.Damage != expected {
+		h.Fatalf("IsVerified is %t and Damage is %d, expected false and %d", state.IsVerified, state.Damage, expected)
+	}
+}
+
+var verifiedState = raftlog.HardState{Term: 1, IsVerified: true}
+
+func TestMarkOfAnotherLineageShowsRollback(t *testing.T) {
+	h, files := newMemoryHarness(t, 1)
+	h.appendEntry(verifiedState)
+	old := files.Clone()
+	h.runFiles = NewMemoryFileSystem()
+	h.requireUnverifiedStart(files, raftlog.Undamaged)
+	h.appendEntry(verifiedState)
+	h.requireUnverifiedStart(old, raftlog.RolledBack)
+}
+
+func TestMarkOutlivesStartsOnOtherDisks(t *testing.T) {
+	h, latest := newMemoryHarness(t, 1)
+	h.appendEntry(verifiedState)
+	old := latest.Clone()
+	h.appendEntry(verifiedState)
+	for range 2 {
+		h.requireUnverifiedStart(NewMemoryFileSystem(), raftlog.Undamaged)
+		h.requireUnverifiedStart(old.Clone(), raftlog.RolledBack)
+	}
+	h.appendEntry(verifiedState)
+	h.appendEntry(raftlog.HardState{Term: 1, IsVerified: true, HasKnownLoss: true})
+	h.requireUnverifiedStart(latest, raftlog.Undamaged)
+	h.requireUnverifiedStart(latest, raftlog.Undamaged)
+}
