@@ -76,7 +76,7 @@ func (s *hostedStore) stageSnapshot(stream io.Reader) (state.Snapshot, error) {
 }
 
 func (s *hostedStore) deliverSnapshot(event replication.SnapshotReceived) {
-	if event.Snapshot.GetIndex() > s.getReplica().GetAppliedIndex() {
+	if replica := s.getReplica(); event.Snapshot.GetIndex() > replica.GetAppliedIndex() && !replica.IsContradictedBy(event.Snapshot) {
 		s.ReplaceIfBlocked(event.Snapshot)
 	}
 	s.node.router.post(message.GetGroupPort(s.group.ID), event)

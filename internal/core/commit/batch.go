@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -48,6 +49,8 @@ const (
 	BarrierItem
 	// An AbortFormat1Item ends the remaining prepares of format 1, which sent no decision after a refusal.
 	AbortFormat1Item
+	// A HistoryItem precedes all other items of a stream. It continues with the replication.HistoryPoint of its leadership.
+	HistoryItem
 )
 
 // AppendDecision appends a CommitItem or an AbortItem.
@@ -137,6 +140,8 @@ func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 		case AbortFormat1Item:
 		case TallyItem:
 			ReadTally(items)
+		case HistoryItem:
+			replication.ReadHistoryPoint(items)
 		case BarrierItem:
 			schema.ReadBarrier(items)
 		default:

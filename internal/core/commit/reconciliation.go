@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -11,127 +13,135 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// RolledBack is the problem of a group whose Tally differs from a peer's.
-const RolledBack control.ProblemKind = "rolled_back"
+const (
+	// RolledBack is the problem of a group whose Comparison with a peer is no match.
+	RolledBack control.ProblemKind = "rolled_back"
+	// Unconfirmed is the problem of a group whose replication.Confirmation is overdue.
+	Unconfirmed control.ProblemKind = "unconfirmed"
+)
 
 // AcceptLoss is the event by which an operator lets a leader with the problem RolledBack continue.
 type AcceptLoss struct{}
 
-// ReconciliationTerms has the Raft terms that decide what a leader must prove before it serves.
+// ReconciliationTerms decides what a leader must prove before it serves.
 type ReconciliationTerms struct {
-	// Reconciled is replicated: the last term in which the tallies of all peers matched.
+	// Reconciled is replicated: the last Raft term in which the comparisons with all peers matched.
 	Reconciled uint64
-	// Unverified is local: the term up to which the group's disks may be old copies, or 0.
-	Unverified uint64
-	// Neighbors are on the same disks. If one was rolled back, so was this group, even if its own tallies match.
-	Neighbors []*replication.Replica
+	// Confirmation is local.
+	Confirmation replication.Confirmation
+	History      replication.History
 }
 
-// IsUnconfirmed is false for a replica that is still catching up to Unverified, whose Reconciled says nothing.
-func (t *ReconciliationTerms) IsUnconfirmed(appliedTerm uint64) bool {
-	return t.Unverified > 0 && t.Reconciled <= t.Unverified && t.Unverified <= appliedTerm
-}
-
-// Reconciliation is a leader's comparison of its tallies with those of its peers, which are the participants of an
+// Reconciliation is a leader's comparison of its history with what its peers know of it. They are the participants of an
 // order group or the coordinators of a participant. Raft cannot detect a rollback of all replicas; only a peer can.
 type Reconciliation struct {
-	layout    *layout.Layout
-	group     *layout.Group
-	neighbors []*replication.Replica
-	// pending has the peers whose tallies have not matched in this term.
-	pending    []layout.GroupID
-	mismatches map[layout.GroupID]mismatch
-	// isUnverified makes the leader refuse requests until its peers have confirmed its history.
-	isUnverified, isLossAccepted bool
-	refusal                      schema.Code
+	layout       *layout.Layout
+	group        *layout.Group
+	confirmation *replication.Confirmation
+	// pending has the peers whose comparisons have not matched in this term.
+	pending              []layout.GroupID
+	mismatches, accepted map[layout.GroupID]Comparison
+	isOwnLossAccepted    bool
 }
 
-type mismatch struct{ own, peer Tally }
-
-// NewReconciliation starts the comparison of a leader in raftTerm.
-func NewReconciliation(l *layout.Layout, group *layout.Group, terms ReconciliationTerms, raftTerm uint64) *Reconciliation {
-	r := &Reconciliation{
-		layout: l, group: group, neighbors: terms.Neighbors, pending: l.ListPeers(group.ID), mismatches: map[layout.GroupID]mismatch{},
-		isUnverified:   terms.IsUnconfirmed(raftTerm),
-		isLossAccepted: replication.WasDiskTrusted(terms.Reconciled, raftTerm),
+// NewReconciliation starts the comparison of a new leader.
+func NewReconciliation(l *layout.Layout, group *layout.Group, confirmation *replication.Confirmation) *Reconciliation {
+	return &Reconciliation{
+		layout: l, group: group, confirmation: confirmation, pending: l.ListPeers(group.ID),
+		mismatches: map[layout.GroupID]Comparison{}, accepted: map[layout.GroupID]Comparison{}, isOwnLossAccepted: confirmation.IsDiskTrusted,
 	}
-	r.refusal = r.computeRefusal()
-	return r
 }
 
-// Compare records a peer's tally. It reports whether that completes the reconciliation, which the leader then logs.
-func (r *Reconciliation) Compare(peer layout.GroupID, ownTally, peerTally Tally) (isCompleted bool) {
+// Compare records the result for a peer. It reports whether that completes the reconciliation, which the leader then logs.
+func (r *Reconciliation) Compare(peer layout.GroupID, comparison Comparison) (isCompleted bool) {
 	wasComplete := len(r.pending) == 0
 	r.pending = slices.DeleteFunc(r.pending, func(group layout.GroupID) bool { return group == peer })
 	delete(r.mismatches, peer)
-	if ownTally != peerTally {
-		r.pending, r.mismatches[peer] = append(r.pending, peer), mismatch{ownTally, peerTally}
+	if !comparison.IsMatch() {
+		r.pending, r.mismatches[peer] = append(r.pending, peer), comparison
 	}
-	r.refusal = r.computeRefusal()
-	if len(r.pending) > 0 {
-		return false
-	}
-	r.isUnverified, r.isLossAccepted = false, false
-	return !wasComplete
+	return len(r.pending) == 0 && !wasComplete
 }
 
-// HasLostCommits reports whether a peer's tally proves that this group was rolled back.
+// HasLostCommits reports whether a peer proves that this group was rolled back.
 func (r *Reconciliation) HasLostCommits() bool {
-	for _, m := range r.mismatches {
-		if m.own.Count <= m.peer.Count {
+	for _, c := range r.mismatches {
+		if r.group.Kind == layout.Order && c.hasCoordinatorLoss() || r.group.Kind != layout.Order && c.hasParticipantLoss() {
 			return true
 		}
 	}
 	return false
 }
 
-func (r *Reconciliation) computeRefusal() schema.Code {
+// GetRefusal returns the code with which the leader must answer every request, or schema.OK if it may serve.
+func (r *Reconciliation) GetRefusal() schema.Code {
+	switch {
 	// An inventory group that lost nothing keeps serving the other order groups.
-	if len(r.mismatches) > 0 && r.group.Kind != layout.Inventory || r.HasLostCommits() {
+	case len(r.mismatches) > 0 && (r.group.Kind != layout.Inventory || r.HasLostCommits()):
 		return schema.Unavailable
-	}
-	// Every sale has a charge, so an order group need not wait for inventory. Any coordinator can know of a participant's lost sale.
-	isRequired := func(peer layout.GroupID) bool {
-		return r.group.Kind != layout.Order || r.layout.Groups[peer].Kind == layout.Payment
-	}
-	if r.isUnverified && slices.ContainsFunc(r.pending, isRequired) {
+	case r.confirmation.IsPending: // A write to old disks would be lost when the latest ones return.
 		return schema.NotLeader
 	}
 	return schema.OK
 }
 
-// GetRefusal returns the code with which the leader must answer every request, or schema.OK if it may serve.
-func (r *Reconciliation) GetRefusal() schema.Code {
-	// A write to old disks would be lost when the latest ones return.
-	if r.refusal == schema.OK && slices.ContainsFunc(r.neighbors, (*replication.Replica).IsUnconfirmed) {
-		return schema.NotLeader
-	}
-	return r.refusal
-}
-
-// ListPending returns the peers whose tallies have not matched. The result is valid until the next Compare.
+// ListPending returns the peers whose comparisons have not matched. The result is valid until the next Compare.
 func (r *Reconciliation) ListPending() []layout.GroupID { return r.pending }
 
-// AcceptLoss overrides the present mismatches, if there are any.
-func (r *Reconciliation) AcceptLoss() { r.isLossAccepted = r.isLossAccepted || len(r.mismatches) > 0 }
+// AcceptLoss accepts the mismatches that ListProblems describes and, if one shows a loss of this group, all of that loss.
+func (r *Reconciliation) AcceptLoss() {
+	maps.Copy(r.accepted, r.mismatches)
+	r.isOwnLossAccepted = r.isOwnLossAccepted || r.HasLostCommits()
+}
 
-// IsLossAccepted reports whether an operator has accepted a loss since the last complete reconciliation.
-func (r *Reconciliation) IsLossAccepted() bool { return r.isLossAccepted }
+// GetConsent returns this side's consent for the stream with peer.
+func (r *Reconciliation) GetConsent(peer layout.GroupID) Consent {
+	return Consent{r.isOwnLossAccepted, r.accepted[peer]}
+}
 
-// ListProblems describes the first mismatch, if any.
+// ExpireConsent keeps a resolved mismatch with peer from excusing an equal one later.
+func (r *Reconciliation) ExpireConsent(peer layout.GroupID) { delete(r.accepted, peer) }
+
+// ListProblems describes the mismatches, or else an overdue confirmation.
 func (r *Reconciliation) ListProblems() []control.Problem {
 	if len(r.mismatches) == 0 {
+		return r.listConfirmationProblems()
+	}
+	var detail strings.Builder
+	for _, peer := range slices.Sorted(maps.Keys(r.mismatches)) {
+		detail.WriteString(r.describeMismatch(peer))
+	}
+	fmt.Fprintf(&detail, "Start all members of both groups from their latest disks, or restore a backup into a new cluster. "+
+		"To continue without the lost writes, run trust-disk for group %s on this node, and then audit", r.group.Name)
+	return []control.Problem{{Kind: RolledBack, Group: r.group.Name, Detail: detail.String()}}
+}
+
+func (r *Reconciliation) describeMismatch(peer layout.GroupID) string {
+	c, coordinator, participant := r.mismatches[peer], r.group.Name, r.layout.Groups[peer].Name
+	if r.group.Kind != layout.Order {
+		coordinator, participant = participant, coordinator
+	}
+	if c.Coordinator == c.Participant {
+		return fmt.Sprintf("%s was rolled back: it lacks the leadership that %s knows from its log entry %d. ", coordinator, participant, c.MissingIndex)
+	}
+	rolledBack := coordinator
+	if c.Participant.Count < c.Coordinator.Count {
+		rolledBack = participant
+	}
+	return fmt.Sprintf("%s was rolled back: %s has %d commits with %s, which has a different set of %d. ",
+		rolledBack, coordinator, c.Coordinator.Count, participant, c.Participant.Count)
+}
+
+func (r *Reconciliation) listConfirmationProblems() []control.Problem {
+	if !r.confirmation.IsOverdue {
 		return nil
 	}
-	peer := slices.Min(slices.Collect(maps.Keys(r.mismatches)))
-	m, name, peerName := r.mismatches[peer], r.group.Name, r.layout.Groups[peer].Name
-	rolledBack := name
-	if m.peer.Count < m.own.Count {
-		rolledBack = peerName
+	var names []string
+	for _, peer := range r.pending {
+		names = append(names, r.layout.Groups[peer].Name)
 	}
-	detail := fmt.Sprintf("%s was rolled back: %s has %d commits with %s, which has a different set of %d. "+
-		"Start all members of both groups from their latest disks, or restore a backup into a new cluster. "+
-		"To continue without the lost writes, run trust-disk for group %s on this node, and then audit",
-		rolledBack, name, m.own.Count, peerName, m.peer.Count, name)
-	return []control.Problem{{Kind: RolledBack, Group: name, Detail: detail}}
+	awaited := cmp.Or(strings.Join(names, ", "), "the other groups on its nodes")
+	detail := fmt.Sprintf("its majority has recovered, so it refuses requests until %s can confirm that its disks are not old copies. "+
+		"Start the members of those groups, and resolve their problems", awaited)
+	return []control.Problem{{Kind: Unconfirmed, Group: r.group.Name, Detail: detail}}
 }

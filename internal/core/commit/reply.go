@@ -2,6 +2,7 @@ package commit
 
 import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -25,15 +26,17 @@ const (
 
 // Opening is a participant's state when it has fenced a coordinator's earlier terms.
 type Opening struct {
-	Tally          Tally
-	IsLossAccepted bool
+	Tally   Tally
+	Consent Consent
+	// Point is that of the last HistoryItem from the coordinator's group.
+	Point replication.HistoryPoint
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
 
 // Append appends the encoding of o.
 func (o *Opening) Append(buffer []byte) []byte {
-	buffer = codec.AppendBool(o.Tally.Append(buffer), o.IsLossAccepted)
+	buffer = o.Point.Append(o.Consent.Append(o.Tally.Append(buffer)))
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -42,7 +45,7 @@ func (o *Opening) Append(buffer []byte) []byte {
 
 // ReadOpening reads a value written by Opening.Append, which extends to the end of reader.
 func ReadOpening(reader *codec.Reader) Opening {
-	o := Opening{Tally: ReadTally(reader), IsLossAccepted: reader.ReadBool()}
+	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Point: replication.ReadHistoryPoint(reader)}
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

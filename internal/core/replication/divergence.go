@@ -1,10 +1,10 @@
 package replication
 
 import (
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
+	"bytes"
+	"slices"
 
-	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A replica has diverged if it has committed entries that its group gave up, by trust-disk or by returning to older
@@ -16,20 +16,17 @@ const divergenceAdvice = "an operator: it has committed writes that the other me
 type logEnds struct{ last, committed position }
 
 func (l *memoryLog) getEnds() logEnds {
-	term, _ := l.Term(l.hardState.Commit) // alignLogWithCheckpoint keeps that index within the log.
-	return logEnds{l.getLast(), position{term, l.hardState.Commit}}
+	last := l.getLast()
+	commit := min(max(l.hardState.Commit, l.base.index), last.index)
+	term, _ := l.Term(commit) // That index is within the log.
+	return logEnds{last, position{term, commit}}
 }
 
-// isContradictedByQuorum counts the members whose history differs from own, and the verified ones whose logs cannot
-// contain r.initial.committed.
-func (r *recovery) isContradictedByQuorum(own historySpan) bool {
+// isContradictedByQuorum counts the verified members whose logs cannot contain r.initial.committed.
+func (r *recovery) isContradictedByQuorum() bool {
 	count := 0
 	for _, report := range r.reports {
-		if report == nil || report.hasRolledBackDisk {
-			continue
-		}
-		lacksCommit := report.last.index < r.initial.committed.index || report.last.term < r.initial.committed.term
-		if report.isVerified && lacksCommit || report.history.contradicts(own) {
+		if report != nil && report.isVerified && (report.last.index < r.initial.committed.index || report.last.term < r.initial.committed.term) {
 			count++
 		}
 	}
@@ -44,7 +41,7 @@ func (r *recovery) isContradictedByFence(fence position) bool {
 
 // tickDivergence stops the Raft node of a Replica that has found a divergence.
 func (g *raftGroup) tickDivergence() {
-	if g.replica.IsDiverged() && (g.recovery == nil || !g.recovery.isDiverged) {
+	if g.replica.isDiverged.Load() && (g.recovery == nil || !g.recovery.isDiverged) {
 		g.stopDivergedReplica()
 	}
 }
@@ -52,6 +49,10 @@ func (g *raftGroup) tickDivergence() {
 // detectDivergence stops the replica if an append or a snapshot of a current leader contradicts a committed entry.
 func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	commit := g.log.hardState.Commit
+	if m.GetTerm() >= g.log.hardState.Term && g.hasOtherEntries(m) {
+		g.stopDivergedReplica()
+		return true
+	}
 	if m.GetIndex() > commit || m.GetTerm() < g.log.hardState.Term {
 		return false
 	}
@@ -66,15 +67,24 @@ func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	return true
 }
 
+// hasOtherEntries reports whether Raft would take entries of another history for those of an append, by their positions.
+func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
+	l := &g.log
+	if len(m.Context) == historyIDSize && l.contains(position{m.GetLogTerm(), m.GetIndex()}) {
+		// The IDs of a snapshot that raft has not adopted yet say nothing about uncommitted entries.
+		if id, isKnown := g.findHistoryID(m.GetIndex()); isKnown && id != byteOrder.Uint64(m.Context) && g.replica.GetAppliedIndex() <= l.hardState.Commit {
+			return true
+		}
+	}
+	return slices.ContainsFunc(m.Entries, func(entry *pb.Entry) bool {
+		index := entry.GetIndex()
+		return index > l.base.index && l.contains(position{entry.GetTerm(), index}) && !bytes.Equal(entry.Data, l.entries[index-l.base.index-1].Data)
+	})
+}
+
 func (g *raftGroup) stopDivergedReplica() {
 	g.logger.Error("this replica waits for "+divergenceAdvice, "commit_index", g.log.hardState.Commit)
-	if g.role == raft.StateLeader {
-		g.postToReplica(leadershipChanged{})
-	}
 	g.startRecovery()
 	g.recovery.isDiverged = true
 	g.replica.isDiverged.Store(true)
-	// After a restart the replica must again meet a leader before it votes.
-	g.log.hardState.IsVerified = false
-	g.writeRecord(raftlog.Record{})
 }

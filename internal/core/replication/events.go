@@ -50,9 +50,13 @@ type EntriesCommitted struct{ Entries []raftlog.Entry }
 // LeaderChanged tells a StateMachine that its group has lost or found a leader.
 type LeaderChanged struct{}
 
-// RecoveredFromReports tells a StateMachine that its replica has recovered without a leader. Nothing in the group
-// then proves that its history up to Term is complete: all disks may be old copies.
-type RecoveredFromReports struct{ Term uint64 }
+// Confirmation tells a StateMachine whether its group's disks may be old copies. Until the first one they are not.
+type Confirmation struct {
+	// IsPending forbids answers to clients and decisions for peers. IsOverdue means that an operator should know.
+	IsPending, IsOverdue bool
+	// IsDiskTrusted means that the group has recovered by trust-disk, which accepts the loss of its own writes.
+	IsDiskTrusted bool
+}
 
 // position is a log position. Positions are ordered as Raft orders logs in an election.
 type position struct{ term, index uint64 }

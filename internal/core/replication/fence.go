@@ -14,6 +14,28 @@ type fence struct {
 	nonce       uint64
 	position    position
 	isCommitted bool
+	// stalledTicks counts the protocol ticks since the fence was proposed or the commit index became commit.
+	stalledTicks int
+	commit       uint64
+}
+
+// tickFences ends a leadership that cannot commit without the recovering members, which then recover from reports.
+// Raft would not end it, because a follower with a full disk answers heartbeats.
+func (g *raftGroup) tickFences() {
+	for member := range g.peers {
+		f := &g.peers[member].fence
+		if f.isCommitted || g.role != raft.StateLeader || f.position.term != g.leaderTerm || !g.set.clock.hasTicked {
+			continue
+		}
+		if f.stalledTicks++; f.commit != g.log.hardState.Commit {
+			f.stalledTicks, f.commit = 0, g.log.hardState.Commit
+		}
+		if f.stalledTicks > maxStalledTicks {
+			g.logger.Warn("stepped down, because nothing commits without the recovering members", "term", g.leaderTerm)
+			g.stopRaft()
+			g.scheduleRaftStart()
+		}
+	}
 }
 
 func (g *raftGroup) confirmFences() {
@@ -29,18 +51,17 @@ func (g *raftGroup) confirmFences() {
 }
 
 func (g *raftGroup) sendFloor(member int, nonce uint64, floor position) {
-	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, g.log.hardState.RecoveryTerm, encodeBool(g.role == raft.StateLeader)))
+	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, encodeBool(g.role == raft.StateLeader)))
 }
 
 func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 	nonce, floor := reader.ReadUint(), position{reader.ReadUint(), reader.ReadUint()}
-	recoveryTerm, isFromLeader := reader.ReadUint(), reader.ReadBool()
+	isFromLeader := reader.ReadBool()
 	switch r := g.recovery; {
 	case !g.isAwaitingFloor(nonce, reader):
 	case isFromLeader && r.isContradictedByFence(floor):
 		g.stopDivergedReplica()
 	default:
-		g.raiseRecoveryTerm(recoveryTerm)
 		g.adoptFloor(floor.term, floor)
 	}
 }

@@ -26,12 +26,12 @@ func (g *raftGroup) shouldForwardEntries(request *pb.Message) bool {
 }
 
 func (g *raftGroup) forwardEntries(request *pb.Message) {
-	payload := encodeRaftMessage(g.ID, &pb.Message{
+	payload := g.encodeWithHistory(&pb.Message{
 		Type: pb.MsgApp.Enum(), Term: new(g.log.getLast().term), LogTerm: request.LogTerm, Index: request.Index,
 		Entries: g.log.entries[request.GetIndex()-g.log.base.index:],
-	}, 0)
+	})
 	payload[0] = byte(message.ForwardedEntries)
-	g.sendToMember(int(request.GetFrom())-1, payload)
+	g.sendPayload(int(request.GetFrom())-1, payload)
 }
 
 func (g *raftGroup) receiveForwardedEntries(now time.Time, member int, reader *codec.Reader) {
@@ -40,7 +40,7 @@ func (g *raftGroup) receiveForwardedEntries(now time.Time, member int, reader *c
 	if m.GetType() != pb.MsgApp || g.role != raft.StatePreCandidate || m.GetTerm() != g.node.BasicStatus().GetTerm() {
 		return
 	}
-	if g.log.getLast().isBefore(position{m.GetTerm(), m.GetIndex() + uint64(len(m.Entries))}) {
+	if g.log.getLast().isBefore(position{m.GetTerm(), m.GetIndex() + uint64(len(m.Entries))}) && !g.hasOtherEntries(m) {
 		g.step(m)
 		_ = g.node.ForgetLeader() // It never fails for a follower.
 		g.campaign()

@@ -57,12 +57,9 @@ type raftGroup struct {
 	recovery               *recovery // nil once the disk is verified
 	detached               *detachedLog
 	bootstrap              bootstrap
-	// announcedRecoveryTerm is the Term of the last RecoveredFromReports.
-	announcedRecoveryTerm uint64
-	// restoredTerm is the term of the floor that this replica took from five restored disks, or 0.
-	restoredTerm      uint64
-	lastAppend        appendKey
-	lastAppendPayload []byte
+	confirmation           confirmation
+	lastAppend             appendKey
+	lastAppendPayload      []byte
 }
 
 // peer is the state for one other member.
@@ -81,6 +78,13 @@ type peer struct {
 	preVoteCount, preVoteTick int
 	// ignoredPreVote is that request, if this replica still had a leader.
 	ignoredPreVote *pb.Message
+	// committed is from the member's last trailer, and reportsConflict from its last report.
+	committed       committedPoint
+	reportsConflict bool
+	// noticeTick is when it was last told that its messages are not admitted.
+	noticeTick int
+	// epochSequence is the write that stores its disk epoch. voteEpoch was that epoch at its vote in voteTerm.
+	epochSequence, voteEpoch, voteTerm uint64
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }
@@ -125,6 +129,16 @@ func (g *raftGroup) startRaft() {
 	g.resetElection()
 }
 
+// stopRaft discards the RawNode, with all that it has not yet emitted.
+func (g *raftGroup) stopRaft() {
+	if g.role == raft.StateLeader {
+		g.postToReplica(leadershipChanged{})
+		g.announcer.SetLeader(g.host.tickAt, g.leaderTerm, -1)
+	}
+	g.nodeEpoch++
+	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
+}
+
 // step ignores errors, which only report a message that raft discarded.
 func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
 
@@ -137,17 +151,21 @@ func (g *raftGroup) isLeaderInTerm(term uint64) bool {
 }
 
 func (g *raftGroup) processReady(now time.Time) {
-	g.announceRecoveryTerm()
+	g.announceConfirmation()
 	for g.node != nil && g.node.HasReady() {
 		ready := g.node.Ready()
 		if ready.SoftState != nil || (ready.HardState != nil && ready.GetTerm() != g.leaderTerm) {
 			g.updateRole(now)
 		}
+		for _, m := range ready.Messages {
+			if m.GetType() == pb.MsgStorageAppend { // The appends to followers need the history IDs of these entries.
+				g.appendToLog(m)
+			}
+		}
 		var voteRequests []*pb.Message
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case pb.MsgStorageAppend:
-				g.appendToLog(m)
 			case pb.MsgStorageApply:
 				g.acknowledgeApply(m)
 			case pb.MsgVote:
@@ -179,7 +197,7 @@ func (g *raftGroup) updateRole(now time.Time) {
 	}
 	if g.role == raft.StateLeader {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
-		g.transfer = transfer{}
+		g.transfer, g.confirmation.electedTick = transfer{}, g.host.tickCount
 		g.postToReplica(leadershipChanged{g.leaderTerm})
 	} else if wasLeader {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
@@ -238,6 +256,9 @@ func (g *raftGroup) tick() {
 	g.postCommitted()
 	g.tickDetachedLog()
 	g.tickBootstrap()
+	g.tickConfirmation()
+	g.tickConflicts()
+	g.tickFences()
 	g.tickRecovery()
 	g.tickCatchUp()
 	g.tickApplyProgress()

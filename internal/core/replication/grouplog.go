@@ -59,9 +59,19 @@ func (g *raftGroup) alignLogWithCheckpoint() {
 }
 
 func (g *raftGroup) writeRecord(record raftlog.Record) {
-	g.log.hardState.Commit = min(g.log.hardState.Commit, g.log.getLast().index)
+	committed := g.getCommittedPoint()
+	g.log.hardState.Commit, g.log.hardState.HistoryID = committed.Index, committed.ID
 	record.Group, record.HardState = g.ID, g.log.hardState
 	g.host.records = append(g.host.records, record)
+}
+
+// writeHardState leaves a detached log's commit index, which is beyond the entries in memory, unchanged.
+func (g *raftGroup) writeHardState() {
+	if g.detached == nil {
+		g.writeRecord(raftlog.Record{})
+	} else {
+		g.host.records = append(g.host.records, raftlog.Record{Group: g.ID, HardState: g.log.hardState})
+	}
 }
 
 func appendEntries(converted []raftlog.Entry, entries []*pb.Entry) []raftlog.Entry {
@@ -77,6 +87,8 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 	mustWrite := len(m.Entries) > 0
 	if m.Term != nil {
 		mustWrite = mustWrite || m.GetTerm() != hardState.Term || m.GetVote() != hardState.Vote
+		// The stored commit index must show which history the disk has.
+		mustWrite = mustWrite || g.log.chain.countUpTo(m.GetCommit()) > g.log.chain.countUpTo(hardState.Commit)
 		hardState.Term, hardState.Vote, hardState.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
 	if metadata := m.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {

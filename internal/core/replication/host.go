@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -78,14 +79,7 @@ func NewHost(options HostOptions) *Host {
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
 func (h *Host) AddGroup(replica *Replica, stored raftlog.GroupLog) {
-	g := newRaftGroup(h, replica, stored)
-	for _, other := range h.groups {
-		if other.set == g.set {
-			replica.linkNeighbor(other.replica)
-			other.replica.linkNeighbor(replica)
-		}
-	}
-	h.groups = append(h.groups, g)
+	h.groups = append(h.groups, newRaftGroup(h, replica, stored))
 }
 
 func (h *Host) findGroup(id layout.GroupID) *raftGroup {
@@ -138,16 +132,24 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	if g == nil || reader.Err() != nil {
 		return
 	}
-	switch messageType {
-	case message.LeaderQuery:
+	switch member := g.FindMember(m.From.Node); {
+	case messageType == message.LeaderQuery:
 		g.announcer.AnswerQuery(now, m.From)
-	case message.BootstrapQuery:
+	case messageType == message.BootstrapQuery:
 		g.answerBootstrapQuery(m.From, &reader)
-	case message.BootstrapReply:
+	case messageType == message.BootstrapReply:
 		g.receiveBootstrapReply(m.From.Node, &reader)
+	case member < 0 || member == g.self:
+	case messageType == message.Probe:
+		g.set.receiveProbe(now, m.From.Node, &reader)
+	default:
+		g.receiveFromMember(now, member, messageType, reader)
 	}
-	member := g.FindMember(m.From.Node)
-	if member < 0 || member == g.self {
+}
+
+func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType message.Type, reader codec.Reader) {
+	sender, isValid := cutTrailer(&reader)
+	if !isValid || !g.admitMessage(member, messageType, &sender) {
 		return
 	}
 	switch messageType {
@@ -161,12 +163,10 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 		}
 	case message.ForwardedEntries:
 		g.receiveForwardedEntries(now, member, &reader)
-	case message.Probe:
-		g.set.receiveProbe(now, m.From.Node, &reader)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:
-		g.receiveRecoveryReport(member, &reader)
+		g.receiveRecoveryReport(member, &reader, &sender)
 	case message.RecoveryFence:
 		g.receiveRecoveryFence(&reader)
 	case message.CheckpointRequest:

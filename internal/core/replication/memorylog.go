@@ -23,8 +23,8 @@ type memoryLog struct {
 	// endOffsets[i] is the cumulative size up to and including entries[i].
 	endOffsets []int
 	baseOffset int
-	// maxHistoryIndex is at least the index of the last entry with a historyCommand.
-	maxHistoryIndex uint64
+	// chain has a point for each of the entries with a historyCommand.
+	chain historyChain
 }
 
 func newConfState() *pb.ConfState { return &pb.ConfState{Voters: []uint64{1, 2, 3, 4, 5}} }
@@ -93,8 +93,9 @@ func (l *memoryLog) countBytes(after, last uint64) int {
 
 // appendEntry replaces all entries from the index of entry upward.
 func (l *memoryLog) appendEntry(entry *pb.Entry) {
+	l.chain = l.chain[:l.chain.countUpTo(entry.GetIndex()-1)]
 	if isHistoryEntry(entry.Data) {
-		l.maxHistoryIndex = entry.GetIndex()
+		l.chain = append(l.chain, HistoryPoint{entry.GetIndex(), byteOrder.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:])})
 	}
 	keptCount := entry.GetIndex() - l.base.index - 1
 	offset := l.baseOffset + l.countBytes(l.base.index, entry.GetIndex()-1) + len(entry.Data) + entryOverheadBytes
@@ -103,7 +104,7 @@ func (l *memoryLog) appendEntry(entry *pb.Entry) {
 }
 
 func (l *memoryLog) reset(base position) {
-	l.base, l.entries, l.endOffsets = base, nil, nil
+	l.base, l.entries, l.endOffsets, l.chain = base, nil, nil, nil
 }
 
 // truncate discards the oldest entries, at most up to maxIndex, until about retainedBytes remain.
@@ -116,6 +117,7 @@ func (l *memoryLog) truncate(maxIndex uint64, retainedBytes int) {
 		return
 	}
 	l.base, l.baseOffset = position{l.entries[count-1].GetTerm(), l.entries[count-1].GetIndex()}, l.endOffsets[count-1]
+	l.chain = l.chain[l.chain.countUpTo(l.base.index):]
 	clear(l.entries[:count])
 	l.entries, l.endOffsets = l.entries[count:], l.endOffsets[count:]
 }

@@ -1,9 +1,10 @@
 package replication
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -21,8 +22,9 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
 			return
 		}
 	case pb.MsgVoteResp:
-		reader := codec.NewReader(m.Context)
-		g.raiseRecoveryTerm(reader.ReadUint())
+		if !g.admitVote(m) {
+			return
+		}
 	case pb.MsgAppResp:
 		if !m.GetReject() {
 			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
@@ -45,7 +47,6 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		g.sendToMember(member, encodeRaftMessage(g.ID, m, g.getCampaignID(m.GetTerm())))
 		return
 	case m.GetType() == pb.MsgVoteResp:
-		m.Context = codec.AppendUint(nil, g.log.hardState.RecoveryTerm) // Raft does not use this field of a vote.
 		g.sendToMember(member, encodeRaftMessage(g.ID, m, p.campaignID))
 		return
 	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):
@@ -63,7 +64,7 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		}
 		p.canProbe = false
 	}
-	g.sendToMember(member, g.encodeMessage(m))
+	g.sendPayload(member, g.encodeMessage(m))
 }
 
 // needsHeartbeat is false while appends and their acknowledgements do a heartbeat's job.
@@ -81,15 +82,30 @@ type appendKey struct {
 // encodeMessage shares one payload among the followers that get the same append.
 func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
 	if len(m.Entries) == 0 {
-		return encodeRaftMessage(g.ID, m, 0)
+		return g.encodeWithHistory(m)
 	}
 	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
-		g.lastAppend, g.lastAppendPayload = key, encodeRaftMessage(g.ID, m, 0)
+		g.lastAppend, g.lastAppendPayload = key, g.encodeWithHistory(m)
 	}
 	return g.lastAppendPayload
 }
 
+// encodeWithHistory returns a payload with its trailer. An append has the history ID as of the entry that it follows.
+func (g *raftGroup) encodeWithHistory(m *pb.Message) []byte {
+	if m.GetType() == pb.MsgApp && g.log.contains(position{m.GetLogTerm(), m.GetIndex()}) {
+		if id, isKnown := g.findHistoryID(m.GetIndex()); isKnown {
+			m.Context = byteOrder.AppendUint64(nil, id) // Raft does not use this field of an append.
+		}
+	}
+	return g.appendTrailer(encodeRaftMessage(g.ID, m, 0))
+}
+
+// sendToMember adds the trailer to a copy of payload.
 func (g *raftGroup) sendToMember(member int, payload []byte) {
+	g.sendPayload(member, g.appendTrailer(slices.Clip(payload)))
+}
+
+func (g *raftGroup) sendPayload(member int, payload []byte) {
 	g.set.links[g.getSetMember(member)].hasTraffic = true
 	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
 }

@@ -6,45 +6,54 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// Reconciler is a StateMachine whose peers must confirm its history after RecoveredFromReports.
+// Reconciler is a StateMachine whose peers must confirm its history while a Confirmation is pending.
 type Reconciler interface {
-	// GetReconciliationState returns the state after the entries up to one of appliedTerm.
-	GetReconciliationState(appliedTerm uint64) ReconciliationState
-	// AddNeighbor names the node's replica of another group on the same five disks.
-	AddNeighbor(neighbor *Replica)
+	GetReconciliationState() ReconciliationState
+	// SetHistory precedes all other calls.
+	SetHistory(history History)
 }
 
 // ReconciliationState is what a replica knows of its peers' confirmation.
 type ReconciliationState struct {
 	// ReconciledTerm is the last term in which all peers confirmed the history.
 	ReconciledTerm uint64
-	// IsUnconfirmed means that the confirmation is outstanding.
-	IsUnconfirmed bool
 	// HasLostCommits means that a peer has commits which the group lacks. Only a leader knows that.
 	HasLostCommits bool
 }
 
 // publishedReconciliation is the ReconciliationState as of a Replica's last Flush, for other goroutines.
 type publishedReconciliation struct {
-	reconciledTerm                atomic.Uint64
-	isUnconfirmed, hasLostCommits atomic.Bool
+	reconciledTerm atomic.Uint64
+	hasLostCommits atomic.Bool
 }
 
 func (r *Replica) publishReconciliation() {
 	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler {
-		state := reconciler.GetReconciliationState(r.applied.term)
+		state := reconciler.GetReconciliationState()
 		r.reconciledTerm.Store(state.ReconciledTerm)
-		r.isUnconfirmed.Store(state.IsUnconfirmed)
 		r.hasLostCommits.Store(state.HasLostCommits)
 	}
 }
 
-// IsUnconfirmed returns that field of the ReconciliationState as of the last Flush. Any goroutine may call it.
-func (r *Replica) IsUnconfirmed() bool { return r.isUnconfirmed.Load() }
+// History is a Reconciler's access to its group's applied history, and to the points that it keeps of its peers' histories.
+type History struct{ replica *Replica }
 
-// linkNeighbor makes r wait for the confirmation of neighbor. That of an inventory group would need every order group.
-func (r *Replica) linkNeighbor(neighbor *Replica) {
-	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler && neighbor.Group.Kind != layout.Inventory {
-		reconciler.AddNeighbor(neighbor)
-	}
+// GetLeadershipPoint returns the point that only histories with the current leadership have, once it is applied.
+func (h History) GetLeadershipPoint() (point HistoryPoint, isApplied bool) {
+	point = h.replica.getLastPoint()
+	return point, point.Index > h.replica.leadingIndex
+}
+
+// ContainsPoint reports whether the applied history has point.
+func (h History) ContainsPoint(point HistoryPoint) bool {
+	lastIndex := h.replica.applied.index
+	return point.Index <= lastIndex && !h.replica.getChain().contradicts(point, lastIndex)
+}
+
+// GetPeerPoint returns the last point of SetPeerPoint, or the zero value.
+func (h History) GetPeerPoint(peer layout.GroupID) HistoryPoint { return h.replica.peerPoints[peer] }
+
+// SetPeerPoint changes replicated state, so only StateMachine.Apply may call it.
+func (h History) SetPeerPoint(peer layout.GroupID, point HistoryPoint) {
+	h.replica.peerPoints[peer] = point
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -56,11 +55,12 @@ type recovery struct {
 }
 
 func (g *raftGroup) startRecovery() {
-	g.nodeEpoch++
-	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
+	g.stopRaft()
+	g.log.hardState.IsVerified = false
 	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount}
 	g.alignLogWithCheckpoint()
 	g.recovery.initial = g.log.getEnds()
+	g.startDiskEpoch()
 }
 
 func (g *raftGroup) tickRecovery() {
@@ -71,7 +71,8 @@ func (g *raftGroup) tickRecovery() {
 	case r == nil || r.isDiverged:
 	case !r.hasFloor:
 		if g.host.tickCount%recoveryRequestTicks == 0 {
-			g.requestReports()
+			g.expireLeaderReports()
+			g.requestReports(r.nonce)
 		}
 	case r.isTrusted: // The operator may need minutes to trust enough members. Another trust-disk requests a new floor.
 	case r.lastPosition != g.log.getLast():
@@ -113,6 +114,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
 	report := g.sendReport(member, nonce)
 	switch f := &g.peers[member].fence; {
+	case nonce == 0 || g.hasConflict(member):
 	case g.isWaitingForLogOf(member):
 		// Only that member can lead, so the operator's trust must cover it too.
 		g.sendFloor(member, nonce, g.recovery.floor)
@@ -137,11 +139,6 @@ func (g *raftGroup) isAwaitingFloor(nonce uint64, reader *codec.Reader) bool {
 	return reader.Err() == nil && g.recovery != nil && !g.recovery.hasFloor && g.recovery.nonce == nonce
 }
 
-// WasDiskTrusted reports whether an operator used trust-disk between two of a group's terms, the first of which is recent.
-func WasDiskTrusted(earlierTerm, laterTerm uint64) bool {
-	return laterTerm > earlierTerm+trustedTermGap
-}
-
 func (g *raftGroup) trustDisk() {
 	if g.detached != nil {
 		g.discardDetachedLog()
@@ -152,20 +149,6 @@ func (g *raftGroup) trustDisk() {
 			g.startRecovery()
 		}
 		g.recovery.isTrusted = true
-	}
-}
-
-// raiseRecoveryTerm takes effect on disk with the next record. Fences and votes carry the term, so every later leader
-// has it: its voters include a member of the majority that recovered.
-func (g *raftGroup) raiseRecoveryTerm(term uint64) {
-	g.log.hardState.RecoveryTerm = max(g.log.hardState.RecoveryTerm, term)
-}
-
-// announceRecoveryTerm must precede the event of an election.
-func (g *raftGroup) announceRecoveryTerm() {
-	if term := g.log.hardState.RecoveryTerm; term != g.announcedRecoveryTerm {
-		g.announcedRecoveryTerm = term
-		g.postToReplica(RecoveredFromReports{Term: term})
 	}
 }
 

@@ -83,8 +83,11 @@ type Replica struct {
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
-	// historyID is replicated; see history.go.
-	historyID atomic.Uint64
+	// chain and peerPoints are replicated; see history.go and History.
+	chain      atomic.Pointer[historyChain]
+	peerPoints map[layout.GroupID]HistoryPoint
+	// leadingIndex is the first entry of electedTerm.
+	leadingIndex uint64
 
 	unsavedBytes       int
 	checkpointAt       time.Time
@@ -95,16 +98,23 @@ type Replica struct {
 	isProbePending atomic.Bool
 	// isDiverged is final. Such a replica applies and saves nothing more.
 	isDiverged atomic.Bool
+	// isContested means that the replica has a conflict and no leader; see conflicts.go.
+	isContested atomic.Bool
 	publishedReconciliation
 	statusMutex  sync.Mutex
 	status       control.GroupStatus
 	inDoubtSince time.Time
+	// committedPoint is that of the Host, as of its last tick.
+	committedPoint HistoryPoint
 }
 
 // NewReplica returns a replica at the store's checkpoint.
 func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) {
 	r := &Replica{ReplicaOptions: options, machine: machine}
 	r.prefetcher, _ = machine.(Prefetcher)
+	if reconciler, isReconciler := machine.(Reconciler); isReconciler {
+		reconciler.SetHistory(History{r})
+	}
 	r.adoptCheckpoint()
 	r.reportedCheckpoint = r.applied
 	return r, nil
@@ -112,9 +122,10 @@ func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) 
 
 func (r *Replica) adoptCheckpoint() {
 	r.applied, r.unsavedBytes, r.isRestored = r.getDurableCheckpoint().position, 0, false
-	historyID, _ := cutHistoryID(r.Store.GetCheckpoint().Metadata)
-	r.historyID.Store(historyID)
-	r.appliedIndex.Store(r.applied.index)
+	metadata := decodeMetadata(r.applied.index, r.Store.GetCheckpoint().Metadata)
+	r.appliedIndex.Store(r.applied.index) // hasOtherEntries needs this before the chain.
+	r.chain.Store(&metadata.chain)
+	r.peerPoints = metadata.peerPoints
 }
 
 // restoreMachine is not part of NewReplica, because Restore reads rows, and their repair needs a running node.
@@ -122,7 +133,7 @@ func (r *Replica) restoreMachine() {
 	if r.isRestored {
 		return
 	}
-	_, metadata := cutHistoryID(r.Store.GetCheckpoint().Metadata)
+	metadata := decodeMetadata(r.applied.index, r.Store.GetCheckpoint().Metadata).machine
 	if err := r.machine.Restore(metadata); err != nil {
 		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.index, err))
 	}
@@ -181,7 +192,7 @@ func (r *Replica) pollStore(now time.Time) {
 // applyEntries stops where the store would make it wait. The store's next event continues from there.
 func (r *Replica) applyEntries(now time.Time) {
 	count := 0
-	for ; count < len(r.unapplied) && len(r.snapshots) == 0 && !r.IsDiverged() && r.freeBufferSpace(); count++ {
+	for ; count < len(r.unapplied) && len(r.snapshots) == 0 && !r.isDiverged.Load() && r.freeBufferSpace(); count++ {
 		if r.prefetcher != nil && r.prefetchedCount == 0 {
 			r.prefetchedCount = r.prefetchEntries(r.unapplied[count:])
 		}
@@ -238,7 +249,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		case len(command) == 0:
 		case command[0] != historyCommand:
 			r.machine.Apply(now, command)
-		case !r.applyHistory(command):
+		case !r.applyHistory(entry.Index, command):
 			r.isDiverged.Store(true)
 			r.unsavedBytes = 0
 			return
@@ -262,6 +273,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	case entry.Term != r.electedTerm:
 	case r.proposer == nil:
 		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
+		r.leadingIndex = entry.Index
 		r.startHistory()
 		r.machine.StartLeading(now, r.proposer)
 		r.deliverDeferred(now)
@@ -289,7 +301,7 @@ func (r *Replica) stopLeading(now time.Time) {
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {
 	r.restoreMachine()
-	return prependHistoryID(r.historyID.Load(), r.machine.EncodeMetadata())
+	return checkpointMetadata{r.getChain(), r.peerPoints, r.machine.EncodeMetadata()}.encode()
 }
 
 func (r *Replica) saveCheckpoint() {
@@ -302,6 +314,9 @@ func (r *Replica) installSnapshots() {
 		event := r.snapshots[0]
 		snapshot := position{event.Snapshot.GetTerm(), event.Snapshot.GetIndex()}
 		switch {
+		case !r.isInstalling && (r.isDiverged.Load() || r.IsContradictedBy(event.Snapshot)):
+			event.Snapshot.Discard()
+			event.LeaderTerm = 0 // Raft must not acknowledge it.
 		// A leader has every committed entry in its log, and its machine must see each one applied.
 		case !r.isInstalling && (snapshot.index <= r.applied.index || r.electedTerm != 0):
 			event.Snapshot.Discard()

@@ -20,11 +20,17 @@ type recoveryReport struct {
 	damage raftlog.Damage
 	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
 	hasKnownLoss, hasRolledBackDisk bool
-	history                         historySpan
+	// conflicts has the members whose history the member can tell from its own.
+	conflicts memberMask
+	// isEpochPending means that the member has not yet stored the receiver's disk epoch.
+	isEpochPending bool
+	// receivedTick counts the ticks of the protocolClock.
+	receivedTick int
 }
 
-func (g *raftGroup) requestReports() {
-	payload := newPayload(message.RecoveryRequest, g.ID, 8, g.recovery.nonce)
+// requestReports asks for no fence if nonce is 0.
+func (g *raftGroup) requestReports(nonce uint64) {
+	payload := newPayload(message.RecoveryRequest, g.ID, 8, nonce)
 	for member := range g.Members {
 		if member != g.self {
 			g.sendToMember(member, payload)
@@ -37,38 +43,61 @@ func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
 		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
-		report.history.id, report.history.first, report.history.last))
+		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence)))
 	return report
 }
 
 func (g *raftGroup) createReport() *recoveryReport {
 	state := g.log.hardState
-	if state.Term > 0 && state.Term == g.restoredTerm {
-		state.Damage = raftlog.RolledBack // The other members must still be able to count five restored disks.
+	if state.Term > 0 && state.Term == state.RestoredTerm {
+		state.Damage = max(state.Damage, raftlog.RolledBack) // The other members must still be able to count five restored disks.
 	}
 	if g.detached != nil {
 		state.Damage = raftlog.Corrupt
 	}
+	conflicts, _ := g.listConflicts()
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
-		history: g.getHistorySpan(),
+		conflicts: conflicts,
 	}
 }
 
-func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader) {
+func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, sender *trailer) {
 	nonce := reader.ReadUint()
 	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, isLeader: reader.ReadBool()}
 	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
 	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	incarnation := reader.ReadUint()
-	report.history = historySpan{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
+	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
+	if reader.Err() != nil {
+		return
+	}
+	switch g.observeConflict(member, report); {
+	case g.hasConflict(member):
+		g.observeOwnEpoch(sender, false)
+	case g.isStale(member, sender):
+		g.mergeDiskEpochs(sender)
+		g.sendNotice(member)
+		return
+	default:
+		g.mergeDiskEpochs(sender)
+	}
 	if report.isLeader && report.hasKnownLoss && report.term == g.log.hardState.Term {
 		g.setKnownLoss(true)
 	}
 	if g.isAwaitingFloor(nonce, reader) {
 		g.recovery.reports[member], g.recovery.incarnations[member] = report, incarnation
 		g.adoptReports()
+	}
+}
+
+// expireLeaderReports forgets a leader that has stopped replying.
+func (g *raftGroup) expireLeaderReports() {
+	for member, report := range g.recovery.reports {
+		if report != nil && report.isLeader && g.set.clock.tickCount-report.receivedTick > recoveryRestartTicks/2 {
+			g.recovery.reports[member] = nil
+		}
 	}
 }
 
@@ -80,27 +109,46 @@ type reportSummary struct {
 	hasLeader                        bool
 	silentMembers, rolledBackMembers []layout.NodeID
 	damageCounts                     map[raftlog.Damage]int
+	verifiedCount, pendingEpochCount int
+	// isExcluded means that a quorum or a leader has another history than this replica.
+	isExcluded bool
+	// contestedMembers have a conflict that no quorum decides.
+	contestedMembers []layout.NodeID
 }
 
 func (g *raftGroup) summarizeReports() reportSummary {
 	g.recovery.reports[g.self] = g.createReport()
 	s := reportSummary{damageCounts: map[raftlog.Damage]int{}}
+	conflicts, excluded := combineConflicts(&g.recovery.reports)
+	ignored := (excluded | conflicts[g.self]) &^ (1 << g.self)
+	s.isExcluded = excluded.contains(g.self) || g.recovery.isContradictedByQuorum()
 	for member, report := range g.recovery.reports {
 		if report == nil {
 			s.silentMembers = append(s.silentMembers, g.Members[member])
 			continue
 		}
-		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
 		if report.hasRolledBackDisk {
 			s.rolledBackMembers = append(s.rolledBackMembers, g.Members[member])
 		}
+		if !excluded.contains(member) && conflicts[member]&^excluded != 0 {
+			s.contestedMembers = append(s.contestedMembers, g.Members[member])
+		}
+		if ignored.contains(member) {
+			s.isExcluded = s.isExcluded || report.isLeader && !excluded.contains(member)
+			continue
+		}
+		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
+		s.verifiedCount += int(encodeBool(report.isVerified))
+		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
 		if s.floor.isBefore(report.last) {
 			s.floor = report.last
 		}
 	}
-	for _, report := range g.recovery.reports {
+	for member, report := range g.recovery.reports {
 		switch {
 		case report == nil:
+		case ignored.contains(member):
+			s.damageCounts[raftlog.Corrupt]++
 		case report.damage == raftlog.Empty && report.term >= preparedTerm && max(s.floor.index, s.commit) == 0:
 			s.damageCounts[raftlog.Undamaged]++ // Neither the witnesses nor the members know of anything that it could have lost.
 		default:
@@ -119,8 +167,10 @@ func (s *reportSummary) isRestoredCopy() bool {
 func (g *raftGroup) describeReportWait(s *reportSummary) string {
 	damagedCount, emptyCount := layout.ReplicaCount-len(s.silentMembers)-s.damageCounts[raftlog.Undamaged], s.damageCounts[raftlog.Empty]
 	switch {
-	case s.hasLeader && s.rolledBackMembers != nil:
+	case (s.hasLeader || s.isExcluded) && s.rolledBackMembers != nil:
 		return g.describeRollbackWait(s.rolledBackMembers)
+	case s.isExcluded:
+		return divergenceAdvice
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
@@ -129,6 +179,10 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
 	case s.rolledBackMembers != nil && len(s.rolledBackMembers)+emptyCount < layout.ReplicaCount:
 		return g.describeRollbackWait(s.rolledBackMembers)
+	case s.contestedMembers != nil:
+		return fmt.Sprintf("the latest disks, or trust-disk: the disks of %s have committed different histories", g.host.FormatNodes(s.contestedMembers))
+	case s.pendingEpochCount > layout.ReplicaCount-1-quorumSize:
+		return "three other members to write to their disks"
 	case s.term == 0:
 		return g.describeBootstrapWait(0)
 	case emptyCount > maxDamagedDiskCount && s.term == preparedTerm && s.floor.index == 0:
@@ -146,25 +200,28 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 }
 
 func (g *raftGroup) adoptReports() {
-	r, summary := g.recovery, g.summarizeReports()
+	r, summary, state := g.recovery, g.summarizeReports(), &g.log.hardState
 	switch {
-	case r.isContradictedByQuorum(r.reports[g.self].history):
-		g.stopDivergedReplica()
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
 		if g.set.clock.tickCount-r.startTick >= trustedReportTicks {
-			g.adoptFloor(summary.term+trustedTermGap, summary.floor)
+			term := max(summary.term, state.RecoveryTerm) + trustedTermGap
+			state.RecoveryTerm, state.TrustedTerm = term, term
+			g.adoptFloor(term, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
-		g.raiseRecoveryTerm(max(summary.floor.term, bootstrappedTerm))
-		g.adoptFloor(max(summary.term, bootstrappedTerm), summary.floor)
+		term := max(summary.term, bootstrappedTerm)
+		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
+			state.RecoveryTerm = max(state.RecoveryTerm, summary.floor.term, bootstrappedTerm)
+		}
 		if summary.isRestoredCopy() {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
-			g.restoredTerm = g.log.hardState.Term
+			state.RestoredTerm = term
 		}
+		g.adoptFloor(term, summary.floor)
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
 		*r = recovery{nonce: g.host.Random.Uint64(), initial: r.initial, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
-		g.requestReports()
+		g.requestReports(r.nonce)
 	}
 }

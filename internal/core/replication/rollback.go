@@ -36,7 +36,7 @@ func (g *raftGroup) tickKnownLoss() {
 // setKnownLoss stores false if the peers have confirmed the group's history since its last recovery without a leader.
 func (g *raftGroup) setKnownLoss(hasKnownLoss bool) {
 	state := &g.log.hardState
-	hasKnownLoss = hasKnownLoss && g.replica.reconciledTerm.Load() <= state.RecoveryTerm
+	hasKnownLoss = hasKnownLoss && g.confirmation.reconciledTerm <= state.RecoveryTerm
 	if hasKnownLoss != state.HasKnownLoss && g.node != nil {
 		state.HasKnownLoss = hasKnownLoss
 		g.writeRecord(raftlog.Record{})

@@ -10,7 +10,7 @@ import (
 
 // newPayload returns a payload for the Host with the given leading fields. Each one starts with its group.
 func newPayload(messageType message.Type, group layout.GroupID, extraCapacity int, fields ...uint64) []byte {
-	payload := make([]byte, 1, 8+5*len(fields)+extraCapacity)
+	payload := make([]byte, 1, 8+5*len(fields)+extraCapacity+typicalTrailerSize)
 	payload[0] = byte(messageType)
 	payload = codec.AppendUint(payload, uint64(group))
 	for _, field := range fields {

@@ -25,6 +25,16 @@ type HardState struct {
 	Damage Damage
 	// RecoveryTerm is the last log term at the group's latest known recovery without a leader, or 0.
 	RecoveryTerm uint64
+	// ConfirmedTerm is the last term in which the group's disks were shown not to be old copies.
+	ConfirmedTerm uint64
+	// TrustedTerm is the RecoveryTerm of the latest known recovery by trust-disk, or 0.
+	TrustedTerm uint64
+	// RestoredTerm is the term of the floor that this replica took from five restored disks, or 0.
+	RestoredTerm uint64
+	// HistoryID is the group's history ID as of Commit, or 0.
+	HistoryID uint64
+	// DiskEpochs has, for each member, the number of its latest known recovery.
+	DiskEpochs [layout.ReplicaCount]uint64
 	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven, and no operator has accepted that.
 	HasKnownLoss bool
 }

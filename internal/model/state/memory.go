@@ -27,9 +27,10 @@ type memoryImage struct {
 	tables     memoryTables
 }
 
-func (i *memoryImage) GetIndex() uint64 { return i.checkpoint.Index }
-func (i *memoryImage) GetTerm() uint64  { return i.checkpoint.Term }
-func (*memoryImage) Discard()           {}
+func (i *memoryImage) GetIndex() uint64    { return i.checkpoint.Index }
+func (i *memoryImage) GetTerm() uint64     { return i.checkpoint.Term }
+func (i *memoryImage) GetMetadata() []byte { return i.checkpoint.Metadata }
+func (*memoryImage) Discard()              {}
 
 // MemoryStore is a deterministic Store for simulators and unit tests. The caller decides when a checkpoint is durable.
 type MemoryStore struct {

@@ -86,6 +86,8 @@ type Snapshot interface {
 	// GetIndex and GetTerm return the position of the snapshot's Checkpoint.
 	GetIndex() uint64
 	GetTerm() uint64
+	// GetMetadata returns the Metadata of that Checkpoint.
+	GetMetadata() []byte
 	// Discard releases a snapshot that will not be installed.
 	Discard()
 }

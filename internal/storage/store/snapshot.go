@@ -103,6 +103,8 @@ func (s *stagedSnapshot) GetIndex() uint64 { return s.checkpoint.Index }
 
 func (s *stagedSnapshot) GetTerm() uint64 { return s.checkpoint.Term }
 
+func (s *stagedSnapshot) GetMetadata() []byte { return s.checkpoint.Metadata }
+
 func (s *stagedSnapshot) Discard() {
 	releaseFiles(s.files)
 	s.files = nil

@@ -60,7 +60,7 @@ type groupSummary struct {
 }
 
 // storedSummary is the encoding of a groupSummary. Version 1 has only flagVerified.
-// From version 3 on, each group's RecoveryTerm follows the last summary.
+// From version 3 on, each group's listLaterFields follow the last summary.
 type storedSummary struct {
 	Group              layout.GroupID
 	Term, Vote, Commit uint64
@@ -68,33 +68,50 @@ type storedSummary struct {
 	LastIndex          uint64
 }
 
-func appendSummaries(buffer []byte, groups []groupSummary) ([]byte, error) {
-	stored, recoveryTerms := make([]storedSummary, len(groups)), make([]uint64, len(groups))
+// extensionCount is the number of fields of raftlog.HardState that version 4 adds.
+const extensionCount = 4 + layout.ReplicaCount
+
+func listExtensions(s *raftlog.HardState) [extensionCount]*uint64 {
+	return [...]*uint64{
+		&s.ConfirmedTerm, &s.TrustedTerm, &s.RestoredTerm, &s.HistoryID,
+		&s.DiskEpochs[0], &s.DiskEpochs[1], &s.DiskEpochs[2], &s.DiskEpochs[3], &s.DiskEpochs[4],
+	}
+}
+
+// listLaterFields returns the fields of state that follow the last summary in a header of version.
+func listLaterFields(state *raftlog.HardState, version uint32) (fields []*uint64) {
+	if version >= 3 {
+		fields = append(fields, &state.RecoveryTerm)
+	}
+	if extensions := listExtensions(state); version >= 4 {
+		fields = append(fields, extensions[:]...)
+	}
+	return fields
+}
+
+func appendSummaries(buffer []byte, groups []groupSummary, version uint32) ([]byte, error) {
+	stored := make([]storedSummary, len(groups))
+	var laterFields []byte
 	for i, group := range groups {
 		state := group.HardState
 		stored[i] = storedSummary{group.Group, state.Term, state.Vote, state.Commit, uint8(encodeFlags(state)), group.LastIndex}
-		recoveryTerms[i] = state.RecoveryTerm
+		for _, field := range listLaterFields(&state, version) {
+			laterFields = byteOrder.AppendUint64(laterFields, *field)
+		}
 	}
 	buffer, err := binary.Append(buffer, byteOrder, stored)
-	if err != nil {
-		return nil, err
-	}
-	return binary.Append(buffer, byteOrder, recoveryTerms)
+	return append(buffer, laterFields...), err
 }
 
 func parseSummaries(data []byte, version uint32) (groups []groupSummary, err error) {
-	groupSize, hasRecoveryTerms := binary.Size(storedSummary{}), version >= 3
-	if hasRecoveryTerms {
-		groupSize += 8
-	}
-	stored, recoveryTerms := make([]storedSummary, len(data)/groupSize), make([]uint64, len(data)/groupSize)
-	size, err := binary.Decode(data, byteOrder, stored)
-	if err == nil && hasRecoveryTerms {
-		_, err = binary.Decode(data[size:], byteOrder, recoveryTerms)
-	}
-	for i, s := range stored {
+	groupSize := binary.Size(storedSummary{}) + 8*len(listLaterFields(new(raftlog.HardState), version))
+	stored := make([]storedSummary, len(data)/groupSize)
+	offset, err := binary.Decode(data, byteOrder, stored)
+	for _, s := range stored {
 		state := decodeHardState(s.Term, s.Vote, s.Commit, uint64(s.Flags))
-		state.RecoveryTerm = recoveryTerms[i]
+		for _, field := range listLaterFields(&state, version) {
+			*field, offset = byteOrder.Uint64(data[offset:]), offset+8
+		}
 		groups = append(groups, groupSummary{s.Group, state, s.LastIndex})
 	}
 	return groups, err
@@ -193,6 +210,8 @@ const (
 	// flagRecoveryTerm marks a record in which that field follows the commit index.
 	flagRecoveryTerm = 1 << 4
 	flagKnownLoss    = 1 << 5
+	// flagExtensions marks a record in which listExtensions follow the RecoveryTerm.
+	flagExtensions = 1 << 6
 )
 
 func encodeFlags(state raftlog.HardState) uint64 {
@@ -215,12 +234,12 @@ func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
 
 // The fixed fields of a record and of an entry are at most this long.
 const (
-	maxRecordOverhead = 9 * binary.MaxVarintLen64
+	maxRecordOverhead = (9 + extensionCount) * binary.MaxVarintLen64
 	maxEntryOverhead  = 2 * binary.MaxVarintLen64
 )
 
 func appendRecord(buffer []byte, record *raftlog.Record) []byte {
-	flags, firstIndex := encodeFlags(record.HardState)|flagRecoveryTerm, uint64(0)
+	flags, firstIndex := encodeFlags(record.HardState)|flagRecoveryTerm|flagExtensions, uint64(0)
 	if record.IsReset {
 		flags |= flagReset
 	}
@@ -229,10 +248,14 @@ func appendRecord(buffer []byte, record *raftlog.Record) []byte {
 	}
 	for _, field := range [...]uint64{
 		uint64(record.Group), flags, record.ResetIndex, record.HardState.Term, record.HardState.Vote,
-		record.HardState.Commit, record.HardState.RecoveryTerm, firstIndex, uint64(len(record.Entries)),
+		record.HardState.Commit, record.HardState.RecoveryTerm,
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
+	for _, field := range listExtensions(&record.HardState) {
+		buffer = binary.AppendUvarint(buffer, *field)
+	}
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, firstIndex), uint64(len(record.Entries)))
 	for i := range record.Entries {
 		entry := &record.Entries[i]
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, entry.Term), uint64(len(entry.Data)))
@@ -257,6 +280,11 @@ func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
 		record.HardState = decodeHardState(readField(), readField(), readField(), flags)
 		if flags&flagRecoveryTerm != 0 {
 			record.HardState.RecoveryTerm = readField()
+		}
+		if flags&flagExtensions != 0 {
+			for _, field := range listExtensions(&record.HardState) {
+				*field = readField()
+			}
 		}
 		firstIndex, entryCount := readField(), readField()
 		for i := uint64(0); isValid && i < entryCount; i++ {

@@ -106,6 +106,9 @@ func (h *harness) generateRecords() (records []raftlog.Record) {
 	for range 1 + h.random.IntN(3) {
 		group := testGroups[h.random.IntN(len(testGroups))]
 		record := raftlog.Record{Group: group, HardState: raftlog.HardState{Term: h.random.Uint64(), Vote: 2, Commit: 3, IsVerified: true, RecoveryTerm: 4, HasKnownLoss: true}}
+		for i, field := range listExtensions(&record.HardState) {
+			*field = uint64(5 + i)
+		}
 		lastIndex := getLastIndex(h.model.withRecords(records)[group])
 		switch h.random.IntN(30) {
 		case 0:

@@ -151,7 +151,7 @@ func (r *recovery) readHeaders() (stored []storedSegment, voidNames []string, er
 	if err != nil {
 		return nil, nil, err
 	}
-	maxHeaderSize := 64<<10 + 64*len(r.groups)
+	maxHeaderSize := 64<<10 + 128*len(r.groups)
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -31,6 +32,12 @@ func parseRaftHeader(m message.Message) (header raftHeader, isRaft bool) {
 	return raftHeader{layout.GroupID(r.ReadUint()), pb.MessageType(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint(), r.ReadUint()}, true
 }
 
+// splitTrailer takes a payload between two members of a group.
+func splitTrailer(payload []byte) (body, trailer []byte) {
+	start := len(payload) - 1 - int(payload[len(payload)-1])
+	return payload[:start], payload[start:]
+}
+
 // batchItem is a prepare or a decision.
 type batchItem struct {
 	itemType commit.ItemType
@@ -52,6 +59,9 @@ func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
 			item.attempt = schema.AttemptID{Term: header.Term, Sequence: prepare.Sequence}
 		case commit.TallyItem:
 			commit.ReadTally(&reader)
+		case commit.HistoryItem:
+			replication.ReadHistoryPoint(&reader)
+		case commit.AbortFormat1Item:
 		case commit.BarrierItem:
 			item.attempt = schema.ReadBarrier(&reader).Boundary
 		default:
@@ -86,6 +96,7 @@ func (s *simulation) observeMessage(m message.Message) {
 	if header, isRaft := parseRaftHeader(m); isRaft {
 		if header.messageType == pb.MsgApp || header.messageType == pb.MsgHeartbeat {
 			s.observeLeader(header.group, header.term, m.From.Node)
+			_, s.groups[header.group].leaderTrailer = splitTrailer(m.Payload)
 		}
 		return
 	}

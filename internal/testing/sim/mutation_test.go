@@ -51,7 +51,7 @@ var mutations = []mutation{
 	{
 		// A prepare has no key, so the second part remembers the transaction of each attempt that the process has started.
 		"recovery by key", "commit/coordinator/opening.go", `s.addDecision\(now, id, isCommitted\[i\]\)`,
-		`s.addDecision(now, id, isCommitted[i] || l.isKeyCommitted(id))`, wrongResult,
+		`s.addDecision(now, id, isCommitted[i] || s.leader.isKeyCommitted(id))`, wrongResult,
 	},
 	{"a read that skips reservations", "commit/participant/reads.go", `p.findRow\(name\); reserved != nil`, `p.findRow(name); false`, wrongResult},
 	{

@@ -202,7 +202,7 @@ func TestAcknowledgementFromBeforeTheFenceDoesNotStallRecovery(t *testing.T) {
 func (s *scenario) transferLeadership(candidate *node) {
 	payload := codec.AppendUint([]byte{byte(message.Raft), byte(orderGroup), byte(pb.MsgTimeoutNow)}, s.groups[orderGroup].term)
 	candidate.process.deliver(message.Message{
-		From: message.Address{Node: s.getLeader(orderGroup).id}, To: message.Address{Node: candidate.id}, Payload: append(payload, make([]byte, 6)...),
+		From: message.Address{Node: s.getLeader(orderGroup).id}, To: message.Address{Node: candidate.id}, Payload: slices.Concat(payload, make([]byte, 6), s.groups[orderGroup].leaderTrailer),
 	})
 }
 
@@ -219,6 +219,9 @@ func (s *scenario) captureAndRollBack(n, receiver *node, messageType pb.MessageT
 	s.rollBack(n)
 	s.splitNetwork([]*node{n}, s.nodes, 0)
 	s.runUntil("the verification", func() bool { return !n.disk.isDamaged[orderGroup] })
+	s.runFor(100 * time.Millisecond)
+	body, _ := splitTrailer(captured.Payload) // Its own trailer has a stale disk epoch, for which it would be dropped at once.
+	captured.Payload = slices.Concat(body, s.groups[orderGroup].leaderTrailer)
 	return captured
 }
 

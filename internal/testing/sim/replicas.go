@@ -27,6 +27,8 @@ type groupHistory struct {
 	leaders map[uint64]layout.NodeID
 	// term is the highest key of leaders.
 	term uint64
+	// leaderTrailer ends the last append or heartbeat.
+	leaderTrailer []byte
 }
 
 func newGroupHistory() groupHistory {

@@ -32,12 +32,21 @@ func (s *scenario) copyGroup(group layout.GroupID) groupCopy {
 	return c
 }
 
+func (s *scenario) copyCluster() (copies []groupCopy) {
+	for _, group := range scenarioGroups {
+		copies = append(copies, s.copyGroup(group))
+	}
+	return copies
+}
+
 // restoreGroups reboots the members of each group from a copy.
-func (s *scenario) restoreGroups(copies ...groupCopy) {
+func (s *scenario) restoreGroups(copies ...groupCopy) { s.restoreDisks(true, copies) }
+
+func (s *scenario) restoreDisks(isReboot bool, copies []groupCopy) {
 	var members []*node
 	for _, c := range copies {
 		for _, n := range s.listMembers(c.group) {
-			n.stopProcess(true)
+			n.stopProcess(isReboot)
 			n.disk.diskImage, n.hasOtherHistory, members = c.images[n], false, append(members, n)
 		}
 	}
@@ -266,8 +275,8 @@ func TestAcceptedLossResumesCheckoutsButExcusesNoLaterRollback(t *testing.T) {
 	})
 }
 
-// The order group repeats terms that its participants have already fenced.
-func TestRollbackWithoutLostCommitsNeedsNoOperator(t *testing.T) {
+// The order group repeats terms that its participants have already fenced, and cannot know whether it had committed the prepare.
+func TestPrepareOfLostLeadershipIsResolvedOnlyWithConsent(t *testing.T) {
 	for _, lostTermCount := range []int{1, 4} {
 		runScenario(t, func(s *scenario) {
 			old := s.copyGroup(orderGroup)
@@ -280,7 +289,11 @@ func TestRollbackWithoutLostCommitsNeedsNoOperator(t *testing.T) {
 			s.awaitPrepared(1)
 			s.restoreGroups(old)
 			s.held, s.network.intercept = nil, nil
-			s.awaitOutcome(checkout, schema.OK)
+			s.requireRollbackReport(orderGroup)
+			s.runFor(time.Second)
+			requireEqual("the number of reservations", s.countInDoubt(paymentGroup), 1)
+			s.getLeader(orderGroup).postEvent(message.GetGroupPort(orderGroup), commit.AcceptLoss{})
+			s.awaitOutcome(s.send(checkout), schema.OK)
 			s.requireSold(1)
 		})
 	}

@@ -164,17 +164,15 @@ func (c *Coordinator) ListProblems() []control.Problem {
 }
 
 // GetReconciliationState implements replication.Reconciler.
-func (c *Coordinator) GetReconciliationState(appliedTerm uint64) replication.ReconciliationState {
+func (c *Coordinator) GetReconciliationState() replication.ReconciliationState {
 	return replication.ReconciliationState{
-		ReconciledTerm: c.terms.Reconciled, IsUnconfirmed: c.terms.IsUnconfirmed(appliedTerm),
+		ReconciledTerm: c.terms.Reconciled,
 		HasLostCommits: c.leader != nil && c.leader.reconciliation.HasLostCommits(),
 	}
 }
 
-// AddNeighbor implements replication.Reconciler.
-func (c *Coordinator) AddNeighbor(neighbor *replication.Replica) {
-	c.terms.Neighbors = append(c.terms.Neighbors, neighbor)
-}
+// SetHistory implements replication.Reconciler.
+func (c *Coordinator) SetHistory(history replication.History) { c.terms.History = history }
 
 // getRefusal returns the answer to every request, or schema.OK if this replica serves.
 func (c *Coordinator) getRefusal() schema.Code {
@@ -201,8 +199,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		if c.leader != nil {
 			c.leader.releaseHeld(now)
 		}
-	case replication.RecoveredFromReports:
-		c.terms.Unverified = event.Term
+	case replication.Confirmation:
+		c.terms.Confirmation = event
 	case commit.AcceptLoss:
 		if c.leader != nil {
 			c.leader.reconciliation.AcceptLoss()

@@ -76,7 +76,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 	l := &leader{
 		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, electedAt: now,
 		firstSequence:  schema.MinSequence + c.random.Uint64N(schema.MaxFirstSequence-schema.MinSequence),
-		reconciliation: commit.NewReconciliation(c.layout, c.group, c.terms, c.proposer.GetTerm()),
+		reconciliation: commit.NewReconciliation(c.layout, c.group, &c.terms.Confirmation),
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
 	l.server = rpc.NewServer(c.group, c.responder, l.addToChunk)
@@ -92,6 +92,7 @@ func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
 }
 
 func (l *leader) flush(now time.Time) (wakeAt time.Time) {
+	l.openStreams(now)
 	wakeAt = l.server.Flush(now)
 	l.startChunk(now)
 	l.proposeHeldDecisions()

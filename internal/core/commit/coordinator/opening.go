@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -28,58 +29,88 @@ func (s *outgoingStream) receiveOpening(from message.Address, reply *codec.Reade
 		}
 	}, func(isComplete bool) {
 		s.isResolving = false
-		if isComplete && l.leader == l {
-			s.open(l.now, from, &opening, isCommitted)
+		if isComplete && l.leader == l && !s.isOpen {
+			s.compareHistories(from, &opening, isCommitted)
 		}
 	})
 }
 
-// open compares the tallies and resolves the attempts of earlier terms. After a rollback it resolves nothing, so that
-// the latest disks can still return, and leaves the opening batch unanswered, so that probes repeat it.
-func (s *outgoingStream) open(now time.Time, from message.Address, opening *commit.Opening, isCommitted []bool) {
+// matchedOpening is an opening that showed no loss, or an accepted one. Its Tally includes its unresolved commits.
+type matchedOpening struct {
+	*commit.Opening
+	isCommitted []bool
+}
+
+// compareHistories changes nothing at the participant, so that the latest disks can still return after a rollback.
+// It leaves the opening batch unanswered, so that probes repeat it.
+func (s *outgoingStream) compareHistories(from message.Address, opening *commit.Opening, isCommitted []bool) {
 	l := s.leader
 	for i, id := range opening.Unresolved {
 		if isCommitted[i] {
 			opening.Tally.Add(id)
 		}
 	}
-	tally := l.tallies[s.group]
-	if opening.Tally != tally && !opening.IsLossAccepted && !l.reconciliation.IsLossAccepted() {
-		s.reportTallies(from, tally, opening.Tally)
-		return
+	comparison := commit.Comparison{Coordinator: l.tallies[s.group], Participant: opening.Tally}
+	if !l.terms.History.ContainsPoint(opening.Point) {
+		comparison.MissingIndex = opening.Point.Index
 	}
+	s.matched = nil
+	if comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
+		comparison, s.matched = commit.Comparison{}, &matchedOpening{opening, isCommitted}
+	}
+	s.reportComparison(from, comparison)
+}
+
+// openStreams waits until the group is known to have all its decisions, because it aborts every attempt without one.
+func (l *leader) openStreams(now time.Time) {
+	for _, s := range l.streams {
+		if s.matched == nil || l.terms.Confirmation.IsPending || l.reconciliation.HasLostCommits() {
+			continue
+		}
+		if point, isApplied := l.terms.History.GetLeadershipPoint(); isApplied {
+			s.open(now, point)
+		}
+	}
+}
+
+// open resolves the attempts of earlier terms.
+func (s *outgoingStream) open(now time.Time, point replication.HistoryPoint) {
+	opening, isCommitted, tally := s.matched.Opening, s.matched.isCommitted, s.leader.tallies[s.group]
 	s.markAnswered(now, 0)
+	s.addItem(now, point.Append([]byte{byte(commit.HistoryItem)}))
 	s.addBarrier(now)
 	for i, id := range opening.Unresolved {
 		s.addDecision(now, id, isCommitted[i])
 	}
-	if tally.Count == 0 {
+	if tally.Count == 0 || opening.Tally.Count == 0 {
 		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
 	}
 	if opening.Tally != tally {
 		s.addItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
 	}
-	s.isOpen = true
-	s.reportTallies(from, tally, tally)
+	s.isOpen, s.matched = true, nil
 }
 
-// reportTallies passes the result of a comparison to the reconciliations of both sides.
-func (s *outgoingStream) reportTallies(participant message.Address, tally, participantTally commit.Tally) {
+// reportComparison passes the result of a comparison to the reconciliations of both sides.
+func (s *outgoingStream) reportComparison(participant message.Address, comparison commit.Comparison) {
 	l := s.leader
 	payload := commit.Header{Group: l.group.ID, Term: l.term}.NewPayload(message.StreamTallies, 0)
-	l.outbox.Send(participant, participantTally.Append(tally.Append(payload)))
-	if l.reconciliation.Compare(s.group, tally, participantTally) {
+	l.outbox.Send(participant, comparison.Append(payload))
+	if l.reconciliation.Compare(s.group, comparison) {
 		l.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, l.proposer.GetTerm()))
 	}
 }
 
 // receivePosition answers a participant's new leader, which asks whether it has all that this stream has had answered.
-func (s *outgoingStream) receivePosition(now time.Time, from message.Address, position commit.Header) {
+func (s *outgoingStream) receivePosition(now time.Time, from message.Address, position commit.Header, point replication.HistoryPoint) {
+	// Another history can have a stream with the same term and position.
+	ownPoint, _ := s.leader.terms.History.GetLeadershipPoint()
+	isSameStream := position.Term == s.leader.term && (point == ownPoint || position.Number == commit.OpeningNumber+1)
 	switch {
 	case !s.isOpen:
-	case position.Term == s.leader.term && position.Number-s.firstNumber <= uint64(len(s.unanswered)):
+	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)):
 		s.lostSince = time.Time{}
-		s.reportTallies(from, commit.Tally{}, commit.Tally{})
+		s.reportComparison(from, commit.Comparison{})
 	default:
 		s.observeLostBatch(now)
 	}

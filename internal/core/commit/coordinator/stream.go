@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/rtt"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -28,6 +29,8 @@ type outgoingStream struct {
 	isOpen bool
 	// isResolving is set while those decisions are read.
 	isResolving bool
+	// matched is set from the comparison until the stream opens.
+	matched *matchedOpening
 
 	// items will form the next batch, at flushAt.
 	items           []byte
@@ -164,7 +167,7 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 	}
 	switch index := header.Number - s.firstNumber; {
 	case status == commit.Position:
-		s.receivePosition(now, from, header)
+		s.receivePosition(now, from, header, replication.ReadHistoryPoint(reader))
 	case header.Term != l.term:
 	case status == commit.NotLeader:
 		l.tracker.Query(now, s.group)

@@ -59,7 +59,7 @@ func (p *Participant) leadItems(coordinator layout.GroupID, s *source, items *co
 		switch {
 		case err != nil:
 		case len(p.chunk.items) == 0:
-			err = p.applyControlItem(s, commit.ItemType(items.ReadUint8()), items)
+			err = p.applyControlItem(coordinator, s, commit.ItemType(items.ReadUint8()), items)
 		default:
 			p.prefetchChunk(s)
 			p.applyChunk(coordinator, s)

@@ -29,7 +29,7 @@ func (p *Participant) followItems(coordinator layout.GroupID, s *source, items *
 				err = p.followCommits(coordinator, s)
 			}
 		default:
-			err = errors.Join(p.followCommits(coordinator, s), p.applyControlItem(s, itemType, items))
+			err = errors.Join(p.followCommits(coordinator, s), p.applyControlItem(coordinator, s, itemType, items))
 		}
 	}
 	return errors.Join(err, items.Err(), p.followCommits(coordinator, s))

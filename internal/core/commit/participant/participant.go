@@ -90,7 +90,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 	p.leader = &leadership{
 		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
 		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
-		reconciliation: commit.NewReconciliation(p.layout, p.group, p.terms, proposer.GetTerm()),
+		reconciliation: commit.NewReconciliation(p.layout, p.group, &p.terms.Confirmation),
 	}
 	p.reservePending()
 }
@@ -108,8 +108,8 @@ func (p *Participant) StopLeading() {
 func (p *Participant) Receive(now time.Time, m message.Message) {
 	p.now = now
 	switch event := m.Event.(type) {
-	case replication.RecoveredFromReports:
-		p.terms.Unverified = event.Term
+	case replication.Confirmation:
+		p.terms.Confirmation = event
 	case commit.AcceptLoss:
 		if p.leader != nil {
 			p.leader.reconciliation.AcceptLoss()

@@ -30,12 +30,13 @@ func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 	}
 	for _, coordinator := range l.reconciliation.ListPending() {
 		applied := p.escrow.peekSource(coordinator)
+		point := p.terms.History.GetPeerPoint(coordinator).Append(nil)
 		members := p.layout.Groups[coordinator].Members[:]
 		if l.reconciliation.GetRefusal() == schema.OK {
 			members = members[l.positionRound%layout.ReplicaCount:][:1]
 		}
 		for _, member := range members {
-			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.Position, nil)
+			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.Position, point)
 		}
 	}
 	l.positionsAt, l.positionRound = now.Add(positionInterval), l.positionRound+1
@@ -43,11 +44,11 @@ func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 }
 
 func (p *Participant) receiveTallies(reader *codec.Reader) {
-	header, coordinatorTally, tally := commit.ReadHeader(reader), commit.ReadTally(reader), commit.ReadTally(reader)
+	header, comparison := commit.ReadHeader(reader), commit.ReadComparison(reader)
 	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
 		return
 	}
-	if p.leader.reconciliation.Compare(header.Group, tally, coordinatorTally) {
+	if p.leader.reconciliation.Compare(header.Group, comparison) {
 		p.leader.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, p.leader.proposer.GetTerm()))
 	}
 }
@@ -61,14 +62,12 @@ func (p *Participant) ListProblems() []control.Problem {
 }
 
 // GetReconciliationState implements replication.Reconciler.
-func (p *Participant) GetReconciliationState(appliedTerm uint64) replication.ReconciliationState {
+func (p *Participant) GetReconciliationState() replication.ReconciliationState {
 	return replication.ReconciliationState{
-		ReconciledTerm: p.terms.Reconciled, IsUnconfirmed: p.terms.IsUnconfirmed(appliedTerm),
+		ReconciledTerm: p.terms.Reconciled,
 		HasLostCommits: p.leader != nil && p.leader.reconciliation.HasLostCommits(),
 	}
 }
 
-// AddNeighbor implements replication.Reconciler.
-func (p *Participant) AddNeighbor(neighbor *replication.Replica) {
-	p.terms.Neighbors = append(p.terms.Neighbors, neighbor)
-}
+// SetHistory implements replication.Reconciler.
+func (p *Participant) SetHistory(history replication.History) { p.terms.History = history }

@@ -5,6 +5,8 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -84,7 +86,7 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 func (p *Participant) sendApplied(to message.Address, header commit.Header, s *source, votes []byte) {
 	var body []byte
 	if header.Number == commit.OpeningNumber {
-		opening := commit.Opening{Tally: s.tally, IsLossAccepted: p.leader.reconciliation.IsLossAccepted()}
+		opening := commit.Opening{Tally: s.tally, Consent: p.leader.reconciliation.GetConsent(header.Group), Point: p.terms.History.GetPeerPoint(header.Group)}
 		for _, r := range s.listPending() {
 			if r.id.Term < header.Term {
 				opening.Unresolved = append(opening.Unresolved, r.id)
@@ -128,10 +130,15 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 }
 
 // applyControlItem applies the rest of an item that is neither a prepare nor a decision.
-func (p *Participant) applyControlItem(s *source, itemType commit.ItemType, items *codec.Reader) error {
+func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, itemType commit.ItemType, items *codec.Reader) error {
 	switch itemType {
 	case commit.TallyItem:
 		s.tally = commit.ReadTally(items)
+	case commit.HistoryItem:
+		p.terms.History.SetPeerPoint(coordinator, replication.ReadHistoryPoint(items))
+		if p.leader != nil {
+			p.leader.reconciliation.ExpireConsent(coordinator)
+		}
 	case commit.BarrierItem:
 		p.applyBarrier(s, schema.ReadBarrier(items))
 	case commit.AbortFormat1Item:

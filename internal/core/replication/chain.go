@@ -1,0 +1,93 @@
+package replication
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sort"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// maxChainLength bounds a checkpoint's historyChain, which grows by about 13 bytes per election.
+const maxChainLength = 8192
+
+// HistoryPoint says that a group's history has ID as of the committed entry at Index. Every history has the zero value.
+type HistoryPoint struct{ Index, ID uint64 }
+
+// Append appends the encoding of p.
+func (p HistoryPoint) Append(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, p.Index), p.ID)
+}
+
+// ReadHistoryPoint reads a value written by HistoryPoint.Append.
+func ReadHistoryPoint(reader *codec.Reader) HistoryPoint {
+	return HistoryPoint{reader.ReadUint(), reader.ReadUint()}
+}
+
+// historyChain has, in ascending order, the points from which each ID holds.
+type historyChain []HistoryPoint
+
+func (c historyChain) countUpTo(index uint64) int {
+	return sort.Search(len(c), func(i int) bool { return c[i].Index > index })
+}
+
+func (c historyChain) findID(index uint64) (id uint64, isKnown bool) {
+	if count := c.countUpTo(index); count > 0 {
+		return c[count-1].ID, true
+	}
+	return 0, false
+}
+
+// contradicts reports whether the chain, which is complete up to lastIndex, has another ID at point.
+func (c historyChain) contradicts(point HistoryPoint, lastIndex uint64) bool {
+	id, isKnown := c.findID(point.Index)
+	return isKnown && point.Index <= lastIndex && id != point.ID
+}
+
+// A checkpoint's metadata starts with one of these overlong encodings of a number or, in format 1, with neither.
+var (
+	// lastIDPrefix precedes only the ID as of the checkpoint.
+	lastIDPrefix = []byte{0x80, 0, 1}
+	chainPrefix  = []byte{0x80, 0, 2}
+)
+
+// checkpointMetadata is the replicated state that is not in the store.
+type checkpointMetadata struct {
+	chain      historyChain
+	peerPoints map[layout.GroupID]HistoryPoint
+	machine    []byte
+}
+
+func (m checkpointMetadata) encode() []byte {
+	buffer := codec.AppendUint(slices.Clone(chainPrefix), uint64(len(m.chain)))
+	for _, point := range m.chain {
+		buffer = point.Append(buffer)
+	}
+	buffer = codec.AppendUint(buffer, uint64(len(m.peerPoints)))
+	for _, group := range slices.Sorted(maps.Keys(m.peerPoints)) {
+		buffer = m.peerPoints[group].Append(codec.AppendUint(buffer, uint64(group)))
+	}
+	return append(buffer, m.machine...)
+}
+
+// decodeMetadata takes the metadata of a checkpoint at index.
+func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
+	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, encoded}
+	if rest, hasID := bytes.CutPrefix(encoded, lastIDPrefix); hasID {
+		m.chain[0], m.machine = HistoryPoint{index, byteOrder.Uint64(rest)}, rest[historyIDSize:]
+	} else if rest, hasChain := bytes.CutPrefix(encoded, chainPrefix); hasChain {
+		reader := codec.NewReader(rest)
+		m.chain = make(historyChain, reader.ReadCount())
+		for i := range m.chain {
+			m.chain[i] = ReadHistoryPoint(&reader)
+		}
+		for range reader.ReadCount() {
+			group := layout.GroupID(reader.ReadUint())
+			m.peerPoints[group] = ReadHistoryPoint(&reader)
+		}
+		m.machine = reader.PeekRest()
+	}
+	return m
+}

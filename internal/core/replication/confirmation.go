@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+)
+
+// A group whose majority has recovered from reports may be on old disks. It is unconfirmed until it, and every other
+// group on the same five disks, has been reconciled with all its peers in a later term. Each term below only grows, and
+// travels in the trailers, so every later leader has it: its voters include a member of the majority that recovered.
+
+// overdueTicks is the time after which a leader reports that it is unconfirmed.
+const overdueTicks = 120
+
+// confirmation complements the terms in raftlog.HardState.
+type confirmation struct {
+	// reconciledTerm is the highest ReconciliationState.ReconciledTerm of any member, which was learned at reconciledTick.
+	reconciledTerm uint64
+	reconciledTick int
+	// mergedTick is when the last trailer was merged, and electedTick when this replica was last elected.
+	mergedTick, electedTick int
+	announced               Confirmation
+}
+
+// raiseTerm raises and stores a field of the hard state.
+func (g *raftGroup) raiseTerm(field *uint64, term uint64) {
+	if term > *field {
+		*field = term
+		g.writeHardState()
+	}
+}
+
+func (g *raftGroup) raiseReconciledTerm(term uint64) {
+	if c := &g.confirmation; term > c.reconciledTerm {
+		c.reconciledTerm, c.reconciledTick = term, g.host.tickCount
+	}
+}
+
+func (g *raftGroup) mergeConfirmation(t *trailer) {
+	state := &g.log.hardState
+	g.raiseTerm(&state.RecoveryTerm, t.recoveryTerm)
+	g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
+	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
+	g.raiseReconciledTerm(t.reconciledTerm)
+	g.confirmation.mergedTick = g.host.tickCount
+}
+
+func (g *raftGroup) isUnconfirmed() bool {
+	return g.log.hardState.RecoveryTerm > 0 && g.log.hardState.ConfirmedTerm <= g.log.hardState.RecoveryTerm
+}
+
+// tickConfirmation runs on every member, because the leader's own replica of another group may be out of service.
+func (g *raftGroup) tickConfirmation() {
+	g.raiseReconciledTerm(g.replica.reconciledTerm.Load())
+	if !g.isUnconfirmed() {
+		return
+	}
+	for _, other := range g.set.groups {
+		// A replica that has not heard from its group since may have missed a recovery.
+		isCurrent := other.leaderID != raft.None && other.confirmation.mergedTick > g.confirmation.reconciledTick
+		if !isCurrent || other.confirmation.reconciledTerm <= other.log.hardState.RecoveryTerm {
+			return
+		}
+	}
+	g.raiseTerm(&g.log.hardState.ConfirmedTerm, g.confirmation.reconciledTerm)
+}
+
+// announceConfirmation must precede the event of an election.
+func (g *raftGroup) announceConfirmation() {
+	var current Confirmation
+	if state := &g.log.hardState; g.isUnconfirmed() {
+		current = Confirmation{
+			IsPending: true, IsDiskTrusted: state.TrustedTerm >= state.RecoveryTerm,
+			IsOverdue: g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks,
+		}
+	}
+	if current != g.confirmation.announced {
+		g.confirmation.announced = current
+		g.postToReplica(current)
+	}
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"math/bits"
+
+	"go.etcd.io/raft/v3"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Two members are in conflict if neither's committed history continues the other's. The one that has committed more can
+// always tell, and reports it. They exchange nothing but reports, so neither changes the other's files. A member that is
+// in conflict with a quorum or a leader stays out. Any other conflict keeps a group without a leader from recovering.
+
+// committedPoint is the last entry that a replica knows to be committed. Its term is 0 if unknown.
+type committedPoint struct {
+	HistoryPoint
+	term uint64
+}
+
+func (g *raftGroup) getCommittedPoint() committedPoint {
+	if state := &g.log.hardState; g.detached != nil && state.HistoryID != 0 {
+		return committedPoint{HistoryPoint: HistoryPoint{state.Commit, state.HistoryID}}
+	}
+	committed := g.log.getEnds().committed
+	id, _ := g.findHistoryID(committed.index) // The ID is known from the checkpoint on.
+	return committedPoint{HistoryPoint{committed.index, id}, committed.term}
+}
+
+// contradicts reports whether this replica can tell that point is of another history.
+func (g *raftGroup) contradicts(point committedPoint) bool {
+	own := g.log.getEnds().committed
+	if point.term != 0 && (point.Index <= own.index && point.term > own.term || point.Index >= own.index && point.term < own.term) {
+		return true
+	}
+	id, isKnown := g.findHistoryID(point.Index)
+	return isKnown && id != point.ID && (point.Index <= own.index || g.log.contains(position{point.term, point.Index}))
+}
+
+func (g *raftGroup) hasConflict(member int) bool {
+	return g.peers[member].reportsConflict || g.contradicts(g.peers[member].committed)
+}
+
+// listConflicts returns the conflicts that this replica can tell itself, and all that it knows.
+func (g *raftGroup) listConflicts() (detected, known memberMask) {
+	for member := range g.peers {
+		if g.contradicts(g.peers[member].committed) {
+			detected |= 1 << member
+		}
+		if g.hasConflict(member) {
+			known |= 1 << member
+		}
+	}
+	return detected, known
+}
+
+func (m memberMask) isQuorum() bool { return bits.OnesCount8(uint8(m)) >= quorumSize }
+
+// observeConflict takes a member's report, and ends the verification of a replica whose group has another history.
+func (g *raftGroup) observeConflict(member int, report *recoveryReport) {
+	g.peers[member].reportsConflict = report.conflicts.contains(g.self)
+	_, known := g.listConflicts()
+	isCurrentLeader := report.isLeader && report.term >= g.log.hardState.Term
+	if g.node != nil && known.contains(member) && (isCurrentLeader || known.isQuorum()) {
+		g.logger.Error("this replica waits for "+divergenceAdvice, "commit_index", g.log.hardState.Commit)
+		g.startRecovery()
+	}
+}
+
+// tickConflicts finds out whether a conflict has ended, or this replica is the one that must stay out.
+func (g *raftGroup) tickConflicts() {
+	_, known := g.listConflicts()
+	g.replica.isContested.Store(known != 0 && g.leaderID == raft.None)
+	if known != 0 && g.node != nil && g.host.tickCount%recoveryRequestTicks == 0 {
+		g.requestReports(0)
+	}
+}
+
+// combineConflicts returns each member's conflicts according to either side, and the members that a quorum contradicts.
+func combineConflicts(reports *[layout.ReplicaCount]*recoveryReport) (conflicts [layout.ReplicaCount]memberMask, excluded memberMask) {
+	for member, report := range reports {
+		for other := range reports {
+			if report != nil && report.conflicts.contains(other) {
+				conflicts[member] |= 1 << other
+				conflicts[other] |= 1 << member
+			}
+		}
+	}
+	for member, mask := range conflicts {
+		if mask.isQuorum() {
+			excluded |= 1 << member
+		}
+	}
+	return conflicts, excluded
+}

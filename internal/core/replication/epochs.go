@@ -1,0 +1,67 @@
+package replication
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A mark proves only that a disk has all that was written to it. The member may have run on another disk since, which
+// only its peers can know. So each recovery takes a higher epoch, and ends only when three other members have stored it:
+// with the fence, or before their reports. Every quorum with an earlier disk of the member includes one of the three.
+
+// epochRandomBits separate the epochs of two disks that know the same earlier one.
+const epochRandomBits = 24
+
+func (g *raftGroup) startDiskEpoch() {
+	epoch := &g.log.hardState.DiskEpochs[g.self]
+	*epoch = (*epoch>>epochRandomBits+1)<<epochRandomBits | g.recovery.nonce%(1<<epochRandomBits)
+	g.writeHardState()
+}
+
+func (g *raftGroup) raiseDiskEpoch(member int, epoch uint64) {
+	if known, p := &g.log.hardState.DiskEpochs[member], &g.peers[member]; epoch > *known {
+		*known, p.epochSequence, p.committed, p.reportsConflict = epoch, g.host.sentSequence+1, committedPoint{}, false
+		g.writeHardState()
+	}
+}
+
+func (g *raftGroup) isStale(member int, t *trailer) bool {
+	return t.diskEpochs[member] < g.log.hardState.DiskEpochs[member]
+}
+
+func (g *raftGroup) mergeDiskEpochs(t *trailer) {
+	for member, epoch := range t.diskEpochs {
+		if member != g.self {
+			g.raiseDiskEpoch(member, epoch)
+		}
+	}
+	g.observeOwnEpoch(t, true)
+}
+
+// observeOwnEpoch restarts the recovery if the sender of t knows a later disk of this member.
+func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
+	state, r := &g.log.hardState, g.recovery
+	if t.diskEpochs[g.self] <= state.DiskEpochs[g.self] || state.IsVerified && !isSameHistory || g.replica.isDiverged.Load() {
+		return
+	}
+	if state.IsVerified {
+		g.logger.Warn("this node has run on another disk since it last used this one")
+	}
+	state.DiskEpochs[g.self], state.IsVerified = t.diskEpochs[g.self], false
+	if g.detached == nil {
+		g.startRecovery()
+		g.recovery.isTrusted = r != nil && r.isTrusted
+	}
+}
+
+// admitVote refuses the votes of a campaign that has counted one from a disk which a later voter has shown to be stale.
+func (g *raftGroup) admitVote(vote *pb.Message) bool {
+	epochs := &g.log.hardState.DiskEpochs
+	for member := range g.peers {
+		if p := &g.peers[member]; p.voteTerm == vote.GetTerm() && p.voteEpoch < epochs[member] {
+			return false
+		}
+	}
+	p := &g.peers[vote.GetFrom()-1]
+	p.voteTerm, p.voteEpoch = max(p.voteTerm, vote.GetTerm()), epochs[vote.GetFrom()-1]
+	return true
+}

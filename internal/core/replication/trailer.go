@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+// typicalTrailerSize is the capacity that a payload reserves for its trailer.
+const typicalTrailerSize = 64
+
+// trailer ends every payload between two members of a group, and is followed by its size in one byte.
+// It describes the sender's disk, so that admitMessage can keep out one that is stale or has another history.
+type trailer struct {
+	committed  committedPoint
+	diskEpochs [layout.ReplicaCount]uint64
+	// See confirmation.go.
+	recoveryTerm, reconciledTerm, confirmedTerm, trustedTerm uint64
+}
+
+func (t *trailer) listFields() [7 + layout.ReplicaCount]*uint64 {
+	return [...]*uint64{
+		&t.committed.Index, &t.committed.ID, &t.committed.term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.trustedTerm,
+		&t.diskEpochs[0], &t.diskEpochs[1], &t.diskEpochs[2], &t.diskEpochs[3], &t.diskEpochs[4],
+	}
+}
+
+func (g *raftGroup) appendTrailer(payload []byte) []byte {
+	state, start := &g.log.hardState, len(payload)
+	t := trailer{g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm, state.TrustedTerm}
+	for _, field := range t.listFields() {
+		payload = codec.AppendUint(payload, *field)
+	}
+	return append(payload, byte(len(payload)-start))
+}
+
+// cutTrailer removes the trailer from the end of reader.
+func cutTrailer(reader *codec.Reader) (t trailer, isValid bool) {
+	rest := reader.PeekRest()
+	if len(rest) == 0 || int(rest[len(rest)-1]) >= len(rest) {
+		return t, false
+	}
+	start := len(rest) - 1 - int(rest[len(rest)-1])
+	fields := codec.NewReader(rest[start : len(rest)-1])
+	for _, field := range t.listFields() {
+		*field = fields.ReadUint()
+	}
+	*reader = codec.NewReader(rest[:start])
+	return t, fields.Err() == nil
+}
+
+// admitMessage reports whether a member's message may be processed, and otherwise tells the member why not.
+func (g *raftGroup) admitMessage(member int, messageType message.Type, t *trailer) bool {
+	g.raiseDiskEpoch(member, t.diskEpochs[member])
+	g.peers[member].committed = t.committed
+	switch {
+	case messageType == message.RecoveryReport: // It may show a conflict, across which epochs are not comparable.
+	case g.isStale(member, t) || messageType != message.RecoveryRequest && g.hasConflict(member):
+		g.sendNotice(member)
+		return false
+	// The other types also come from disks that have not yet compared their history with this one.
+	case messageType == message.Raft || messageType == message.ForwardedEntries || messageType == message.RecoveryFence:
+		g.mergeDiskEpochs(t)
+		g.mergeConfirmation(t)
+	}
+	return true
+}
+
+// sendNotice gives a member the report from which it learns why its messages are not admitted.
+func (g *raftGroup) sendNotice(member int) {
+	if p := &g.peers[member]; p.noticeTick != g.host.tickCount {
+		p.noticeTick = g.host.tickCount
+		g.sendReport(member, 0)
+	}
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// extendHistory raises every group's term, and moves the start of its log far ahead.
+func (s *scenario) extendHistory() {
+	for range 4 {
+		s.restartNodes(false, s.nodes...)
+		s.healAndSettle()
+		for i := range 30 {
+			s.sendCall(s.newRead(scenarioGroups[i%len(scenarioGroups)]), s.client)
+			s.runFor(50 * time.Millisecond)
+		}
+	}
+}
+
+func (s *scenario) requireRefusal(r *request) {
+	s.send(r)
+	s.runFor(6 * time.Second)
+	requireEqual("the answer to "+r.String(), r.answer, nil)
+}
+
+func TestAbandonedDiskWithoutOverlapOverwritesNothing(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		copies, members := s.copyCluster(), s.listMembers(orderGroup)
+		s.extendHistory()
+		abandoned := s.copyGroup(orderGroup)
+		s.restoreGroups(copies...)
+		s.executeCheckouts("current", 1)
+		expected := s.execute(s.newRead(orderGroup))
+		s.replaceDisk(members[0], abandoned.images[members[0]])
+		s.restartNodes(true, members...)
+		s.awaitErasureRequest(members[0])
+		requireEqual("the customer's orders", fmt.Sprint(s.execute(s.newRead(orderGroup))), fmt.Sprint(expected))
+	})
+}
+
+func TestVolumesThatReturnToNewClusterKeepTheirData(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.executeCheckouts("key", 2)
+		volumes, empty := s.copyCluster(), s.copyCluster()
+		for i := range empty {
+			empty[i].history = newGroupHistory()
+			for n := range empty[i].images {
+				empty[i].images[n] = newDisk(n.hosted).diskImage
+			}
+		}
+		s.restoreGroups(empty...)
+		s.extendHistory()
+		for _, volume := range volumes {
+			for _, n := range s.listMembers(volume.group)[1:] {
+				s.replaceDisk(n, volume.images[n])
+				s.runFor(2 * time.Second)
+			}
+		}
+		s.restoreGroups(volumes...)
+		s.requireSold(2)
+	})
+}
+
+func TestUndeliveredCheckoutSurvivesStartFromOldDisks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		old, members := s.copyGroup(orderGroup), s.listMembers(orderGroup)
+		s.restartNodes(false, members...)
+		s.healAndSettle()
+		s.getLeader(orderGroup).postEvent(message.GetGroupPort(orderGroup), coordinator.Hold{Delivery: true})
+		s.executeCheckouts("key", 1)
+		latest := groupCopy{orderGroup, map[*node]diskImage{}, s.groups[orderGroup]}
+		for _, n := range members {
+			latest.images[n] = n.disk.clone()
+		}
+		s.restoreGroups(old)
+		s.requireRefusal(s.newRead(orderGroup))
+		s.restoreGroups(latest)
+		s.requireSold(1)
+	})
+}
+
+func TestOrderGroupThatLostAdjustmentWaitsForInventory(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		old := s.copyGroup(orderGroup)
+		s.execute(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Adjustment, Owner: skuName, Key: []byte("key"), Amount: 1}))
+		s.healAndSettle()
+		for _, n := range s.listMembers(inventoryGroup) {
+			n.stopProcess(false)
+		}
+		s.restoreGroups(old)
+		s.requireRefusal(s.newKeyed(schema.Cancel, "cart"))
+	})
+}
+
+func TestTrustDiskAcceptsNoLossOfAnotherGroup(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		old, members := s.copyGroup(paymentGroup), s.listMembers(orderGroup)
+		s.executeCheckouts("lost", 1)
+		s.healAndSettle()
+		members[0].stopProcess(true)
+		s.restartNodes(true, members[1:]...)
+		s.restoreGroups(old)
+		for _, n := range members[1:] {
+			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: orderGroup})
+		}
+		s.requireRollbackReport(paymentGroup)
+		s.requireRefusal(s.newRead(paymentGroup))
+	})
+}
