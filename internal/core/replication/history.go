@@ -40,7 +40,7 @@ func (r *Replica) startHistory() {
 }
 
 func (g *raftGroup) encodeFence() []byte {
-	id, _ := g.findHistoryID(g.log.getLast().index) // The ID is known from the checkpoint on.
+	id, _ := g.findHistoryID(max(g.log.getLast().index, g.replica.GetAppliedIndex())) // The ID is known from the checkpoint on.
 	return encodeHistoryEntry(id, id)
 }
 
@@ -52,7 +52,12 @@ func (g *raftGroup) findHistoryID(index uint64) (id uint64, isKnown bool) {
 	return g.replica.getChain().findID(index)
 }
 
-func (r *Replica) getChain() historyChain { return *r.chain.Load() }
+func (r *Replica) getChain() historyChain {
+	if chain := r.chain.Load(); chain != nil {
+		return *chain
+	}
+	return historyChain{{}}
+}
 
 func (r *Replica) getLastPoint() HistoryPoint {
 	chain := r.getChain()

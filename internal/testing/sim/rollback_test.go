@@ -293,6 +293,7 @@ func TestPrepareOfLostLeadershipIsResolvedOnlyWithConsent(t *testing.T) {
 			s.runFor(time.Second)
 			requireEqual("the number of reservations", s.countInDoubt(paymentGroup), 1)
 			s.getLeader(orderGroup).postEvent(message.GetGroupPort(orderGroup), commit.AcceptLoss{})
+			s.runUntil("the end of the problem", func() bool { return s.describeRollback(orderGroup) == "" })
 			s.awaitOutcome(s.send(checkout), schema.OK)
 			s.requireSold(1)
 		})

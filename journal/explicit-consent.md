@@ -1,0 +1,9 @@
+# trust-disk hid a rollback of the other database
+
+Found by an independent tester of recovery (a model): a spent balance paid again.
+
+**Cause.** A jump in terms counted as consent to any mismatch.
+
+**Fix.** Consent is stored, and each side's loss needs its own or that of a reported mismatch.
+
+**Test.** `TestTrustDiskAcceptsNoLossOfAnotherGroup`.

@@ -1,0 +1,9 @@
+# Three old disks served without a reboot
+
+Found by an independent tester of recovery (a model): after an upgrade, a key rotation or a start on an empty disk, three old disks served without acknowledged writes.
+
+**Cause.** A mark of another lineage was ignored and then overwritten.
+
+**Fix.** Such a disk counts as rolled back, and the last mark of a lineage that may have served is kept. Cost: a start on another disk is reported as `damaged_log`.
+
+**Test.** `TestMarkOutlivesStartsOnOtherDisks`.

@@ -1,0 +1,9 @@
+# Old order disks aborted an acknowledged charge
+
+Found by an independent tester of recovery (a model): the latest disks then had an order without its charge.
+
+**Cause.** Opening a stream compared and resolved at once, and presumed an abort for unknown leaderships.
+
+**Fix.** A stream starts with its leadership's history point, and an unconfirmed group resolves nothing. Cost: a lost leadership needs the latest disks or `trust-disk` even without lost commits. A copy from within the last leadership is still not recognized.
+
+**Test.** `TestUndeliveredCheckoutSurvivesStartFromOldDisks`.

@@ -1,0 +1,9 @@
+# A new, empty cluster overwrote returning volumes
+
+Found by an independent tester of recovery (a model): all data was lost when the volumes returned one at a time.
+
+**Cause.** Any snapshot beyond the commit index was installed.
+
+**Fix.** The [history chain](history-chain.md) also tells two bootstraps apart.
+
+**Test.** `TestVolumesThatReturnToNewClusterKeepTheirData`.
