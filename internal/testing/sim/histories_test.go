@@ -58,8 +58,12 @@ func TestVolumesThatReturnToNewClusterKeepTheirData(t *testing.T) {
 		s.restoreGroups(empty...)
 		s.extendHistory()
 		for _, volume := range volumes {
-			for _, n := range s.listMembers(volume.group)[1:] {
+			for _, n := range s.listMembers(volume.group) {
+				n.stopProcess(true)
+				current := n.disk.diskImage
 				s.replaceDisk(n, volume.images[n])
+				s.runFor(2 * time.Second)
+				s.replaceDisk(n, current) // The simulator can observe only one history's quorum.
 				s.runFor(2 * time.Second)
 			}
 		}
