@@ -35,24 +35,30 @@ func (g *raftGroup) raiseReconciledTerm(term uint64) {
 	}
 }
 
+// mergeConfirmation takes no term that this replica has not reached. A disk that has only heard of a confirmation
+// would otherwise carry it into a later recovery from old copies.
 func (g *raftGroup) mergeConfirmation(t *trailer) {
 	state := &g.log.hardState
+	if g.node == nil || t.recoveryTerm > state.Term {
+		return
+	}
 	g.raiseTerm(&state.RecoveryTerm, t.recoveryTerm)
-	g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
 	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
-	g.raiseReconciledTerm(t.reconciledTerm)
+	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().term {
+		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
+		g.raiseReconciledTerm(t.reconciledTerm)
+	}
 	g.confirmation.mergedTick = g.host.tickCount
-}
-
-func (g *raftGroup) isUnconfirmed() bool {
-	return g.log.hardState.RecoveryTerm > 0 && g.log.hardState.ConfirmedTerm <= g.log.hardState.RecoveryTerm
 }
 
 // tickConfirmation runs on every member, because the leader's own replica of another group may be out of service.
 func (g *raftGroup) tickConfirmation() {
 	g.raiseReconciledTerm(g.replica.reconciledTerm.Load())
-	if !g.isUnconfirmed() {
+	if !g.log.hardState.IsUnconfirmed() {
 		return
+	}
+	if g.role == raft.StateLeader && g.leaderTerm <= g.log.hardState.RecoveryTerm {
+		g.restartRaft() // Only a later term can confirm the group.
 	}
 	for _, other := range g.set.groups {
 		// A replica that has not heard from its group since may have missed a recovery.
@@ -67,7 +73,7 @@ func (g *raftGroup) tickConfirmation() {
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
 	var current Confirmation
-	if state := &g.log.hardState; g.isUnconfirmed() {
+	if state := &g.log.hardState; state.IsUnconfirmed() {
 		current = Confirmation{
 			IsPending: true, IsDiskTrusted: state.TrustedTerm >= state.RecoveryTerm,
 			IsOverdue: g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks,

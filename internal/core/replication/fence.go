@@ -32,8 +32,7 @@ func (g *raftGroup) tickFences() {
 		}
 		if f.stalledTicks > maxStalledTicks {
 			g.logger.Warn("stepped down, because nothing commits without the recovering members", "term", g.leaderTerm)
-			g.stopRaft()
-			g.scheduleRaftStart()
+			g.restartRaft()
 		}
 	}
 }

@@ -139,6 +139,12 @@ func (g *raftGroup) stopRaft() {
 	g.node, g.role, g.leaderID = nil, raft.StateFollower, raft.None
 }
 
+// restartRaft ends a leadership.
+func (g *raftGroup) restartRaft() {
+	g.stopRaft()
+	g.scheduleRaftStart()
+}
+
 // step ignores errors, which only report a message that raft discarded.
 func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
 

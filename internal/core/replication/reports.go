@@ -16,8 +16,9 @@ type recoveryReport struct {
 	last                 position
 	isLeader, isVerified bool
 	// commit exceeds last.index if the log is detached.
-	commit uint64
-	damage raftlog.Damage
+	commit       uint64
+	recoveryTerm uint64
+	damage       raftlog.Damage
 	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
 	hasKnownLoss, hasRolledBackDisk bool
 	// conflicts has the members whose history the member can tell from its own.
@@ -59,7 +60,7 @@ func (g *raftGroup) createReport() *recoveryReport {
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
-		conflicts: conflicts,
+		conflicts: conflicts, recoveryTerm: state.RecoveryTerm,
 	}
 }
 
@@ -69,6 +70,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
 	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	incarnation := reader.ReadUint()
+	report.recoveryTerm = sender.recoveryTerm
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
 	if reader.Err() != nil {
 		return
@@ -103,8 +105,8 @@ func (g *raftGroup) expireLeaderReports() {
 
 // reportSummary combines the reports with this replica's own.
 type reportSummary struct {
-	// term, floor and commit are the highest values.
-	term, commit                     uint64
+	// term, commit, recoveryTerm and floor are the highest values.
+	term, commit, recoveryTerm       uint64
 	floor                            position
 	hasLeader                        bool
 	silentMembers, rolledBackMembers []layout.NodeID
@@ -138,6 +140,7 @@ func (g *raftGroup) summarizeReports() reportSummary {
 			continue
 		}
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
+		s.recoveryTerm = max(s.recoveryTerm, report.recoveryTerm)
 		s.verifiedCount += int(encodeBool(report.isVerified))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
 		if s.floor.isBefore(report.last) {
@@ -205,14 +208,15 @@ func (g *raftGroup) adoptReports() {
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
 		if g.set.clock.tickCount-r.startTick >= trustedReportTicks {
-			term := max(summary.term, state.RecoveryTerm) + trustedTermGap
+			term := summary.term + trustedTermGap
 			state.RecoveryTerm, state.TrustedTerm = term, term
 			g.adoptFloor(term, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
 		term := max(summary.term, bootstrappedTerm)
+		state.RecoveryTerm, state.ConfirmedTerm = summary.recoveryTerm, min(state.ConfirmedTerm, summary.floor.term)
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
-			state.RecoveryTerm = max(state.RecoveryTerm, summary.floor.term, bootstrappedTerm)
+			state.RecoveryTerm, state.TrustedTerm = max(state.RecoveryTerm, summary.floor.term, bootstrappedTerm), 0
 		}
 		if summary.isRestoredCopy() {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")

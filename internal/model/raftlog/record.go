@@ -39,6 +39,11 @@ type HardState struct {
 	HasKnownLoss bool
 }
 
+// IsUnconfirmed reports whether the group may have recovered from old disks, as far as this replica knows.
+func (s *HardState) IsUnconfirmed() bool {
+	return s.RecoveryTerm > 0 && s.ConfirmedTerm <= s.RecoveryTerm
+}
+
 // Damage says how a log is known to have lost writes. The values are stored on disk, in ascending order of severity.
 type Damage uint8
 

@@ -58,6 +58,9 @@ type Log struct {
 	file   File
 	offset int
 
+	// mayHaveServed means that a client may depend on a write of this lineage.
+	mayHaveServed bool
+
 	markFile    File
 	markBuffer  []byte
 	buffer      []byte

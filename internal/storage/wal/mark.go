@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 	"syscall"
-
-	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // The run directory has two marks. The current one follows the log's writes, and is the only one that can prove a disk.
@@ -119,21 +118,14 @@ func (l *Log) writeMark(firstNeeded uint64) error {
 	if l.markFile == nil {
 		return nil
 	}
-	l.markBuffer = mark{markFields{l.lineage, l.last, firstNeeded}, !l.mayHaveServed()}.append(l.markBuffer[:0])
+	l.mayHaveServed = l.mayHaveServed || slices.ContainsFunc(l.groups, canServe)
+	l.markBuffer = mark{markFields{l.lineage, l.last, firstNeeded}, !l.mayHaveServed}.append(l.markBuffer[:0])
 	if _, err := l.markFile.WriteAt(l.markBuffer, 0); err != nil {
 		return fmt.Errorf("write the log mark in the run directory: %w", err)
 	}
 	return nil
 }
 
-// mayHaveServed is false for a disk that is known to be rolled back, or whose groups are all empty or damaged.
-func (l *Log) mayHaveServed() (mayHaveServed bool) {
-	for i := range l.groups {
-		group := &l.groups[i]
-		if group.HardState.HasKnownLoss {
-			return false
-		}
-		mayHaveServed = mayHaveServed || group.LastIndex > 0 && group.HardState.Damage == raftlog.Undamaged
-	}
-	return mayHaveServed
+func canServe(group groupSummary) bool {
+	return group.LastIndex > 0 && group.HardState.IsVerified && !group.HardState.IsUnconfirmed()
 }

@@ -41,8 +41,7 @@ func TestMarkOutlivesStartsOnOtherDisks(t *testing.T) {
 		h.requireUnverifiedStart(NewMemoryFileSystem(), raftlog.Undamaged)
 		h.requireUnverifiedStart(old.Clone(), raftlog.RolledBack)
 	}
-	h.appendEntry(verifiedState)
-	h.appendEntry(raftlog.HardState{Term: 1, IsVerified: true, HasKnownLoss: true})
+	h.appendEntry(raftlog.HardState{Term: 2, IsVerified: true, RecoveryTerm: 1})
 	h.requireUnverifiedStart(latest, raftlog.Undamaged)
 	h.requireUnverifiedStart(latest, raftlog.Undamaged)
 }

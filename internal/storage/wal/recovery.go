@@ -73,6 +73,7 @@ func (r *recovery) recoverLog() error {
 	}
 	isProven := r.isMarkCurrent && r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage &&
 		r.mark.Last.Sequence <= r.last.Sequence && !r.isStartMissing() && r.damage == nil
+	r.mayHaveServed = isProven && !r.mark.isProvisional
 	if !isProven {
 		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
 			return err

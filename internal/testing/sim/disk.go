@@ -33,6 +33,8 @@ type disk struct {
 	// isDamaged has the groups whose replicas were damaged and are not yet durably verified again. A disk starts that
 	// way, because no peer can tell one that has never joined from one that was emptied.
 	isDamaged map[layout.GroupID]bool
+	// hasServed is set by each write of a verified replica of a confirmed group.
+	hasServed bool
 }
 
 // damageType says what happens to the log or to the stores.
@@ -136,7 +138,7 @@ func (p *process) openDisk(options *core.Options) error {
 	for _, group := range p.hosted {
 		stored := storedLogs[group.ID]
 		p.logs[group.ID] = logView{
-			isVerified: stored.HardState.IsVerified, lastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
+			isVerified: stored.HardState.IsVerified, isConfirmed: !stored.HardState.IsUnconfirmed(), lastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
 			commitIndexAtStart: uint64(len(p.groups[group.ID].committed)),
 		}
 		p.observeDurableEntries(group.ID, stored.Entries)
@@ -186,8 +188,8 @@ func (l observedLog) Append(records []raftlog.Record) error {
 
 // logView is the durable state of one group's log in one process.
 type logView struct {
-	isVerified, hasReceivedFence bool
-	lastIndex                    uint64
+	isVerified, isConfirmed, hasReceivedFence bool
+	lastIndex                                 uint64
 	// commitIndexAtStart is the group's when the process started. Verification must restore the log up to there.
 	commitIndexAtStart uint64
 }
@@ -202,7 +204,8 @@ func (p *process) observeRecord(record raftlog.Record) {
 	}
 	p.observeDurableEntries(record.Group, record.Entries)
 	wasVerified := view.isVerified
-	view.isVerified = record.HardState.IsVerified
+	view.isVerified, view.isConfirmed = record.HardState.IsVerified, !record.HardState.IsUnconfirmed()
+	p.disk.hasServed = p.disk.hasServed || view.isVerified && view.isConfirmed
 	if view.isVerified {
 		delete(p.disk.isDamaged, record.Group)
 	}

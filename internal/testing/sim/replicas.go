@@ -40,7 +40,7 @@ func (s *simulation) observeLeader(group layout.GroupID, term uint64, leader lay
 	if previous, isKnown := h.leaders[term]; !isKnown {
 		h.leaders[term], h.term = leader, max(h.term, term)
 		s.counters["elections"]++
-	} else if previous != leader {
+	} else if previous != leader && !s.hasSeveralHistories {
 		failf("two leaders: nodes %d and %d both lead group %d in term %d", previous, leader, group, term)
 	}
 }
@@ -79,7 +79,7 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 }
 
 func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry) {
-	if p.hasOtherHistory {
+	if p.hasOtherHistory || p.hasSeveralHistories {
 		return
 	}
 	h := &p.groups[group]
@@ -97,7 +97,7 @@ func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry)
 }
 
 func (p *process) checkReplicaState(replica *replication.Replica) {
-	if p.hasOtherHistory {
+	if p.hasOtherHistory || p.hasSeveralHistories {
 		return
 	}
 	group, index := replica.Group.ID, replica.GetAppliedIndex()

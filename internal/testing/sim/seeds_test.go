@@ -35,6 +35,12 @@ func TestMain(m *testing.M) {
 
 // runSeeds runs a range of seeds on all processors, and returns the sums of their counters.
 func runSeeds(t *testing.T, first, count uint64) Counters {
+	return runSeedsWith(t, func(seed uint64) Result { return Run(seed, getTraceWriter()) }, first, count, "-seed-count")
+}
+
+// runSeedsWith takes the flag that sets count, for the replay command.
+func runSeedsWith(t *testing.T, run func(seed uint64) Result, first, count uint64, countFlag string) Counters {
+	testName := map[bool]string{true: "TestSeedRange", false: t.Name()}[countFlag == "-seed-count"]
 	var (
 		startedCount atomic.Uint64
 		workers      sync.WaitGroup
@@ -45,14 +51,15 @@ func runSeeds(t *testing.T, first, count uint64) Counters {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				result := Run(first+offset, getTraceWriter())
+				result := run(first + offset)
 				mutex.Lock()
 				total["seeds"]++
 				for name, value := range result.Counters {
 					total[name] += value
 				}
 				if result.Err != nil {
-					t.Errorf("seed %d failed %v\nreplay: go test ./internal/testing/sim -run TestSeedRange -first-seed %[1]d -seed-count 1 -trace-steps", first+offset, result.Err)
+					t.Errorf("seed %d failed %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %[1]d %[4]s 1 -trace-steps",
+						first+offset, result.Err, testName, countFlag)
 					if isCounted.MatchString(result.Err.Error()) {
 						total["failed seeds"]++
 					}

@@ -42,6 +42,8 @@ type simulation struct {
 	network network
 	groups  []groupHistory
 	history history
+	// hasSeveralHistories ends the checks of replicas against groups, which describes one history.
+	hasSeveralHistories bool
 
 	counters Counters
 	// healCount cancels the scheduled ends of earlier faults.
