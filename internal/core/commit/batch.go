@@ -2,7 +2,7 @@
 //
 // Each coordinator term has one ordered stream of batches to each participant, numbered from 1. The participant's
 // replicated state records its position: a duplicate changes nothing and a gap is refused, so a prepare can never follow
-// its own decision. Batch 1 is empty. It fences older terms, and its reply is an Opening.
+// its own decision. Batch 1 changes no row. It fences older terms, and its reply is an Opening.
 package commit
 
 import (
@@ -49,9 +49,28 @@ const (
 	BarrierItem
 	// An AbortFormat1Item ends the remaining prepares of format 1, which sent no decision after a refusal.
 	AbortFormat1Item
-	// A HistoryItem precedes all other items of a stream. It continues with the replication.HistoryPoint of its leadership.
+	// A HistoryItem starts the second batch. It continues with a StreamStart.
 	HistoryItem
+	// A ProbeItem is all of the opening batch. It continues with the participant's last leadership that the coordinator knows.
+	ProbeItem
 )
+
+// StreamStart is what a participant remembers of the coordinator that has last used its stream.
+type StreamStart struct {
+	Leadership replication.HistoryPoint
+	// BackupID is that of the coordinator's finished restore, or 0. A participant without it adopts it, since its loss was accepted.
+	BackupID uint64
+}
+
+// Append appends the encoding of s.
+func (s StreamStart) Append(buffer []byte) []byte {
+	return codec.AppendUint(s.Leadership.Append(buffer), s.BackupID)
+}
+
+// ReadStreamStart reads a value written by StreamStart.Append.
+func ReadStreamStart(reader *codec.Reader) StreamStart {
+	return StreamStart{replication.ReadHistoryPoint(reader), reader.ReadUint()}
+}
 
 // AppendDecision appends a CommitItem or an AbortItem.
 func AppendDecision(items []byte, id schema.AttemptID, isCommit bool) []byte {
@@ -141,6 +160,8 @@ func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 		case TallyItem:
 			ReadTally(items)
 		case HistoryItem:
+			ReadStreamStart(items)
+		case ProbeItem:
 			replication.ReadHistoryPoint(items)
 		case BarrierItem:
 			schema.ReadBarrier(items)

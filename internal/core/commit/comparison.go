@@ -1,24 +1,60 @@
 package commit
 
-import "heathmoor.example/checkoutdb/internal/base/codec"
+import (
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+)
+
+// Provenance is what a participant knows, apart from its Tally, that can show a rollback of either side of a stream.
+type Provenance struct {
+	// Leadership is from the last HistoryItem of the coordinator's group.
+	Leadership replication.HistoryPoint
+	// IsConfirmed is false while the participant's disks may be old copies. HasShortLogs means that they are.
+	IsConfirmed, HasShortLogs bool
+	// BackupID is that of the restore that it has started, or 0.
+	BackupID    uint64
+	IsRestoring bool
+}
+
+// Append appends the encoding of p.
+func (p Provenance) Append(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(p.Leadership.Append(buffer), p.IsConfirmed), p.HasShortLogs)
+	return codec.AppendBool(codec.AppendUint(buffer, p.BackupID), p.IsRestoring)
+}
+
+// ReadProvenance reads a value written by Provenance.Append.
+func ReadProvenance(reader *codec.Reader) Provenance {
+	return Provenance{replication.ReadHistoryPoint(reader), reader.ReadBool(), reader.ReadBool(), reader.ReadUint(), reader.ReadBool()}
+}
+
+// Loss is evidence of a rollback that the tallies do not show.
+type Loss uint8
+
+const (
+	// ShortLogs means that all five logs end before their marks, and that the other side did not return to a copy with them.
+	ShortLogs Loss = iota + 1
+	// MissingRestore means that a side lacks the restore of a backup that the other one has finished.
+	MissingRestore
+	// MissingLeadership means that a side lacks a leadership that has used the stream. That of a coordinator may have
+	// committed any unresolved prepare.
+	MissingLeadership
+)
 
 // Comparison is what a coordinator finds when it opens a stream. The zero value is a match.
 type Comparison struct {
-	Coordinator, Participant Tally
-	// MissingIndex, unless it is 0, is the log index of a leadership that has used the stream, and that the coordinator's
-	// history lacks. That leader may have committed any unresolved prepare.
-	MissingIndex uint64
+	Coordinator, Participant         Tally
+	CoordinatorLoss, ParticipantLoss Loss
 }
 
 // IsMatch reports whether neither side was rolled back.
 func (c Comparison) IsMatch() bool { return !c.hasCoordinatorLoss() && !c.hasParticipantLoss() }
 
 func (c Comparison) hasCoordinatorLoss() bool {
-	return c.MissingIndex != 0 || c.Coordinator != c.Participant && c.Coordinator.Count <= c.Participant.Count
+	return c.CoordinatorLoss != 0 || c.Coordinator != c.Participant && c.Coordinator.Count <= c.Participant.Count
 }
 
 func (c Comparison) hasParticipantLoss() bool {
-	return c.Coordinator != c.Participant && c.Participant.Count <= c.Coordinator.Count
+	return c.ParticipantLoss != 0 || c.Coordinator != c.Participant && c.Participant.Count <= c.Coordinator.Count
 }
 
 // IsAccepted reports whether the consents at the two sides cover every loss that c shows.
@@ -29,12 +65,13 @@ func (c Comparison) IsAccepted(coordinator, participant Consent) bool {
 
 // Append appends the encoding of c.
 func (c Comparison) Append(buffer []byte) []byte {
-	return codec.AppendUint(c.Participant.Append(c.Coordinator.Append(buffer)), c.MissingIndex)
+	buffer = c.Participant.Append(c.Coordinator.Append(buffer))
+	return append(buffer, byte(c.CoordinatorLoss), byte(c.ParticipantLoss))
 }
 
 // ReadComparison reads a value written by Comparison.Append.
 func ReadComparison(reader *codec.Reader) Comparison {
-	return Comparison{ReadTally(reader), ReadTally(reader), reader.ReadUint()}
+	return Comparison{ReadTally(reader), ReadTally(reader), Loss(reader.ReadUint8()), Loss(reader.ReadUint8())}
 }
 
 // Consent is what an operator has accepted by trust-disk at one side of a stream.

@@ -32,6 +32,11 @@ type ReconciliationTerms struct {
 	History      replication.History
 }
 
+// HasShortLogs reports whether the group has recovered from five disks that are known to be old, and is not yet reconciled.
+func (t *ReconciliationTerms) HasShortLogs() bool {
+	return t.Confirmation.RestoredTerm > 0 && t.Reconciled <= t.Confirmation.RestoredTerm
+}
+
 // Reconciliation is a leader's comparison of its history with what its peers know of it. They are the participants of an
 // order group or the coordinators of a participant. Raft cannot detect a rollback of all replicas; only a peer can.
 type Reconciliation struct {
@@ -116,17 +121,24 @@ func (r *Reconciliation) ListProblems() []control.Problem {
 	return []control.Problem{{Kind: RolledBack, Group: r.group.Name, Detail: detail.String()}}
 }
 
+// lossFormats take the names of the rolled-back group and of its peer.
+var lossFormats = map[Loss]string{
+	ShortLogs:         "%s was rolled back: its five logs lack writes that their nodes had completed, and %s has not returned to a copy. ",
+	MissingRestore:    "%s was rolled back: it lacks the backup that was restored into %s. ",
+	MissingLeadership: "%s was rolled back: it lacks a leadership that %s knows. ",
+}
+
 func (r *Reconciliation) describeMismatch(peer layout.GroupID) string {
 	c, coordinator, participant := r.mismatches[peer], r.group.Name, r.layout.Groups[peer].Name
 	if r.group.Kind != layout.Order {
 		coordinator, participant = participant, coordinator
 	}
-	if c.Coordinator == c.Participant {
-		return fmt.Sprintf("%s was rolled back: it lacks the leadership that %s knows from its log entry %d. ", coordinator, participant, c.MissingIndex)
+	rolledBack, other, loss := coordinator, participant, c.CoordinatorLoss
+	if c.Participant.Count < c.Coordinator.Count || loss == 0 && c.ParticipantLoss != 0 {
+		rolledBack, other, loss = participant, coordinator, c.ParticipantLoss
 	}
-	rolledBack := coordinator
-	if c.Participant.Count < c.Coordinator.Count {
-		rolledBack = participant
+	if c.Coordinator == c.Participant {
+		return fmt.Sprintf(lossFormats[loss], rolledBack, other)
 	}
 	return fmt.Sprintf("%s was rolled back: %s has %d commits with %s, which has a different set of %d. ",
 		rolledBack, coordinator, c.Coordinator.Count, participant, c.Participant.Count)

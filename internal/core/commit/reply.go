@@ -17,8 +17,8 @@ const (
 	NotLeader
 	// Superseded answers an opening batch whose term was already used. It continues with the highest such term.
 	Superseded
-	// Position is unsolicited. Its Header has the applied term and the number of the expected batch. The answer is a
-	// message.StreamTallies: a Header, the coordinator's Tally and the participant's, which are equal if all is well.
+	// Position is unsolicited. Its Header has the applied term and the number of the expected batch, and it continues with a
+	// Provenance. The answer is a message.StreamTallies: a Header and a Comparison.
 	Position
 	// Dequeued is unsolicited. It continues with the final Vote of prepares that were Queued.
 	Dequeued
@@ -28,15 +28,18 @@ const (
 type Opening struct {
 	Tally   Tally
 	Consent Consent
-	// Point is that of the last HistoryItem from the coordinator's group.
-	Point replication.HistoryPoint
+	Provenance
+	// OwnLeadership is the participant's latest. LacksLeadership answers the ProbeItem.
+	OwnLeadership   replication.HistoryPoint
+	LacksLeadership bool
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
 
 // Append appends the encoding of o.
 func (o *Opening) Append(buffer []byte) []byte {
-	buffer = o.Point.Append(o.Consent.Append(o.Tally.Append(buffer)))
+	buffer = o.Provenance.Append(o.Consent.Append(o.Tally.Append(buffer)))
+	buffer = codec.AppendBool(o.OwnLeadership.Append(buffer), o.LacksLeadership)
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -45,7 +48,8 @@ func (o *Opening) Append(buffer []byte) []byte {
 
 // ReadOpening reads a value written by Opening.Append, which extends to the end of reader.
 func ReadOpening(reader *codec.Reader) Opening {
-	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Point: replication.ReadHistoryPoint(reader)}
+	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Provenance: ReadProvenance(reader)}
+	o.OwnLeadership, o.LacksLeadership = replication.ReadHistoryPoint(reader), reader.ReadBool()
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

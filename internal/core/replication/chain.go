@@ -10,23 +10,25 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// maxChainLength bounds a checkpoint's historyChain, which grows by about 13 bytes per election.
+// maxChainLength bounds a checkpoint's historyChain, which grows by two points, or about 30 bytes, per election.
 const maxChainLength = 8192
 
-// HistoryPoint says that a group's history has ID as of the committed entry at Index. Every history has the zero value.
-type HistoryPoint struct{ Index, ID uint64 }
+// HistoryPoint says that a group's history has ID as of the committed entry at Index, whose Term is 0 if unknown.
+// Every history has the zero value.
+type HistoryPoint struct{ Index, ID, Term uint64 }
 
 // Append appends the encoding of p.
 func (p HistoryPoint) Append(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, p.Index), p.ID)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, p.Index), p.ID), p.Term)
 }
 
 // ReadHistoryPoint reads a value written by HistoryPoint.Append.
 func ReadHistoryPoint(reader *codec.Reader) HistoryPoint {
-	return HistoryPoint{reader.ReadUint(), reader.ReadUint()}
+	return HistoryPoint{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
 }
 
-// historyChain has, in ascending order, the points from which each ID holds.
+// historyChain has, in ascending order, the points from which each ID and term holds. The ID alone would not do, because a
+// leader changes it only some entries into its term.
 type historyChain []HistoryPoint
 
 func (c historyChain) countUpTo(index uint64) int {
@@ -40,10 +42,14 @@ func (c historyChain) findID(index uint64) (id uint64, isKnown bool) {
 	return 0, false
 }
 
-// contradicts reports whether the chain, which is complete up to lastIndex, has another ID at point.
+// contradicts reports whether the chain, which is complete up to lastIndex, has another ID or term at point.
 func (c historyChain) contradicts(point HistoryPoint, lastIndex uint64) bool {
-	id, isKnown := c.findID(point.Index)
-	return isKnown && point.Index <= lastIndex && id != point.ID
+	count := c.countUpTo(point.Index)
+	if count == 0 || point.Index > lastIndex {
+		return false
+	}
+	own := c[count-1]
+	return own.ID != point.ID || own.Term != point.Term && own.Term != 0 && point.Term != 0
 }
 
 // A checkpoint's metadata starts with one of these overlong encodings of a number or, in format 1, with neither.
@@ -55,9 +61,9 @@ var (
 
 // checkpointMetadata is the replicated state that is not in the store.
 type checkpointMetadata struct {
-	chain      historyChain
-	peerPoints map[layout.GroupID]HistoryPoint
-	machine    []byte
+	chain           historyChain
+	peerLeaderships map[layout.GroupID]HistoryPoint
+	machine         []byte
 }
 
 func (m checkpointMetadata) encode() []byte {
@@ -65,9 +71,9 @@ func (m checkpointMetadata) encode() []byte {
 	for _, point := range m.chain {
 		buffer = point.Append(buffer)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(m.peerPoints)))
-	for _, group := range slices.Sorted(maps.Keys(m.peerPoints)) {
-		buffer = m.peerPoints[group].Append(codec.AppendUint(buffer, uint64(group)))
+	buffer = codec.AppendUint(buffer, uint64(len(m.peerLeaderships)))
+	for _, group := range slices.Sorted(maps.Keys(m.peerLeaderships)) {
+		buffer = m.peerLeaderships[group].Append(codec.AppendUint(buffer, uint64(group)))
 	}
 	return append(buffer, m.machine...)
 }
@@ -76,7 +82,7 @@ func (m checkpointMetadata) encode() []byte {
 func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
 	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, encoded}
 	if rest, hasID := bytes.CutPrefix(encoded, lastIDPrefix); hasID {
-		m.chain[0], m.machine = HistoryPoint{index, byteOrder.Uint64(rest)}, rest[historyIDSize:]
+		m.chain[0], m.machine = HistoryPoint{Index: index, ID: byteOrder.Uint64(rest)}, rest[historyIDSize:]
 	} else if rest, hasChain := bytes.CutPrefix(encoded, chainPrefix); hasChain {
 		reader := codec.NewReader(rest)
 		m.chain = make(historyChain, reader.ReadCount())
@@ -85,7 +91,7 @@ func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
 		}
 		for range reader.ReadCount() {
 			group := layout.GroupID(reader.ReadUint())
-			m.peerPoints[group] = ReadHistoryPoint(&reader)
+			m.peerLeaderships[group] = ReadHistoryPoint(&reader)
 		}
 		m.machine = reader.PeekRest()
 	}

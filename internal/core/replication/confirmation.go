@@ -2,6 +2,7 @@ package replication
 
 import (
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A group whose majority has recovered from reports may be on old disks. It is unconfirmed until it, and every other
@@ -51,6 +52,15 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 	g.confirmation.mergedTick = g.host.tickCount
 }
 
+// inheritRestoredTerm precedes m. RestoredTerm describes a log, so it ends if a leader has the latest disk's log instead.
+func (g *raftGroup) inheritRestoredTerm(m *pb.Message, sender *trailer) {
+	state, isFromLeader := &g.log.hardState, m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat
+	if g.node != nil && isFromLeader && m.GetTerm() >= state.Term && state.RestoredTerm != sender.restoredTerm {
+		state.RestoredTerm = sender.restoredTerm
+		g.writeHardState()
+	}
+}
+
 // tickConfirmation runs on every member, because the leader's own replica of another group may be out of service.
 func (g *raftGroup) tickConfirmation() {
 	g.raiseReconciledTerm(g.replica.reconciledTerm.Load())
@@ -72,12 +82,11 @@ func (g *raftGroup) tickConfirmation() {
 
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
-	var current Confirmation
-	if state := &g.log.hardState; state.IsUnconfirmed() {
-		current = Confirmation{
-			IsPending: true, IsDiskTrusted: state.TrustedTerm >= state.RecoveryTerm,
-			IsOverdue: g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks,
-		}
+	state := &g.log.hardState
+	current := Confirmation{RecoveryTerm: state.RecoveryTerm}
+	if state.IsUnconfirmed() {
+		current.IsPending, current.IsDiskTrusted, current.RestoredTerm = true, state.TrustedTerm >= state.RecoveryTerm, state.RestoredTerm
+		current.IsOverdue = g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks
 	}
 	if current != g.confirmation.announced {
 		g.confirmation.announced = current

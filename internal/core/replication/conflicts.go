@@ -12,29 +12,27 @@ import (
 // always tell, and reports it. They exchange nothing but reports, so neither changes the other's files. A member that is
 // in conflict with a quorum or a leader stays out. Any other conflict keeps a group without a leader from recovering.
 
-// committedPoint is the last entry that a replica knows to be committed. Its term is 0 if unknown.
-type committedPoint struct {
-	HistoryPoint
-	term uint64
-}
-
-func (g *raftGroup) getCommittedPoint() committedPoint {
+// getCommittedPoint returns the last entry that this replica knows to be committed.
+func (g *raftGroup) getCommittedPoint() HistoryPoint {
 	if state := &g.log.hardState; g.detached != nil && state.HistoryID != 0 {
-		return committedPoint{HistoryPoint: HistoryPoint{state.Commit, state.HistoryID}}
+		return HistoryPoint{Index: state.Commit, ID: state.HistoryID}
 	}
 	committed := g.log.getEnds().committed
 	id, _ := g.findHistoryID(committed.index) // The ID is known from the checkpoint on.
-	return committedPoint{HistoryPoint{committed.index, id}, committed.term}
+	return HistoryPoint{committed.index, id, committed.term}
 }
 
 // contradicts reports whether this replica can tell that point is of another history.
-func (g *raftGroup) contradicts(point committedPoint) bool {
-	own := g.log.getEnds().committed
-	if point.term != 0 && (point.Index <= own.index && point.term > own.term || point.Index >= own.index && point.term < own.term) {
-		return true
+func (g *raftGroup) contradicts(point HistoryPoint) bool {
+	own, isInLog := g.log.getEnds().committed, g.log.contains(position{point.Term, point.Index})
+	switch {
+	case point.Index < g.log.base.index:
+		return point.Term > g.log.base.term || g.replica.getChain().contradicts(point, g.log.base.index)
+	case point.Term != 0 && !isInLog:
+		return point.Index <= own.index || point.Term < own.term
 	}
 	id, isKnown := g.findHistoryID(point.Index)
-	return isKnown && id != point.ID && (point.Index <= own.index || g.log.contains(position{point.term, point.Index}))
+	return isKnown && id != point.ID && (point.Index <= own.index || isInLog)
 }
 
 func (g *raftGroup) hasConflict(member int) bool {

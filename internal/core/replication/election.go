@@ -257,6 +257,7 @@ func (g *raftGroup) tickElection() {
 		}
 	case g.isBootstrapPending(): // The members learn of its end at different times.
 		e.campaignTick = g.set.clock.tickCount + 2*bootstrapQueryTicks*g.GetRank(g.self)
+	case status.RaftState == raft.StateCandidate && status.GetTerm() != g.leaderTerm: // updateRole has yet to set its timeout.
 	case g.set.clock.tickCount >= e.campaignTick:
 		g.campaign()
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:

@@ -56,6 +56,8 @@ type Confirmation struct {
 	IsPending, IsOverdue bool
 	// IsDiskTrusted means that the group has recovered by trust-disk, which accepts the loss of its own writes.
 	IsDiskTrusted bool
+	// RecoveryTerm and, while IsPending is set, RestoredTerm are those of raftlog.HardState.
+	RecoveryTerm, RestoredTerm uint64
 }
 
 // position is a log position. Positions are ordered as Raft orders logs in an election.

@@ -47,6 +47,7 @@ type raftGroup struct {
 	deliveredIndex         uint64
 	lastTickDeliveredIndex uint64
 	commitTick             int
+	storedCommit           uint64
 	committed              []raftlog.Entry
 	proposals              []proposal
 	peers                  [layout.ReplicaCount]peer
@@ -79,7 +80,7 @@ type peer struct {
 	// ignoredPreVote is that request, if this replica still had a leader.
 	ignoredPreVote *pb.Message
 	// committed is from the member's last trailer, and reportsConflict from its last report.
-	committed       committedPoint
+	committed       HistoryPoint
 	reportsConflict bool
 	// noticeTick is when it was last told that its messages are not admitted.
 	noticeTick int
@@ -266,6 +267,7 @@ func (g *raftGroup) tick() {
 	g.tickConflicts()
 	g.tickFences()
 	g.tickRecovery()
+	g.tickStoredCommit()
 	g.tickCatchUp()
 	g.tickApplyProgress()
 	if g.node != nil {

@@ -6,6 +6,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
+// idleLogTicks without a write make a log idle.
+const idleLogTicks = 4
+
 // attachLog loads the entries of a stored log that starts at or before the checkpoint, and joins the group.
 func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
 	checkpoint, entries := g.log.checkpoint, stored.Entries
@@ -63,6 +66,15 @@ func (g *raftGroup) writeRecord(record raftlog.Record) {
 	g.log.hardState.Commit, g.log.hardState.HistoryID = committed.Index, committed.ID
 	record.Group, record.HardState = g.ID, g.log.hardState
 	g.host.records = append(g.host.records, record)
+	g.storedCommit = committed.Index
+}
+
+// tickStoredCommit follows the last write of an idle log by one with the commit index. Corruption of the last frame looks
+// like a torn write after a reboot, so that frame must not be the one with acknowledged entries.
+func (g *raftGroup) tickStoredCommit() {
+	if h := g.host; g.node != nil && g.log.hardState.Commit > g.storedCommit && h.tickCount-h.writeTick >= idleLogTicks && h.syncedSequence == h.sentSequence {
+		g.writeRecord(raftlog.Record{})
+	}
 }
 
 // writeHardState leaves a detached log's commit index, which is beyond the entries in memory, unchanged.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
@@ -64,15 +65,20 @@ func (r *Replica) getLastPoint() HistoryPoint {
 	return chain[len(chain)-1]
 }
 
-// applyHistory executes the historyCommand at index, and reports whether this replica has the leader's history.
-func (r *Replica) applyHistory(index uint64, command []byte) bool {
+func (r *Replica) extendChain(point HistoryPoint) {
+	chain := r.getChain()
+	chain = append(chain[max(len(chain)+1-maxChainLength, 0):], point)
+	r.chain.Store(&chain)
+}
+
+// applyHistory executes the historyCommand of entry, and reports whether this replica has the leader's history.
+func (r *Replica) applyHistory(entry raftlog.Entry, command []byte) bool {
 	if len(command) != historyCommandSize {
 		panic(fmt.Sprintf("group %s: committed history command has %d bytes, expected %d", r.Group.Name, len(command), historyCommandSize))
 	}
 	previousID, nextID := byteOrder.Uint64(command[1:]), byteOrder.Uint64(command[1+historyIDSize:])
-	if chain := r.getChain(); r.getLastPoint().ID == previousID && previousID != nextID {
-		chain = append(chain[max(len(chain)+1-maxChainLength, 0):], HistoryPoint{index, nextID})
-		r.chain.Store(&chain)
+	if r.getLastPoint().ID == previousID && previousID != nextID {
+		r.extendChain(HistoryPoint{entry.Index, nextID, entry.Term})
 	}
 	return r.getLastPoint().ID == nextID
 }

@@ -60,7 +60,9 @@ type Host struct {
 	sentSequence, syncedSequence uint64
 	// syncProgressTick is the last tick at which a write completed or none was outstanding.
 	syncProgressTick int
-	waitingForSync   []syncWaiter
+	// writeTick is when the last write started.
+	writeTick      int
+	waitingForSync []syncWaiter
 }
 
 // syncWaiter is what a group does once the write with a sequence number is durable.
@@ -159,10 +161,11 @@ func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType mes
 			if raftMessage.GetType() == pb.MsgPreVote {
 				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
 			}
+			g.inheritRestoredTerm(raftMessage, &sender)
 			g.receiveRaftMessage(raftMessage, campaignID)
 		}
 	case message.ForwardedEntries:
-		g.receiveForwardedEntries(now, member, &reader)
+		g.receiveForwardedEntries(now, member, &reader, &sender)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:
@@ -247,7 +250,7 @@ func (h *Host) Flush(now time.Time) time.Time {
 	if len(h.records) > 0 {
 		h.sentSequence++
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
-		h.records = nil
+		h.records, h.writeTick = nil, h.tickCount
 	}
 	h.syncMeter.observeFlush(now, h.sentSequence, h.syncedSequence)
 	if isTick {

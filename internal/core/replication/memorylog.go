@@ -95,7 +95,7 @@ func (l *memoryLog) countBytes(after, last uint64) int {
 func (l *memoryLog) appendEntry(entry *pb.Entry) {
 	l.chain = l.chain[:l.chain.countUpTo(entry.GetIndex()-1)]
 	if isHistoryEntry(entry.Data) {
-		l.chain = append(l.chain, HistoryPoint{entry.GetIndex(), byteOrder.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:])})
+		l.chain = append(l.chain, HistoryPoint{entry.GetIndex(), byteOrder.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:]), entry.GetTerm()})
 	}
 	keptCount := entry.GetIndex() - l.base.index - 1
 	offset := l.baseOffset + l.countBytes(l.base.index, entry.GetIndex()-1) + len(entry.Data) + entryOverheadBytes

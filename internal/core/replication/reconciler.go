@@ -35,11 +35,11 @@ func (r *Replica) publishReconciliation() {
 	}
 }
 
-// History is a Reconciler's access to its group's applied history, and to the points that it keeps of its peers' histories.
+// History is a Reconciler's access to its group's applied history, and to the last leaderships that it knows of its peers.
 type History struct{ replica *Replica }
 
-// GetLeadershipPoint returns the point that only histories with the current leadership have, once it is applied.
-func (h History) GetLeadershipPoint() (point HistoryPoint, isApplied bool) {
+// GetLeadership returns the point that only histories with the current leadership have, once it is applied.
+func (h History) GetLeadership() (point HistoryPoint, isApplied bool) {
 	point = h.replica.getLastPoint()
 	return point, point.Index > h.replica.leadingIndex
 }
@@ -50,10 +50,12 @@ func (h History) ContainsPoint(point HistoryPoint) bool {
 	return point.Index <= lastIndex && !h.replica.getChain().contradicts(point, lastIndex)
 }
 
-// GetPeerPoint returns the last point of SetPeerPoint, or the zero value.
-func (h History) GetPeerPoint(peer layout.GroupID) HistoryPoint { return h.replica.peerPoints[peer] }
+// GetPeerLeadership returns the last value of SetPeerLeadership, or the zero value.
+func (h History) GetPeerLeadership(peer layout.GroupID) HistoryPoint {
+	return h.replica.peerLeaderships[peer]
+}
 
-// SetPeerPoint changes replicated state, so only StateMachine.Apply may call it.
-func (h History) SetPeerPoint(peer layout.GroupID, point HistoryPoint) {
-	h.replica.peerPoints[peer] = point
+// SetPeerLeadership changes replicated state, so only StateMachine.Apply may call it.
+func (h History) SetPeerLeadership(peer layout.GroupID, leadership HistoryPoint) {
+	h.replica.peerLeaderships[peer] = leadership
 }

@@ -83,9 +83,9 @@ type Replica struct {
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
-	// chain and peerPoints are replicated; see history.go and History.
-	chain      atomic.Pointer[historyChain]
-	peerPoints map[layout.GroupID]HistoryPoint
+	// chain and peerLeaderships are replicated; see history.go and History.
+	chain           atomic.Pointer[historyChain]
+	peerLeaderships map[layout.GroupID]HistoryPoint
 	// leadingIndex is the first entry of electedTerm.
 	leadingIndex uint64
 
@@ -125,7 +125,7 @@ func (r *Replica) adoptCheckpoint() {
 	metadata := decodeMetadata(r.applied.index, r.Store.GetCheckpoint().Metadata)
 	r.appliedIndex.Store(r.applied.index) // hasOtherEntries needs this before the chain.
 	r.chain.Store(&metadata.chain)
-	r.peerPoints = metadata.peerPoints
+	r.peerLeaderships = metadata.peerLeaderships
 }
 
 // restoreMachine is not part of NewReplica, because Restore reads rows, and their repair needs a running node.
@@ -240,6 +240,9 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	if entry.Index != r.applied.index+1 {
 		panic(fmt.Sprintf("group %s: committed entry %d follows applied index %d", r.Group.Name, entry.Index, r.applied.index))
 	}
+	if entry.Term != r.applied.term {
+		r.extendChain(HistoryPoint{entry.Index, r.getLastPoint().ID, entry.Term})
+	}
 	for reader := codec.NewReader(entry.Data); reader.HasMore(); {
 		command := reader.ReadBytes()
 		if err := reader.Err(); err != nil {
@@ -249,7 +252,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		case len(command) == 0:
 		case command[0] != historyCommand:
 			r.machine.Apply(now, command)
-		case !r.applyHistory(entry.Index, command):
+		case !r.applyHistory(entry, command):
 			r.isDiverged.Store(true)
 			r.unsavedBytes = 0
 			return
@@ -301,7 +304,7 @@ func (r *Replica) stopLeading(now time.Time) {
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {
 	r.restoreMachine()
-	return checkpointMetadata{r.getChain(), r.peerPoints, r.machine.EncodeMetadata()}.encode()
+	return checkpointMetadata{r.getChain(), r.peerLeaderships, r.machine.EncodeMetadata()}.encode()
 }
 
 func (r *Replica) saveCheckpoint() {

@@ -16,9 +16,9 @@ type recoveryReport struct {
 	last                 position
 	isLeader, isVerified bool
 	// commit exceeds last.index if the log is detached.
-	commit       uint64
-	recoveryTerm uint64
-	damage       raftlog.Damage
+	commit                     uint64
+	recoveryTerm, restoredTerm uint64
+	damage                     raftlog.Damage
 	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
 	hasKnownLoss, hasRolledBackDisk bool
 	// conflicts has the members whose history the member can tell from its own.
@@ -60,7 +60,7 @@ func (g *raftGroup) createReport() *recoveryReport {
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
-		conflicts: conflicts, recoveryTerm: state.RecoveryTerm,
+		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm,
 	}
 }
 
@@ -70,7 +70,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
 	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	incarnation := reader.ReadUint()
-	report.recoveryTerm = sender.recoveryTerm
+	report.recoveryTerm, report.restoredTerm = sender.recoveryTerm, sender.restoredTerm
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
 	if reader.Err() != nil {
 		return
@@ -106,8 +106,10 @@ func (g *raftGroup) expireLeaderReports() {
 // reportSummary combines the reports with this replica's own.
 type reportSummary struct {
 	// term, commit, recoveryTerm and floor are the highest values.
-	term, commit, recoveryTerm       uint64
-	floor                            position
+	term, commit, recoveryTerm uint64
+	floor                      position
+	// restoredTerm is that of the members whose logs end at floor.
+	restoredTerm                     uint64
 	hasLeader                        bool
 	silentMembers, rolledBackMembers []layout.NodeID
 	damageCounts                     map[raftlog.Damage]int
@@ -144,7 +146,10 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		s.verifiedCount += int(encodeBool(report.isVerified))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
 		if s.floor.isBefore(report.last) {
-			s.floor = report.last
+			s.floor, s.restoredTerm = report.last, 0
+		}
+		if s.floor == report.last {
+			s.restoredTerm = max(s.restoredTerm, report.restoredTerm)
 		}
 	}
 	for member, report := range g.recovery.reports {
@@ -180,7 +185,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return ""
 	case s.silentMembers != nil:
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
-	case s.rolledBackMembers != nil && len(s.rolledBackMembers)+emptyCount < layout.ReplicaCount:
+	case s.rolledBackMembers != nil && g.recovery.hasEndangeredLog():
 		return g.describeRollbackWait(s.rolledBackMembers)
 	case s.contestedMembers != nil:
 		return fmt.Sprintf("the latest disks, or trust-disk: the disks of %s have committed different histories", g.host.FormatNodes(s.contestedMembers))
@@ -218,7 +223,7 @@ func (g *raftGroup) adoptReports() {
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
 			state.RecoveryTerm, state.TrustedTerm = max(state.RecoveryTerm, summary.floor.term, bootstrappedTerm), 0
 		}
-		if summary.isRestoredCopy() {
+		if state.RestoredTerm = summary.restoredTerm; summary.isRestoredCopy() {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			state.RestoredTerm = term
 		}

@@ -48,6 +48,15 @@ func (s *replicaSet) hasKnownLoss() bool {
 	return slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.log.hardState.HasKnownLoss })
 }
 
+// hasEndangeredLog reports whether a member without the record may have entries that those with it would overwrite.
+func (r *recovery) hasEndangeredLog() bool {
+	return slices.ContainsFunc(r.reports[:], func(report *recoveryReport) bool {
+		return report.damage != raftlog.Empty && !slices.ContainsFunc(r.reports[:], func(other *recoveryReport) bool {
+			return other.hasRolledBackDisk && other.last == report.last && other.conflicts == report.conflicts
+		})
+	})
+}
+
 func (g *raftGroup) describeRollbackWait(members []layout.NodeID) string {
 	return fmt.Sprintf("the latest disks of %s, or empty ones, or trust-disk: the present ones were rolled back", g.host.FormatNodes(members))
 }

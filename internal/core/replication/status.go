@@ -33,7 +33,7 @@ func (g *raftGroup) publishStatus() {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status.State, r.status.Leader, r.status.WaitingFor = state, leader, waitingFor
-	r.committedPoint = g.getCommittedPoint().HistoryPoint
+	r.committedPoint = g.getCommittedPoint()
 	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
 }
 

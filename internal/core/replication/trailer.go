@@ -12,22 +12,24 @@ const typicalTrailerSize = 64
 // trailer ends every payload between two members of a group, and is followed by its size in one byte.
 // It describes the sender's disk, so that admitMessage can keep out one that is stale or has another history.
 type trailer struct {
-	committed  committedPoint
+	committed  HistoryPoint
 	diskEpochs [layout.ReplicaCount]uint64
 	// See confirmation.go.
-	recoveryTerm, reconciledTerm, confirmedTerm, trustedTerm uint64
+	recoveryTerm, reconciledTerm, confirmedTerm, trustedTerm, restoredTerm uint64
 }
 
-func (t *trailer) listFields() [7 + layout.ReplicaCount]*uint64 {
+func (t *trailer) listFields() [8 + layout.ReplicaCount]*uint64 {
 	return [...]*uint64{
-		&t.committed.Index, &t.committed.ID, &t.committed.term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.trustedTerm,
+		&t.committed.Index, &t.committed.ID, &t.committed.Term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.trustedTerm, &t.restoredTerm,
 		&t.diskEpochs[0], &t.diskEpochs[1], &t.diskEpochs[2], &t.diskEpochs[3], &t.diskEpochs[4],
 	}
 }
 
 func (g *raftGroup) appendTrailer(payload []byte) []byte {
 	state, start := &g.log.hardState, len(payload)
-	t := trailer{g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm, state.TrustedTerm}
+	t := trailer{
+		g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm, state.TrustedTerm, state.RestoredTerm,
+	}
 	for _, field := range t.listFields() {
 		payload = codec.AppendUint(payload, *field)
 	}

@@ -29,7 +29,7 @@ type HardState struct {
 	ConfirmedTerm uint64
 	// TrustedTerm is the RecoveryTerm of the latest known recovery by trust-disk, or 0.
 	TrustedTerm uint64
-	// RestoredTerm is the term of the floor that this replica took from five restored disks, or 0.
+	// RestoredTerm is the term of the latest known recovery from five disks that the marks showed to be old, or 0.
 	RestoredTerm uint64
 	// HistoryID is the group's history ID as of Commit, or 0.
 	HistoryID uint64

@@ -45,3 +45,26 @@ func TestMarkOutlivesStartsOnOtherDisks(t *testing.T) {
 	h.requireUnverifiedStart(latest, raftlog.Undamaged)
 	h.requireUnverifiedStart(latest, raftlog.Undamaged)
 }
+
+func TestMarkStaysEvidenceWhileGroupIsUnconfirmedAgain(t *testing.T) {
+	h, files := newMemoryHarness(t, 1)
+	old := files.Clone()
+	h.appendEntry(verifiedState)
+	h.appendEntry(raftlog.HardState{Term: 2, IsVerified: true, RecoveryTerm: 1, HasKnownLoss: true})
+	h.requireUnverifiedStart(NewMemoryFileSystem(), raftlog.Undamaged)
+	h.requireUnverifiedStart(old, raftlog.RolledBack)
+}
+
+func TestLaterMarkReleasesNoSegmentOfOldCopy(t *testing.T) {
+	h, files := newMemoryHarness(t, 1)
+	for h.log.CountSegments() < 3 {
+		h.appendEntry(verifiedState)
+	}
+	old, entryCount := files.Clone(), h.log.groups[0].LastIndex
+	h.log.Release(testGroups[0], entryCount-1)
+	h.appendEntry(verifiedState)
+	h.files = old
+	if log := h.reopen()[testGroups[0]]; uint64(len(log.Entries)) != entryCount {
+		t.Fatalf("the copy has %d entries after index %d, expected %d", len(log.Entries), log.BaseIndex, entryCount)
+	}
+}

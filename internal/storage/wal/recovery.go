@@ -111,8 +111,13 @@ func (r *recovery) replayFiles() (voidNames []string, err error) {
 			return nil, err
 		}
 		r.firstNeeded = newest.FirstNeeded
-		if r.isMarkConsistent && r.mark.Lineage == newest.Lineage && r.mark.FirstNeeded <= newest.Number {
-			r.firstNeeded = max(r.firstNeeded, r.mark.FirstNeeded)
+		// The stores of an older copy may still need the segments that were released before the mark.
+		if r.isMarkConsistent && r.mark.Lineage == newest.Lineage && r.mark.FirstNeeded > r.firstNeeded && r.mark.FirstNeeded <= newest.Number {
+			if lastSequence, err := r.findLastSequence(newest); err != nil {
+				return nil, err
+			} else if lastSequence >= r.mark.Last.Sequence {
+				r.firstNeeded = r.mark.FirstNeeded
+			}
 		}
 	}
 	for len(stored) > 1 && stored[0].Number < r.firstNeeded {
@@ -141,6 +146,15 @@ func (r *recovery) replayFiles() (voidNames []string, err error) {
 		return nil, err
 	}
 	return voidNames, errors.Join(file.Sync(), file.Close(), r.options.Files.SyncDirectory())
+}
+
+// findLastSequence returns the sequence of a segment's last valid frame.
+func (r *recovery) findLastSequence(stored storedSegment) (sequence uint64, err error) {
+	data, err := r.readSegment(stored.name, math.MaxInt)
+	for current, isValid := parseFrame(data[min(preambleSize, len(data)):], 0); isValid; current, isValid = parseFrame(current.rest, current.position.Checksum) {
+		sequence = current.position.Sequence
+	}
+	return sequence, err
 }
 
 // isStartMissing reports whether the oldest needed segment is absent.

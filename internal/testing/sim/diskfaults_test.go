@@ -185,8 +185,7 @@ func (d *diskFaults) acceptLoss() {
 	}
 	d.startInTurn(present)
 	d.trustDisks(present, func() bool {
-		reads, _ := d.listReads(1)
-		return !slices.ContainsFunc(reads, func(r *request) bool { return !d.tryRequest(r) })
+		return !slices.ContainsFunc(d.layout.Groups, func(group layout.Group) bool { return !d.isServing(&group) })
 	})
 	d.counters["accepted losses"]++
 	d.executeWrites()
@@ -194,11 +193,19 @@ func (d *diskFaults) acceptLoss() {
 	d.eraseExcludedDisks(missing)
 }
 
-// eraseExcludedDisks follows the advice of status until the cluster is healthy, but only for nodes.
+func (n *node) isExcluded() bool { return slices.ContainsFunc(n.hosted, n.isErasureAdvised) }
+
+// eraseExcludedDisks follows the advice of status until the cluster is healthy. It erases only nodes, and restarts the others once.
 func (d *diskFaults) eraseExcludedDisks(nodes []*node) {
+	isRestarted := map[*node]bool{}
 	d.runUntil("a healthy cluster", func() bool {
-		for _, n := range nodes {
-			if slices.ContainsFunc(n.hosted, n.isErasureAdvised) {
+		for _, n := range d.listStorageNodes() {
+			switch {
+			case !n.isExcluded():
+			case !slices.Contains(nodes, n) && !isRestarted[n] && !slices.ContainsFunc(nodes, (*node).isExcluded):
+				d.restartNodes(false, n)
+				isRestarted[n] = true
+			case slices.Contains(nodes, n):
 				n.swapDisk(newDisk(n.hosted).diskImage, d.drawChance(50))
 				n.startProcess()
 				d.counters["erased disks of another history"]++
@@ -253,15 +260,12 @@ func (d *diskFaults) useWrongDisks() {
 				d.restartNodes(d.drawChance(50), d.shuffleNodes(slices.Clone(members))[:1+d.random.IntN(5)]...)
 			}
 		}
-		if slices.ContainsFunc(victims, (*node).mayHaveServed) && len(victims) >= quorumSize {
+		if slices.ContainsFunc(victims, func(n *node) bool { return n.disk.hasServed }) && len(victims) >= quorumSize {
 			break // The wrong disks have caught up, and are now the latest ones.
 		}
 	}
 	d.eraseExcludedDisks(append(d.returnLatestDisks(victims, latest), lagging...))
 }
-
-// mayHaveServed reports whether this process has a verified replica of a confirmed group.
-func (n *node) mayHaveServed() bool { return n.disk.hasServed }
 
 func (d *diskFaults) swapLatestDisk(n *node, image diskImage, isReboot bool, latest map[*node]diskImage) {
 	n.stopProcess(isReboot)

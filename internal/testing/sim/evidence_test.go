@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func TestEmptyDisksStayDamagedWhileOtherDatabaseIsEmpty(t *testing.T) {
@@ -105,4 +108,69 @@ func TestReportOfDeadLeaderExpires(t *testing.T) {
 
 func (s *scenario) listFollowers(group layout.GroupID) []*node {
 	return slices.DeleteFunc(s.listMembers(group), func(n *node) bool { return n == s.getLeader(group) })
+}
+
+// The member's old disk hears of the confirmation of a later term, but receives none of that term's entries.
+func TestConfirmationOfLaterTermDoesNotCoverOldDisks(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		old := s.copyGroup(inventoryGroup)
+		s.executeCheckouts("lost", 1)
+		s.restartNodes(true, s.listMembers(inventoryGroup)...)
+		s.executeCheckouts("confirmed", 1)
+		s.healAndSettle()
+		first := s.listFollowers(inventoryGroup)[0]
+		s.holdMessages(func(m message.Message) bool {
+			return m.To.Node == first.id && isRaftMessage(m, inventoryGroup, pb.MsgApp)
+		})
+		s.replaceDisk(first, old.images[first])
+		s.runFor(300 * time.Millisecond)
+		s.held, s.network.intercept = nil, nil
+		for _, n := range s.listMembers(orderGroup) {
+			n.stopProcess(false)
+		}
+		s.restoreGroups(old)
+		s.requireRefusal(s.newRead(inventoryGroup))
+	})
+}
+
+// corruptLastFrame changes the checksum of the frame with the highest sequence.
+func (n *node) corruptLastFrame() {
+	const frameHeaderSize = 20
+	files := n.disk.logFiles
+	var lastName string
+	var lastOffset int
+	var lastSequence uint64
+	for _, name := range mustDecode(files.ListFiles()) {
+		data := mustDecode(files.ReadFile(name, math.MaxInt))
+		for offset := 0; offset+frameHeaderSize <= len(data); offset += files.GetBlockSize() {
+			size := frameHeaderSize + int(binary.LittleEndian.Uint32(data[offset+4:])) + int(binary.LittleEndian.Uint32(data[offset+8:]))
+			if sequence := binary.LittleEndian.Uint64(data[offset+12:]); size%files.GetBlockSize() == 0 && size <= len(data) && sequence > lastSequence {
+				lastName, lastOffset, lastSequence = name, offset, sequence
+			}
+		}
+	}
+	file := mustDecode(files.OpenFile(lastName, false))
+	mustDecode(file.WriteAt([]byte("junk"), int64(lastOffset)))
+	requireEqual("the error of Sync", file.Sync(), nil)
+}
+
+func TestCorruptLastFrameOfThreeLogsLosesNothing(t *testing.T) {
+	for _, holderCount := range []int{quorumSize, layout.ReplicaCount} {
+		runScript(t, func(s *scenario) {
+			s.segmentBytes, s.checkpointLogBytes, s.checkpointInterval = 1<<20, 1<<20, time.Hour
+			s.restartNodes(false, s.listMembers(orderGroup)...)
+			s.healAndSettle()
+			members := s.listMembers(orderGroup)
+			s.splitNetwork(members[holderCount:], s.nodes, forever)
+			read := s.executeUnsharedWrite(orderGroup)
+			s.runFor(200 * time.Millisecond)
+			for i, n := range members {
+				if n.stopProcess(true); i < quorumSize {
+					n.corruptLastFrame()
+				}
+			}
+			s.healAndSettle()
+			requireEqual("the code of the cancelled key's outcome", s.execute(read).Code, schema.OK)
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -48,14 +47,8 @@ func TestAbandonedDiskWithoutOverlapOverwritesNothing(t *testing.T) {
 func TestVolumesThatReturnToNewClusterKeepTheirData(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		s.executeCheckouts("key", 2)
-		volumes, empty := s.copyCluster(), s.copyCluster()
-		for i := range empty {
-			empty[i].history = newGroupHistory()
-			for n := range empty[i].images {
-				empty[i].images[n] = newDisk(n.hosted).diskImage
-			}
-		}
-		s.restoreGroups(empty...)
+		volumes := s.copyCluster()
+		s.restoreGroups(s.copyEmptyDisks()...)
 		s.extendHistory()
 		for _, volume := range volumes {
 			for _, n := range s.listMembers(volume.group) {
@@ -108,13 +101,25 @@ func TestTrustDiskAcceptsNoLossOfAnotherGroup(t *testing.T) {
 		old, members := s.copyGroup(paymentGroup), s.listMembers(orderGroup)
 		s.executeCheckouts("lost", 1)
 		s.healAndSettle()
-		members[0].stopProcess(true)
-		s.restartNodes(true, members[1:]...)
+		s.trustWithoutMember(members, orderGroup)
 		s.restoreGroups(old)
-		for _, n := range members[1:] {
-			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: orderGroup})
-		}
 		s.requireRollbackReport(paymentGroup)
 		s.requireRefusal(s.newRead(paymentGroup))
+	})
+}
+
+// The other history has the same ID at the disk's last committed index, where its first leader's empty entry is.
+func TestDiskWithOneLostEntryIsNotOverwrittenBySnapshot(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.runFor(time.Second)
+		copies := s.copyCluster()
+		s.executeUnsharedWrite(orderGroup)
+		s.runFor(2 * time.Second)
+		later := s.copyGroup(orderGroup)
+		s.restoreGroups(copies...)
+		s.extendHistory()
+		returning := s.listFollowers(orderGroup)[0]
+		s.replaceDisk(returning, later.images[returning])
+		s.awaitErasureRequest(returning)
 	})
 }

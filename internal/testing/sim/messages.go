@@ -60,6 +60,8 @@ func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
 		case commit.TallyItem:
 			commit.ReadTally(&reader)
 		case commit.HistoryItem:
+			commit.ReadStreamStart(&reader)
+		case commit.ProbeItem:
 			replication.ReadHistoryPoint(&reader)
 		case commit.AbortFormat1Item:
 		case commit.BarrierItem:

@@ -165,23 +165,26 @@ func (t *timeline) requireAllWrites() {
 	t.runUntil("a healthy cluster", t.isHealthy)
 }
 
-// isHealthy reports whether every group has one leader, five replicas with equal rows, no problem and nothing in doubt.
+// isServing reports whether group has a confirmed leader without a problem.
+func (t *timeline) isServing(group *layout.Group) bool {
+	return slices.ContainsFunc(group.Members[:], func(member layout.NodeID) bool {
+		status := t.nodes[member].getStatus(group.ID)
+		return status.State == "leader" && status.Problems == nil && t.nodes[member].process.logs[group.ID].isConfirmed
+	})
+}
+
+// isHealthy reports whether every group serves, and has five current replicas with equal rows and nothing in doubt.
 func (t *timeline) isHealthy() bool {
 	for _, group := range t.layout.Groups {
-		first, leaderCount := t.nodes[group.Members[0]], 0
+		first := t.nodes[group.Members[0]]
 		for _, member := range group.Members {
 			n, status := t.nodes[member], t.nodes[member].getStatus(group.ID)
-			if status.State == "leader" && n.process.logs[group.ID].isConfirmed {
-				leaderCount++
-			} else if status.State != "follower" {
-				return false
-			}
-			if status.InDoubt > 0 || status.Problems != nil || status.AppliedIndex != status.CommitIndex || status.AppliedIndex != first.getStatus(group.ID).AppliedIndex ||
-				n.process.stores[group.ID].hash != first.process.stores[group.ID].hash {
+			isCurrent := status.Leader != "" && status.State != "recovering" && status.InDoubt == 0 && status.AppliedIndex == status.CommitIndex
+			if !isCurrent || status.AppliedIndex != first.getStatus(group.ID).AppliedIndex || n.process.stores[group.ID].hash != first.process.stores[group.ID].hash {
 				return false
 			}
 		}
-		if leaderCount != 1 {
+		if !t.isServing(&group) {
 			return false
 		}
 	}

@@ -41,6 +41,10 @@ const (
 	termCommand
 	// A reconciledCommand continues with the Raft term in which all participants' tallies matched.
 	reconciledCommand
+	// A backupCommand continues with the ID of a restored backup whose loss an operator has accepted.
+	backupCommand
+	// A peerCommand continues with a participant's group and the replication.HistoryPoint of one of its leaderships.
+	peerCommand
 )
 
 // Hold is the fault-injection event that stops decisions before they are proposed, or before they are delivered.
@@ -104,6 +108,10 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 		c.applyMaintenance(now, reader.PeekRest())
 	case reconciledCommand:
 		c.terms.Reconciled = reader.ReadUint()
+	case peerCommand:
+		c.terms.History.SetPeerLeadership(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+	case backupCommand:
+		c.maintainer.BackupID = reader.ReadUint()
 	default:
 		panic(fmt.Sprintf("group %s: committed command of type %d: unknown command type", c.group.Name, command[0]))
 	}

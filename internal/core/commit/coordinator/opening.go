@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
@@ -39,6 +40,8 @@ func (s *outgoingStream) receiveOpening(from message.Address, reply *codec.Reade
 type matchedOpening struct {
 	*commit.Opening
 	isCommitted []bool
+	from        message.Address
+	isReported  bool
 }
 
 // compareHistories changes nothing at the participant, so that the latest disks can still return after a rollback.
@@ -50,67 +53,123 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 			opening.Tally.Add(id)
 		}
 	}
-	comparison := commit.Comparison{Coordinator: l.tallies[s.group], Participant: opening.Tally}
-	if !l.terms.History.ContainsPoint(opening.Point) {
-		comparison.MissingIndex = opening.Point.Index
+	comparison := l.compareProvenance(opening.Provenance)
+	comparison.Coordinator, comparison.Participant = l.tallies[s.group], opening.Tally
+	if opening.LacksLeadership {
+		comparison.ParticipantLoss = commit.MissingLeadership
 	}
-	s.matched = nil
-	if comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
-		comparison, s.matched = commit.Comparison{}, &matchedOpening{opening, isCommitted}
+	if !comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
+		s.matched = nil
+		s.sendComparison(from, comparison)
+		s.recordComparison(comparison)
+		return
 	}
-	s.reportComparison(from, comparison)
+	if l.lacksRestore(opening.Provenance) {
+		l.proposer.Propose(codec.AppendUint([]byte{backupCommand}, opening.BackupID))
+	}
+	s.matched = &matchedOpening{Opening: opening, isCommitted: isCommitted, from: from}
+	s.recordComparison(commit.Comparison{})
+}
+
+// compareProvenance returns a Comparison without tallies.
+func (l *leader) compareProvenance(participant commit.Provenance) (c commit.Comparison) {
+	switch {
+	case !l.terms.History.ContainsPoint(participant.Leadership):
+		c.CoordinatorLoss = commit.MissingLeadership
+	case l.lacksRestore(participant):
+		c.CoordinatorLoss = commit.MissingRestore
+	// A participant that has returned to a copy too stays unconfirmed until this group is reconciled; see openStreams.
+	case l.terms.HasShortLogs() && participant.IsConfirmed:
+		c.CoordinatorLoss = commit.ShortLogs
+	}
+	switch backupID := l.getRestoredBackupID(); {
+	case backupID != 0 && backupID != participant.BackupID: // Every group starts a restore before any finishes it.
+		c.ParticipantLoss = commit.MissingRestore
+	case participant.HasShortLogs && l.terms.Confirmation.RecoveryTerm < participant.Leadership.Term:
+		c.ParticipantLoss = commit.ShortLogs
+	}
+	return c
+}
+
+func (l *leader) lacksRestore(participant commit.Provenance) bool {
+	return l.maintainer.BackupID == 0 && participant.BackupID != 0 && !participant.IsRestoring
+}
+
+// getRestoredBackupID returns 0 unless a restore has finished.
+func (l *leader) getRestoredBackupID() uint64 {
+	if l.maintainer.Mode == schema.Restoring {
+		return 0
+	}
+	return l.maintainer.BackupID
 }
 
 // openStreams waits until the group is known to have all its decisions, because it aborts every attempt without one.
+// Until its other participants have matched too, it may have been rolled back with this one, and so confirms nothing.
 func (l *leader) openStreams(now time.Time) {
+	isPending := l.terms.Confirmation.IsPending
 	for _, s := range l.streams {
-		if s.matched == nil || l.terms.Confirmation.IsPending || l.reconciliation.HasLostCommits() {
+		if s.matched == nil || isPending && l.terms.Reconciled != l.proposer.GetTerm() || l.reconciliation.HasLostCommits() {
 			continue
 		}
-		if point, isApplied := l.terms.History.GetLeadershipPoint(); isApplied {
-			s.open(now, point)
+		if !s.matched.isReported {
+			s.matched.isReported = true
+			s.sendComparison(s.matched.from, commit.Comparison{})
+		}
+		if leadership, isApplied := l.terms.History.GetLeadership(); isApplied && !isPending {
+			s.open(now, leadership)
 		}
 	}
 }
 
 // open resolves the attempts of earlier terms.
-func (s *outgoingStream) open(now time.Time, point replication.HistoryPoint) {
+func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint) {
 	opening, isCommitted, tally := s.matched.Opening, s.matched.isCommitted, s.leader.tallies[s.group]
 	s.markAnswered(now, 0)
-	s.addItem(now, point.Append([]byte{byte(commit.HistoryItem)}))
+	s.addItem(now, commit.StreamStart{Leadership: leadership, BackupID: s.leader.getRestoredBackupID()}.Append([]byte{byte(commit.HistoryItem)}))
 	s.addBarrier(now)
 	for i, id := range opening.Unresolved {
 		s.addDecision(now, id, isCommitted[i])
 	}
-	if tally.Count == 0 || opening.Tally.Count == 0 {
+	if tally.Count == 0 || opening.Tally.Count == 0 { // A participant with a counted commit has had this item.
 		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
 	}
 	if opening.Tally != tally {
 		s.addItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
 	}
-	s.isOpen, s.matched = true, nil
+	s.isOpen, s.matched, s.peerLeadership = true, nil, opening.OwnLeadership
 }
 
-// reportComparison passes the result of a comparison to the reconciliations of both sides.
-func (s *outgoingStream) reportComparison(participant message.Address, comparison commit.Comparison) {
+// logPeerLeadership follows the answer to the second batch, which only a confirmed participant gives. The leadership
+// of one on old disks would make its latest disks look rolled back.
+func (s *outgoingStream) logPeerLeadership() {
+	if l := s.leader; l.terms.History.GetPeerLeadership(s.group) != s.peerLeadership {
+		l.proposer.Propose(s.peerLeadership.Append(codec.AppendUint([]byte{peerCommand}, uint64(s.group))))
+	}
+}
+
+func (s *outgoingStream) sendComparison(participant message.Address, comparison commit.Comparison) {
 	l := s.leader
 	payload := commit.Header{Group: l.group.ID, Term: l.term}.NewPayload(message.StreamTallies, 0)
 	l.outbox.Send(participant, comparison.Append(payload))
+}
+
+func (s *outgoingStream) recordComparison(comparison commit.Comparison) {
+	l := s.leader
 	if l.reconciliation.Compare(s.group, comparison) {
 		l.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, l.proposer.GetTerm()))
 	}
 }
 
 // receivePosition answers a participant's new leader, which asks whether it has all that this stream has had answered.
-func (s *outgoingStream) receivePosition(now time.Time, from message.Address, position commit.Header, point replication.HistoryPoint) {
+func (s *outgoingStream) receivePosition(now time.Time, from message.Address, position commit.Header, provenance commit.Provenance) {
 	// Another history can have a stream with the same term and position.
-	ownPoint, _ := s.leader.terms.History.GetLeadershipPoint()
-	isSameStream := position.Term == s.leader.term && (point == ownPoint || position.Number == commit.OpeningNumber+1)
+	leadership, _ := s.leader.terms.History.GetLeadership()
+	isSameStream := position.Term == s.leader.term && (provenance.Leadership == leadership || position.Number == commit.OpeningNumber+1)
 	switch {
 	case !s.isOpen:
-	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)):
+	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)) && s.leader.compareProvenance(provenance).ParticipantLoss == 0:
 		s.lostSince = time.Time{}
-		s.reportComparison(from, commit.Comparison{})
+		s.sendComparison(from, commit.Comparison{})
 	default:
 		s.observeLostBatch(now)
 	}

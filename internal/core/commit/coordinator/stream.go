@@ -31,6 +31,8 @@ type outgoingStream struct {
 	isResolving bool
 	// matched is set from the comparison until the stream opens.
 	matched *matchedOpening
+	// peerLeadership is that of the participant when the stream opened.
+	peerLeadership replication.HistoryPoint
 
 	// items will form the next batch, at flushAt.
 	items           []byte
@@ -58,6 +60,7 @@ type outgoingStream struct {
 func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
 	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
 	s.deferred = map[uint64][]deferredPrepare{}
+	s.items = l.terms.History.GetPeerLeadership(group).Append([]byte{byte(commit.ProbeItem)})
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
 	l.tracker.Query(now, group)
@@ -167,7 +170,7 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 	}
 	switch index := header.Number - s.firstNumber; {
 	case status == commit.Position:
-		s.receivePosition(now, from, header, replication.ReadHistoryPoint(reader))
+		s.receivePosition(now, from, header, commit.ReadProvenance(reader))
 	case header.Term != l.term:
 	case status == commit.NotLeader:
 		l.tracker.Query(now, s.group)
@@ -188,6 +191,9 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
+		if header.Number == commit.OpeningNumber+1 {
+			s.logPeerLeadership()
+		}
 		s.markAnswered(now, index)
 		s.receiveVotes(now, reader)
 	}

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -30,17 +31,43 @@ func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 	}
 	for _, coordinator := range l.reconciliation.ListPending() {
 		applied := p.escrow.peekSource(coordinator)
-		point := p.terms.History.GetPeerPoint(coordinator).Append(nil)
+		provenance := p.getProvenance(coordinator).Append(nil)
 		members := p.layout.Groups[coordinator].Members[:]
 		if l.reconciliation.GetRefusal() == schema.OK {
 			members = members[l.positionRound%layout.ReplicaCount:][:1]
 		}
 		for _, member := range members {
-			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.Position, point)
+			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.Position, provenance)
 		}
 	}
 	l.positionsAt, l.positionRound = now.Add(positionInterval), l.positionRound+1
 	return l.positionsAt
+}
+
+func (p *Participant) getProvenance(coordinator layout.GroupID) commit.Provenance {
+	return commit.Provenance{
+		Leadership: p.terms.History.GetPeerLeadership(coordinator), IsConfirmed: !p.terms.Confirmation.IsPending,
+		// A payment group has no writes that its tallies omit.
+		HasShortLogs: p.terms.HasShortLogs() && p.group.Kind == layout.Inventory,
+		BackupID:     p.maintainer.BackupID, IsRestoring: p.maintainer.Mode == schema.Restoring,
+	}
+}
+
+// createOpening leaves out Opening.Unresolved.
+func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commit.Opening {
+	leadership, _ := p.terms.History.GetLeadership() // Any applied point serves.
+	return commit.Opening{
+		Tally: s.tally, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
+		OwnLeadership: leadership, LacksLeadership: !p.terms.History.ContainsPoint(p.leader.streams[coordinator].probedLeadership),
+	}
+}
+
+func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.StreamStart) {
+	p.terms.History.SetPeerLeadership(coordinator, start.Leadership)
+	p.maintainer.BackupID = cmp.Or(start.BackupID, p.maintainer.BackupID)
+	if p.leader != nil {
+		p.leader.reconciliation.ExpireConsent(coordinator)
+	}
 }
 
 func (p *Participant) receiveTallies(reader *codec.Reader) {

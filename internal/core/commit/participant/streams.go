@@ -17,6 +17,8 @@ type streamView struct {
 	coordinator    message.Address
 	// dequeuedVotes is the body of the next commit.Dequeued reply.
 	dequeuedVotes []byte
+	// probedLeadership is from the last opening batch.
+	probedLeadership replication.HistoryPoint
 }
 
 func (p *Participant) sendReply(to message.Address, term, number uint64, status commit.Status, body []byte) {
@@ -54,6 +56,9 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		view.term, view.position = header.Term, 0
 	}
 	view.coordinator = m.From
+	if items := *reader; isOpening && commit.SkipToItem(&items, commit.ProbeItem) {
+		view.probedLeadership = replication.ReadHistoryPoint(&items)
+	}
 	switch {
 	case header.Term == applied.term && header.Number <= applied.position:
 		p.answerDuplicate(m.From, header, applied, reader)
@@ -86,7 +91,7 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 func (p *Participant) sendApplied(to message.Address, header commit.Header, s *source, votes []byte) {
 	var body []byte
 	if header.Number == commit.OpeningNumber {
-		opening := commit.Opening{Tally: s.tally, Consent: p.leader.reconciliation.GetConsent(header.Group), Point: p.terms.History.GetPeerPoint(header.Group)}
+		opening := p.createOpening(header.Group, s)
 		for _, r := range s.listPending() {
 			if r.id.Term < header.Term {
 				opening.Unresolved = append(opening.Unresolved, r.id)
@@ -135,10 +140,9 @@ func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, it
 	case commit.TallyItem:
 		s.tally = commit.ReadTally(items)
 	case commit.HistoryItem:
-		p.terms.History.SetPeerPoint(coordinator, replication.ReadHistoryPoint(items))
-		if p.leader != nil {
-			p.leader.reconciliation.ExpireConsent(coordinator)
-		}
+		p.applyStreamStart(coordinator, commit.ReadStreamStart(items))
+	case commit.ProbeItem:
+		replication.ReadHistoryPoint(items)
 	case commit.BarrierItem:
 		p.applyBarrier(s, schema.ReadBarrier(items))
 	case commit.AbortFormat1Item:
