@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -70,4 +71,15 @@ func TestUniformlySlowGroupElectsLastingLeader(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTickDoesNotEndCampaignThatStartedWithIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.runFor(time.Second)
+		candidate, term := s.listFollowers(orderGroup)[0], s.groups[orderGroup].term
+		candidate.blockActors(2*replication.TickInterval, message.ReplicationPort)
+		s.transferLeadership(candidate)
+		s.runUntil("a new term", func() bool { return s.groups[orderGroup].term > term })
+		requireEqual("the new leader's term", s.groups[orderGroup].term, term+1)
+	})
 }
