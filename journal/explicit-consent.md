@@ -6,4 +6,6 @@ Found by an independent tester of recovery (a model): a spent balance paid again
 
 **Fix.** Consent is stored, and each side's loss needs its own or that of a reported mismatch.
 
-**Test.** `TestTrustDiskAcceptsNoLossOfAnotherGroup`.
+Another tester saw the same after a `trust-disk` under the first release, whose jump outlasted the upgrade.
+
+**Tests.** `TestTrustDiskAcceptsNoLossOfAnotherGroup`, `TestJumpInTermsIsNoConsent`.

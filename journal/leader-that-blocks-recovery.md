@@ -6,4 +6,4 @@ Found by an independent tester of recovery (a model): a rebooted zone never rejo
 
 **Fix.** A leader whose fence stalls for 5 s steps down, and a leader's report expires after 1 s.
 
-**Test.** `TestLeaderWithFullFollowerYieldsToRecoveryFromReports`.
+**Tests.** `TestLeaderWithFullFollowerYieldsToRecoveryFromReports`, `TestReportOfDeadLeaderExpires`.

@@ -143,7 +143,8 @@ func (t *timeline) listReads(keyCount int) (reads []*request, checks []func()) {
 		for _, write := range t.writes[group][max(len(t.writes[group])-keyCount, 0):] {
 			r := t.newOwnedRequest(layout.Order, schema.Request{Operation: schema.GetOutcome, Owner: customer, Key: write.Key})
 			reads, checks = append(reads, r), append(checks, func() {
-				requireEqual("the answer to "+r.String(), fmt.Sprint(r.answer.response.Code, r.answer.response.Body), fmt.Sprint(schema.OK, write.answer.response.Body))
+				requireEqual("the code of "+r.String(), r.answer.response.Code, schema.OK)
+				requireEqual("the answer to "+r.String(), string(r.answer.response.Body), string(write.answer.response.Body))
 			})
 		}
 	}
