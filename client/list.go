@@ -123,6 +123,9 @@ func listRows[T any](ctx context.Context, c *Client, group *replicaGroup, path [
 func readAhead[T any](ctx context.Context, c *Client, group *replicaGroup, path []byte, options ListOptions, pages chan<- func() (*Page[T], error)) {
 	defer close(pages)
 	for options.Cursor != "" {
+		if group != nil && group != c.findNamedGroup(group.name) {
+			group = nil // The routes were discarded, so the cursor may be from the endpoints' new cluster.
+		}
 		r := newPageRequest(group, path, options)
 		finished, err := c.perform(ctx, r)
 		if err == nil {

@@ -11,6 +11,8 @@ const (
 	// refreshInterval is how often a leader in use is asked whether it still leads, and a slow node gets a trial call.
 	// It is also the period over which a node's latency is averaged.
 	refreshInterval = 500 * time.Millisecond
+	// endpointCheckInterval is how often a client in use asks an endpoint for its cluster.
+	endpointCheckInterval = time.Second
 	// maxRefreshesPerTick bounds the polling when all groups of a large cluster stall at once.
 	maxRefreshesPerTick = 16
 	// Polls about a failure are 1/pollsPerFailureAge of its age apart, up to maxPollInterval.
@@ -60,10 +62,19 @@ func (c *Client) wakeMonitor() {
 // runMonitor does all of the client's periodic work: timeouts, retries, probes and route refreshes. It sleeps while no
 // call is in progress, and ends with the last call after Close.
 func (c *Client) runMonitor() {
+	var endpointCheckAt time.Duration
 	for tick := 0; ; tick++ {
 		// The flag is set before the tick, so a call that the tick misses leaves a wakeup.
 		wasIdle, isClosed := c.isMonitorIdle.Load(), c.isClosed.Load()
 		isBusy := c.runTick(tick, isClosed)
+		if table, now := c.routes.Load(), httpclient.Now(); table != nil && !isClosed && now >= endpointCheckAt {
+			endpointCheckAt = now + endpointCheckInterval
+			if table.isTrusted() { // A silent endpoint must not divert a busy client's calls.
+				table.extendTrust()
+			}
+			endpoint := c.selectEndpoint(nil)
+			endpoint.startPoll(func() { c.checkEndpoint(endpoint, table) })
+		}
 		switch {
 		case isBusy:
 			c.isMonitorIdle.Store(false)

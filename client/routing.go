@@ -33,13 +33,21 @@ const (
 
 var kindNames = []string{orderKind: "order", inventoryKind: "inventory", paymentKind: "payment"}
 
-// routeTable maps slots and names to groups. It is immutable.
+// routeTable maps slots and names to groups. Only trustedUntil changes.
 type routeTable struct {
 	slotCount uint32
 	// groups and endSlots ascend by slot. A search in them stays in the CPU cache, unlike a table of all slots.
 	groups   [kindCount][]*replicaGroup
 	endSlots [kindCount][]int
 	byName   map[string]*replicaGroup
+	// trustedUntil passes only while the client is idle. Calls then start at an endpoint until checkEndpoint has finished.
+	trustedUntil atomic.Int64
+}
+
+func (t *routeTable) isTrusted() bool { return httpclient.Now() < time.Duration(t.trustedUntil.Load()) }
+
+func (t *routeTable) extendTrust() {
+	t.trustedUntil.Store(int64(httpclient.Now() + 3*endpointCheckInterval))
 }
 
 // groupIdentity changes only when the cluster is replaced.
@@ -119,6 +127,19 @@ func (c *Client) refreshRoutes(source *node, path string) {
 	}
 }
 
+// checkEndpoint discards table if endpoint now leads to another cluster, whose predecessor may still answer.
+func (c *Client) checkEndpoint(endpoint *node, table *routeTable) {
+	defer table.extendTrust()
+	var routing Routing
+	response, err := endpoint.poll(hostedRoutingPath)
+	if err != nil || response.StatusCode != http.StatusOK || json.Unmarshal(response.Body, &routing) != nil {
+		return
+	}
+	if c.config.ClusterID == "" && routing.ClusterID != table.groups[orderKind][0].clusterID {
+		c.routes.CompareAndSwap(table, nil)
+	}
+}
+
 func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 	if c.config.ClusterID != "" && routing.ClusterID != c.config.ClusterID {
 		return
@@ -188,6 +209,7 @@ func buildRouteTable(routing *Routing, groups []*replicaGroup) *routeTable {
 		return nil
 	}
 	table := &routeTable{slotCount: uint32(routing.SlotCount), byName: map[string]*replicaGroup{}}
+	table.extendTrust()
 	slices.SortFunc(groups, func(a, b *replicaGroup) int { return cmp.Compare(a.endSlot, b.endSlot) })
 	for kind, kindName := range kindNames {
 		endSlot := 0

@@ -24,6 +24,11 @@ func (c *Client) selectTarget(group *replicaGroup, failed *node) *node {
 	if leader == nil {
 		return c.selectEndpoint(failed)
 	}
+	if table := c.routes.Load(); failed == nil && c.config.ClusterID == "" && table != nil && !table.isTrusted() {
+		if endpoint := selectNode(c.endpoints, nil, healthy); endpoint != nil {
+			return endpoint
+		}
+	}
 	if leader.isUsable(healthy) {
 		return group.selectByBacklog(group.selectByLoad(leader))
 	}

@@ -94,6 +94,7 @@ func (e *exchange) executeCalls() {
 		e.observeShedCalls()
 	}
 	e.Calls, e.Timeout = calls, timeout
+	e.recordStoppedGroups()
 	e.acquireCPU()
 }
 

@@ -23,17 +23,3 @@ func (e *exchange) acceptCluster(header protocol.FieldValue) bool {
 	}
 	return false
 }
-
-// refuseStaleRoute replaces the answer to a routed request if a group's writes are stopped. The data may have moved to
-// another cluster since, which only the client's configured endpoint can tell.
-func (e *exchange) refuseStaleRoute() {
-	if !e.isRouted {
-		return
-	}
-	for i := range e.Calls {
-		if e.Calls[i].Response.IsReadOnly {
-			e.fail(render.Misdirected, "writes are stopped, so cached routes may be outdated; repeat the request at a configured endpoint")
-			return
-		}
-	}
-}

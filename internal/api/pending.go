@@ -35,7 +35,9 @@ type requestState struct {
 	path, keyHeader, ifMatch []byte
 	// isRouted means that the client took this node's address from cached routes.
 	isRouted bool
-	query    url.Values
+	// hasStoppedGroup and hasStoppedWrite are set by recordStoppedGroups.
+	hasStoppedGroup, hasStoppedWrite bool
+	query                            url.Values
 	// owner (a customer or SKU), key and order are the path's parameters, and name is any other.
 	owner, name, key []byte
 	order            schema.OrderID

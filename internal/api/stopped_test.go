@@ -14,3 +14,13 @@ func TestStoppedWritesAreMarkedForProxies(t *testing.T) {
 	r := f.send("POST /v1/checkouts/batch", `{"checkouts":[{"customer_id":"ann","idempotency_key":"k","lines":[{"sku":"a","quantity":1,"unit_price":1}]}]}`)
 	expectEqual(t, "the header", "true", r.expectResponse(200, "writes_stopped").Header.Get("Checkoutdb-Writes-Stopped"))
 }
+
+func TestRoutedListOfStoppedGroupIsMisdirected(t *testing.T) {
+	f := newFixture(t, func(layout.GroupID, *schema.Request) schema.Response {
+		return schema.Response{IsReadOnly: true, Body: new(schema.PageBuilder).Finish(nil, false)}
+	})
+	for _, path := range []string{"/v1/customers/ann/orders", "/v1/orders", "/v1/events"} {
+		f.send("GET "+path, "").expectResponse(200)
+		f.send("GET "+path, "", "Checkoutdb-Cluster", f.config.ClusterID+";routed").expectResponse(421)
+	}
+}

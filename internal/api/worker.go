@@ -160,8 +160,7 @@ func prefetchRequests(requests []*pendingRequest) {
 func (w *worker) sendResponse(e *exchange, onRelease func()) {
 	r, now := e.pendingRequest, w.loop.Now()
 	r.removeUnstartedWork()
-	e.refuseStaleRoute()
-	e.markStoppedWrites()
+	e.reportStoppedGroups()
 	e.observeRequest(&w.metrics, now.Sub(r.startedAt))
 	e.addField("Date", w.getDate())
 	e.fillResponse(&w.response)
