@@ -114,6 +114,7 @@ replacement of a slow leader. Limiting after any timeout would turn an outage's 
 After a cut of 10 s, the leaders first worked through up to 100,000 parked transactions whose clients had gone. A transaction now leaves the window
 only if a payment group is reachable, and a long queue whose requests expire counts as an overload. Simulated on 2-core machines, the first commit
 follows the healing by 43 to 101 ms. The price: a stall of over 1 s gives 429s at high rates, where requests used to wait for 5 s.
+That broke a requirement, and the limit is [now 2.5 s](short-stall-shed-checkouts.md).
 
 ## A cheaper refusal
 

@@ -12,6 +12,9 @@ A backlogged connection admitted 32 writes of each read, and each such handful c
 **Fix.** After a timeout only answers within 150 ms raise the credit: 5,700 to 7,500/s in 8 seeds. Eight late reads admit their writes together:
 36,400 to 39,400/s in 4 seeds. Admitting none gave 31,400 to 35,700/s, and four times as many collapsed. All figures are simulated.
 
+Two of 20 seeds of the starved nodes still committed nothing for 2 s. Each order group restarted 2,048 parked transactions in one step, which kept the
+leader's thread from everything else for a second. With 512, all 20 seeds give 5,300 to 8,100/s.
+
 **Tests.** `TestOnlyTimelyAnswersRaiseLimitAfterTimeout`, `TestLateReadsAdmitTheirWritesTogether`, and the two unchanged tests of `loadsim`.
 
 **Cost.** A node whose latency exceeds 150 ms at any load keeps its credit until 2 s after the last timeout.

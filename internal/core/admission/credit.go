@@ -12,6 +12,8 @@ const (
 	minCredit Work = 2 << 10
 	// minFloodWork is more than a gateway has pending in a stall at the standard rate.
 	minFloodWork = 8 * minWindow
+	// maxStalledWork is more than 6,000 checkouts of three lines and their duplicates.
+	maxStalledWork = 2 * minFloodWork
 	// intakeRatio is the work that a flooded gateway decodes for each answered unit. The leader's queue still grows, and
 	// shows the overload within its three intervals.
 	intakeRatio = 3
@@ -87,7 +89,7 @@ func (c *Credit) Limit(now time.Time) {
 // ObserveTimeout follows the Return of a request whose client gave up after age. Starved leaders shed too late or not at
 // all, since their queue is elsewhere. Answers that came too late meanwhile, or a flood, tell that from an outage.
 func (c *Credit) ObserveTimeout(now time.Time, age time.Duration, hadLateAnswer bool) {
-	if age >= clientTimeout*4/5 && (hadLateAnswer || c.pendingWork >= minFloodWork || now.Before(c.limitedUntil)) {
+	if age >= clientTimeout*4/5 && (hadLateAnswer || c.pendingWork >= maxStalledWork || now.Before(c.limitedUntil)) {
 		c.Limit(now)
 		c.isLimitedByTimeout = true
 	}

@@ -14,6 +14,8 @@ const (
 	maxQueuedWork Work = 16 << 20
 	// maxStepWork is about a millisecond.
 	maxStepWork = minWindow / 2
+	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s and its backlog.
+	MaxStallDuration = 2500 * time.Millisecond
 )
 
 // Queue holds the requests of type T that a leader has yet to start. It lasts for one term.
@@ -37,6 +39,8 @@ type lane[T any] struct {
 	items      []queuedItem[T]
 	head       int
 	queuedWork Work
+	// shortAt is when queuedWork was last at most minWindow.
+	shortAt time.Time
 }
 
 type queuedItem[T any] struct {
@@ -46,11 +50,8 @@ type queuedItem[T any] struct {
 	addedAt time.Time
 }
 
-// Add queues or sheds a request. encoded is its schema.Request.
+// Add queues or sheds an unexpired request. encoded is its schema.Request.
 func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request T) {
-	if q.DropIfExpired(now, request) {
-		return
-	}
 	if priority == Urgent {
 		q.Start(now, request, Ticket{})
 		return
@@ -66,6 +67,9 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request
 		l.detector.markOverloaded(now)
 		q.Shed(request, schema.Overloaded)
 	default:
+		if l.queuedWork <= minWindow {
+			l.shortAt = now
+		}
 		l.window.owners.add(owner)
 		l.items = append(l.items, queuedItem[T]{request, work, owner, now})
 		l.queuedWork += work
@@ -125,9 +129,9 @@ func (q *Queue[T]) dropOldestIfLate(now time.Time, priority Priority) bool {
 	l := &q.lanes[priority]
 	switch oldest := &l.items[l.head]; {
 	case q.DropIfExpired(now, oldest.request):
-		// A stall this long counts as an overload. Its clients' retries would otherwise occupy the nodes, and the requests
+		// An outage counts as an overload. Its clients' retries would otherwise occupy the nodes, and the requests
 		// that they have abandoned would be the first to start afterwards.
-		if l.queuedWork > minWindow {
+		if l.queuedWork > minWindow && now.Sub(l.shortAt) >= MaxStallDuration {
 			l.detector.markOverloaded(now)
 		}
 		l.dropOldest()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // IsShedding reports whether a call would be refused after precedingWork, so that the HTTP layer need not parse it.
@@ -22,9 +23,32 @@ func (g *Gateway) CountPending() int64 { return g.publishedCount.Load() }
 // getCredit lets all groups share one credit for requests that can span groups, which only their bodies name.
 func (g *Gateway) getCredit(priority admission.Priority, group layout.GroupID) *admission.Credit {
 	if priority >= admission.Batch {
-		group = 0
+		return &g.sharedCredits[priority-admission.Batch]
 	}
 	return &g.groups[group].flows[priority].credit
+}
+
+// getCreditToLimit spares the shared credit during a group's outage, which says nothing about the other groups.
+func (g *Gateway) getCreditToLimit(p *pendingCall) *admission.Credit {
+	if g.hasOutage(p) {
+		return &g.getFlow(p).credit
+	}
+	return g.getCredit(p.priority, p.call.Group)
+}
+
+func (g *Gateway) takeCredit(p *pendingCall) {
+	g.getFlow(p).credit.Take(g.clock, p.work)
+	if p.priority >= admission.Batch {
+		g.getCredit(p.priority, p.call.Group).Take(g.clock, p.work)
+	}
+}
+
+func (g *Gateway) returnCredit(p *pendingCall, code schema.Code) {
+	age, isAnswered := g.now-p.getStart(), code != schema.Overloaded && code != schema.Unavailable
+	g.getFlow(p).credit.Return(g.clock, p.work, age, isAnswered)
+	if p.priority >= admission.Batch {
+		g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, age, isAnswered)
+	}
 }
 
 // isUnreachable reports whether a new call would only wait for its client's timeout, while another node could serve it.

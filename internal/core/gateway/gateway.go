@@ -36,6 +36,8 @@ type pendingCall struct {
 	priority admission.Priority
 	// isRefused means that the last copy reached a replica that did not act on it, and isRelayed that it went to a follower.
 	isRefused, isRelayed bool
+	// hasResponse means that some copy was refused, and hasShortTimeout that outageItemTimeout applies.
+	hasResponse, hasShortTimeout bool
 }
 
 // groupState is what the gateway knows about one group.
@@ -45,6 +47,10 @@ type groupState struct {
 	pendingCount int
 	// answeredAt is also set by a call to an idle group.
 	answeredAt instant
+	// lateSuccessAt is when its leader last executed a call that had already completed.
+	lateSuccessAt instant
+	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
+	pathDelay time.Duration
 }
 
 // Gateway is the actor at one of a node's gateway ports.
@@ -67,9 +73,12 @@ type Gateway struct {
 	pending, pendingArray []pendingCall
 	firstID               uint64
 	groups                []groupState
+	sharedCredits         [admission.PriorityCount - admission.Batch]admission.Credit
 	isIsolated            bool
 	// lateAnswerAt is when a leader last answered a call that had already completed.
-	lateAnswerAt time.Time
+	lateAnswerAt instant
+	// lateRelayedSuccessAt is groupState.lateSuccessAt for relays, whose responses name no group.
+	lateRelayedSuccessAt instant
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
 	pendingCount   int
 	publishedCount atomic.Int64
@@ -119,8 +128,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		for id, response := range rpc.ReadResponses(&reader) {
 			if index := id - g.firstID; index < uint64(len(g.pending)) && g.pending[index].call != nil {
 				g.receiveResponse(&g.pending[index], m.From, header, response)
-			} else if response.Code == schema.OK || response.Code == schema.Overloaded {
-				g.lateAnswerAt = now
+			} else {
+				g.observeLateResponse(m.From.Port, response.Code)
 			}
 		}
 	case message.Requests:
@@ -149,7 +158,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 		switch {
 		case g.isUnreachable(&g.groups[call.Group]):
 			submission.refuseCall(call, schema.Unavailable)
-		case isShed:
+		case isShed || priority >= admission.Batch && g.groups[call.Group].flows[priority].credit.IsExhausted(0):
 			submission.refuseCall(call, schema.Overloaded)
 		default:
 			g.addPending(pendingCall{call: call, submission: submission, priority: priority, work: admission.MeasureWork(call.Request)})
@@ -166,7 +175,8 @@ func (g *Gateway) addPending(p pendingCall) {
 	}
 	group.pendingCount++
 	g.pendingCount++
-	g.getCredit(p.priority, p.call.Group).Take(g.clock, p.work)
+	g.takeCredit(&p)
+	p.hasShortTimeout = g.needsShortTimeout(&p)
 	if len(g.pending) == cap(g.pending) {
 		g.compactPending()
 	}
@@ -185,7 +195,7 @@ func (g *Gateway) compactPending() {
 
 func (g *Gateway) sendCall(index int) {
 	p := &g.pending[index]
-	if p.submission.isAbandoned(g.now) {
+	if g.checkAbandoned(p) {
 		g.abandonCall(p)
 		return
 	}
@@ -195,7 +205,7 @@ func (g *Gateway) sendCall(index int) {
 	p.sentAt, p.isRefused, p.isRelayed = g.now, false, to.Port == message.GatewayPort
 	g.selectRequester(p).Request(to, rpc.Request{
 		Caller: rpc.Caller{ID: g.firstID + uint64(index)}, Group: p.call.Group, Priority: p.priority,
-		Deadline: g.convertTime(p.getCopyDeadline(), to.Node), Body: p.call.Request,
+		Deadline: g.convertTime(g.getCopyDeadline(p), to.Node), Body: p.call.Request,
 	})
 }
 
@@ -210,6 +220,7 @@ func (g *Gateway) convertTime(deadline instant, node layout.NodeID) rpc.Timestam
 
 func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header rpc.ResponseHeader, response schema.Response) {
 	p.copyCount = max(p.copyCount-1, 0)
+	g.observePathDelay(p, response)
 	if response.Code == schema.NotLeader || response.Code == schema.Expired {
 		if from.Port != message.GatewayPort { // A relay has given up on its own copies, which may still be executed.
 			p.unrefusedCount--
@@ -239,7 +250,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 		g.completeCall(p, response)
 	case p.copyCount > 0: // Another copy may be in progress.
 	case response.Code == schema.Overloaded:
-		credit := g.getCredit(p.priority, p.call.Group)
+		credit := g.getCreditToLimit(p)
 		g.completeCall(p, response)
 		credit.Limit(g.clock)
 	case p.submission.isFromGateway:
@@ -250,9 +261,11 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 }
 
 func (g *Gateway) abandonCall(p *pendingCall) {
-	credit, age := g.getCredit(p.priority, p.call.Group), g.now-p.getStart()
+	g.observeFailure(p)
+	credit, start := g.getCreditToLimit(p), p.getStart()
+	hadLateAnswer := g.lateAnswerAt > start && !g.getFlow(p).stall.explains(start)
 	g.completeCall(p, schema.Response{Code: schema.Unavailable})
-	credit.ObserveTimeout(g.clock, age, g.clock.Sub(g.lateAnswerAt) < age)
+	credit.ObserveTimeout(g.clock, g.now-start, hadLateAnswer)
 }
 
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
@@ -260,7 +273,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	p.call.Response = response
 	g.groups[p.call.Group].pendingCount--
 	g.pendingCount--
-	g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, g.now-p.getStart(), response.Code != schema.Overloaded && response.Code != schema.Unavailable)
+	g.returnCredit(p, response.Code)
 	g.round.removeCall(p)
 	*p = pendingCall{}
 	submission.finishCall()

@@ -102,16 +102,19 @@ func (m *queueModel) run(duration time.Duration, offeredRate, capacity int) {
 	}
 }
 
-func TestShortStallShedsNothingEvenWithRetries(t *testing.T) {
-	m := newQueueModel()
-	m.run(time.Second, 5, 100)
-	for _, phase := range []struct {
+func TestStallShedsNothingEvenWithRetries(t *testing.T) {
+	type phase struct {
 		duration              time.Duration
 		offeredRate, capacity int
-	}{{copyLifetime * 3 / 4, 40, 0}, {time.Second, 5, 200}} {
-		m.run(phase.duration, phase.offeredRate, phase.capacity)
-		if m.countsByCode[schema.Overloaded] > 0 {
-			t.Errorf("%d calls were shed in the phase %+v", m.countsByCode[schema.Overloaded], phase)
+	}
+	for _, stall := range []phase{{2 * time.Second, 15, 0}, {copyLifetime * 3 / 4, 40, 0}} {
+		m := newQueueModel()
+		m.run(time.Second, 5, 100)
+		for _, phase := range []phase{stall, {time.Second, 5, 200}} {
+			m.run(phase.duration, phase.offeredRate, phase.capacity)
+			if m.countsByCode[schema.Overloaded] > 0 {
+				t.Errorf("%d calls were shed in the phase %+v of the stall %+v", m.countsByCode[schema.Overloaded], phase, stall)
+			}
 		}
 	}
 }
@@ -119,7 +122,7 @@ func TestShortStallShedsNothingEvenWithRetries(t *testing.T) {
 func TestLongStallShedsOnArrivalAndLeavesNoBacklog(t *testing.T) {
 	m := newQueueModel()
 	m.run(time.Second, 5, 100)
-	m.run(2*copyLifetime, 15, 0)
+	m.run(3*time.Second, 15, 0)
 	m.run(time.Second, 15, 0)
 	if m.earlyShedCount < 14_000 {
 		t.Errorf("IsShedding predicted %d refusals of 15000 calls", m.earlyShedCount)
@@ -252,15 +255,16 @@ func TestCancelledCallLeavesQueueWithoutStarting(t *testing.T) {
 	m.submitCheckouts(1)
 	m.run(time.Second, 0, 1) // The response tells the leader's clock.
 	clear(m.isStarted)
-	// A longer queue would be shed as a whole.
-	m.submitCheckouts(2400)
-	cancelled := m.submitCheckouts(500)
+	for range 10 {
+		m.submitCheckouts(1000)
+	}
+	cancelled := m.submitCheckouts(1000)
 	m.run(baseLatency, 0, 0)
 	cancelled.IsCancelled.Store(true)
 	m.run(copyLifetime, 0, 0)
 	m.run(time.Second, 0, 100)
-	if len(m.isStarted) != 2400 || m.countsByCode[schema.OK] != 2400 {
-		t.Errorf("%d calls started with the results %v, expected the 2400 that were not cancelled", len(m.isStarted), m.countsByCode)
+	if len(m.isStarted) != 10_000 || m.countsByCode[schema.OK] != 10_000 {
+		t.Errorf("%d calls started with the results %v, expected the 10000 that were not cancelled", len(m.isStarted), m.countsByCode)
 	}
 }
 

@@ -3,9 +3,9 @@ package gateway
 import (
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/admission"
-
 	"heathmoor.example/checkoutdb/internal/base/rtt"
+	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -27,6 +27,7 @@ const (
 type flow struct {
 	credit    admission.Credit
 	roundTrip rtt.Estimator
+	stall     stall
 	// answeredSentAt is when the newest answered call was sent.
 	answeredSentAt, sampledAt, sweptAt instant
 }
@@ -51,8 +52,17 @@ func (p *pendingCall) getStart() instant { return p.submission.deadline - p.subm
 
 func (p *pendingCall) getOperation() schema.Operation { return schema.PeekOperation(p.call.Request) }
 
-func (p *pendingCall) getCopyDeadline() instant {
-	return min(p.sentAt+copyLifetime, p.submission.deadline)
+func (g *Gateway) getCopyDeadline(p *pendingCall) instant {
+	return min(p.sentAt+copyLifetime+g.groups[p.call.Group].pathDelay, g.getDeadline(p))
+}
+
+// observePathDelay keeps a long round trip from using up the lifetime of every copy.
+func (g *Gateway) observePathDelay(p *pendingCall, response schema.Response) {
+	delay, age := &g.groups[p.call.Group].pathDelay, g.now-p.getStart()
+	if !p.hasResponse && rpc.IsExpiredOnArrival(response) {
+		*delay = age
+	}
+	*delay, p.hasResponse = min(*delay, age), true
 }
 
 // receiveRefusal schedules another copy. If an outdated clock offset made it expire, the response has corrected that.
@@ -102,7 +112,7 @@ func (g *Gateway) sweepCalls() {
 		}
 		g.observeWait(p)
 		switch {
-		case p.submission.isAbandoned(g.now):
+		case g.checkAbandoned(p):
 			g.abandonCall(p)
 		case !g.isOverdue(p):
 		case g.isLost(p):
@@ -127,6 +137,9 @@ func (g *Gateway) resendCall(index int) {
 func (g *Gateway) observeWait(p *pendingCall) {
 	if f := g.getFlow(p); f.sweptAt != g.now {
 		f.sweptAt = g.now
+		if g.now-p.getStart() >= admission.MaxStallDuration {
+			g.observeFailure(p)
+		}
 		g.tracker.ObserveWait(g.clock, p.call.Group, g.now-p.getStart(), &f.roundTrip)
 	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -54,8 +55,20 @@ func (s *Server) Receive(now time.Time, from layout.NodeID, reader *codec.Reader
 	}
 	s.responder.needsRelay = s.directCount > maxDirectCount
 	for request := range ReadRequests(from, reader) {
-		s.queue.Add(now, request.Priority, request.Body, request)
+		if request.GetRemainingTime(now) < 0 {
+			s.responder.Respond(request.Caller, schema.Response{Code: schema.Expired, Body: []byte{expiredOnArrival}})
+		} else {
+			s.queue.Add(now, request.Priority, request.Body, request)
+		}
 	}
+}
+
+// expiredOnArrival is the body of a schema.Expired for a request that never waited at its leader.
+const expiredOnArrival = 1
+
+// IsExpiredOnArrival reports whether the round trip of a request was longer than the time that its deadline allowed.
+func IsExpiredOnArrival(response schema.Response) bool {
+	return response.Code == schema.Expired && bytes.Equal(response.Body, []byte{expiredOnArrival})
 }
 
 // Flush starts the requests for which there is room. Its result is as for message.Actor.

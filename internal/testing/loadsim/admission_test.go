@@ -43,6 +43,49 @@ func TestOverloadKeepsGoodputAndEndsWithItsLoad(t *testing.T) {
 	expectSummary(t, "2 s after the last retry", after, after.P99 <= normalP99 && after.ShedCount == 0)
 }
 
+func TestOverloadKeepsGoodputInEachSecond(t *testing.T) {
+	t.Parallel()
+	const sustainedRate, maxAttemptCount = 30_000, 2
+	c := Start(Options{Seed: *seed, SharedCoreCount: 2})
+	c.SetLoad(Load{Rate: sustainedRate})
+	before := c.Run(time.Second).Summarize()
+	expectSummary(t, "the sustained rate", before, before.P99 <= normalP99)
+	c.SetLoad(Load{Rate: 3 * sustainedRate, MaxAttemptCount: maxAttemptCount})
+	for second := range 4 {
+		s := c.Run(time.Second).Summarize()
+		isOverloaded := s.ShedCount > 0 || second == 0 // The queue takes a second to reach its limit.
+		expectSummary(t, "the overload", s, s.CommitRate >= 0.85*sustainedRate && isOverloaded && len(s.LeaderChanges) == 0)
+	}
+	c.SetLoad(Load{Rate: sustainedRate / 2, MaxAttemptCount: maxAttemptCount})
+	c.Run((maxAttemptCount-1)*AttemptTimeout + 2*time.Second)
+	after := c.Run(time.Second).Summarize()
+	expectSummary(t, "2 s after the last retry", after, after.P99 <= normalP99 && after.ShedCount == 0)
+}
+
+func TestStallOfTwoSecondsWithRetriesShedsNothing(t *testing.T) {
+	for name, startStall := range map[string]func(c *Cluster){
+		"order nodes paused": func(c *Cluster) { c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(config.RoleOrder)...) },
+		"payment nodes paused": func(c *Cluster) {
+			c.SetConditions(Conditions{StoppedPercent: 100}, c.SelectNodes(config.RolePayment)...)
+		},
+		"databases cut": func(c *Cluster) { c.Partition(c.SelectNodes(config.RolePayment)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := Start(Options{Seed: *seed})
+			c.SetLoad(Load{Rate: 3000})
+			c.Run(time.Second)
+			startStall(c)
+			during := c.Run(2 * time.Second).Summarize()
+			expectSummary(t, "the stall", during, during.ShedCount == 0 && during.CommitRate < 100)
+			c.Heal()
+			c.SetConditions(Conditions{}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
+			after := c.Run(time.Second).Summarize()
+			expectSummary(t, "the next second", after, after.ShedCount == 0 && after.CommitRate >= 8000)
+		})
+	}
+}
+
 func TestStepFromIdleAndFailoverShedNothing(t *testing.T) {
 	t.Parallel()
 	c := Start(Options{Seed: *seed, CoreCount: 16, AccountCount: 50_000})

@@ -17,7 +17,7 @@ const (
 	// decisionDelay is how long decisions wait for a prepare to travel with.
 	decisionDelay = time.Millisecond
 	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
-	maxStartCount = 2048
+	maxStartCount = 512
 )
 
 // outgoingStream is this term's stream to one participant.

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// outageItemTimeout is how long the items of a batch wait for a group in an outage, if other items have their answers.
+	outageItemTimeout = 250 * time.Millisecond
+	// minStallDuration exceeds the latency at which an overload begins to give late answers.
+	minStallDuration = 750 * time.Millisecond
+	outageMemory     = 2 * DefaultTimeout
+)
+
+// stall is the last period in which calls of a flow waited in vain, while no answer came late. They waited for an
+// unavailable group or row, and not for capacity.
+type stall struct{ start, end instant }
+
+func (g *Gateway) observeLateResponse(from message.Port, code schema.Code) {
+	if code == schema.OK || code == schema.Overloaded {
+		g.lateAnswerAt = g.now
+	}
+	switch group := int(from) - int(message.GetGroupPort(0)); {
+	case code != schema.OK:
+	case group >= 0 && group < len(g.groups):
+		g.groups[group].lateSuccessAt = g.now
+	default:
+		g.lateRelayedSuccessAt = g.now
+	}
+}
+
+func (g *Gateway) hasLateSuccess(p *pendingCall, since instant) bool {
+	return max(g.groups[p.call.Group].lateSuccessAt, g.lateRelayedSuccessAt) > since
+}
+
+// observeFailure takes a call that its client has given up, or that has waited for admission.MaxStallDuration.
+func (g *Gateway) observeFailure(p *pendingCall) {
+	s, start := &g.getFlow(p).stall, p.getStart()
+	if g.now-start < outageItemTimeout || g.hasLateSuccess(p, start) {
+		return
+	}
+	if !g.isStalled(p) {
+		s.start = start
+	}
+	s.end = g.now
+}
+
+func (g *Gateway) isStalled(p *pendingCall) bool {
+	end := g.getFlow(p).stall.end
+	return end > 0 && g.now-end < outageMemory && !g.hasLateSuccess(p, end)
+}
+
+// hasOutage reports whether the calls of p's flow have failed for longer than they are expected to wait.
+func (g *Gateway) hasOutage(p *pendingCall) bool {
+	s := &g.getFlow(p).stall
+	return s.end-s.start >= admission.MaxStallDuration && g.isStalled(p)
+}
+
+// explains reports whether a call that started at start has lost its time in s.
+func (s *stall) explains(start instant) bool {
+	return s.end-s.start >= minStallDuration && start <= s.end
+}
+
+// needsShortTimeout reports whether a new call could delay the other items of its batch.
+func (g *Gateway) needsShortTimeout(p *pendingCall) bool {
+	return len(p.submission.Calls) > 1 && g.hasOutage(p) && p.getOperation() == schema.Checkout
+}
+
+func (g *Gateway) getDeadline(p *pendingCall) instant {
+	if p.hasShortTimeout {
+		return min(p.getStart()+outageItemTimeout+g.groups[p.call.Group].pathDelay, p.submission.deadline)
+	}
+	return p.submission.deadline
+}
+
+// checkAbandoned also ends a short timeout that would help no other item.
+func (g *Gateway) checkAbandoned(p *pendingCall) bool {
+	if p.hasShortTimeout && g.now > g.getDeadline(p) {
+		if p.submission.remainingCount < len(p.submission.Calls) {
+			return true
+		}
+		p.hasShortTimeout = false
+	}
+	return p.submission.isAbandoned(g.now)
+}

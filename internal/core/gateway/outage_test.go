@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const healthyGroup, stalledGroup = 0, 1
+
+type delayedMessage struct {
+	message.Message
+	arrivesAt time.Time
+}
+
+// twoGroupModel is a gateway with two leaders, of which that of stalledGroup answers nothing that it starts while isStalled.
+type twoGroupModel struct {
+	gateway    *Gateway
+	servers    [2]*rpc.Server
+	responders [2]*rpc.Responder
+	now        time.Time
+	linkDelay  time.Duration
+	inFlight   []delayedMessage
+	isStalled  bool
+}
+
+func newTwoGroupModel() *twoGroupModel {
+	m := &twoGroupModel{now: time.Unix(1000, 0), isStalled: true}
+	l := layout.New([]layout.Group{
+		{Kind: layout.Order, EndSlot: 1, Members: [5]layout.NodeID{1}},
+		{ID: 1, Kind: layout.Order, FirstSlot: 1, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{2}},
+	}, 0)
+	sender := senderFunc(func(sent message.Message) {
+		m.inFlight = append(m.inFlight, delayedMessage{sent, m.now.Add(m.linkDelay)})
+	})
+	m.gateway = New(l, message.Outbox{Sender: sender}, rand.New(rand.NewPCG(1, 1)))
+	for i := range m.servers {
+		group := &l.Groups[i]
+		m.responders[i] = rpc.NewResponder(message.Outbox{Self: message.Address{Node: group.Members[0], Port: message.GetGroupPort(group.ID)}, Sender: sender})
+		m.servers[i] = rpc.NewServer(group, m.responders[i], func(_ time.Time, request rpc.Request) {
+			if i == healthyGroup || !m.isStalled {
+				m.responders[i].RespondCode(request.Caller, schema.OK)
+			}
+		})
+	}
+	return m
+}
+
+func (m *twoGroupModel) run(duration time.Duration) {
+	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
+		for len(m.inFlight) > 0 && !m.now.Before(m.inFlight[0].arrivesAt) {
+			sent := m.inFlight[0].Message
+			m.inFlight = m.inFlight[1:]
+			switch messageType, reader := sent.Open(); messageType {
+			case message.Requests:
+				m.servers[sent.To.Node-1].Receive(m.now, 0, &reader)
+			case message.Responses:
+				m.gateway.Receive(m.now, sent)
+			}
+		}
+		m.gateway.Flush(m.now)
+		m.gateway.StartRound(m.now)
+		for i, server := range m.servers {
+			server.Flush(m.now)
+			m.responders[i].Flush(m.now)
+		}
+	}
+}
+
+// submit sends request once to each of groups. A call has the code schema.NotLeader until it completes.
+func (m *twoGroupModel) submit(request schema.Request, groups ...layout.GroupID) *Submission {
+	submission, encoded := &Submission{Timeout: DefaultTimeout, OnDone: func() {}}, request.Append(nil)
+	for _, group := range groups {
+		submission.Calls = append(submission.Calls, Call{Group: group, Request: encoded, Response: schema.Response{Code: schema.NotLeader}})
+	}
+	m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+	return submission
+}
+
+var emptyCheckout = schema.Request{Operation: schema.Checkout}
+
+func TestOutageOfOneGroupShedsNoRequestOfAnother(t *testing.T) {
+	for name, test := range map[string]struct {
+		request   schema.Request
+		callCount int
+	}{"batches": {emptyCheckout, 100}, "lists": {schema.Request{Operation: schema.ListCharges, Limit: 1000}, 1}} {
+		m := newTwoGroupModel()
+		for step := range 1500 {
+			m.submit(test.request, slices.Repeat([]layout.GroupID{stalledGroup}, test.callCount)...)
+			healthy := m.submit(test.request, slices.Repeat([]layout.GroupID{healthyGroup}, test.callCount)...)
+			m.run(10 * time.Millisecond)
+			if code := healthy.Calls[0].Response.Code; code != schema.OK {
+				t.Errorf("%s: request %d for the healthy group has the code %v", name, step, code)
+				break
+			}
+		}
+	}
+}
+
+func TestBatchDoesNotWaitForGroupInOutage(t *testing.T) {
+	const clientTimeout = 500 * time.Millisecond
+	m := newTwoGroupModel()
+	for step := range 12 {
+		batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(clientTimeout)
+		// A stall of 2 s is no outage.
+		if isAnswered := batch.remainingCount == 0; step < 4 && isAnswered || step >= 6 && !isAnswered {
+			t.Errorf("batch %d has the responses %+v after %v", step, batch.Calls, clientTimeout)
+		}
+		batch.IsCancelled.Store(true)
+	}
+	retry := m.submit(emptyCheckout, stalledGroup, stalledGroup)
+	m.run(clientTimeout)
+	m.isStalled = false
+	m.run(clientTimeout)
+	if retry.Calls[0].Response.Code != schema.OK || retry.Calls[1].Response.Code != schema.OK {
+		t.Errorf("a batch without a healthy item has the responses %+v, expected it to wait", retry.Calls)
+	}
+}
+
+func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {
+	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 2 * time.Second} {
+		m := newTwoGroupModel()
+		m.linkDelay = roundTrip / 2
+		for i := range 3 {
+			submission := m.submit(emptyCheckout, healthyGroup)
+			m.run(DefaultTimeout)
+			if code := submission.Calls[0].Response.Code; code != schema.OK {
+				t.Errorf("with a round trip of %v call %d has the code %v", roundTrip, i, code)
+			}
+		}
+	}
+}
