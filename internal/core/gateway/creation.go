@@ -6,8 +6,9 @@ import (
 )
 
 // isCountUncertain reports whether a bulk creation may have counted the rows of its own other copy as existing.
+// The first copy cannot have, if it started before any other was sent.
 func (p *pendingCall) isCountUncertain(response schema.Response) bool {
-	if p.unrefusedCount < 2 || response.Code != schema.OK {
+	if p.unrefusedCount < 2 || response.Code != schema.OK || !response.IsReplayed && !p.hasOverlappingCopies {
 		return false
 	}
 	if operation := p.getOperation(); operation != schema.CreateAccounts && operation != schema.CreateSKUs {

@@ -30,3 +30,29 @@ func TestCreationReportsOnlyCountsThatNoEarlierCopyChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowCreationReportsCountOfItsFirstCopyOnly(t *testing.T) {
+	for isFirstCopy, expected := range map[bool]schema.Code{true: schema.OK, false: schema.Unavailable} {
+		m := newQueueModel()
+		m.submitCheckouts(1)
+		m.run(time.Second, 0, 1) // The response tells the leader's clock.
+		request := schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: []byte("existing")}}}
+		submission := &Submission{Calls: []Call{{Request: request.Append(nil)}}, Timeout: DefaultTimeout, OnDone: func() {}}
+		m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+		m.run(time.Second, 0, 0)
+		clear(m.isStarted)
+		m.run(2*time.Second, 0, 0)
+		if len(m.started) != 2 {
+			t.Fatalf("%d copies started, expected 2", len(m.started))
+		}
+		caller := m.started[1].caller
+		if isFirstCopy {
+			caller = m.started[0].caller
+		}
+		m.responder.RespondWithCreatedCount(caller, 0)
+		m.run(time.Millisecond, 0, 0)
+		if code := submission.Calls[0].Response.Code; code != expected || submission.remainingCount != 0 {
+			t.Errorf("with isFirstCopy=%v the code is %v, expected %v", isFirstCopy, code, expected)
+		}
+	}
+}

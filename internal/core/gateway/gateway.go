@@ -25,12 +25,16 @@ type pendingCall struct {
 	submission *Submission
 	work       admission.Work
 	sentAt     instant
+	// copiesExpireAt is when no copy can start any longer.
+	copiesExpireAt instant
 	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
 	roundNumber uint64
 	// copyCount counts the copies for the current leader that it has not refused.
 	copyCount int16
 	// unrefusedCount counts the copies, for any leader, that may have been executed.
 	unrefusedCount int16
+	// hasOverlappingCopies means that a copy was sent while an earlier one could still start.
+	hasOverlappingCopies bool
 	// isResent means that the current leader may have an earlier copy too.
 	isResent bool
 	priority admission.Priority
@@ -203,10 +207,17 @@ func (g *Gateway) sendCall(index int) {
 	p.copyCount++
 	p.unrefusedCount++
 	p.sentAt, p.isRefused, p.isRelayed = g.now, false, to.Port == message.GatewayPort
-	g.selectRequester(p).Request(to, rpc.Request{
-		Caller: rpc.Caller{ID: g.firstID + uint64(index)}, Group: p.call.Group, Priority: p.priority,
-		Deadline: g.convertTime(g.getCopyDeadline(p), to.Node), Body: p.call.Request,
-	})
+	expiresAt := g.getCopyDeadline(p)
+	request := rpc.Request{
+		Caller: rpc.Caller{ID: g.firstID + uint64(index), IsResent: p.unrefusedCount > 1}, Group: p.call.Group, Priority: p.priority,
+		Deadline: g.convertTime(expiresAt, to.Node), Body: p.call.Request,
+	}
+	if request.Deadline == rpc.NoDeadline {
+		expiresAt = p.submission.deadline
+	}
+	p.hasOverlappingCopies = p.hasOverlappingCopies || request.Caller.IsResent && g.now <= p.copiesExpireAt
+	p.copiesExpireAt = max(p.copiesExpireAt, expiresAt)
+	g.selectRequester(p).Request(to, request)
 }
 
 // convertTime returns a deadline in a node's clock.

@@ -90,7 +90,7 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 		return false
 	case schema.Maintain: // A restore repeats a batch itself, once it knows that the first copy is lost.
 		return len(p.call.Request) <= maxResentMaintenanceBytes
-	case schema.CreateAccounts, schema.CreateSKUs: // A second copy counts the rows of the first as existing.
+	case schema.CreateAccounts, schema.CreateSKUs: // The count of a second copy is uncertain.
 		return age >= 2*copyLifetime
 	}
 	return p.priority != admission.Bulk || age >= copyLifetime // It may wait that long, and both copies would be served.

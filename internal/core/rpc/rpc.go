@@ -25,6 +25,8 @@ const maxMessageBytes = 256 << 10
 type Caller struct {
 	Node layout.NodeID
 	ID   uint64
+	// IsResent marks a copy that follows one that may have been executed.
+	IsResent bool
 	// ticket differs between the copies of one request, so the next field forbids ==.
 	_      [0]func()
 	ticket admission.Ticket
@@ -60,6 +62,9 @@ const NoDeadline Timestamp = 0
 
 // NewTimestamp converts a time of the local clock.
 func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) }
+
+// resentFlag is Caller.IsResent, in the byte of the priority.
+const resentFlag = 1 << 7
 
 // Request is one item of a Requests message.
 type Request struct {
@@ -135,11 +140,15 @@ func NewRequester(outbox message.Outbox) *Requester {
 	return &Requester{batcher{outbox: outbox, header: []byte{byte(message.Requests)}}}
 }
 
-// Request queues a request. Its Caller has only an ID.
+// Request queues a request. Its Caller needs no Node.
 func (r *Requester) Request(to message.Address, request Request) {
 	payload := r.getPayload(to)
 	buffer := codec.AppendUint(codec.AppendUint(*payload, request.Caller.ID), uint64(request.Group))
-	buffer = codec.AppendUint(append(buffer, byte(request.Priority)), uint64(request.Deadline))
+	flags := byte(request.Priority)
+	if request.Caller.IsResent {
+		flags |= resentFlag
+	}
+	buffer = codec.AppendUint(append(buffer, flags), uint64(request.Deadline))
 	*payload = codec.AppendBytes(buffer, request.Body)
 }
 
@@ -147,9 +156,10 @@ func (r *Requester) Request(to message.Address, request Request) {
 func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 	return func(yield func(Request) bool) {
 		for reader.HasMore() {
+			id, group, flags := reader.ReadUint(), layout.GroupID(reader.ReadUint()), reader.ReadUint8()
 			request := Request{
-				Caller: Caller{Node: from, ID: reader.ReadUint()}, Group: layout.GroupID(reader.ReadUint()),
-				Priority: min(admission.Priority(reader.ReadUint8()), admission.Bulk), Deadline: Timestamp(reader.ReadUint()), Body: reader.ReadBytes(),
+				Caller: Caller{Node: from, ID: id, IsResent: flags&resentFlag != 0}, Group: group,
+				Priority: min(admission.Priority(flags&^resentFlag), admission.Bulk), Deadline: Timestamp(reader.ReadUint()), Body: reader.ReadBytes(),
 			}
 			if reader.Err() != nil || !yield(request) {
 				return
@@ -191,6 +201,11 @@ func (r *Responder) Respond(caller Caller, response schema.Response) {
 	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
 	*payload = codec.AppendBool(*payload, response.IsReadOnly || r.Mode != nil && *r.Mode == schema.ReadOnly)
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
+}
+
+// RespondWithCreatedCount answers a bulk creation. IsReplayed tells the gateway that an earlier copy may have created rows too.
+func (r *Responder) RespondWithCreatedCount(caller Caller, count uint64) {
+	r.Respond(caller, schema.Response{IsReplayed: caller.IsResent, Body: codec.AppendUint(nil, count)})
 }
 
 // RespondCode queues a response without a body.

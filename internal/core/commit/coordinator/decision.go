@@ -110,7 +110,7 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	case a.code == abortAttempt:
 		l.scheduleRetry(now, t)
 	case t.operation == schema.CreateAccounts:
-		l.responder.Respond(t.waiters[0].caller, schema.Response{Body: codec.AppendUint(nil, a.createdCount)})
+		l.responder.RespondWithCreatedCount(t.waiters[0].caller, a.createdCount)
 		l.removeTransaction(t)
 	default:
 		l.answerWaiters(t, record)

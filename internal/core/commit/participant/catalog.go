@@ -67,7 +67,7 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 			p.responder.Respond(caller, response)
 		})
 	default:
-		p.respond(caller, codec.AppendUint(nil, createdCount), true)
+		p.responder.RespondWithCreatedCount(caller, createdCount)
 	}
 	return nil
 }
