@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -78,6 +79,10 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 				delete(l.hints, hash)
 			}
 		}
+	}
+	// Alternating orders would make each of a customer's carts wait for both stages of the previous one.
+	if isSoldOut && slices.ContainsFunc(a.legs, func(leg leg) bool { return leg.isHinted && len(leg.stream.deferred[t.ownerHash]) > 0 }) {
+		isSoldOut, isContended = false, true
 	}
 	for i := range a.legs {
 		switch leg := &a.legs[i]; {
