@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -178,5 +180,110 @@ func TestSlowPurchaseCountKeepsNoReservation(t *testing.T) {
 		s.awaitOutcome(checkout, schema.OK)
 		s.awaitOutcome(s.send(s.newCheckout("last", 1)), schema.OK)
 		s.awaitOutcome(s.send(s.newCheckout("excess", 1)), schema.PurchaseLimitExceeded)
+	})
+}
+
+// The vote that queues the small cart also declines the large one, whose new attempt makes the small one yield.
+func TestVoteThatDeclinesCustomersOtherCartDecidesItsAttemptOnce(t *testing.T) {
+	const otherGroup, victimGroup, skuGroup = 0, 1, 2
+	runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
+		s := newSale(base)
+		sku, victim := s.createFreeSKU([]byte("scarce"), 10, schema.NoPurchaseLimit), s.findName("victim", victimGroup)
+		s.execute(s.newRequest(layout.Order, layout.HashSlot(victim), schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: victim}}}))
+		sendCart := func(customer []byte, quantity int64) *request {
+			cart := s.newCart(customer, sku)
+			cart.Cart.Lines[0].Quantity = quantity
+			if bytes.Equal(customer, victim) {
+				cart.Cart.Payment = schema.Payment{}
+			}
+			return s.submit(cart, 25*time.Millisecond)
+		}
+		isCommit := func(m message.Message) bool {
+			return m.From.Port == message.GetGroupPort(otherGroup) && m.To.Port == message.GetGroupPort(skuGroup) && hasItem(m, commit.CommitItem)
+		}
+		isVictimBatch := func(m message.Message) bool {
+			return m.From.Port == message.GetGroupPort(victimGroup) && m.To.Port == message.GetGroupPort(skuGroup)
+		}
+		isCommitOrVictimBatch := func(m message.Message) bool { return isCommit(m) || isVictimBatch(m) }
+		release := func(isMatch func(message.Message) bool) {
+			kept := slices.DeleteFunc(slices.Clone(s.held), isMatch)
+			s.held = slices.DeleteFunc(s.held, func(m message.Message) bool { return !isMatch(m) })
+			s.releaseMessages()
+			s.held = kept
+			s.holdMessages(isCommitOrVictimBatch)
+			s.runFor(15 * time.Millisecond)
+		}
+		s.holdMessages(isCommit)
+		sendCart(s.findName("first", otherGroup), 3)
+		large := sendCart(victim, 8)
+		s.holdMessages(isCommitOrVictimBatch)
+		for _, n := range s.listMembers(victimGroup) { // The abort of the large cart stays unapplied.
+			n.blockActors(85*time.Millisecond, message.LogPort)
+		}
+		small := sendCart(victim, 3)
+		release(isCommit)
+		sendCart(s.findName("second", otherGroup), 5)
+		release(isVictimBatch)
+		s.releaseMessages()
+		s.awaitOutcome(large, schema.OutOfStock)
+		s.awaitOutcome(small, schema.OutOfStock)
+		s.runFor(time.Second)
+	})
+}
+
+func TestCartsOfMixedSizesCommitOnceAtSellOut(t *testing.T) {
+	const saleCount, cartCount, customerCount, stock = 60, 60, 16, 60
+	runScript(t, func(base *scenario) {
+		s := newSale(base)
+		var accounts []schema.Row
+		for i := range customerCount {
+			accounts = append(accounts, schema.Row{Name: fmt.Append(nil, i)})
+		}
+		s.execute(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.CreateAccounts, Rows: accounts}))
+		s.linkDelay = 2 * time.Millisecond
+		for i := range saleCount {
+			sku := s.createFreeSKU(fmt.Append(nil, "sale-", i), stock, schema.NoPurchaseLimit)
+			var carts []*request
+			for range cartCount {
+				cart := s.newCart(fmt.Append(nil, s.random.IntN(customerCount)), sku)
+				cart.Cart.Lines[0].Quantity = 1 + s.random.Int64N(8)
+				if s.drawChance(80) {
+					cart.Cart.Payment = schema.Payment{}
+				}
+				carts = append(carts, s.submit(cart, s.drawDuration(2*time.Millisecond)))
+			}
+			s.requireAnswers(time.Second)
+			remainingStock, smallestDeclined := int64(stock), int64(stock)
+			for _, cart := range carts {
+				if quantity := cart.Cart.Lines[0].Quantity; mustDecode(schema.DecodeRecord(cart.answer.response.Body)).Code == schema.OK {
+					remainingStock -= quantity
+				} else {
+					smallestDeclined = min(smallestDeclined, quantity)
+				}
+			}
+			row := decodeRowState(s.execute(s.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.GetRow, Owner: sku})))
+			requireEqual("the stock", row.Quantity, remainingStock)
+			requireEqual("whether a declined cart would have fitted", smallestDeclined <= remainingStock, false)
+		}
+	})
+}
+
+func TestBatchOfSoldOutAndContendedCartsPreparesConcurrently(t *testing.T) {
+	runScript(t, func(base *scenario) {
+		s := newSale(base)
+		s.createSoldOutSKU()
+		contended := s.createFreeSKU([]byte("contended"), 1000, schema.NoPurchaseLimit)
+		for range 2 {
+			cart := s.newCart([]byte("wholesaler"), contended)
+			cart.Cart.Lines[0].Quantity = 600
+			s.submit(cart, 0)
+		}
+		s.requireAnswers(200 * time.Millisecond)
+		for i := range 400 {
+			cart := s.newCheckout(fmt.Sprint(i), 1)
+			cart.Cart.Lines[0] = []schema.Line{scarceLine, {SKU: contended, Quantity: 1}}[i%2]
+			s.submit(cart, 0)
+		}
+		s.requireAnswers(200 * time.Millisecond)
 	})
 }

@@ -28,7 +28,7 @@ func (l *leader) enqueueBehindCustomers(a *attempt) {
 			previous.successors = append(previous.successors, a)
 			a.predecessorCount++
 			if previous.phase == voting && previous.isQueued() {
-				l.advanceVoting(l.now, previous)
+				l.yieldingSequences = append(l.yieldingSequences, previous.sequence)
 			}
 		}
 	}

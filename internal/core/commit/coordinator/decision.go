@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -8,6 +9,9 @@ import (
 )
 
 func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
+	if a.phase >= proposed { // A second decision would let two attempts of one transaction commit.
+		panic(fmt.Sprintf("group %s: attempt %v is concluded with %v after its proposal", l.group.Name, l.getAttemptID(a), code))
+	}
 	a.phase, a.code = concluded, code
 	if l.exclusiveByCustomer.Len() > 0 {
 		l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a)

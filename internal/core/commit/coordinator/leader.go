@@ -35,6 +35,8 @@ type leader struct {
 	// blocked has the transactions for which isBlockedByCustomer was true.
 	blocked             []*transaction
 	exclusiveByCustomer hashmap.Map[attempt]
+	// yieldingSequences has the queued attempts that have got a successor.
+	yieldingSequences []uint64
 	// searches is in the order of their starts. The slow ones move to searchersByCustomer.
 	searches            []authorizationSearch
 	searchersByCustomer hashmap.Map[attempt]
@@ -116,6 +118,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	for _, s := range l.streams {
 		s.startParked(now)
 	}
+	l.yieldToSuccessors(now)
 	for _, s := range l.streams {
 		if now.Before(s.flushAt) {
 			wakeAt = message.GetEarlier(wakeAt, s.flushAt)

@@ -43,6 +43,16 @@ func (a *attempt) mustYieldToSuccessor() bool {
 	return len(a.successors) > 0 && a.transaction.operation == schema.Checkout
 }
 
+// yieldToSuccessors is a step of its own, because a successor can start while the attempt's own vote is being handled.
+func (l *leader) yieldToSuccessors(now time.Time) {
+	for _, sequence := range l.yieldingSequences {
+		if a := l.findVotingAttempt(sequence); a != nil {
+			l.advanceVoting(now, a)
+		}
+	}
+	l.yieldingSequences = l.yieldingSequences[:0]
+}
+
 func (t *transaction) needsExclusiveAttempt() bool {
 	return t.hasYielded && t.wasQueued && t.retryCount >= exclusiveRetryCount && t.operation == schema.Checkout
 }
