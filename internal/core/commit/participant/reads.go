@@ -76,14 +76,6 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 	}
 }
 
-func (p *Participant) respond(caller rpc.Caller, body []byte, isFound bool) {
-	if isFound {
-		p.responder.Respond(caller, schema.Response{Body: body})
-	} else {
-		p.responder.RespondCode(caller, schema.NotFound)
-	}
-}
-
 func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 	p.readRow(name, func(response schema.Response) { p.responder.Respond(caller, response) })
 }
