@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+)
+
+// knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
+// promise is broken, with 0 if it holds, and with 3 if its set-up fails.
+var knownIssueSymptoms = map[string]string{
+	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until`,
+	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until`,
+	"undetected_rollback_of_decline.py": `^BUG: the cancelled key got 201$`,
+}
+
+// TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.
+func TestKnownIssuesFailAsExpected(t *testing.T) {
+	t.Parallel()
+	const portCount = 80
+	readme, err := os.ReadFile(filepath.Join(clustertest.GetModuleRoot(t), "README.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for script, symptom := range knownIssueSymptoms {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join("testdata", "knownissues", script)
+			if !strings.Contains(string(readme), path) {
+				t.Errorf("README.md has no known issue that links to %s", path)
+			}
+			command := exec.CommandContext(t.Context(), clustertest.FindTool(t, "python3"), "-B", path, clustertest.BuildBinary(t))
+			clustertest.ReserveCapacity(t)
+			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", clustertest.ReservePorts(t, portCount)))
+			command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // The script then ends its nodes.
+			output, err := command.CombinedOutput()
+			lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+			switch lastLine := lines[len(lines)-1]; {
+			case err == nil:
+				t.Logf("the bug did not show; remove the script if it is fixed: %s", lastLine)
+			case command.ProcessState.ExitCode() == 1 && regexp.MustCompile(symptom).MatchString(lastLine):
+				t.Logf("expected failure: %s", lastLine)
+			default:
+				t.Errorf("%v, expected a last line that matches %q:\n%s", err, symptom, output)
+			}
+		})
+	}
+}
