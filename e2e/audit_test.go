@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,6 +53,11 @@ func (p plantedMismatch) startProxy(t *testing.T, nodeURL string) string {
 		return response.StatusCode, document, err
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			target, _ := url.Parse(nodeURL) // forward fails for an invalid one.
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+			return
+		}
 		statusCode, document, err := forward(r)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadGateway)

@@ -30,6 +30,14 @@ type apiClientFlags struct {
 	JSON    bool     `name:"json" help:"Print the result as JSON."`
 }
 
+func matchesTarget(node config.Node, target string) bool {
+	return target == node.Name || target == node.Role || target == node.Zone
+}
+
+func (f *apiClientFlags) isTarget(node config.Node) bool {
+	return slices.ContainsFunc(f.Targets, func(target string) bool { return matchesTarget(node, target) })
+}
+
 func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
 	clusterConfig, err := config.Load(f.Config)
 	if err != nil {
@@ -39,17 +47,14 @@ func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	isSelected := func(node config.Node, target string) bool {
-		return target == node.Name || target == node.Role || target == node.Zone
-	}
 	for _, target := range f.Targets {
-		if !slices.ContainsFunc(clusterConfig.Nodes, func(node config.Node) bool { return isSelected(node, target) }) {
+		if !slices.ContainsFunc(clusterConfig.Nodes, func(node config.Node) bool { return matchesTarget(node, target) }) {
 			return client.Config{}, fmt.Errorf("--targets: %q is not a node, role or zone of this cluster", target)
 		}
 	}
 	clientConfig := client.Config{Token: tokens.Admin[0], ClusterID: clusterConfig.ClusterID, DisableRouting: len(f.Targets) > 0}
 	for _, node := range clusterConfig.Nodes {
-		if len(f.Targets) == 0 || slices.ContainsFunc(f.Targets, func(target string) bool { return isSelected(node, target) }) {
+		if len(f.Targets) == 0 || f.isTarget(node) {
 			clientConfig.Endpoints = append(clientConfig.Endpoints, clusterConfig.GetAPIURL(node))
 		}
 	}

@@ -32,6 +32,8 @@ type Opening struct {
 	// OwnLeadership is the participant's latest. LacksLeadership answers the ProbeItem.
 	OwnLeadership   replication.HistoryPoint
 	LacksLeadership bool
+	// LastAttempt is the highest one whose prepare the participant has had, or zero.
+	LastAttempt schema.AttemptID
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
@@ -39,7 +41,7 @@ type Opening struct {
 // Append appends the encoding of o.
 func (o *Opening) Append(buffer []byte) []byte {
 	buffer = o.Provenance.Append(o.Consent.Append(o.Tally.Append(buffer)))
-	buffer = codec.AppendBool(o.OwnLeadership.Append(buffer), o.LacksLeadership)
+	buffer = o.LastAttempt.Append(codec.AppendBool(o.OwnLeadership.Append(buffer), o.LacksLeadership))
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -49,7 +51,7 @@ func (o *Opening) Append(buffer []byte) []byte {
 // ReadOpening reads a value written by Opening.Append, which extends to the end of reader.
 func ReadOpening(reader *codec.Reader) Opening {
 	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Provenance: ReadProvenance(reader)}
-	o.OwnLeadership, o.LacksLeadership = replication.ReadHistoryPoint(reader), reader.ReadBool()
+	o.OwnLeadership, o.LacksLeadership, o.LastAttempt = replication.ReadHistoryPoint(reader), reader.ReadBool(), schema.ReadAttemptID(reader)
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

@@ -161,19 +161,20 @@ type GroupState struct {
 	IsEmpty     bool
 	// CompletedPauseID is that of the last pause that has lasted from before its barrier until its EndPause, or 0.
 	CompletedPauseID uint64
+	Losses           []AcceptedLoss
 }
 
 // Append appends the encoding of s.
 func (s *GroupState) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
-	return codec.AppendUint(codec.AppendBool(buffer, s.IsEmpty), s.CompletedPauseID)
+	return AppendAcceptedLosses(codec.AppendUint(codec.AppendBool(buffer, s.IsEmpty), s.CompletedPauseID), s.Losses...)
 }
 
 // DecodeGroupState decodes the output of GroupState.Append.
 func DecodeGroupState(data []byte) (GroupState, error) {
 	reader := codec.NewReader(data)
 	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint(), IsEmpty: reader.ReadBool()}
-	s.CompletedPauseID = reader.ReadUint()
+	s.CompletedPauseID, s.Losses = reader.ReadUint(), ReadAcceptedLosses(&reader)
 	return s, reader.Err()
 }
 

@@ -25,7 +25,7 @@ const (
 	// Rows are summed into hash buckets. The seed is new for each audit, so errors that cancel out do not do so twice.
 	bucketCount = 1 << 20
 	// maxMismatches limits the mismatches that are identified and listed.
-	maxMismatches   = 100
+	maxMismatches   = 1_000_000
 	listConcurrency = 32
 )
 
@@ -39,6 +39,8 @@ const (
 	InvalidRow          = "invalid_row"
 	StockImbalance      = "stock_not_conserved"
 	MoneyImbalance      = "money_not_conserved"
+	AcceptedLoss        = "accepted_loss"
+	LostWrite           = "lost_write"
 )
 
 // Mismatch is one violated invariant.
@@ -58,6 +60,8 @@ type Report struct {
 	IsExact    bool       `json:"exact"`
 	Seconds    float64    `json:"seconds"`
 	Mismatches []Mismatch `json:"mismatches"`
+	// IsTruncated means that Mismatches has reached its limit, so that there may be more.
+	IsTruncated bool `json:"truncated"`
 }
 
 // IsClean reports whether no mismatch was found.
@@ -68,6 +72,7 @@ func (r *Report) AddMismatch(kind, format string, arguments ...any) {
 	if len(r.Mismatches) < maxMismatches {
 		r.Mismatches = append(r.Mismatches, Mismatch{Kind: kind, Detail: fmt.Sprintf(format, arguments...)})
 	}
+	r.IsTruncated = len(r.Mismatches) == maxMismatches
 }
 
 // FormatText renders the report for a terminal.
@@ -85,7 +90,7 @@ func (r *Report) FormatText() string {
 	for _, mismatch := range r.Mismatches {
 		fmt.Fprintf(output, "  %s: %s\n", mismatch.Kind, mismatch.Detail)
 	}
-	if len(r.Mismatches) == maxMismatches {
+	if r.IsTruncated {
 		fmt.Fprintf(output, "  Only the first %d mismatches are listed.\n", maxMismatches)
 	}
 	return output.String()

@@ -161,7 +161,7 @@ type imbalance struct {
 // findImbalances returns, by bucket, where consumed is outside what scans before and after it allow.
 func findImbalances(consumed sums, before, after ledger) map[int]*imbalance {
 	imbalances := map[int]*imbalance{}
-	for bucket := 0; bucket < bucketCount && len(imbalances) < maxMismatches/4; bucket++ {
+	for bucket := range bucketCount {
 		minimum := before.sold[bucket].Load() - after.refunded[bucket].Load()
 		maximum := after.sold[bucket].Load() - before.refunded[bucket].Load()
 		if value := consumed[bucket].Load(); (value-minimum)&counterMask > maximum-minimum {

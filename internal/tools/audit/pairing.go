@@ -67,7 +67,7 @@ func (a *auditor) recheckPairs(ctx context.Context, buckets []int, cutoff int64)
 func (a *auditor) hasEnoughMismatches() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return len(a.report.Mismatches) == maxMismatches
+	return a.report.IsTruncated
 }
 
 func (a *auditor) collectPairs(ctx context.Context, buckets []int, cutoff int64) (map[string]*pair, error) {

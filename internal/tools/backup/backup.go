@@ -219,22 +219,8 @@ func (b *backupRun) findContinuation(ctx context.Context, p *part) (next schema.
 
 // exportPages passes visit each page of a part. Only From and To of action need to be set.
 func (b *backupRun) exportPages(ctx context.Context, p *part, action schema.Maintenance, visit func(items [][]byte) error) error {
-	action.Action, action.Section, action.Coordinator, action.Number = schema.ExportItems, p.Section, p.Coordinator, b.epoch
-	request := schema.Request{Operation: schema.Export, Limit: schema.MaxPageSize, Argument: action.Append(nil)}
-	for {
-		body, err := b.call(ctx, &b.layout.Groups[p.Group], &request)
-		if err != nil {
-			return err
-		}
-		page, err := schema.DecodePage(body)
-		if err != nil {
-			return err
-		}
-		if err := visit(page.Items); err != nil || !page.HasMore {
-			return err
-		}
-		request.Cursor = page.Cursor
-	}
+	action.Section, action.Coordinator, action.Number = p.Section, p.Coordinator, b.epoch
+	return b.exportItems(ctx, &b.layout.Groups[p.Group], action, visit)
 }
 
 // chunkWriter appends chunks to a part.

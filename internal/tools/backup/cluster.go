@@ -35,6 +35,8 @@ type Cluster struct {
 	client *operator.Client
 	// failureCounts selects, for each group, the member that gets the next request.
 	failureCounts []atomic.Uint32
+	// targets, unless it is empty, get the requests instead of each group's members.
+	targets []config.Node
 }
 
 // OpenCluster reads a configuration directory.
@@ -48,6 +50,11 @@ func OpenCluster(configDirectory string) (*Cluster, error) {
 		client:        access.NewClient(&http.Transport{MaxIdleConnsPerHost: max(maxConcurrency, len(access.Config.Layout.Groups))}, progressTimeout),
 		failureCounts: make([]atomic.Uint32, len(access.Config.Layout.Groups)),
 	}, nil
+}
+
+// SelectTargets sends later requests only to the nodes for which isTarget is true, if there are any.
+func (c *Cluster) SelectTargets(isTarget func(config.Node) bool) {
+	c.targets = slices.DeleteFunc(slices.Clone(c.config.Nodes), func(node config.Node) bool { return !isTarget(node) })
 }
 
 func hasStatusCode(err error, isMatch func(statusCode int) bool) bool {
@@ -100,6 +107,9 @@ func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byt
 	group := request.group
 	failureCount := c.failureCounts[group.ID].Load()
 	node := c.config.Nodes[group.Members[failureCount%layout.ReplicaCount]]
+	if len(c.targets) > 0 {
+		node = c.targets[int(failureCount)%len(c.targets)]
+	}
 	body, err := c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", request.encoded)
 	if err == nil {
 		return body, nil
@@ -118,6 +128,26 @@ func (c *Cluster) maintain(ctx context.Context, group *layout.Group, action sche
 		return schema.GroupState{}, err
 	}
 	return schema.DecodeGroupState(body)
+}
+
+// exportItems passes visit each page of the action ExportItems.
+func (c *Cluster) exportItems(ctx context.Context, group *layout.Group, action schema.Maintenance, visit func(items [][]byte) error) error {
+	action.Action = schema.ExportItems
+	request := schema.Request{Operation: schema.Export, Limit: schema.MaxPageSize, Argument: action.Append(nil)}
+	for {
+		body, err := c.call(ctx, group, &request)
+		if err != nil {
+			return err
+		}
+		page, err := schema.DecodePage(body)
+		if err != nil {
+			return err
+		}
+		if err := visit(page.Items); err != nil || !page.HasMore {
+			return err
+		}
+		request.Cursor = page.Cursor
+	}
 }
 
 func runConcurrently[T any](ctx context.Context, items []T, run func(context.Context, T) error) error {

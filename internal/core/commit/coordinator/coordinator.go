@@ -45,6 +45,8 @@ const (
 	backupCommand
 	// A peerCommand continues with a participant's group and the replication.HistoryPoint of one of its leaderships.
 	peerCommand
+	// A lossCommand continues with a list of schema.AcceptedLoss.
+	lossCommand
 )
 
 // Hold is the fault-injection event that stops decisions before they are proposed, or before they are delivered.
@@ -110,6 +112,8 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 		c.terms.Reconciled = reader.ReadUint()
 	case peerCommand:
 		c.terms.History.SetPeerLeadership(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+	case lossCommand:
+		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
 	case backupCommand:
 		c.maintainer.BackupID = reader.ReadUint()
 	default:

@@ -28,7 +28,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 		l.maintainer.Propose(l.now, l.proposer, &action)
 	}
 	l.maintainer.RespondWithState(l.proposer, caller, func(result *schema.GroupState) {
-		result.PendingCount = uint64(l.countTransactions())
+		result.PendingCount, result.Losses = uint64(l.countTransactions()), l.losses
 		for _, s := range l.streams {
 			if s.isPayment {
 				result.CommitCount += l.tallies[s.group].Count

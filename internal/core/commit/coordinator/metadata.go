@@ -8,8 +8,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// metadataVersion starts the metadata. In format 1 the metadata is empty.
-const metadataVersion = 2
+// metadataVersion starts the metadata. In format 1 the metadata is empty, and version 2 has no losses.
+const metadataVersion = 3
 
 // metadata is the replicated state that is not in the store.
 type metadata struct {
@@ -17,6 +17,7 @@ type metadata struct {
 	termOffset uint64
 	// tallies is indexed by the participant's layout.GroupID.
 	tallies []commit.Tally
+	losses  []schema.AcceptedLoss
 }
 
 // EncodeMetadata implements replication.StateMachine.
@@ -25,7 +26,7 @@ func (c *Coordinator) EncodeMetadata() []byte {
 	for _, participant := range c.layout.ListPeers(c.group.ID) {
 		buffer = c.tallies[participant].Append(buffer)
 	}
-	return c.maintainer.Append(buffer)
+	return schema.AppendAcceptedLosses(c.maintainer.Append(buffer), c.losses...)
 }
 
 // Restore implements replication.StateMachine.
@@ -35,7 +36,7 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	if encoded[0] != metadataVersion {
+	if encoded[0] < 2 || encoded[0] > metadataVersion {
 		return fmt.Errorf("unknown metadata version %d", encoded[0])
 	}
 	reader := codec.NewReader(encoded[1:])
@@ -44,5 +45,8 @@ func (c *Coordinator) Restore(encoded []byte) error {
 		c.tallies[participant] = commit.ReadTally(&reader)
 	}
 	c.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
+	if encoded[0] > 2 {
+		c.losses = schema.ReadAcceptedLosses(&reader)
+	}
 	return reader.Err()
 }

@@ -115,7 +115,7 @@ func (l *leader) openStreams(now time.Time) {
 			s.matched.isReported = true
 			s.sendComparison(s.matched.from, commit.Comparison{})
 		}
-		if leadership, isApplied := l.terms.History.GetLeadership(); isApplied && !isPending {
+		if leadership, isApplied := l.terms.History.GetLeadership(); isApplied && !isPending && s.recordLoss() {
 			s.open(now, leadership)
 		}
 	}

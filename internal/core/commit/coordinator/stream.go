@@ -33,6 +33,7 @@ type outgoingStream struct {
 	matched *matchedOpening
 	// peerLeadership is that of the participant when the stream opened.
 	peerLeadership replication.HistoryPoint
+	proposedLoss   schema.AcceptedLoss
 
 	// items will form the next batch, at flushAt.
 	items           []byte

@@ -36,6 +36,7 @@ type source struct {
 	term, position uint64
 	tally          commit.Tally
 	barrier        schema.Barrier
+	lastAttempt    schema.AttemptID // see commit.Opening
 	pending        pendingTable
 }
 
@@ -137,6 +138,9 @@ func (e *escrow) addPending(s *source, id schema.AttemptID, encoded []byte) *pen
 	pending, poolIndex := e.pendingPool.take()
 	pending.id, pending.serial, pending.encoded, pending.poolIndex = id, e.serial, encoded, poolIndex
 	s.pending.add(pending)
+	if id.Compare(s.lastAttempt) > 0 {
+		s.lastAttempt = id
+	}
 	return pending
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	// The metadata starts with versionBase plus its version. In format 1 it starts with a group ID, which is lower.
 	versionBase     = 1 << 16
-	metadataVersion = 2
+	metadataVersion = 3
 
 	typicalPrepareSize = 80
 )
@@ -36,6 +36,7 @@ func (p *Participant) EncodeMetadata() []byte {
 			cpucache.PrefetchBytes(prepares[min(i+prefetchDistance, len(prepares)-1)].encoded)
 			buffer = codec.AppendBytes(r.id.Append(buffer), r.encoded)
 		}
+		buffer = s.lastAttempt.Append(buffer)
 	}
 	return buffer
 }
@@ -65,6 +66,9 @@ func (p *Participant) Restore(metadata []byte) error {
 			if version == 1 {
 				reader.ReadBytes() // the vote's detail
 			}
+		}
+		if s.lastAttempt = (schema.AttemptID{}); version > 2 {
+			s.lastAttempt = schema.ReadAttemptID(&reader)
 		}
 	}
 	return reader.Err()

@@ -57,7 +57,7 @@ func (p *Participant) getProvenance(coordinator layout.GroupID) commit.Provenanc
 func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commit.Opening {
 	leadership, _ := p.terms.History.GetLeadership() // Any applied point serves.
 	return commit.Opening{
-		Tally: s.tally, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
+		Tally: s.tally, LastAttempt: s.lastAttempt, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
 		OwnLeadership: leadership, LacksLeadership: !p.terms.History.ContainsPoint(p.leader.streams[coordinator].probedLeadership),
 	}
 }

@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/audit"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+)
+
+func TestAuditListsEveryCommitOfAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	const lostOrderCount = 120
+	c := clustertest.Start(t, clustertest.Options{})
+	store, nodes := createShop(t, c, 1000, 1_000_000), c.RequireNodes("database:payment")
+	changeBalance := func(collection, key string) {
+		clustertest.WaitUntil(t, "the write has committed", func() error {
+			response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/"+collection, c.Tokens.Admin[0], key, `{"amount": 5}`)
+			if response.StatusCode != http.StatusCreated {
+				return fmt.Errorf("the write with the key %s returned %d %s", key, response.StatusCode, body)
+			}
+			return nil
+		})
+	}
+	changeBalance("deposits", "kept")
+	c.RequireNoError(c.Kill(nodes...))
+	c.RequireNoError(c.SaveDisk(nodes...))
+	c.RequireNoError(c.Restart(restoredCopy, nodes...))
+	changeBalance("deposits", "lost-deposit")
+	changeBalance("withdrawals", "lost-withdrawal")
+	for i := range lostOrderCount {
+		_, err := store.Checkout(t.Context(), newTentCheckout(fmt.Sprint("lost", i), 1))
+		c.RequireNoError(err)
+	}
+	c.RequireNoError(c.Kill(nodes...))
+	c.RequireNoError(c.Restart(restoredCopy, nodes...))
+	waitForRollbackReport(t, c, "payment")
+	clustertest.WaitUntil(t, "trust-disk has taken effect", func() error {
+		reporter := findRollbackReporter(t, c, "payment")
+		if reporter == nil {
+			_, err := c.RunCommand("status")
+			return err
+		}
+		_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+		return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
+	})
+	changeBalance("deposits", "later")
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
+
+	output, _ := c.RunCommand("audit", "--json") // It fails because of the mismatches.
+	var report audit.Report
+	c.RequireNoError(json.NewDecoder(strings.NewReader(output)).Decode(&report))
+	counts := map[string]int{}
+	for _, mismatch := range report.Mismatches {
+		counts[mismatch.Kind]++
+		if mismatch.Kind == audit.LostWrite && !strings.Contains(mismatch.Detail, `"lost-`) {
+			t.Errorf("the audit lists a write that was not lost: %s", mismatch.Detail)
+		}
+	}
+	if expected := map[string]int{audit.AcceptedLoss: 1, audit.LostWrite: 2, audit.MissingCharge: lostOrderCount}; !maps.Equal(counts, expected) || report.IsTruncated {
+		t.Errorf("the audit lists %v with IsTruncated %t, expected %v", counts, report.IsTruncated, expected)
+	}
+}

@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// recordLoss logs the difference of s.matched from this group's tally for audit, and reports whether that is applied.
+// The stream must wait for it, because its opening removes the difference.
+func (s *outgoingStream) recordLoss() (isRecorded bool) {
+	l, opening := s.leader, s.matched.Opening
+	if opening.Tally == l.tallies[s.group] {
+		return true
+	}
+	loss := schema.AcceptedLoss{
+		Participant: s.group, CoordinatorCount: l.tallies[s.group].Count, ParticipantCount: opening.Tally.Count,
+		From: schema.AttemptID{Term: opening.LastAttempt.Term, Sequence: opening.LastAttempt.Sequence + 1}, To: schema.AttemptID{Term: l.term},
+	}
+	switch {
+	case opening.LastAttempt != schema.AttemptID{}:
+	case opening.Tally.Count == 0:
+		loss.From = schema.AttemptID{Term: l.maintainer.RestoredTerm + 1}
+	default: // Its checkpoint is from a release that did not store the last attempt.
+		loss.From = loss.To
+	}
+	isRecorded = slices.ContainsFunc(l.losses, func(other schema.AcceptedLoss) bool {
+		other.To = loss.To // An earlier leader may have recorded it.
+		return other == loss
+	})
+	if !isRecorded && s.proposedLoss != loss {
+		s.proposedLoss = loss
+		l.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
+	}
+	return isRecorded
+}
