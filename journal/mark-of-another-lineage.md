@@ -6,4 +6,7 @@ Found by an independent tester of recovery (a model): after an upgrade, a key ro
 
 **Fix.** Such a disk counts as rolled back, and the last mark of a lineage that may have served is kept. Cost: a start on another disk is reported as `damaged_log`.
 
-**Test.** `TestMarkOutlivesStartsOnOtherDisks`.
+The first version also accused the right disk after two revocations in a row, or after a start without the run directory. A log that reaches
+the mark now takes over its evidence.
+
+**Tests.** `TestMarkOutlivesStartsOnOtherDisks`, `TestRevokedMarkDoesNotAccuseItsSuccessors`.

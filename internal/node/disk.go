@@ -51,7 +51,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	if err := n.mergeStoredGenerations(markDirectory); err != nil {
 		return err
 	}
-	if err := n.switchMarkDirectory(markDirectory); err != nil {
+	if err := n.switchMarkDirectory(markDirectory, &logOptions); err != nil {
 		return err
 	}
 	if markDirectory != "" {

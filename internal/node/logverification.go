@@ -30,7 +30,7 @@ const (
 
 // switchMarkDirectory revokes the marks of earlier generations and, if the previous process had another mark directory or
 // none, both of theirs. A mark that does not follow the log's writes would later prove an old copy of the disk.
-func (n *node) switchMarkDirectory(markDirectory string) error {
+func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) error {
 	if err := inheritMarks(markDirectory); err != nil {
 		return fmt.Errorf("move the mark of an earlier generation to %s: %w", markDirectory, err)
 	}
@@ -48,6 +48,9 @@ func (n *node) switchMarkDirectory(markDirectory string) error {
 		if err := wal.RevokeMark(wal.NewOSFileSystem(directory)); err != nil {
 			return fmt.Errorf("invalidate the proof of the disk in the run directory: %w", err)
 		}
+	}
+	if filepath.IsAbs(string(previous)) {
+		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
 	return n.directory.ReplaceFile(markPathFileName, []byte(markDirectory))
 }

@@ -23,8 +23,8 @@ func appendToDisk(t *testing.T, dataDirectory, markDirectory string) (wasVerifie
 	directory, err := store.OpenDirectory(store.Options{Directory: dataDirectory, GroupCount: 1, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(err)
 	n := &node{Options: Options{DataDirectory: dataDirectory}, directory: directory}
-	requireNoError(n.switchMarkDirectory(markDirectory))
 	options := wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), Groups: []layout.GroupID{0}}
+	requireNoError(n.switchMarkDirectory(markDirectory, &options))
 	if markDirectory != "" {
 		options.RunFiles = wal.NewOSFileSystem(markDirectory)
 	}

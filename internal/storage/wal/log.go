@@ -26,7 +26,9 @@ type Options struct {
 	// Files holds the segments. RunFiles holds the mark that proves the disk; it must be private to the node and must
 	// not survive a reboot. If RunFiles is nil, every Open returns unverified groups.
 	Files, RunFiles FileSystem
-	Groups          []layout.GroupID
+	// PreviousRunFiles, unless it is nil, has the revoked mark of the last process, which had other RunFiles.
+	PreviousRunFiles FileSystem
+	Groups           []layout.GroupID
 	// SegmentSize is the size in bytes at which a segment ends. The default is 16 MiB.
 	SegmentSize int
 	// Random supplies lineage IDs and salts. The default is crypto/rand.

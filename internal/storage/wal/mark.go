@@ -47,8 +47,11 @@ func (m mark) append(buffer []byte) []byte {
 	return byteOrder.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
 }
 
-// readMark returns nil if the file is missing or invalid.
+// readMark returns nil if the directory or the file is missing or invalid.
 func readMark(runFiles FileSystem, name string) (*mark, error) {
+	if runFiles == nil {
+		return nil, nil
+	}
 	data, err := runFiles.ReadFile(name, markSize)
 	// A corrupt path can be invalid, and names no mark either.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) {
@@ -89,18 +92,19 @@ func RevokeMark(runFiles FileSystem) error {
 
 // selectMark chooses the mark by which a log of lineage is judged.
 func (r *recovery) selectMark(lineage lineageID) error {
-	if r.options.RunFiles == nil {
-		return nil
-	}
 	selected, err := readMark(r.options.RunFiles, markFileName)
 	r.isMarkCurrent = selected != nil && (selected.Lineage == lineage || !selected.isProvisional)
 	if err == nil && !r.isMarkCurrent {
 		selected, err = readMark(r.options.RunFiles, earlierMarkFileName)
 	}
+	previous, previousErr := readMark(r.options.PreviousRunFiles, earlierMarkFileName)
+	if r.isMarkInherited = previous != nil && previous.Lineage == lineage && (selected == nil || selected.Lineage != lineage); r.isMarkInherited {
+		selected, r.isMarkCurrent = previous, false
+	}
 	if selected != nil {
 		r.mark, r.isMarkPresent, r.isMarkConsistent = *selected, true, true
 	}
-	return err
+	return errors.Join(err, previousErr)
 }
 
 // announceLineage precedes the first header of a new lineage, so that a crash before or after it leaves the same evidence.

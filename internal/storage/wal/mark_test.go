@@ -68,3 +68,19 @@ func TestLaterMarkReleasesNoSegmentOfOldCopy(t *testing.T) {
 		t.Fatalf("the copy has %d entries after index %d, expected %d", len(log.Entries), log.BaseIndex, entryCount)
 	}
 }
+
+func TestRevokedMarkDoesNotAccuseItsSuccessors(t *testing.T) {
+	h, files := newMemoryHarness(t, 1)
+	h.appendEntry(verifiedState)
+	for range 2 {
+		requireNoError(t, RevokeMark(h.runFiles))
+		h.requireUnverifiedStart(files, raftlog.Undamaged)
+	}
+	requireNoError(t, RevokeMark(h.runFiles))
+	options := h.getOptions()
+	options.RunFiles, options.PreviousRunFiles = nil, h.runFiles
+	log, _, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, log.Close())
+	h.requireUnverifiedStart(files, raftlog.Undamaged)
+}

@@ -30,6 +30,8 @@ type recovery struct {
 	mark        mark
 	// isMarkPresent means that mark is set, and isMarkCurrent that it can prove the disk.
 	isMarkPresent, isMarkCurrent bool
+	// isMarkInherited means that it is from Options.PreviousRunFiles.
+	isMarkInherited bool
 	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
 	isMarkConsistent bool
 	// tail is the data that follows the last valid frame.
@@ -71,9 +73,10 @@ func (r *recovery) recoverLog() error {
 	if err := r.assessDamage(voidNames); err != nil {
 		return err
 	}
-	isProven := r.isMarkCurrent && r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage &&
-		r.mark.Last.Sequence <= r.last.Sequence && !r.isStartMissing() && r.damage == nil
-	r.mayHaveServed = isProven && !r.mark.isProvisional
+	reachesMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage && r.mark.Last.Sequence <= r.last.Sequence
+	isProven := reachesMark && r.isMarkCurrent && !r.isStartMissing() && r.damage == nil
+	// A new lineage that has the marked writes takes over their evidence. Otherwise their mark would later accuse this log.
+	r.mayHaveServed = reachesMark && !r.mark.isProvisional
 	if !isProven {
 		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
 			return err
@@ -89,6 +92,11 @@ func (r *recovery) recoverLog() error {
 	// Append retries.
 	if err := r.startSegment(); err != nil && !isProven {
 		return err
+	}
+	if reachesMark && r.isMarkInherited {
+		if err := r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName); err != nil {
+			return err
+		}
 	}
 	if r.options.RunFiles == nil {
 		return nil
