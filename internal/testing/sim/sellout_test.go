@@ -287,3 +287,53 @@ func TestBatchOfSoldOutAndContendedCartsPreparesConcurrently(t *testing.T) {
 		s.requireAnswers(200 * time.Millisecond)
 	})
 }
+
+func TestCustomersCardCartsRunConcurrentlyAfterContention(t *testing.T) {
+	const cartCount = 400
+	for _, isRestocked := range []bool{false, true} {
+		runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
+			s := newSale(base)
+			sku, reseller := s.createFreeSKU([]byte("scarce"), cartCount, schema.NoPurchaseLimit), s.findName("reseller", 1)
+			s.holdMessages(func(m message.Message) bool {
+				return m.From.Port == message.GetGroupPort(0) && m.To.Port == message.GetGroupPort(2) && !hasItem(m, commit.PrepareItem) && hasAnyItem(m)
+			})
+			blocker := s.newCart(s.findName("blocker", 0), sku)
+			blocker.Cart.Lines[0].Quantity = cartCount
+			if isRestocked {
+				blocker.Cart.Payment = schema.Payment{} // It has no account, so its reservation aborts.
+			}
+			s.await(s.send(blocker))
+			for range cartCount {
+				s.submit(s.newCart(reseller, sku), 0)
+			}
+			s.runFor(300 * time.Millisecond)
+			requireEqual("the number of answers during the contention", s.answeredCount, 0)
+			s.releaseMessages()
+			s.requireAnswers(600 * time.Millisecond)
+		})
+	}
+}
+
+func hasAnyItem(m message.Message) bool {
+	_, items := parseBatch(m)
+	return len(items) > 0
+}
+
+func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
+	runScriptOnGroups(t, 2, [3]int{2, 2, 1}, func(base *scenario) {
+		s := newSale(base)
+		accessory, hot := s.createFreeSKU(s.findName("accessory", 2), 50, schema.NoPurchaseLimit), s.createFreeSKU(s.findName("hot", 3), 1, schema.NoPurchaseLimit)
+		s.holdMessages(func(m message.Message) bool {
+			return m.From.Port == message.GetGroupPort(0) && hasItem(m, commit.CommitItem)
+		})
+		s.awaitOutcome(s.send(s.newCart(s.findName("first", 0), hot)), schema.OK)
+		for i := range 1000 {
+			s.send(s.newCart(s.findName(fmt.Sprint(i), 1), accessory, hot))
+			s.runFor(5 * time.Millisecond)
+			if i >= 600 && i%20 == 0 {
+				s.submit(s.newCart(s.findName(fmt.Sprint("other", i), 1), accessory), 0)
+			}
+		}
+		s.requireAnswers(100 * time.Millisecond)
+	})
+}

@@ -37,6 +37,8 @@ type leg struct {
 	// A leg is sent once all legs of lower stages have voted Yes. isHinted means that it is expected to vote No.
 	stage            int
 	isSent, isHinted bool
+	// isStalled means that it goes first because its queue probably waits for a transaction in doubt.
+	isStalled bool
 	// isDeferred means that it passes through outgoingStream.deferred.
 	isDeferred bool
 	verdict    commit.Verdict
@@ -65,7 +67,9 @@ type attempt struct {
 	stage int
 	// purchaseLimits joins the details of inventory's Yes votes.
 	purchaseLimits []byte
-	createdCount   uint64
+	// queuedSKU is that of the last Queued vote, or nil.
+	queuedSKU    []byte
+	createdCount uint64
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int
@@ -225,6 +229,7 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	}
 	switch vote.Verdict {
 	case commit.Queued:
+		a.queuedSKU = vote.Detail
 		l.checkQueuedPurchase(a, vote.PurchaseLimits)
 	case commit.No:
 		if from.isPayment {

@@ -86,7 +86,7 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 		switch t := debit.transaction; {
 		case row.hasEnded(debit):
 			return true
-		case t.lacksAuthorizationVote(t.attempt): // Its own votes cost less than a search of its customer's orders.
+		case t.lacksAuthorizationVote(t.attempt) && !t.needsExclusiveAttempt(): // Concurrent votes cost less than a search of its customer's orders.
 		case debit.amount > maxQuantity && t.isWithinRequest(now, voter) && t != voter.transaction && (t.attempt == nil || t.attempt.phase == voting):
 			l.declineTransaction(now, t, code, sku)
 			return true

@@ -13,8 +13,8 @@ func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 		panic(fmt.Sprintf("group %s: attempt %v is concluded with %v after its proposal", l.group.Name, l.getAttemptID(a), code))
 	}
 	a.phase, a.code = concluded, code
-	if l.exclusiveByCustomer.Len() > 0 {
-		l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a)
+	if l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a) && a.queuedSKU == nil && code != abortAttempt {
+		l.endExclusiveRetries(a.transaction.ownerHash)
 	}
 	l.dropDeferredPrepares(a)
 	l.advanceAttempts(a)

@@ -26,11 +26,11 @@ func (a *attempt) findQueuedLeg() int {
 
 func (a *attempt) isQueued() bool { return a.findQueuedLeg() >= 0 }
 
-// mayWait reports whether a queued attempt holds all earlier participants and no later one.
+// mayWait reports whether a queued attempt holds no later participant, and all earlier ones unless its queue is stalled.
 func (a *attempt) mayWait() bool {
 	queuedIndex := a.findQueuedLeg()
 	for i := range a.legs {
-		if isStarted := a.legs[i].stage <= a.stage; isStarted != (i <= queuedIndex) {
+		if isStarted := a.legs[i].stage <= a.stage; isStarted && i > queuedIndex || !isStarted && i < queuedIndex && !a.legs[queuedIndex].isStalled {
 			return false
 		}
 	}
@@ -55,6 +55,15 @@ func (l *leader) yieldToSuccessors(now time.Time) {
 
 func (t *transaction) needsExclusiveAttempt() bool {
 	return t.hasYielded && t.wasQueued && t.retryCount >= exclusiveRetryCount && t.operation == schema.Checkout
+}
+
+// endExclusiveRetries lets a customer's waiting transactions run concurrently again, after one has met no contention.
+func (l *leader) endExclusiveRetries(ownerHash uint64) {
+	for _, t := range l.blocked {
+		if t.ownerHash == ownerHash {
+			t.wasQueued = false
+		}
+	}
 }
 
 func (l *leader) isBlockedByCustomer(t *transaction) bool {

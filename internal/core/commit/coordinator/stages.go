@@ -17,8 +17,8 @@ const (
 // stockHint has a SKU's recent refusals. Hints only order the prepares; every decline needs a fresh vote.
 type stockHint struct {
 	// refusedAmount is the smallest quantity that was out of stock or not on sale, or 0.
-	refusedAmount  int64
-	contendedUntil time.Time
+	refusedAmount                int64
+	contendedUntil, stalledUntil time.Time
 }
 
 // stockHints is keyed by the hash of the SKU.
@@ -55,9 +55,20 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
 	}
 }
 
+// observeStalledQueue takes an attempt that has expired. The hint outlasts the next such attempt.
+func (l *leader) observeStalledQueue(now time.Time, a *attempt) {
+	if a.isQueued() {
+		hash := l.table.HashName(a.queuedSKU)
+		hint := l.hints[hash]
+		hint.stalledUntil = now.Add(attemptTimeout + hintLifetime)
+		l.hints[hash] = hint
+	}
+}
+
 // assignStages orders an attempt's prepares; by default they are all in stage 0.
 //
-// A SKU that is probably sold out goes first, so that the decline reserves nothing. Otherwise retries, and carts with a
+// A SKU that is probably sold out goes first, so that the decline reserves nothing. So does one whose queue is stalled,
+// so that the wait reserves no stock at other groups. Otherwise retries, and carts with a
 // contended SKU, all take one order: payment, then inventory. An attempt that reserves the stock then has the funds and
 // commits. After contention a retry prepares one participant at a time, so that it may wait in any queue.
 func (l *leader) assignStages(now time.Time, a *attempt) {
@@ -73,7 +84,9 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 			case !isFound:
 			case hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
 				a.legs[i].isHinted, isSoldOut = true, true
-			case now.Before(hint.contendedUntil):
+			case now.Before(hint.stalledUntil) && len(a.legs) > 2:
+				a.legs[i].isHinted, a.legs[i].isStalled, isSoldOut = true, true, true
+			case now.Before(hint.contendedUntil) || now.Before(hint.stalledUntil):
 				isContended = true
 			case hint.refusedAmount == 0:
 				delete(l.hints, hash)
