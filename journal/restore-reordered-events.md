@@ -7,7 +7,7 @@
 **Cause.** The feed is in log order, and a restore in the order of attempts. A staged cart got its attempt early and its position in the log late.
 
 **Fix.** A customer's commits are logged in the order of their attempts; see [the purchase limit's race](purchase-limit-patch-race.md), also for the cost.
-Commits that an earlier release logged out of that order are still restored by attempt: a backup has no log positions.
+[Commits of earlier releases](restore-reordered-old-events.md) need the order of the feed.
 
 **Test.** `TestCustomerCommitsInAttemptOrder` (sim). `TestRecoveryDeliversCustomerCommitsInOrder` required the wrong order as its set-up;
 it now recovers the same three commits in the right one.

@@ -58,7 +58,7 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 		action.Number = min(action.Number, m.Barrier.Epoch+maxEpochIncrease)
 		return action, m.group.Kind == layout.Order
 	case schema.ExportItems:
-		return action, hasSection
+		return action, hasSection || action.Section == schema.EventSection && m.group.Kind == layout.Order
 	case schema.ImportItems:
 		return action, hasSection && m.hasValidItems(&action)
 	}

@@ -58,6 +58,7 @@ const (
 	ChargeSection                    // Charge, without its RefundStatus
 	RefundSection                    // RefundRow, of a payment group
 	RowSection                       // Row
+	EventSection                     // EventSource, in the order of the feed. It is only exported, to order the records.
 )
 
 // Maintenance is the Argument of the operations Maintain and Export.
@@ -102,7 +103,7 @@ func DecodeMaintenance(data []byte) (Maintenance, error) {
 		m.Timeout = time.Duration(reader.ReadUint())
 	}
 	m.Items = reader.PeekRest()
-	if m.Action < GetState || m.Action > EndPause || m.Section > RowSection {
+	if m.Action < GetState || m.Action > EndPause || m.Section > EventSection {
 		return m, fmt.Errorf("unknown maintenance action %d or section %d", m.Action, m.Section)
 	}
 	return m, reader.Err()
@@ -175,6 +176,24 @@ func DecodeGroupState(data []byte) (GroupState, error) {
 	reader := codec.NewReader(data)
 	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint(), IsEmpty: reader.ReadBool()}
 	s.CompletedPauseID, s.Losses = reader.ReadUint(), ReadAcceptedLosses(&reader)
+	return s, reader.Err()
+}
+
+// EventSource names the record that made an event.
+type EventSource struct {
+	Attempt  AttemptID
+	Customer []byte
+}
+
+// Append appends the encoding of s.
+func (s EventSource) Append(buffer []byte) []byte {
+	return append(s.Attempt.Append(buffer), s.Customer...)
+}
+
+// DecodeEventSource decodes the output of EventSource.Append.
+func DecodeEventSource(data []byte) (EventSource, error) {
+	reader := codec.NewReader(data)
+	s := EventSource{Attempt: ReadAttemptID(&reader), Customer: reader.PeekRest()}
 	return s, reader.Err()
 }
 

@@ -67,7 +67,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 
 // planParts starts each append-only part from that of the previous backup.
 func (b *backupRun) planParts(context.Context) error {
-	b.manifest = &manifest{ID: 1 + rand.Uint64N(math.MaxUint64), ClusterID: fmt.Sprint(b.config.ClusterID)}
+	b.manifest = &manifest{ID: 1 + rand.Uint64N(math.MaxUint64), ClusterID: fmt.Sprint(b.config.ClusterID), Revision: manifestRevision}
 	previous, err := b.directory.readManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -158,8 +158,7 @@ func (b *backupRun) copyAppendOnlyParts(ctx context.Context) error {
 	return runConcurrently(ctx, b.listParts(true), b.extendPart)
 }
 
-// extendPart appends the items after p.LastItem, or copies all of them again if one of the part's files is damaged, or
-// may lack restored items.
+// extendPart appends the items after p.LastItem, or copies all of them again if one of the part's files is damaged or outdated.
 func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 	coordinator := &b.states[p.Coordinator]
 	from, err := b.findContinuation(ctx, p)
@@ -168,17 +167,24 @@ func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 	}
 	var itemCount int64
 	for _, c := range p.Chunks {
-		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.RestoredID != b.manifest.RestoredID {
+		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.Revision < manifestRevision {
 			p.Chunks, from, itemCount = nil, schema.AttemptID{}, 0
 			break
 		}
 		itemCount += c.ItemCount
 	}
+	var order feedOrder
+	if p.Section == schema.RecordSection && len(p.Chunks) == 0 {
+		if order, err = b.readFeedOrder(ctx, p, coordinator.Barrier.Boundary); err != nil {
+			return err
+		}
+	}
 	writer := chunkWriter{run: b, part: p}
+	write := func(item []byte) error { return writer.add(item, false) }
 	err = b.exportPages(ctx, p, schema.Maintenance{From: from, To: coordinator.Barrier.Boundary}, func(items [][]byte) error {
 		for _, item := range items {
 			p.LastItem = item
-			if err := writer.add(item, false); err != nil {
+			if err := order.addRecord(item, write); err != nil {
 				return err
 			}
 		}
@@ -188,6 +194,9 @@ func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 	})
 	if err != nil {
 		return err
+	}
+	if len(order.byKey) > 0 {
+		return fmt.Errorf("the feed of group %s has events without records", b.layout.Groups[p.Group].Name)
 	}
 	b.progress.update(p.partKey, 0, 1)
 	return writer.flush()

@@ -43,7 +43,6 @@ func (b *backupRun) selectEpoch(ctx context.Context) (err error) {
 	b.initialStates = slices.Clone(b.states)
 	for _, state := range b.states {
 		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
-		b.manifest.RestoredID = max(b.manifest.RestoredID, state.BackupID)
 	}
 	return b.checkNoRestore(b.states)
 }

@@ -33,6 +33,9 @@ const (
 // removablePattern matches only names that a backup writes.
 var removablePattern = regexp.MustCompile(`^([0-9a-f]{64}\.zst|\.incomplete-[0-9]+)$`)
 
+// manifestRevision marks chunks that a repeat may reuse. Earlier ones can lack restored items, or the order of the feed.
+const manifestRevision = 1
+
 // manifest lists the chunks of one complete backup.
 type manifest struct {
 	ID        uint64    `json:"id,string"`
@@ -40,9 +43,9 @@ type manifest struct {
 	CreatedAt time.Time `json:"created_at"`
 	// MaxTerm is at least the term of every attempt.
 	MaxTerm uint64 `json:"max_term"`
-	// RestoredID is the ID of the backup from which the cluster was restored, or 0. Earlier releases omit it.
-	RestoredID uint64  `json:"restored_id,omitempty"`
-	Parts      []*part `json:"parts"`
+	// Revision is manifestRevision, or 0 if an earlier release wrote the chunks.
+	Revision int     `json:"revision,omitempty"`
+	Parts    []*part `json:"parts"`
 }
 
 // part is one section of one group. Charges have one part for each coordinator.

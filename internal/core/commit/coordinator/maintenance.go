@@ -98,6 +98,9 @@ func (l *leader) exportRecords(caller rpc.Caller, request schema.Request, action
 		return schema.PeekOperation(record.Request).IsKeyed()
 	}
 	l.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
+		if action.Section == schema.EventSection {
+			return l.table.NewView(reader).ExportEvents(&request, action.To)
+		}
 		return commit.ExportRange(reader, state.Outcomes, action.From.AppendKey(nil), action.To.AppendKey(nil), &request, isKeyed)
 	})
 }

@@ -13,15 +13,21 @@ func (w *Writer) AddRefund(refund schema.RefundRow) {
 	w.put(state.Refunds, w.buffer[:schema.OrderKeySize], w.buffer[schema.OrderKeySize:])
 }
 
-// GetRefundStatus returns whether and when an order was refunded.
-func GetRefundStatus(reader state.Reader, id schema.OrderID) schema.RefundStatus {
+// FindRefund returns the refund of an order, if it has one.
+func FindRefund(reader state.Reader, id schema.OrderID) (refund schema.RefundRow, isFound bool) {
 	stored, isFound := reader.Get(state.Refunds, id.AppendKey(make([]byte, 0, schema.OrderKeySize)))
 	if !isFound {
-		return schema.RefundStatus{}
+		return refund, false
 	}
 	refund, err := schema.DecodeRefundRow(stored)
 	if err != nil {
 		panic(fmt.Sprintf("stored refund %x: %v", stored, err))
 	}
-	return schema.RefundStatus{IsRefunded: true, RefundedAt: refund.CreatedAt}
+	return refund, true
+}
+
+// GetRefundStatus returns whether and when an order was refunded.
+func GetRefundStatus(reader state.Reader, id schema.OrderID) schema.RefundStatus {
+	refund, isFound := FindRefund(reader, id)
+	return schema.RefundStatus{IsRefunded: isFound, RefundedAt: refund.CreatedAt}
 }

@@ -168,3 +168,40 @@ func (v View) listEvents(request *schema.Request) schema.Response {
 	}
 	return finishPage(false)
 }
+
+// ExportEvents returns a page of the schema.EventSource values with attempts before end. A page has whole log entries.
+func (v View) ExportEvents(request *schema.Request, end schema.AttemptID) schema.Response {
+	page, next := schema.PageBuilder{Limit: request.Limit}, request.Cursor
+	var item []byte
+	for {
+		var entries []state.Pair
+		entries, next = state.ScanPage(v.Reader, state.Events, next, maxEventEntryCount, nil)
+		for _, entry := range entries {
+			if page.IsFull() {
+				return schema.Response{Body: page.Finish(entry.Key, true)}
+			}
+			for reader := codec.NewReader(entry.Value); reader.HasMore(); {
+				source := v.findSource(readEvent(&reader))
+				if source.Attempt.Compare(end) >= 0 { // This release logged it, so every later event is in order.
+					return schema.Response{Body: page.Finish(nil, false)}
+				}
+				item = source.Append(item[:0])
+				page.Add(item)
+			}
+		}
+		if next == nil {
+			return schema.Response{Body: page.Finish(nil, false)}
+		}
+	}
+}
+
+// findSource's result is valid until the next call of the Reader.
+func (v View) findSource(e event) schema.EventSource {
+	source := schema.EventSource{Attempt: e.order.Attempt}
+	if e.isRefund {
+		refund, _ := index.FindRefund(v.Reader, v.getOrderID(e))
+		source.Attempt = refund.Attempt
+	}
+	_, source.Customer, _ = schema.PeekKey(mustDecodeRecord(v.getRecord(e.order)).Request)
+	return source
+}
