@@ -784,6 +784,7 @@ components:
         role: {type: string, enum: [order, payment, gateway]}
         zone: {type: string}
         version: {type: string}
+        generation: {type: integer, description: That of the node's peer certificate}
         storage_error: {type: string}
         disk:
           type: object
@@ -808,6 +809,7 @@ components:
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}
               waiting_for: {type: string}
+              silent_members: {type: array, items: {type: string}, description: The members from which a leader receives nothing}
               problems: {$ref: "#/components/schemas/NodeProblems"}
     NodeProblems:
       type: array

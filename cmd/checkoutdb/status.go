@@ -17,7 +17,7 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return "The exit status is non-zero if a group has no leader, or if a node reports a problem that it has not repaired."
+	return "The exit status is non-zero if a group has no leader, if an order group gets no commits from an inventory or payment group, or if a node reports a problem that it has not repaired."
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -31,11 +31,16 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		defer cancel()
 		err = operator.WaitUntil(waitCtx, func() error {
 			report = client.CollectStatus(ctx)
-			return report.CheckHealthy()
+			if err := report.CheckHealthy(); err != nil {
+				return err
+			}
+			return client.CheckPaths(waitCtx, report)
 		})
 	} else {
 		report = client.CollectStatus(ctx)
-		err = errors.Join(report.CheckLeaders(), report.CheckProblems())
+		if err = errors.Join(report.CheckLeaders(), report.CheckProblems()); err == nil {
+			err = client.CheckPaths(ctx, report)
+		}
 	}
 	if !c.JSON {
 		fmt.Print(report.FormatTable(c.All))

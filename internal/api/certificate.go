@@ -12,8 +12,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
-const invalidCertificate control.ProblemKind = "invalid_api_certificate"
-
 // validity is the period in which every certificate of a chain is valid.
 type validity struct{ notBefore, notAfter time.Time }
 
@@ -75,10 +73,10 @@ func (s *settings) checkReplacement(previous *settings, now time.Time) error {
 func (s *Server) updateCertificateProblem(now time.Time) {
 	err := s.settings.Load().checkCertificate(now)
 	if err == nil {
-		s.problems.Clear(invalidCertificate, "")
+		s.problems.Clear(control.InvalidAPICertificate, "")
 		return
 	}
-	s.problems.Set(control.Problem{Kind: invalidCertificate, Detail: err.Error() + ", so clients refuse this node; install a valid one and send SIGHUP"})
+	s.problems.Set(control.Problem{Kind: control.InvalidAPICertificate, Detail: err.Error() + ", so clients refuse this node; install a valid one and send SIGHUP"})
 }
 
 func (s *Server) monitorCertificate() {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
 func (f *fixture) installCertificate(notBefore, notAfter time.Time) {
@@ -48,8 +50,8 @@ func TestInvalidCertificateIsRefusedAtReloadAndReportedAtExpiry(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, server.Reload(f.config))
 	server.updateCertificateProblem(now)
-	if problems := server.problems.List(); len(problems) != 1 || problems[0].Kind != invalidCertificate {
-		t.Errorf("expected one problem of kind %s, got %v", invalidCertificate, problems)
+	if problems := server.problems.List(); len(problems) != 1 || problems[0].Kind != control.InvalidAPICertificate {
+		t.Errorf("expected one problem of kind %s, got %v", control.InvalidAPICertificate, problems)
 	}
 	f.installCertificate(now.Add(-time.Hour), expiry)
 	requireNoError(t, server.Reload(f.config))

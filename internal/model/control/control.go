@@ -8,6 +8,8 @@ type Status struct {
 	Zone    string        `json:"zone"`
 	Version string        `json:"version"`
 	Groups  []GroupStatus `json:"groups"`
+	// Generation is that of the node's peer certificate. Earlier releases omit it.
+	Generation *uint32 `json:"generation,omitempty"`
 	// StorageError is the error that currently blocks this node's writes, such as a full disk.
 	StorageError string `json:"storage_error,omitempty"`
 	// Disk is nil on a gateway node.
@@ -41,6 +43,8 @@ type GroupStatus struct {
 	SnapshotCount int `json:"snapshot_count"`
 	// WaitingFor says what a recovering replica needs.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	// SilentMembers names the members from which a leader receives nothing.
+	SilentMembers []string `json:"silent_members,omitempty"`
 	// Problems holds the problems of this replica.
 	Problems []Problem `json:"problems,omitempty"`
 }

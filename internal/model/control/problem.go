@@ -13,6 +13,9 @@ type ProblemKind string
 // StalledDiskProblem is declared here because the status page reads it.
 const StalledDiskProblem ProblemKind = "stalled_disk"
 
+// InvalidAPICertificate is also reported by tools, since they cannot read the status of such a node.
+const InvalidAPICertificate ProblemKind = "invalid_api_certificate"
+
 // Problem is a lasting condition that needs an operator's attention.
 type Problem struct {
 	Kind ProblemKind `json:"kind"`

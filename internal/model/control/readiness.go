@@ -17,6 +17,17 @@ type Probe struct {
 	WorkingShare float64 `json:"working_share"`
 }
 
+// DescribeFailure returns "" if the whole path works.
+func (p Probe) DescribeFailure() string {
+	switch {
+	case !p.IsAnswered:
+		return fmt.Sprintf("group %s has no reachable leader that commits", p.Group)
+	case len(p.FailedParticipants) > 0:
+		return fmt.Sprintf("group %s gets no commits from %s", p.Group, strings.Join(p.FailedParticipants, ", "))
+	}
+	return ""
+}
+
 // Readiness holds one node's probes of the order groups.
 type Readiness []Probe
 
@@ -27,10 +38,8 @@ func (r Readiness) Check() error {
 	var causes []string
 	for _, probe := range r {
 		shareSum += probe.WorkingShare
-		if !probe.IsAnswered {
-			causes = append(causes, fmt.Sprintf("group %s has no reachable leader that commits", probe.Group))
-		} else if len(probe.FailedParticipants) > 0 {
-			causes = append(causes, fmt.Sprintf("group %s gets no commits from %s", probe.Group, strings.Join(probe.FailedParticipants, ", ")))
+		if cause := probe.DescribeFailure(); cause != "" {
+			causes = append(causes, cause)
 		}
 	}
 	if len(causes) == 0 || shareSum > float64(len(r))/2 {

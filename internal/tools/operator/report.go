@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -21,6 +22,8 @@ type Report struct {
 	ClusterID string        `json:"cluster_id"`
 	Nodes     []NodeReport  `json:"nodes"`
 	Groups    []GroupReport `json:"groups"`
+	// FailedPaths is set by CheckPaths.
+	FailedPaths []string `json:"failed_paths,omitempty"`
 }
 
 // NodeReport describes one node.
@@ -74,11 +77,40 @@ type ReplicaReport struct {
 	// Lag counts committed entries that the replica has not applied. Nodes are not sampled at the same instant, so
 	// it is rarely zero under load.
 	Lag uint64 `json:"lag"`
+	// Disagreement says how the group's view contradicts that of the replica.
+	Disagreement string `json:"disagreement,omitempty"`
 }
 
-// IsHealthy reports whether the replica votes and knows a leader.
+// IsHealthy reports whether the replica votes, and exchanges messages with its group's leader.
 func (r ReplicaReport) IsHealthy() bool {
-	return r.State == StateLeader || r.State == StateFollower && r.Leader != ""
+	return r.Disagreement == "" && (r.State == StateLeader || r.State == StateFollower && r.Leader != "")
+}
+
+// getLeader returns the name of the leader in the replica's own view, or "".
+func (r ReplicaReport) getLeader() string {
+	if r.State == StateLeader {
+		return r.Node
+	}
+	return r.Leader
+}
+
+// findDisagreements needs g.Leader. A deposed leader, or a follower whose messages are lost, does not notice that itself.
+func (g *GroupReport) findDisagreements() {
+	var silentMembers []string
+	for _, replica := range g.Replicas {
+		if replica.Node == g.Leader {
+			silentMembers = replica.SilentMembers
+		}
+	}
+	for i := range g.Replicas {
+		switch replica := &g.Replicas[i]; {
+		case g.Leader == "" || replica.getLeader() == "":
+		case replica.getLeader() != g.Leader:
+			replica.Disagreement = "the majority follows " + g.Leader
+		case slices.Contains(silentMembers, replica.Node):
+			replica.Disagreement = fmt.Sprintf("its leader %s receives nothing from it", g.Leader)
+		}
+	}
 }
 
 // summarizeReplicas sets the fields that derive from Replicas.
@@ -88,15 +120,13 @@ func (g *GroupReport) summarizeReplicas() {
 	var commitIndex uint64
 	for _, replica := range g.Replicas {
 		g.Term, commitIndex = max(g.Term, replica.Term), max(commitIndex, replica.CommitIndex)
-		leader := replica.Leader
-		if replica.State == StateLeader {
-			leader = replica.Node
-		}
+		leader := replica.getLeader()
 		votesByLeader[leader]++
 		if leader != "" && votesByLeader[leader] > layout.ReplicaCount/2 {
 			g.Leader = leader
 		}
 	}
+	g.findDisagreements()
 	var source ReplicaReport
 	for i := range g.Replicas {
 		replica := &g.Replicas[i]
@@ -165,6 +195,7 @@ func (r *Report) listProblems(ignoredNodes []string) []string {
 		case node.Error != "":
 			reportedNodes[node.Name] = true
 			problems = append(problems, fmt.Sprintf("node %s (zone %s) is unreachable: %s", node.Name, node.Zone, node.Error))
+			fallthrough
 		default:
 			problems = append(problems, node.listProblems(false)...)
 		}
@@ -175,13 +206,16 @@ func (r *Report) listProblems(ignoredNodes []string) []string {
 				continue
 			}
 			problem := fmt.Sprintf("group %s on node %s is in state %s", group.Name, replica.Node, replica.State)
-			if replica.WaitingFor != "" {
+			switch {
+			case replica.WaitingFor != "":
 				problem += ", waiting for: " + replica.WaitingFor
-			} else if replica.Leader == "" {
+			case replica.Disagreement != "":
+				problem += ", but " + replica.Disagreement
+			case replica.Leader == "":
 				problem += " and knows no leader"
 			}
 			problems = append(problems, problem)
 		}
 	}
-	return problems
+	return append(problems, r.FailedPaths...)
 }

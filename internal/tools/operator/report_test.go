@@ -72,3 +72,13 @@ func TestOnlyUnrepairedProblemFailsTheChecks(t *testing.T) {
 		}
 	}
 }
+
+func TestDeposedLeaderIsNotHealthy(t *testing.T) {
+	deposed := control.GroupStatus{State: StateLeader, Leader: "order-1", Term: 2}
+	leader := control.GroupStatus{State: StateLeader, Leader: "order-2", Term: 3}
+	follower := control.GroupStatus{State: StateFollower, Leader: "order-2", Term: 3}
+	report := &Report{Groups: []GroupReport{buildGroupReport(deposed, leader, follower, follower, follower)}}
+	if report.CheckHealthy() == nil || report.CheckHealthy("order-1") != nil || !strings.Contains(report.FormatTable(false), "4/5") {
+		t.Errorf("CheckHealthy: %v; without order-1: %v\n%s", report.CheckHealthy(), report.CheckHealthy("order-1"), report.FormatTable(false))
+	}
+}

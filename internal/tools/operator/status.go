@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +14,8 @@ import (
 )
 
 const statusTimeout = 3 * time.Second
+
+const replacedNodeProblem control.ProblemKind = "replaced_node"
 
 // GetStatus returns one node's own view.
 func (c *Client) GetStatus(ctx context.Context, node config.Node) (control.Status, error) {
@@ -43,7 +47,7 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		status, err := c.GetStatus(ctx, node)
 		entry := &report.Nodes[node.ID]
 		statuses[node.ID], entry.Version, entry.StorageError, entry.Error = status, status.Version, status.StorageError, ""
-		entry.Disk, entry.Problems = status.Disk, status.Problems
+		entry.Disk, entry.Problems = status.Disk, append(status.Problems, listCredentialProblems(node, status, err)...)
 		if err != nil {
 			entry.Error = err.Error()
 		}
@@ -68,6 +72,18 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		report.Groups = append(report.Groups, groupReport)
 	}
 	return report
+}
+
+// listCredentialProblems returns the problems that a node cannot report itself, given the result of GetStatus.
+func listCredentialProblems(node config.Node, status control.Status, err error) []control.Problem {
+	if certificateError := (*tls.CertificateVerificationError)(nil); errors.As(err, &certificateError) {
+		return []control.Problem{{Kind: control.InvalidAPICertificate, Detail: "clients refuse the node's API certificate; renew it, and distribute the configuration"}}
+	}
+	if status.Generation != nil && *status.Generation < node.Generation {
+		return []control.Problem{{Kind: replacedNodeProblem, Detail: fmt.Sprintf("the process has generation %d, but %s has %d; "+
+			"distribute the configuration, and start the node with its new key", *status.Generation, config.FileName, node.Generation)}}
+	}
+	return nil
 }
 
 // FindLeader returns the name of the node that leads a group now.
