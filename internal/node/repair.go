@@ -53,6 +53,9 @@ func (n *node) newHostedStore(group *layout.Group, groupStore *store.Store) *hos
 func (n *node) startStoreMonitors(ctx context.Context) {
 	for _, s := range n.stores {
 		s.TrackEntries(s.getReplica().GetAppliedIndex)
+		s.SetRowSources(func() ([]store.RepairSource, uint64) {
+			return s.listSources(ctx, pullRows), s.getReplica().GetStatus(time.Now()).CommitIndex
+		})
 		n.goroutines.Go(func() { s.monitorDamage(ctx) })
 		n.goroutines.Go(func() { s.monitorRecovery(ctx) })
 	}

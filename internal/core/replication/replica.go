@@ -273,7 +273,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 	}
 	r.unsavedBytes += len(entry.Data) + entryOverheadBytes
 	switch {
-	case entry.Term != r.electedTerm:
+	case entry.Term != r.electedTerm || r.hasLaterRows():
 	case r.proposer == nil:
 		r.proposer = newProposer(r.Group.ID, r.electedTerm, r.Outbox)
 		r.leadingIndex = entry.Index
@@ -307,7 +307,16 @@ func (r *Replica) EncodeMetadata() []byte {
 	return checkpointMetadata{r.getChain(), r.peerLeaderships, r.machine.EncodeMetadata()}.encode()
 }
 
+// hasLaterRows reports whether the store has rows of entries that are not applied yet.
+func (r *Replica) hasLaterRows() bool {
+	store, isLaterRowStore := r.Store.(state.LaterRowStore)
+	return isLaterRowStore && store.GetLaterRowIndex() > r.applied.index
+}
+
 func (r *Replica) saveCheckpoint() {
+	if r.hasLaterRows() {
+		return
+	}
 	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.index, Term: r.applied.term, Metadata: r.EncodeMetadata()})
 	r.unsavedBytes = 0
 }

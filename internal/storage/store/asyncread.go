@@ -155,14 +155,15 @@ func (s *Store) countLoad(read func(state.Reader)) (done func(isComplete bool)) 
 	v := s.reader.version
 	return func(isComplete bool) {
 		s.loadCount--
-		if !isComplete {
+		if !isComplete && !s.IsRepairFailing() {
 			s.blockedLoads = append(s.blockedLoads, blockedLoad{read, v})
 			s.hasBlockedLoads.Store(true)
 		}
 	}
 }
 
-// blockedLoad is a load that needed damaged data of a version.
+// blockedLoad is a load that needed damaged data of a version. It ends once the repair is failing, because its entry
+// may do without the data.
 type blockedLoad struct {
 	read    func(state.Reader)
 	version *version
@@ -172,10 +173,10 @@ func (s *Store) repeatBlockedLoads() {
 	loads := s.blockedLoads
 	s.blockedLoads = nil
 	for _, load := range loads {
-		if load.version == s.reader.version {
-			s.blockedLoads = append(s.blockedLoads, load)
-		} else {
+		if load.version != s.reader.version {
 			s.Preload(load.read)
+		} else if !s.IsRepairFailing() {
+			s.blockedLoads = append(s.blockedLoads, load)
 		}
 	}
 	s.hasBlockedLoads.Store(len(s.blockedLoads) > 0)

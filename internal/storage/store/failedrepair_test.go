@@ -1,6 +1,13 @@
 package store
 
-import "testing"
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
 
 func TestRepairIsFailingUntilDamageEnds(t *testing.T) {
 	for _, isSnapshot := range []bool{false, true} {
@@ -19,5 +26,31 @@ func TestRepairIsFailingUntilDamageEnds(t *testing.T) {
 		if store.IsRepairFailing() {
 			t.Errorf("isSnapshot %t: IsRepairFailing is true without damage", isSnapshot)
 		}
+	}
+}
+
+func TestFallibleReadsAndLoadsEndWhenRepairIsFailing(t *testing.T) {
+	_, store := openDamagedStore(t, Options{})
+	key := []byte("account")
+	store.LoadRows([][]byte{key})
+	pollUntil(store, store.IsWaitingForRepair)
+	var repairer sync.WaitGroup
+	repairer.Go(func() {
+		for !store.isReadBlocked.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		for range maxFailedRepairCount {
+			_ = store.Repair(nil, 2)
+		}
+	})
+	read := func(reader state.Reader) { reader.Get(state.Rows, key) }
+	_, _, isLost := store.TryGetRow(key, new(state.NewRowHint(key)))
+	repairer.Wait()
+	if store.Poll(); !isLost || !store.TryRead(read) || store.IsLoading() {
+		t.Fatalf("TryGetRow gave isLost %t, TryRead %t, and IsLoading is %t; expected true, true, false", isLost, store.TryRead(read), store.IsLoading())
+	}
+	requireNoError(t, store.Repair(listRepairSources(openPeerStore(t, 2)), 2))
+	if value, _, isLost := store.TryGetRow(key, new(state.NewRowHint(key))); isLost || !bytes.Equal(value, []byte{2}) || store.TryRead(read) {
+		t.Fatalf("after the repair, the value is %v with isLost %t; expected [2]", value, isLost)
 	}
 }

@@ -43,10 +43,13 @@ func (t *tree) IsRepairFailing() bool {
 // Calls must not overlap.
 func (t *tree) Repair(sources []RepairSource, appliedIndex uint64) (err error) {
 	defer func() {
-		if err != nil {
-			t.failedRepairCount.Add(1)
-		} else {
+		if err == nil {
 			t.failedRepairCount.Store(0)
+		} else if t.failedRepairCount.Add(1) == maxFailedRepairCount {
+			t.mutex.Lock()
+			t.signalChange()
+			t.mutex.Unlock()
+			t.onProgress()
 		}
 	}()
 	if err := createDirectory(t.directory.fileSystem, t.path); err != nil {
@@ -119,7 +122,7 @@ func (r *fileRepair) fetchRange(keys sstable.KeyRange, sources []RepairSource) e
 	var errs []error
 	for i := 0; len(errs) < len(sources); i++ {
 		first := r.request.keys.First
-		err := r.fetchRows(sources[i%len(sources)])
+		err := r.request.send(sources[i%len(sources)], r.addRows)
 		if err == nil {
 			return nil
 		}
@@ -131,14 +134,14 @@ func (r *fileRepair) fetchRange(keys sstable.KeyRange, sources []RepairSource) e
 	return fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", r.request.keys.First, keys.Last, r.request.table, errs)
 }
 
-// fetchRows advances the request's first key past the rows that it receives.
-func (r *fileRepair) fetchRows(source RepairSource) error {
+// send passes each rowsFrame of the reply to addRows.
+func (r *repairRequest) send(source RepairSource, addRows func(*codec.Reader) error) error {
 	stream, err := source()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = stream.Close() }() // The last frame has settled the result.
-	if err := writeFrame(stream, r.request.encode()); err != nil {
+	if err := writeFrame(stream, r.encode()); err != nil {
 		return err
 	}
 	for {
@@ -149,7 +152,7 @@ func (r *fileRepair) fetchRows(source RepairSource) error {
 		reader := codec.NewReader(frame)
 		switch reader.ReadUint8() {
 		case rowsFrame:
-			if err := r.addRows(&reader); err != nil {
+			if err := addRows(&reader); err != nil {
 				return err
 			}
 		case endFrame:
@@ -160,6 +163,7 @@ func (r *fileRepair) fetchRows(source RepairSource) error {
 	}
 }
 
+// addRows advances the request's first key past the rows that it receives.
 func (r *fileRepair) addRows(reader *codec.Reader) error {
 	keys := &r.request.keys
 	r.span.newestIndex = max(r.span.newestIndex, reader.ReadUint())

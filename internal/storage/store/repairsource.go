@@ -26,17 +26,20 @@ type repairRequest struct {
 	table                         state.Table
 	baseIndex, minIndex, maxIndex uint64
 	keys                          sstable.KeyRange
+	// isLatestRow asks for one row as of an exactly known index; see sendLatestRow.
+	isLatestRow bool
 }
 
 func (r *repairRequest) encode() []byte {
 	buffer := appendUints(nil, uint64(r.table), r.baseIndex, r.minIndex, r.maxIndex)
-	return codec.AppendBytes(codec.AppendBytes(buffer, r.keys.First), r.keys.Last)
+	return codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, r.keys.First), r.keys.Last), r.isLatestRow)
 }
 
 func decodeRepairRequest(encoded []byte) (repairRequest, error) {
 	reader := codec.NewReader(encoded)
 	request := repairRequest{table: readTable(&reader), baseIndex: reader.ReadUint(), minIndex: reader.ReadUint(), maxIndex: reader.ReadUint()}
 	request.keys = sstable.KeyRange{First: reader.ReadBytes(), Last: reader.ReadBytes()}
+	request.isLatestRow = reader.ReadBool()
 	return request, reader.Err()
 }
 
@@ -66,6 +69,9 @@ func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
 		return err
 	}
 	defer v.release()
+	if request.isLatestRow {
+		return sendLatestRow(stream, v, request)
+	}
 	files, newestIndex, err := selectRepairFiles(v, request)
 	if err != nil {
 		return err

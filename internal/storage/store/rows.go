@@ -18,8 +18,10 @@ const (
 
 // PutRow implements state.Store.
 func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {
-	s.recordWrite(state.Rows)
-	s.rows.Write(key, hint, value)
+	if !s.IsLaterRow(key) {
+		s.recordWrite(state.Rows)
+		s.rows.Write(key, hint, value)
+	}
 }
 
 // PrefetchRows implements state.Store.
@@ -33,6 +35,9 @@ func (s *Store) HasManyRows() bool { return s.reader.version.isLarge(state.Rows)
 
 // CacheRow implements state.Store.
 func (s *Store) CacheRow(key []byte, hint *state.RowHint, value []byte) {
+	if s.IsLaterRow(key) {
+		return
+	}
 	cached, isCached := s.rows.Find(key, hint)
 	if !isCached {
 		s.rows.Add(key, hint, value)

@@ -24,10 +24,15 @@ type Store struct {
 	reader       reader
 	inlineReader *inlineReader
 	wasRead      [state.TableCount]bool
+	// isReadFallible is true during a method of state.FallibleReader.
+	isReadFallible bool
 
 	// writtenSpans has the entries that wrote to each table since the last checkpoint started.
 	writtenSpans    [state.TableCount]logSpan
 	getAppliedIndex atomic.Pointer[func() uint64]
+
+	laterRows  laterRows
+	rowSources atomic.Pointer[RowSources]
 
 	isSaving bool
 	// saveError is set only when the store closes, or in BuildStore.
@@ -67,6 +72,7 @@ func (s *Store) resetContents() {
 	})
 	s.startBuffer(nil)
 	clear(s.writtenSpans[:])
+	s.laterRows = laterRows{}
 }
 
 func (s *Store) releaseContents() {
@@ -132,11 +138,11 @@ func (s *Store) refreshVersion() {
 
 // Put implements state.Store.
 func (s *Store) Put(table state.Table, key, value []byte) {
-	s.recordWrite(table)
 	if table == state.Rows {
 		hint := state.NewRowHint(key)
-		s.rows.Write(key, &hint, value)
+		s.PutRow(key, &hint, value)
 	} else {
+		s.recordWrite(table)
 		s.active.size += s.active.tables[table].Put(key, value)
 	}
 }
@@ -149,17 +155,18 @@ func (s *Store) prepareReader(table state.Table, mode sstable.Mode) *reader {
 	return &s.reader
 }
 
-// waitForRepair returns when the files have changed since a read failed with damage.
+// waitForRepair returns when the files have changed since a read failed with damage. It may abandon a fallible read.
 func (s *Store) waitForRepair() {
 	s.isReadBlocked.Store(true)
 	defer s.isReadBlocked.Store(false)
 	for failed := s.reader.version; ; {
-		s.mutex.Lock()
-		changed := s.changed
-		s.mutex.Unlock()
+		changed := s.getChangeSignal()
 		s.refreshVersion()
 		if s.reader.version != failed {
 			return
+		}
+		if s.isReadFallible && s.IsRepairFailing() {
+			abandonOnError(errRepairFailing)
 		}
 		<-changed
 	}

@@ -39,7 +39,7 @@ type tree struct {
 	// mutex guards current and durable, which are nil after close. They differ only while current is not consistent.
 	mutex            sync.Mutex
 	current, durable *version
-	// changed is closed and replaced with current.
+	// changed is closed and replaced with current, and when IsRepairFailing becomes true.
 	changed chan struct{}
 
 	manifestDamage atomic.Pointer[error]
@@ -102,10 +102,21 @@ func (t *tree) replaceVersion(field **version, next *version) {
 	t.mutex.Lock()
 	previous := *field
 	*field = next
-	close(t.changed)
-	t.changed = make(chan struct{})
+	t.signalChange()
 	t.mutex.Unlock()
 	previous.release()
+}
+
+func (t *tree) getChangeSignal() <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.changed
+}
+
+// signalChange needs t.mutex.
+func (t *tree) signalChange() {
+	close(t.changed)
+	t.changed = make(chan struct{})
 }
 
 // commitChange applies change to the current contents, and unless it returns false, saves and publishes the result.

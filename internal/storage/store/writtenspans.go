@@ -25,7 +25,7 @@ func (s *Store) recordWrite(table state.Table) {
 	if span := &s.writtenSpans[table]; span.lastIndex == 0 {
 		*span = entry
 	} else {
-		span.lastIndex = entry.lastIndex
+		span.lastIndex = max(span.lastIndex, entry.lastIndex)
 	}
 }
 

@@ -41,3 +41,19 @@ func (s *observedStore) StartRead(read func(state.Reader), done func(isComplete 
 	s.process.counters["refused reads"]++
 	s.MemoryStore.StartRead(func(state.Reader) {}, func(bool) { done(false) })
 }
+
+// TryGetRow implements state.FallibleReader.
+func (s *observedStore) TryGetRow(key []byte, hint *state.RowHint) (value []byte, isFound, isLost bool) {
+	isLost = s.TryRead(func(state.Reader) { value, isFound = s.GetRow(key, hint) })
+	return value, isFound, isLost
+}
+
+// TryRead implements state.FallibleReader.
+func (s *observedStore) TryRead(read func(state.Reader)) (isLost bool) {
+	if s.hasBadBlocks && s.process.drawChance(30) {
+		s.process.counters["lost rows"]++
+		return true
+	}
+	read(s)
+	return false
+}

@@ -22,10 +22,19 @@ func (p *Participant) evaluateAuthorization(customer, authorization []byte) (com
 	isSame := func(r *reservation) bool {
 		return bytes.Equal(r.authorization, authorization) && bytes.Equal(r.holds[0].row.Name, customer)
 	}
-	switch {
-	case p.escrow.authorizations.Find(hash, isSame) != nil:
+	if p.escrow.authorizations.Find(hash, isSame) != nil {
 		return commit.Contended, schema.OK
-	case p.store.MayContainHash(state.KeyIndex, hash) && p.newChargeView(p.store).isAuthorizationUsed(customer, authorization):
+	}
+	if !p.store.MayContainHash(state.KeyIndex, hash) {
+		return commit.Yes, schema.OK
+	}
+	isUsed := false
+	switch isLost := p.tryRead(func(reader state.Reader) {
+		isUsed = p.newChargeView(reader).isAuthorizationUsed(customer, authorization)
+	}); {
+	case isLost:
+		return commit.Contended, schema.OK
+	case isUsed:
 		return commit.No, schema.AuthorizationUsed
 	}
 	return commit.Yes, schema.OK

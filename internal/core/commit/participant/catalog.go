@@ -84,6 +84,7 @@ func setVersion(row *schema.Row, version schema.Version) {
 func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (createdCount uint64) {
 	for _, created := range rows {
 		row := p.openRow(created.Name, state.NewRowHint(created.Name))
+		p.requireValue(row)
 		if !row.exists {
 			p.saveRow(&row.Row, false)
 			created.Name, created.Supplied, created.WrittenOff = row.Name, created.Quantity, 0
@@ -101,6 +102,7 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) schema.Code {
 	row := p.openRow(sku, state.NewRowHint(sku))
 	defer p.closeRow(row)
+	p.requireValue(row)
 	if !row.exists {
 		return schema.NotFound
 	}

@@ -25,6 +25,9 @@ func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, i
 		panic(fmt.Sprintf("group %s: attempt %v of group %d committed, although this leader refused it", p.group.Name, id, coordinator))
 	}
 	for _, h := range r.holds {
+		if !h.isCard() {
+			p.requireValue(h.row)
+		}
 		p.commitEffect(coordinator, s, id, &r.chargeFields, &h.row.storedRow, h.effect)
 	}
 	s.tally.Add(id)
@@ -52,6 +55,9 @@ func (p *Participant) releaseReservation(pending *pendingPrepare, isCommit bool)
 
 // commitEffect makes all changes to the store that one row's part of a commit causes, on any replica.
 func (p *Participant) commitEffect(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *chargeFields, row *storedRow, e effect) {
+	if e.kind == commit.Create && row.exists {
+		return
+	}
 	if !e.isCard() {
 		if p.saved.values != nil {
 			p.saveBeforeCommit(s, id, row, e)

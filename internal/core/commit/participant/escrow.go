@@ -107,7 +107,9 @@ type reservedRow struct {
 	debit, credit, creationCount int64
 	// hasOverflowed means that the sums may have wrapped, which only the reservations of a takeover can cause.
 	hasOverflowed bool
-	poolIndex     uint32
+	// isLost means that damage hid the value when the row was opened. Until it is closed, votes and reads are refused.
+	isLost    bool
+	poolIndex uint32
 }
 
 // adjustBounds adds (sign +1) or removes (sign -1) a hold.

@@ -66,8 +66,6 @@ func (p *Participant) commitPrepare(coordinator layout.GroupID, s *source, id sc
 		if !effect.isCard() {
 			row.exists = p.loadRow(&row.Row, &row.hint)
 		}
-		if change.Kind != commit.Create || !row.exists {
-			p.commitEffect(coordinator, s, id, &fields, row, effect)
-		}
+		p.commitEffect(coordinator, s, id, &fields, row, effect)
 	}
 }

@@ -43,6 +43,9 @@ type Participant struct {
 	chunk      chunk
 	terms      commit.ReconciliationTerms
 	leader     *leadership // nil on a follower
+	// fallibleStore and laterRowStore are store or nil.
+	fallibleStore state.FallibleReader
+	laterRowStore state.LaterRowStore
 	// now is the time of the last input.
 	now, readSweepAt time.Time
 	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
@@ -79,7 +82,10 @@ type leadership struct {
 func New(l *layout.Layout, group *layout.Group, store state.Store, outbox message.Outbox, random *rand.Rand) *Participant {
 	responder := rpc.NewResponder(outbox)
 	reads := commit.NewReadServer(store, responder)
+	fallibleStore, _ := store.(state.FallibleReader)
+	laterRowStore, _ := store.(state.LaterRowStore)
 	return &Participant{
+		fallibleStore: fallibleStore, laterRowStore: laterRowStore,
 		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.NewWriter(store.Put, l.HashSeed),
 		outbox: outbox, responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), random: random,
 	}
@@ -158,7 +164,11 @@ func (p *Participant) Apply(now time.Time, command []byte) {
 }
 
 // FinishEntry implements replication.StateMachine.
-func (*Participant) FinishEntry(uint64) {}
+func (p *Participant) FinishEntry(index uint64) {
+	if p.saved.values != nil && p.laterRowStore != nil && index <= p.laterRowStore.GetLaterRowIndex() {
+		p.saved = savedRows{} // It may have a later row's value.
+	}
+}
 
 // Flush implements message.Actor.
 func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {

@@ -17,6 +17,9 @@ func (p *Participant) evaluateChange(change *commit.Change, row *reservedRow, au
 	case commit.CardReturn:
 		return commit.Yes, schema.OK
 	}
+	if row.isLost {
+		return commit.Contended, schema.OK
+	}
 	absentCode, shortageCode := schema.UnknownSKU, schema.OutOfStock
 	if p.isPayment {
 		absentCode, shortageCode = schema.UnknownAccount, schema.InsufficientFunds
@@ -121,7 +124,7 @@ func (p *Participant) vote(r *reservation, prepare *decodedPrepare) commit.Vote 
 		case verdict != commit.Yes:
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
 			lowest, highest := row.getBounds()
-			vote.IsShortage, vote.MaxQuantity = isDebit(change.Kind) && row.exists && change.Amount > lowest, highest
+			vote.IsShortage, vote.MaxQuantity = isDebit(change.Kind) && row.exists && !row.isLost && change.Amount > lowest, highest
 		case change.Kind == commit.Create && !row.exists:
 			createdCount++
 			r.detail = codec.AppendUint(r.detail[:0], createdCount)

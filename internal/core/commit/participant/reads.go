@@ -24,7 +24,7 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 	case p.maintainer.Mode.IsInRestore():
 		p.responder.RespondCode(caller, schema.Unavailable)
 	case p.isCatalogWrite(request.Operation):
-		p.proposeCatalogWrite(caller, encoded)
+		p.proposeIfReadable(caller, request, encoded)
 	default:
 		p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
 			if isConfirmed {
@@ -84,6 +84,10 @@ func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
 func (p *Participant) readRow(name []byte, done func(schema.Response)) {
 	if reserved := p.findRow(name); reserved != nil {
+		if reserved.isLost {
+			done(schema.Response{Code: schema.Unavailable})
+			return
+		}
 		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, func(row *schema.Row, exists bool) {
 			done(encodeRow(row, exists, (*schema.Row).Append))
 		})
@@ -123,12 +127,15 @@ func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
 		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit}
 		return availability.Append(buffer)
 	}
-	if row := p.findRow(sku); row != nil {
+	switch row := p.findRow(sku); {
+	case row == nil:
+		p.readStoredRow(sku, encode, func(response schema.Response) { p.responder.Respond(caller, response) })
+	case row.isLost:
+		p.responder.RespondCode(caller, schema.Unavailable)
+	default:
 		lowest, highest := row.getBounds()
 		debit, credit = row.Quantity-lowest, highest-row.Quantity
 		p.responder.Respond(caller, encodeRow(&row.Row, row.exists, encode))
-	} else {
-		p.readStoredRow(sku, encode, func(response schema.Response) { p.responder.Respond(caller, response) })
 	}
 }
 

@@ -57,7 +57,12 @@ func appendSKUValue(buffer []byte, row *schema.Row) []byte {
 
 // loadRow reads the row with the Name of row, whose other fields are zero.
 func (p *Participant) loadRow(row *schema.Row, hint *state.RowHint) (exists bool) {
-	value, exists := p.store.GetRow(row.Name, hint)
+	var value []byte
+	if p.leader == nil && p.laterRowStore != nil {
+		value, exists = p.laterRowStore.GetRowOrLater(row.Name, hint)
+	} else {
+		value, exists = p.store.GetRow(row.Name, hint)
+	}
 	if exists {
 		decodeRow(row, value)
 	}
@@ -65,7 +70,7 @@ func (p *Participant) loadRow(row *schema.Row, hint *state.RowHint) (exists bool
 }
 
 func (p *Participant) storeRow(row *schema.Row, hint *state.RowHint) {
-	if row.Quantity < 0 || row.Quantity > schema.MaxAmount {
+	if (row.Quantity < 0 || row.Quantity > schema.MaxAmount) && !p.isLaterRow(row.Name) {
 		panic(fmt.Sprintf("group %s: row %q has the quantity %d", p.group.Name, row.Name, row.Quantity))
 	}
 	p.store.PutRow(row.Name, hint, p.encodeValue(row))
@@ -98,7 +103,7 @@ func (p *Participant) openRow(name []byte, hint state.RowHint) *reservedRow {
 	}
 	row, poolIndex := p.escrow.rowPool.take()
 	row.Name, row.hint, row.poolIndex = name, hint, poolIndex
-	row.exists = p.loadRow(&row.Row, &row.hint)
+	p.tryLoadRow(row)
 	return row
 }
 
