@@ -30,7 +30,7 @@ func (e *entryEncoder) encodeEntry(commands []byte) []byte {
 	return slices.Concat(compressedPrefix, s2.Encode(e.buffer[:cap(e.buffer)], commands))
 }
 
-// decodeEntry returns entry with its commands as Data.
+// decodeEntry returns entry with its commands as Data. A second call changes nothing.
 func (r *Replica) decodeEntry(entry raftlog.Entry) raftlog.Entry {
 	block, isCompressed := bytes.CutPrefix(entry.Data, compressedPrefix)
 	if !isCompressed {

@@ -20,8 +20,6 @@ const (
 	// returns, and what a follower with a stalled disk buffers.
 	maxInflightBytes = 2 << 20
 	maxInflightCount = 512
-	// maxUnappliedBytes is the backlog at which a follower stops accepting entries.
-	maxUnappliedBytes = 128 << 20
 	// maxStalledTicks is the disk stall at which a follower does the same. Each reply waits in memory for the disk.
 	maxStalledTicks = 200
 	// followerApplyCount is the number of committed entries that a follower applies without waiting for a tick.

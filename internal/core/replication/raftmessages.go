@@ -17,7 +17,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
 		if g.detectDivergence(m) {
 			return
 		}
-		if g.log.countBytes(g.replica.GetAppliedIndex(), g.deliveredIndex) > maxUnappliedBytes || g.host.countStalledTicks() > maxStalledTicks {
+		if g.isBacklogFull() || g.host.countStalledTicks() > maxStalledTicks {
 			g.observeLeader(m)
 			return
 		}

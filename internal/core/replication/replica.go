@@ -74,6 +74,7 @@ type Replica struct {
 	// isRestored is false until machine has the metadata of the store's checkpoint.
 	isRestored bool
 	// unapplied has the committed entries that wait for the store. The first prefetchedCount have been announced to it.
+	// The others stay compressed, as the Host counts them.
 	unapplied       []raftlog.Entry
 	prefetchedCount int
 	// snapshots wait for the store too. It is installing the first if isInstalling is set.
@@ -145,9 +146,7 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 	r.restoreMachine()
 	switch event := m.Event.(type) {
 	case EntriesCommitted:
-		for _, entry := range event.Entries {
-			r.unapplied = append(r.unapplied, r.decodeEntry(entry))
-		}
+		r.unapplied = append(r.unapplied, event.Entries...)
 		r.applyEntries(now)
 	case leadershipChanged:
 		if event.term != r.electedTerm {
@@ -199,7 +198,7 @@ func (r *Replica) applyEntries(now time.Time) {
 		if r.Store.IsLoading() {
 			break
 		}
-		r.applyEntry(now, r.unapplied[count])
+		r.applyEntry(now, r.decodeEntry(r.unapplied[count]))
 		r.prefetchedCount = max(r.prefetchedCount-1, 0)
 	}
 	r.unapplied = slices.Delete(r.unapplied, 0, count)
@@ -220,8 +219,11 @@ func (r *Replica) freeBufferSpace() bool {
 // prefetchEntries announces the commands of the first count entries, at least one.
 func (r *Replica) prefetchEntries(entries []raftlog.Entry) (count int) {
 	r.commands = r.commands[:0]
-	for size := 0; count < len(entries) && (count == 0 || size+len(entries[count].Data) <= maxPrefetchBytes); count++ {
-		size += len(entries[count].Data)
+	for size := 0; count < len(entries); count++ {
+		entries[count] = r.decodeEntry(entries[count])
+		if size += len(entries[count].Data); count > 0 && size > maxPrefetchBytes {
+			break
+		}
 		for reader := codec.NewReader(entries[count].Data); reader.HasMore(); {
 			if command := reader.ReadBytes(); len(command) > 0 {
 				r.commands = append(r.commands, command)
