@@ -22,8 +22,7 @@ only the files that overlap the damaged one in time. That makes it unlikely that
 
 The repaired file may not enter a manifest whose checkpoint is before P, or a replay would read rows from its future.
 
-A replica that cannot apply because of the damage, while its peers have only later states, takes a whole snapshot. If no peer is intact then, the group refuses.
-That needs five replicas that are each blocked on another row, and none with a state in another's range.
+A replica that cannot apply because of the damage, while its peers have only later states, takes a whole snapshot. If no peer is intact then, see `five-blocked-replicas.md`.
 
 ## Failures and wrong guesses
 

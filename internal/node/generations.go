@@ -71,9 +71,6 @@ func readGenerations(path string, nodeCount int) ([]uint32, error) {
 
 // saveGenerations replaces the file atomically and durably.
 func (n *node) saveGenerations(generations []uint32) error {
-	if n.directory == nil {
-		return nil // A node without replicas is in no quorum and relays nothing.
-	}
 	content, err := binary.Append(nil, binary.LittleEndian, generations)
 	if err != nil {
 		return err

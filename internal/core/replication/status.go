@@ -29,12 +29,26 @@ func (g *raftGroup) publishStatus() {
 	if g.leaderID != raft.None {
 		leader = g.host.FormatNodes(g.Members[g.leaderID-1 : g.leaderID])
 	}
+	silentMembers := g.listSilentMembers()
 	r := g.replica
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	r.status.State, r.status.Leader, r.status.WaitingFor = state, leader, waitingFor
+	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.SilentMembers = state, leader, waitingFor, silentMembers
 	r.committedPoint = g.getCommittedPoint()
 	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
+}
+
+// listSilentMembers returns the names of the members from which a leader has lately had no probe, and nil on a follower.
+func (g *raftGroup) listSilentMembers() (names []string) {
+	if g.role != raft.StateLeader {
+		return nil
+	}
+	for member := range g.Members {
+		if l := &g.set.links[g.getSetMember(member)]; member != g.self && (!l.isUp || g.host.tickCount-l.heardTick > isolationTicks) {
+			names = append(names, g.host.FormatNodes(g.Members[member:member+1]))
+		}
+	}
+	return names
 }
 
 // ProblemReporter is a StateMachine that can have problems of its own.

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -42,6 +43,30 @@ func TestNodeIsDegradedWhileRepairFails(t *testing.T) {
 		store.isFailing = expected == degraded
 		if g.set.updateCondition(); g.set.own.condition != expected {
 			t.Fatalf("the condition is %d with isFailing %t, expected %d", g.set.own.condition, store.isFailing, expected)
+		}
+	}
+}
+
+type laterRowStore struct {
+	*state.MemoryStore
+	state.LaterRowStore
+	index uint64
+}
+
+func (s *laterRowStore) GetLaterRowIndex() uint64 { return s.index }
+
+type leadingMachine struct{ recordingMachine }
+
+func (*leadingMachine) StartLeading(time.Time, *Proposer) {}
+
+func TestReplicaWithLaterRowsNeitherSavesNorLeads(t *testing.T) {
+	store := &laterRowStore{MemoryStore: state.NewMemoryStore(), index: 2}
+	r := newTestReplica(t, new(leadingMachine), store)
+	r.Outbox.Sender, r.electedTerm = new(releaseRecorder), 1
+	for _, isExpected := range []bool{false, true} {
+		commitEntries(r, testStart, []byte("a"))
+		if r.Flush(testStart.Add(testCheckpointInterval)); store.IsSaving() != isExpected || (r.proposer != nil) != isExpected {
+			t.Fatalf("at index %d, IsSaving is %t and the proposer is %v; expected both: %t", r.GetAppliedIndex(), store.IsSaving(), r.proposer, isExpected)
 		}
 	}
 }
