@@ -36,7 +36,9 @@ func TestRowsThatNoReplicaHasStopOnlyTheirOwnRequests(t *testing.T) {
 	customers, skus := c.createFillerRows(1000)
 	findFirstName := func(names []string, kind layout.Kind) string {
 		l := c.GetConfig().Layout
-		return names[slices.IndexFunc(names, func(name string) bool { return l.FindGroup(kind, layout.HashSlot([]byte(name))) == l.ListGroups(kind)[0].ID })]
+		return names[slices.IndexFunc(names, func(name string) bool {
+			return l.FindGroup(kind, layout.HashSlot([]byte(name))) == l.ListGroups(kind)[0].ID
+		})]
 	}
 	lostCustomer, lostSKU := findFirstName(customers, layout.Payment), findFirstName(skus, layout.Inventory)
 	c.waitUntilNothingIsInDoubt()
@@ -71,6 +73,7 @@ func TestRowsThatNoReplicaHasStopOnlyTheirOwnRequests(t *testing.T) {
 	}
 	c.waitForStatusText("restore a backup", c.ListNodes()...)
 	for range 2 {
+		c.RequireNoError(c.WaitForListeners(t.Context(), orderNodes[0]))
 		body := fmt.Sprintf(`{"skus":[{"sku":%q,"price":1,"stock":1}]}`, lostSKU)
 		if response, text := sendAPIRequest(t, http.MethodPost, c.getURL(orderNodes[0])+"/v1/skus", c.Tokens.Admin[0], "", body); response.StatusCode != http.StatusServiceUnavailable {
 			t.Fatalf("the creation of a lost SKU returned %d: %s", response.StatusCode, text)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,7 +16,7 @@ func waitForStatusFailure(t *testing.T, c *clustertest.Cluster, text string, fla
 	t.Helper()
 	clustertest.WaitUntil(t, "status fails with "+text, func() error {
 		if output, err := c.RunCommand(append([]string{"status"}, flags...)...); err == nil || !strings.Contains(output, text) {
-			return fmt.Errorf("it returned %v and printed\n%s", err, output)
+			return errors.Join(err, fmt.Errorf("it printed\n%s", output))
 		}
 		return nil
 	})
