@@ -153,3 +153,29 @@ func TestRestartedGatewayRefusesReplacedMachine(t *testing.T) {
 	waitForMessage(oldNode.ReadOutput, "was replaced by generation")
 	requireReplacedExit(t, oldNode)
 }
+
+func TestGatewayWithoutUsableDirectoryFollowsItsClusterFile(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{GatewayNodeCount: 1})
+	c.RequireNoError(c.Stop("gateway-1"))
+	gateway := createMachine(c, c.GetConfigDirectory(), "gateway-1")
+	c.RequireNoError(os.Symlink("missing/data", filepath.Join(gateway.directory, "data")))
+	gateway.startNode().WaitForOutput("node started")
+
+	c.RequireNoError(c.Stop("order-1"))
+	replaceMachine(c, c.GetConfigDirectory(), "order-1").startNode()
+	c.RequireNoError(c.Reload())
+	checkReady := func() error {
+		return c.GetOperator().CheckReady(t.Context(), c.GetConfig().Nodes[len(c.ListNodes())-1])
+	}
+	clustertest.WaitUntil(t, "the gateway reports the unsaved generation", func() error {
+		readinessError := checkReady()
+		if output, _ := c.RunCommand("status"); !strings.Contains(output, "node gateway-1: unsaved_generation") {
+			return errors.Join(readinessError, errors.New(output))
+		}
+		return nil
+	})
+	c.RequireCommand("export-node", "--name", gateway.name, "--out", filepath.Join(gateway.directory, "config"))
+	clustertest.WaitUntil(t, "the gateway is ready", checkReady)
+	c.RequireCommand("status", "--wait", "2m")
+}

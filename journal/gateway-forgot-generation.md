@@ -6,9 +6,13 @@ only the old machine, and kept a connection to it.
 **Cause.** A node without replicas never opened its data directory, so the generations were only in memory. The reason given was that it is in no quorum,
 but it forwards clients' requests and believes the answers.
 
-**Fix.** Every node locks its data directory, checks its identity and saves the generations there. A failed save is the new problem `unsaved_generation`;
+**Fix.** A gateway opens its data directory at the first replacement, and saves the generations there. A failed save is the new problem `unsaved_generation`;
 before, a node with a full disk was cut off without saying why.
 
-**Tests.** `TestRestartedGatewayRefusesReplacedMachine` fails without the fix. `TestUnsavedGenerationIsProblem` covers the problem.
+The first version opened the directory at every start. A model reviewer showed that this stopped gateways whose directory was read-only, full or shared,
+which had worked before. Such a gateway now needs only an up-to-date `cluster.toml`.
 
-**Cost.** A gateway needs a writable data directory of its own.
+**Tests.** `TestRestartedGatewayRefusesReplacedMachine` fails without the fix. `TestUnsavedGenerationIsProblem` covers the problem, and
+`TestGatewayWithoutUsableDirectoryFollowsItsClusterFile` the second version.
+
+**Cost.** After a replacement, a gateway without a writable directory of its own is cut off until it gets the new `cluster.toml`. Gateways can then no longer share a directory.

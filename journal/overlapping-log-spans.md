@@ -7,8 +7,11 @@ although each row was intact somewhere.
 without a write, and replicas checkpoint at different indexes. So each source needed its own missing file.
 
 **Fix.** A span now runs from its table's first write to its last. The format is unchanged. Skipping the source's damaged file would have been wrong,
-because it may hold a newer value. Files that an earlier release wrote keep their wide spans. If writes do fall into the overlap, and no member has
-all the files that a request needs, the repair still waits.
+because it may hold a newer value. Files that an earlier release wrote keep their wide spans.
+
+**What no repair can do.** A model reviewer added steady writes, and the replicas stayed unrepaired. The writes of the entries in the overlap were then in a missing
+file on every replica, and the log had been released. Nothing records which keys they had, so an older value of any key in the files' range may be stale.
+Refusing those keys is the only right answer.
 
 **Tests.** `TestReplicasThatLackAdjacentFilesRepairEachOther` fails without the fix. `TestRepairsWithGapsBetweenSpansGiveExactState` compares repairs with a model.
 

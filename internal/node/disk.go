@@ -27,18 +27,11 @@ const bootIDPath = "/proc/sys/kernel/random/boot_id"
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
 func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Group) error) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
-	n.directory, err = store.OpenDirectory(store.Options{
-		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: len(groups),
-		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, RestartProcess: n.restartProcess,
-		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
-		// The other half is for the log, and for the files that are being read or written.
-		MaxOpenFileCount: api.ComputeStorageReserve(rawsocket.GetDescriptorLimit()) / 2,
-	})
-	if err != nil {
-		return err
+	if len(groups) == 0 {
+		return n.loadGatewayGenerations()
 	}
-	if len(groups) == 0 { // A gateway stores only the generations.
-		return n.mergeStoredGenerations("")
+	if err := n.openDirectory(len(groups)); err != nil {
+		return err
 	}
 	if err := migrateStores(groups); err != nil {
 		return err
@@ -74,6 +67,17 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	}
 	options.Log = &n.log
 	return nil
+}
+
+func (n *node) openDirectory(groupCount int) (err error) {
+	n.directory, err = store.OpenDirectory(store.Options{
+		Directory: n.DataDirectory, Identity: store.Identity{ClusterID: n.config.ClusterID, NodeName: n.Name}, GroupCount: groupCount,
+		Logger: n.Logger, OnError: func(err error) { n.storeError.Store(&err) }, RestartProcess: n.restartProcess,
+		MemoryPercent: getMemoryPercent(memlimit.FromCgroup),
+		// The other half is for the log, and for the files that are being read or written.
+		MaxOpenFileCount: api.ComputeStorageReserve(rawsocket.GetDescriptorLimit()) / 2,
+	})
+	return err
 }
 
 // getMarkDirectory returns "" without a run directory. The mark of an earlier generation proves nothing, because another disk may

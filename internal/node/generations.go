@@ -71,6 +71,13 @@ func readGenerations(path string, nodeCount int) ([]uint32, error) {
 
 // saveGenerations replaces the file atomically and durably.
 func (n *node) saveGenerations(generations []uint32) error {
+	if n.self.Role == config.RoleGateway {
+		return n.saveGatewayGenerations(generations)
+	}
+	return n.writeGenerations(generations)
+}
+
+func (n *node) writeGenerations(generations []uint32) error {
 	content, err := binary.Append(nil, binary.LittleEndian, generations)
 	if err != nil {
 		return err

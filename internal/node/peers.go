@@ -74,7 +74,7 @@ func (n *node) saveRaisedGenerations(generations []uint32) error {
 		return nil
 	}
 	n.problems.Set(control.Problem{Kind: unsavedGenerationProblem, Detail: fmt.Sprintf("%v; the node exchanges no messages with the peers that know of a "+
-		"replaced machine until it has saved that; free space in its data directory, or restart the node if the directory was removed", err)})
+		"replaced machine until it has saved that; make its data directory writable and free space in it, or distribute the configuration if it is a gateway", err)})
 	return err
 }
 

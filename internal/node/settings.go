@@ -47,7 +47,7 @@ func (n *node) checkStoredSettings() error {
 // compared with the settings when it is migrated.
 func (n *node) saveSettings() error {
 	_, err := readChecksummedFile(filepath.Join(n.DataDirectory, settingsFileName))
-	if err == nil {
+	if err == nil || len(n.stores) == 0 {
 		return nil
 	}
 	content, err := json.Marshal(n.config.ComputeDiskFingerprint(n.self))

@@ -156,16 +156,23 @@ func (r *Report) CheckLeaders() error {
 	return nil
 }
 
-// CheckProblems returns an error if a node reports a problem that is not repaired.
+// CheckProblems returns an error if a node reports a problem that is not repaired, or if a leader is unreachable:
+// it alone knows of stopped writes, an unfinished restore or a rollback.
 func (r *Report) CheckProblems() error {
-	var names []string
+	var names, unreachableLeaders []string
 	for _, node := range r.Nodes {
+		if node.Error != "" && node.LeaderCount > 0 {
+			unreachableLeaders = append(unreachableLeaders, node.Name)
+		}
 		if len(node.listProblems(false)) > 0 {
 			names = append(names, node.Name)
 		}
 	}
 	if len(names) > 0 {
 		return fmt.Errorf("%d of %d nodes report a problem: %s", len(names), len(r.Nodes), joinNames(names))
+	}
+	if len(unreachableLeaders) > 0 {
+		return fmt.Errorf("the problems of groups with unreachable leaders are unknown: %s", joinNames(unreachableLeaders))
 	}
 	return nil
 }

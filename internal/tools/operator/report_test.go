@@ -82,3 +82,12 @@ func TestDeposedLeaderIsNotHealthy(t *testing.T) {
 		t.Errorf("CheckHealthy: %v; without order-1: %v\n%s", report.CheckHealthy(), report.CheckHealthy("order-1"), report.FormatTable(false))
 	}
 }
+
+func TestOnlyUnreachableLeaderHidesProblems(t *testing.T) {
+	for leaderCount := range 2 {
+		report := &Report{Nodes: []NodeReport{{Name: "order-1", Error: "connection refused", LeaderCount: leaderCount}}}
+		if err := report.CheckProblems(); (err != nil) != (leaderCount > 0) {
+			t.Errorf("for an unreachable node that leads %d groups, CheckProblems returned %v", leaderCount, err)
+		}
+	}
+}
