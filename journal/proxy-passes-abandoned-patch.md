@@ -8,8 +8,12 @@
 **Fix.** The health checks record the time, so a gap of 400 ms reveals a pause. For 5 s after one, a patch without an `ETag` gets 503 (0 of 6 rounds showed the bug).
 A patch also has its own connection to the node, so its cancellation waits behind nothing.
 
+**Without a pause.** An independent tester of the clients (a model) found the same loss for HTTP/1.1 patches that were closed in the accept queue of a full
+proxy: HAProxy forwarded them before it noticed the FIN. The second hop now returns each patch's first attempt after 20 ms, and the first hop resends it only if its client
+remains. Without those 20 ms, up to 4 of 50 still passed.
+
 **Failed attempts.** `inspect-delay` does not delay a complete request. A tarpit of 500 ms left 1 of 6 rounds, and would time out clients with a short timeout.
 
 **Limit.** HAProxy cannot probe its client. If the network between the two fails and loses the reset, only `If-Match` orders the patch.
 
-**Test.** `TestUnconditionalPatchIsRefusedAfterPauseOfProxy`.
+**Tests.** `TestUnconditionalPatchIsRefusedAfterPauseOfProxy`, `TestPatchThatWasClosedInAcceptQueueIsNotForwarded`.

@@ -146,7 +146,7 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 	maxRequestCount := max(options.MaxConnectionCount, minRequestLimit)
 	var output strings.Builder
 	err := parsed.Execute(&output, map[string]any{
-		"ClusterID": clusterConfig.ClusterID, "Nodes": nodes, "Groups": groups, "ErrorStatusCodes": []int{502, 503, 504},
+		"ClusterID": clusterConfig.ClusterID, "Nodes": nodes, "Groups": groups, "ErrorStatusCodes": []int{425, 502, 503, 504},
 		"BindAddress": options.BindAddress, "CertificateFile": options.CertificateFile,
 		"MaxConnectionCount": options.MaxConnectionCount, "TotalConnectionCount": options.MaxConnectionCount + maxRequestCount,
 		"MaxRequestCount": maxRequestCount, "MaxIdleCount": maxRequestCount / 4,

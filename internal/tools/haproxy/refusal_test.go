@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -104,6 +105,35 @@ func TestUnconditionalPatchIsRefusedAfterPauseOfProxy(t *testing.T) {
 		sendRequest(t, conn, patchTarget, keyHeader)
 		return checkStatus(conn, http.StatusOK)
 	})
+}
+
+func TestPatchThatWasClosedInAcceptQueueIsNotForwarded(t *testing.T) {
+	var count atomic.Int64
+	p := startProxy(t, Options{MaxConnectionCount: 20}, func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPatch {
+			count.Add(1)
+		}
+	})
+	var idle [20]net.Conn
+	for i := range idle {
+		idle[i] = p.dial()
+		sendRequest(t, idle[i], "GET /v1/orders", keyHeader)
+		expectStatus(t, idle[i], http.StatusOK)
+	}
+	for range 15 {
+		conn := p.dial()
+		sendRequest(t, conn, patchTarget, conditionHeader)
+		requireNoError(t, conn.Close())
+	}
+	last := p.dial()
+	sendRequest(t, last, patchTarget, conditionHeader)
+	for _, conn := range idle {
+		requireNoError(t, conn.Close())
+	}
+	expectStatus(t, last, http.StatusOK)
+	if count.Load() != 1 {
+		t.Fatalf("the node got %d patches, expected only the last", count.Load())
+	}
 }
 
 // net/http would send the patch again after REFUSED_STREAM.
