@@ -74,6 +74,12 @@ func (c *Client) GetKeyRecord(ctx context.Context, customerID, key string) (*Key
 	return fetch[KeyRecord](ctx, c, r, validateName("customer_id", customerID), validateKey(key))
 }
 
+// GetAdjustmentRecord is GetKeyRecord for the key of AdjustStock.
+func (c *Client) GetAdjustmentRecord(ctx context.Context, sku, key string) (*KeyRecord, error) {
+	r := newGetRequest(c.findGroup(orderKind, hashName(sku)), buildPath("skus", sku, "keys", key))
+	return fetch[KeyRecord](ctx, c, r, validateName("sku", sku), validateKey(key))
+}
+
 // GetOrder reads an order from the order database.
 func (c *Client) GetOrder(ctx context.Context, orderID string) (*Order, error) {
 	r := newGetRequest(c.findGroup(orderKind, hashOrderID(orderID)), buildPath("orders", orderID))

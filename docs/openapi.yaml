@@ -221,7 +221,17 @@ paths:
     get:
       operationId: getKey
       tags: [admin]
-      summary: Read the stored response of any keyed write
+      summary: Read the stored response of any keyed write of a customer
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/KeyRecord"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/skus/{sku}/keys/{key}:
+    parameters: [{$ref: "#/components/parameters/sku"}, {$ref: "#/components/parameters/key"}]
+    get:
+      operationId: getSKUKey
+      tags: [admin]
+      summary: Read the stored response of a stock adjustment
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/KeyRecord"}}}}
         "404": {$ref: "#/components/responses/NotFound"}

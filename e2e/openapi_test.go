@@ -178,6 +178,12 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		c.check(422, "POST "+customer+"/checkouts/{key}/cancel", "", "")
 		c.check(200, "GET "+customer+"/keys/{key}", "", "")
 	}
+	c.check(201, "POST /v1/skus/{sku}/adjustments", "k1", `{"delta":1}`)
+	for _, c.parameters["{key}"] = range []string{"a1", "a2"} {
+		c.check(200, "GET /v1/skus/{sku}/keys/{key}", "", "")
+	}
+	c.parameters["{key}"] = "deposit"
+	c.check(404, "GET /v1/skus/{sku}/keys/{key}", "", "")
 	for _, c.parameters["{key}"] = range []string{"unused", "k3", "k1"} {
 		c.check(200, "POST "+customer+"/checkouts/{key}/cancel", "", "")
 		c.check(200, "GET "+customer+"/keys/{key}", "", "")

@@ -18,7 +18,7 @@ import (
 
 const (
 	http2Protocol, http1Protocol = "h2", "http/1.1"
-	// lingerTimeout bounds how long a finished connection discards input. Closing a socket with unread input sends a
+	// lingerTimeout bounds how long a finished connection waits for input to discard. Closing a socket with unread input sends a
 	// reset, which makes the client lose the response that explains a refusal.
 	lingerTimeout         = 5 * time.Second
 	shutdownLingerTimeout = 100 * time.Millisecond
@@ -51,12 +51,15 @@ type connection struct {
 	index int
 	// activeAt is the time of the last input, response or completed write.
 	activeAt time.Time
-	// heldBytes is the connection's share of worker.heldBytes. It includes bodyBytes, the small incomplete bodies.
+	// discardedAt is the time of the last input while the connection lingers.
+	discardedAt time.Time
+	// heldBytes is the connection's share of its heldMemory. It includes bodyBytes, the small incomplete bodies.
 	heldBytes, bodyBytes int
 	// throttledReadSize is that of the read after which a readThrottle paused the connection.
 	throttledReadSize int
 
 	isAuthenticated, isTouched, isThrottled bool
+	hasTLS                                  bool
 	hasEnded, isLingering, isClosed         bool
 }
 
@@ -68,7 +71,7 @@ func (c *connection) adopt(tlsSession *tls.Conn) {
 		w.server.listener.releaseConnection(c)
 		return
 	}
-	c.activeAt = w.loop.Now()
+	c.activeAt, c.hasTLS = w.loop.Now(), tlsSession != nil
 	w.addConnection(c)
 	if tlsSession != nil && tlsSession.ConnectionState().NegotiatedProtocol == http2Protocol {
 		c.session = w.http2Pool.NewSession(c, c.conn)
@@ -80,6 +83,7 @@ func (c *connection) HandleInput(data []byte) {
 	defer c.recoverFromPanic()
 	now := c.worker.loop.Now()
 	if c.isLingering {
+		c.discardedAt = now
 		c.worker.discards.countRead(c, len(data), now)
 		return
 	}
@@ -107,6 +111,9 @@ func (c *connection) selectProtocol(data []byte) []byte {
 	case start == marker:
 		c.session = c.worker.http2Pool.NewSession(c, c.conn)
 	case strings.HasPrefix(marker, start):
+		if c.prefix == "" {
+			c.activeAt = c.worker.loop.Now()
+		}
 		c.prefix = marker[:len(start)]
 		return nil
 	case c.isPlainCheck:
@@ -173,19 +180,27 @@ func (c *connection) updateState(now time.Time) {
 func (c *connection) checkTimeouts(now time.Time, isStopping bool) {
 	timeouts, silence := &c.worker.server.timeouts, now.Sub(c.activeAt)
 	hasUnsent := c.conn.CountUnsentBytes() > 0
+	// A reload may have enabled TLS.
+	mustEnd := isStopping || !c.hasTLS && !c.isPlainCheck && c.worker.server.settings.Load().serverTLS != nil
 	switch {
 	case hasUnsent && silence > timeouts.transfer:
 		c.close()
+	case c.session == nil && c.prefix != "" && silence > timeouts.read:
+		c.session = c.worker.http1Pool.NewSession(c, c.conn)
+		c.session.Receive(c.activeAt, []byte(c.prefix))
+		c.session.CheckTimeouts(now)
+		c.markActive()
 	case c.session == nil:
-		if isStopping || silence > timeouts.idle {
+		if mustEnd || silence > timeouts.idle {
 			c.close()
 		}
 	case c.isLingering:
-		if !hasUnsent && (silence > lingerTimeout || isStopping && silence > shutdownLingerTimeout) {
+		isUploading := silence < timeouts.transfer && (c.isThrottled || now.Sub(c.discardedAt) < lingerTimeout)
+		if !hasUnsent && (silence > lingerTimeout && !isUploading || isStopping && silence > shutdownLingerTimeout) {
 			c.close()
 		}
 	default:
-		if isStopping || silence > timeouts.idle && c.session.GetState().IsIdle {
+		if mustEnd || silence > timeouts.idle && c.session.GetState().IsIdle {
 			c.session.Shutdown(now)
 		}
 		c.session.CheckTimeouts(now)

@@ -173,6 +173,7 @@ func TestStalledClientGetsTheTimeoutOfItsPhase(t *testing.T) {
 	}{
 		"new connection":  {func(string) string { return "" }, timeouts{short, long, long}, ""},
 		"after a request": {formatRequest, timeouts{10 * short, long, long}, "HTTP/1.1 201 Created"},
+		"after one byte":  {func(string) string { return "P" }, timeouts{long, short, long}, "HTTP/1.1 408 Request Timeout"},
 		"in the headers":  {func(token string) string { return formatRequest(token)[:20] }, timeouts{long, short, long}, "HTTP/1.1 408 Request Timeout"},
 		"in a small body": {func(token string) string { return strings.TrimSuffix(formatRequest(token), "}") }, timeouts{long, short, long}, "HTTP/1.1 408 Request Timeout"},
 		"in a large body": {func(token string) string {
@@ -190,4 +191,45 @@ func TestStalledClientGetsTheTimeoutOfItsPhase(t *testing.T) {
 			expectEqual(t, "status line", test.expectedStatusLine, statusLine)
 		})
 	}
+}
+
+func TestReloadThatEnablesTLSEndsPlainConnections(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	unused, used := f.dial(), f.dial()
+	_, err := f.exchangeRaw(used, formatRawRequest(checkoutTarget, f.tokens.Admin[0], len(testCart), testCart))
+	requireNoError(t, err)
+	f.enableTLS()
+	for _, conn := range []net.Conn{unused, used} {
+		requireNoError(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
+		_, err := io.ReadAll(conn)
+		requireNoError(t, errors.Join(err, conn.Close()))
+	}
+}
+
+// Many clients read nothing before they have sent the whole request.
+func TestRefusedUploadsCanFinishBeforeReadingTheRefusal(t *testing.T) {
+	upload := func(f *fixture, conn net.Conn, partCount, partSize int, interval time.Duration) {
+		_, err := io.WriteString(conn, formatRawRequest("POST /v1/skus", "wrong", partCount*partSize, ""))
+		for i := 0; i < partCount && err == nil; i++ {
+			time.Sleep(interval)
+			_, err = conn.Write(make([]byte, partSize))
+		}
+		if err = errors.Join(err, expectRawResponse(bufio.NewReader(conn), 401, "unauthorized"), conn.Close()); err != nil {
+			f.t.Error(err)
+		}
+	}
+	t.Run("slow", func(t *testing.T) {
+		f := newFixture(t, respondWithCommit)
+		upload(f, f.dial(), 80, 8<<10, lingerTimeout/50)
+	})
+	t.Run("concurrent", func(t *testing.T) {
+		f := newFixture(t, respondWithCommit)
+		f.server.workers[1].assignedCount.Add(testConnectionLimit) // One Loop gets all connections.
+		var clients sync.WaitGroup
+		for range testConnectionLimit - 1 {
+			conn := f.dial()
+			clients.Go(func() { upload(f, conn, 1, maxBulkBodySize, 0) })
+		}
+		clients.Wait()
+	})
 }

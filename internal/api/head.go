@@ -52,6 +52,7 @@ func (e *exchange) authorize(header protocol.FieldValue) bool {
 		return false
 	}
 	if c := e.connection; !c.isAuthenticated {
+		c.setHeldBytes(0) // The next update counts them with the other kind.
 		c.isAuthenticated = true
 		e.server.listener.exemptFromEviction(c)
 	}

@@ -3,17 +3,23 @@ package api
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
 const (
 	// maxHeldBytes bounds the memory of a node that waits for slow clients: incomplete requests and unread responses.
 	// Large bodies and pages have reservations instead.
 	maxHeldBytes = maxBufferedBytes
+	// maxAnonymousBytes is maxHeldBytes for the connections that have not sent a token.
+	maxAnonymousBytes = maxHeldBytes / 4
+	// maxDiscardBacklogBytes bounds the unread input of a Loop's refused uploads.
+	maxDiscardBacklogBytes = 32 << 20
 	// maxInlineBatchBytes bounds the batches that a Loop decodes in one iteration, to about half a millisecond.
 	maxInlineBatchBytes = eventloop.MaxReadSize
 	// A Loop spends about a tenth of its time on large reads at uploadBytesPerSecond, which exceeds what it can decode as
@@ -25,9 +31,10 @@ const (
 
 // loopLimits is what a worker needs to keep some clients from taking the memory or the time of the others.
 type loopLimits struct {
-	heldBytes, maxHeldBytes int
-	inlineBatchBytes        int
-	uploads, discards       readThrottle
+	authenticatedMemory, anonymousMemory heldMemory
+	inlineBatchBytes                     int
+	uploads, discards                    readThrottle
+	discardsCheckedAt                    time.Time
 }
 
 // readThrottle is a token bucket for large reads. Without tokens, connections are paused and resume at the same rate.
@@ -82,28 +89,73 @@ func (t *readThrottle) resumeNext(now time.Time) time.Time {
 // closeExcessDiscards bounds the kernel's memory, since each refused upload that waits for its turn has full socket
 // buffers. Only a client that reads nothing before it has sent everything can lose its refusal to the reset.
 func (w *worker) closeExcessDiscards(now time.Time) {
-	const maxDiscardCount, minLingerDuration = 4, 50 * time.Millisecond
+	const minLingerDuration = 50 * time.Millisecond
 	t := &w.discards
-	for len(t.paused) > maxDiscardCount && now.Sub(t.paused[0].activeAt) > minLingerDuration {
+	if len(t.paused) == 0 || now.Sub(w.discardsCheckedAt) < minLingerDuration {
+		return
+	}
+	w.discardsCheckedAt = now
+	excessCount := len(t.paused)
+	for unreadBytes := 0; excessCount > 0 && unreadBytes < maxDiscardBacklogBytes; excessCount-- {
+		if c := t.paused[excessCount-1]; !c.isClosed {
+			unreadBytes += min(rawsocket.CountUnreadBytes(c.conn.GetDescriptor()), maxDiscardBacklogBytes)
+		}
+	}
+	for ; excessCount > 0 && now.Sub(t.paused[0].activeAt) > minLingerDuration; excessCount-- {
 		t.takeFirst().close()
 	}
 }
 
-func (c *connection) updateHeldBytes(state protocol.State) {
-	w, heldBytes := c.worker, state.BufferedBytes+c.bodyBytes+c.conn.CountUnsentBytes()
-	w.heldBytes += heldBytes - c.heldBytes
-	c.heldBytes = heldBytes
-	if w.heldBytes > w.maxHeldBytes {
-		w.closeLargestHolders()
+// heldMemory is a worker's part of what one kind of connection holds on the whole node.
+type heldMemory struct {
+	// size changes only in the worker's Loop. Other workers read it while they exceed their share of nodeLimit.
+	size      atomic.Int64
+	nodeLimit int
+}
+
+// getHeldMemory separates the two kinds, so that clients without a token cannot get a storefront's connection closed.
+func (w *worker) getHeldMemory(isAuthenticated bool) *heldMemory {
+	if isAuthenticated {
+		return &w.authenticatedMemory
+	}
+	return &w.anonymousMemory
+}
+
+func (c *connection) setHeldBytes(size int) {
+	if size != c.heldBytes {
+		c.worker.getHeldMemory(c.isAuthenticated).size.Add(int64(size - c.heldBytes))
+		c.heldBytes = size
 	}
 }
 
+func (c *connection) updateHeldBytes(state protocol.State) {
+	if c.isClosed {
+		return
+	}
+	c.setHeldBytes(state.BufferedBytes + c.bodyBytes + c.conn.CountUnsentBytes())
+	if w := c.worker; w.isHoldingOver(c.isAuthenticated, w.getHeldMemory(c.isAuthenticated).nodeLimit) {
+		w.closeLargestHolders(c.isAuthenticated)
+	}
+}
+
+// isHoldingOver reports whether the node holds more than nodeLimit, and this worker more than its share of that.
+func (w *worker) isHoldingOver(isAuthenticated bool, nodeLimit int) bool {
+	workers, total := w.server.workers, 0
+	if int(w.getHeldMemory(isAuthenticated).size.Load())*len(workers) <= nodeLimit {
+		return false
+	}
+	for _, other := range workers {
+		total += int(other.getHeldMemory(isAuthenticated).size.Load())
+	}
+	return total > nodeLimit
+}
+
 // closeLargestHolders frees a quarter of the limit, so that the sort is rare.
-func (w *worker) closeLargestHolders() {
-	holders := slices.Clone(w.connections)
+func (w *worker) closeLargestHolders(isAuthenticated bool) {
+	holders := slices.DeleteFunc(slices.Clone(w.connections), func(c *connection) bool { return c.isAuthenticated != isAuthenticated })
 	slices.SortFunc(holders, func(a, b *connection) int { return cmp.Compare(b.heldBytes, a.heldBytes) })
 	for _, c := range holders {
-		if w.heldBytes <= w.maxHeldBytes*3/4 {
+		if !w.isHoldingOver(isAuthenticated, w.getHeldMemory(isAuthenticated).nodeLimit*3/4) {
 			return
 		}
 		w.server.listener.refusedCount.Add(1)

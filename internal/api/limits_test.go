@@ -45,7 +45,7 @@ func TestSlowClientsLoseTheirConnectionsLargestFirst(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
 	f.send("GET /v1/status", "").expectResponse(200)
 	for _, w := range f.server.workers {
-		w.loop.Call(func() { w.maxHeldBytes = maxBodySize / 2 })
+		w.loop.Call(func() { w.authenticatedMemory.nodeLimit = maxBodySize / 2 })
 	}
 	request := formatRawRequest(checkoutTarget, f.tokens.Admin[0], maxBodySize, padBody(testCart, maxBodySize))
 	const smallSize = 1000
@@ -61,13 +61,54 @@ func TestSlowClientsLoseTheirConnectionsLargestFirst(t *testing.T) {
 		}
 	}
 	for _, w := range f.server.workers {
-		w.loop.Call(func() { w.maxHeldBytes = maxHeldBytes })
+		w.loop.Call(func() { w.authenticatedMemory.nodeLimit = maxHeldBytes })
 	}
 	for _, conn := range connections[:2] {
 		_, err := io.WriteString(conn, request[smallSize:])
 		requireNoError(t, err)
 		requireNoError(t, expectRawResponse(bufio.NewReader(conn), 201, "committed"))
 	}
+}
+
+func TestConnectionMayHoldMoreThanItsLoopsShare(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	for _, w := range f.server.workers {
+		w.loop.Call(func() { w.authenticatedMemory.nodeLimit = maxBodySize * 3 / 2 })
+	}
+	conn, finishRequest := startLargeCheckout(f)
+	defer conn.Close()
+	finishRequest()
+}
+
+// startLargeCheckout returns once the server holds all but the end of a request.
+func startLargeCheckout(f *fixture) (conn net.Conn, finishRequest func()) {
+	const size = maxBodySize * 7 / 8
+	conn = f.dial()
+	request := formatRawRequest(checkoutTarget, f.tokens.Admin[0], size, padBody(testCart, size))
+	_, err := io.WriteString(conn, request[:len(request)-1])
+	requireNoError(f.t, err)
+	waitUntil(f.t, "the server holds the body", func() bool {
+		return f.server.workers[0].authenticatedMemory.size.Load() >= size-1 || f.server.listener.refusedCount.Load() > 0
+	})
+	return conn, func() {
+		_, err := io.WriteString(conn, request[len(request)-1:])
+		requireNoError(f.t, err)
+		requireNoError(f.t, expectRawResponse(bufio.NewReader(conn), 201, "committed"))
+	}
+}
+
+func TestConnectionsWithoutTokenEvictOnlyEachOther(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	for _, w := range f.server.workers {
+		w.loop.Call(func() { w.anonymousMemory.nodeLimit = 8 << 10 })
+	}
+	_, finishRequest := startLargeCheckout(f)
+	for range 4 {
+		_, err := io.WriteString(f.dial(), "GET /"+strings.Repeat("a", 7<<10))
+		requireNoError(t, err)
+	}
+	waitUntil(t, "connections are evicted", func() bool { return f.server.listener.refusedCount.Load() >= 2 })
+	finishRequest()
 }
 
 func TestFullEndpointRefusesOnlyItsOwnRequests(t *testing.T) {

@@ -68,6 +68,7 @@ func TestListOfOneGroup(t *testing.T) {
 	f := newListFixture(t, -1, 1, -1)
 	f.send("GET /v1/orders?group=order-1", "").expectResponse(200, `"idempotency_key":"1-0"`, `"next_cursor":null`)
 	f.send("GET /v1/orders?group=payment-0", "").expectResponse(400, "payment-0")
+	f.send("GET /v1/orders?group=", "").expectResponse(400, "group must name")
 }
 
 func TestCustomerCursorIsBoundToCustomer(t *testing.T) {

@@ -129,7 +129,7 @@ func newListHandler(operation schema.Operation, kind layout.Kind, appendItem ren
 		groups := e.server.layout.ListGroups(kind)
 		if len(e.request.Owner) > 0 {
 			groups = []*layout.Group{&e.server.layout.Groups[e.server.layout.FindGroup(kind, e.slot)]}
-		} else if name := e.query.Get("group"); name != "" {
+		} else if name := e.query.Get("group"); e.query.Has("group") {
 			index := slices.IndexFunc(groups, func(group *layout.Group) bool { return group.Name == name })
 			if index < 0 {
 				e.failInvalid(fmt.Sprintf("group must name a group of kind %v, got %s", kind, decode.Quote([]byte(name))))

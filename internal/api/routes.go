@@ -66,6 +66,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"POST /v1/accounts", "create_accounts", admin, bulkWrite, handler{start: (*exchange).handleCreateAccounts}},
 		{"PATCH /v1/skus/{sku}", "patch_sku", admin, unshed, handler{(*exchange).startPatch, (*exchange).finishPatch}},
 		{"GET /v1/customers/{customer_id}/keys/{key}", "get_key", admin, unshed, newRowHandler(schema.GetOutcome, layout.Order, (*renderer).AppendKeyRecord)},
+		{"GET /v1/skus/{sku}/keys/{key}", "get_sku_key", admin, unshed, newRowHandler(schema.GetAdjustment, layout.Order, (*renderer).AppendKeyRecord)},
 		{"GET /v1/orders?cursor&limit&group", "list_orders", admin, bulkRead, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
 		{"GET /v1/charges?cursor&limit&group", "list_charges", admin, bulkRead, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
 		{"GET /v1/skus?cursor&limit&group", "list_skus", admin, bulkRead, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},

@@ -81,7 +81,8 @@ func (u *unsubmittedWork) findGroup(group layout.GroupID) *admission.Work {
 
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
 	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), index: slices.Index(s.loops, loop)}
-	w.exchange.server, w.updateFunction, w.maxHeldBytes = s, w.updateConnections, maxHeldBytes/len(s.loops)
+	w.exchange.server, w.updateFunction = s, w.updateConnections
+	w.authenticatedMemory.nodeLimit, w.anonymousMemory.nodeLimit = maxHeldBytes, maxAnonymousBytes
 	w.metrics = s.metrics.NewBuffer()
 	w.uploads.bytesPerSecond, w.discards.bytesPerSecond = uploadBytesPerSecond, discardBytesPerSecond
 	return w
@@ -206,7 +207,7 @@ func (w *worker) removeConnection(c *connection) {
 	last := w.connections[lastIndex]
 	w.connections[c.index], last.index = last, c.index
 	w.connections[lastIndex], w.connections = nil, w.connections[:lastIndex]
-	w.heldBytes -= c.heldBytes
+	c.setHeldBytes(0)
 }
 
 // sweepConnections walks backwards, so that removeConnection cannot move an unvisited connection behind it.

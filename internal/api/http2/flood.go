@@ -22,6 +22,18 @@ const (
 type floodLimiter struct {
 	debt     int
 	leakedAt time.Time
+	// unreturnedSize is the flow-control credit that responses have used, once for the stream and once for the connection.
+	unreturnedSize int64
+	// inTransitSize is the content that the client may have sent before it saw the Session's resets.
+	inTransitSize int64
+}
+
+// excuseFrame makes a frame free if it uses a part of allowance. The client chooses in how many frames it sends that.
+func (l *floodLimiter) excuseFrame(allowance *int64, size int64) {
+	if size > 0 && *allowance > 0 {
+		*allowance = max(*allowance-size, 0)
+		l.creditFrames(1)
+	}
 }
 
 func (l *floodLimiter) countFrames(count int) { l.debt += count }

@@ -68,6 +68,7 @@ func (st *stream) sendData() bool {
 	s.sendWindow -= size
 	st.windowOffset -= size
 	s.flood.creditFrames(framesPerTransfer)
+	s.flood.unreturnedSize += 2 * size
 	return true
 }
 

@@ -106,6 +106,38 @@ func TestMassCancellationKeepsTheConnection(t *testing.T) {
 	f.expectFrames(fmt.Sprint(id, ": 200."))
 }
 
+func TestSmallWindowUpdatesForResponsesAreNoFlood(t *testing.T) {
+	const bodySize, increment = 32 << 10, 256
+	f := newFixture(t)
+	for i := range 4 * maxFrameDebt * increment / bodySize {
+		id := uint32(2*i + 1)
+		f.sendRequest(id, "GET /wait")
+		f.expectFrames("")
+		f.handler.Requests[i].Respond(200, strings.Repeat("x", bodySize))
+		for range bodySize / increment {
+			f.requireNoError(f.framer.WriteWindowUpdate(0, increment))
+			f.requireNoError(f.framer.WriteWindowUpdate(id, increment))
+		}
+		if frames := f.readFrames(); strings.Contains(frames, "GOAWAY") {
+			t.Fatalf("response %d got %s", i, frames)
+		}
+	}
+}
+
+func TestContentInTransitForRefusedUploadsIsNoFlood(t *testing.T) {
+	f := newFixture(t)
+	for i := range maxFrameDebt / 10 {
+		id := uint32(2*i + 1)
+		f.sendRequest(id, "POST /refuse", "content-length", "1000000")
+		for range 50 {
+			f.sendData(id, false, "x")
+		}
+		if frames := f.readFrames(); strings.Contains(frames, "GOAWAY") {
+			t.Fatalf("upload %d got %s", i, frames)
+		}
+	}
+}
+
 func TestFloodEndsTheConnection(t *testing.T) {
 	for name, sendFrame := range map[string]func(*http2.Framer) error{
 		"PING":          func(f *http2.Framer) error { return f.WritePing(false, [8]byte{}) },

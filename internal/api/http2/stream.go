@@ -46,6 +46,9 @@ func (s *Session) findStream(f *frame) (*stream, *connectionError) {
 
 func (s *Session) sendReset(id uint32, code errorCode) {
 	s.lastResetID = max(s.lastResetID, id)
+	if code == noError || code == refusedStream {
+		s.flood.inTransitSize += streamWindowSize
+	}
 	s.sendInteger(resetStreamFrame, id, uint32(code))
 }
 
@@ -69,6 +72,7 @@ func (s *Session) receiveData(f *frame) *connectionError {
 	s.acknowledgeData(0, &s.unacknowledgedSize, paddedSize, connectionWindowSize)
 	switch {
 	case st == nil && f.streamID <= s.lastResetID: // The client may have sent the frame before it saw RST_STREAM.
+		s.flood.excuseFrame(&s.flood.inTransitSize, int64(len(f.payload)))
 	case st == nil:
 		s.sendReset(f.streamID, streamClosed)
 	case !st.isReceiving:

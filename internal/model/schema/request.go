@@ -47,6 +47,8 @@ const (
 
 	Maintain // any group: Argument; GroupState
 	Export   // any group: Argument, Cursor, Limit; Page
+
+	GetAdjustment // order group: Owner (SKU), Key; Record
 	operationEnd
 )
 

@@ -14,7 +14,11 @@ import (
 func HaveSameKey(a, b []byte) bool {
 	operationA, ownerA, keyA := schema.PeekKey(a)
 	operationB, ownerB, keyB := schema.PeekKey(b)
-	return (operationA == schema.Adjustment) == (operationB == schema.Adjustment) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
+	return hasSKUKey(operationA) == hasSKUKey(operationB) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
+}
+
+func hasSKUKey(operation schema.Operation) bool {
+	return operation == schema.Adjustment || operation == schema.GetAdjustment
 }
 
 // FindOutcome returns the encoded record for the key of an encoded request, or nil.

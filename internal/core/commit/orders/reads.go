@@ -49,7 +49,7 @@ func (v View) FindOrder(id schema.OrderID) []byte {
 // Read answers a read request.
 func (v View) Read(request *schema.Request) schema.Response {
 	switch request.Operation {
-	case schema.GetOutcome:
+	case schema.GetOutcome, schema.GetAdjustment:
 		return schema.NewResponse(v.FindOutcome(v.HashKey(v.HashName(request.Owner), request.Key), request.Append(nil)))
 	case schema.GetOrder:
 		return schema.NewResponse(v.appendOrderView(nil, v.FindOrder(request.Order)))
