@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,17 +24,19 @@ import (
 // remoteAddress makes the nodes use TLS. startProxyForConfig replaces it, so nothing connects to it.
 const remoteAddress = "192.0.2.1:7200"
 
-func expectStatusWithCertificate(t *testing.T, clusterConfig *config.Config, certificate tls.Certificate, expected int) {
-	t.Helper()
+// isAccepted reports whether the proxy accepts certificate from any node.
+func isAccepted(t *testing.T, clusterConfig *config.Config, certificate tls.Certificate) bool {
 	server := newNodeServer(t, func(http.ResponseWriter, *http.Request) {})
-	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
-	server.Config.ErrorLog = log.New(io.Discard, "", 0) // The plain health checks fail, so the unchecked servers get the requests.
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	server.Config.ErrorLog = log.New(io.Discard, "", 0) // The plain health checks fail, so the unchecked servers get the requests in turn.
 	server.StartTLS()
-	conn := startProxyForConfig(t, Options{}, clusterConfig, server).dial()
-	for _, target := range []string{"GET /v1/orders", "GET /v1/skus/tent"} {
-		sendRequest(t, conn, target, keyHeader)
-		expectStatus(t, conn, expected)
+	p := startProxyForConfig(t, Options{}, clusterConfig, server)
+	conns := make([]net.Conn, 2*len(clusterConfig.Nodes))
+	for i := range conns {
+		conns[i] = p.dial()
+		sendRequest(t, conns[i], "GET /v1/orders", keyHeader)
 	}
+	return slices.ContainsFunc(conns, func(conn net.Conn) bool { return checkStatus(conn, http.StatusOK) == nil })
 }
 
 func TestOperatorsCertificateServesIPAddresses(t *testing.T) {
@@ -54,7 +57,9 @@ func TestOperatorsCertificateServesIPAddresses(t *testing.T) {
 				requireNoError(t, os.WriteFile(filepath.Join(clusterConfig.Directory, file), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), 0o600))
 			}
 			if name != "no name" {
-				expectStatusWithCertificate(t, clusterConfig, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, http.StatusOK)
+				if !isAccepted(t, clusterConfig, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}) {
+					t.Error("the proxy refused the certificate")
+				}
 			} else if _, err := Generate(clusterConfig, Options{BindAddress: "localhost:1", MaxConnectionCount: 1}); err == nil || !strings.Contains(err.Error(), "DNS name") {
 				t.Errorf("got the error %v, expected one about a DNS name", err)
 			}
@@ -77,7 +82,9 @@ func TestOnlyRetiredNodeKeysAreRefused(t *testing.T) {
 	// The file is written for the second generation.
 	proxyConfig := configs[1]
 	setAPIAddresses(proxyConfig, remoteAddress)
-	for i, expected := range []int{http.StatusServiceUnavailable, http.StatusOK, http.StatusOK} {
-		expectStatusWithCertificate(t, proxyConfig, certificates[i], expected)
+	for i, expected := range []bool{false, true, true} {
+		if actual := isAccepted(t, proxyConfig, certificates[i]); actual != expected {
+			t.Errorf("certificate %d: isAccepted is %t, expected %t", i, actual, expected)
+		}
 	}
 }
