@@ -4,6 +4,7 @@
 - **Symptom:** a consumer restarts its feed on 410. It got 413 with the cursor of 720 order groups at a cluster with 4, and 400 with a cursor of the first release, and stopped.
 - **Cause:** the limit of a request's head follows the cluster's own number of groups. A cursor of version 1 names its cluster only in its checksum.
 - **Fix:** the refusal of a large head keeps the beginning of its target, which has the cursor's cluster. A limit for the largest cluster would have let every connection buffer nine times as much. A cursor of version 1 with another checksum counts as another cluster's.
-- **Tests:** `TestFeedCursorOfLargerClusterIsInvalidated`, `TestVersion1CursorStaysValid`.
+- **Second attempt:** over HTTP/2, the first kept the target only if that field itself passed the limit. An independent tester (a model) found the gap.
+- **Tests:** `TestFeedCursorOfLargerClusterIsInvalidated`, `TestForeignCursorIsInvalidatedWhicheverFieldExceedsTheLimit`, `TestVersion1CursorStaysValid`.
 - **Cost:** a damaged cursor of version 1 also gets 410.
 - **Remaining:** HTTP/2 ends the connection at four times the limit, which takes a cursor of over 2,000 order groups. A proxy, or a client that enforces the node's announced limit, can refuse a large cursor itself.

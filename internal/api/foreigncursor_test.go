@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
@@ -28,5 +29,17 @@ func TestFeedCursorOfLargerClusterIsInvalidated(t *testing.T) {
 			t.Errorf("the Go client returned %v, expected %v", err, expected)
 		}
 		store.Close()
+	}
+}
+
+func TestForeignCursorIsInvalidatedWhicheverFieldExceedsTheLimit(t *testing.T) {
+	f := newFixture(t, respondWithCommit)
+	list := cursor.List{ClusterID: []byte("other")}
+	store, err := client.New(client.Config{Endpoints: []string{"http://" + f.address}, Token: strings.Repeat("t", 2000), DisableRouting: true})
+	requireNoError(t, err)
+	defer store.Close()
+	text := list.Append(nil, cursor.Cursor{Positions: [][]byte{make([]byte, 5500)}})
+	if _, err := store.GetEvents(t.Context(), client.ListOptions{Cursor: string(text)}); !errors.Is(err, client.CursorInvalidated) {
+		t.Errorf("a cursor of %d bytes returned %v, expected cursor_invalidated", len(text), err)
 	}
 }

@@ -204,7 +204,8 @@ func (s *Session) decodeBlock(block []byte, head *parsedHead) *connectionError {
 		listSize += len(f.name) + len(f.value) + entryOverhead
 		if listSize <= limits.MaxHeadSize {
 			head.addField(&f)
-		} else if string(f.name) == ":path" {
+		}
+		if string(f.name) == ":path" {
 			target = f.value
 		}
 	}

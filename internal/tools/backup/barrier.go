@@ -54,6 +54,13 @@ func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isC
 	runForAll := func(run func(context.Context, *layout.Group) error) error {
 		return concurrent.RunForEach(ctx, slices.Values(groups), len(groups), run)
 	}
+	// A slow path to one member would hold the writes of all groups.
+	if err := runForAll(func(ctx context.Context, group *layout.Group) error {
+		b.selectFastestMember(ctx, group)
+		return ctx.Err()
+	}); err != nil {
+		return false, err
+	}
 	pause := schema.Maintenance{Action: schema.StartPause, BackupID: 1 + rand.Uint64N(math.MaxUint64), Number: b.epoch, Timeout: timeout}
 	sendPause := func(ctx context.Context, group *layout.Group) (err error) {
 		state, err := b.maintain(ctx, group, pause)

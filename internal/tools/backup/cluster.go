@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,11 +107,7 @@ func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byt
 	defer cancel()
 	group := request.group
 	failureCount := c.failureCounts[group.ID].Load()
-	node := c.config.Nodes[group.Members[failureCount%layout.ReplicaCount]]
-	if len(c.targets) > 0 {
-		node = c.targets[int(failureCount)%len(c.targets)]
-	}
-	body, err := c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", request.encoded)
+	body, err := c.sendToMember(ctx, request, failureCount)
 	if err == nil {
 		return body, nil
 	}
@@ -119,7 +116,39 @@ func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byt
 	if ctx.Err() != nil {
 		request.timeout *= 2
 	}
-	return nil, fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
+	return nil, err
+}
+
+// sendToMember uses the node that failureCount selects.
+func (c *Cluster) sendToMember(ctx context.Context, request *groupRequest, failureCount uint32) ([]byte, error) {
+	group := request.group
+	node := c.config.Nodes[group.Members[failureCount%layout.ReplicaCount]]
+	if len(c.targets) > 0 {
+		node = c.targets[int(failureCount)%len(c.targets)]
+	}
+	body, err := c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", request.encoded)
+	if err != nil {
+		return nil, fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
+	}
+	return body, nil
+}
+
+// selectFastestMember gives the group's next requests to the member that answers first, if any does.
+func (c *Cluster) selectFastestMember(ctx context.Context, group *layout.Group) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request := newGroupRequest(group, &schema.Request{Operation: schema.Maintain, Argument: (&schema.Maintenance{Action: schema.GetState}).Append(nil)})
+	var probes sync.WaitGroup
+	var first sync.Once
+	for i := range uint32(layout.ReplicaCount) {
+		probes.Go(func() {
+			if _, err := c.sendToMember(ctx, request, i); err == nil {
+				first.Do(func() { c.failureCounts[group.ID].Store(i) })
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
 }
 
 func (c *Cluster) maintain(ctx context.Context, group *layout.Group, action schema.Maintenance) (schema.GroupState, error) {
