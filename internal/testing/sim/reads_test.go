@@ -75,3 +75,20 @@ func TestRecoveryDeliversCustomerCommitsInOrder(t *testing.T) {
 		s.await(charges)
 	})
 }
+
+// The list waits only for the first commit, so it has a gap if the third is delivered before that and the second after it.
+func TestRecoveredCommitsLeaveNoGapInWaitingList(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.getLeader(orderGroup).setHold(coordinator.Hold{Delivery: true})
+		s.awaitOutcome(s.send(s.newCheckout("first", 1)), schema.OK)
+		s.history.gateways = []*node{s.client}
+		charges := s.newOwnedRequest(layout.Payment, schema.Request{Operation: schema.ListCharges, Owner: customerName, Limit: schema.MaxPageSize})
+		s.recordListing(charges, func() {})
+		s.runFor(10 * time.Millisecond)
+		s.awaitOutcome(s.send(s.newCheckout("second", 1)), schema.OK)
+		s.awaitOutcome(s.send(s.newCheckout("third", 1)), schema.OK)
+		requireEqual("the answer to the list", charges.answer, nil)
+		s.getLeader(orderGroup).stopProcess(false)
+		s.await(charges)
+	})
+}
