@@ -148,5 +148,8 @@ func TestDamagedFormat1StoreIsKeptAndNotMigrated(t *testing.T) {
 		if err != nil || store.GetCheckpoint().Index != 0 || store.GetDamage() == nil {
 			t.Fatalf("edit %d: checkpoint %d, damage %v, old file: %v; expected 0, an error and the file", i, store.GetCheckpoint().Index, store.GetDamage(), err)
 		}
+		if damage := store.GetDamage().Error(); !strings.Contains(damage, "db-3 is damaged, so it was not migrated") {
+			t.Fatalf("edit %d: the damage %q does not name the old store", i, damage)
+		}
 	}
 }

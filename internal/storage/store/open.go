@@ -2,12 +2,15 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/storage/format1"
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
@@ -31,6 +34,9 @@ func (t *tree) open() error {
 	}
 	if latest.sequence == 1 && errors.Is(damage, fs.ErrNotExist) { // A process ended between the first two copies.
 		damage = t.writeManifests(&t.durable.contents)
+	}
+	if name := format1.FindDatabase(t.unlistedNames); name != "" && !hasManifest(t.unlistedNames) && latest.sequence == 0 {
+		damage = fmt.Errorf("the first release's store %s is damaged, so it was not migrated; the node's log has the cause", filepath.Join(t.path, name))
 	}
 	if damage != nil && !isNew {
 		t.reportManifestDamage(damage)

@@ -73,7 +73,7 @@ func (t *tree) repairManifests() error {
 	case t.ctx.Err() != nil:
 		return errClosed
 	case t.manifestSequence == 0:
-		return errors.New("both manifests are lost, so the store needs a snapshot")
+		return errors.New("the store has no valid manifest, so it needs a snapshot")
 	}
 	return t.writeManifests(&t.durable.contents)
 }
