@@ -58,6 +58,7 @@ func (n *node) addBatchItem(item *call) {
 	b.exchange.Body = append(append(b.exchange.Body, separator...), item.exchange.Body...)
 	// A new item must not cut short the retries beside it, whose timeouts have grown.
 	b.exchange.Timeout = max(b.exchange.Timeout, item.exchange.Timeout)
+	b.exchange.IsTransfer = b.exchange.IsTransfer || item.exchange.IsTransfer
 	isFull := len(b.items) == n.client.getBatchLimit() || len(b.exchange.Body) >= maxBatchBytes
 	if isFull {
 		q.open = nil

@@ -45,6 +45,8 @@ type call struct {
 		receive(response httpclient.Response, err error)
 	}
 	isBulk, isSentOnce, isBatchItem bool
+	// isExplicitBatch marks an item of CheckoutBatch, which can send more than the link carries in one timeout.
+	isExplicitBatch bool
 
 	// deadline is the end of Config.RetryTimeout.
 	deadline     time.Duration
@@ -77,6 +79,11 @@ func (c *call) startAttempt(target *node) {
 	}
 	c.node, c.wasLeader = target, target == c.group.leader.Load()
 	c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount/4, 3)
+	if c.isExplicitBatch {
+		c.exchange.Timeout = c.client.config.AttemptTimeout << min(c.attemptCount, 5) // HTTP/1.1 shows no progress.
+	}
+	// A shopper's checkout keeps its timeout while it can move to another node.
+	c.exchange.IsTransfer = c.isBulk || c.isExplicitBatch || c.isBatchItem && c.attemptCount >= maxFailoverCount
 	c.exchange.Cluster = c.group.clusterHeader
 	if target.isEndpoint {
 		c.exchange.Cluster = c.client.config.ClusterID

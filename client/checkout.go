@@ -127,7 +127,7 @@ func (c *Client) Submit(s *Submission) (firstEndpoint string) {
 	return c.submit(context.Background(), s, nil, c.isBatching()).url
 }
 
-// submit returns the node of the first attempt. endpoint, if not nil, is that node while there are no routes.
+// submit returns the node of the first attempt. Only CheckoutBatch passes endpoint, which is that node while there are no routes.
 func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBatchItem bool) (target *node) {
 	if s.call.exchange.Path == nil {
 		s.call.exchange.Path, s.call.exchange.Body = s.inlinePath[:], s.inlineBody[:]
@@ -155,6 +155,7 @@ func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBa
 	}
 	s.call.initialize(ctx, c, &r)
 	s.call.receiver, s.call.isBatchItem, s.firstEndpoint = s, isBatchItem, target.url
+	s.call.isExplicitBatch = endpoint != nil
 	s.call.startAttempt(target)
 	return target
 }

@@ -70,6 +70,9 @@ type Exchange struct {
 	// Until QueueDeadline, a wait for a connection times out only if the server has answered nothing for Timeout.
 	// A retry would join the same queue at its end.
 	QueueDeadline time.Duration
+	// IsTransfer marks a large request or response. Until QueueDeadline, its Timeout restarts whenever its HTTP/2 connection
+	// carries a part of any body. A retry would only send the same bytes over the same slow link again.
+	IsTransfer bool
 	// BatchSize is the number of operations in a batch request, and otherwise 0.
 	BatchSize int
 	// StartedAt is set by Send.

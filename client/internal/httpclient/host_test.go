@@ -231,3 +231,24 @@ func FuzzRepeatedHeaderBlockAgreesWithHPACK(f *testing.F) {
 		}
 	})
 }
+
+func TestTransferOutlastsItsTimeoutWhileItProgresses(t *testing.T) {
+	const timeout, partCount, partSize = 2 * time.Second, 60, 4 << 10
+	h, _ := startServer(t, &Pool{MaxConnections: 1}, &http.HTTP2Config{MaxReceiveBufferPerStream: partSize}, func(w http.ResponseWriter, r *http.Request) {
+		for range partCount {
+			_, _ = io.CopyN(io.Discard, r.Body, partSize)
+			time.Sleep(timeout / 40)
+		}
+		for range partCount {
+			_, _ = w.Write(make([]byte, partSize))
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(timeout / 40)
+		}
+	})
+	results := make(resultChannel, 1)
+	request := Request{Method: http.MethodPost, Path: []byte("/"), Body: make([]byte, partCount*partSize)}
+	h.Send(&Exchange{Request: request, Handler: results, Timeout: timeout, QueueDeadline: Now() + time.Minute, IsTransfer: true})
+	if actual := <-results; actual.err != nil || len(actual.Body) != partCount*partSize {
+		t.Fatalf("got %d bytes and the error %v, expected %d bytes", len(actual.Body), actual.err, partCount*partSize)
+	}
+}

@@ -134,7 +134,14 @@ func (c *http2Connection) handleHeaderFragment(id uint32, fragment []byte, isCom
 	return nil
 }
 
+func (c *http2Connection) recordTransfer() {
+	if !c.hasTransferred.Load() {
+		c.hasTransferred.Store(true)
+	}
+}
+
 func (c *http2Connection) consumeWindow(size uint32) {
+	c.recordTransfer()
 	c.consumedBytes += size
 	if c.consumedBytes < maxResponseBytes/16 {
 		return
@@ -199,10 +206,13 @@ func (c *http2Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 func (c *http2Connection) handlePing(frame *http2.PingFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if frame.IsAck() {
+	switch {
+	case !frame.IsAck():
+		_ = c.writer.WritePing(true, frame.Data)
+		c.wakeWriter()
+	case frame.Data == transferPing:
+		c.recordTransfer()
+	default:
 		c.silence.roundTrips.Observe(c.receivedAt - decodePingTime(frame.Data))
-		return
 	}
-	_ = c.writer.WritePing(true, frame.Data)
-	c.wakeWriter()
 }

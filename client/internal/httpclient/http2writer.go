@@ -148,6 +148,9 @@ func (c *http2Connection) writeBody(id uint32, e *Exchange) bool {
 			return false
 		}
 		_ = c.writer.WriteData(id, size == len(rest), rest[:size])
+		if e.IsTransfer {
+			_ = c.writer.WritePing(false, transferPing) // The socket's buffer hides how much the server has received.
+		}
 		e.sentBytes += size
 		e.sendWindow -= size
 		c.sendWindow -= size

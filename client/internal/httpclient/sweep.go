@@ -40,6 +40,8 @@ type sweep struct {
 	activity        Activity
 	latency         latencySum
 	failures        failures
+	// transferredAt is that of the HTTP/2 connection that is being swept.
+	transferredAt time.Duration
 }
 
 // Sweep ends the exchanges that have timed out or were cancelled, and reports stalled ones to their handlers.
@@ -75,6 +77,9 @@ func (s *sweep) inspect(e *Exchange, isSilent bool) bool {
 	waitStartedAt := max(e.StartedAt, e.sentAt)
 	if e.sentAt == 0 && s.now < e.QueueDeadline {
 		waitStartedAt = max(waitStartedAt, s.answeredAt)
+	}
+	if e.IsTransfer && s.now < e.QueueDeadline {
+		waitStartedAt = max(waitStartedAt, s.transferredAt)
 	}
 	err := e.checkCancellation()
 	switch {
@@ -130,6 +135,10 @@ func (c *http2Connection) sweepStreams(s *sweep) {
 		_ = c.writer.WritePing(false, encodePingTime(Now()))
 		c.wakeWriter()
 	}
+	if c.hasTransferred.Swap(false) {
+		c.transferredAt = s.now
+	}
+	s.transferredAt = c.transferredAt
 	isSilent, previousCount := c.silence.isSilent(), len(s.failures)
 	c.takeArrivals() // The writer may be blocked in a write.
 	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
