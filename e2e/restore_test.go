@@ -176,6 +176,26 @@ func TestBackupKeepsRowsThatTheClusterHasLost(t *testing.T) {
 	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
 	createSKU("later") // The number of rows is the same again.
 	requireCommandError(t, c, "has lost", "backup", "--out", directory)
+	takeBackup(c, t.TempDir()) // Only the rows can still show the loss.
+	requireCommandError(t, c, "has writes that group", "backup", "--out", directory)
+}
+
+func TestBackupKeepsPatchThatTheClusterHasLost(t *testing.T) {
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	createShop(t, c, 10, 1000)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.SaveDisk(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
+	c.RequireReady()
+	_, err := openGoClient(t, getAdminConfig(c)).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(99))})
+	c.RequireNoError(err)
+	takeBackup(c, directory)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
+	for range 2 { // A refused run must not erase the evidence.
+		requireCommandError(t, c, "has lost", "backup", "--out", directory)
+	}
 }
 
 func TestBackupWorksAfterRequestWithHighestEpoch(t *testing.T) {

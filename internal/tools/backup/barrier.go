@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,8 @@ func (b *backupRun) selectEpoch(ctx context.Context) (err error) {
 	for _, state := range b.states {
 		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
 	}
-	return b.checkNoRestore(b.states)
+	b.manifest.Epoch = b.epoch
+	return cmp.Or(b.checkNoRestore(b.states), b.checkEpochs())
 }
 
 // passBarrier reports whether no group has logged a write after its barrier until all groups had theirs. Payment groups

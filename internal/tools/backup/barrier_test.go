@@ -56,7 +56,7 @@ func TestPauseDoesNotWaitForSlowMember(t *testing.T) {
 		}
 		group, transport := new(slowMemberGroup), new(http.Transport)
 		transport.RegisterProtocol("http", group)
-		b := &backupRun{manifest: new(manifest), Cluster: &Cluster{
+		b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: &Cluster{
 			config: access.Config, client: access.NewClient(transport, time.Minute), failureCounts: make([]atomic.Uint32, 1),
 			layout: layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0),
 		}}

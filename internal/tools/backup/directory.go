@@ -43,6 +43,8 @@ type manifest struct {
 	CreatedAt time.Time `json:"created_at"`
 	// MaxTerm is at least the term of every attempt.
 	MaxTerm uint64 `json:"max_term"`
+	// Epoch is that of the backup's barrier. Earlier releases omit it.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Revision is manifestRevision, or 0 if an earlier release wrote the chunks.
 	Revision int     `json:"revision,omitempty"`
 	Parts    []*part `json:"parts"`

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -21,6 +22,17 @@ func hashIdentity(section schema.Section, item []byte) uint64 {
 
 func (b *backupRun) newLostWritesError(p *part) error {
 	return fmt.Errorf("the directory's backup has writes that group %s has lost; keep it, and use another directory", b.layout.Groups[p.Group].Name)
+}
+
+// checkEpochs returns an error if an inventory group has lost the previous backup's barrier, and so perhaps a patch, which
+// no comparison of rows can tell from a later one. It must precede the next barrier, which erases that evidence.
+func (b *backupRun) checkEpochs() error {
+	for _, group := range b.listGroups(layout.Inventory) {
+		if b.states[group.ID].Barrier.Epoch < b.previous.Epoch {
+			return fmt.Errorf("group %s was rolled back, and the directory's backup may have writes that it has lost; keep it, and use another directory", group.Name)
+		}
+	}
+	return nil
 }
 
 // checkRows returns an error if the previous backup has a row that the new one lacks. Only a rollback removes a row.
