@@ -16,9 +16,11 @@ import (
 // knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
 // promise is broken, with 0 if it holds, and with 3 if its set-up fails.
 var knownIssueSymptoms = map[string]string{
-	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until`,
-	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until`,
-	"undetected_rollback_of_decline.py": `^BUG: the cancelled key got 201$`,
+	"storefront_accepts_retired_key.py":  `^BUG: the client accepted the retired key$`,
+	"unreachable_patch_through_proxy.py": `^BUG: the price is 1 after`,
+	"rebooted_majority_waits.py":         `^BUG: the checkout got 503 until`,
+	"reboot_waits_for_inventory.py":      `^BUG: the read got 503 until`,
+	"undetected_rollback_of_decline.py":  `^BUG: the cancelled key got 201$`,
 }
 
 // TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.

@@ -29,8 +29,8 @@ A slow leader is now replaced, so a busy test machine has unplanned elections. T
 | `TestRebootedMajorityWaitsForAllMembersOrTrustDisk` | A cluster that was started by hand took the ports of a stopped node. | The tests' ports start at 29000 |
 | `TestNodeWithBlockedStandardErrorServesAndStops` | It waited only for the other nodes, so SIGTERM could arrive before `main`. It never checked that the node serves. | It waits for a read at that node |
 | `TestStatusPageInBrowser` | It expected the leader in zone a, from which an election had moved it. | It compares the page with the actual leader |
-| `TestHAProxyHidesFailuresFromShoppers` | 429s during a partition. Unconfirmed guess: an isolated leader answers 429 after 400 ms, but passes its check for up to 600 ms. The proxy retried only a backup's 429. | None |
-| `TestHAProxyRoutesToLeadersOverTLS` | One 503 from the proxy at a load average of several hundred, without an election. Its 150 ms for a TLS connection is the unconfirmed suspect. | None |
+| `TestHAProxyHidesFailuresFromShoppers` | **A product bug:** 429s from an isolated node ([haproxy.md](haproxy.md)), and from [a gateway with a few late calls](few-timeouts-shed-shoppers.md). | An isolated node answers 503, and a gateway needs about 64 pending checkouts to shed |
+| `TestHAProxyRoutesToLeadersOverTLS` | One 503 from the proxy at a load average of several hundred. Its TLS health checks and fixed timeouts failed a slow host ([haproxy.md](haproxy.md)). | Plain checks, and retries with growing timeouts |
 | `TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned` | A leader that steps down answers its proposed SKU writes with 503 at once. | The test starts again after a write's 503, and requires a new term as its cause |
 
 The last one was first taken for 5 s without a leader, because the 503 named only the timeout and the status showed no leader. But that status was from the first

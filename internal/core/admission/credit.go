@@ -10,6 +10,8 @@ const (
 	maxPendingWork = 2 * maxQueuedWork
 	// minCredit is a few checkouts, because a leader can have a thousand gateways.
 	minCredit Work = 2 << 10
+	// minCongestingWork is about 64 checkouts. Fewer do not cause their own timeouts, so refusing them helps nobody.
+	minCongestingWork = 4 * minCredit
 	// minFloodWork is more than a gateway has pending in a stall at the standard rate.
 	minFloodWork = 8 * minWindow
 	// maxStalledWork is more than 6,000 checkouts of three lines and their duplicates.
@@ -89,7 +91,7 @@ func (c *Credit) Limit(now time.Time) {
 // ObserveTimeout follows the Return of a request whose client gave up after age. Starved leaders shed too late or not at
 // all, since their queue is elsewhere. Answers that came too late meanwhile, or a flood, tell that from an outage.
 func (c *Credit) ObserveTimeout(now time.Time, age time.Duration, hadLateAnswer bool) {
-	if age >= clientTimeout*4/5 && (hadLateAnswer || c.pendingWork >= maxStalledWork || now.Before(c.limitedUntil)) {
+	if age >= clientTimeout*4/5 && (hadLateAnswer && c.pendingWork >= minCongestingWork || c.pendingWork >= maxStalledWork || now.Before(c.limitedUntil)) {
 		c.Limit(now)
 		c.isLimitedByTimeout = true
 	}

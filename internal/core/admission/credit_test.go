@@ -56,3 +56,15 @@ func TestOnlyTimelyAnswersRaiseLimitAfterTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutsOfFewShoppersShedNothing(t *testing.T) {
+	for pendingWork, isExpected := range map[Work]bool{minCredit / 2: false, 2 * minCredit: false, 4 * minCredit: true} {
+		var credit Credit
+		now := time.Unix(1000, 0)
+		credit.Take(now, pendingWork)
+		credit.ObserveTimeout(now, clientTimeout, true)
+		if credit.ShedRequest(now) != isExpected {
+			t.Errorf("with a pending work of %d, ShedRequest is not %v", pendingWork, isExpected)
+		}
+	}
+}
