@@ -14,6 +14,7 @@
 **Tests.** New rows of the five tests in `misread_test.go`.
 
 **Limit of the approach.** Testing every line as the end of a row would refuse a description such as "Sizes 1, 2, 3". Such a line therefore counts only without a space after its last separator.
+The first version of the rule for empty limits refused the note "Dear team,\nplease check, thanks", as an independent tester of the fix (a model) found. It now yields to such spaces too.
 A full last row that is cut within its last cell stays undetectable: some spreadsheets write no final line ending.
 
 **Cost.** A short last row that ends with its name causes a scan of the stored rows.

@@ -73,12 +73,15 @@ func (f *File) checkMergedRows(t *table) {
 }
 
 func (f *File) countRowsInCell(t *table, index int) (rowCount int) {
+	lines := strings.Split(t.record[index], "\n")
+	// A line of prose can end with a comma too, but has a space after its other commas.
+	isProse := strings.Contains(t.record[index][len(lines[0]):], ", ")
 	isRow := func(cells []string, minCellCount int) bool {
 		candidate := t.withRecord(cells)
-		return len(cells) >= minCellCount && len(cells) <= len(t.header) && f.hasValues(candidate, true) ||
+		countsEmptyCell := !isProse && !strings.HasPrefix(candidate.getRawCell(t.indexes[nameField]), " ")
+		return len(cells) >= minCellCount && len(cells) <= len(t.header) && f.hasValues(candidate, countsEmptyCell) ||
 			len(cells) == len(t.header) && candidate.isSkipped()
 	}
-	lines := strings.Split(t.record[index], "\n")
 	// The quote may have been opened for a cell that contains separators, so that cell can end at any of them.
 	endsFirstRow := func(cells []string) bool {
 		for end := max(0, len(cells)-len(t.header)); end < len(cells); end++ {
