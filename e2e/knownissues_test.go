@@ -21,6 +21,8 @@ var knownIssueSymptoms = map[string]string{
 	"rebooted_majority_waits.py":         `^BUG: the checkout got 503 until`,
 	"reboot_waits_for_inventory.py":      `^BUG: the read got 503 until`,
 	"undetected_rollback_of_decline.py":  `^BUG: the cancelled key got 201$`,
+	"accepted_change_of_lost_row.py":     `^BUG: an intact account's checkout did not commit$`,
+	"adjacent_lost_tables.py":            `^BUG: the accounts are refused$`,
 }
 
 // TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.

@@ -50,3 +50,31 @@ func TestGroupsOfNodeShareOneBacklogLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderKeepsLogOfAllSnapshotsWithinNodeLimit(t *testing.T) {
+	const groupCount, retainedBytes = 4, 24 << 20
+	for _, busyCount := range []int{1, groupCount} {
+		h, data := newTestHost(), make([]byte, 1<<20)
+		h.RetainedLogBytes = retainedBytes
+		for range groupCount {
+			addLeadingGroup(t, h)
+		}
+		totalBytes := 0
+		for _, g := range h.groups[:busyCount] {
+			for index := range uint64(100) {
+				g.log.appendEntry(newEntry(testTerm, index+1, data))
+			}
+			g.deliveredIndex = g.log.getLast().index
+		}
+		for range 2 {
+			totalBytes = 0
+			for _, g := range h.groups[:busyCount] {
+				g.log.truncate(g.deliveredIndex, g.getCatchUpRetention())
+				totalBytes += g.log.countBytes(0, g.deliveredIndex)
+			}
+		}
+		if maxBytes := 192<<20 + groupCount*len(data); totalBytes > maxBytes || totalBytes < 3*retainedBytes { // A log keeps whole entries.
+			t.Errorf("%d groups keep %d bytes, expected %d to %d", busyCount, totalBytes, 3*retainedBytes, maxBytes)
+		}
+	}
+}

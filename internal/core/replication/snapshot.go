@@ -11,6 +11,8 @@ import (
 const (
 	// catchUpRetentionFactor multiplies the retained log while a responsive follower still needs its oldest part.
 	catchUpRetentionFactor = 4
+	// maxTotalLogBytes is the size of all a node's logs beyond which each group keeps only an equal share of it.
+	maxTotalLogBytes = 192 << 20
 	// snapshotRetryTicks separates transfers, and gives the receiver time to install one and reply.
 	snapshotRetryTicks = 40
 	// The release of the stored log is repeated every releaseIntervalTicks, from firstReleaseTick on.
@@ -32,7 +34,7 @@ func (g *raftGroup) truncateLog() {
 		return
 	}
 	if g.role == raft.StateLeader {
-		g.log.truncate(maxIndex, catchUpRetentionFactor*retainedBytes)
+		g.log.truncate(maxIndex, g.getCatchUpRetention())
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if p := &g.peers[id-1]; p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick || progress.State == tracker.StateReplicate && progress.RecentActive {
 				maxIndex = min(maxIndex, max(progress.Match, progress.PendingSnapshot))
@@ -40,6 +42,18 @@ func (g *raftGroup) truncateLog() {
 		})
 	}
 	g.log.truncate(maxIndex, retainedBytes)
+}
+
+// getCatchUpRetention returns the size of the log that a leader keeps for a follower that is catching up.
+func (g *raftGroup) getCatchUpRetention() int {
+	totalBytes, maxBytes := 0, catchUpRetentionFactor*g.host.RetainedLogBytes
+	for _, group := range g.host.groups {
+		totalBytes += group.log.countBytes(0, group.log.getLast().index)
+	}
+	if totalBytes > maxTotalLogBytes {
+		return min(maxBytes, max(maxTotalLogBytes/len(g.host.groups), g.host.RetainedLogBytes))
+	}
+	return maxBytes
 }
 
 func (g *raftGroup) startSnapshot(member int, term uint64) {
