@@ -16,6 +16,9 @@ import (
 // knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
 // promise is broken, with 0 if it holds, and with 3 if its set-up fails.
 var knownIssueSymptoms = map[string]string{
+	"backup_replaces_lost_patch.py":      `^BUG: the backup into the usual directory exits with 0$`,
+	"both_clusters_answer_move.py":       `^BUG: restore refused the new cluster: True; the new order got 404$`,
+	"refund_repeats_event_id.py":         `^BUG: the new refund has the event_id of the lost one`,
 	"storefront_accepts_retired_key.py":  `^BUG: the client accepted the retired key$`,
 	"unreachable_patch_through_proxy.py": `^BUG: the price is 1 after`,
 	"rebooted_majority_waits.py":         `^BUG: the checkout got 503 until`,
