@@ -3,6 +3,10 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -205,5 +209,28 @@ func TestBackupWorksAfterRequestWithHighestEpoch(t *testing.T) {
 	requireDepositResult(t, c, "key", "created_at")
 	if summary := takeBackup(c, t.TempDir()); summary.OutcomeCount != 1 || summary.AccountCount != 1 {
 		t.Errorf("the backup is %+v, expected 1 outcome and 1 account", summary)
+	}
+}
+
+func TestUpgradeKeepsIdentityOfUnchangedBackup(t *testing.T) {
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	for _, key := range []string{"first", "second"} { // Each run adds a chunk.
+		requireDepositResult(t, c, key, "created_at")
+		takeBackup(c, directory)
+	}
+	path := filepath.Join(directory, "manifest.json")
+	readManifest := func() (file struct{ Manifest map[string]json.RawMessage }) {
+		content, err := os.ReadFile(path)
+		c.RequireNoError(errors.Join(err, json.Unmarshal(content, &file)))
+		return file
+	}
+	earlier := readManifest().Manifest
+	delete(earlier, "revision")
+	compact, err := json.Marshal(earlier)
+	c.RequireNoError(errors.Join(err, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"sha256":"%x","manifest":%s}`, sha256.Sum256(compact), compact), 0o600)))
+	takeBackup(c, directory)
+	if id := readManifest().Manifest["id"]; len(id) == 0 || !bytes.Equal(id, earlier["id"]) {
+		t.Errorf("the backup has the ID %s, expected %s", id, earlier["id"])
 	}
 }

@@ -166,9 +166,10 @@ func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 		return err
 	}
 	var itemCount int64
+	var replaced []chunk
 	for _, c := range p.Chunks {
 		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.Revision < manifestRevision {
-			p.Chunks, from, itemCount = nil, schema.AttemptID{}, 0
+			replaced, p.Chunks, from, itemCount = p.Chunks, nil, schema.AttemptID{}, 0
 			break
 		}
 		itemCount += c.ItemCount
@@ -199,7 +200,14 @@ func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 		return fmt.Errorf("the feed of group %s has events without records", b.layout.Groups[p.Group].Name)
 	}
 	b.progress.update(p.partKey, 0, 1)
-	return writer.flush()
+	if err := writer.flush(); err != nil {
+		return err
+	}
+	// Other chunk boundaries would give other batches, with which an interrupted restore cannot continue.
+	if replaced != nil && b.directory.haveSameItems(replaced, p.Chunks) {
+		p.Chunks = replaced
+	}
+	return nil
 }
 
 // findContinuation returns the attempt after p.LastItem. A group that lacks that item was rolled back, and the previous

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -249,4 +250,22 @@ func (d *directory) commitManifest(m *manifest) error {
 		}
 	}
 	return err
+}
+
+// haveSameItems reports whether both lists are readable, and differ at most in their boundaries.
+func (d *directory) haveSameItems(first, second []chunk) bool {
+	var sums [2]xxh3.Uint128
+	var items []byte
+	for i, chunks := range [][]chunk{first, second} {
+		hash := xxh3.New()
+		for _, c := range chunks {
+			var err error
+			if items, err = d.readItems(c, items); err != nil {
+				return false
+			}
+			_, _ = hash.Write(items) // It never fails.
+		}
+		sums[i] = hash.Sum128()
+	}
+	return sums[0] == sums[1]
 }
