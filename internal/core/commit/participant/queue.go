@@ -19,6 +19,9 @@ import (
 // so that a failed coordinator blocks only the units that it has reserved.
 const stallTimeout = 500 * time.Millisecond
 
+// maxQueueTime exceeds a coordinator's timeout. The prepares of one that has failed would otherwise take all later stock.
+const maxQueueTime = 1500 * time.Millisecond
+
 // prepareQueue has the prepares that wait for one SKU, by serial.
 type prepareQueue struct {
 	sku       []byte
@@ -31,6 +34,7 @@ type queuedPrepare struct {
 	pending     *pendingPrepare
 	serial      uint64
 	coordinator layout.GroupID
+	queuedAt    time.Time
 	effect
 }
 
@@ -72,7 +76,7 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 		q = &prepareQueue{sku: change.Name}
 		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
 	}
-	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, effect{change.Kind, change.Amount}}
+	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, p.now, effect{change.Kind, change.Amount}}
 	index, _ := slices.BinarySearchFunc(q.prepares, pending.serial, func(queued *queuedPrepare, serial uint64) int { return cmp.Compare(queued.serial, serial) })
 	q.prepares = slices.Insert(q.prepares, index, pending.queued)
 }
@@ -117,10 +121,13 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	for _, queued := range q.prepares {
 		switch {
 		case queued.pending == nil || !isDebit(queued.kind):
+		case now.Sub(queued.queuedAt) >= maxQueueTime:
+			p.dequeuePrepare(q, queued, true)
+			hasChanged = true
 		case row != nil && row.mustDebitWait(queued.amount, isBehindDebit):
 			isBehindDebit = !q.isStalled
 		default:
-			p.dequeuePrepare(q, queued)
+			p.dequeuePrepare(q, queued, false)
 			row, hasChanged = p.findRow(q.sku), true
 		}
 	}
@@ -129,7 +136,7 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	if len(q.prepares) > 0 && (q.isStalled || !isDebit(q.prepares[0].kind)) {
 		for _, queued := range q.prepares {
 			if !isDebit(queued.kind) {
-				p.dequeuePrepare(q, queued)
+				p.dequeuePrepare(q, queued, false)
 				hasChanged = true
 			}
 		}
@@ -143,15 +150,18 @@ func (r *reservedRow) mustDebitWait(amount int64, isBehindDebit bool) bool {
 	return amount <= highest && (isBehindDebit || amount > lowest)
 }
 
-// dequeuePrepare votes again, or moves the prepare to the queue of another SKU.
-func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare) {
+// dequeuePrepare votes again, or moves the prepare to the queue of another SKU. An expired prepare is Contended.
+func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare, isExpired bool) {
 	pending := queued.pending
 	queued.pending, pending.queued = nil, nil
 	if pending.id.Term != p.escrow.peekSource(queued.coordinator).term {
 		return // The coordinator's new term aborts it.
 	}
-	p.escrow.serial++ // The reads that already wait do not wait for this reservation.
-	vote := p.tryReserve(queued.coordinator, pending, p.mustDecode(pending), q)
+	vote := commit.Vote{Sequence: pending.id.Sequence, Verdict: commit.Contended}
+	if !isExpired {
+		p.escrow.serial++ // The reads that already wait do not wait for this reservation.
+		vote = p.tryReserve(queued.coordinator, pending, p.mustDecode(pending), q)
+	}
 	if vote.Verdict == commit.Queued {
 		return
 	}
