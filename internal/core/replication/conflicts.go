@@ -35,6 +35,21 @@ func (g *raftGroup) contradicts(point HistoryPoint) bool {
 	return isKnown && id != point.ID && (point.Index <= own.index || isInLog)
 }
 
+// lacksEntry is false if that cannot be told. Unlike a contradiction, it may only mean that this replica lags.
+func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
+	if point.Index < g.log.base.index {
+		return g.replica.getChain().contradicts(point, g.log.base.index)
+	}
+	return point.Term != 0 && !g.log.contains(position{point.Term, point.Index})
+}
+
+// hasMissedTail reports whether a recovering member has entries that the group's unconfirmed recovery did not see. They
+// may be acknowledged, although no disk has stored their commit, so they must not be overwritten until the peers have matched.
+func (g *raftGroup) hasMissedTail(member int) bool {
+	state, last := &g.log.hardState, g.peers[member].last
+	return state.IsUnconfirmed() && last.Term == state.RecoveryTerm && g.log.getLast().term > last.Term && g.lacksEntry(last)
+}
+
 func (g *raftGroup) hasConflict(member int) bool {
 	return g.peers[member].reportsConflict || g.contradicts(g.peers[member].committed)
 }

@@ -20,6 +20,7 @@ func (g *raftGroup) startDiskEpoch() {
 func (g *raftGroup) raiseDiskEpoch(member int, epoch uint64) {
 	if known, p := &g.log.hardState.DiskEpochs[member], &g.peers[member]; epoch > *known {
 		*known, p.epochSequence, p.committed, p.reportsConflict = epoch, g.host.sentSequence+1, HistoryPoint{}, false
+		p.last = HistoryPoint{}
 		g.writeHardState()
 	}
 }

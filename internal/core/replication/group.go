@@ -80,6 +80,8 @@ type peer struct {
 	// committed is from the member's last trailer, and reportsConflict from its last report.
 	committed       HistoryPoint
 	reportsConflict bool
+	// last is the end of its log as of its last RecoveryRequest.
+	last HistoryPoint
 	// noticeTick is when it was last told that its messages are not admitted.
 	noticeTick int
 	// epochSequence is the write that stores its disk epoch. voteEpoch was that epoch at its vote in voteTerm.

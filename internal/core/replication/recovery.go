@@ -107,10 +107,11 @@ func (g *raftGroup) admitDuringRecovery(m *pb.Message) bool {
 }
 
 func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *codec.Reader) {
-	nonce := reader.ReadUint()
+	nonce, last := reader.ReadUint(), ReadHistoryPoint(reader)
 	if reader.Err() != nil {
 		return
 	}
+	g.peers[member].last = last
 	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
 	report := g.sendReport(member, nonce)
 	switch f := &g.peers[member].fence; {
@@ -118,7 +119,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	case g.isWaitingForLogOf(member):
 		// Only that member can lead, so the operator's trust must cover it too.
 		g.sendFloor(member, nonce, g.recovery.floor)
-	case !report.isLeader || report.hasRolledBackDisk:
+	case !report.isLeader || report.hasRolledBackDisk || g.hasMissedTail(member):
 	case f.nonce != nonce || f.position.term != g.leaderTerm:
 		if g.node.Propose(g.encodeFence()) == nil {
 			*f = fence{nonce: nonce, position: position{g.leaderTerm, report.last.index + 1}}

@@ -25,13 +25,17 @@ type recoveryReport struct {
 	conflicts memberMask
 	// isEpochPending means that the member has not yet stored the receiver's disk epoch.
 	isEpochPending bool
+	// lacksWrites means that its log lacks entries of the receiver that are or may be committed.
+	lacksWrites bool
 	// receivedTick counts the ticks of the protocolClock.
 	receivedTick int
 }
 
 // requestReports asks for no fence if nonce is 0.
 func (g *raftGroup) requestReports(nonce uint64) {
-	payload := newPayload(message.RecoveryRequest, g.ID, 8, nonce)
+	last := g.log.getLast()
+	lastID, _ := g.findHistoryID(last.index) // The ID is known from the checkpoint on.
+	payload := HistoryPoint{last.index, lastID, last.term}.Append(newPayload(message.RecoveryRequest, g.ID, 32, nonce))
 	for member := range g.Members {
 		if member != g.self {
 			g.sendToMember(member, payload)
@@ -44,7 +48,8 @@ func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
 		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
-		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence)))
+		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence),
+		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member))))
 	return report
 }
 
@@ -72,6 +77,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	incarnation := reader.ReadUint()
 	report.recoveryTerm, report.restoredTerm = sender.recoveryTerm, sender.restoredTerm
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
+	report.lacksWrites = reader.ReadBool()
 	if reader.Err() != nil {
 		return
 	}
@@ -118,6 +124,8 @@ type reportSummary struct {
 	isExcluded bool
 	// contestedMembers have a conflict that no quorum decides.
 	contestedMembers []layout.NodeID
+	// overruledMembers have the floor, but lack writes of this replica. Their leader was elected by old disks.
+	overruledMembers []layout.NodeID
 }
 
 func (g *raftGroup) summarizeReports() reportSummary {
@@ -153,6 +161,9 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		}
 	}
 	for member, report := range g.recovery.reports {
+		if report != nil && report.lacksWrites && report.last == s.floor && !ignored.contains(member) {
+			s.overruledMembers = append(s.overruledMembers, g.Members[member])
+		}
 		switch {
 		case report == nil:
 		case ignored.contains(member):
@@ -179,6 +190,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return g.describeRollbackWait(s.rolledBackMembers)
 	case s.isExcluded:
 		return divergenceAdvice
+	case s.hasLeader && s.overruledMembers != nil:
+		return g.describeRollbackWait(s.overruledMembers)
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
@@ -199,6 +212,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
 	case damagedCount > maxDamagedDiskCount && !s.isRestoredCopy():
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
+	case s.overruledMembers != nil:
+		return g.describeRollbackWait(s.overruledMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
 	case s.floor.index == 0:

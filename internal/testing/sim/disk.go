@@ -210,7 +210,7 @@ func (p *process) observeRecord(record raftlog.Record) {
 		delete(p.disk.isDamaged, record.Group)
 	}
 	switch {
-	case wasVerified || !view.isVerified:
+	case wasVerified || !view.isVerified || p.hasSeveralHistories:
 	case view.lastIndex < view.commitIndexAtStart:
 		failf("early verification: the log of group %d on node %d ends at index %d, and index %d was committed before it started",
 			record.Group, p.id, view.lastIndex, view.commitIndexAtStart)

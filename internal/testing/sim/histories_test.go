@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -121,5 +123,67 @@ func TestDiskWithOneLostEntryIsNotOverwrittenBySnapshot(t *testing.T) {
 		returning := s.listFollowers(orderGroup)[0]
 		s.replaceDisk(returning, later.images[returning])
 		s.awaitErasureRequest(returning)
+	})
+}
+
+// Old disks elect a lagging member, which commits nothing. Its log then has the highest term, but lacks a checkout.
+func TestUncommittedLeadershipOfOldDisksGivesNoFloor(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		old := s.copyGroup(paymentGroup)
+		members := s.commitOnQuorum(paymentGroup, "key")
+		s.runFor(time.Second)
+		s.hasSeveralHistories = true
+		latest := map[*node]diskImage{}
+		for _, n := range members[:quorumSize] {
+			latest[n] = n.swapDisk(old.images[n], true)
+		}
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgApp) })
+		for _, n := range members[:quorumSize] {
+			n.startProcess()
+		}
+		s.splitNetwork(members, members, 0)
+		s.runUntil("an append of a new leader", func() bool { return len(s.held) > 0 })
+		s.runFor(20 * time.Millisecond)
+		leader := s.nodes[s.held[0].From.Node]
+		for _, n := range members[:quorumSize] {
+			n.swapDisk(latest[n], true)
+		}
+		s.restartNodes(true, members...)
+		s.held, s.network.intercept = nil, nil
+		s.runFor(2 * time.Second)
+		s.requireWaitingFor(paymentGroup, fmt.Sprintf("the latest disks of [%d], or empty ones", leader.id))
+		leader.swapDisk(newDisk(leader.hosted).diskImage, true)
+		leader.startProcess()
+		s.runFor(2 * time.Second)
+		requireEqual("the balance", decodeRowState(s.execute(s.newRead(paymentGroup))).Quantity, initialBalance-unitPrice)
+	})
+}
+
+// The power fails before any disk has stored the deposit's commit, and no peer can report the rollback.
+func TestUnconfirmedLeaderOverwritesNoEntryThatItsRecoveryMissed(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.checkpointLogBytes, s.checkpointInterval = 1<<20, time.Hour
+		members := s.listMembers(orderGroup)
+		s.restartNodes(false, members...)
+		s.healAndSettle()
+		s.runFor(2 * time.Second)
+		old := s.copyGroup(orderGroup)
+		s.awaitOutcome(s.send(s.newKeyed(schema.Deposit, "key")), schema.OK)
+		s.runFor(10 * time.Millisecond)
+		s.hasSeveralHistories = true
+		latest := map[*node]diskImage{}
+		for _, n := range members {
+			latest[n] = n.swapDisk(old.images[n], true)
+		}
+		s.splitNetwork(members, s.listOtherNodes(members), forever)
+		s.restartNodes(false, members...)
+		for _, n := range members {
+			s.runFor(2 * time.Second)
+			n.swapDisk(latest[n], true)
+			n.startProcess()
+		}
+		s.healFaults()
+		s.runFor(2 * time.Second)
+		requireEqual("the code of the deposit's outcome", s.execute(s.newKeyed(schema.GetOutcome, "key")).Code, schema.OK)
 	})
 }
