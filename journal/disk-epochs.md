@@ -4,6 +4,8 @@ Found by an independent tester of recovery (a model): a node returned to a disk 
 
 **Cause.** Only the local mark was consulted.
 
-**Fix.** Each recovery takes an epoch that three other members store, and messages of earlier epochs are dropped. Cost: about 40 bytes per message between members, and new fields in the log.
+**Fix.** Each recovery takes an epoch that three other members store, and messages of earlier epochs are dropped. Cost: about 60 bytes per message between members, and new fields in the log.
 
-**Test.** `TestProvenDiskDoesNotVoteAfterItsMemberRanOnAnother`.
+With a plain counter, an earlier disk's unfinished recovery could end a later disk's verification (1 of 8,000 seeds), so epochs follow the clock where they can.
+
+**Tests.** `TestProvenDiskDoesNotVoteAfterItsMemberRanOnAnother`, `TestUnfinishedRecoveryDoesNotEndVerificationOfLaterDisk`.

@@ -10,7 +10,7 @@ The simulator's random faults never had two histories. `TestRandomDiskHistories`
 | A snapshot overwrote the latest disks | A leader changes the history ID only some entries into its term, and the log with the terms was compacted | The chain has terms too | `TestDiskWithOneLostEntryIsNotOverwrittenBySnapshot` |
 | `trust-disk` on the order nodes accepted abandoned payment disks | A higher count looked like the order group's own loss | The order group logs its participants' leaderships | `TestTrustDiskAcceptsNoOtherHistoryOfParticipant` |
 | With the latest disks back, `status` advised `trust-disk` or their erasure | Old disks had elected a lagging member, whose uncommitted entries gave the floor | A log without a committed entry gives no floor, and `status` names it | `TestUncommittedLeadershipOfOldDisksGivesNoFloor` |
-| A latest disk lost its last entry | No disk had stored its commit before the power failure | An unconfirmed group overwrites no entry that its last recovery missed | `TestUnconfirmedLeaderOverwritesNoEntryThatItsRecoveryMissed` |
+| A latest disk lost its last entry | No disk had stored its commit before the power failure | An unconfirmed group overwrites no entry that its first or last recovery missed | `TestUnconfirmedLeaderOverwritesNoEntryThatItsRecoveryMissed` |
 | A group waited for a member without the record of a rollback | Any such member blocked the recovery | It blocks only if its log differs | Seed 2964 at that time |
 
 Cost: about 30 bytes per election in each checkpoint, and one log entry when a stream opens after a participant's election.

@@ -43,7 +43,9 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 	if g.node == nil || t.recoveryTerm > state.Term {
 		return
 	}
-	g.raiseTerm(&state.RecoveryTerm, t.recoveryTerm)
+	if state.RaiseRecoveryTerm(t.recoveryTerm) {
+		g.writeHardState()
+	}
 	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
 	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().term {
 		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)

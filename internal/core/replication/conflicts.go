@@ -47,7 +47,8 @@ func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
 // may be acknowledged, although no disk has stored their commit, so they must not be overwritten until the peers have matched.
 func (g *raftGroup) hasMissedTail(member int) bool {
 	state, last := &g.log.hardState, g.peers[member].last
-	return state.IsUnconfirmed() && last.Term == state.RecoveryTerm && g.log.getLast().term > last.Term && g.lacksEntry(last)
+	isFloorTerm := last.Term == state.RecoveryTerm || last.Term == state.FirstRecoveryTerm
+	return state.IsUnconfirmed() && isFloorTerm && g.log.getLast().term > last.Term && g.lacksEntry(last)
 }
 
 func (g *raftGroup) hasConflict(member int) bool {

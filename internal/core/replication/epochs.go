@@ -8,12 +8,19 @@ import (
 // only its peers can know. So each recovery takes a higher epoch, and ends only when three other members have stored it:
 // with the fence, or before their reports. Every quorum with an earlier disk of the member includes one of the three.
 
-// epochRandomBits separate the epochs of two disks that know the same earlier one.
-const epochRandomBits = 24
+const (
+	// epochRandomBits separate the epochs of two disks that know the same earlier one.
+	epochRandomBits = 16
+	// An epoch counts the milliseconds since epochOriginUnixMilli, unless that would not raise it. Safety needs no clock.
+	epochOriginUnixMilli, maxEpochMilliseconds = 1_767_225_600_000, 1 << 44
+)
 
+// startDiskEpoch uses the clock to exceed the epoch of an earlier disk's unfinished recovery, which only a minority may
+// know. That epoch would end this disk's verification when it spreads.
 func (g *raftGroup) startDiskEpoch() {
 	epoch := &g.log.hardState.DiskEpochs[g.self]
-	*epoch = (*epoch>>epochRandomBits+1)<<epochRandomBits | g.recovery.nonce%(1<<epochRandomBits)
+	milliseconds := uint64(min(max(g.host.tickAt.UnixMilli()-epochOriginUnixMilli, 0), maxEpochMilliseconds))
+	*epoch = max(*epoch>>epochRandomBits+1, milliseconds)<<epochRandomBits | g.recovery.nonce%(1<<epochRandomBits)
 	g.writeHardState()
 }
 

@@ -70,6 +70,9 @@ func (g *raftGroup) tickRecovery() {
 	switch {
 	case r == nil || r.isDiverged:
 	case !r.hasFloor:
+		if g.host.tickCount == 1 { // The Host had no time before.
+			g.startDiskEpoch()
+		}
 		if g.host.tickCount%recoveryRequestTicks == 0 {
 			g.expireLeaderReports()
 			g.requestReports(r.nonce)

@@ -229,15 +229,17 @@ func (g *raftGroup) adoptReports() {
 	case r.isTrusted:
 		if g.set.clock.tickCount-r.startTick >= trustedReportTicks {
 			term := summary.term + trustedTermGap
-			state.RecoveryTerm, state.TrustedTerm = term, term
+			state.RaiseRecoveryTerm(term)
+			state.TrustedTerm = term
 			g.adoptFloor(term, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
 		term := max(summary.term, bootstrappedTerm)
-		state.RecoveryTerm, state.ConfirmedTerm = summary.recoveryTerm, min(state.ConfirmedTerm, summary.floor.term)
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
-			state.RecoveryTerm, state.TrustedTerm = max(state.RecoveryTerm, summary.floor.term, bootstrappedTerm), 0
+			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, bootstrappedTerm), 0
 		}
+		state.ConfirmedTerm = min(state.ConfirmedTerm, summary.floor.term)
+		state.RaiseRecoveryTerm(summary.recoveryTerm)
 		if state.RestoredTerm = summary.restoredTerm; summary.isRestoredCopy() {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			state.RestoredTerm = term

@@ -7,7 +7,7 @@ import (
 )
 
 // typicalTrailerSize is the capacity that a payload reserves for its trailer.
-const typicalTrailerSize = 64
+const typicalTrailerSize = 80
 
 // trailer ends every payload between two members of a group, and is followed by its size in one byte.
 // It describes the sender's disk, so that admitMessage can keep out one that is stale or has another history.

@@ -25,6 +25,8 @@ type HardState struct {
 	Damage Damage
 	// RecoveryTerm is the last log term at the group's latest known recovery without a leader, or 0.
 	RecoveryTerm uint64
+	// FirstRecoveryTerm is the first RecoveryTerm since the group was last confirmed.
+	FirstRecoveryTerm uint64
 	// ConfirmedTerm is the last term in which the group's disks were shown not to be old copies.
 	ConfirmedTerm uint64
 	// TrustedTerm is the RecoveryTerm of the latest known recovery by trust-disk, or 0.
@@ -42,6 +44,18 @@ type HardState struct {
 // IsUnconfirmed reports whether the group may have recovered from old disks, as far as this replica knows.
 func (s *HardState) IsUnconfirmed() bool {
 	return s.RecoveryTerm > 0 && s.ConfirmedTerm <= s.RecoveryTerm
+}
+
+// RaiseRecoveryTerm reports whether term is higher than RecoveryTerm was.
+func (s *HardState) RaiseRecoveryTerm(term uint64) (isRaised bool) {
+	if term <= s.RecoveryTerm {
+		return false
+	}
+	if !s.IsUnconfirmed() {
+		s.FirstRecoveryTerm = term
+	}
+	s.RecoveryTerm = term
+	return true
 }
 
 // Damage says how a log is known to have lost writes. The values are stored on disk, in ascending order of severity.

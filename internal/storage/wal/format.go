@@ -69,11 +69,11 @@ type storedSummary struct {
 }
 
 // extensionCount is the number of fields of raftlog.HardState that version 4 adds.
-const extensionCount = 4 + layout.ReplicaCount
+const extensionCount = 5 + layout.ReplicaCount
 
 func listExtensions(s *raftlog.HardState) [extensionCount]*uint64 {
 	return [...]*uint64{
-		&s.ConfirmedTerm, &s.TrustedTerm, &s.RestoredTerm, &s.HistoryID,
+		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &s.RestoredTerm, &s.HistoryID,
 		&s.DiskEpochs[0], &s.DiskEpochs[1], &s.DiskEpochs[2], &s.DiskEpochs[3], &s.DiskEpochs[4],
 	}
 }

@@ -174,3 +174,28 @@ func TestCorruptLastFrameOfThreeLogsLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Only one member knows the epoch of the first replacement disk, and is cut off while the second one recovers.
+func TestUnfinishedRecoveryDoesNotEndVerificationOfLaterDisk(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		followers := s.listFollowers(orderGroup)
+		replaced, witness := followers[0], followers[1]
+		s.splitNetwork([]*node{witness}, s.listOtherNodes([]*node{replaced}), forever)
+		s.splitNetwork([]*node{replaced}, s.listOtherNodes([]*node{witness}), forever)
+		for range 5 {
+			s.restartNodes(true, replaced)
+			s.runFor(100 * time.Millisecond)
+		}
+		replaced.swapDisk(newDisk(replaced.hosted).diskImage, true)
+		s.splitNetwork([]*node{replaced}, s.nodes, 0)
+		s.splitNetwork([]*node{witness}, s.nodes, forever)
+		replaced.startProcess()
+		s.runFor(2 * time.Second)
+		requireEqual("whether the second disk waits", replaced.isRecovering(), false)
+		followers[2].stopProcess(false)
+		followers[3].stopProcess(false)
+		s.splitNetwork([]*node{witness}, s.nodes, 0)
+		s.runFor(2 * time.Second)
+		s.executeCheckouts("key", 1)
+	})
+}

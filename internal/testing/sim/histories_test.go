@@ -177,6 +177,8 @@ func TestUnconfirmedLeaderOverwritesNoEntryThatItsRecoveryMissed(t *testing.T) {
 		}
 		s.splitNetwork(members, s.listOtherNodes(members), forever)
 		s.restartNodes(false, members...)
+		s.runFor(time.Second)
+		s.restartNodes(true, members...) // The evidence must outlive another recovery.
 		for _, n := range members {
 			s.runFor(2 * time.Second)
 			n.swapDisk(latest[n], true)
