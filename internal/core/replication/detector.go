@@ -28,6 +28,8 @@ const (
 	// Above saturationAllowance, a member's iterations are longer than its rounds. Its latency is then that of its queues,
 	// which is no fault, and predicts its silence.
 	saturationAllowance = 2 * TickInterval
+	// iterationGrowthFactor is how much longer than its last latency a saturated member may be silent while its backlog grows.
+	iterationGrowthFactor = 4
 	// Suspicion starts at suspicionEvidence, which is also the most that is kept, and ends at 0. Silence reaches it in 200 ms.
 	suspicionEvidence = 300 * time.Millisecond
 	// maxSlownessEvidence bounds the weight of one tick of the protocolClock, so that only lasting slowness is suspect.
@@ -111,7 +113,8 @@ func (s *replicaSet) updateLoadAllowance(member int) {
 	}
 	allowance := max(s.links[member].last.loadAllowance, s.host.loadMeter.allowance)
 	if allowance > saturationAllowance {
-		allowance += latencyFactor * min(s.getLatency(member), maxAllowance)
+		latency := s.getLatency(member)
+		allowance += latency + min(iterationGrowthFactor*latency, latencyFactor*maxAllowance) // The latency itself must not use up the allowed silence.
 	}
 	s.loadAllowances[member] = max(allowance, s.loadAllowances[member]-TickInterval/2)
 }
