@@ -226,7 +226,7 @@ func TestUpgradeKeepsIdentityOfUnchangedBackup(t *testing.T) {
 		return file
 	}
 	earlier := readManifest().Manifest
-	delete(earlier, "revision")
+	delete(earlier, "epoch")
 	compact, err := json.Marshal(earlier)
 	c.RequireNoError(errors.Join(err, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"sha256":"%x","manifest":%s}`, sha256.Sum256(compact), compact), 0o600)))
 	takeBackup(c, directory)

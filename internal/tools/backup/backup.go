@@ -67,7 +67,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 
 // planParts starts each append-only part from that of the previous backup.
 func (b *backupRun) planParts(context.Context) error {
-	b.manifest = &manifest{ID: 1 + rand.Uint64N(math.MaxUint64), ClusterID: fmt.Sprint(b.config.ClusterID), Revision: manifestRevision}
+	b.manifest = &manifest{ID: 1 + rand.Uint64N(math.MaxUint64), ClusterID: fmt.Sprint(b.config.ClusterID)}
 	previous, err := b.directory.readManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -168,7 +168,7 @@ func (b *backupRun) extendPart(ctx context.Context, p *part) error {
 	var itemCount int64
 	var replaced []chunk
 	for _, c := range p.Chunks {
-		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.Revision < manifestRevision {
+		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.version < formatVersion {
 			replaced, p.Chunks, from, itemCount = p.Chunks, nil, schema.AttemptID{}, 0
 			break
 		}

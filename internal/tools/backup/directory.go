@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	formatVersion    = 1
+	// Version 1 has the same layout, but can lack restored items and the order of the feed, so a repeat reuses none of its chunks.
+	formatVersion    = 2
 	manifestFileName = "manifest.json"
 	chunkSuffix      = ".zst"
 	temporaryPrefix  = ".incomplete-"
@@ -33,9 +34,6 @@ const (
 
 // removablePattern matches only names that a backup writes.
 var removablePattern = regexp.MustCompile(`^([0-9a-f]{64}\.zst|\.incomplete-[0-9]+)$`)
-
-// manifestRevision marks chunks that a repeat may reuse. Earlier ones can lack restored items, or the order of the feed.
-const manifestRevision = 1
 
 // manifest lists the chunks of one complete backup.
 type manifest struct {
@@ -45,10 +43,10 @@ type manifest struct {
 	// MaxTerm is at least the term of every attempt.
 	MaxTerm uint64 `json:"max_term"`
 	// Epoch is that of the backup's barrier. Earlier releases omit it.
-	Epoch uint64 `json:"epoch,omitempty"`
-	// Revision is manifestRevision, or 0 if an earlier release wrote the chunks.
-	Revision int     `json:"revision,omitempty"`
-	Parts    []*part `json:"parts"`
+	Epoch uint64  `json:"epoch,omitempty"`
+	Parts []*part `json:"parts"`
+	// version is that of the file that the manifest was read from.
+	version int
 }
 
 // part is one section of one group. Charges have one part for each coordinator.
@@ -215,14 +213,14 @@ func (d *directory) readManifest() (*manifest, error) {
 	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", path, err)
 	}
-	if file.Version != formatVersion {
-		return nil, fmt.Errorf("%s has the format version %d, expected %d", path, file.Version, formatVersion)
+	if file.Version < 1 || file.Version > formatVersion {
+		return nil, fmt.Errorf("%s has the format version %d, expected 1 to %d", path, file.Version, formatVersion)
 	}
 	var compact bytes.Buffer
 	if json.Compact(&compact, file.Manifest) != nil || computeChecksum(compact.Bytes()) != file.SHA256 {
 		return nil, fmt.Errorf("the backup is damaged: %s does not match its checksum", path)
 	}
-	m := new(manifest)
+	m := &manifest{version: file.Version}
 	return m, json.Unmarshal(file.Manifest, m)
 }
 
