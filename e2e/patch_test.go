@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,4 +137,48 @@ func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
 			t.Errorf("with %+v the patch returned %+v and the SKU is %+v, expected %+v", test, abandoned, actual, expected)
 		}
 	}
+}
+
+// delayedConn makes a client distant.
+type delayedConn struct{ net.Conn }
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	time.Sleep(300 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
+func TestDistantPatchSucceedsBesideFrequentPatches(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
+	ctx, cancel := context.WithCancel(t.Context())
+	var repricers sync.WaitGroup
+	defer repricers.Wait()
+	defer cancel()
+	for nodeIndex := range 2 {
+		repricers.Go(func() {
+			for ctx.Err() == nil {
+				sendSKURequest(t.Context(), c, nodeIndex, patchTent, "", `{"price":2}`)
+			}
+		})
+	}
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return delayedConn{conn}, err
+	}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	const attemptCount = 5 // An election on a busy machine also gives 503.
+	for range attemptCount {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPatch, c.ListAPIURLs()[2]+"/v1/skus/tent", strings.NewReader(`{"on_sale":false}`))
+		c.RequireNoError(err)
+		request.Header.Set("Authorization", "Bearer "+c.Tokens.Admin[0])
+		response, err := transport.RoundTrip(request)
+		c.RequireNoError(err)
+		c.RequireNoError(response.Body.Close())
+		if response.StatusCode == http.StatusOK {
+			return
+		}
+	}
+	t.Fatalf("none of %d patches got 200", attemptCount)
 }

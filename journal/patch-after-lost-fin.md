@@ -7,7 +7,7 @@ A node lost its network for 3 s with an HTTP/1.1 `PATCH` in progress. The client
 A second read of the version also reused the proof of the first.
 
 **Fix.** After each read, the node sends one more byte of the response, and waits for TCP to acknowledge it. A closed socket sends a reset instead.
-Only `HTTP/1.1 ` is known in advance, so from the tenth byte on they form a `100 Continue`. An HTTP/1.0 client gets 503 then.
+Only `HTTP/1.1 ` is known in advance, so a tenth read gives 503. Continuing with a `100 Continue` [broke Node's `fetch`](distant-patch-starved.md).
 
 **Cost.** A round trip per attempt, and the client's delayed acknowledgment, typically up to 40 ms on Linux. Not measured.
 

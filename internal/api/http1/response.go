@@ -8,10 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
-const (
-	responseVersion  = "HTTP/1.1 "
-	continueResponse = responseVersion + "100 Continue\r\n\r\n"
-)
+const responseVersion = "HTTP/1.1 "
 
 // Prefetch implements protocol.Stream.
 func (s *Session) Prefetch() { cpucache.PrefetchValue(s) }

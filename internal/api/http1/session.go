@@ -54,7 +54,7 @@ type Session struct {
 
 	phase      phase
 	hasRequest bool
-	// earlySize bytes of continueResponse are in the output ahead of the current response.
+	// earlySize bytes of responseVersion are in the output ahead of the current response.
 	earlySize int
 	// isLast means that the connection ends after this response. isContinueDue means that the client awaits a 100.
 	isHead, isHTTP10, isLast, isContinueDue bool
@@ -158,7 +158,7 @@ func (s *Session) startRequest(now time.Time, head *parsedHead) {
 	s.isContinueDue = head.expectsContinue && head.ContentLength != 0
 	s.receiver = s.handler.StartRequest(s, &head.Head)
 	if s.isContinueDue && s.receiver != nil {
-		s.output.SetOutput(append(s.output.GetOutput(), continueResponse...))
+		s.output.SetOutput(append(s.output.GetOutput(), "HTTP/1.1 100 Continue\r\n\r\n"...))
 	}
 	s.isContinueDue = false
 	if s.phase == readingBody && s.remainingSize == 0 {

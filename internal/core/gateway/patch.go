@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"cmp"
+	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/admission"
-
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
+
+// minLeaseDuration covers a nearby client's delayed acknowledgment and a commit. A patch that loses a race asks for what it needed.
+const minLeaseDuration = 100 * time.Millisecond
 
 // patchOperation is a PatchSKU in progress. It reads the SKU's version, and then writes on the condition that the version
 // is unchanged. However long the write is delayed, it cannot overwrite a patch that began after its client gave up,
@@ -17,6 +21,8 @@ type patchOperation struct {
 	request    schema.Request
 	// hasClientCondition means that the client has named the versions, and gets PreconditionFailed instead of a retry.
 	hasClientCondition bool
+	// versionReadAt is the end of the last read.
+	versionReadAt instant
 }
 
 func (g *Gateway) startPatch(submission *Submission) {
@@ -32,12 +38,18 @@ func (g *Gateway) startPatch(submission *Submission) {
 		return
 	}
 	o.hasClientCondition = len(o.request.Patch.ExpectedVersions) > 0
-	o.readVersion()
+	o.readVersion(minLeaseDuration)
 }
 
-// readVersion uses GetAvailability, which does not wait for transactions in doubt.
-func (o *patchOperation) readVersion() {
-	o.startStep(&schema.Request{Operation: schema.GetAvailability, Owner: o.request.Owner}, o.receiveVersion)
+// readVersion uses GetAvailability, which does not wait for transactions in doubt. If OnVersionRead will delay the
+// write, it also makes other patches wait for leaseDuration.
+func (o *patchOperation) readVersion(leaseDuration time.Duration) {
+	read := schema.Request{Operation: schema.GetAvailability, Owner: o.request.Owner}
+	if g := o.gateway; o.submission.OnVersionRead != nil {
+		o.request.Key = codec.AppendUint(nil, g.firstID+uint64(len(g.pending))) // The ID of the next call is unique.
+		read.Operation, read.Key, read.Amount = schema.LeaseSKU, o.request.Key, int64(leaseDuration)
+	}
+	o.startStep(&read, o.receiveVersion)
 }
 
 func (o *patchOperation) receiveVersion(read schema.Response) {
@@ -53,14 +65,14 @@ func (o *patchOperation) receiveVersion(read schema.Response) {
 		o.writePatch()
 		return
 	}
-	o.submission.suspendedPatch = o
+	o.submission.suspendedPatch, o.versionReadAt = o, o.gateway.now
 	o.submission.OnVersionRead()
 }
 
 func (o *patchOperation) writePatch() {
 	o.startStep(&o.request, func(written schema.Response) {
 		if written.Code == schema.PreconditionFailed && !o.hasClientCondition {
-			o.readVersion()
+			o.readVersion(minLeaseDuration + 2*(o.gateway.now-o.versionReadAt))
 		} else {
 			o.finish(written)
 		}

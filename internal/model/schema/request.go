@@ -49,6 +49,8 @@ const (
 	Export   // any group: Argument, Cursor, Limit; Page
 
 	GetAdjustment // order group: Owner (SKU), Key; Record
+	// LeaseSKU is a GetAvailability that delays the next LeaseSKU until a PatchSKU with the same Key, or for Amount nanoseconds.
+	LeaseSKU // inventory group: Owner, Key, Amount; Availability
 	operationEnd
 )
 
@@ -160,7 +162,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	switch r.Operation {
 	case Checkout:
 		buffer = r.Cart.append(buffer)
-	case Deposit, Withdrawal, Adjustment:
+	case Deposit, Withdrawal, Adjustment, LeaseSKU:
 		buffer = codec.AppendInt(buffer, r.Amount)
 	case Refund, GetOrder, GetCharge:
 		buffer = codec.AppendBool(r.Order.append(buffer), r.Restock)
@@ -205,7 +207,7 @@ func (r *Request) Decode(data []byte) error {
 	switch r.Operation {
 	case Checkout:
 		r.Cart.read(&reader)
-	case Deposit, Withdrawal, Adjustment:
+	case Deposit, Withdrawal, Adjustment, LeaseSKU:
 		r.Amount = reader.ReadInt()
 	case Refund, GetOrder, GetCharge:
 		r.Order, r.Restock = readOrderID(&reader), reader.ReadBool()

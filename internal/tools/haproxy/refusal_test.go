@@ -169,6 +169,13 @@ func TestRequestWithLargestHeadAndBodyIsResent(t *testing.T) {
 	expectStatus(t, conn, http.StatusOK)
 }
 
+func TestPatchThatExceedsTheBufferIsForwarded(t *testing.T) {
+	conn := startProxy(t, Options{}, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }).dial()
+	_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\n%s\r\nContent-Length: 60000\r\n\r\n%60000s", patchTarget, conditionHeader, "{}")
+	requireNoError(t, err)
+	expectStatus(t, conn, http.StatusOK)
+}
+
 func TestEarlyRefusalOfUploadReachesClient(t *testing.T) {
 	p := startProxy(t, Options{}, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
 	for range 10 {

@@ -25,15 +25,22 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.Unavailable)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeIfReadable(caller, request, encoded)
+	case request.Operation == schema.LeaseSKU:
+		request.Operation = schema.GetAvailability
+		p.leader.leases.addRequest(p.now, caller, request)
 	default:
-		p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
-			if isConfirmed {
-				p.serveRead(caller, request)
-			} else {
-				p.responder.RespondCode(caller, schema.NotLeader)
-			}
-		})
+		p.confirmRead(caller, request)
 	}
+}
+
+func (p *Participant) confirmRead(caller rpc.Caller, request *schema.Request) {
+	p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
+		if isConfirmed {
+			p.serveRead(caller, request)
+		} else {
+			p.responder.RespondCode(caller, schema.NotLeader)
+		}
+	})
 }
 
 // serveRead runs at the read point. It waits for the reservations that exist then, since any may already be reported
