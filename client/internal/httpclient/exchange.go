@@ -70,8 +70,8 @@ type Exchange struct {
 	// Until QueueDeadline, a wait for a connection times out only if the server has answered nothing for Timeout.
 	// A retry would join the same queue at its end.
 	QueueDeadline time.Duration
-	// IsTransfer marks a large request or response. Until QueueDeadline, its Timeout restarts whenever its HTTP/2 connection
-	// carries a part of any body. A retry would only send the same bytes over the same slow link again.
+	// IsTransfer marks a large request or response. Until QueueDeadline, its Timeout restarts whenever HTTP/2 delivers a part
+	// of its response, of its body, or of a body ahead of that. A retry would only send the same bytes over the same slow link again.
 	IsTransfer bool
 	// BatchSize is the number of operations in a batch request, and otherwise 0.
 	BatchSize int
@@ -83,6 +83,9 @@ type Exchange struct {
 	sentBytes  int
 	sendWindow int
 	response   partialResponse
+	// lastMarker is the number of the last transfer marker that precedes the body's end or its blocked rest.
+	lastMarker uint64
+	progressAt time.Duration
 }
 
 // HandlerBytes is the size that is prefetched for a response. It covers the exchange and the state of its handler,

@@ -252,3 +252,27 @@ func TestTransferOutlastsItsTimeoutWhileItProgresses(t *testing.T) {
 		t.Fatalf("got %d bytes and the error %v, expected %d bytes", len(actual.Body), actual.err, partCount*partSize)
 	}
 }
+
+func TestTransferTimesOutBesideOtherTransfers(t *testing.T) {
+	h, _ := startServer(t, &Pool{MaxConnections: 1}, nil, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(w, r.Body)
+		if r.URL.Path == "/silent" {
+			<-r.Context().Done()
+		}
+	})
+	sendTransfer := func(path string) resultChannel {
+		results := make(resultChannel, 1)
+		request := Request{Method: http.MethodPost, Path: []byte(path), Body: []byte("body")}
+		h.Send(&Exchange{Request: request, Handler: results, Timeout: time.Second, QueueDeadline: Now() + time.Hour, IsTransfer: true})
+		return results
+	}
+	silent := sendTransfer("/silent")
+	for start := time.Now(); len(silent) == 0; time.Sleep(time.Millisecond) {
+		if <-sendTransfer("/"); time.Since(start) > 20*time.Second {
+			t.Fatal("the unanswered transfer has not timed out after 20 s")
+		}
+	}
+	if err := (<-silent).err; !errors.Is(err, ErrTimeout) {
+		t.Fatalf("got the error %v, expected %v", err, ErrTimeout)
+	}
+}

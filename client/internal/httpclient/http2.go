@@ -34,8 +34,6 @@ type http2Connection struct {
 	load, maxStreams atomic.Int64
 	// hasReceived is set by each read of the socket, and cleared by each sweep.
 	hasReceived atomic.Bool
-	// hasTransferred is hasReceived for the progress of bodies in either direction.
-	hasTransferred atomic.Bool
 
 	// nextWriteAt is the earliest time at which a busy connection writes a few requests.
 	nextWriteAt atomic.Int64
@@ -63,7 +61,7 @@ type http2Connection struct {
 	smoothedLatency time.Duration
 	latency         latencySum
 	silence         silenceDetector
-	transferredAt   time.Duration
+	markers         transferMarkers
 
 	http2Reader
 }

@@ -134,14 +134,7 @@ func (c *http2Connection) handleHeaderFragment(id uint32, fragment []byte, isCom
 	return nil
 }
 
-func (c *http2Connection) recordTransfer() {
-	if !c.hasTransferred.Load() {
-		c.hasTransferred.Store(true)
-	}
-}
-
 func (c *http2Connection) consumeWindow(size uint32) {
-	c.recordTransfer()
 	c.consumedBytes += size
 	if c.consumedBytes < maxResponseBytes/16 {
 		return
@@ -210,9 +203,7 @@ func (c *http2Connection) handlePing(frame *http2.PingFrame) {
 	case !frame.IsAck():
 		_ = c.writer.WritePing(true, frame.Data)
 		c.wakeWriter()
-	case frame.Data == transferPing:
-		c.recordTransfer()
-	default:
+	case !c.markers.observeAcknowledgment(frame.Data, c.receivedAt):
 		c.silence.roundTrips.Observe(c.receivedAt - decodePingTime(frame.Data))
 	}
 }

@@ -71,6 +71,7 @@ func (c *http2Connection) applyPart(part *responsePart) {
 	}
 	part.err = e.response.addPart(part)
 	if !part.isLast && part.err == nil {
+		e.progressAt = c.receivedAt
 		return
 	}
 	part.exchange = e

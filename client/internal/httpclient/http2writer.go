@@ -117,7 +117,7 @@ func (c *http2Connection) startStreams() {
 		id, e := c.nextStreamID, c.queue[count]
 		c.nextStreamID += 2
 		c.streams.Add(id, e)
-		e.sentAt, e.sendWindow = now, c.initialStreamWindow
+		e.sentAt, e.sendWindow, e.lastMarker = now, c.initialStreamWindow, c.markers.sent
 		c.writeHeaders(id, e)
 		if !c.writeBody(id, e) {
 			c.blockedIDs = append(c.blockedIDs, id)
@@ -149,7 +149,8 @@ func (c *http2Connection) writeBody(id uint32, e *Exchange) bool {
 		}
 		_ = c.writer.WriteData(id, size == len(rest), rest[:size])
 		if e.IsTransfer {
-			_ = c.writer.WritePing(false, transferPing) // The socket's buffer hides how much the server has received.
+			_ = c.writer.WritePing(false, c.markers.encodeNext())
+			e.lastMarker = c.markers.sent
 		}
 		e.sentBytes += size
 		e.sendWindow -= size

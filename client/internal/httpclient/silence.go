@@ -46,10 +46,7 @@ func (d *silenceDetector) isSilent() bool {
 	return d.duration >= pingDelay+d.roundTrips.GetTimeout(minPingTimeout, d.maxPingTimeout)
 }
 
-// transferPing follows each frame of a large body.
-var transferPing [8]byte
-
-// Any other PING carries its send time, which its acknowledgement repeats.
+// A PING that is no transfer marker carries its send time, which its acknowledgement repeats.
 func encodePingTime(sentAt time.Duration) (payload [8]byte) {
 	binary.BigEndian.PutUint64(payload[:], uint64(sentAt))
 	return payload

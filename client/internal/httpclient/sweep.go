@@ -40,8 +40,6 @@ type sweep struct {
 	activity        Activity
 	latency         latencySum
 	failures        failures
-	// transferredAt is that of the HTTP/2 connection that is being swept.
-	transferredAt time.Duration
 }
 
 // Sweep ends the exchanges that have timed out or were cancelled, and reports stalled ones to their handlers.
@@ -79,7 +77,7 @@ func (s *sweep) inspect(e *Exchange, isSilent bool) bool {
 		waitStartedAt = max(waitStartedAt, s.answeredAt)
 	}
 	if e.IsTransfer && s.now < e.QueueDeadline {
-		waitStartedAt = max(waitStartedAt, s.transferredAt)
+		waitStartedAt = max(waitStartedAt, e.progressAt)
 	}
 	err := e.checkCancellation()
 	switch {
@@ -135,20 +133,18 @@ func (c *http2Connection) sweepStreams(s *sweep) {
 		_ = c.writer.WritePing(false, encodePingTime(Now()))
 		c.wakeWriter()
 	}
-	if c.hasTransferred.Swap(false) {
-		c.transferredAt = s.now
-	}
-	s.transferredAt = c.transferredAt
 	isSilent, previousCount := c.silence.isSilent(), len(s.failures)
 	c.takeArrivals() // The writer may be blocked in a write.
 	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
 	for id, e := range c.streams.All() {
+		c.markers.updateProgress(e)
 		if s.inspect(e, isSilent) {
 			c.cancelStream(id)
 		} else if !isSilent && s.now-e.sentAt < min(e.Timeout, StallThreshold) {
 			break // The later streams are younger.
 		}
 	}
+	c.markers.swept = c.markers.acknowledged
 	// TCP's retransmission backoff would delay the recovery of a silent connection.
 	if isSilent && len(s.failures) > previousCount && (c.load.Load() == 0 || c.silence.duration >= redialTimeout) {
 		closeSocket(c.socket)
