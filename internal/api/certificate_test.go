@@ -3,9 +3,11 @@ package api
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,7 +33,6 @@ func (f *fixture) installCertificate(notBefore, notAfter time.Time) {
 
 func TestInvalidCertificateIsRefusedAtReloadAndReportedAtExpiry(t *testing.T) {
 	f := newFixture(t, respondWithCommit)
-	f.send("GET /healthz", "").expectResponse(200) // This connection stays without TLS.
 	now := time.Now()
 	expiry := now.Add(time.Hour)
 	f.installCertificate(now.Add(-time.Hour), expiry)
@@ -42,6 +43,7 @@ func TestInvalidCertificateIsRefusedAtReloadAndReportedAtExpiry(t *testing.T) {
 			t.Errorf("expected an error with %q, got %v", expected, err)
 		}
 	}
+	f.scheme, f.client.Transport = "https", &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}} // The certificate is self-signed.
 	f.send("GET /metrics", "").expectResponse(200, fmt.Sprintf("checkoutdb_certificate_expiry_timestamp_seconds{certificate=\"api\"} %d\n", expiry.Unix()))
 
 	// A node that restarts after the expiry serves its peers, reports the problem and still reloads.

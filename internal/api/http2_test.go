@@ -13,7 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// enableTLS applies to new connections, and returns the configuration of a client.
+// enableTLS ends the plain connections, and returns the configuration of a client.
 func (f *fixture) enableTLS() *tls.Config {
 	certificate, authority, err := f.config.LoadPeerCredentials(f.config.Nodes[0])
 	requireNoError(f.t, err)
