@@ -15,9 +15,11 @@ def run_test(binary, is_control):
         require(wait_until(lambda: "order-0" in cluster.get_leaders(), 90), "order-0 has no leader")
         wait_until(lambda: cluster.send_request("p1", "GET", path)[0] == 200, 5)
         status_code = cluster.send_request("p1", "GET", path, timeout=30)[0]
+        problems = sorted({problem["kind"] for node in rebooted_nodes for problem in (cluster.get_status(node) or {}).get("problems", [])
+                           if problem.get("group") == "order-0"})
         cluster.start_nodes(other_nodes)
         require(wait_until(lambda: cluster.send_request("p1", "GET", path)[0] == 200, 90), "the read fails with all nodes")
-        return status_code != 200, f"the read got {status_code} until the other replica set returned"
+        return status_code != 200, f"the read got {status_code} until the other replica set returned; order-0 reported {problems}"
 
 
 run_script(run_test)

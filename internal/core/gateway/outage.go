@@ -14,11 +14,18 @@ const (
 	// minStallDuration exceeds the latency at which an overload begins to give late answers.
 	minStallDuration = 750 * time.Millisecond
 	outageMemory     = 2 * DefaultTimeout
+	// outageProbeInterval leaves a probe time to fail within outageMemory.
+	outageProbeInterval = outageMemory - DefaultTimeout - time.Second
 )
 
 // stall is the last period in which calls of a flow waited in vain, while no answer came late. They waited for an
 // unavailable group or row, and not for capacity.
-type stall struct{ start, end instant }
+type stall struct {
+	start, end instant
+	// confirmedAt is the last failure without a short timeout, which a distant group would miss even if it were healthy.
+	// probedAt is when a call was last exempt from one, to renew that evidence.
+	confirmedAt, probedAt instant
+}
 
 func (g *Gateway) observeLateResponse(from message.Port, code schema.Code) {
 	if code == schema.OK || code == schema.Overloaded {
@@ -47,6 +54,9 @@ func (g *Gateway) observeFailure(p *pendingCall) {
 		s.start = start
 	}
 	s.end = g.now
+	if !p.hasShortTimeout {
+		s.confirmedAt = g.now
+	}
 }
 
 func (g *Gateway) isStalled(p *pendingCall) bool {
@@ -67,7 +77,15 @@ func (s *stall) explains(start instant) bool {
 
 // needsShortTimeout reports whether a new call could delay the other items of its batch.
 func (g *Gateway) needsShortTimeout(p *pendingCall) bool {
-	return len(p.submission.Calls) > 1 && g.hasOutage(p) && p.getOperation() == schema.Checkout
+	if len(p.submission.Calls) == 1 || !g.hasOutage(p) || p.getOperation() != schema.Checkout {
+		return false
+	}
+	s := &g.getFlow(p).stall
+	if g.now-max(s.confirmedAt, s.probedAt) >= outageProbeInterval {
+		s.probedAt = g.now
+		return false
+	}
+	return g.now-s.confirmedAt < outageMemory
 }
 
 func (g *Gateway) getDeadline(p *pendingCall) instant {

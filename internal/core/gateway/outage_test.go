@@ -26,8 +26,10 @@ type twoGroupModel struct {
 	responders [2]*rpc.Responder
 	now        time.Time
 	linkDelay  time.Duration
-	inFlight   []delayedMessage
-	isStalled  bool
+	// stalledGroupDelay is added to each request for stalledGroup, which lets later messages pass it.
+	stalledGroupDelay time.Duration
+	inFlight          []delayedMessage
+	isStalled         bool
 }
 
 func newTwoGroupModel() *twoGroupModel {
@@ -37,7 +39,12 @@ func newTwoGroupModel() *twoGroupModel {
 		{ID: 1, Kind: layout.Order, FirstSlot: 1, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{2}},
 	}, 0)
 	sender := senderFunc(func(sent message.Message) {
-		m.inFlight = append(m.inFlight, delayedMessage{sent, m.now.Add(m.linkDelay)})
+		arrivesAt := m.now.Add(m.linkDelay)
+		if sent.To.Port == message.GetGroupPort(stalledGroup) {
+			arrivesAt = arrivesAt.Add(m.stalledGroupDelay)
+		}
+		m.inFlight = append(m.inFlight, delayedMessage{sent, arrivesAt})
+		slices.SortStableFunc(m.inFlight, func(a, b delayedMessage) int { return a.arrivesAt.Compare(b.arrivesAt) })
 	})
 	m.gateway = New(l, message.Outbox{Sender: sender}, rand.New(rand.NewPCG(1, 1)))
 	for i := range m.servers {
@@ -121,6 +128,37 @@ func TestBatchDoesNotWaitForGroupInOutage(t *testing.T) {
 	m.run(clientTimeout)
 	if retry.Calls[0].Response.Code != schema.OK || retry.Calls[1].Response.Code != schema.OK {
 		t.Errorf("a batch without a healthy item has the responses %+v, expected it to wait", retry.Calls)
+	}
+}
+
+func TestShortTimeoutsLastAsLongAsTheOutage(t *testing.T) {
+	const clientTimeout = 500 * time.Millisecond
+	m := newTwoGroupModel()
+	m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
+	// countBatches sends batches for duration, and counts those that were unanswered and those whose distant item committed.
+	countBatches := func(duration time.Duration) (unansweredCount, committedCount int) {
+		for range duration / clientTimeout {
+			batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+			m.run(clientTimeout)
+			if batch.remainingCount > 0 {
+				unansweredCount++
+			} else if batch.Calls[1].Response.Code == schema.OK {
+				committedCount++
+			}
+			batch.IsCancelled.Store(true)
+		}
+		return unansweredCount, committedCount
+	}
+	countBatches(time.Second)
+	m.isStalled = true
+	countBatches(5 * time.Second)
+	if unansweredCount, _ := countBatches(30 * time.Second); unansweredCount > 8 {
+		t.Errorf("%d of 60 batches waited for the group in an outage, expected at most one in 4 s", unansweredCount)
+	}
+	m.isStalled = false
+	countBatches(11 * time.Second)
+	if _, committedCount := countBatches(5 * time.Second); committedCount != 10 {
+		t.Errorf("%d of 10 items committed after the outage", committedCount)
 	}
 }
 
