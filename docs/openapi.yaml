@@ -456,8 +456,9 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Error:
       description: >-
-        400, 401, 403, 408 and 413 store nothing. After 429 the outcome is unknown.
-        After 500 and 503 the outcome is unknown, except that writes_stopped stores nothing.
+        400, 401, 403, 408 and 413 store nothing. After 429 the outcome is unknown, and so it is after 421,
+        which answers an optional Checkoutdb-Cluster request header that does not match the node.
+        After 500 and 503 the outcome is unknown, except that writes_stopped, which has the header Checkoutdb-Writes-Stopped, stores nothing.
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 

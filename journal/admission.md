@@ -69,7 +69,7 @@ Every collapse had elections, and the one good run had none. A new term starts w
 and stalled clients move to followers, which then decode and forward everything. Not tried: carrying the overload state in the gateways' requests to a
 new leader.
 
-With [the allowance for saturated nodes](failure-detector.md#saturation), the simulated overload with six attempts has no election, but commits
+With [the allowance for saturated nodes](failure-detector.md#saturation-second-design), the simulated overload with six attempts has no election, but commits
 60,000, 63,000, 30,000 and 14,000/s in its four seconds and has not recovered 2 s after the last retry. The first commit after a 10 s partition
 of 2-core nodes takes 314 ms. Both tests therefore keep their easier conditions.
 

@@ -15,4 +15,5 @@ stopped before any client is switched. A new cluster that clients can reach keep
 `restore` still refuses a stored decline: a client has seen it, and the backup can have a commit under the same key.
 
 - **Cost:** reads fail between the last two steps of a resize.
+- **Test:** `e2e/testdata/knownissues/both_clusters_answer_move.py`, expected to fail.
 - **Remaining:** an operator who departs from that order gets the symptoms above.

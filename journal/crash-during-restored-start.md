@@ -7,3 +7,5 @@ Found by an independent tester of recovery (a model): every order group waited.
 **Fix.** That term is in the log.
 
 **Test.** `TestRestoredCopyServesAfterCrashOfFirstRecoveredMember`.
+
+**Cost.** None beyond the [measured total](cost-of-fixes.md).

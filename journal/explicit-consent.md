@@ -9,3 +9,5 @@ Found by an independent tester of recovery (a model): a spent balance paid again
 Another tester saw the same after a `trust-disk` under the first release, whose jump outlasted the upgrade.
 
 **Tests.** `TestTrustDiskAcceptsNoLossOfAnotherGroup`, `TestJumpInTermsIsNoConsent`.
+
+**Cost.** A loss in both databases needs consent for each.

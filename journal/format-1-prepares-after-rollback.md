@@ -7,3 +7,5 @@ Found by an independent tester of upgrades (a model), after a return to the upgr
 **Fix.** It is also sent if the participant's tally is 0. It precedes every counted commit, so no other participant can lack it.
 
 **Test.** `TestParticipantWithoutCountedCommitIsToldToAbortFormat1Prepares`.
+
+**Cost.** One more item in the stream of a participant without a counted commit.

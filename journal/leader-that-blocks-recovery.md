@@ -7,3 +7,5 @@ Found by an independent tester of recovery (a model): a rebooted zone never rejo
 **Fix.** A leader whose fence stalls for 5 s steps down, and a leader's report expires after 1 s.
 
 **Tests.** `TestLeaderWithFullFollowerYieldsToRecoveryFromReports`, `TestReportOfDeadLeaderExpires`.
+
+**Cost.** One election when a fence stalls for 5 s.

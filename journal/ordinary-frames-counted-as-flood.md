@@ -7,3 +7,5 @@
 **Fix.** Both allowances are in bytes: the window that responses have used, and one stream window per reset. The client may divide them into any number of frames.
 
 **Tests.** `TestSmallWindowUpdatesForResponsesAreNoFlood`, `TestContentInTransitForRefusedUploadsIsNoFlood`.
+
+**Cost.** A flood is recognized up to one stream window per reset later.

@@ -7,3 +7,5 @@ Found by an independent tester of recovery (a model): while the payment disks we
 **Fix.** The flag stays, and is ignored only while no member has a log.
 
 **Test.** `TestEmptyDisksStayDamagedWhileOtherDatabaseIsEmpty`.
+
+**Cost.** None beyond the [measured total](cost-of-fixes.md).

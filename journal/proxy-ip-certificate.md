@@ -7,3 +7,5 @@
 **Fix.** It has such a name from `api.pem`. Without one the command fails, since no check at all would accept any certificate of that authority.
 
 **Test.** `TestOperatorsCertificateServesIPAddresses`.
+
+**Cost.** `haproxy` fails for a certificate without a DNS name or a common name.

@@ -7,3 +7,5 @@
 **Fix.** Uploads use TCP between the hops, and HTTP/1.1 to the node. All 120 then got their status.
 
 **Test.** `TestEarlyRefusalOfUploadReachesClient`.
+
+**Cost.** One HTTP/1.1 connection to a node per upload in progress.

@@ -17,3 +17,5 @@ remains. Without those 20 ms, up to 4 of 50 still passed.
 **Limit.** HAProxy cannot probe its client. If the network between the two fails and loses the reset, only `If-Match` orders the patch.
 
 **Tests.** `TestUnconditionalPatchIsRefusedAfterPauseOfProxy`, `TestPatchThatWasClosedInAcceptQueueIsNotForwarded`.
+
+**Cost.** 20 ms per patch, and 503 for patches without an `ETag` for 5 s after a pause.

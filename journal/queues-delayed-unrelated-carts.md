@@ -15,3 +15,5 @@
 
 **Not covered.** For about the first 2 s of the doubt, the bundles still hold their other SKU. Stock that becomes free within 1.5 s of a coordinator's
 failure can still go to its prepares.
+
+**Cost.** A debit that has waited 1.5 s needs another attempt.

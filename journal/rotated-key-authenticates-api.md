@@ -9,3 +9,5 @@
   an older file keeps working. The file requires the current one. A revocation list is impossible: existing authorities may not sign one. Test: `TestOnlyRetiredNodeKeysAreRefused`.
 - **Limits:** a storefront that has only `ca.pem` still accepts the old certificate, since it has nothing that tells the two apart. A key that an
   earlier release rotated has no such name until its next rotation.
+
+**Cost.** The HAProxy file must be written again after a rotation.

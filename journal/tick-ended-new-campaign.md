@@ -7,3 +7,5 @@ Found by `TestUniformlySlowGroupElectsLastingLeader`, after other changes had mo
 **Fix.** A tick skips a candidate whose timeout is not set yet.
 
 **Test.** `TestTickDoesNotEndCampaignThatStartedWithIt`.
+
+**Cost.** None beyond the [measured total](cost-of-fixes.md).

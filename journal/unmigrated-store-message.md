@@ -7,3 +7,5 @@
 **Fix.** The problem names the old store, and says that it was not migrated.
 
 **Test.** `TestDamagedFormat1StoreIsKeptAndNotMigrated` checks the text, and fails without the fix.
+
+**Cost.** None.

@@ -7,3 +7,5 @@ Found by an independent tester of recovery (a model): all data was lost when the
 **Fix.** The [history chain](history-chain.md) also tells two bootstraps apart.
 
 **Test.** `TestVolumesThatReturnToNewClusterKeepTheirData`.
+
+**Cost.** That of the history chain.

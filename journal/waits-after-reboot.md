@@ -9,3 +9,5 @@ wait, and any other has three verified members and serves. The alternatives are 
 problem meanwhile. It now reports `unconfirmed` with the groups that it needs. The wait stays: a stock adjustment has no payment
 participant, so only that inventory group can show that it was lost. Without the wait, another tester got acknowledged writes on old disks,
 which no set of disks had afterwards (`TestOrderGroupThatLostAdjustmentWaitsForInventory`).
+
+**Tests.** `rebooted_majority_waits.py` and `reboot_waits_for_inventory.py` in `e2e/testdata/knownissues`, both expected to fail.
