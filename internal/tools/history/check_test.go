@@ -156,6 +156,7 @@ func TestCheckRejectsPlantedViolations(t *testing.T) {
 		{"lost charge", "charges", MissingEffect, func(c *Call) { c.Response.Items = c.Response.Items[:1] }},
 		{"lost refund", "charges", MissingEffect, func(c *Call) { c.Response.Items[0].Status = client.StatusCommitted }},
 		{"charge of another amount", "charge", WrongRow, func(c *Call) { c.Response.Amount++ }},
+		{"order of another total", "orders", WrongRow, func(c *Call) { c.Response.Items[0].Total++ }},
 		{"refunded without a refund", "charges", WrongRow, func(c *Call) { c.Response.Items[1].Status = client.StatusRefunded }},
 		{"list out of order", "charges", WrongRow, func(c *Call) { slices.Reverse(c.Response.Items) }},
 		{"negative stock", "stock", NegativeQuantity, func(c *Call) { c.Response.Stock = -1 }},
