@@ -54,7 +54,7 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	if p.leader == nil {
 		return nil
 	}
-	p.leader.leases.releaseLease(p.now, &request)
+	p.leader.leases.releaseLease(p.now, &request, code)
 	caller := p.leader.writers[0]
 	p.leader.writers = p.leader.writers[1:]
 	switch {

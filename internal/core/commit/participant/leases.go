@@ -19,6 +19,9 @@ const (
 	maxLeaseWaiterCount = 32
 	// leaseWaiterLifetime exceeds the interval at which a gateway resends a request whose client still waits.
 	leaseWaiterLifetime = 2 * time.Second
+	// retryWindow is how long a lease waits for the retry of a patch whose version was outdated. Behind the other waiters,
+	// a retry with a version that its client has read would be outdated again.
+	retryWindow = 100 * time.Millisecond
 )
 
 type leaseRequest struct {
@@ -33,6 +36,8 @@ type skuLease struct {
 	holder    []byte
 	expiresAt time.Time
 	waiters   []leaseRequest
+	// awaitsRetry gives the lease to the next new request. isRetry then keeps that one from passing it on in turn.
+	awaitsRetry, isRetry bool
 }
 
 // leaseTable is a leader's leases.
@@ -58,6 +63,8 @@ func (t *leaseTable) addRequest(now time.Time, caller rpc.Caller, request *schem
 	case index >= 0:
 		lease.waiters[index].caller.Discard()
 		lease.waiters[index] = added
+	case lease.awaitsRetry:
+		t.grantLease(now, lease, added)
 	case len(lease.waiters) == maxLeaseWaiterCount:
 		t.refuse(caller, schema.Expired)
 	default:
@@ -67,9 +74,14 @@ func (t *leaseTable) addRequest(now time.Time, caller rpc.Caller, request *schem
 }
 
 // releaseLease follows the schema.PatchSKU that has the lease's key.
-func (t *leaseTable) releaseLease(now time.Time, patch *schema.Request) {
-	if lease := t.bySKU[string(patch.Owner)]; lease != nil && bytes.Equal(lease.holder, patch.Key) {
-		lease.expiresAt, t.advanceAt = now, now
+func (t *leaseTable) releaseLease(now time.Time, patch *schema.Request, code schema.Code) {
+	lease := t.bySKU[string(patch.Owner)]
+	if lease == nil || !bytes.Equal(lease.holder, patch.Key) {
+		return
+	}
+	lease.expiresAt, t.advanceAt = now, now
+	if code == schema.PreconditionFailed && !lease.isRetry {
+		lease.expiresAt, lease.awaitsRetry = now.Add(retryWindow), true
 	}
 }
 
@@ -100,8 +112,14 @@ func (t *leaseTable) grantToFirstWaiter(now time.Time, lease *skuLease) {
 		t.refuse(first.caller, schema.Expired)
 		return
 	}
-	lease.holder, lease.expiresAt = first.request.Key, now.Add(min(time.Duration(first.request.Amount), maxLeaseDuration))
-	t.serveRead(first.caller, first.request)
+	lease.awaitsRetry = false
+	t.grantLease(now, lease, first)
+}
+
+func (t *leaseTable) grantLease(now time.Time, lease *skuLease, holder leaseRequest) {
+	lease.holder, lease.expiresAt = holder.request.Key, now.Add(min(time.Duration(holder.request.Amount), maxLeaseDuration))
+	lease.awaitsRetry, lease.isRetry = false, lease.awaitsRetry
+	t.serveRead(holder.caller, holder.request)
 }
 
 func (t *leaseTable) refuseWaiters() {

@@ -39,9 +39,9 @@ func TestLeasesServeOnePatchOfEachSKUAtATime(t *testing.T) {
 	requestLeases("peg", "x")
 	expectEvents(0, "a x")
 	requestLeases("tent", "a")
-	table.releaseLease(now, newRequest("tent", "b"))
+	table.releaseLease(now, newRequest("tent", "b"), schema.OK)
 	expectEvents(0, "a")
-	table.releaseLease(now, newRequest("tent", "a"))
+	table.releaseLease(now, newRequest("tent", "a"), schema.OK)
 	expectEvents(0, "b")
 	expectEvents(time.Second, "c")
 	requestLeases("tent", "d")
@@ -50,6 +50,18 @@ func TestLeasesServeOnePatchOfEachSKUAtATime(t *testing.T) {
 	if len(table.bySKU)+len(table.leases) > 0 || !table.advance(now).IsZero() {
 		t.Fatalf("the idle table has the leases %v", table.bySKU)
 	}
+	// An outdated patch has one retry before the waiters, if that comes in time.
+	requestLeases("tent", "outdated", "silent", "last")
+	expectEvents(0, "outdated")
+	table.releaseLease(now, newRequest("tent", "outdated"), schema.PreconditionFailed)
+	expectEvents(0, "")
+	requestLeases("tent", "silent", "retry")
+	expectEvents(0, "retry")
+	table.releaseLease(now, newRequest("tent", "retry"), schema.PreconditionFailed)
+	expectEvents(0, "silent")
+	table.releaseLease(now, newRequest("tent", "silent"), schema.PreconditionFailed)
+	expectEvents(retryWindow, "last")
+	expectEvents(time.Second, "")
 	for i := range maxLeaseWaiterCount + 1 {
 		requestLeases("tent", fmt.Sprint(i))
 	}
