@@ -26,6 +26,11 @@ var knownIssueSymptoms = map[string]string{
 	"undetected_rollback_of_decline.py":  `^BUG: the cancelled key got 201$`,
 	"accepted_change_of_lost_row.py":     `^BUG: an intact account's checkout did not commit$`,
 	"adjacent_lost_tables.py":            `^BUG: the accounts are refused$`,
+	"decline_after_disconnect.py":        `^BUG: the retry got not_on_sale, `,
+	"restore_reorders_old_backup.py":     `^BUG: the feed has order.committed, order.committed, order.refunded$`,
+	"route_needs_three_relays.py":        `^BUG: the checkout committed only after the links returned, `,
+	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
+	"http2_refusal_of_upload.py":         `^BUG: curl got no status: curl: \(92\) `,
 }
 
 // TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.

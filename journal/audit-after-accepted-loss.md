@@ -12,6 +12,6 @@ Recomputing `supplied` from the records was rejected: a backup has no records of
 **Cost.** The metadata of checkpoints has version 3, with each stream's highest attempt.
 
 **Limits.** The keys are not listed if the order group lost them, or if the participant's copy is from an earlier release. A write whose
-prepare waited behind a later one at the moment of the copy is only counted.
+prepare waited behind a later one at the moment of the copy is only counted. `e2e/testdata/knownissues/audit_counts_lost_deposit.py` shows the first case, and is expected to fail.
 
 **Test.** `TestAuditListsEveryCommitOfAcceptedLoss`.

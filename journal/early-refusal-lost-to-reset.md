@@ -9,3 +9,6 @@
 **Cost.** That much kernel memory, and a longer wait for the refusal during a flood.
 
 **Test.** `TestRefusedUploadsCanFinishBeforeReadingTheRefusal`.
+
+**Remaining.** Over HTTP/2, the node follows its refusal of a long upload with `RST_STREAM`, as RFC 9113 allows, and curl 7.88 and Java 17 then drop the response
+(`e2e/testdata/knownissues/http2_refusal_of_upload.py`, expected to fail).

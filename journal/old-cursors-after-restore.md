@@ -7,4 +7,4 @@
 - **Second attempt:** over HTTP/2, the first kept the target only if that field itself passed the limit. An independent tester (a model) found the gap.
 - **Tests:** `TestFeedCursorOfLargerClusterIsInvalidated`, `TestForeignCursorIsInvalidatedWhicheverFieldExceedsTheLimit`, `TestVersion1CursorStaysValid`.
 - **Cost:** a damaged cursor of version 1 also gets 410.
-- **Remaining:** HTTP/2 ends the connection at four times the limit, which takes a cursor of over 2,000 order groups. A proxy, or a client that enforces the node's announced limit, can refuse a large cursor itself.
+- **Remaining:** HTTP/2 ends the connection at 16 times the limit, which no cursor reaches: 4,096 order groups are allowed 64 KiB, and a node of the smallest cluster answered 125,000 bytes with 410. A proxy, or a client that enforces the node's announced limit, can refuse a large cursor itself.

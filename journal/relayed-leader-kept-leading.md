@@ -13,4 +13,5 @@ every majority, and two relays join any two leaders whose sets have majorities t
 
 **Test.** `TestLeaderThatReachesItsQuorumOnlyThroughARelayYields`.
 
-**Cost.** One transfer, and that node gets no group back for 5 minutes. A partition that leaves only a few links between the two majorities can still need more than two relays.
+**Cost.** One transfer, and that node gets no group back for 5 minutes. A partition that leaves only a few links between the two majorities can still need more than two relays
+(`e2e/testdata/knownissues/route_needs_three_relays.py`, expected to fail).

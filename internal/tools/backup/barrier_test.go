@@ -48,20 +48,26 @@ func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response.Result(), nil
 }
 
+// measurePause passes a barrier in a slowMemberGroup whose members have the one-digit ports.
+func measurePause(t *testing.T, ports string) (time.Duration, error) {
+	access := operator.AdminAccess{Config: new(config.Config)}
+	for _, port := range ports {
+		access.Config.Nodes = append(access.Config.Nodes, config.Node{APIAddress: "localhost:" + string(port)})
+	}
+	group, transport := new(slowMemberGroup), new(http.Transport)
+	transport.RegisterProtocol("http", group)
+	b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: &Cluster{
+		config: access.Config, client: access.NewClient(transport, time.Minute), failureCounts: make([]atomic.Uint32, 1),
+		layout: layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0),
+	}}
+	err := b.startBarrier(t.Context())
+	return group.pauseDuration, err
+}
+
 func TestPauseDoesNotWaitForSlowMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		access := operator.AdminAccess{Config: new(config.Config)}
-		for _, port := range "01234" {
-			access.Config.Nodes = append(access.Config.Nodes, config.Node{APIAddress: "localhost:" + string(port)})
-		}
-		group, transport := new(slowMemberGroup), new(http.Transport)
-		transport.RegisterProtocol("http", group)
-		b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: &Cluster{
-			config: access.Config, client: access.NewClient(transport, time.Minute), failureCounts: make([]atomic.Uint32, 1),
-			layout: layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0),
-		}}
-		if err := b.startBarrier(t.Context()); err != nil || group.pauseDuration >= firstPauseTimeout {
-			t.Errorf("the barrier returned the error %v after a pause of %v, expected under %v", err, group.pauseDuration, firstPauseTimeout)
+		if duration, err := measurePause(t, "01234"); err != nil || duration >= firstPauseTimeout {
+			t.Errorf("the barrier returned the error %v after a pause of %v, expected under %v", err, duration, firstPauseTimeout)
 		}
 	})
 }
