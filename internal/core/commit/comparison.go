@@ -9,8 +9,8 @@ import (
 type Provenance struct {
 	// Leadership is from the last HistoryItem of the coordinator's group.
 	Leadership replication.HistoryPoint
-	// IsConfirmed is false while the participant's disks may be old copies. HasShortLogs means that they are.
-	IsConfirmed, HasShortLogs bool
+	// IsCurrent is false if the participant may have returned to a copy with the coordinator. HasShortLogs means that its disks are old.
+	IsCurrent, HasShortLogs bool
 	// BackupID is that of the restore that it has started, or 0.
 	BackupID    uint64
 	IsRestoring bool
@@ -18,7 +18,7 @@ type Provenance struct {
 
 // Append appends the encoding of p.
 func (p Provenance) Append(buffer []byte) []byte {
-	buffer = codec.AppendBool(codec.AppendBool(p.Leadership.Append(buffer), p.IsConfirmed), p.HasShortLogs)
+	buffer = codec.AppendBool(codec.AppendBool(p.Leadership.Append(buffer), p.IsCurrent), p.HasShortLogs)
 	return codec.AppendBool(codec.AppendUint(buffer, p.BackupID), p.IsRestoring)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -35,6 +36,26 @@ type ReconciliationTerms struct {
 // HasShortLogs reports whether the group has recovered from five disks that are known to be old, and is not yet reconciled.
 func (t *ReconciliationTerms) HasShortLogs() bool {
 	return t.Confirmation.RestoredTerm > 0 && t.Reconciled <= t.Confirmation.RestoredTerm
+}
+
+// AccusationCommand starts the log command, of any group, that continues with the arguments of History.SetAccused.
+const AccusationCommand = 163
+
+// ProposeAccusation logs isAccused if that is a change.
+func (t *ReconciliationTerms) ProposeAccusation(proposer *replication.Proposer, peer layout.GroupID, isAccused bool) {
+	if t.History.IsAccused(peer) != isAccused {
+		proposer.Propose(codec.AppendBool(codec.AppendUint([]byte{AccusationCommand}, uint64(peer)), isAccused))
+	}
+}
+
+// ApplyAccusation executes the rest of an AccusationCommand.
+func (t *ReconciliationTerms) ApplyAccusation(reader *codec.Reader) {
+	t.History.SetAccused(layout.GroupID(reader.ReadUint()), reader.ReadBool())
+}
+
+// DeniesCopy reports whether a group that has recovered can still tell that it has not returned to a copy with peer.
+func (t *ReconciliationTerms) DeniesCopy(peer layout.GroupID) bool {
+	return t.Confirmation.HasQuorumAtMarks || t.History.IsAccused(peer)
 }
 
 // Reconciliation is a leader's comparison of its history with what its peers know of it. They are the participants of an

@@ -38,6 +38,8 @@ type witness struct {
 	group      *layout.Group
 	hasReplied [layout.ReplicaCount]bool
 	terms      [layout.ReplicaCount]uint64
+	// restored has the members whose last reply showed an old disk that no peer has confirmed.
+	restored memberMask
 }
 
 // listWitnesses pairs the first group of each database with every group of the other one. The relation is symmetric
@@ -88,14 +90,15 @@ func (g *raftGroup) isBootstrapPending() bool {
 }
 
 func (g *raftGroup) tickBootstrap() {
-	if !g.hasEmptyLog() || g.host.tickCount%bootstrapQueryTicks != 1 {
+	mayBeRestored := g.recovery != nil && !g.recovery.hasFloor && g.recovery.countRolledBackDisks() >= quorumSize
+	if !g.hasEmptyLog() && !mayBeRestored || g.host.tickCount%bootstrapQueryTicks != 1 {
 		return
 	}
 	for i := range g.bootstrap.witnesses {
 		w := &g.bootstrap.witnesses[i]
 		payload := newPayload(message.BootstrapQuery, w.group.ID, 8, uint64(g.ID), g.host.incarnation)
 		for member, node := range w.group.Members {
-			if w.terms[member] < bootstrappedTerm {
+			if mayBeRestored || w.terms[member] < bootstrappedTerm {
 				g.host.Outbox.Send(message.Address{Node: node, Port: message.ReplicationPort}, payload)
 			}
 		}
@@ -105,12 +108,14 @@ func (g *raftGroup) tickBootstrap() {
 func (g *raftGroup) answerBootstrapQuery(from message.Address, reader *codec.Reader) {
 	group, nonce := layout.GroupID(reader.ReadUint()), reader.ReadUint()
 	if reader.Err() == nil && g.host.syncedSequence >= g.bootstrap.termSequence {
-		g.host.Outbox.Send(from, newPayload(message.BootstrapReply, group, 8, uint64(g.ID), nonce, g.log.hardState.Term))
+		state := &g.log.hardState
+		isRestored := state.Damage == raftlog.RolledBack || state.IsUnconfirmed() && state.RestoredTerm >= state.ConfirmedTerm && state.RestoredTerm > 0
+		g.host.Outbox.Send(from, newPayload(message.BootstrapReply, group, 8, uint64(g.ID), nonce, state.Term, encodeBool(isRestored)))
 	}
 }
 
 func (g *raftGroup) receiveBootstrapReply(from layout.NodeID, reader *codec.Reader) {
-	group, nonce, term := layout.GroupID(reader.ReadUint()), reader.ReadUint(), reader.ReadUint()
+	group, nonce, term, isRestored := layout.GroupID(reader.ReadUint()), reader.ReadUint(), reader.ReadUint(), reader.ReadBool()
 	if reader.Err() != nil || nonce != g.host.incarnation {
 		return
 	}
@@ -118,6 +123,7 @@ func (g *raftGroup) receiveBootstrapReply(from layout.NodeID, reader *codec.Read
 		w := &g.bootstrap.witnesses[i]
 		if member := w.group.FindMember(from); w.group.ID == group && member >= 0 {
 			w.hasReplied[member], w.terms[member] = true, max(w.terms[member], term)
+			w.restored = w.restored&^(1<<member) | memberMask(encodeBool(isRestored))<<member
 		}
 	}
 	if g.log.hardState.Term == 0 && g.hasEmptyLog() && g.describeBootstrapWait(0) == "" {

@@ -63,7 +63,9 @@ var (
 type checkpointMetadata struct {
 	chain           historyChain
 	peerLeaderships map[layout.GroupID]HistoryPoint
-	machine         []byte
+	// accusedPeers is sorted; see History.SetAccused.
+	accusedPeers []layout.GroupID
+	machine      []byte
 }
 
 func (m checkpointMetadata) encode() []byte {
@@ -75,12 +77,16 @@ func (m checkpointMetadata) encode() []byte {
 	for _, group := range slices.Sorted(maps.Keys(m.peerLeaderships)) {
 		buffer = m.peerLeaderships[group].Append(codec.AppendUint(buffer, uint64(group)))
 	}
+	buffer = codec.AppendUint(buffer, uint64(len(m.accusedPeers)))
+	for _, group := range m.accusedPeers {
+		buffer = codec.AppendUint(buffer, uint64(group))
+	}
 	return append(buffer, m.machine...)
 }
 
 // decodeMetadata takes the metadata of a checkpoint at index.
 func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
-	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, encoded}
+	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, nil, encoded}
 	if rest, hasID := bytes.CutPrefix(encoded, lastIDPrefix); hasID {
 		m.chain[0], m.machine = HistoryPoint{Index: index, ID: byteOrder.Uint64(rest)}, rest[historyIDSize:]
 	} else if rest, hasChain := bytes.CutPrefix(encoded, chainPrefix); hasChain {
@@ -92,6 +98,9 @@ func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
 		for range reader.ReadCount() {
 			group := layout.GroupID(reader.ReadUint())
 			m.peerLeaderships[group] = ReadHistoryPoint(&reader)
+		}
+		for range reader.ReadCount() {
+			m.accusedPeers = append(m.accusedPeers, layout.GroupID(reader.ReadUint()))
 		}
 		m.machine = reader.PeekRest()
 	}

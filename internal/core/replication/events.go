@@ -56,6 +56,8 @@ type Confirmation struct {
 	IsPending, IsOverdue bool
 	// IsDiskTrusted means that the group has recovered by trust-disk, which accepts the loss of its own writes.
 	IsDiskTrusted bool
+	// HasQuorumAtMarks means that its last recovery was not from copies, as far as the marks show.
+	HasQuorumAtMarks bool
 	// RecoveryTerm and, while IsPending is set, RestoredTerm are those of raftlog.HardState.
 	RecoveryTerm, RestoredTerm uint64
 }

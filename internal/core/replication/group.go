@@ -96,7 +96,7 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
 		announcer: leaders.NewAnnouncer(h.Layout, replica.Group, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
 		log:       memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
-		bootstrap: bootstrap{witnesses: listWitnesses(h.Layout, replica.Group)},
+		bootstrap: bootstrap{witnesses: listWitnesses(h.Layout, replica.Group)}, confirmation: confirmation{hasReachedMark: stored.HasReachedMark},
 	}
 	g.set = h.joinReplicaSet(g)
 	if stored.HardState.Term == 0 {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -58,4 +59,20 @@ func (h History) GetPeerLeadership(peer layout.GroupID) HistoryPoint {
 // SetPeerLeadership changes replicated state, so only StateMachine.Apply may call it.
 func (h History) SetPeerLeadership(peer layout.GroupID, leadership HistoryPoint) {
 	h.replica.peerLeaderships[peer] = leadership
+}
+
+// IsAccused returns the last value of SetAccused.
+func (h History) IsAccused(peer layout.GroupID) bool {
+	return slices.Contains(h.replica.accusedPeers, peer)
+}
+
+// SetAccused records whether this group has seen that the logs of peer are short. The record survives a reboot, but not a
+// return to a copy, so it tells the two apart. Only StateMachine.Apply may call it.
+func (h History) SetAccused(peer layout.GroupID, isAccused bool) {
+	peers := &h.replica.accusedPeers
+	if index, isFound := slices.BinarySearch(*peers, peer); isAccused && !isFound {
+		*peers = slices.Insert(*peers, index, peer)
+	} else if !isAccused && isFound {
+		*peers = slices.Delete(*peers, index, index+1)
+	}
 }

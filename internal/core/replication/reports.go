@@ -26,7 +26,8 @@ type recoveryReport struct {
 	// isEpochPending means that the member has not yet stored the receiver's disk epoch.
 	isEpochPending bool
 	// lacksWrites means that its log lacks entries of the receiver that are or may be committed.
-	lacksWrites bool
+	lacksWrites    bool
+	hasReachedMark bool
 	// receivedTick counts the ticks of the protocolClock.
 	receivedTick int
 }
@@ -49,7 +50,7 @@ func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
 		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
 		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence),
-		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member))))
+		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)), encodeBool(report.hasReachedMark)))
 	return report
 }
 
@@ -65,7 +66,7 @@ func (g *raftGroup) createReport() *recoveryReport {
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
-		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm,
+		hasReachedMark: g.confirmation.hasReachedMark, conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm,
 	}
 }
 
@@ -77,7 +78,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	incarnation := reader.ReadUint()
 	report.recoveryTerm, report.restoredTerm = sender.recoveryTerm, sender.restoredTerm
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
-	report.lacksWrites = reader.ReadBool()
+	report.lacksWrites, report.hasReachedMark = reader.ReadBool(), reader.ReadBool()
 	if reader.Err() != nil {
 		return
 	}
@@ -115,11 +116,11 @@ type reportSummary struct {
 	term, commit, recoveryTerm uint64
 	floor                      position
 	// restoredTerm is that of the members whose logs end at floor.
-	restoredTerm                     uint64
-	hasLeader                        bool
-	silentMembers, rolledBackMembers []layout.NodeID
-	damageCounts                     map[raftlog.Damage]int
-	verifiedCount, pendingEpochCount int
+	restoredTerm                                       uint64
+	hasLeader                                          bool
+	silentMembers, rolledBackMembers                   []layout.NodeID
+	damageCounts                                       map[raftlog.Damage]int
+	verifiedCount, reachedMarkCount, pendingEpochCount int
 	// isExcluded means that a quorum or a leader has another history than this replica.
 	isExcluded bool
 	// contestedMembers have a conflict that no quorum decides.
@@ -152,6 +153,7 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
 		s.recoveryTerm = max(s.recoveryTerm, report.recoveryTerm)
 		s.verifiedCount += int(encodeBool(report.isVerified))
+		s.reachedMarkCount += int(encodeBool(report.hasReachedMark))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
 		if s.floor.isBefore(report.last) {
 			s.floor, s.restoredTerm = report.last, 0
@@ -175,11 +177,6 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		}
 	}
 	return s
-}
-
-// isRestoredCopy reports whether an operator has restored all disks, which must have the same result with and without a reboot.
-func (s *reportSummary) isRestoredCopy() bool {
-	return s.damageCounts[raftlog.RolledBack] == layout.ReplicaCount
 }
 
 // describeReportWait returns the reason for which the reports give no floor, or "".
@@ -210,7 +207,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return "the other members to learn from the other database that the cluster is new"
 	case emptyCount > maxDamagedDiskCount:
 		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
-	case damagedCount > maxDamagedDiskCount && !s.isRestoredCopy():
+	case damagedCount > maxDamagedDiskCount && !g.isRestoredCopy(s):
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
 	case s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
@@ -238,9 +235,10 @@ func (g *raftGroup) adoptReports() {
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
 			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, bootstrappedTerm), 0
 		}
+		g.confirmation.hasQuorumAtMarks = summary.reachedMarkCount >= quorumSize
 		state.ConfirmedTerm = min(state.ConfirmedTerm, summary.floor.term)
 		state.RaiseRecoveryTerm(summary.recoveryTerm)
-		if state.RestoredTerm = summary.restoredTerm; summary.isRestoredCopy() {
+		if state.RestoredTerm = summary.restoredTerm; g.isRestoredCopy(&summary) {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			state.RestoredTerm = term
 		}

@@ -88,4 +88,6 @@ type GroupLog struct {
 	// BaseIndex is the index before Entries[0]; without entries, it is the last index that the log had.
 	BaseIndex uint64
 	Entries   []Entry
+	// HasReachedMark means that the disk has not returned to a copy since it last served on this machine. That verifies nothing.
+	HasReachedMark bool
 }

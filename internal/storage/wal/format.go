@@ -162,10 +162,11 @@ func parseFrame(data []byte, previousChecksum uint32) (result frame, isValid boo
 // segmentStart is a segment's decoded first frame.
 type segmentStart struct {
 	segmentHeader
-	version uint32
-	tagKey  uint64
-	groups  []groupSummary
-	frame   frame
+	version  uint32
+	tagKey   uint64
+	ancestry ancestry
+	groups   []groupSummary
+	frame    frame
 }
 
 // parseSegmentStart returns nil, and no error, if data does not start with an intact header.
@@ -191,6 +192,11 @@ func parseSegmentStart(data []byte) (*segmentStart, error) {
 	if err == nil && version >= firstTaggedVersion {
 		_, err = binary.Decode(first.payload[size:], byteOrder, &start.tagKey)
 		size += tagSize
+	}
+	if err == nil && version >= firstTaggedVersion {
+		var ancestrySize int
+		start.ancestry, ancestrySize, err = parseAncestry(first.payload[size:])
+		size += ancestrySize
 	}
 	if err == nil {
 		start.groups, err = parseSummaries(first.payload[size:], version)

@@ -37,9 +37,10 @@ type Options struct {
 
 // Log is an open write-ahead log.
 type Log struct {
-	options Options
-	lineage lineageID
-	last    position
+	options  Options
+	lineage  lineageID
+	ancestry ancestry
+	last     position
 	// tagKey is the secret of computeTag. Each segment inherits it from the previous one.
 	tagKey uint64
 	// voidSequence is the highest sequence among the frames that corruption has made void. New frames exceed it.

@@ -91,7 +91,7 @@ func RevokeMark(runFiles FileSystem) error {
 }
 
 // selectMark chooses the mark by which a log of lineage is judged.
-func (r *recovery) selectMark(lineage lineageID) error {
+func (r *recovery) selectMark(lineage lineageID, ancestors ancestry) error {
 	selected, err := readMark(r.options.RunFiles, markFileName)
 	r.isMarkCurrent = selected != nil && (selected.Lineage == lineage || !selected.isProvisional)
 	if err == nil && !r.isMarkCurrent {
@@ -101,7 +101,7 @@ func (r *recovery) selectMark(lineage lineageID) error {
 	if r.isMarkInherited = previous != nil && previous.Lineage == lineage && (selected == nil || selected.Lineage != lineage); r.isMarkInherited {
 		selected, r.isMarkCurrent = previous, false
 	}
-	if selected != nil {
+	if selected != nil && !ancestors.covers(selected) { // Otherwise the disk has been on another machine since.
 		r.mark, r.isMarkPresent, r.isMarkConsistent = *selected, true, true
 	}
 	return errors.Join(err, previousErr)

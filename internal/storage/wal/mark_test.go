@@ -84,3 +84,20 @@ func TestRevokedMarkDoesNotAccuseItsSuccessors(t *testing.T) {
 	requireNoError(t, log.Close())
 	h.requireUnverifiedStart(files, raftlog.Undamaged)
 }
+
+func TestMarkDoesNotAccuseDiskThatReturnsFromAnotherMachine(t *testing.T) {
+	h, files := newMemoryHarness(t, 1)
+	h.appendEntry(verifiedState)
+	old := files.Clone()
+	h.appendEntry(verifiedState)
+	firstMachine := h.runFiles.(*MemoryFileSystem)
+	for disk, expected := range map[*MemoryFileSystem]raftlog.Damage{files: raftlog.Undamaged, old: raftlog.RolledBack} {
+		for range 3 {
+			h.runFiles = NewMemoryFileSystem()
+			h.requireUnverifiedStart(disk, raftlog.Undamaged)
+			h.appendEntry(verifiedState)
+		}
+		h.runFiles = firstMachine.Clone()
+		h.requireUnverifiedStart(disk, expected)
+	}
+}

@@ -32,6 +32,7 @@ type recovery struct {
 	isMarkPresent, isMarkCurrent bool
 	// isMarkInherited means that it is from Options.PreviousRunFiles.
 	isMarkInherited bool
+	hasReachedMark  bool
 	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
 	isMarkConsistent bool
 	// tail is the data that follows the last valid frame.
@@ -60,7 +61,7 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 	}
 	logs := make(map[layout.GroupID]raftlog.GroupLog, len(l.groups))
 	for i, group := range l.groups {
-		logs[group.Group] = raftlog.GroupLog{HardState: group.HardState, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
+		logs[group.Group] = raftlog.GroupLog{HardState: group.HardState, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i], HasReachedMark: r.hasReachedMark}
 	}
 	return l, logs, nil
 }
@@ -76,8 +77,12 @@ func (r *recovery) recoverLog() error {
 	reachesMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage && r.mark.Last.Sequence <= r.last.Sequence
 	isProven := reachesMark && r.isMarkCurrent && !r.isStartMissing() && r.damage == nil
 	// A new lineage that has the marked writes takes over their evidence. Otherwise their mark would later accuse this log.
-	r.mayHaveServed = reachesMark && !r.mark.isProvisional
+	r.hasReachedMark = reachesMark && !r.mark.isProvisional
+	r.mayHaveServed = r.hasReachedMark
 	if !isProven {
+		if len(r.segments) > 0 {
+			r.ancestry = r.ancestry.extend(ancestor{r.lineage, r.last.Sequence})
+		}
 		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
 			return err
 		}
@@ -115,7 +120,7 @@ func (r *recovery) replayFiles() (voidNames []string, err error) {
 	}
 	if len(stored) > 0 {
 		newest := stored[len(stored)-1]
-		if err := r.selectMark(newest.Lineage); err != nil {
+		if err := r.selectMark(newest.Lineage, newest.ancestry); err != nil {
 			return nil, err
 		}
 		r.firstNeeded = newest.FirstNeeded
@@ -210,7 +215,7 @@ func (r *recovery) replaySegment(stored storedSegment, end position) error {
 	r.segments = append(r.segments, &segment{
 		name: stored.name, number: stored.Number, fileSize: len(data), maxIndexes: make([]uint64, len(r.groups)),
 	})
-	r.lineage, r.tagKey, r.version = stored.Lineage, stored.tagKey, stored.version
+	r.lineage, r.ancestry, r.tagKey, r.version = stored.Lineage, stored.ancestry, stored.tagKey, stored.version
 	for _, summary := range stored.groups {
 		if i, isKnown := r.groupIndexes[summary.Group]; isKnown {
 			if summary.LastIndex != r.groups[i].LastIndex {

@@ -55,7 +55,7 @@ func (l *Log) startSegment() error {
 		l.tagKey = byteOrder.Uint64(header.Salt[:])
 	}
 	payload, headerErr := binary.Append(nil, byteOrder, header)
-	payload, groupsErr := appendSummaries(byteOrder.AppendUint64(payload, l.tagKey), l.groups, formatVersion)
+	payload, groupsErr := appendSummaries(l.ancestry.append(byteOrder.AppendUint64(payload, l.tagKey)), l.groups, formatVersion)
 	if err := errors.Join(headerErr, groupsErr); err != nil {
 		return err
 	}

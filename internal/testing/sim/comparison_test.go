@@ -192,3 +192,52 @@ func TestParticipantWithoutCountedCommitIsToldToAbortFormat1Prepares(t *testing.
 		requireEqual(fmt.Sprint("whether group ", inventoryGroup, " was sent the item"), slices.ContainsFunc(s.held, isForInventory), true)
 	})
 }
+
+func TestReportedShortLogsOutliveRebootOfPeers(t *testing.T) {
+	for _, group := range []layout.GroupID{orderGroup, inventoryGroup} {
+		runScript(t, func(s *scenario) {
+			copies := s.copyCluster()
+			read := s.executeUnsharedWrite(group)
+			s.healAndSettle()
+			s.restoreWithoutReboot(copies[group])
+			s.requireRollbackReport(group)
+			s.runFor(time.Second)
+			s.restartNodes(true, s.nodes...)
+			s.requireRefusal(read)
+			s.restoreGroups(slices.Delete(copies, int(group), int(group)+1)...) // That completes a consistent copy.
+			s.runFor(3 * time.Second)
+			s.executeCheckouts("after", 1)
+		})
+	}
+}
+
+// The upgrade from the first release revokes every mark, so that every group recovers.
+func TestShortLogsAreRefusedBesidePeersWithRevokedMarks(t *testing.T) {
+	for _, group := range []layout.GroupID{orderGroup, inventoryGroup} {
+		runScript(t, func(s *scenario) {
+			old := s.copyGroup(group)
+			read := s.executeUnsharedWrite(group)
+			s.healAndSettle()
+			for _, n := range s.nodes {
+				n.stopProcess(false)
+				requireEqual("the error of RevokeMark", wal.RevokeMark(n.disk.runFiles), nil)
+			}
+			s.restoreWithoutReboot(old)
+			s.healFaults()
+			s.requireRefusal(read)
+		})
+	}
+}
+
+func TestConsistentCopyServesIfOneMachinePerSetHasRebooted(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		copies := s.copyCluster()
+		s.executeCheckouts("lost", 1)
+		s.healAndSettle()
+		for _, group := range scenarioGroups {
+			s.listMembers(group)[s.random.IntN(layout.ReplicaCount)].stopProcess(true)
+		}
+		s.restoreWithoutReboot(copies...)
+		s.executeCheckouts("after", 1)
+	})
+}

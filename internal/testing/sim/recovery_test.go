@@ -187,6 +187,8 @@ func TestAcknowledgementFromBeforeTheFenceDoesNotStallRecovery(t *testing.T) {
 			if messageType, _ := m.Open(); messageType == message.RecoveryFence {
 				fenceCount++
 				for _, acknowledgement := range s.held {
+					body, _ := splitTrailer(acknowledgement.Payload) // Its own trailer has a stale disk epoch.
+					acknowledgement.Payload = slices.Concat(body, s.groups[orderGroup].leaderTrailer)
 					s.transmit(acknowledgement)
 				}
 				s.held = nil

@@ -108,6 +108,8 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 		}
 	case commit.MaintenanceCommand:
 		c.applyMaintenance(now, reader.PeekRest())
+	case commit.AccusationCommand:
+		c.terms.ApplyAccusation(&reader)
 	case reconciledCommand:
 		c.terms.Reconciled = reader.ReadUint()
 	case peerCommand:

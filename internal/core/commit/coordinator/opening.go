@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -53,13 +54,15 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 			opening.Tally.Add(id)
 		}
 	}
-	comparison := l.compareProvenance(opening.Provenance)
+	comparison := l.compareProvenance(s.group, opening.Provenance)
 	comparison.Coordinator, comparison.Participant = l.tallies[s.group], opening.Tally
 	if opening.LacksLeadership {
 		comparison.ParticipantLoss = commit.MissingLeadership
 	}
 	if !comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
-		s.matched = nil
+		if s.matched = nil; comparison.ParticipantLoss == commit.ShortLogs {
+			l.terms.ProposeAccusation(l.proposer, s.group, true)
+		}
 		s.sendComparison(from, comparison)
 		s.recordComparison(comparison)
 		return
@@ -72,20 +75,20 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 }
 
 // compareProvenance returns a Comparison without tallies.
-func (l *leader) compareProvenance(participant commit.Provenance) (c commit.Comparison) {
+func (l *leader) compareProvenance(group layout.GroupID, participant commit.Provenance) (c commit.Comparison) {
 	switch {
 	case !l.terms.History.ContainsPoint(participant.Leadership):
 		c.CoordinatorLoss = commit.MissingLeadership
 	case l.lacksRestore(participant):
 		c.CoordinatorLoss = commit.MissingRestore
 	// A participant that has returned to a copy too stays unconfirmed until this group is reconciled; see openStreams.
-	case l.terms.HasShortLogs() && participant.IsConfirmed:
+	case l.terms.HasShortLogs() && participant.IsCurrent:
 		c.CoordinatorLoss = commit.ShortLogs
 	}
 	switch backupID := l.getRestoredBackupID(); {
 	case backupID != 0 && backupID != participant.BackupID: // Every group starts a restore before any finishes it.
 		c.ParticipantLoss = commit.MissingRestore
-	case participant.HasShortLogs && l.terms.Confirmation.RecoveryTerm < participant.Leadership.Term:
+	case participant.HasShortLogs && (l.terms.Confirmation.RecoveryTerm < participant.Leadership.Term || l.terms.DeniesCopy(group)):
 		c.ParticipantLoss = commit.ShortLogs
 	}
 	return c
@@ -142,7 +145,9 @@ func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint
 // logPeerLeadership follows the answer to the second batch, which only a confirmed participant gives. The leadership
 // of one on old disks would make its latest disks look rolled back.
 func (s *outgoingStream) logPeerLeadership() {
-	if l := s.leader; l.terms.History.GetPeerLeadership(s.group) != s.peerLeadership {
+	l := s.leader
+	l.terms.ProposeAccusation(l.proposer, s.group, false)
+	if l.terms.History.GetPeerLeadership(s.group) != s.peerLeadership {
 		l.proposer.Propose(s.peerLeadership.Append(codec.AppendUint([]byte{peerCommand}, uint64(s.group))))
 	}
 }
@@ -167,7 +172,7 @@ func (s *outgoingStream) receivePosition(now time.Time, from message.Address, po
 	isSameStream := position.Term == s.leader.term && (provenance.Leadership == leadership || position.Number == commit.OpeningNumber+1)
 	switch {
 	case !s.isOpen:
-	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)) && s.leader.compareProvenance(provenance).ParticipantLoss == 0:
+	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)) && s.leader.compareProvenance(s.group, provenance).ParticipantLoss == 0:
 		s.lostSince = time.Time{}
 		s.sendComparison(from, commit.Comparison{})
 	default:

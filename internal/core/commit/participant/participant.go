@@ -151,6 +151,8 @@ func (p *Participant) Apply(now time.Time, command []byte) {
 		err = p.applyBatchWithRows(&reader)
 	case commit.MaintenanceCommand:
 		p.applyMaintenance(reader.PeekRest())
+	case commit.AccusationCommand:
+		p.terms.ApplyAccusation(&reader)
 	case reconciledCommand:
 		p.terms.Reconciled = reader.ReadUint()
 	case catalogCommand:

@@ -45,10 +45,12 @@ func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 }
 
 func (p *Participant) getProvenance(coordinator layout.GroupID) commit.Provenance {
+	leadership := p.terms.History.GetPeerLeadership(coordinator)
+	// A payment group's tallies omit only the writes of the first release, which precede every known leadership.
+	hasUntalliedWrites := p.group.Kind == layout.Inventory || leadership == replication.HistoryPoint{}
 	return commit.Provenance{
-		Leadership: p.terms.History.GetPeerLeadership(coordinator), IsConfirmed: !p.terms.Confirmation.IsPending,
-		// A payment group has no writes that its tallies omit.
-		HasShortLogs: p.terms.HasShortLogs() && p.group.Kind == layout.Inventory,
+		Leadership: leadership, IsCurrent: !p.terms.Confirmation.IsPending || p.terms.DeniesCopy(coordinator),
+		HasShortLogs: p.terms.HasShortLogs() && hasUntalliedWrites,
 		BackupID:     p.maintainer.BackupID, IsRestoring: p.maintainer.Mode == schema.Restoring,
 	}
 }
@@ -64,6 +66,7 @@ func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commi
 
 func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.StreamStart) {
 	p.terms.History.SetPeerLeadership(coordinator, start.Leadership)
+	p.terms.History.SetAccused(coordinator, false)
 	p.maintainer.BackupID = cmp.Or(start.BackupID, p.maintainer.BackupID)
 	if p.leader != nil {
 		p.leader.reconciliation.ExpireConsent(coordinator)
@@ -74,6 +77,9 @@ func (p *Participant) receiveTallies(reader *codec.Reader) {
 	header, comparison := commit.ReadHeader(reader), commit.ReadComparison(reader)
 	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
 		return
+	}
+	if comparison.CoordinatorLoss == commit.ShortLogs {
+		p.terms.ProposeAccusation(p.leader.proposer, header.Group, true)
 	}
 	if p.leader.reconciliation.Compare(header.Group, comparison) {
 		p.leader.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, p.leader.proposer.GetTerm()))
