@@ -13,6 +13,6 @@ all members outlived the return of the latest disks (1 of 600 random runs), so i
 
 **Limit.** After a reboot the marks are gone. If the lost part has only declines, creations or patches, every disk equals one of
 a cluster that never got those requests, so no fix exists short of storing each of them in both databases.
-If the peers have rebooted, the disks equal a consistent copy, which must serve.
+If the peers have rebooted before they saw the short logs, the disks equal a consistent copy, which must serve.
 
 **Tests.** `TestFiveShortLogsRefuseWithoutLostCommit`, `TestRolledBackOrderGroupConfirmsNoParticipant`, `TestConsistentCopyServesWhicheverSetsHaveRebooted`.
