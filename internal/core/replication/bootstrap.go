@@ -90,7 +90,7 @@ func (g *raftGroup) isBootstrapPending() bool {
 }
 
 func (g *raftGroup) tickBootstrap() {
-	mayBeRestored := g.recovery != nil && !g.recovery.hasFloor && g.recovery.countRolledBackDisks() >= quorumSize
+	mayBeRestored := g.recovery != nil && !g.recovery.hasFloor && g.recovery.countRestoredDisks() >= quorumSize
 	if !g.hasEmptyLog() && !mayBeRestored || g.host.tickCount%bootstrapQueryTicks != 1 {
 		return
 	}
@@ -109,8 +109,7 @@ func (g *raftGroup) answerBootstrapQuery(from message.Address, reader *codec.Rea
 	group, nonce := layout.GroupID(reader.ReadUint()), reader.ReadUint()
 	if reader.Err() == nil && g.host.syncedSequence >= g.bootstrap.termSequence {
 		state := &g.log.hardState
-		isRestored := state.Damage == raftlog.RolledBack || state.IsUnconfirmed() && state.RestoredTerm >= state.ConfirmedTerm && state.RestoredTerm > 0
-		g.host.Outbox.Send(from, newPayload(message.BootstrapReply, group, 8, uint64(g.ID), nonce, state.Term, encodeBool(isRestored)))
+		g.host.Outbox.Send(from, newPayload(message.BootstrapReply, group, 8, uint64(g.ID), nonce, state.Term, encodeBool(state.MayBeRestored())))
 	}
 }
 

@@ -26,8 +26,8 @@ type recoveryReport struct {
 	// isEpochPending means that the member has not yet stored the receiver's disk epoch.
 	isEpochPending bool
 	// lacksWrites means that its log lacks entries of the receiver that are or may be committed.
-	lacksWrites    bool
-	hasReachedMark bool
+	lacksWrites                   bool
+	hasReachedMark, mayBeRestored bool
 	// receivedTick counts the ticks of the protocolClock.
 	receivedTick int
 }
@@ -50,15 +50,12 @@ func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
 		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
 		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence),
-		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)), encodeBool(report.hasReachedMark)))
+		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)), encodeBool(report.hasReachedMark), encodeBool(report.mayBeRestored)))
 	return report
 }
 
 func (g *raftGroup) createReport() *recoveryReport {
 	state := g.log.hardState
-	if state.Term > 0 && state.Term == state.RestoredTerm {
-		state.Damage = max(state.Damage, raftlog.RolledBack) // The other members must still be able to count five restored disks.
-	}
 	if g.detached != nil {
 		state.Damage = raftlog.Corrupt
 	}
@@ -66,7 +63,8 @@ func (g *raftGroup) createReport() *recoveryReport {
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
-		hasReachedMark: g.confirmation.hasReachedMark, conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm,
+		hasReachedMark: g.confirmation.hasReachedMark, mayBeRestored: state.MayBeRestored(),
+		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm,
 	}
 }
 
@@ -78,7 +76,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	incarnation := reader.ReadUint()
 	report.recoveryTerm, report.restoredTerm = sender.recoveryTerm, sender.restoredTerm
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
-	report.lacksWrites, report.hasReachedMark = reader.ReadBool(), reader.ReadBool()
+	report.lacksWrites, report.hasReachedMark, report.mayBeRestored = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	if reader.Err() != nil {
 		return
 	}

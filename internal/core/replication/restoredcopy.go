@@ -13,14 +13,17 @@ import (
 // lagging one, so a witness must show that the other database has returned to a copy too.
 func (g *raftGroup) isRestoredCopy(s *reportSummary) bool {
 	const minCount = layout.ReplicaCount - 1
-	count := s.damageCounts[raftlog.RolledBack]
-	return count == layout.ReplicaCount || count == minCount && s.damageCounts[raftlog.Corrupt] == 0 &&
+	if s.damageCounts[raftlog.Corrupt] > 0 {
+		return false
+	}
+	count := g.recovery.countRestoredDisks()
+	return count == layout.ReplicaCount || count == minCount &&
 		slices.ContainsFunc(g.bootstrap.witnesses, func(w witness) bool { return bits.OnesCount8(uint8(w.restored)) >= minCount })
 }
 
-func (r *recovery) countRolledBackDisks() (count int) {
+func (r *recovery) countRestoredDisks() (count int) {
 	for _, report := range r.reports {
-		if report != nil && report.damage == raftlog.RolledBack {
+		if report != nil && report.mayBeRestored {
 			count++
 		}
 	}

@@ -46,6 +46,11 @@ func (s *HardState) IsUnconfirmed() bool {
 	return s.RecoveryTerm > 0 && s.ConfirmedTerm <= s.RecoveryTerm
 }
 
+// MayBeRestored reports whether the disk is known to be old, or has recovered with five such disks and is not confirmed since.
+func (s *HardState) MayBeRestored() bool {
+	return s.Damage == RolledBack || s.RestoredTerm > 0 && s.ConfirmedTerm <= s.RestoredTerm
+}
+
 // RaiseRecoveryTerm reports whether term is higher than RecoveryTerm was.
 func (s *HardState) RaiseRecoveryTerm(term uint64) (isRaised bool) {
 	if term <= s.RecoveryTerm {

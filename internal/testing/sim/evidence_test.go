@@ -199,3 +199,27 @@ func TestUnfinishedRecoveryDoesNotEndVerificationOfLaterDisk(t *testing.T) {
 		s.executeCheckouts("key", 1)
 	})
 }
+
+// Only the member with the longest log is verified when it campaigns. The other database has rebooted, so it is no witness.
+func TestRestoredCopyServesAfterCrashDuringFirstElection(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		copies, members := s.copyCluster(), s.listMembers(orderGroup)
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgApp) })
+		s.sendCall(s.newRead(orderGroup), members[0]) // The read adds an entry.
+		s.runFor(20 * time.Millisecond)
+		copies[orderGroup].images[members[0]] = members[0].disk.clone()
+		s.releaseMessages()
+		s.executeCheckouts("lost", 1)
+		s.healAndSettle()
+		s.hasSeveralHistories = true
+		for _, n := range s.listMembers(paymentGroup) {
+			n.stopProcess(true)
+		}
+		s.restoreWithoutReboot(copies...)
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgApp) })
+		s.runUntil("an append of the first leader", func() bool { return len(s.held) > 0 })
+		s.restartNodes(false, members...)
+		s.held, s.network.intercept = nil, nil
+		s.executeCheckouts("after", 1)
+	})
+}
