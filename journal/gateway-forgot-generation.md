@@ -15,4 +15,4 @@ which had worked before. Such a gateway now needs only an up-to-date `cluster.to
 **Tests.** `TestRestartedGatewayRefusesReplacedMachine` fails without the fix. `TestUnsavedGenerationIsProblem` covers the problem, and
 `TestGatewayWithoutUsableDirectoryFollowsItsClusterFile` the second version.
 
-**Cost.** After a replacement, a gateway without a writable directory of its own is cut off until it gets the new `cluster.toml`. Gateways can then no longer share a directory.
+**Cost.** After a replacement, a gateway without a writable directory of its own is cut off until it gets the new `cluster.toml`.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,12 +14,17 @@ import (
 // it as long as its cluster file is up to date.
 
 func (n *node) loadGatewayGenerations() error {
-	_, err := os.Stat(filepath.Join(n.DataDirectory, generationsFileName))
+	path := filepath.Join(n.DataDirectory, generationsFileName)
+	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	}
 	if err := n.openDirectory(0); err != nil {
-		return err
+		// Another gateway may own the directory. It replaces the file atomically, so reading needs no lock.
+		if stored, readError := readGenerations(path, len(n.generations)); readError == nil && isCoveredBy(stored, n.generations) {
+			return nil
+		}
+		return fmt.Errorf("%w; give this gateway the newest cluster file, or a directory of its own", err)
 	}
 	return n.mergeStoredGenerations("")
 }
@@ -33,9 +39,13 @@ func (n *node) saveGatewayGenerations(generations []uint32) (err error) {
 	if err == nil {
 		return nil
 	}
-	if loaded, loadError := n.loadClusterFile(); loadError == nil &&
-		slices.EqualFunc(generations, listGenerations(loaded), func(known, configured uint32) bool { return known <= configured }) {
+	if loaded, loadError := n.loadClusterFile(); loadError == nil && isCoveredBy(generations, listGenerations(loaded)) {
 		return nil
 	}
 	return err
+}
+
+// isCoveredBy reports whether no generation in known exceeds that in configured.
+func isCoveredBy(known, configured []uint32) bool {
+	return slices.EqualFunc(known, configured, func(a, b uint32) bool { return a <= b })
 }
