@@ -96,10 +96,8 @@ func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex ui
 	defer r.rows.Free()
 	defer func() { releaseFiles(r.patches) }()
 	salvage := damaged.Salvage()
-	for _, keys := range salvage.LostRanges {
-		if err := r.fetchRange(keys, sources); err != nil {
-			return err
-		}
+	if fetched, err := r.fetchRanges(salvage.LostRanges, sources); err != nil {
+		return errors.Join(err, r.commitPartialRepair(damaged, fetched))
 	}
 	if err := r.writePatch(); err != nil {
 		return err

@@ -40,6 +40,16 @@ func (c *contents) replaceFiles(inputs []*file, output *file) bool {
 	return true
 }
 
+// insertFileAfter makes f the next newer file after previous, and reports whether previous was present.
+func (c *contents) insertFileAfter(previous, f *file) bool {
+	files := c.files[f.table]
+	end := slices.Index(files, previous) + 1
+	if end > 0 {
+		c.files[f.table] = slices.Concat(files[:end], []*file{f}, files[end:])
+	}
+	return end > 0
+}
+
 // isConsistent is false from a repair that added rows of entries after the checkpoint until a checkpoint covers them.
 func (c *contents) isConsistent() bool {
 	return !slices.ContainsFunc(c.listFiles(), func(f *file) bool { return f.newestIndex > c.checkpoint.Index })
