@@ -32,6 +32,15 @@ func TestStatusFailsWhileDatabasesAreCutFromEachOther(t *testing.T) {
 	c.RequireCommand("status", "--wait", "2m")
 }
 
+func TestStatusFailsWhileGatewayIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
+	c.RequireNoError(c.Isolate(t.Context(), "gateway-1"))
+	waitForStatusFailure(t, c, "checkouts fail at node gateway-1", "--wait", "2s")
+	c.RequireNoError(c.Heal(t.Context()))
+	c.RequireCommand("status", "--wait", "2m")
+}
+
 func TestStatusWaitsForFollowerThatCannotSend(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

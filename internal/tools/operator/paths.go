@@ -26,14 +26,25 @@ func (c *Client) ProbeReadiness(ctx context.Context, node config.Node) (control.
 	return stats.Readiness, err
 }
 
-// CheckPaths returns an error, and sets report.FailedPaths, unless every order group gets commits from its participants.
-// No replica's own view shows a cut between groups.
+// CheckPaths returns an error, and sets report.FailedPaths, unless every order group gets commits from its participants,
+// and every gateway reaches it. No replica's own view shows a cut between groups, or around a gateway.
 func (c *Client) CheckPaths(ctx context.Context, report *Report) error {
 	// A leader is in contact with a quorum, unlike a node that is cut off by itself.
 	index := slices.IndexFunc(report.Nodes, func(node NodeReport) bool { return node.LeaderCount > 0 && node.Error == "" })
 	if index < 0 {
 		return nil
 	}
+	err := c.checkPathsFrom(ctx, report, index)
+	for i, node := range report.Nodes {
+		if err == nil && node.Role == config.RoleGateway && node.Error == "" {
+			err = c.checkPathsFrom(ctx, report, i)
+		}
+	}
+	return err
+}
+
+// checkPathsFrom uses the probes of report.Nodes[index].
+func (c *Client) checkPathsFrom(ctx context.Context, report *Report, index int) error {
 	waitContext, cancel := context.WithTimeoutCause(ctx, pathTimeout, fmt.Errorf("probed for %s", pathTimeout))
 	defer cancel()
 	hasPassed := map[string]bool{}
@@ -44,17 +55,17 @@ func (c *Client) CheckPaths(ctx context.Context, report *Report) error {
 		}
 		report.FailedPaths = nil
 		if err != nil {
-			report.FailedPaths = []string{err.Error()}
+			report.FailedPaths = []string{fmt.Sprintf("cannot probe node %s: %v", report.Nodes[index].Name, err)}
 		}
 		for _, probe := range readiness {
 			if failure := probe.DescribeFailure(); failure == "" {
 				hasPassed[probe.Group] = true
 			} else if !hasPassed[probe.Group] {
-				report.FailedPaths = append(report.FailedPaths, failure+"; check the network and the disks")
+				report.FailedPaths = append(report.FailedPaths, fmt.Sprintf("checkouts fail at node %s: %s; check the network and the disks", report.Nodes[index].Name, failure))
 			}
 		}
 		if len(report.FailedPaths) > 0 {
-			return fmt.Errorf("checkouts fail at node %s: %s", report.Nodes[index].Name, report.FailedPaths[0])
+			return errors.New(report.FailedPaths[0])
 		}
 		return nil
 	})
