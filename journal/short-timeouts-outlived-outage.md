@@ -12,4 +12,4 @@
 
 **Test.** `TestShortTimeoutsLastAsLongAsTheOutage`.
 
-**Cost.** During an outage, one batch in 4 s may wait as before. Such a distant group's items can get 503 for 10 s after its outage.
+**Cost.** During an outage, one batch in 4 s per event loop may wait as before. Such a distant group's items can get 503 for 10 s after its outage.

@@ -2,7 +2,9 @@ package csvimport
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"slices"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -116,5 +118,16 @@ func updateRow(ctx context.Context, store Store, update change) error {
 		}
 	}
 	_, err := store.PatchSKU(ctx, update.stored.name, patch)
+	if errors.Is(err, client.ErrOutcomeUnknown) && isUpdateStored(ctx, store, update) {
+		return nil
+	}
 	return err
+}
+
+// isUpdateStored reports whether the row has the file's values. To an import it does not matter whose patch has set them.
+func isUpdateStored(ctx context.Context, store Store, update change) (isStored bool) {
+	err := findRows(ctx, store, SKUs, []string{update.stored.name}, func(stored storedRow) {
+		isStored = !slices.ContainsFunc(update.columns, func(c column) bool { return stored.values[c.field] != update.row.values[c.field] })
+	})
+	return isStored && err == nil
 }
