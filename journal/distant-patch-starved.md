@@ -6,7 +6,7 @@
 |---|---|---|
 | With a round trip of 150 ms, a patch always got 503 beside ten local patches a second | The probe lies between the read of the version and the conditional write | The read takes a lease at the SKU's leader, for which other patches' reads wait. A patch that loses anyway asks for twice the time that it took. |
 | Node's `fetch` failed with 16 concurrent patches | After nine conflicts the probe became a `100 Continue`, which it refuses | Leases avoid the conflicts, and a tenth gives 503 |
-| Through HAProxy, a patch over 31 KiB got 503 | The proxy returns each first attempt, and cannot resend that much | Bodies over 8 KiB skip that step |
+| Through HAProxy, a patch over 31 KiB got 503 | The proxy returns each first attempt, and cannot resend that much | Bodies over 8 KiB skip that step, [if they have an `ETag`](large-patch-skipped-proxy-barrier.md) |
 
 **Rejected.** Writing without a new probe if the patched fields are unchanged: a later patch may have set them to the same values.
 

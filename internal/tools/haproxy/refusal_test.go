@@ -186,3 +186,22 @@ func TestEarlyRefusalOfUploadReachesClient(t *testing.T) {
 		expectStatus(t, conn, http.StatusUnauthorized)
 	}
 }
+
+// Such a patch cannot pass the barrier, so only an ETag can keep it from overwriting a later one.
+func TestLargeUnconditionalPatchIsRefused(t *testing.T) {
+	var count atomic.Int64
+	p := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) { count.Add(1) })
+	for _, size := range []int{8193, 40_000} {
+		for _, header := range []string{keyHeader, "If-Match: *"} {
+			for _, format := range []string{"Content-Length: %d\r\n\r\n%[1]*s", "Transfer-Encoding: chunked\r\n\r\n%x\r\n%[1]*s\r\n0\r\n\r\n"} {
+				conn := p.dial()
+				_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\n%s\r\n%s", patchTarget, header, fmt.Sprintf(format, size, "{}"))
+				requireNoError(t, err)
+				expectStatus(t, conn, http.StatusRequestEntityTooLarge)
+			}
+		}
+	}
+	if count.Load() != 0 {
+		t.Fatalf("the node got %d patches, expected 0", count.Load())
+	}
+}
