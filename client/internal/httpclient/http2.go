@@ -62,6 +62,7 @@ type http2Connection struct {
 	latency         latencySum
 	silence         silenceDetector
 	markers         transferMarkers
+	backlog         backlogProbe
 
 	http2Reader
 }

@@ -204,6 +204,7 @@ func (c *http2Connection) handlePing(frame *http2.PingFrame) {
 		_ = c.writer.WritePing(true, frame.Data)
 		c.wakeWriter()
 	case !c.markers.observeAcknowledgment(frame.Data, c.receivedAt):
-		c.silence.roundTrips.Observe(c.receivedAt - decodePingTime(frame.Data))
+		c.backlog.lastAcknowledged = decodePingTime(frame.Data)
+		c.silence.roundTrips.Observe(c.receivedAt - c.backlog.lastAcknowledged)
 	}
 }

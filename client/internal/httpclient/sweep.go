@@ -69,20 +69,25 @@ func (h *Host) Sweep(now time.Duration) Activity {
 }
 
 // inspect reports whether the caller must remove e.
-func (s *sweep) inspect(e *Exchange, isSilent bool) bool {
+func (s *sweep) inspect(e *Exchange, isSilent bool) bool { return s.inspectStream(e, isSilent, nil) }
+
+// inspectStream lets backlog, if not nil, defer the timeout of a transfer.
+func (s *sweep) inspectStream(e *Exchange, isSilent bool, backlog *backlogProbe) bool {
 	age := s.now - e.StartedAt
 	s.activity.IsBusy, s.activity.OldestAge = true, max(s.activity.OldestAge, age)
 	waitStartedAt := max(e.StartedAt, e.sentAt)
 	if e.sentAt == 0 && s.now < e.QueueDeadline {
 		waitStartedAt = max(waitStartedAt, s.answeredAt)
 	}
+	isDeferred := false
 	if e.IsTransfer && s.now < e.QueueDeadline {
 		waitStartedAt = max(waitStartedAt, e.progressAt)
+		isDeferred = backlog != nil && backlog.deferTimeout(s.now, waitStartedAt+e.Timeout)
 	}
 	err := e.checkCancellation()
 	switch {
 	case err != nil:
-	case s.now-waitStartedAt >= e.Timeout:
+	case s.now-waitStartedAt >= e.Timeout && !isDeferred:
 		err = ErrTimeout
 	case isSilent || age >= StallThreshold:
 		err = e.Handler.HandleStall(isSilent)
@@ -130,25 +135,38 @@ func (c *http2Connection) sweepStreams(s *sweep) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.silence.advance(c.hasReceived.Swap(false), c.load.Load() > 0) {
-		_ = c.writer.WritePing(false, encodePingTime(Now()))
-		c.wakeWriter()
+		c.sendPing()
 	}
 	isSilent, previousCount := c.silence.isSilent(), len(s.failures)
 	c.takeArrivals() // The writer may be blocked in a write.
 	c.removeQueued(func(e *Exchange) bool { return s.inspect(e, isSilent) })
 	for id, e := range c.streams.All() {
 		c.markers.updateProgress(e)
-		if s.inspect(e, isSilent) {
+		backlog := &c.backlog
+		if c.silence.duration >= e.Timeout/2 { // Nothing arrives that its response could be behind.
+			backlog = nil
+		}
+		if s.inspectStream(e, isSilent, backlog) {
 			c.cancelStream(id)
 		} else if !isSilent && s.now-e.sentAt < min(e.Timeout, StallThreshold) {
 			break // The later streams are younger.
 		}
 	}
 	c.markers.swept = c.markers.acknowledged
+	if c.backlog.isPingDue {
+		c.sendPing()
+	}
 	// TCP's retransmission backoff would delay the recovery of a silent connection.
 	if isSilent && len(s.failures) > previousCount && (c.load.Load() == 0 || c.silence.duration >= redialTimeout) {
 		closeSocket(c.socket)
 	}
 	s.latency.add(c.latency)
 	c.latency = latencySum{}
+}
+
+// sendPing needs the mutex.
+func (c *http2Connection) sendPing() {
+	c.backlog.sentAt, c.backlog.isPingDue = Now(), false
+	_ = c.writer.WritePing(false, encodePingTime(c.backlog.sentAt))
+	c.wakeWriter()
 }

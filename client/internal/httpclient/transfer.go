@@ -39,3 +39,20 @@ func (m *transferMarkers) updateProgress(e *Exchange) {
 		e.progressAt = max(e.progressAt, m.acknowledgedAt)
 	}
 }
+
+// backlogProbe tells a missing response from one that waits behind others on a slow link. The acknowledgment of a PING
+// follows all that the server has sent before.
+type backlogProbe struct {
+	// sentAt and lastAcknowledged are the send times of the last PING and of the last acknowledged one, markers aside.
+	sentAt, lastAcknowledged time.Duration
+	isPingDue                bool
+}
+
+// deferTimeout reports whether deadline has passed, but a response that was sent by then can still be in transit.
+func (p *backlogProbe) deferTimeout(now, deadline time.Duration) bool {
+	if now < deadline || p.lastAcknowledged >= deadline {
+		return false
+	}
+	p.isPingDue = p.isPingDue || p.sentAt < deadline
+	return true
+}
