@@ -6,14 +6,14 @@ had intact got 503 for good. After a failover, a leader that inherited a prepare
 **Cause.** A repair rewrote the whole file or nothing, so it dropped the received rows at the first range that no member supplied. The second symptom was a regression of
 [refusing lost rows](lost-row-stopped-group.md): the leader took over without the row, and then waited for that repair inside the commit.
 
-**Fix.** Once the repair keeps failing, it continues past such a range, and saves the received rows as a new file with the same span, directly after the damaged one.
+**Fix.** Once the repair keeps failing, it continues after such a block, and saves the received rows as a new file with the same span, directly after the damaged one.
 The rules for their log index are those of a whole repair. The damaged file stays until it can be rewritten.
 
 Letting a leader take the row as of a later index, as followers do, was rejected: it would vote on that value, and log it for its followers.
 
-**Tests.** `TestBlockThatNoReplicaHasDoesNotPreventRepairOfOthers` and `TestPartialRepairWithLaterRowsIsSavedOnlyWithLaterCheckpoint` fail without the fix.
+**Tests.** `TestBlockThatNoReplicaHasDoesNotPreventRepairOfOthers`, `TestBadBlocksNextToLostOneAreRepaired` and `TestPartialRepairWithLaterRowsIsSavedOnlyWithLaterCheckpoint` fail without the fix.
 
 **Cost.** One small file per newly fetched set of ranges, and one per restart. The format is unchanged.
 
-**Limits.** Adjacent bad blocks are one range, so those next to the lost block stay refused. So do scans across a bad block, lookups in a damaged index table,
-and the ranges after the 16th failed one of a file.
+**Limits.** Scans across a bad block and lookups in a damaged index table stay refused. So do the rest of a block that overlaps the lost keys,
+and a file's ranges after the 16th failure. A new leader that inherits a prepare for such a row still blocks, until a repair or snapshot succeeds.

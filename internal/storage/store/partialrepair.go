@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -23,9 +24,10 @@ func (r *fileRepair) canRepairPartially() bool {
 }
 
 // fetchRanges returns the ranges that sources supplied completely, and the first error.
-func (r *fileRepair) fetchRanges(ranges []sstable.KeyRange, sources []RepairSource) (fetched []rangeID, firstError error) {
+func (r *fileRepair) fetchRanges(salvage sstable.Salvage, sources []RepairSource) (fetched []rangeID, firstError error) {
 	failedCount := 0
-	for _, keys := range ranges {
+	for queue := slices.Clip(salvage.LostRanges); len(queue) > 0; queue = queue[1:] {
+		keys := queue[0]
 		err := r.fetchRange(keys, sources)
 		if err == nil {
 			fetched = append(fetched, rangeID{string(keys.First), string(keys.Last)})
@@ -34,6 +36,15 @@ func (r *fileRepair) fetchRanges(ranges []sstable.KeyRange, sources []RepairSour
 		firstError = cmp.Or(firstError, err)
 		if failedCount++; failedCount == maxFailedRangeCount || !r.canRepairPartially() {
 			break
+		}
+		// The sources may have the blocks on either side of the one at which they stopped.
+		ends := salvage.LostBlockEnds
+		failed, _ := slices.BinarySearchFunc(ends, r.request.keys.First, bytes.Compare)
+		if failed > 0 && bytes.Compare(ends[failed-1], keys.First) >= 0 {
+			fetched = append(fetched, rangeID{string(keys.First), string(ends[failed-1])})
+		}
+		if failed < len(ends) && bytes.Compare(ends[failed], keys.Last) < 0 {
+			queue = append(queue, sstable.KeyRange{First: append(slices.Clip(ends[failed]), 0), Last: keys.Last})
 		}
 	}
 	return fetched, firstError

@@ -99,3 +99,20 @@ func TestPartialRepairWithLaterRowsIsSavedOnlyWithLaterCheckpoint(t *testing.T) 
 	waitForSave(store)
 	requireAccounts(t, openTestStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), Options{}), partialRepairRowCount/4, 2)
 }
+
+func TestBadBlocksNextToLostOneAreRepaired(t *testing.T) {
+	_, store := openWithBadBlocks(t, 45, 46, 47, 48, 49, 50, 51, 52, 53, 54, 55)
+	_, peer := openWithBadBlocks(t, 50)
+	if lost := store.reader.version.files[state.Rows][0].Salvage().LostRanges; len(lost) != 1 {
+		t.Fatalf("the lost ranges are %q, expected one", lost)
+	}
+	failRepairs(t, store, peer, 2)
+	store.Poll()
+	for number := range partialRepairRowCount {
+		value, _, err := store.prepareReader(state.Rows, sstable.Blocking).get(state.Rows, formatAccountKey(number))
+		expected, _, peerError := peer.prepareReader(state.Rows, sstable.Blocking).get(state.Rows, formatAccountKey(number))
+		if !bytes.Equal(value, expected) || (err == nil) != (peerError == nil) {
+			t.Fatalf("read %q with the error %v, but the peer %q with %v", value, err, expected, peerError)
+		}
+	}
+}

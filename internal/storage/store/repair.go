@@ -96,7 +96,7 @@ func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex ui
 	defer r.rows.Free()
 	defer func() { releaseFiles(r.patches) }()
 	salvage := damaged.Salvage()
-	if fetched, err := r.fetchRanges(salvage.LostRanges, sources); err != nil {
+	if fetched, err := r.fetchRanges(salvage, sources); err != nil {
 		return errors.Join(err, r.commitPartialRepair(damaged, fetched))
 	}
 	if err := r.writePatch(); err != nil {
