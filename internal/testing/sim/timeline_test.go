@@ -174,18 +174,23 @@ func (t *timeline) isServing(group *layout.Group) bool {
 	})
 }
 
-// isHealthy reports whether every group serves, and has five current replicas with equal rows and nothing in doubt.
+// isHealthy reports whether every group has one leader, five replicas with equal rows, no problem and nothing in doubt.
 func (t *timeline) isHealthy() bool {
 	for _, group := range t.layout.Groups {
-		first := t.nodes[group.Members[0]]
+		first, leaderCount := t.nodes[group.Members[0]], 0
 		for _, member := range group.Members {
 			n, status := t.nodes[member], t.nodes[member].getStatus(group.ID)
-			isCurrent := status.Leader != "" && status.State != "recovering" && status.InDoubt == 0 && status.AppliedIndex == status.CommitIndex
+			if status.State == "leader" && n.process.logs[group.ID].isConfirmed {
+				leaderCount++
+			} else if status.State != "follower" {
+				return false
+			}
+			isCurrent := status.Leader != "" && status.Problems == nil && status.InDoubt == 0 && status.AppliedIndex == status.CommitIndex
 			if !isCurrent || status.AppliedIndex != first.getStatus(group.ID).AppliedIndex || n.process.stores[group.ID].hash != first.process.stores[group.ID].hash {
 				return false
 			}
 		}
-		if !t.isServing(&group) {
+		if leaderCount != 1 {
 			return false
 		}
 	}
