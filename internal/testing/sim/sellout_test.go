@@ -320,23 +320,29 @@ func hasAnyItem(m message.Message) bool {
 	return len(items) > 0
 }
 
+// A burst makes the waits for the accessory time out too, so both SKUs appear stalled.
 func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
-	runScriptOnGroups(t, 2, [3]int{2, 2, 1}, func(base *scenario) {
-		s := newSale(base)
-		accessory, hot := s.createFreeSKU(s.findName("accessory", 2), 50, schema.NoPurchaseLimit), s.createFreeSKU(s.findName("hot", 3), 1, schema.NoPurchaseLimit)
-		s.holdMessages(func(m message.Message) bool {
-			return m.From.Port == message.GetGroupPort(0) && hasItem(m, commit.CommitItem)
-		})
-		s.awaitOutcome(s.send(s.newCart(s.findName("first", 0), hot)), schema.OK)
-		for i := range 1000 {
-			s.send(s.newCart(s.findName(fmt.Sprint(i), 1), accessory, hot))
-			s.runFor(5 * time.Millisecond)
-			if i >= 600 && i%20 == 0 {
-				s.submit(s.newCart(s.findName(fmt.Sprint("other", i), 1), accessory), 0)
+	for _, load := range []struct{ burstSize, firstMeasuredIndex int }{{0, 600}, {300, 1400}} {
+		runScriptOnGroups(t, 2, [3]int{2, 2, 1}, func(base *scenario) {
+			s := newSale(base)
+			accessory, hot := s.createFreeSKU(s.findName("accessory", 2), 50, schema.NoPurchaseLimit), s.createFreeSKU(s.findName("hot", 3), 1, schema.NoPurchaseLimit)
+			s.holdMessages(func(m message.Message) bool {
+				return m.From.Port == message.GetGroupPort(0) && hasItem(m, commit.CommitItem)
+			})
+			s.awaitOutcome(s.send(s.newCart(s.findName("first", 0), hot)), schema.OK)
+			for i := range load.burstSize {
+				s.send(s.newCart(s.findName(fmt.Sprint("burst", i), 1), accessory, hot))
 			}
-		}
-		s.requireAnswers(100 * time.Millisecond)
-	})
+			for i := range load.firstMeasuredIndex + 400 {
+				s.send(s.newCart(s.findName(fmt.Sprint(i), 1), accessory, hot))
+				s.runFor(5 * time.Millisecond)
+				if i >= load.firstMeasuredIndex && i%20 == 0 {
+					s.submit(s.newCart(s.findName(fmt.Sprint("other", i), 1), accessory), 0)
+				}
+			}
+			s.requireAnswers(100 * time.Millisecond)
+		})
+	}
 }
 
 func TestQueuedPreparesOfLostCoordinatorTakeNoRestock(t *testing.T) {

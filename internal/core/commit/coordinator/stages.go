@@ -76,7 +76,7 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 	if len(a.legs) < 2 || (len(l.hints) == 0 && t.retryCount == 0) {
 		return
 	}
-	isContended, isSoldOut := t.retryCount > 0, false
+	isContended, isSoldOut, lastStalledIndex := t.retryCount > 0, false, 0
 	for i := 1; i < len(a.legs) && t.operation == schema.Checkout && !t.hasYielded; i++ {
 		for _, change := range a.legs[i].changes {
 			hash := l.table.HashName(change.Name)
@@ -85,13 +85,17 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 			case hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
 				a.legs[i].isHinted, isSoldOut = true, true
 			case now.Before(hint.stalledUntil) && len(a.legs) > 2:
-				a.legs[i].isHinted, a.legs[i].isStalled, isSoldOut = true, true, true
+				lastStalledIndex = i
 			case now.Before(hint.contendedUntil) || now.Before(hint.stalledUntil):
 				isContended = true
 			case hint.refusedAmount == 0:
 				delete(l.hints, hash)
 			}
 		}
+	}
+	// An earlier queue may be stalled only by the carts that wait in a later one, and reserving its SKU would keep it so.
+	if lastStalledIndex > 0 {
+		a.legs[lastStalledIndex].isHinted, a.legs[lastStalledIndex].isStalled, isSoldOut = true, true, true
 	}
 	// Alternating orders would make each of a customer's carts wait for both stages of the previous one.
 	if isSoldOut && slices.ContainsFunc(a.legs, func(leg leg) bool { return leg.isHinted && len(leg.stream.deferred[t.ownerHash]) > 0 }) {
