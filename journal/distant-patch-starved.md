@@ -10,6 +10,7 @@
 
 **Rejected.** Writing without a new probe if the patched fields are unchanged: a later patch may have set them to the same values.
 
-**Cost.** One SKU's patches run one at a time. One whose client has vanished delays the next by its lease.
+**Cost.** One SKU's patches run one at a time. One whose client has vanished delays the next by its lease. A tester (a model) measured about 25 keep-alive HTTP/1.1 patches a second per SKU.
+With 150 such clients for 15 s, 326 of 715 and 346 of 716 patches got 503 (37 of 4,823 without leases).
 
 **Tests.** `TestDistantPatchSucceedsBesideFrequentPatches`, `TestLeasesServeOnePatchOfEachSKUAtATime`, `TestProbesLeaveHTTP1ResponseValid`, `TestPatchThatExceedsTheBufferIsForwarded`.

@@ -158,6 +158,50 @@ func TestPatchWaitsForUnreachableHTTP1ClientAfterEachVersionRead(t *testing.T) {
 	}
 }
 
+func TestPatchIsCancelledByFINDuringProbe(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	f.sendHTTP1Patch(conn)
+	submission := f.takeSubmission()
+	defer f.finishSubmission(submission)
+	setInputDropped(t, conn, true)
+	submission.OnVersionRead()
+	f.pauseLoops()() // The probe has started.
+	requireNoError(t, conn.(*net.TCPConn).CloseWrite())
+	setInputDropped(t, conn, false)
+	f.expectResumption(true)
+}
+
+func TestPatchIsDroppedAtUnreadFIN(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	resumeLoops := f.pauseLoops()
+	f.sendHTTP1Patch(conn)
+	requireNoError(t, conn.(*net.TCPConn).CloseWrite())
+	waitUntil(t, "the server's kernel acknowledges the FIN", func() bool { return isFINAcknowledged(t, conn) })
+	resumeLoops()
+	requireNoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if len(f.submissions) > 0 {
+		f.finishSubmission(<-f.submissions)
+		t.Fatal("the gateway got a patch whose client had left")
+	}
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	expectEqual(t, "status", http.StatusServiceUnavailable, response.StatusCode)
+}
+
+func isFINAcknowledged(t *testing.T, conn net.Conn) bool {
+	rawConn, err := conn.(*net.TCPConn).SyscallConn()
+	requireNoError(t, err)
+	var info *unix.TCPInfo
+	requireNoError(t, rawConn.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	}))
+	requireNoError(t, err)
+	return info.State == unix.BPF_TCP_FIN_WAIT2
+}
+
 func TestProbesLeaveHTTP1ResponseValid(t *testing.T) {
 	f := newPatchFixture(t)
 	conn := f.dial()
