@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| Half of one customer's 1,000 card checkouts for a contended SKU got 503. | They all came to need an exclusive attempt, ran one at a time even after the contention, and no shortage declined them together. | A shortage declines them, with one [shared search](card-declines-searched-all-orders.md). An exclusive attempt that meets no queue lets the others run concurrently again. |
+| Half of one customer's 1,000 card checkouts for a contended SKU got 503. | They all came to need an exclusive attempt, ran one at a time even after the contention, and no shortage declined them together. | A shortage declines them, each [after a payment vote](waiting-card-carts-searched-all-orders.md). An exclusive attempt that meets no queue lets the others run concurrently again. |
 | Bundles that waited for a unit in doubt reserved all stock of their other SKU, whose buyers got 503. | A queued attempt holds the earlier participants. | After a wait has timed out, carts prepare that SKU first, and wait without other stock. |
 | The queued prepares of an order group that was down took every later restock (a lead, confirmed in the simulator). | Only their coordinator removed them. | A debit leaves the queue after 1.5 s, as contended. |
 

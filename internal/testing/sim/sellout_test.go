@@ -309,10 +309,42 @@ func TestCustomersCardCartsRunConcurrentlyAfterContention(t *testing.T) {
 			}
 			s.runFor(300 * time.Millisecond)
 			requireEqual("the number of answers during the contention", s.answeredCount, 0)
+			readCount := 0
+			s.getLeader(1).process.stores[1].ShouldDefer = func() bool {
+				readCount++
+				return false
+			}
 			s.releaseMessages()
 			s.requireAnswers(600 * time.Millisecond)
+			requireEqual("the number of searches of the customer's orders", readCount, 0)
 		})
 	}
+}
+
+// The carts wait for exclusive attempts, so their last payment votes precede the use of one's authorization.
+func TestShortageOfWaitingCardCartsReportsUsedAuthorization(t *testing.T) {
+	const cartCount = 100
+	runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
+		s := newSale(base)
+		sku, other := s.createFreeSKU([]byte("scarce"), 1, schema.NoPurchaseLimit), s.createFreeSKU([]byte("other"), 1, schema.NoPurchaseLimit)
+		s.holdMessages(func(m message.Message) bool {
+			return m.From.Port == message.GetGroupPort(0) && hasItem(m, commit.CommitItem) && m.To.Port == message.GetGroupPort(2)
+		})
+		s.awaitOutcome(s.send(s.newCart(s.findName("blocker", 0), sku)), schema.OK)
+		reseller := s.findName("reseller", 1)
+		var last *request
+		for range cartCount {
+			last = s.submit(s.newCart(reseller, sku), 0)
+		}
+		s.runFor(300 * time.Millisecond)
+		reuse := s.newCart(reseller, other)
+		reuse.Cart.Payment = last.Cart.Payment
+		s.awaitOutcome(s.send(reuse), schema.OK)
+		s.releaseMessages()
+		s.awaitOutcome(last, schema.AuthorizationUsed)
+		s.requireAnswers(2 * time.Second)
+		requireEqual("the number of shortages", s.outcomeCounts[schema.OutOfStock], cartCount-1)
+	})
 }
 
 func hasAnyItem(m message.Message) bool {

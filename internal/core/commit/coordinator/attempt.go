@@ -135,7 +135,9 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 			start = end
 		}
 	}
-	l.assignStages(now, a)
+	if !a.applyPendingDecline() {
+		l.assignStages(now, a)
+	}
 	if t.needsExclusiveAttempt() {
 		l.exclusiveByCustomer.Add(t.ownerHash, a)
 	}

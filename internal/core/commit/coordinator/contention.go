@@ -86,14 +86,42 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 		switch t := debit.transaction; {
 		case row.hasEnded(debit):
 			return true
-		case t.lacksAuthorizationVote(t.attempt) && !t.needsExclusiveAttempt(): // Concurrent votes cost less than a search of its customer's orders.
-		case debit.amount > maxQuantity && t.isWithinRequest(now, voter) && t != voter.transaction && (t.attempt == nil || t.attempt.phase == voting):
+		case debit.amount <= maxQuantity || !t.isWithinRequest(now, voter) || t == voter.transaction:
+		case t.lacksAuthorizationVote(t.attempt): // Concurrent votes cost less than a search of its customer's orders.
+			if t.needsExclusiveAttempt() {
+				t.pendingDecline, t.wasQueued, t.contendedRow = &pendingDecline{code, sku, voter.sequence}, false, nil
+				return true
+			}
+		case t.attempt == nil || t.attempt.phase == voting:
 			l.declineTransaction(now, t, code, sku)
 			return true
 		}
 		row.maxAmount = max(row.maxAmount, debit.amount)
 		return false
 	})
+}
+
+// pendingDecline is a shortage that declines a card checkout once the payment group has voted on its authorization.
+type pendingDecline struct {
+	code          schema.Code
+	sku           []byte
+	voterSequence uint64
+}
+
+// applyPendingDecline makes a new attempt start as if inventory had voted No, unless its request arrived after that vote.
+// It reports whether it did. The attempt then concludes on the payment vote, before its second stage.
+func (a *attempt) applyPendingDecline() bool {
+	t := a.transaction
+	decline := t.pendingDecline
+	t.pendingDecline = nil
+	if decline == nil || t.arrivalSequence > decline.voterSequence {
+		return false
+	}
+	a.code, a.sku = decline.code, decline.sku
+	for i := 1; i < len(a.legs); i++ {
+		a.legs[i].stage = 1
+	}
+	return true
 }
 
 // mustDelayCredit reports whether t credits an account on which an earlier debit still waits.

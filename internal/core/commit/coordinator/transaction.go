@@ -46,6 +46,8 @@ type transaction struct {
 	retryCount   int
 	retryAt      time.Time
 	contendedRow *contendedRow
+	// pendingDecline is for its next attempt, or nil.
+	pendingDecline *pendingDecline
 	// hasYielded means that contention, and not a timeout, has aborted its last attempt, and wasQueued that it was for a SKU.
 	hasYielded, wasQueued bool
 	// awaitedCount is the count of purchases that has aborted its last attempt, or nil.
