@@ -13,5 +13,4 @@ every majority, and two relays join any two leaders whose sets have majorities t
 
 **Test.** `TestLeaderThatReachesItsQuorumOnlyThroughARelayYields`.
 
-**Cost.** One transfer, and that node gets no group back for 5 minutes. A partition that leaves only a few links between the two majorities can still need more than two relays
-(`e2e/testdata/knownissues/route_needs_three_relays.py`, expected to fail).
+**Cost.** One transfer, and that node gets no group back for 5 minutes. A partition that leaves only a few links between the two majorities can need [more than two relays](route-needed-three-relays.md).

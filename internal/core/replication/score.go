@@ -92,7 +92,7 @@ func (s *replicaSet) updateCondition() {
 }
 
 // needsRelayForQuorum reports whether this node has direct links to too few members to be part of a connected majority.
-// A route has at most two relays, so the other database may be unable to reach such a leader.
+// The length of a route is limited, so the other database may be unable to reach such a leader.
 func (s *replicaSet) needsRelayForQuorum() bool {
 	directCount, relayedCount := 0, 0
 	for member, node := range s.members {

@@ -29,6 +29,9 @@ const (
 	pongFrame
 	generationsFrame // the sender's generationTable
 	closeFrame       // the last frame of a connection that is closed deliberately
+
+	// tunnelFrame is addressed to To.Node, and has another frame as its payload; see tunnel.go.
+	tunnelFrame
 	frameKindCount
 )
 
@@ -113,8 +116,12 @@ func (p *frameParser) decodeHeader() error {
 	f.origin.Generation = binary.LittleEndian.Uint32(p.header[15:])
 	f.timestamp = binary.LittleEndian.Uint32(p.header[19:])
 	f.otherRelay = optionalNode(binary.LittleEndian.Uint16(p.header[23:]))
-	if size > MaxPayloadSize {
-		return fmt.Errorf("frame payload size %d exceeds the limit of %d", size, MaxPayloadSize)
+	maxSize := uint32(MaxPayloadSize)
+	if f.kind == tunnelFrame {
+		maxSize += frameHeaderSize
+	}
+	if size > maxSize {
+		return fmt.Errorf("frame payload size %d exceeds the limit of %d", size, maxSize)
 	}
 	if f.kind >= frameKindCount {
 		return fmt.Errorf("frame kind %d is unknown", f.kind)

@@ -32,15 +32,34 @@ func TestRelayBypassesFirewallOrProxyThatAnswersConnects(t *testing.T) {
 	}
 }
 
-func TestTwoRelaysJoinNodesThatReachOnlyTheirOwnReplicaSets(t *testing.T) {
-	nodes, _ := createNodes(t, "abcabc")
-	first, second := []layout.NodeID{0, 1, 2}, []layout.NodeID{3, 4, 5}
+func startTwoReplicaSets(t *testing.T) (nodes []*testNode, first, second []layout.NodeID) {
+	t.Helper()
+	nodes, _ = createNodes(t, "abcabc")
+	first, second = []layout.NodeID{0, 1, 2}, []layout.NodeID{3, 4, 5}
 	for _, set := range [][]layout.NodeID{first, second} {
 		for i, member := range set {
 			nodes[0].options.Peers[member].Neighbors = slices.Delete(slices.Clone(set), i, i+1)
 		}
 	}
 	startNodes(t, nodes...)
+	return nodes, first, second
+}
+
+// The links form the chain 0-1-2-3-4-5, so each end reaches the link between the sets only through a relay.
+func TestTwoRelayRouteUsesRelaysWithinEachReplicaSet(t *testing.T) {
+	nodes, first, second := startTwoReplicaSets(t)
+	for i, node := range nodes {
+		cuts := slices.DeleteFunc(slices.Concat(first, second), func(id layout.NodeID) bool { return i-1 <= int(id) && int(id) <= i+1 })
+		node.cutLinks(cuts, cuts)
+	}
+	for _, pair := range [][2]int{{0, 2}, {2, 0}, {3, 5}, {5, 3}, {0, 5}, {5, 0}} {
+		sendUntilDelivered(t, nodes[pair[0]], nodes[pair[1]])
+	}
+	requireNoDuplicatesOrFailures(t, nodes...)
+}
+
+func TestTwoRelaysJoinNodesThatReachOnlyTheirOwnReplicaSets(t *testing.T) {
+	nodes, first, second := startTwoReplicaSets(t)
 	nodes[0].cutLinks(second, second)
 	nodes[3].cutLinks(first, first)
 	// Only one link between the sets works at a time, so the second round must replace the route.

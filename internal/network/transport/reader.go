@@ -43,8 +43,7 @@ func (c *connection) handleFrame(f *frame, now time.Duration) {
 	if f.origin.Node == p.id {
 		f.origin = c.remote
 	}
-	table := t.generations.Load()
-	replacedErr := t.checkGeneration(table, t.self, c.remote)
+	replacedErr := t.checkGeneration(t.generations.Load(), t.self, c.remote)
 	switch {
 	case c.hasInputEnded || c.isClosed:
 		t.counters.countDrop(f)
@@ -61,7 +60,16 @@ func (c *connection) handleFrame(f *frame, now time.Duration) {
 		p.handlePing(f, now)
 	case f.kind == pongFrame:
 		p.handlePong(f, now)
-	case f.origin.Node == t.self.Node || t.checkGeneration(table, f.origin) != nil:
+	default:
+		p.handleAddressedFrame(f, now)
+	}
+}
+
+// handleAddressedFrame forwards or consumes a frame for f.To.Node, whose previous hop is p.
+func (p *peer) handleAddressedFrame(f *frame, now time.Duration) {
+	t := p.transport
+	switch {
+	case f.origin.Node == t.self.Node || t.checkGeneration(t.generations.Load(), f.origin) != nil:
 		t.counters.countDrop(f)
 	case f.To.Node != t.self.Node:
 		p.forwardFrame(f, now)
@@ -69,8 +77,11 @@ func (c *connection) handleFrame(f *frame, now time.Duration) {
 		if f.origin.Node != p.id {
 			t.peers[f.origin.Node].handleRelayedFrame(f.kind, route{p, f.otherRelay}, now)
 		}
-		if f.kind == messageFrame {
+		switch f.kind {
+		case messageFrame:
 			t.messages = append(t.messages, f.Message)
+		case tunnelFrame:
+			t.peers[f.origin.Node].handleTunnelFrame(f, now)
 		}
 	}
 }

@@ -20,7 +20,7 @@ type route struct {
 
 func (r route) relayFrame(f frame, now time.Duration) {
 	f.otherRelay = r.secondRelay
-	r.relay.sendFrame(f, now)
+	r.relay.sendOnHop(f, now)
 }
 
 // relayState tracks the search for a relay to one peer.
@@ -126,7 +126,7 @@ func (p *peer) forwardFrame(f *frame, now time.Duration) {
 	if f.kind == messageFrame {
 		t.counters.messagesForwarded.Add(1)
 	}
-	t.peers[nextHop].sendFrame(forwarded, now)
+	t.peers[nextHop].sendOnHop(forwarded, now)
 }
 
 // handleRelayedFrame processes the routing information in a frame that p sent along the reverse of r.
