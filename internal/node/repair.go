@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,10 +31,9 @@ const (
 // hostedStore is a group's store, with its exchanges with the other members' stores.
 type hostedStore struct {
 	*store.Store
-	node  *node
-	group *layout.Group
-	// transferCount is the number of snapshots that are being received.
-	transferCount   atomic.Int32
+	node            *node
+	group           *layout.Group
+	transferSlot    transferSlot
 	failedTransfers chan failedTransfer
 }
 
@@ -119,7 +117,7 @@ func (s *hostedStore) attemptRepair(ctx context.Context) error {
 	err := s.Repair(s.listSources(ctx, pullRows), s.getReplica().GetAppliedIndex())
 	// A checkpoint makes the result durable.
 	s.node.router.post(message.GetGroupPort(s.group.ID), replication.CheckpointRequested{})
-	if err != nil && s.IsWaitingForRepair() && s.transferCount.Load() == 0 {
+	if err != nil && s.IsWaitingForRepair() && !s.transferSlot.isBusy() {
 		// The others may have only later states, which this replica cannot reach without the damaged rows.
 		if pullError := s.pullSnapshot(ctx, replication.SnapshotReceived{}); pullError != nil {
 			return fmt.Errorf("%w; %w", err, pullError)
@@ -153,12 +151,12 @@ func (s *hostedStore) monitorRecovery(ctx context.Context) {
 		if hasAdvanced {
 			failedAt = time.Time{}
 		}
-		if hasAdvanced || status.State != "recovering" || previous.State != status.State || s.transferCount.Load() > 0 {
+		if hasAdvanced || status.State != "recovering" || previous.State != status.State || s.transferSlot.isBusy() {
 			progressAt = time.Now()
 		}
 		previous, interval = status, minRepairDelay
 		switch {
-		case time.Since(failedAt) < recoveryStallTimeout || !failedAt.IsZero() && s.transferCount.Load() > 0:
+		case time.Since(failedAt) < recoveryStallTimeout || !failedAt.IsZero() && s.transferSlot.isBusy():
 		case time.Since(progressAt) >= recoveryStallTimeout:
 			s.node.problems.Set(control.Problem{Kind: stalledRecoveryProblem, Group: s.group.Name, Detail: "it waits for " + status.WaitingFor})
 		default:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -10,7 +11,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // snapshotSender is the actor at message.SnapshotPort.
@@ -56,7 +56,10 @@ func (n *node) sendSnapshot(ctx context.Context, request replication.SendSnapsho
 
 func (s *hostedStore) receiveSnapshot(from layout.NodeID, leaderTerm uint64, stream io.ReadWriter) (err error) {
 	event := replication.SnapshotReceived{From: from, LeaderTerm: leaderTerm}
-	event.Snapshot, err = s.stageSnapshot(stream)
+	event.Snapshot, err = s.transferSlot.runTransfer(leaderTerm, stream, s.ReadSnapshot)
+	if errors.Is(err, errOtherTransfer) {
+		return err
+	}
 	if err != nil {
 		select {
 		case s.failedTransfers <- failedTransfer{event, err}:
@@ -67,12 +70,6 @@ func (s *hostedStore) receiveSnapshot(from layout.NodeID, leaderTerm uint64, str
 	s.deliverSnapshot(event)
 	_, err = stream.Write([]byte{1})
 	return err
-}
-
-func (s *hostedStore) stageSnapshot(stream io.Reader) (state.Snapshot, error) {
-	s.transferCount.Add(1)
-	defer s.transferCount.Add(-1)
-	return s.ReadSnapshot(stream)
 }
 
 func (s *hostedStore) deliverSnapshot(event replication.SnapshotReceived) {
@@ -89,13 +86,16 @@ func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.Snapsh
 	for _, openStream := range s.listSources(ctx, pullSnapshot) {
 		stream, err := openStream()
 		if err == nil {
-			event.Snapshot, err = s.stageSnapshot(stream)
+			event.Snapshot, err = s.transferSlot.runTransfer(event.LeaderTerm, stream, s.ReadSnapshot)
 			_ = stream.Close() // The snapshot marks its own end.
 		}
 		if err == nil {
 			s.node.Logger.Info("fetched a snapshot from another member", "group", s.group.Name, "index", event.Snapshot.GetIndex())
 			s.deliverSnapshot(event)
 			return nil
+		}
+		if errors.Is(err, errOtherTransfer) {
+			return err
 		}
 		errs = append(errs, err)
 	}
