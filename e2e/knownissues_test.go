@@ -27,7 +27,6 @@ var knownIssueSymptoms = map[string]string{
 	"empty_disks_form_new_cluster.py":    `^BUG: the retry of a committed key got 40[29]$`,
 	"undetected_rollback_of_decline.py":  `^BUG: the cancelled key got 201$`,
 	"accepted_change_of_lost_row.py":     `^BUG: an intact account's checkout did not commit$`,
-	"list_across_bad_block.py":           `^BUG: the list is refused, but each of its accounts is readable$`,
 	"adjacent_lost_tables.py":            `^BUG: the accounts are refused$`,
 	"decline_after_disconnect.py":        `^BUG: the retry got not_on_sale, `,
 	"restore_reorders_old_backup.py":     `^BUG: the feed has order.committed, order.committed, order.refunded$`,

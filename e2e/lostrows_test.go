@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -160,4 +161,39 @@ func TestFiveReplicasThatAreBlockedOnDifferentRowsRepairEachOther(t *testing.T) 
 	c.restartNodes(nodes...)
 	c.RequireReady()
 	c.checkHistory()
+}
+
+// Each replica has a bad block of its own among the first accounts, and all have one among the last.
+func TestListCrossesBadBlocksBeforeOneThatNoReplicaHas(t *testing.T) {
+	const accountCount, listedCount = 10000, 5500
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{})
+	customers, _ := c.createFillerRows(accountCount)
+	c.waitUntilNothingIsInDoubt()
+	c.restartNodes(c.ListNodes()...)
+	c.RequireReady()
+	c.waitForLogTruncation()
+	// A list starts with the accounts of the first group.
+	limit := listedCount / len(c.GetConfig().Layout.ListGroups(layout.Payment))
+	listAccounts := func() string {
+		_, text := sendAPIRequest(t, http.MethodGet, fmt.Sprint(c.getURL(c.RequireNodes("database:order")[0]), "/v1/accounts?limit=", limit), c.Tokens.Admin[0], "", "")
+		return text
+	}
+	expected, nodes := listAccounts(), c.RequireNodes("database:payment")
+	if count := strings.Count(expected, "filler-customer-"); count < limit*9/10 {
+		t.Fatalf("the list has %d of the %d accounts, expected about %d", count, len(customers), limit)
+	}
+	c.RequireNoError(c.Kill(nodes...))
+	for member, name := range nodes {
+		for _, twelfths := range []int{member + 1, 9} {
+			c.flipBit(c.findLargestTable(name, "payment-0"), func(size int) int { return size * twelfths / 12 })
+		}
+	}
+	c.restartNodes(nodes...)
+	clustertest.WaitUntil(t, "the list is served", func() error {
+		if actual := listAccounts(); actual != expected {
+			return fmt.Errorf("the response is %.300s", actual)
+		}
+		return nil
+	})
 }

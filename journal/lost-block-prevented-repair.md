@@ -15,5 +15,4 @@ Letting a leader take the row as of a later index, as followers do, was rejected
 
 **Cost.** One small file per newly fetched set of ranges, and one per restart. The format is unchanged.
 
-**Limits.** Scans across a bad block and lookups in a damaged index table stay refused. So do the rest of a block that overlaps the lost keys,
-and a file's ranges after the 16th failure. A new leader that inherits a prepare for such a row still blocks, until a repair or snapshot succeeds.
+**Limits.** Scans across a bad block, and a few lookups, stayed refused until [a second fix](scans-after-partial-repair.md).

@@ -3,6 +3,7 @@ package sstable
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -47,7 +48,7 @@ func (c *Cursor) GetRow() (key, value []byte) { return c.Key, c.Value }
 // Seek moves to the first row of file whose key is at least key, and reports whether there is one.
 func (c *Cursor) Seek(file *File, key []byte) (bool, error) {
 	if file.index == nil {
-		return false, file.GetDamage()
+		return false, &LostKeysError{file.GetDamage(), file, bytes.Clone(key)}
 	}
 	if !c.isInBlock(file, key) {
 		block := file.index.findBlock(key)
@@ -100,8 +101,11 @@ func (c *Cursor) isInBlock(file *File, key []byte) bool {
 func (c *Cursor) loadBlock(file *File, block int) error {
 	c.file = nil
 	data, err := file.readBlock(&c.input, block)
-	if err != nil {
+	if errors.Is(err, ErrWouldBlock) {
 		return err
+	}
+	if err != nil {
+		return &LostKeysError{err, file, file.index.getLastKey(block)}
 	}
 	c.rows = data[:len(data)-checksumSize]
 	if file.index.dictionary == nil {

@@ -147,8 +147,6 @@ func (f *File) ReadVerified(task *background.Task, visit func(data []byte) error
 type Salvage struct {
 	// LostRanges cover the keys of the blocks that cannot.
 	LostRanges []KeyRange
-	// LostBlockEnds has the last key of each such block, unless the index is lost too.
-	LostBlockEnds [][]byte
 	// Intact has the other blocks, or is nil. It shares the damaged file's handle, so it must not be closed.
 	Intact *File
 }
@@ -176,9 +174,6 @@ func (f *File) Salvage() Salvage {
 			salvage.LostRanges[len(salvage.LostRanges)-1].Last = last
 		default:
 			salvage.LostRanges = append(salvage.LostRanges, KeyRange{first, last})
-		}
-		if err != nil {
-			salvage.LostBlockEnds = append(salvage.LostBlockEnds, last)
 		}
 		first, wasLost = append(last[:len(last):len(last)], 0), err != nil
 	}

@@ -44,8 +44,6 @@ type file struct {
 	hasFilter      atomic.Bool
 	// isMerging is guarded by tree.commitMutex.
 	isMerging bool
-	// repairedRanges are the lost ranges whose rows a newer file has. Only Repair uses it.
-	repairedRanges map[rangeID]bool
 }
 
 func (t *tree) getFilePath(info *fileInfo) string { return filepath.Join(t.path, info.getName()) }

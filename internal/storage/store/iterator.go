@@ -37,7 +37,7 @@ func (m *mergingIterator) addCursor(cursor rowCursor, lastKey []byte, rank int) 
 	m.reorderFirst()
 }
 
-// addFile adds the rows of file from the key start up to lastKey, which must be one of its keys or nil.
+// addFile adds the rows of file from the key start up to lastKey, or to its end if it lacks that key.
 func (m *mergingIterator) addFile(cursor *sstable.Cursor, file *sstable.File, start, lastKey []byte, rank int) error {
 	isValid, err := cursor.Seek(file, start)
 	if isValid {

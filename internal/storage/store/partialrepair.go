@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"maps"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -10,49 +12,81 @@ import (
 )
 
 // A file cannot be rewritten while no replica supplies one of its lost ranges. The rows of its other lost ranges then
-// go into a new file with the same span, directly after it, where a lookup finds them before it reaches the damage.
+// go into a new file with the same span, directly after it, and reads skip those ranges of the damaged file. The new
+// file has the rows that a rewrite would have for them, and merges keep every key.
 
-// maxFailedRangeCount bounds the time of an attempt whose sources are unreachable.
-const maxFailedRangeCount = 16
-
-// rangeID is a comparable sstable.KeyRange.
-type rangeID struct{ first, last string }
-
-// canRepairPartially is false for an index, whose lookups read every file.
-func (r *fileRepair) canRepairPartially() bool {
-	return r.tree.IsRepairFailing() && r.request.table.GetKind() != state.IndexKind
+// sourceDamageError means that a source cannot read the keys after the last row that it sent, up to lastKey, in a file
+// with the writes up to lastIndex.
+type sourceDamageError struct {
+	lastKey   []byte
+	lastIndex uint64
+	message   string
 }
 
-// fetchRanges returns the ranges that sources supplied completely, and the first error.
-func (r *fileRepair) fetchRanges(salvage sstable.Salvage, sources []RepairSource) (fetched []rangeID, firstError error) {
-	failedCount := 0
-	for queue := slices.Clip(salvage.LostRanges); len(queue) > 0; queue = queue[1:] {
-		keys := queue[0]
-		err := r.fetchRange(keys, sources)
-		if err == nil {
-			fetched = append(fetched, rangeID{string(keys.First), string(keys.Last)})
-			continue
+func (e *sourceDamageError) Error() string { return e.message }
+
+// findCommonDamage returns the lowest lastKey and lastIndex in errs, or nil if no error has damage within request.
+func findCommonDamage(errs []error, request *repairRequest) (common *sourceDamageError) {
+	for _, err := range errs {
+		damage, isDamage := errors.AsType[*sourceDamageError](err)
+		if isDamage && bytes.Compare(damage.lastKey, request.keys.First) >= 0 && damage.lastIndex > request.baseIndex {
+			common = cmp.Or(common, damage)
+			common.lastKey, common.lastIndex = getLowerKey(common.lastKey, damage.lastKey), min(common.lastIndex, damage.lastIndex)
 		}
-		firstError = cmp.Or(firstError, err)
-		if failedCount++; failedCount == maxFailedRangeCount || !r.canRepairPartially() {
-			break
-		}
-		// The sources may have the blocks on either side of the one at which they stopped.
-		ends := salvage.LostBlockEnds
-		failed, _ := slices.BinarySearchFunc(ends, r.request.keys.First, bytes.Compare)
-		if failed > 0 && bytes.Compare(ends[failed-1], keys.First) >= 0 {
-			fetched = append(fetched, rangeID{string(keys.First), string(ends[failed-1])})
-		}
-		if failed < len(ends) && bytes.Compare(ends[failed], keys.Last) < 0 {
-			queue = append(queue, sstable.KeyRange{First: append(slices.Clip(ends[failed]), 0), Last: keys.Last})
+	}
+	return common
+}
+
+// fetchLostRanges fetches all of lost, or returns the first error and the complete ranges that no earlier partial
+// repair of damaged has.
+func (r *fileRepair) fetchLostRanges(damaged *file, lost []sstable.KeyRange, sources []RepairSource) (fetched []sstable.KeyRange, err error) {
+	unrepaired := subtractRanges(lost, r.reader.version.repairedRanges[damaged])
+	if fetched, err = r.fetchRanges(unrepaired, damaged.baseIndex, sources); err == nil {
+		// The rewritten file needs the other rows too, because it can become durable before the files that have them.
+		_, err = r.fetchRanges(subtractRanges(lost, unrepaired), damaged.baseIndex, sources)
+	}
+	return fetched, err
+}
+
+// fetchRanges returns the parts of ranges for which sources supplied all writes after baseIndex, and the first error.
+// It continues after keys that no source has only once the repair is failing.
+func (r *fileRepair) fetchRanges(ranges []sstable.KeyRange, baseIndex uint64, sources []RepairSource) (fetched []sstable.KeyRange, firstError error) {
+	for _, keys := range ranges {
+		for bytes.Compare(keys.First, keys.Last) <= 0 {
+			r.request.keys, r.request.baseIndex = keys, baseIndex
+			damage, err := r.fetchRange(sources)
+			if err == nil {
+				fetched = append(fetched, keys)
+				break
+			}
+			firstError = cmp.Or(firstError, err)
+			next := r.request.keys.First
+			if !bytes.Equal(next, keys.First) {
+				fetched = append(fetched, sstable.KeyRange{First: keys.First, Last: next[:len(next)-1]})
+			}
+			if damage == nil || !r.tree.IsRepairFailing() {
+				return fetched, firstError
+			}
+			// A write after the lost ones hides them, so it answers a lookup. An index has only scans.
+			if damage.lastIndex < r.request.minIndex && r.request.table.GetKind() != state.IndexKind {
+				_, _ = r.fetchRanges([]sstable.KeyRange{{First: next, Last: getLowerKey(damage.lastKey, keys.Last)}}, damage.lastIndex, sources)
+			}
+			keys.First = getNextKey(damage.lastKey)
 		}
 	}
 	return fetched, firstError
 }
 
-// commitPartialRepair adds the received rows to the store, unless earlier attempts have added all ranges in fetched.
-func (r *fileRepair) commitPartialRepair(damaged *file, fetched []rangeID) error {
-	if !r.canRepairPartially() || !slices.ContainsFunc(fetched, func(id rangeID) bool { return !damaged.repairedRanges[id] }) {
+// checkIsolatedRow reports whether the store needs a row from a range that stays incomplete.
+func (r *fileRepair) checkIsolatedRow(key []byte) bool {
+	_, _, err := r.reader.getStored(r.request.table, key)
+	r.hasIsolatedRows = r.hasIsolatedRows || err != nil
+	return err != nil
+}
+
+// commitPartialRepair adds the received rows to the store, in one change with the ranges that they replace.
+func (r *fileRepair) commitPartialRepair(damaged *file, fetched []sstable.KeyRange) error {
+	if !r.tree.IsRepairFailing() || len(fetched) == 0 && !r.hasIsolatedRows {
 		return nil
 	}
 	if err := r.writePatch(); err != nil || len(r.patches) == 0 {
@@ -63,11 +97,45 @@ func (r *fileRepair) commitPartialRepair(damaged *file, fetched []rangeID) error
 		return err
 	}
 	defer patch.release()
-	if damaged.repairedRanges == nil {
-		damaged.repairedRanges = map[rangeID]bool{}
+	return r.tree.commitChange(func(c *contents) bool {
+		if !c.insertFileAfter(damaged, patch) {
+			return false
+		}
+		repaired := map[*file][]sstable.KeyRange{}
+		maps.Copy(repaired, c.repairedRanges)
+		repaired[damaged] = slices.Concat(repaired[damaged], fetched)
+		slices.SortFunc(repaired[damaged], func(a, b sstable.KeyRange) int { return bytes.Compare(a.First, b.First) })
+		c.repairedRanges = repaired
+		return true
+	})
+}
+
+func getLowerKey(a, b []byte) []byte { return slices.MinFunc([][]byte{a, b}, bytes.Compare) }
+
+// getNextKey returns the lowest key above key.
+func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
+
+// subtractRanges covers the keys of ranges that are not in removed. Both must ascend. The result includes a removed
+// range's First if that has no predecessor, which only a result of getNextKey has.
+func subtractRanges(ranges, removed []sstable.KeyRange) (remaining []sstable.KeyRange) {
+	if len(removed) == 0 {
+		return ranges
 	}
-	for _, id := range fetched {
-		damaged.repairedRanges[id] = true
+	for _, keys := range ranges {
+		for ; len(removed) > 0 && bytes.Compare(removed[0].First, keys.Last) <= 0; removed = removed[1:] {
+			if bytes.Compare(removed[0].First, keys.First) > 0 {
+				remaining = append(remaining, sstable.KeyRange{First: keys.First, Last: bytes.TrimSuffix(removed[0].First, []byte{0})})
+			}
+			if bytes.Compare(removed[0].Last, keys.First) >= 0 {
+				keys.First = getNextKey(removed[0].Last)
+			}
+			if bytes.Compare(keys.First, keys.Last) > 0 {
+				break
+			}
+		}
+		if bytes.Compare(keys.First, keys.Last) <= 0 {
+			remaining = append(remaining, keys)
+		}
 	}
-	return r.tree.commitChange(func(c *contents) bool { return c.insertFileAfter(damaged, patch) })
+	return remaining
 }

@@ -90,7 +90,6 @@ func (r *reader) takeScanCursor() *sstable.Cursor {
 	return r.scanCursors[i]
 }
 
-// scan opens each key range only when it reaches it.
 func (r *reader) scan(table state.Table, start []byte, visit func(key, value []byte) bool) error {
 	start = r.copyKey(start)
 	r.rows.sources = r.rows.sources[:0]
@@ -102,10 +101,15 @@ func (r *reader) scan(table state.Table, start []byte, visit func(key, value []b
 			}
 		}
 	}
-	for ranges := r.version.ranges[table].skipTo(start); ; {
+	return r.visitRows(r.version.ranges[table].skipTo(start), func(keys *fileRange) error { return r.openRange(keys, start) }, visit)
+}
+
+// visitRows opens each key range only when it reaches it.
+func (r *reader) visitRows(ranges rangeIndex, openRange func(*fileRange) error, visit func(key, value []byte) bool) error {
+	for {
 		row := r.rows.findFirst()
 		if len(ranges) > 0 && (row == nil || bytes.Compare(ranges[0].First, row.key) <= 0) {
-			if err := r.openRange(&ranges[0], start); err != nil {
+			if err := openRange(&ranges[0]); err != nil {
 				return err
 			}
 			ranges = ranges[1:]
@@ -146,22 +150,15 @@ func (r *reader) scanHash(table state.Table, start []byte, visit func(key, value
 			f.PrefetchBlock(start)
 		}
 	}
-	for rank, f := range r.version.files[table] {
-		cursor := r.takeScanCursor()
-		mayContain, err := cursor.MayContainHash(f.File, hash)
-		if mayContain && err == nil {
-			r.onWork(seekCost)
-			err = r.rows.addFile(cursor, f.File, start, nil, rank)
-		}
-		if err != nil {
+	ranges := r.version.ranges[table]
+	for len(ranges) > 0 && binary.BigEndian.Uint64(ranges[len(ranges)-1].First) > hash {
+		ranges = ranges[:len(ranges)-1]
+	}
+	openRange := func(keys *fileRange) error {
+		if mayContain, err := r.takeScanCursor().MayContainHash(keys.file.File, hash); !mayContain || err != nil {
 			return err
 		}
+		return r.openRange(keys, start)
 	}
-	for row := r.rows.findFirst(); row != nil && binary.BigEndian.Uint64(row.key) == hash && visit(row.key, nil); row = r.rows.findFirst() {
-		r.onWork(1)
-		if err := r.rows.skipKey(row); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.visitRows(ranges, openRange, func(key, _ []byte) bool { return binary.BigEndian.Uint64(key) == hash && visit(key, nil) })
 }

@@ -86,17 +86,26 @@ type fileRepair struct {
 	rows       *memtable.Table
 	bufferSize int
 	patches    []*file
+	// reader has the store's files as of the repair's start.
+	reader          reader
+	hasIsolatedRows bool
 }
 
 func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex uint64) error {
+	v, err := t.acquireVersion(&t.current)
+	if err != nil {
+		return err
+	}
+	defer v.release()
 	r := &fileRepair{
 		tree: t, span: damaged.logSpan, rows: memtable.NewTable(damaged.table.GetKind(), patchCapacity),
 		request: repairRequest{table: damaged.table, baseIndex: damaged.baseIndex, minIndex: damaged.lastIndex, maxIndex: appliedIndex},
+		reader:  reader{version: v, onWork: ignoreWork},
 	}
 	defer r.rows.Free()
 	defer func() { releaseFiles(r.patches) }()
 	salvage := damaged.Salvage()
-	if fetched, err := r.fetchRanges(salvage, sources); err != nil {
+	if fetched, err := r.fetchLostRanges(damaged, salvage.LostRanges, sources); err != nil {
 		return errors.Join(err, r.commitPartialRepair(damaged, fetched))
 	}
 	if err := r.writePatch(); err != nil {
@@ -115,21 +124,22 @@ func (t *tree) repairFile(damaged *file, sources []RepairSource, appliedIndex ui
 }
 
 // fetchRange asks each source for the keys that the previous ones did not supply, so sources may be damaged too.
-func (r *fileRepair) fetchRange(keys sstable.KeyRange, sources []RepairSource) error {
-	r.request.keys = keys
+// With an error, it returns the damage at which they stopped, if they have reported any.
+func (r *fileRepair) fetchRange(sources []RepairSource) (*sourceDamageError, error) {
 	var errs []error
 	for i := 0; len(errs) < len(sources); i++ {
 		first := r.request.keys.First
 		err := r.request.send(sources[i%len(sources)], r.addRows)
 		if err == nil {
-			return nil
+			return nil, nil
 		}
 		if !bytes.Equal(first, r.request.keys.First) {
 			errs = nil
 		}
 		errs = append(errs, err)
 	}
-	return fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", r.request.keys.First, keys.Last, r.request.table, errs)
+	keys := r.request.keys
+	return findCommonDamage(errs, &r.request), fmt.Errorf("no replica supplied the keys %x to %x of table %d: %q", keys.First, keys.Last, r.request.table, errs)
 }
 
 // send passes each rowsFrame of the reply to addRows.
@@ -155,6 +165,8 @@ func (r *repairRequest) send(source RepairSource, addRows func(*codec.Reader) er
 			}
 		case endFrame:
 			return nil
+		case damageFrame:
+			return &sourceDamageError{lastKey: reader.ReadBytes(), lastIndex: reader.ReadUint(), message: string(reader.PeekRest())}
 		default:
 			return errors.New(string(reader.PeekRest()))
 		}
@@ -170,7 +182,9 @@ func (r *fileRepair) addRows(reader *codec.Reader) error {
 		if reader.Err() != nil || bytes.Compare(key, keys.First) < 0 || bytes.Compare(key, keys.Last) > 0 {
 			return fmt.Errorf("received the key %x, expected one from %x to %x", key, keys.First, keys.Last)
 		}
-		r.bufferSize += r.rows.Put(key, value)
+		if r.request.baseIndex == r.span.baseIndex || r.checkIsolatedRow(key) {
+			r.bufferSize += r.rows.Put(key, value)
+		}
 		keys.First = append(key, 0)
 	}
 	if r.bufferSize >= patchCapacity-streamBufferSize {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -19,6 +20,8 @@ const (
 	// rowsFrame is followed by the highest index of its rows, and by keys and values.
 	rowsFrame
 	endFrame
+	// damageFrame is followed by the fields of a sourceDamageError.
+	damageFrame
 )
 
 // repairRequest asks for at least the rows that were written after baseIndex, each as of an index from minIndex to maxIndex.
@@ -57,10 +60,18 @@ func (t *tree) ServeRepair(stream io.ReadWriter) error {
 		err = t.sendRows(stream, &request)
 	}
 	if err != nil {
-		_ = writeFrame(stream, append([]byte{errorFrame}, err.Error()...)) // The stream may be what failed.
+		_ = writeFrame(stream, encodeErrorFrame(err)) // The stream may be what failed.
 		return err
 	}
 	return writeFrame(stream, []byte{endFrame})
+}
+
+func encodeErrorFrame(err error) []byte {
+	frame := []byte{errorFrame}
+	if damage, isDamage := errors.AsType[*sourceDamageError](err); isDamage {
+		frame = codec.AppendUint(codec.AppendBytes([]byte{damageFrame}, damage.lastKey), damage.lastIndex)
+	}
+	return append(frame, err.Error()...)
 }
 
 func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
@@ -77,7 +88,7 @@ func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
 		return err
 	}
 	r := &reader{version: new(version), onWork: ignoreWork}
-	r.version.ranges[request.table] = newRangeIndex(files)
+	r.version.ranges[request.table] = v.newRangeIndex(files)
 	frame := codec.AppendUint([]byte{rowsFrame}, newestIndex)
 	headerSize, order := len(frame), -1
 	var writeError error
@@ -94,6 +105,10 @@ func (t *tree) sendRows(stream io.Writer, request *repairRequest) error {
 	})
 	if writeError == nil {
 		writeError = writeFrame(stream, frame)
+	}
+	if lost, isLost := errors.AsType[*sstable.LostKeysError](scanError); isLost {
+		damaged := files[slices.IndexFunc(files, func(f *file) bool { return f.File == lost.File })]
+		scanError = &sourceDamageError{lost.FindLastKey(), damaged.lastIndex, lost.Error()}
 	}
 	return cmp.Or(writeError, scanError)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -15,6 +16,9 @@ type contents struct {
 	checkpoint state.Checkpoint
 	// files has each table's files, oldest first. A row hides those with its key in older files.
 	files [state.TableCount][]*file
+	// repairedRanges has the ascending ranges of each damaged file whose rows newer files have. Contents share the map,
+	// so a change copies it. It is not saved: after a restart, the partial repair is repeated.
+	repairedRanges map[*file][]sstable.KeyRange
 	// snapshotCount is the number of snapshots that were installed since the store was opened.
 	snapshotCount int
 }
@@ -37,6 +41,10 @@ func (c *contents) replaceFiles(inputs []*file, output *file) bool {
 		return false
 	}
 	c.files[output.table] = slices.Concat(files[:start], []*file{output}, files[end:])
+	c.repairedRanges = maps.Clone(c.repairedRanges)
+	for _, f := range inputs {
+		delete(c.repairedRanges, f)
+	}
 	return true
 }
 
@@ -66,7 +74,7 @@ type version struct {
 func newVersion(c contents) *version {
 	v := &version{contents: c}
 	for table, files := range c.files {
-		v.ranges[table] = newRangeIndex(files)
+		v.ranges[table] = c.newRangeIndex(files)
 		for _, f := range files {
 			f.referenceCount.Add(1)
 		}
@@ -98,9 +106,10 @@ type fileRange struct {
 // rangeIndex has the key ranges of a table's files, by ascending First.
 type rangeIndex []fileRange
 
-func newRangeIndex(files []*file) (ranges rangeIndex) {
+// newRangeIndex omits repairedRanges, so files must have each file of c whose span includes a damaged one's.
+func (c *contents) newRangeIndex(files []*file) (ranges rangeIndex) {
 	for rank, f := range files {
-		for _, keys := range f.Ranges {
+		for _, keys := range subtractRanges(f.Ranges, c.repairedRanges[f]) {
 			ranges = append(ranges, fileRange{keys, f, rank, keys.Last})
 		}
 	}
