@@ -13,6 +13,6 @@ The members of a set probe each other anyway, so the search does not grow. The o
 
 **Cost.** One more frame kind in peer protocol version 6, and a copy of each payload on such a hop.
 
-**Limit.** The link between the sets must be within two hops of each leader, inside its own set. Three hops take a set with at most five of its ten links
+**Limit.** The link between the sets must be within two hops of each leader, inside its own set. Three hops take a set with at most five of its ten links, and work only if the relays have traffic of their own
 (`route_needs_three_relays.py`, expected to fail). Routes with two relays inside a set would cover that, and were rejected on paper: a working
 route is kept, and snapshots pass only one relay, so a probe that won a race in a plain cut between two zones would stop them.

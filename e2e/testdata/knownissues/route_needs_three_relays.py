@@ -1,4 +1,4 @@
-"""Both databases have a quorum, but the only route between their leaders passes three other order nodes. --control leaves one through two."""
+"""Both databases have a quorum, but the only route between their leaders passes three other nodes of each. --control leaves one through two."""
 from cluster_library import Cluster, require, run_script, wait_until
 
 
@@ -7,7 +7,8 @@ def run_test(binary, is_control):
         cluster.node_flags = ["--enable-fault-injection"]
         cluster.start_cluster()
         cluster.create_rows(["tent"], ["ann"])
-        cliques = [["o1", "o2", "o3"], ["o3", "o4"], ["o4", "o5"], ["o5", "p5"], cluster.payment_nodes] + [["o1", "o2", "o4"]] * is_control
+        cliques = [["o1", "o2", "o3"], ["o3", "o4"], ["o4", "o5"], ["o5", "p5"], ["p5", "p4"], ["p4", "p3"], ["p1", "p2", "p3"]]
+        cliques += [["o1", "o2", "o4"], ["p1", "p2", "p4"]] * is_control
         for node in cluster.nodes:
             unreachable = [peer for peer in cluster.nodes if peer != node and not any(node in clique and peer in clique for clique in cliques)]
             require(wait_until(lambda: cluster.set_faults(node, drop_to=unreachable, drop_from=unreachable), 60), f"the links of {node} were not cut")
