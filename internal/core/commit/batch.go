@@ -49,7 +49,7 @@ const (
 	BarrierItem
 	// An AbortFormat1Item ends the remaining prepares of format 1, which sent no decision after a refusal.
 	AbortFormat1Item
-	// A HistoryItem starts the second batch. It continues with a StreamStart.
+	// A HistoryItem starts the second batch, and is repeated by a ProgressTimer. It continues with a StreamStart.
 	HistoryItem
 	// A ProbeItem is all of the opening batch. It continues with the participant's last leadership that the coordinator knows.
 	ProbeItem

@@ -35,8 +35,8 @@ const (
 	ShortLogs Loss = iota + 1
 	// MissingRestore means that a side lacks the restore of a backup that the other one has finished.
 	MissingRestore
-	// MissingLeadership means that a side lacks a leadership that has used the stream. That of a coordinator may have
-	// committed any unresolved prepare.
+	// MissingLeadership means that a side lacks the last known entry of a leadership that has used the stream. That of a
+	// coordinator may have committed any unresolved prepare.
 	MissingLeadership
 )
 

@@ -146,7 +146,7 @@ func (r *Reconciliation) ListProblems() []control.Problem {
 var lossFormats = map[Loss]string{
 	ShortLogs:         "%s was rolled back: its five logs lack writes that their nodes had completed, and %s has not returned to a copy. ",
 	MissingRestore:    "%s was rolled back: it lacks the backup that was restored into %s. ",
-	MissingLeadership: "%s was rolled back: it lacks a leadership that %s knows. ",
+	MissingLeadership: "%s was rolled back: it lacks a log entry that %s knows. ",
 }
 
 func (r *Reconciliation) describeMismatch(peer layout.GroupID) string {

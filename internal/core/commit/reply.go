@@ -22,6 +22,8 @@ const (
 	Position
 	// Dequeued is unsolicited. It continues with the final Vote of prepares that were Queued.
 	Dequeued
+	// Progress is unsolicited. It continues with a replication.HistoryPoint; see ProgressTimer.
+	Progress
 )
 
 // Opening is a participant's state when it has fenced a coordinator's earlier terms.

@@ -22,6 +22,11 @@ func (p HistoryPoint) Append(buffer []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, p.Index), p.ID), p.Term)
 }
 
+// HasSameLeadership reports whether one leader has logged p and other.
+func (p HistoryPoint) HasSameLeadership(other HistoryPoint) bool {
+	return p.ID == other.ID && p.Term == other.Term
+}
+
 // ReadHistoryPoint reads a value written by HistoryPoint.Append.
 func ReadHistoryPoint(reader *codec.Reader) HistoryPoint {
 	return HistoryPoint{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}

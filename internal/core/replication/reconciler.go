@@ -45,6 +45,13 @@ func (h History) GetLeadership() (point HistoryPoint, isApplied bool) {
 	return point, point.Index > h.replica.leadingIndex
 }
 
+// GetAppliedPoint returns the last applied entry. isApplied is that of GetLeadership.
+func (h History) GetAppliedPoint() (point HistoryPoint, isApplied bool) {
+	point, isApplied = h.GetLeadership()
+	point.Index = h.replica.applied.index
+	return point, isApplied
+}
+
 // ContainsPoint reports whether the applied history has point.
 func (h History) ContainsPoint(point HistoryPoint) bool {
 	lastIndex := h.replica.applied.index
@@ -56,7 +63,7 @@ func (h History) GetPeerLeadership(peer layout.GroupID) HistoryPoint {
 	return h.replica.peerLeaderships[peer]
 }
 
-// SetPeerLeadership changes replicated state, so only StateMachine.Apply may call it.
+// SetPeerLeadership takes the last known entry of that leadership. It changes replicated state, so only StateMachine.Apply may call it.
 func (h History) SetPeerLeadership(peer layout.GroupID, leadership HistoryPoint) {
 	h.replica.peerLeaderships[peer] = leadership
 }

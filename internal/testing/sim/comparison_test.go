@@ -22,7 +22,7 @@ func (s *scenario) acceptLoss(group layout.GroupID) {
 	s.runUntil("the end of the problem", func() bool { return s.describeRollback(orderGroup) == "" })
 }
 
-// executeUnsharedWrite makes a write that no peer of group learns of, and returns a read of it.
+// executeUnsharedWrite makes a write that no tally of group covers, and returns a read of it.
 func (s *scenario) executeUnsharedWrite(group layout.GroupID) (read *request) {
 	if group == orderGroup {
 		s.awaitOutcome(s.send(s.newKeyed(schema.Cancel, "cart")), schema.Cancelled)
@@ -52,6 +52,42 @@ func TestFiveShortLogsRefuseWithoutLostCommit(t *testing.T) {
 				s.healAndSettle()
 				requireEqual("whether the write is absent", s.execute(read).Code == schema.NotFound, isAccepted)
 				s.executeCheckouts("after", 1)
+			})
+		}
+	}
+}
+
+func TestRebootOntoDisksWithoutUnsharedWriteIsRefused(t *testing.T) {
+	// The first group has the write. The last case is that of an inventory group on the order group's disks.
+	for _, groups := range [][]layout.GroupID{{orderGroup}, {inventoryGroup}, {inventoryGroup, orderGroup}} {
+		for _, isAccepted := range []bool{false, true} {
+			t.Run(fmt.Sprint(groups, isAccepted), func(t *testing.T) {
+				runScript(t, func(s *scenario) {
+					copyGroups := func() (copies []groupCopy) {
+						s.runFor(time.Second)
+						for _, group := range groups {
+							copies = append(copies, s.copyGroup(group))
+						}
+						return copies
+					}
+					old := copyGroups()
+					read := s.executeUnsharedWrite(groups[0])
+					latest, reporter := copyGroups(), groups[len(groups)-1]
+					s.restoreGroups(old...)
+					s.requireRefusal(read)
+					s.requireRollbackReport(reporter)
+					if isAccepted {
+						s.acceptLoss(reporter)
+					} else {
+						s.restoreGroups(latest...)
+					}
+					s.healAndSettle()
+					requireEqual("whether the write is absent", s.execute(read).Code == schema.NotFound, isAccepted)
+					s.executeCheckouts("after", 1)
+					s.restartNodes(true, s.nodes...) // An accepted loss must not be reported again.
+					s.healAndSettle()
+					s.executeCheckouts("rebooted", 1)
+				})
 			})
 		}
 	}

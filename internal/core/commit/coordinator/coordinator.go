@@ -97,6 +97,7 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 		c.applyRecord(now, c.tallyCommit(reader))
 	case recordCommand:
 		c.applyRecord(now, reader.PeekRest())
+		c.scheduleProgressReport()
 	case abortCommand:
 		if c.leader != nil {
 			c.leader.finishAttempt(now, nil)
@@ -113,7 +114,7 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 	case reconciledCommand:
 		c.terms.Reconciled = reader.ReadUint()
 	case peerCommand:
-		c.terms.History.SetPeerLeadership(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+		c.applyPeerPoint(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
 	case lossCommand:
 		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
 	case backupCommand:

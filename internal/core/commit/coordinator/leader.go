@@ -95,7 +95,7 @@ func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
 
 func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.openStreams(now)
-	wakeAt = l.server.Flush(now)
+	wakeAt = message.GetEarlier(l.server.Flush(now), l.reportProgress(now))
 	l.startChunk(now)
 	l.proposeHeldDecisions()
 	if len(l.retries) > 0 && !now.Before(l.retryAt) {

@@ -142,13 +142,13 @@ func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint
 	s.isOpen, s.matched, s.peerLeadership = true, nil, opening.OwnLeadership
 }
 
-// logPeerLeadership follows the answer to the second batch, which only a confirmed participant gives. The leadership
+// logPeerLeadership follows the answer to the second batch or a commit.Progress, which only a confirmed participant sends. The leadership
 // of one on old disks would make its latest disks look rolled back.
-func (s *outgoingStream) logPeerLeadership() {
+func (s *outgoingStream) logPeerLeadership(point replication.HistoryPoint) {
 	l := s.leader
 	l.terms.ProposeAccusation(l.proposer, s.group, false)
-	if l.terms.History.GetPeerLeadership(s.group) != s.peerLeadership {
-		l.proposer.Propose(s.peerLeadership.Append(codec.AppendUint([]byte{peerCommand}, uint64(s.group))))
+	if known := l.terms.History.GetPeerLeadership(s.group); !known.HasSameLeadership(point) || known.Index < point.Index {
+		l.proposer.Propose(point.Append(codec.AppendUint([]byte{peerCommand}, uint64(s.group))))
 	}
 }
 
@@ -169,7 +169,7 @@ func (s *outgoingStream) recordComparison(comparison commit.Comparison) {
 func (s *outgoingStream) receivePosition(now time.Time, from message.Address, position commit.Header, provenance commit.Provenance) {
 	// Another history can have a stream with the same term and position.
 	leadership, _ := s.leader.terms.History.GetLeadership()
-	isSameStream := position.Term == s.leader.term && (provenance.Leadership == leadership || position.Number == commit.OpeningNumber+1)
+	isSameStream := position.Term == s.leader.term && (provenance.Leadership.HasSameLeadership(leadership) || position.Number == commit.OpeningNumber+1)
 	switch {
 	case !s.isOpen:
 	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)) && s.leader.compareProvenance(s.group, provenance).ParticipantLoss == 0:

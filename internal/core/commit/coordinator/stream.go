@@ -33,6 +33,7 @@ type outgoingStream struct {
 	matched *matchedOpening
 	// peerLeadership is that of the participant when the stream opened.
 	peerLeadership replication.HistoryPoint
+	progress       commit.ProgressTimer
 	proposedLoss   schema.AcceptedLoss
 
 	// items will form the next batch, at flushAt.
@@ -187,13 +188,17 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		if header.Number < s.firstNumber && len(s.unanswered) > 0 {
 			s.observeLostBatch(now)
 		}
+	case status == commit.Progress:
+		if point := replication.ReadHistoryPoint(reader); reader.Err() == nil {
+			s.receiveProgress(now, point)
+		}
 	case status == commit.Dequeued:
 		s.receiveVotes(now, reader)
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
 		if header.Number == commit.OpeningNumber+1 {
-			s.logPeerLeadership()
+			s.logPeerLeadership(s.peerLeadership)
 		}
 		s.markAnswered(now, index)
 		s.receiveVotes(now, reader)

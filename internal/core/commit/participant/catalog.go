@@ -54,6 +54,9 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	if p.leader == nil {
 		return nil
 	}
+	if code == schema.OK && (request.Operation == schema.PatchSKU || createdCount > 0) {
+		p.leader.progress.IsPending = true
+	}
 	p.leader.leases.releaseLease(p.now, &request, code)
 	caller := p.leader.writers[0]
 	p.leader.writers = p.leader.writers[1:]

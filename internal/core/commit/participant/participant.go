@@ -69,6 +69,7 @@ type leadership struct {
 	// positionsAt is when sendPositions starts the round positionRound.
 	positionsAt   time.Time
 	positionRound int
+	progress      commit.ProgressTimer
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
 	leases  leaseTable
@@ -181,6 +182,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	if p.leader != nil {
 		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
 		wakeAt = message.GetEarlier(wakeAt, p.leader.leases.advance(now))
+		wakeAt = message.GetEarlier(wakeAt, p.leader.progress.Advance(now, p.terms.History, p.reportProgress))
 	}
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)
