@@ -12,5 +12,4 @@ when one is the oldest. Accounts have one coordinator, and keep the delay there.
 **Test.** `TestRefundsFromManyCoordinatorsLeaveRoomForDeclines` (sim).
 
 **Cost.** A restock of a SKU whose last units are in doubt waits up to 500 ms, once, instead of 150 ms each time. Credits pass the queue after that,
-so a cluster in which every reservation lasts over 500 ms has no bound on contention during a stream of refunds. With simulated links of 100 ms, about 480 of 800 buyers
-got no answer (`TestSlowRefundsKeepSKUContendedAsExpected`).
+which [kept the bug on slow links](slow-refunds-kept-sku-contended.md).

@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -143,6 +144,31 @@ func TestRefundsFromManyCoordinatorsLeaveRoomForDeclines(t *testing.T) {
 			s.requireAnswers(time.Second)
 		})
 	}
+}
+
+// Every reservation outlasts the shortest stall timeout of a queue.
+func TestRefundsOnSlowLinksLeaveRoomForDeclines(t *testing.T) {
+	const orderGroupCount, refundCount = 16, 400
+	runScriptOnGroups(t, 2, [3]int{orderGroupCount, 1, 1}, func(base *scenario) {
+		s := newSale(base)
+		sku := s.createFreeSKU(s.findName("part", orderGroupCount), refundCount, schema.NoPurchaseLimit)
+		var orders []*request
+		for i := range refundCount {
+			orders = append(orders, s.submit(s.newCart(fmt.Append(nil, i), sku), cartInterval))
+		}
+		s.runFor(time.Second)
+		s.linkDelay = 100 * time.Millisecond
+		s.runFor(10 * time.Second)
+		for i, order := range orders {
+			record := s.awaitOutcome(order, schema.OK)
+			refund := schema.Request{Operation: schema.Refund, Owner: order.Owner, Key: []byte("refund"), Order: record.GetOrderID(), Restock: true}
+			s.submit(s.newOwnedRequest(layout.Order, refund), 0)
+			for buyer := range 2 {
+				s.submit(s.newCart(fmt.Append(nil, "buyer", i, buyer), sku), 15*time.Millisecond)
+			}
+		}
+		s.requireAnswers(gateway.DefaultTimeout)
+	})
 }
 
 func TestBuyersOfUnitInDoubtDelayNobodyElse(t *testing.T) {

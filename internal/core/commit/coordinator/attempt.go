@@ -219,6 +219,9 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	if leg == nil || leg.verdict != 0 && leg.verdict != commit.Queued {
 		return
 	}
+	if leg.verdict == commit.Queued && vote.Verdict == commit.Contended {
+		l.observeStalledQueue(now, a)
+	}
 	if vote.Verdict == commit.LateYes && a.mustYieldToSuccessor() {
 		*vote = commit.Vote{Verdict: commit.Contended}
 	} else if vote.Verdict == commit.LateYes {

@@ -55,7 +55,7 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
 	}
 }
 
-// observeStalledQueue takes an attempt that has expired. The hint outlasts the next such attempt.
+// observeStalledQueue takes an attempt that has expired, here or at its participant. The hint outlasts the next such attempt.
 func (l *leader) observeStalledQueue(now time.Time, a *attempt) {
 	if a.isQueued() {
 		hash := l.table.HashName(a.queuedSKU)

@@ -8,6 +8,8 @@ const (
 	maxAttemptTimeout = 30 * time.Second
 	// latencyFactor allows for a batch that waits for the previous one's log write, and for variation.
 	latencyFactor = 3
+	// queueLatencyFactor allows for a queued attempt's stages and for three generations of reservations, of two latencies each.
+	queueLatencyFactor = 10
 	// backlogFactor extends the timeout while a participant answers earlier batches. An abort and a retry would add to its backlog.
 	backlogFactor = 5
 )
@@ -39,17 +41,17 @@ func (v *voteTimer) getTimeout() time.Duration {
 }
 
 func (a *attempt) isExpired(now time.Time) bool {
-	age, longestTimeout := now.Sub(a.startedAt), attemptTimeout
+	age, longestTimeout, queueTimeout := now.Sub(a.startedAt), attemptTimeout, attemptTimeout
 	for i := range a.legs {
 		leg := &a.legs[i]
 		timeout := leg.stream.voteTimer.getTimeout()
 		if age >= timeout && leg.isSent && leg.verdict == 0 && now.Sub(leg.stream.progressAt) >= timeout/2 {
 			return true
 		}
-		longestTimeout = max(longestTimeout, timeout)
+		longestTimeout, queueTimeout = max(longestTimeout, timeout), max(queueTimeout, queueLatencyFactor*leg.stream.voteTimer.latency)
 	}
 	isAbandoned := now.Sub(a.transaction.deadline) > resendGracePeriod
-	return age >= backlogFactor*longestTimeout || age >= longestTimeout && (isAbandoned || a.isQueued()) // A commit.Dequeued reply is never resent.
+	return age >= backlogFactor*longestTimeout || age >= longestTimeout && isAbandoned || age >= queueTimeout && a.isQueued() // A commit.Dequeued reply is never resent.
 }
 
 func (l *leader) abortExpiredAttempts(now time.Time) {

@@ -15,18 +15,43 @@ import (
 // prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
 // When a credit is the oldest, all queued credits are reserved together. coordinator/queueing.go shows why reservations end.
 
-// stallTimeout is the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the queue,
-// so that a failed coordinator blocks only the units that it has reserved.
-const stallTimeout = 500 * time.Millisecond
-
-// maxQueueTime exceeds a coordinator's timeout. The prepares of one that has failed would otherwise take all later stock.
-const maxQueueTime = 1500 * time.Millisecond
+const (
+	minStallTimeout = 500 * time.Millisecond
+	maxDrainTime    = 10 * time.Second
+	// drainGenerationCount covers the pending credits, the debits that take their units, and variation.
+	drainGenerationCount = 3
+	// A debit expires after expiryFactor stall timeouts. Those of a failed coordinator would otherwise take all later stock.
+	expiryFactor = 3
+)
 
 // prepareQueue has the prepares that wait for one SKU, by serial.
 type prepareQueue struct {
 	sku       []byte
 	prepares  []*queuedPrepare
 	isStalled bool
+	// heldSince and heldQuantity are the time and the stock at the start of the row's current generation of reservations.
+	heldSince    time.Time
+	heldQuantity int64
+	// drainTime estimates how long the debits need to exhaust the stock while no credit passes, or is 0.
+	drainTime time.Duration
+}
+
+// getStallTimeout returns the age at which a reservation is presumed to be in doubt. Prepares that fit then pass the
+// queue, so that a failed coordinator blocks only the units that it has reserved.
+func (q *prepareQueue) getStallTimeout() time.Duration { return max(minStallTimeout, q.drainTime) }
+
+// observeReservations distinguishes slow reservations from those in doubt. A generation that left the stock unchanged
+// gives no estimate: it may have ended by a timeout, and more of its kind would never exhaust the stock.
+func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *reservedRow) {
+	row.trackAge(now, serial, &row.Row, row.exists)
+	if row.heldSince.Equal(q.heldSince) {
+		return
+	}
+	q.drainTime = 0
+	if !q.heldSince.IsZero() && row.Quantity != q.heldQuantity {
+		q.drainTime = min(drainGenerationCount*now.Sub(q.heldSince), maxDrainTime)
+	}
+	q.heldSince, q.heldQuantity = row.heldSince, row.Quantity
 }
 
 type queuedPrepare struct {
@@ -97,7 +122,7 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 		if len(q.prepares) == 0 {
 			delete(l.queuesBySKU, string(q.sku))
 		} else if !q.isStalled {
-			wakeAt = message.GetEarlier(wakeAt, p.findRow(q.sku).heldSince.Add(stallTimeout))
+			wakeAt = message.GetEarlier(wakeAt, q.heldSince.Add(q.getStallTimeout()))
 		}
 		return len(q.prepares) == 0
 	})
@@ -114,14 +139,14 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged bool) {
 	row := p.findRow(q.sku)
 	if row != nil {
-		row.trackAge(now, p.escrow.serial, &row.Row, row.exists)
+		q.observeReservations(now, p.escrow.serial, row)
 	}
-	q.isStalled = row != nil && now.Sub(row.heldSince) >= stallTimeout
+	q.isStalled = row != nil && now.Sub(q.heldSince) >= q.getStallTimeout()
 	isBehindDebit := false
 	for _, queued := range q.prepares {
 		switch {
 		case queued.pending == nil || !isDebit(queued.kind):
-		case now.Sub(queued.queuedAt) >= maxQueueTime:
+		case now.Sub(queued.queuedAt) >= expiryFactor*q.getStallTimeout():
 			p.dequeuePrepare(q, queued, true)
 			hasChanged = true
 		case row != nil && row.mustDebitWait(queued.amount, isBehindDebit):
@@ -133,7 +158,7 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	}
 	hasLeft := func(queued *queuedPrepare) bool { return queued.pending == nil }
 	q.prepares = slices.DeleteFunc(q.prepares, hasLeft)
-	if len(q.prepares) > 0 && (q.isStalled || !isDebit(q.prepares[0].kind)) {
+	if len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit) {
 		for _, queued := range q.prepares {
 			if !isDebit(queued.kind) {
 				p.dequeuePrepare(q, queued, false)
@@ -142,6 +167,12 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 		}
 	}
 	return hasChanged
+}
+
+// mayReserveCredits lets later debits go first for drainTime, because they can get a No only while no credit is pending.
+func (q *prepareQueue) mayReserveCredits(now time.Time, hasWaitingDebit bool) bool {
+	oldest := q.prepares[0]
+	return q.isStalled || !isDebit(oldest.kind) && (!hasWaitingDebit || now.Sub(oldest.queuedAt) >= q.drainTime)
 }
 
 // mustDebitWait is false if the vote is No, which needs no reservation and so delays no earlier debit.
