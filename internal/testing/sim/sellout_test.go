@@ -378,9 +378,9 @@ func hasAnyItem(m message.Message) bool {
 	return len(items) > 0
 }
 
-// A burst makes the waits for the accessory time out too, so both SKUs appear stalled.
+// A burst makes the waits for the accessory time out too, so both SKUs appear stalled. A customer's second cart makes the first one yield.
 func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
-	for _, load := range []struct{ burstSize, firstMeasuredIndex int }{{0, 600}, {300, 1400}} {
+	for _, load := range []struct{ burstSize, cartsPerCustomer, firstMeasuredIndex int }{{0, 1, 600}, {300, 1, 1400}, {0, 2, 1400}} {
 		runScriptOnGroups(t, 2, [3]int{2, 2, 1}, func(base *scenario) {
 			s := newSale(base)
 			accessory, hot := s.createFreeSKU(s.findName("accessory", 2), 50, schema.NoPurchaseLimit), s.createFreeSKU(s.findName("hot", 3), 1, schema.NoPurchaseLimit)
@@ -392,7 +392,9 @@ func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
 				s.send(s.newCart(s.findName(fmt.Sprint("burst", i), 1), accessory, hot))
 			}
 			for i := range load.firstMeasuredIndex + 400 {
-				s.send(s.newCart(s.findName(fmt.Sprint(i), 1), accessory, hot))
+				for range load.cartsPerCustomer {
+					s.send(s.newCart(s.findName(fmt.Sprint(i), 1), accessory, hot))
+				}
 				s.runFor(5 * time.Millisecond)
 				if i >= load.firstMeasuredIndex && i%20 == 0 {
 					s.submit(s.newCart(s.findName(fmt.Sprint("other", i), 1), accessory), 0)

@@ -270,7 +270,7 @@ func (l *leader) advanceVoting(now time.Time, a *attempt) {
 		l.concludeAttempt(a, a.code)
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
 	case isContended || a.isQueued() && !a.mayWait():
-		a.transaction.hasYielded, a.transaction.wasQueued = true, a.isQueued()
+		a.transaction.hasYielded, a.transaction.wasQueued, a.transaction.queuedLegIndex = true, a.isQueued(), a.findQueuedLeg()
 		l.concludeAttempt(a, abortAttempt)
 	case a.isQueued():
 		a.transaction.waiters[0].caller.Suspend()

@@ -77,12 +77,12 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 		return
 	}
 	isContended, isSoldOut, lastStalledIndex := t.retryCount > 0, false, 0
-	for i := 1; i < len(a.legs) && t.operation == schema.Checkout && !t.hasYielded; i++ {
+	for i := 1; i < len(a.legs) && t.operation == schema.Checkout; i++ {
 		for _, change := range a.legs[i].changes {
 			hash := l.table.HashName(change.Name)
 			switch hint, isFound := l.hints[hash]; {
 			case !isFound:
-			case hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
+			case !t.hasYielded && hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
 				a.legs[i].isHinted, isSoldOut = true, true
 			case now.Before(hint.stalledUntil) && len(a.legs) > 2:
 				lastStalledIndex = i
@@ -94,7 +94,8 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 		}
 	}
 	// An earlier queue may be stalled only by the carts that wait in a later one, and reserving its SKU would keep it so.
-	if lastStalledIndex > 0 {
+	// A cart that has yielded anywhere else needs the participants' order to get its turn there.
+	if lastStalledIndex > 0 && (!t.hasYielded || t.queuedLegIndex == lastStalledIndex) {
 		a.legs[lastStalledIndex].isHinted, a.legs[lastStalledIndex].isStalled, isSoldOut = true, true, true
 	}
 	// Alternating orders would make each of a customer's carts wait for both stages of the previous one.

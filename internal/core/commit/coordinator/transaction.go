@@ -50,6 +50,8 @@ type transaction struct {
 	pendingDecline *pendingDecline
 	// hasYielded means that contention, and not a timeout, has aborted its last attempt, and wasQueued that it was for a SKU.
 	hasYielded, wasQueued bool
+	// queuedLegIndex is then the result of that attempt's findQueuedLeg.
+	queuedLegIndex int
 	// awaitedCount is the count of purchases that has aborted its last attempt, or nil.
 	awaitedCount *purchaseCount
 	// isReleased marks a credit that has waited for maxCreditDelay.
