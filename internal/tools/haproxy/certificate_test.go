@@ -88,3 +88,24 @@ func TestOnlyRetiredNodeKeysAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFileFromExportRefusesRetiredKeyOfOtherNode(t *testing.T) {
+	clusterConfig := createConfig(t)
+	retired, _, err := clusterConfig.LoadPeerCredentials(clusterConfig.Nodes[0])
+	requireNoError(t, err)
+	clusterConfig, err = clusterConfig.ReplaceNode("order-1", "", "")
+	requireNoError(t, err)
+	current, _, err := clusterConfig.LoadPeerCredentials(clusterConfig.Nodes[0])
+	requireNoError(t, err)
+	directory := t.TempDir()
+	requireNoError(t, clusterConfig.ExportNode("order-2", directory))
+	exportConfig, err := config.Load(directory)
+	requireNoError(t, err)
+	setAPIAddresses(exportConfig, remoteAddress)
+	if isAccepted(t, exportConfig, retired) {
+		t.Error("the proxy accepted the retired key")
+	}
+	if !isAccepted(t, exportConfig, current) {
+		t.Error("the proxy refused the current key")
+	}
+}
