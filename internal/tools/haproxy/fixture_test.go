@@ -64,12 +64,15 @@ func startProxy(t *testing.T, options Options, handler http.HandlerFunc) *proxy 
 
 // startProxyForConfig replaces the API address, which all nodes share, with that of server.
 func startProxyForConfig(t *testing.T, options Options, clusterConfig *config.Config, server *httptest.Server) *proxy {
+	return startEditedProxy(t, options, clusterConfig, strings.NewReplacer(clusterConfig.Nodes[0].APIAddress+" ", server.Listener.Addr().String()+" ").Replace)
+}
+
+func startEditedProxy(t *testing.T, options Options, clusterConfig *config.Config, editText func(string) string) *proxy {
 	options.BindAddress = devcluster.FormatLoopbackAddress(clustertest.ReservePorts(t, 1))
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, 100)
 	text, err := Generate(clusterConfig, options)
 	requireNoError(t, err)
-	text = strings.ReplaceAll(text, clusterConfig.Nodes[0].APIAddress+" ", server.Listener.Addr().String()+" ")
-	text += "\nglobal\n    nbthread 1\n" // Otherwise chance decides which requests share a connection.
+	text = editText(text) + "\nglobal\n    nbthread 1\n" // Otherwise chance decides which requests share a connection.
 	directory := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(text), 0o600))
 	p := &proxy{startHAProxy(t, directory), t, options.BindAddress}

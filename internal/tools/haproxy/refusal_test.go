@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +31,26 @@ func TestHalfCloseIsNoRefusal(t *testing.T) {
 		waitForSignal(t, received)
 		requireNoError(t, conn.CloseWrite())
 		expectStatus(t, conn, expected)
+	}
+}
+
+// If a node dies, the router sometimes closes without a response. This stand-in always does.
+func TestHalfCloseIsNoRefusalIfRouterCloses(t *testing.T) {
+	router := newNodeServer(t, func(http.ResponseWriter, *http.Request) {
+		time.Sleep(50 * time.Millisecond) // HAProxy reads the client's FIN.
+		panic(http.ErrAbortHandler)
+	})
+	router.Start()
+	p := startEditedProxy(t, Options{}, createConfig(t), func(text string) string {
+		return regexp.MustCompile(`(?m)^(    server \S+) \S+`).ReplaceAllString(text, "$1 "+router.Listener.Addr().String())
+	})
+	for _, target := range []string{checkoutTarget, "POST /v1/skus"} {
+		conn := p.dial()
+		sendRequest(t, conn, target, keyHeader)
+		requireNoError(t, conn.CloseWrite())
+		if err := checkStatus(conn, http.StatusServiceUnavailable); err != nil {
+			t.Errorf("%s: %v", target, err)
+		}
 	}
 }
 
