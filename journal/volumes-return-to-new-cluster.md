@@ -6,8 +6,7 @@ Found by an independent tester of recovery (a model): all data was lost when the
 
 **Fix.** The [history chain](history-chain.md) also tells two bootstraps apart.
 
-**Limit.** The empty nodes still form a cluster, even if their marks show that they have served. Erasing all disks is the documented way to
-start again after a failed restore, and looks the same.
+**Limit.** The empty nodes still form a cluster if none has a [bootstrap marker](empty-nodes-formed-new-cluster.md).
 
 **Test.** `TestVolumesThatReturnToNewClusterKeepTheirData`.
 

@@ -37,6 +37,7 @@ type Options struct {
 	CountSegments                        replication.SegmentCounter
 	IsUnreachable, IsRelayed             func(peer layout.NodeID) bool
 	ReadCPUTime, ReadRunQueueTime        func() time.Duration
+	BootstrapMarkers                     []string
 	CheckpointInterval                   time.Duration
 }
 
@@ -71,6 +72,7 @@ func New(o Options) (*Engine, error) {
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
 		CountSegments: o.CountSegments, IsUnreachable: o.IsUnreachable, IsRelayed: o.IsRelayed, ReadCPUTime: o.ReadCPUTime, ReadRunQueueTime: o.ReadRunQueueTime,
+		BootstrapMarkers: o.BootstrapMarkers,
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {

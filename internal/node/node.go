@@ -40,7 +40,9 @@ const (
 type Options struct {
 	ConfigDirectory, Name, DataDirectory string
 	// RunDirectory is memory-backed. Without it, every restart counts as a reboot.
-	RunDirectory         string
+	RunDirectory string
+	// MarkerDirectory, unless it is empty, outlasts a reboot and is not on the volume of DataDirectory.
+	MarkerDirectory      string
 	ZoneRoundTrip        time.Duration
 	EnableFaultInjection bool
 	Version              string
@@ -117,6 +119,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.router.start()
 	n.goroutines.Go(func() { n.verifyLog(actorContext) })
+	n.goroutines.Go(func() { n.createBootstrapMarkers(actorContext) })
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
@@ -156,6 +159,7 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 		CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
 		IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },
 		IsRelayed:        func(peer layout.NodeID) bool { return n.router.transport.IsRelayed(peer) },
+		BootstrapMarkers: n.listBootstrapMarkers(),
 		ReadCPUTime:      readCPUTime,
 		ReadRunQueueTime: n.selectRunQueueClock(),
 		Layout:           n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

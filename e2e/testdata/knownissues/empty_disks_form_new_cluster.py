@@ -1,4 +1,4 @@
-"""All nodes restart without their volumes. The retry of a committed key should get its outcome or 503. --control keeps the payment volumes."""
+"""All nodes reboot without their volumes or a marker directory. The retry of a committed key should get its outcome or 503. --control keeps the payment volumes."""
 from cluster_library import Cluster, require, run_script, wait_until
 
 
@@ -7,7 +7,7 @@ def run_test(binary, is_control):
         cluster.start_cluster()
         cluster.create_rows(["tent"], ["ann"])
         require(wait_until(lambda: cluster.send_checkout("p1", "ann", "cart-1")[0] == 201, 60), "the checkout did not commit")
-        cluster.kill_nodes(cluster.nodes)
+        cluster.power_off_nodes(cluster.nodes)
         for node in cluster.order_nodes if is_control else cluster.nodes:
             cluster.erase_disk(node)
         cluster.start_nodes(cluster.nodes)

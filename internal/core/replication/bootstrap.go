@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -19,6 +20,7 @@ import (
 //
 // So a group that has served has left evidence on three disks of each witness, and cannot be prepared again.
 // And no witness leaves that evidence before the group is prepared, so a crash at any step blocks nothing.
+// If all disks are empty, one machine with a bootstrap marker withholds its reply, which blocks the first step.
 const (
 	preparedTerm     = 1
 	bootstrappedTerm = 2
@@ -79,7 +81,15 @@ func (g *raftGroup) describeBootstrapWait(ownTerm uint64) (waitingFor string) {
 			waitingFor = fmt.Sprintf("%s to confirm that the cluster is new", g.host.FormatNodes(blocking))
 		}
 	}
+	if g.isEmptyDespiteMarker() {
+		return fmt.Sprintf("the original disks, or trust-disk: the disks are empty, but the cluster is not new, according to %s. "+
+			"To start an empty cluster, use a new init, or stop all nodes and remove those files on each", strings.Join(g.host.BootstrapMarkers, " and "))
+	}
 	return waitingFor
+}
+
+func (g *raftGroup) isEmptyDespiteMarker() bool {
+	return g.log.hardState.Term == 0 && len(g.host.BootstrapMarkers) > 0
 }
 
 func (g *raftGroup) hasEmptyLog() bool { return g.log.getLast().index == 0 && g.detached == nil }
@@ -107,7 +117,7 @@ func (g *raftGroup) tickBootstrap() {
 
 func (g *raftGroup) answerBootstrapQuery(from message.Address, reader *codec.Reader) {
 	group, nonce := layout.GroupID(reader.ReadUint()), reader.ReadUint()
-	if reader.Err() == nil && g.host.syncedSequence >= g.bootstrap.termSequence {
+	if reader.Err() == nil && g.host.syncedSequence >= g.bootstrap.termSequence && !g.isEmptyDespiteMarker() {
 		state := &g.log.hardState
 		g.host.Outbox.Send(from, newPayload(message.BootstrapReply, group, 8, uint64(g.ID), nonce, state.Term, encodeBool(state.MayBeRestored())))
 	}

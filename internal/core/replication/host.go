@@ -37,6 +37,8 @@ type HostOptions struct {
 	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the
 	// node shares its cores with other nodes: a wait for unrelated processes is a reason to replace a leader.
 	ReadRunQueueTime func() time.Duration
+	// BootstrapMarkers has the paths of the files, outside the data directory, which show that the cluster is not new.
+	BootstrapMarkers []string
 }
 
 // Host is the actor at message.ReplicationPort.
