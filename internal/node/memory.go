@@ -23,8 +23,9 @@ const (
 	minHeapLimit = 400 << 20
 	// minGrowthPercent is the least room above the live heap. Backlogs can exceed any fixed limit, and the collector
 	// would then run continuously and take the CPU time that drains them.
-	minGrowthPercent    = 33
-	memoryCheckInterval = time.Second
+	minGrowthPercent      = 33
+	memoryCheckInterval   = time.Second
+	rowCacheCheckInterval = 250 * time.Millisecond
 	// A small heap grows to minHeapGoal between collections, by at most maxGCPercent. A step in load would otherwise keep
 	// the collector running, and a heap with a full retained log is larger anyway.
 	minHeapGoal, maxGCPercent = 192 << 20, 400
@@ -49,23 +50,47 @@ func limitMemory(ctx context.Context) error {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
+	residentLimit := getResidentLimit(memlimit.FromCgroup)
+	err := watchResidentMemory(ctx, memoryCheckInterval, func(residentBytes int64) {
+		debug.SetMemoryLimit(computeHeapLimit(residentBytes, residentLimit))
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(computeGCPercent())
+		}
+	})
+	if err != nil {
+		debug.SetMemoryLimit(math.MaxInt64)
+	}
+	return err
+}
+
+// limitRowCaches passes resize the bytes by which the row caches may grow, or must shrink, to keep the process below
+// the limit at which the kernel kills it, until ctx ends.
+func limitRowCaches(ctx context.Context, getKernelLimit memlimit.Provider, resize func(freeBytes int64)) error {
+	kernelLimit, err := getKernelLimit()
+	if err != nil {
+		return err
+	}
+	return watchResidentMemory(ctx, rowCacheCheckInterval, func(residentBytes int64) {
+		storeBytes, requiredHeapBytes := measureMemory(residentBytes)
+		// The log and the API's buffers are as large in a small container, and fill between two checks.
+		resize(int64(min(kernelLimit, math.MaxInt64)/100*containerPercent) - storeBytes - max(requiredHeapBytes, minHeapLimit))
+	})
+}
+
+// watchResidentMemory calls visit at once, and then after each interval until ctx ends.
+func watchResidentMemory(ctx context.Context, interval time.Duration, visit func(residentBytes int64)) error {
 	// The file stays open, so that a shortage of descriptors does not end the updates.
 	statm, err := os.Open("/proc/self/statm")
 	if err != nil {
 		return err
 	}
 	defer statm.Close()
-	residentLimit := getResidentLimit(memlimit.FromCgroup)
-	for ticks := time.Tick(memoryCheckInterval); ; {
+	for ticks := time.Tick(interval); ; {
 		var virtualPages, residentPages int64
 		if _, err := fmt.Fscan(bufio.NewReader(io.NewSectionReader(statm, 0, math.MaxInt64)), &virtualPages, &residentPages); err != nil {
-			debug.SetMemoryLimit(math.MaxInt64)
 			return err
 		}
-		debug.SetMemoryLimit(computeHeapLimit(residentPages*int64(os.Getpagesize()), residentLimit))
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(computeGCPercent())
-		}
+		visit(residentPages * int64(os.Getpagesize()))
 		select {
 		case <-ticks:
 		case <-ctx.Done():
@@ -82,6 +107,12 @@ func computeGCPercent() int {
 
 // computeHeapLimit returns the runtime's memory limit for a process with residentBytes.
 func computeHeapLimit(residentBytes, residentLimit int64) int64 {
+	storeBytes, requiredHeapBytes := measureMemory(residentBytes)
+	return max(residentLimit-storeBytes, minHeapLimit*residentLimit/maxResidentLimit, requiredHeapBytes)
+}
+
+// measureMemory returns the part of residentBytes that is outside the Go runtime, and the least that the runtime needs.
+func measureMemory(residentBytes int64) (storeBytes, requiredHeapBytes int64) {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"},
@@ -89,8 +120,6 @@ func computeHeapLimit(residentBytes, residentLimit int64) int64 {
 	metrics.Read(samples)
 	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	runtimeBytes, heapBytes, liveBytes := getBytes(0)-getBytes(1), getBytes(2)+getBytes(3), getBytes(4)
-	storeBytes := max(residentBytes-runtimeBytes, 0)
 	// The runtime counts stacks, metadata and fragmentation against the limit too.
-	requiredBytes := runtimeBytes - heapBytes + liveBytes*(100+minGrowthPercent)/100
-	return max(residentLimit-storeBytes, minHeapLimit*residentLimit/maxResidentLimit, requiredBytes)
+	return max(residentBytes-runtimeBytes, 0), runtimeBytes - heapBytes + liveBytes*(100+minGrowthPercent)/100
 }

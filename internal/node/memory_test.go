@@ -67,3 +67,15 @@ func TestHeapLimitFitsSmallContainer(t *testing.T) {
 		t.Errorf("the limit without stores is %d MiB, expected %d", limit>>20, residentLimit>>20)
 	}
 }
+
+func TestRowCachesLeaveRoomForHeapBelowKernelLimit(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for kernelLimit, mustShrink := range map[uint64]bool{minHeapLimit: true, 1 << 40: false, math.MaxUint64: false} {
+		var growth int64
+		err := limitRowCaches(ctx, memlimit.Limit(kernelLimit), func(freeBytes int64) { growth = freeBytes })
+		if err != nil || growth == 0 || (growth < 0) != mustShrink {
+			t.Errorf("a limit of %d bytes lets the caches grow by %d, with the error %v", kernelLimit, growth, err)
+		}
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -57,6 +59,16 @@ func (n *node) startStoreMonitors(ctx context.Context) {
 		n.goroutines.Go(func() { s.monitorDamage(ctx) })
 		n.goroutines.Go(func() { s.monitorRecovery(ctx) })
 	}
+	n.goroutines.Go(func() {
+		err := limitRowCaches(ctx, memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), func(freeBytes int64) {
+			for _, s := range n.stores {
+				s.ResizeRowCache(int(freeBytes) / len(n.stores))
+			}
+		})
+		if err != nil {
+			n.Logger.Warn("the row caches ignore the memory limit", "error", err)
+		}
+	})
 }
 
 func (s *hostedStore) getReplica() *replication.Replica {

@@ -119,6 +119,11 @@ func (t *Table) findOrAddMiddle(middle []byte) int {
 	return len(t.dictionary) - 1
 }
 
+// GetSize returns the sum of the results of Put.
+func (t *Table) GetSize() int {
+	return len(t.data) + (RowOverhead-rowHeaderSize)*len(t.offsets) + EntrySize*len(t.entries)
+}
+
 // Reset empties the table and keeps its memory, because the first access to a page is expensive.
 func (t *Table) Reset() {
 	for _, free := range slices.Concat(t.outgrown, t.chains.outgrown) {

@@ -210,9 +210,7 @@ func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
 	record := c.encodeRecord(key, value)
 	shard := c.getShard(hint.Hash)
 	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
-		c.FlushDirtyRows()
-		c.dropShard(&c.shards[c.evictionCount%rowShardCount])
-		c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
+		c.evictShard()
 	}
 	c.size -= shard.getSize()
 	shard.rowCount++
@@ -223,6 +221,22 @@ func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
 	c.setLocation(hint, len(shard.records))
 	shard.records = append(offheap.GrowSlice(shard.records, len(record)), record...)
 	c.size += shard.getSize()
+}
+
+func (c *Cache) evictShard() {
+	c.FlushDirtyRows()
+	c.dropShard(&c.shards[c.evictionCount%rowShardCount])
+	c.evictionCount, c.epoch = c.evictionCount+1, lastEpoch.Add(1)
+}
+
+// GetSize returns the bytes that the cached rows take.
+func (c *Cache) GetSize() int { return c.size }
+
+// SetMaxSize evicts the rows beyond maxSize bytes, which invalidates the results of Find.
+func (c *Cache) SetMaxSize(maxSize int) {
+	for c.maxSize = maxSize; c.size > maxSize; {
+		c.evictShard()
+	}
 }
 
 func (c *Cache) rebuildSlots(shard *rowShard, slotCount int) {

@@ -7,11 +7,16 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/memtable"
 )
 
+// maxKeptPercent ends the reuse of a buffer whose tables were each large at another time, as after an import.
+const maxKeptPercent = 110
+
 // writeBuffer has the writes between two checkpoints.
 type writeBuffer struct {
 	tables    [state.TableCount]*memtable.Table
 	size      int
 	startedAt time.Time
+	// peakSizes is the memory that each table has kept from the buffer's earlier uses.
+	peakSizes [state.TableCount]int
 	// referenceCount counts the store and its background reads. Only the store's goroutine changes it.
 	referenceCount int
 }
@@ -38,7 +43,7 @@ func (s *Store) releaseBuffer(buffer *writeBuffer) {
 	buffer.referenceCount--
 	switch {
 	case buffer.referenceCount > 0:
-	case s.spare == nil:
+	case s.spare == nil && buffer.updatePeakSizes() <= max(s.directory.budget.bufferSize, buffer.size)*maxKeptPercent/100:
 		for _, table := range buffer.tables {
 			table.Reset()
 		}
@@ -46,6 +51,15 @@ func (s *Store) releaseBuffer(buffer *writeBuffer) {
 	default:
 		buffer.free()
 	}
+}
+
+// updatePeakSizes returns their sum.
+func (b *writeBuffer) updatePeakSizes() (totalSize int) {
+	for i, table := range b.tables {
+		b.peakSizes[i] = max(b.peakSizes[i], table.GetSize())
+		totalSize += b.peakSizes[i]
+	}
+	return totalSize
 }
 
 func (b *writeBuffer) free() {

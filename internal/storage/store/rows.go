@@ -14,7 +14,27 @@ const (
 	rowPrefetchCount = 64
 	// rowLoadCount is the number of disk reads that it overlaps.
 	rowLoadCount = 16
+	// minRowCachePercent of the budget has room for the hot rows, whatever else needs memory.
+	minRowCachePercent = 12
 )
+
+// ResizeRowCache limits the row cache to its size plus growth bytes, within its budget, from the next Poll on.
+// growth may be negative.
+func (s *Store) ResizeRowCache(growth int) {
+	if growth < 0 || s.isRowCacheReduced.Load() {
+		s.rowCacheGrowth.Store(&growth)
+		s.onProgress()
+	}
+}
+
+func (s *Store) applyRowCacheGrowth() {
+	if growth := s.rowCacheGrowth.Swap(nil); growth != nil {
+		budgetSize := s.directory.budget.rowCacheSize
+		maxSize := min(max(s.rows.GetSize()+*growth, budgetSize*minRowCachePercent/100), budgetSize)
+		s.rows.SetMaxSize(maxSize)
+		s.isRowCacheReduced.Store(maxSize < budgetSize)
+	}
+}
 
 // PutRow implements state.Store.
 func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {

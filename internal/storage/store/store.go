@@ -20,6 +20,9 @@ type Store struct {
 	// checkpointSize is the size of active at which NeedsCheckpoint is true.
 	checkpointSize int
 	rows           *rowcache.Cache
+	// rowCacheGrowth is the argument of ResizeRowCache, until Poll takes it.
+	rowCacheGrowth    atomic.Pointer[int]
+	isRowCacheReduced atomic.Bool
 	// reader has the version that the store's goroutine uses, which follows tree.current in Poll.
 	reader       reader
 	inlineReader *inlineReader
@@ -120,6 +123,7 @@ func (s *Store) Poll() {
 	s.completions = nil
 	s.completionsMutex.Unlock()
 	s.refreshVersion()
+	s.applyRowCacheGrowth()
 	for _, finish := range completions {
 		finish()
 	}
