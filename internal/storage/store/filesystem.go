@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
@@ -48,11 +49,13 @@ func replaceFile(fileSystem vfs.FS, path string, contents []byte) error {
 	return fileSystem.Rename(path+".tmp", path)
 }
 
+// readFile reads the disk, because the page cache would hide a bad sector until the next reboot.
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file in memory has no descriptor.
 	contents, err := io.ReadAll(file)
 	return contents, errors.Join(err, file.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -80,5 +81,51 @@ func TestBadSectorBehindIntactPageCacheIsRepaired(t *testing.T) {
 			requireNoError(t, errors.Join(store.Repair(nil, 2), store.GetDamage(), store.directory.Close()))
 			requireBalance(t, openOSStore(t, disk, Options{Directory: path}), []byte{2})
 		})
+	}
+}
+
+// badManifestFS fails the reads of the first manifest that the page cache cannot serve.
+type badManifestFS struct{ vfs.FS }
+
+type badManifestFile struct{ vfs.File }
+
+func (f badManifestFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil || filepath.Base(path) != manifestNames[0] {
+		return file, err
+	}
+	return badManifestFile{file}, nil
+}
+
+func (f badManifestFile) Read(buffer []byte) (int, error) {
+	if !isFirstPageCached(f) {
+		return 0, syscall.EIO
+	}
+	return f.File.Read(buffer)
+}
+
+func isFirstPageCached(file vfs.File) bool {
+	page, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = unix.Munmap(page) }()
+	var residency byte
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&page[0])), 1, uintptr(unsafe.Pointer(&residency)))
+	return errno != 0 || residency&1 != 0
+}
+
+func TestBadManifestBehindIntactPageCacheIsFound(t *testing.T) {
+	store := openOSStore(t, badManifestFS{vfs.Default}, Options{Directory: t.TempDir()})
+	setBalance(store, 2, true)
+	file, err := vfs.Default.Open(filepath.Join(store.path, manifestNames[0]))
+	requireNoError(t, err)
+	defer func() { requireNoError(t, file.Close()) }()
+	if requireNoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)); isFirstPageCached(file) {
+		t.Skipf("the file system of %s cannot evict pages", store.path)
+	}
+	_, err = io.ReadAll(file)
+	if requireNoError(t, errors.Join(err, store.verifyDirectory())); store.GetDamage() == nil {
+		t.Fatal("the verification found no damage")
 	}
 }
