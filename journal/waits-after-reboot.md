@@ -10,4 +10,13 @@ problem meanwhile. It now reports `unconfirmed` with the groups that it needs. T
 participant, so only that inventory group can show that it was lost. Without the wait, another tester got acknowledged writes on old disks,
 which no set of disks had afterwards (`TestOrderGroupThatLostAdjustmentWaitsForInventory`).
 
+A second attempt found no safe part to serve either; the options were compared on paper.
+
+| Option | Result |
+|---|---|
+| Serve requests that need nothing from that inventory group | Every keyed write needs the lost key, and forks the log from the latest disks. Reads alone would break the promise that a rolled-back group refuses requests. |
+| Tell the payment groups [the log position](rollback-of-unshared-writes.md) after each adjustment | The inventory group can get the decision before they get the position, and then has the only evidence. |
+| Make a payment group a participant of each adjustment | Restocking would stop with the payment database, and the adjustments of earlier releases would stay uncovered. |
+| Any of these | An inventory group on the rebooted disks still needs the order groups of the set that is down, and its neighbors wait for it. |
+
 **Tests.** `rebooted_majority_waits.py` and `reboot_waits_for_inventory.py` in `e2e/testdata/knownissues`, both expected to fail.

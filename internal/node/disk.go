@@ -65,7 +65,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	if options.StoredLogs, err = n.log.open(n, logOptions); err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
-	options.Log = &n.log
+	options.Log, options.SaveDiskEpochs = &n.log, n.log.saveDiskEpochs
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -24,6 +25,7 @@ type monitoredLog struct {
 	node           *node
 	loop           *eventloop.Loop
 	wakeDescriptor int
+	saveDiskEpochs replication.DiskEpochSaver
 	// startedAt is the start of the Append in progress, or zero.
 	startedAt         time.Time
 	stallTimer        *time.Timer
@@ -49,6 +51,7 @@ func (l *monitoredLog) open(n *node, options wal.Options) (map[layout.GroupID]ra
 	if err != nil {
 		return nil, err
 	}
+	l.saveDiskEpochs = log.SaveDiskEpochs
 	l.AsyncLog, err = wal.NewAsyncLog(log, l.wakeDescriptor, l.loop.Wake)
 	return storedLogs, err
 }

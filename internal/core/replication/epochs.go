@@ -2,6 +2,8 @@ package replication
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // A mark proves only that a disk has all that was written to it. The member may have run on another disk since, which
@@ -13,7 +15,12 @@ const (
 	epochRandomBits = 16
 	// An epoch counts the milliseconds since epochOriginUnixMilli, unless that would not raise it. Safety needs no clock.
 	epochOriginUnixMilli, maxEpochMilliseconds = 1_767_225_600_000, 1 << 44
+	// epochStallTicks is the stall of the log after which a DiskEpochSaver stores the epochs.
+	epochStallTicks = 40
 )
+
+// DiskEpochSaver stores a group's epochs without the log, for as long as the replica stays verified; see wal.Log.SaveDiskEpochs.
+type DiskEpochSaver func(group layout.GroupID, epochs [layout.ReplicaCount]uint64) error
 
 // startDiskEpoch uses the clock to exceed the epoch of an earlier disk's unfinished recovery, which only a minority may
 // know. That epoch would end this disk's verification when it spreads.
@@ -29,6 +36,19 @@ func (g *raftGroup) raiseDiskEpoch(member int, epoch uint64) {
 		*known, p.epochSequence, p.committed, p.reportsConflict = epoch, g.host.sentSequence+1, HistoryPoint{}, false
 		p.last = HistoryPoint{}
 		g.writeHardState()
+	}
+}
+
+// storePendingEpoch lets a replica with a full or stalled disk count as one of the three that have stored member's epoch.
+func (g *raftGroup) storePendingEpoch(member int) {
+	h, p := g.host, &g.peers[member]
+	if h.SaveDiskEpochs == nil || h.syncedSequence >= p.epochSequence || h.countStalledTicks() < epochStallTicks {
+		return
+	}
+	epochs := g.log.hardState.DiskEpochs
+	epochs[g.self] = 0 // It may be that of a recovery whose start the log lacks.
+	if h.SaveDiskEpochs(g.ID, epochs) == nil {
+		p.epochSequence = 0
 	}
 }
 

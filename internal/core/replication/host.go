@@ -39,6 +39,8 @@ type HostOptions struct {
 	ReadRunQueueTime func() time.Duration
 	// BootstrapMarkers has the paths of the files, outside the data directory, which show that the cluster is not new.
 	BootstrapMarkers []string
+	// SaveDiskEpochs can be nil.
+	SaveDiskEpochs DiskEpochSaver
 }
 
 // Host is the actor at message.ReplicationPort.

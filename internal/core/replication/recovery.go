@@ -116,6 +116,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	}
 	g.peers[member].last = last
 	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
+	g.storePendingEpoch(member)
 	report := g.sendReport(member, nonce)
 	switch f := &g.peers[member].fence; {
 	case nonce == 0 || g.hasConflict(member):

@@ -67,11 +67,15 @@ func readMark(runFiles FileSystem, name string) (*mark, error) {
 }
 
 func saveMark(runFiles FileSystem, name string, m mark) error {
+	return saveRunFile(runFiles, name, m.append(nil))
+}
+
+func saveRunFile(runFiles FileSystem, name string, data []byte) error {
 	file, err := runFiles.OpenFile(name, false)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(m.append(nil), 0)
+	_, err = file.WriteAt(data, 0)
 	return errors.Join(err, file.Close())
 }
 

@@ -92,6 +92,8 @@ func (r *recovery) recoverLog() error {
 		for i := range r.groups {
 			r.groups[i].HardState.IsVerified = false
 		}
+	} else if err := r.mergeSavedEpochs(); err != nil {
+		return err
 	}
 	// The new header voids whatever follows the valid prefix. A proven log can start without it on a full disk, because
 	// Append retries.

@@ -144,7 +144,7 @@ func (p *process) openDisk(options *core.Options) error {
 		p.observeDurableEntries(group.ID, stored.Entries)
 	}
 	p.disk.logVerifier = log.NewVerifier()
-	options.Log, options.StoredLogs = observedLog{log, p}, storedLogs
+	options.Log, options.StoredLogs, options.SaveDiskEpochs = observedLog{log, p}, storedLogs, log.SaveDiskEpochs
 	return nil
 }
 

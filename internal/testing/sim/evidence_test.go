@@ -61,6 +61,34 @@ func TestProvenDiskDoesNotVoteAfterItsMemberRanOnAnother(t *testing.T) {
 	}
 }
 
+// The two members with full disks must still refuse an earlier disk of a recovered member after their processes restart.
+func TestRebootedMajorityRecoversBesideTwoFullDisks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.listMembers(orderGroup)
+		moved, full := members[2], members[3:]
+		for _, n := range full {
+			n.fillDisk(forever)
+		}
+		moved.stopProcess(false)
+		first := moved.disk
+		moved.disk = newDisk(moved.hosted)
+		s.restartNodes(true, members[:3]...)
+		s.runUntil("the recovery of the majority", func() bool { return !slices.ContainsFunc(members[:3], (*node).isRecovering) })
+		s.awaitOutcome(s.send(s.newCheckout("key", 1)), schema.OK)
+		for _, n := range members {
+			n.stopProcess(false)
+			n.disk.setFull(false)
+		}
+		moved.disk = first
+		term := s.groups[orderGroup].term
+		s.restartNodes(false, members[2:]...)
+		s.runFor(3 * time.Second)
+		requireEqual("whether the first disk waits", moved.isRecovering(), true)
+		requireEqual("the term", s.groups[orderGroup].term, term)
+		s.requireSold(1)
+	})
+}
+
 func TestRestoredCopyServesAfterCrashOfFirstRecoveredMember(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		copies := s.copyCluster()
