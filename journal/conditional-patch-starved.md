@@ -1,15 +1,19 @@
 # A conditional patch never won beside a repricer
 
-**Found by** an independent tester of [the patches' leases](distant-patch-starved.md) (a model), which had caused it.
+**Found by** two independent testers of [the patches' leases](distant-patch-starved.md) (models), which had caused it.
 
 **Symptom.** Beside one client that patched a SKU 20 times a second, `import --update` got 412 for 30 s, and the SKU stayed on sale.
+So did `PatchSKU` with a round trip of 60 ms, beside 10 patches a second.
 
-**Cause.** The Go client reads the `ETag`, and its patch then waits for the lease. The holder before it always wrote a new version meanwhile.
+**Cause.** The Go client reads the `ETag`. Its patch then waited for the lease and for a probe, and the holder before it always wrote a new version meanwhile.
 
-**Fix.** After a failed condition, the lease waits 100 ms for a new request, which goes before the waiters. That happens once per turn.
+**Fix.** A patch with an `ETag` needs no probe, since its condition orders it. It takes the lease from a holder that has lost no race yet.
+That holder then asks for a longer lease, which nothing preempts.
+
+**Failed attempt.** After a 412, the lease waited 100 ms for the retry. A retry takes two round trips, so that helped only nearby clients.
 
 **Rejected.** Conditional patches without a lease: a repricer that uses the Go client would then starve a distant patch again.
 
-**Test.** `TestLeasesServeOnePatchOfEachSKUAtATime`.
+**Tests.** `TestLeasesServeOnePatchOfEachSKUAtATime`, `TestConditionalPatchDoesNotWaitForItsClient`.
 
-**Cost.** A 412 without a retry delays the SKU's waiting patches by 100 ms.
+**Cost.** A preempted patch makes a second attempt. As in the second release, a conditional patch needs a gap of one round trip between other patches.

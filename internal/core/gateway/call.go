@@ -30,7 +30,7 @@ type Submission struct {
 	OnStart func()
 	// OnDone runs in the gateway when every call has its Response.
 	OnDone func()
-	// OnVersionRead, if set, runs in the gateway each time that a patch has read its SKU's version. The caller must then
+	// OnVersionRead, if set, runs in the gateway each time that an unconditional patch has read its SKU's version. The caller must then
 	// submit the Submission again: once it knows that its client has waited beyond this call, or with IsCancelled set.
 	OnVersionRead func()
 	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.

@@ -9,9 +9,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// minLeaseDuration covers a nearby client's delayed acknowledgment and a commit. A patch that loses a race asks for what it needed.
-const minLeaseDuration = 100 * time.Millisecond
-
 // patchOperation is a PatchSKU in progress. It reads the SKU's version, and then writes on the condition that the version
 // is unchanged. However long the write is delayed, it cannot overwrite a patch that began after its client gave up,
 // provided that the client outlasted the read (see OnVersionRead). The read also tells the leader's clock for the write's deadline.
@@ -38,7 +35,11 @@ func (g *Gateway) startPatch(submission *Submission) {
 		return
 	}
 	o.hasClientCondition = len(o.request.Patch.ExpectedVersions) > 0
-	o.readVersion(minLeaseDuration)
+	if o.hasClientCondition {
+		o.readVersion(0)
+	} else {
+		o.readVersion(schema.MinLeaseDuration)
+	}
 }
 
 // readVersion uses GetAvailability, which does not wait for transactions in doubt. If OnVersionRead will delay the
@@ -61,7 +62,8 @@ func (o *patchOperation) receiveVersion(read schema.Response) {
 	if !o.hasClientCondition {
 		o.request.Patch.ExpectedVersions = []schema.Version{availability.Row.Version}
 	}
-	if o.submission.OnVersionRead == nil {
+	// A client that has named the version was still present after it had been read.
+	if o.hasClientCondition || o.submission.OnVersionRead == nil {
 		o.writePatch()
 		return
 	}
@@ -72,7 +74,7 @@ func (o *patchOperation) receiveVersion(read schema.Response) {
 func (o *patchOperation) writePatch() {
 	o.startStep(&o.request, func(written schema.Response) {
 		if written.Code == schema.PreconditionFailed && !o.hasClientCondition {
-			o.readVersion(minLeaseDuration + 2*(o.gateway.now-o.versionReadAt))
+			o.readVersion(schema.MinLeaseDuration + 2*(o.gateway.now-o.versionReadAt))
 		} else {
 			o.finish(written)
 		}

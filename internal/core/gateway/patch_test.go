@@ -39,3 +39,17 @@ func TestPatchWritesOnlyAfterItsCallerConfirmsEachVersionRead(t *testing.T) {
 	submit()
 	expectCounts(2, 3)
 }
+
+func TestConditionalPatchDoesNotWaitForItsClient(t *testing.T) {
+	m := newQueueModel()
+	request := schema.Request{Operation: schema.PatchSKU, Owner: []byte("tent"), Patch: schema.Patch{HasPrice: true, ExpectedVersions: []schema.Version{1}}}
+	m.gateway.Receive(m.now, message.Message{Event: []*Submission{{
+		Calls: []Call{{Request: request.Append(nil)}}, Timeout: DefaultTimeout, OnDone: func() {}, OnVersionRead: func() {},
+	}}})
+	m.run(baseLatency, 0, 0)
+	m.responder.Respond(m.started[0].caller, schema.Response{Body: new(schema.Availability).Append(nil)})
+	m.run(baseLatency, 0, 0)
+	if len(m.started) != 2 {
+		t.Fatalf("got %d requests, expected the read and the write", len(m.started))
+	}
+}

@@ -50,6 +50,7 @@ const (
 
 	GetAdjustment // order group: Owner (SKU), Key; Record
 	// LeaseSKU is a GetAvailability that delays the next LeaseSKU until a PatchSKU with the same Key, or for Amount nanoseconds.
+	// Amount is 0 if the patch's client has named the version. It then preempts a lease of MinLeaseDuration.
 	LeaseSKU // inventory group: Owner, Key, Amount; Availability
 	operationEnd
 )

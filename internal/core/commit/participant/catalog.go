@@ -57,7 +57,7 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	if code == schema.OK && (request.Operation == schema.PatchSKU || createdCount > 0) {
 		p.leader.progress.IsPending = true
 	}
-	p.leader.leases.releaseLease(p.now, &request, code)
+	p.leader.leases.releaseLease(p.now, &request)
 	caller := p.leader.writers[0]
 	p.leader.writers = p.leader.writers[1:]
 	switch {

@@ -19,9 +19,6 @@ const (
 	maxLeaseWaiterCount = 32
 	// leaseWaiterLifetime exceeds the interval at which a gateway resends a request whose client still waits.
 	leaseWaiterLifetime = 2 * time.Second
-	// retryWindow is how long a lease waits for the retry of a patch whose version was outdated. Behind the other waiters,
-	// a retry with a version that its client has read would be outdated again.
-	retryWindow = 100 * time.Millisecond
 )
 
 type leaseRequest struct {
@@ -36,8 +33,8 @@ type skuLease struct {
 	holder    []byte
 	expiresAt time.Time
 	waiters   []leaseRequest
-	// awaitsRetry gives the lease to the next new request. isRetry then keeps that one from passing it on in turn.
-	awaitsRetry, isRetry bool
+	// isPreemptible means that the holder has lost no race yet, and will ask for a longer lease if it does.
+	isPreemptible bool
 }
 
 // leaseTable is a leader's leases.
@@ -63,7 +60,8 @@ func (t *leaseTable) addRequest(now time.Time, caller rpc.Caller, request *schem
 	case index >= 0:
 		lease.waiters[index].caller.Discard()
 		lease.waiters[index] = added
-	case lease.awaitsRetry:
+	case lease.isPreemptible && request.Amount == 0:
+		// The holder would outdate the version that this patch's client has read.
 		t.grantLease(now, lease, added)
 	case len(lease.waiters) == maxLeaseWaiterCount:
 		t.refuse(caller, schema.Expired)
@@ -74,15 +72,12 @@ func (t *leaseTable) addRequest(now time.Time, caller rpc.Caller, request *schem
 }
 
 // releaseLease follows the schema.PatchSKU that has the lease's key.
-func (t *leaseTable) releaseLease(now time.Time, patch *schema.Request, code schema.Code) {
+func (t *leaseTable) releaseLease(now time.Time, patch *schema.Request) {
 	lease := t.bySKU[string(patch.Owner)]
 	if lease == nil || !bytes.Equal(lease.holder, patch.Key) {
 		return
 	}
 	lease.expiresAt, t.advanceAt = now, now
-	if code == schema.PreconditionFailed && !lease.isRetry {
-		lease.expiresAt, lease.awaitsRetry = now.Add(retryWindow), true
-	}
 }
 
 // advance passes on the leases that have ended. Its result is as for message.Actor.
@@ -112,13 +107,13 @@ func (t *leaseTable) grantToFirstWaiter(now time.Time, lease *skuLease) {
 		t.refuse(first.caller, schema.Expired)
 		return
 	}
-	lease.awaitsRetry = false
 	t.grantLease(now, lease, first)
 }
 
 func (t *leaseTable) grantLease(now time.Time, lease *skuLease, holder leaseRequest) {
-	lease.holder, lease.expiresAt = holder.request.Key, now.Add(min(time.Duration(holder.request.Amount), maxLeaseDuration))
-	lease.awaitsRetry, lease.isRetry = false, lease.awaitsRetry
+	duration := time.Duration(holder.request.Amount)
+	lease.holder, lease.expiresAt = holder.request.Key, now.Add(min(max(duration, schema.MinLeaseDuration), maxLeaseDuration))
+	lease.isPreemptible = duration == schema.MinLeaseDuration
 	t.serveRead(holder.caller, holder.request)
 }
 

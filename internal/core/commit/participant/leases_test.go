@@ -39,9 +39,9 @@ func TestLeasesServeOnePatchOfEachSKUAtATime(t *testing.T) {
 	requestLeases("peg", "x")
 	expectEvents(0, "a x")
 	requestLeases("tent", "a")
-	table.releaseLease(now, newRequest("tent", "b"), schema.OK)
+	table.releaseLease(now, newRequest("tent", "b"))
 	expectEvents(0, "a")
-	table.releaseLease(now, newRequest("tent", "a"), schema.OK)
+	table.releaseLease(now, newRequest("tent", "a"))
 	expectEvents(0, "b")
 	expectEvents(time.Second, "c")
 	requestLeases("tent", "d")
@@ -50,17 +50,25 @@ func TestLeasesServeOnePatchOfEachSKUAtATime(t *testing.T) {
 	if len(table.bySKU)+len(table.leases) > 0 || !table.advance(now).IsZero() {
 		t.Fatalf("the idle table has the leases %v", table.bySKU)
 	}
-	// An outdated patch has one retry before the waiters, if that comes in time.
-	requestLeases("tent", "outdated", "silent", "last")
-	expectEvents(0, "outdated")
-	table.releaseLease(now, newRequest("tent", "outdated"), schema.PreconditionFailed)
-	expectEvents(0, "")
-	requestLeases("tent", "silent", "retry")
+	// A patch with its client's condition preempts only a first attempt.
+	requestLease := func(key string, duration time.Duration) {
+		request := newRequest("tent", key)
+		request.Amount = int64(duration)
+		table.addRequest(now, rpc.Caller{}, request)
+	}
+	requestLease("first", schema.MinLeaseDuration)
+	expectEvents(0, "first")
+	requestLease("retry", time.Second)
+	requestLease("conditional", 0)
+	requestLease("second", 0)
+	table.releaseLease(now, newRequest("tent", "first"))
+	expectEvents(0, "conditional")
+	table.releaseLease(now, newRequest("tent", "conditional"))
 	expectEvents(0, "retry")
-	table.releaseLease(now, newRequest("tent", "retry"), schema.PreconditionFailed)
-	expectEvents(0, "silent")
-	table.releaseLease(now, newRequest("tent", "silent"), schema.PreconditionFailed)
-	expectEvents(retryWindow, "last")
+	requestLease("third", 0)
+	expectEvents(0, "")
+	expectEvents(time.Second, "second")
+	expectEvents(schema.MinLeaseDuration, "third")
 	expectEvents(time.Second, "")
 	for i := range maxLeaseWaiterCount + 1 {
 		requestLeases("tent", fmt.Sprint(i))
