@@ -11,6 +11,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
+// maxReportWaitTicks bounds a trusted replica's wait for the report of a member whose probes arrive.
+const maxReportWaitTicks = 15 * recoveryRestartTicks
+
 type recoveryReport struct {
 	term                 uint64
 	last                 position
@@ -190,7 +193,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
-		return ""
+		return g.describeTrustedWait()
 	case s.silentMembers != nil:
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
 	case s.rolledBackMembers != nil && g.recovery.hasEndangeredLog():
@@ -215,6 +218,21 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return g.describeBootstrapWait(preparedTerm)
 	}
 	return ""
+}
+
+// describeTrustedWait is describeReportWait after trust-disk, which gives up missing members, but not slow ones.
+func (g *raftGroup) describeTrustedWait() string {
+	var slowMembers []layout.NodeID
+	for member, report := range g.recovery.reports {
+		l := &g.set.links[g.getSetMember(member)]
+		if report == nil && l.isUp && g.host.tickCount-l.heardTick <= recoveryRestartTicks {
+			slowMembers = append(slowMembers, g.Members[member])
+		}
+	}
+	if slowMembers == nil || g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks {
+		return ""
+	}
+	return "replies from " + g.host.FormatNodes(slowMembers)
 }
 
 func (g *raftGroup) adoptReports() {
@@ -243,7 +261,10 @@ func (g *raftGroup) adoptReports() {
 		g.adoptFloor(term, summary.floor)
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
-		*r = recovery{nonce: g.host.Random.Uint64(), initial: r.initial, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term}
+		*r = recovery{
+			nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount,
+			initial: r.initial, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term,
+		}
 		g.requestReports(r.nonce)
 	}
 }
