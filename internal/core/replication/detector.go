@@ -113,7 +113,7 @@ func (s *replicaSet) updateLoadAllowance(member int) {
 	}
 	allowance := max(s.links[member].last.loadAllowance, s.host.loadMeter.allowance)
 	if allowance > saturationAllowance {
-		latency := s.getLatency(member)
+		latency := min(s.getLatency(member), maxAllowance)
 		allowance += latency + min(iterationGrowthFactor*latency, latencyFactor*maxAllowance) // The latency itself must not use up the allowed silence.
 	}
 	s.loadAllowances[member] = max(allowance, s.loadAllowances[member]-TickInterval/2)
