@@ -9,3 +9,7 @@ failed before that change, and 6 after it.
 falls silent before it has reported its saturation. Cost: a leader that is paused while saturated is replaced later, by three times its latency.
 
 **Test.** `TestSaturationDoesNotKeepReplacingLeaders/shared_cores`.
+
+**Limit.** In 2 of 120 seeds, the first 0.4 s of the overload still replace the leader (`TestSuddenSaturationReplacesLeaderAsExpected`). Three such runs were traced.
+The leader's last probe reported a load of 0, 21 and 44 ms, below the 50 ms of saturation, and no other arrived for over 200 ms. To its followers that equals a pause
+of a busy leader, which they must replace in that time. A threshold of 12.5 ms left 1 of 120, and was not kept, because it delays that replacement for every moderately busy leader.
