@@ -16,3 +16,4 @@ Smaller fixed budgets were rejected: they would cost cached accounts on every no
 `TestRowCachesLeaveRoomForHeapBelowKernelLimit` checks the limit. No test uses a real cgroup, which needs root.
 
 **Cost.** Near its limit, a node reads more accounts from its files. It is still no hard bound: a heap that alone outgrows the container ends the process.
+At 512 MiB with 10 million accounts no node was killed either, but 1.4% of the requests stayed unanswered under overload.

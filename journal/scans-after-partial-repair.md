@@ -2,6 +2,7 @@
 
 **Found by** the developer of [the partial repair](lost-block-prevented-repair.md) (a model), as its limit. With one block bad on all five replicas, a list across
 any other bad block got 503. So did lookups in a damaged index, in the rest of a missing file or of a block that overlapped the lost keys, and after a file's 16th failed range.
+An independent tester of the recovery fixes (a model) also found the missing file: a leader without it refused all its rows.
 
 **Cause.** The fetched rows hid the damaged file's, but nothing recorded that they were all the rows of their ranges, so a scan still had to read the bad block.
 And the replica guessed from its own blocks where its sources' damage ended.
