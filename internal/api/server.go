@@ -67,6 +67,8 @@ type Options struct {
 	Loops []*eventloop.Loop
 	// NodeCertificateExpiry is exported as a metric.
 	NodeCertificateExpiry time.Time
+	// ListGenerations is as in statuspage.Options.
+	ListGenerations func() []uint32
 	// CoreCount is the number of cores that the node may use.
 	CoreCount int
 	// EnableFaultInjection serves /v1/faults, which is otherwise 404.
@@ -85,6 +87,7 @@ type Server struct {
 	// boundAddress is the api_address at the start. A reload does not move the listener.
 	boundAddress          string
 	nodeCertificateExpiry time.Time
+	listGenerations       func() []uint32
 
 	routes   []*route
 	unrouted *route
@@ -136,8 +139,8 @@ func Listen(options Options) (*Server, error) {
 func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
-		nodeCertificateExpiry: options.NodeCertificateExpiry,
-		startedAt:             time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
+		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations,
+		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
 		loops: options.Loops, handshakes: handshakeSet{slots: make(chan struct{}, maxHandshakeCount)},
 	}
@@ -198,6 +201,7 @@ func (s *Server) Reload(config *config.Config) error {
 	}
 	loaded.collector = statuspage.NewCollector(statuspage.Options{
 		Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
+		ListGenerations: s.listGenerations,
 	})
 	s.settings.Store(&loaded)
 	return err

@@ -198,6 +198,11 @@ func (c *Config) LoadAPIServerTLS(node Node) (*tls.Config, error) {
 
 // LoadAPIClientTLS returns a configuration that trusts the system roots, ca.pem and, if present, api-ca.pem.
 func (c *Config) LoadAPIClientTLS() (*tls.Config, error) {
+	return c.LoadAPIClientTLSForGenerations(nil)
+}
+
+// LoadAPIClientTLSForGenerations also refuses the keys that the result of listGenerations retires, unless that function is nil.
+func (c *Config) LoadAPIClientTLSForGenerations(listGenerations func() []uint32) (*tls.Config, error) {
 	pool, err := x509.SystemCertPool()
 	if err != nil {
 		return nil, err
@@ -213,21 +218,27 @@ func (c *Config) LoadAPIClientTLS() (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS12, VerifyConnection: func(state tls.ConnectionState) error {
-		return c.checkRevocation(state.PeerCertificates[0], clusterRoots)
+		return c.checkRevocation(state.PeerCertificates[0], clusterRoots, listGenerations)
 	}}, nil
 }
 
 // checkRevocation refuses a node certificate of an earlier generation. A later one means only that c is outdated.
-func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.CertPool) error {
+func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.CertPool, listGenerations func() []uint32) error {
 	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == leaf.Subject.CommonName })
+	if index < 0 {
+		return nil
+	}
+	known := c.Nodes[index].Generation
+	if listGenerations != nil {
+		known = max(known, listGenerations()[index])
+	}
 	generation, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 32)
-	if index < 0 || generation >= uint64(c.Nodes[index].Generation) {
+	if generation >= uint64(known) {
 		return nil
 	}
 	// The user's API certificate may have a node's name too, but it is not a peer certificate.
 	if _, err := leaf.Verify(x509.VerifyOptions{Roots: clusterRoots}); err == nil && slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageClientAuth) {
-		return fmt.Errorf("the certificate for generation %d of node %s is revoked: %s has generation %d",
-			generation, leaf.Subject.CommonName, FileName, c.Nodes[index].Generation)
+		return fmt.Errorf("the certificate for generation %d of node %s is revoked: the node has generation %d", generation, leaf.Subject.CommonName, known)
 	}
 	return nil
 }

@@ -52,6 +52,12 @@ func (n *node) mergeStoredGenerations(markDirectory string) error {
 	return n.saveGenerations(n.generations)
 }
 
+// listStoredGenerations serves a node that has no transport yet. mergeStoredGenerations reports a bad file.
+func (n *node) listStoredGenerations() []uint32 {
+	generations, _ := readGenerations(filepath.Join(n.DataDirectory, generationsFileName), len(n.config.Nodes))
+	return generations
+}
+
 // readGenerations returns nodeCount values, which are 0 after an error.
 func readGenerations(path string, nodeCount int) ([]uint32, error) {
 	generations := make([]uint32, nodeCount)

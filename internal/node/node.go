@@ -135,7 +135,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	server, err := api.Listen(api.Options{
 		Loops:  n.router.clientLoops,
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
-		NodeCertificateExpiry: certificate.Leaf.NotAfter,
+		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.router.transport.ListGenerations,
 	})
 	if err != nil {
 		return err

@@ -96,7 +96,9 @@ func (s *startup) startServer() error {
 	scheduler.Start()
 	n, loop := s.node, scheduler.GetPrimaryLoop()
 	apiReloader := newReloader(apiReloadProblem)
-	server, err := api.Listen(api.Options{Loops: []*eventloop.Loop{loop}, Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1})
+	server, err := api.Listen(api.Options{
+		Loops: []*eventloop.Loop{loop}, Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1, ListGenerations: n.listStoredGenerations,
+	})
 	if err != nil {
 		apiReloader.close()
 		return errors.Join(err, scheduler.Stop())

@@ -36,6 +36,8 @@ type Options struct {
 	Config      *config.Config
 	Node        layout.NodeID
 	AdminTokens []string
+	// ListGenerations returns the highest known generation of each node, which Config may lack. It may be nil.
+	ListGenerations func() []uint32
 	// GetReport returns the local node's report.
 	GetReport func() *Report
 	// ReadStock returns the bounds of those SKUs that it can read. It may block.
@@ -100,7 +102,7 @@ func NewCollector(options Options) *Collector {
 		pollInterval:       max(minPollInterval, time.Duration(nodeCount)*pollIntervalPerNode),
 		reachableSemaphore: make(chan struct{}, maxPollCount), unreachableSemaphore: make(chan struct{}, maxPollCount),
 		getClient: sync.OnceValues(func() (*http.Client, error) {
-			tlsConfig, err := options.Config.LoadAPIClientTLS()
+			tlsConfig, err := options.Config.LoadAPIClientTLSForGenerations(options.ListGenerations)
 			transport := &http.Transport{TLSClientConfig: tlsConfig, MaxConnsPerHost: 1, IdleConnTimeout: 20 * time.Second, TLSHandshakeTimeout: pollTimeout}
 			return &http.Client{Transport: transport}, err
 		}),

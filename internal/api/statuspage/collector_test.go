@@ -1,17 +1,20 @@
 package statuspage
 
 import (
+	"crypto/tls"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 func TestCollectorPollsLargeClusterWithUnresponsiveNodes(t *testing.T) {
@@ -49,6 +52,39 @@ func TestCollectorPollsLargeClusterWithUnresponsiveNodes(t *testing.T) {
 		clear(actual)
 		for _, node := range collector.GetOverview().Nodes {
 			actual[node.State]++
+		}
+	}
+}
+
+func TestCollectorRefusesKeyThatOnlyPeersHaveRetired(t *testing.T) {
+	topology, err := devcluster.BuildTopology(devcluster.Options{BasePort: 7100, OrderNodeCount: 5, PaymentNodeCount: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	clusterConfig, err := config.Create(t.TempDir(), topology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	certificate, _, err := clusterConfig.LoadPeerCredentials(clusterConfig.Nodes[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	server.Config.SetKeepAlivesEnabled(false)
+	server.StartTLS()
+	defer server.Close()
+	for _, generation := range []uint32{0, 1} {
+		client, err := NewCollector(Options{Config: clusterConfig, ListGenerations: func() []uint32 { return []uint32{0, generation} }}).getClient()
+		if err != nil {
+			t.Fatal(err)
+		}
+		response, err := client.Get(server.URL)
+		if err == nil {
+			_ = response.Body.Close()
+		}
+		if (err == nil) != (generation == 0) || err != nil && !strings.Contains(err.Error(), "revoked") {
+			t.Errorf("generation %d: got the error %v, expected a revocation only for generation 1", generation, err)
 		}
 	}
 }

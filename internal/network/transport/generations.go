@@ -50,6 +50,9 @@ func decodeGenerations(encoded []byte, nodeCount int) ([]uint32, error) {
 	return byNode, nil
 }
 
+// ListGenerations returns the highest known generation of each node. Any goroutine may call it.
+func (t *Transport) ListGenerations() []uint32 { return slices.Clone(t.generations.Load().byNode) }
+
 // RaiseGenerations adopts each of generations, indexed by NodeID, that exceeds the known one. It adopts none if
 // SaveGenerations fails.
 func (t *Transport) RaiseGenerations(generations []uint32) error {
