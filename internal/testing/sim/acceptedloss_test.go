@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 func TestRepeatedTrustDiskAwaitsReportsOfSlowMembers(t *testing.T) {
@@ -36,4 +38,62 @@ func TestRepeatedTrustDiskAwaitsReportsOfSlowMembers(t *testing.T) {
 			s.requireSold(3)
 		})
 	}
+}
+
+// returnToCopies accepts the loss of everything after copies. The first is of the order group or the payment group.
+func (s *scenario) returnToCopies(copies ...groupCopy) {
+	s.healAndSettle()
+	s.restoreGroups(copies...)
+	s.requireRollbackReport(copies[0].group)
+	s.acceptLoss(copies[0].group)
+}
+
+func (s *scenario) newRestockingRefund(key string, order schema.Record) *request {
+	refund := s.newKeyed(schema.Refund, key)
+	refund.Order, refund.Restock = order.GetOrderID(), true
+	return refund
+}
+
+func TestRefundOfLostChargeCreditsNothing(t *testing.T) {
+	for _, isFailover := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			kept := s.awaitOutcome(s.send(s.newCheckout("kept", 2)), schema.OK)
+			old := s.copyGroup(paymentGroup)
+			lost := s.awaitOutcome(s.send(s.newCheckout("lost", 3)), schema.OK)
+			s.returnToCopies(old)
+			s.healAndSettle()
+			refund := s.send(s.newRestockingRefund("refund of lost", lost))
+			if isFailover {
+				s.holdMessages(isVote)
+				s.awaitPrepared(1)
+				s.held, s.network.intercept = nil, nil
+				s.restartNodes(false, s.getLeader(paymentGroup))
+			}
+			s.awaitOutcome(refund, schema.OK)
+			s.requireSold(2)
+			s.awaitOutcome(s.send(s.newRestockingRefund("refund of kept", kept)), schema.OK)
+			s.requireSold(0)
+		})
+	}
+}
+
+func TestRefundThatOnlyOrderGroupLostIsNotRepeated(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		order := s.awaitOutcome(s.send(s.newCheckout("key", 3)), schema.OK)
+		old := s.copyGroup(orderGroup)
+		s.awaitOutcome(s.send(s.newRestockingRefund("lost", order)), schema.OK)
+		s.returnToCopies(old)
+		s.awaitOutcome(s.send(s.newRestockingRefund("repeated", order)), schema.AlreadyRefunded)
+		s.requireSold(0)
+	})
+}
+
+func TestRefundOfUndeliveredChargeIsCredited(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.getLeader(orderGroup).postEvent(message.GetGroupPort(orderGroup), coordinator.Hold{Delivery: true})
+		order := s.awaitOutcome(s.send(s.newCheckout("key", 3)), schema.OK)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
+		s.getLeader(orderGroup).postEvent(message.GetGroupPort(orderGroup), coordinator.Hold{})
+		s.requireSold(0)
+	})
 }

@@ -20,6 +20,16 @@ func hashIdentity(section schema.Section, item []byte) uint64 {
 	return xxh3.Hash(item)
 }
 
+// hashRowKey differs from hashIdentity, which places chunk boundaries, for refunds. That of a card is replaced if its
+// order group has lost and repeated it.
+func hashRowKey(section schema.Section, item []byte) uint64 {
+	if section == schema.RefundSection {
+		refund, _ := schema.DecodeRefundRow(item) // It was decoded before it was written.
+		item = refund.Order.AppendKey(nil)
+	}
+	return hashIdentity(section, item)
+}
+
 func (b *backupRun) newLostWritesError(p *part) error {
 	return fmt.Errorf("the directory's backup has writes that group %s has lost; keep it, and use another directory", b.layout.Groups[p.Group].Name)
 }
@@ -45,7 +55,7 @@ func (b *backupRun) checkRows(ctx context.Context) error {
 		var hashes []uint64
 		for _, c := range subtractChunks(p.Chunks, old.Chunks) {
 			if err := b.directory.visitItems(c, func(item []byte) error {
-				hashes = append(hashes, hashIdentity(p.Section, item))
+				hashes = append(hashes, hashRowKey(p.Section, item))
 				return nil
 			}); err != nil {
 				return err
@@ -57,7 +67,7 @@ func (b *backupRun) checkRows(ctx context.Context) error {
 			oldCount += c.ItemCount
 			// A damaged chunk is replaced, and only its number of rows is compared.
 			_ = b.directory.visitItems(c, func(item []byte) error {
-				_, isFound := slices.BinarySearch(hashes, hashIdentity(p.Section, item))
+				_, isFound := slices.BinarySearch(hashes, hashRowKey(p.Section, item))
 				isLost = isLost || !isFound
 				return nil
 			})

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -33,4 +34,15 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 		l.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
 	}
 	return isRecorded
+}
+
+// dropCreditOfLostCharge makes a refund retry without its credit if the payment group's vote is that it has no charge.
+func (l *leader) dropCreditOfLostCharge(vote *commit.Vote) {
+	if vote.Code != schema.NotFound {
+		return
+	}
+	if a := l.findVotingAttempt(vote.Sequence); a != nil {
+		a.transaction.changes[0].Amount = 0
+	}
+	vote.Verdict, vote.Code = commit.Contended, schema.OK
 }

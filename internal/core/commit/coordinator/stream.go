@@ -208,6 +208,7 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader) {
 	for reader.HasMore() {
 		if vote := commit.ReadVote(reader); reader.Err() == nil {
+			s.leader.dropCreditOfLostCharge(&vote)
 			s.leader.receiveVote(now, s, &vote)
 		}
 	}

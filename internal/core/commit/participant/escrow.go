@@ -29,6 +29,8 @@ type reservations struct {
 	authorizations  hashmap.Map[reservation]
 	rowPool         pool[reservedRow]
 	reservationPool pool[reservation]
+	// hasCredits is set by the first refund to an account, from which on PrefetchCommands loads charges.
+	hasCredits bool
 }
 
 // source is the stream from one order group.

@@ -5,32 +5,35 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 var _ replication.Prefetcher = (*Participant)(nil)
 
 // PrefetchCommands implements replication.Prefetcher. It loads what the prepares will read, and leaves errors to Apply.
 func (p *Participant) PrefetchCommands(commands [][]byte) {
-	if !p.store.MayMissRows() && !p.hasCardPayments {
+	if !p.store.MayMissRows() && !p.hasCardPayments && !p.escrow.hasCredits {
 		return
 	}
+	var creditedOrders []schema.OrderID
 	for _, command := range commands {
 		reader := codec.NewReader(command)
 		switch message.Type(reader.ReadUint8()) {
 		case message.StreamBatch:
-			p.queueBatch(&reader, true)
+			creditedOrders = p.queueBatch(&reader, true, creditedOrders)
 		case batchWithRowsCommand:
 			p.queueUnknownRows(splitLoggedRows(&reader))
-			p.queueBatch(&reader, false)
+			creditedOrders = p.queueBatch(&reader, false, creditedOrders)
 		}
 	}
 	p.loadQueuedRows()
 	p.loadQueuedAuthorizations()
+	p.loadCharges(creditedOrders)
 }
 
 // queueBatch queues what the prepares of batch need. A follower reads nothing for a card, and a purchase's account only
-// if needsPurchases is set.
-func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool) {
+// if needsPurchases is set. A leader appends the orders of refunds to creditedOrders.
+func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool, creditedOrders []schema.OrderID) []schema.OrderID {
 	commit.ReadHeader(batch)
 	for prepare := &p.prefetched; prepare.DecodeNext(batch); {
 		isPurchase := len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Purchase
@@ -38,7 +41,11 @@ func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool) {
 			p.queueRows(prepare)
 			p.queueAuthorization(prepare)
 		}
+		if order, isCredit := p.findCreditedOrder(prepare); isCredit && p.leader != nil {
+			creditedOrders = append(creditedOrders, order)
+		}
 	}
+	return creditedOrders
 }
 
 func (p *Participant) queueRows(prepare *commit.Prepare) {

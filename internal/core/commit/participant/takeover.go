@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
 )
 
 // reservePending gives a new leader its reservations. It cannot know which pending prepares its predecessors accepted,
@@ -36,6 +38,9 @@ func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
 	// A customer's later attempt may have been declined because this one was refused.
 	isShared := func(h hold) bool { return h.row.reservationCount > 1 }
 	if len(r.holds) != len(prepare.Changes) || p.isPayment && slices.ContainsFunc(r.holds, isShared) {
+		return
+	}
+	if verdict, _ := p.evaluateRefund(&prepare.Prepare); verdict != commit.Yes {
 		return
 	}
 	p.adjustHolds(r, -1)
