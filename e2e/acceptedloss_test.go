@@ -15,10 +15,27 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
+const lostOrderCount = 120
+
 func TestAuditListsEveryCommitOfAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	const lostOrderCount = 120
-	c := clustertest.Start(t, clustertest.Options{})
+	directory, createDirectory := t.TempDir(), t.TempDir
+	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+		acceptLossOfPayments(t, c)
+		requireListedLoss(t, c)
+		takeBackup(c, directory)
+	})
+	for name, groupCounts := range restoreTargets {
+		runStep(t, name, clustertest.Options{GroupCounts: groupCounts}, func(t *testing.T, c *clustertest.Cluster) {
+			c.RequireCommand("restore", "--from", directory)
+			requireListedLoss(t, c)
+			directory = createDirectory()
+			takeBackup(c, directory)
+		})
+	}
+}
+
+func acceptLossOfPayments(t *testing.T, c *clustertest.Cluster) {
 	store, nodes := createShop(t, c, 1000, 1_000_000), c.RequireNodes("database:payment")
 	changeBalance := func(collection, key string) {
 		clustertest.WaitUntil(t, "the write has committed", func() error {
@@ -54,7 +71,9 @@ func TestAuditListsEveryCommitOfAcceptedLoss(t *testing.T) {
 	changeBalance("deposits", "later")
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
+}
 
+func requireListedLoss(t *testing.T, c *clustertest.Cluster) {
 	output, _ := c.RunCommand("audit", "--json") // It fails because of the mismatches.
 	var report audit.Report
 	c.RequireNoError(json.NewDecoder(strings.NewReader(output)).Decode(&report))

@@ -61,6 +61,10 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 		return action, hasSection || action.Section == schema.EventSection && m.group.Kind == layout.Order
 	case schema.ImportItems:
 		return action, hasSection && m.hasValidItems(&action)
+	case schema.FinishRestore:
+		reader := codec.NewReader(action.Items)
+		isAfterBackup := func(loss schema.AcceptedLoss) bool { return loss.To.Term > m.RestoredTerm }
+		return action, !reader.HasMore() || !slices.ContainsFunc(schema.ReadAcceptedLosses(&reader), isAfterBackup) && reader.Err() == nil
 	}
 	return action, true
 }

@@ -38,7 +38,7 @@ const (
 	FinishBackup         // participant; Number: the epoch
 	StartRestore         // BackupID, ModeVersion; Number: the highest term in the backup
 	ImportItems          // BackupID, Section, Items; Number: the expected ImportCount
-	FinishRestore        // BackupID; Number: the expected ImportCount
+	FinishRestore        // BackupID; Number: the expected ImportCount; Items: empty, or a list of AcceptedLoss
 	// ExportItems is the action of the operation Export: Section; Number: the epoch. Records and charges are those from
 	// From to before To, charges also of one Coordinator.
 	ExportItems

@@ -57,6 +57,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 			return nil, err
 		}
 	}
+	b.manifest.Losses = encodeLosses(b.listLosses(b.states))
 	if slices.EqualFunc(b.manifest.Parts, b.previous.Parts, (*part).hasSameChunks) {
 		b.manifest.ID = b.previous.ID // An interrupted restore of the previous backup can continue with this one.
 	}

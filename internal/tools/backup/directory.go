@@ -45,6 +45,8 @@ type manifest struct {
 	// Epoch is that of the backup's barrier. Earlier releases omit it.
 	Epoch uint64  `json:"epoch,omitempty"`
 	Parts []*part `json:"parts"`
+	// Losses is empty, or an encoded list of schema.AcceptedLoss.
+	Losses []byte `json:"accepted_losses,omitempty"`
 	// version is that of the file that the manifest was read from.
 	version int
 }

@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -26,16 +28,48 @@ func (c *Cluster) VisitLosses(ctx context.Context, visitLoss, visitWrite func(de
 	if err != nil {
 		return err
 	}
-	for _, group := range groups {
-		for _, loss := range states[group.ID].Losses {
-			visitLoss(fmt.Sprintf("trust-disk continued %s with %d and %s with %d of their shared commits",
-				group.Name, loss.CoordinatorCount, c.layout.Groups[loss.Participant].Name, loss.ParticipantCount))
+	for _, loss := range c.listLosses(states) {
+		visitLoss(fmt.Sprintf("trust-disk continued %s with %d and %s with %d of their shared commits",
+			loss.Coordinator.Name, loss.CoordinatorCount, loss.Participant.Name, loss.ParticipantCount))
+		for _, group := range groups {
+			if !hasRecordsOfLoss(group, loss) {
+				continue
+			}
 			if err := c.visitLostWrites(ctx, group, loss, visitWrite); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// listLosses returns each loss once, although a restore gives it to all groups that have its records. states is by group ID.
+func (c *Cluster) listLosses(states []schema.GroupState) (losses []schema.AcceptedLoss) {
+	for id, state := range states {
+		for _, loss := range state.Losses {
+			if schema.NewGroupSpan(&c.layout.Groups[id]).ContainsSlot(loss.Coordinator.FirstSlot) {
+				losses = append(losses, loss)
+			}
+		}
+	}
+	return losses
+}
+
+func hasRecordsOfLoss(group *layout.Group, loss schema.AcceptedLoss) bool {
+	return group.Kind == layout.Order && group.FirstSlot < loss.Coordinator.EndSlot && loss.Coordinator.FirstSlot < group.EndSlot
+}
+
+func encodeLosses(losses []schema.AcceptedLoss) []byte {
+	if len(losses) == 0 {
+		return nil
+	}
+	return schema.AppendAcceptedLosses(nil, losses...)
+}
+
+// selectLosses returns the part of m.Losses that a restore gives to group.
+func (m *manifest) selectLosses(group *layout.Group) []byte {
+	reader := codec.NewReader(m.Losses)
+	return encodeLosses(slices.DeleteFunc(schema.ReadAcceptedLosses(&reader), func(loss schema.AcceptedLoss) bool { return !hasRecordsOfLoss(group, loss) }))
 }
 
 func (c *Cluster) visitLostWrites(ctx context.Context, group *layout.Group, loss schema.AcceptedLoss, visit func(description string)) error {
@@ -51,9 +85,10 @@ func (c *Cluster) visitLostWrites(ctx context.Context, group *layout.Group, loss
 			}
 			operation, isUnpaired := unpairedOperations[request.Operation]
 			isCounted := record.Code == schema.OK && !record.Attempt.IsFromFormat1()
-			if isUnpaired && isCounted && c.layout.FindGroup(operation.kind, layout.HashSlot(request.Owner)) == loss.Participant {
+			slot := layout.HashSlot(request.Owner)
+			if isUnpaired && isCounted && operation.kind == loss.Participant.Kind && loss.ContainsSlot(slot) {
 				visit(fmt.Sprintf("the %s of %d for %q with the key %q replays as committed, but %s lost it",
-					operation.name, request.Amount, request.Owner, request.Key, c.layout.Groups[loss.Participant].Name))
+					operation.name, request.Amount, request.Owner, request.Key, loss.Participant.Name))
 			}
 		}
 		return nil

@@ -231,7 +231,8 @@ func (r *restoreRun) finishGroups(ctx context.Context) error {
 	} {
 		err := runConcurrently(ctx, step.groups, func(ctx context.Context, group *layout.Group) error {
 			expected := r.batchCounts[group.ID]
-			state, err := r.maintain(ctx, group, schema.Maintenance{Action: step.action, BackupID: r.manifest.ID, Number: expected})
+			action := schema.Maintenance{Action: step.action, BackupID: r.manifest.ID, Number: expected, Items: r.manifest.selectLosses(group)}
+			state, err := r.maintain(ctx, group, action)
 			isRefused := step.action == schema.FinishRestore && state.Mode.IsInRestore()
 			if err == nil && (state.BackupID != r.manifest.ID || state.ImportCount != expected || isRefused) {
 				return newMissingBatchError(group, state, expected)

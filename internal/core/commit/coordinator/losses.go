@@ -15,7 +15,8 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 		return true
 	}
 	loss := schema.AcceptedLoss{
-		Participant: s.group, CoordinatorCount: l.tallies[s.group].Count, ParticipantCount: opening.Tally.Count,
+		Coordinator: schema.NewGroupSpan(l.group), Participant: schema.NewGroupSpan(&l.layout.Groups[s.group]),
+		CoordinatorCount: l.tallies[s.group].Count, ParticipantCount: opening.Tally.Count,
 		From: schema.AttemptID{Term: opening.LastAttempt.Term, Sequence: opening.LastAttempt.Sequence + 1}, To: schema.AttemptID{Term: l.term},
 	}
 	switch {

@@ -119,6 +119,9 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 		if c.leader != nil {
 			c.leader.advanceTerm(c.proposer.GetTerm() + c.termOffset + 1)
 		}
+	case action.Action == schema.FinishRestore:
+		reader := codec.NewReader(action.Items)
+		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
 	case action.Action == schema.ImportItems:
 		for reader := codec.NewReader(action.Items); reader.HasMore(); {
 			c.table.RestoreRecord(reader.ReadBytes())
