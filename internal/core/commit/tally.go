@@ -30,3 +30,6 @@ func (t Tally) Append(buffer []byte) []byte {
 func ReadTally(reader *codec.Reader) Tally {
 	return Tally{Count: reader.ReadUint(), Checksum: reader.ReadUint()}
 }
+
+// UnknownSequence is that of an Opening.LastAttempt from a checkpoint that has only the stream's term.
+const UnknownSequence = 1<<64 - 1

@@ -20,11 +20,10 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 		From: schema.AttemptID{Term: opening.LastAttempt.Term, Sequence: opening.LastAttempt.Sequence + 1}, To: schema.AttemptID{Term: l.term},
 	}
 	switch {
-	case opening.LastAttempt != schema.AttemptID{}:
-	case opening.Tally.Count == 0:
+	case opening.LastAttempt == schema.AttemptID{}:
 		loss.From = schema.AttemptID{Term: l.maintainer.RestoredTerm + 1}
-	default: // Its checkpoint is from a release that did not store the last attempt.
-		loss.From = loss.To
+	case opening.LastAttempt.Sequence == commit.UnknownSequence:
+		loss.From = schema.AttemptID{Term: opening.LastAttempt.Term + 1}
 	}
 	isRecorded = slices.ContainsFunc(l.losses, func(other schema.AcceptedLoss) bool {
 		other.To = loss.To // An earlier leader may have recorded it.

@@ -142,7 +142,7 @@ func (e *escrow) addPending(s *source, id schema.AttemptID, encoded []byte) *pen
 	pending, poolIndex := e.pendingPool.take()
 	pending.id, pending.serial, pending.encoded, pending.poolIndex = id, e.serial, encoded, poolIndex
 	s.pending.add(pending)
-	if id.Compare(s.lastAttempt) > 0 {
+	if id.Compare(s.lastAttempt) > 0 || s.lastAttempt.Sequence == commit.UnknownSequence {
 		s.lastAttempt = id
 	}
 	return pending

@@ -69,6 +69,8 @@ func (p *Participant) Restore(metadata []byte) error {
 		}
 		if s.lastAttempt = (schema.AttemptID{}); version > 2 {
 			s.lastAttempt = schema.ReadAttemptID(&reader)
+		} else if s.tally.Count > 0 {
+			s.lastAttempt = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
 		}
 	}
 	return reader.Err()
