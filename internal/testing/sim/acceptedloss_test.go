@@ -97,3 +97,40 @@ func TestRefundOfUndeliveredChargeIsCredited(t *testing.T) {
 		s.requireSold(0)
 	})
 }
+
+func TestAuthorizationOfLostChargeStaysUsed(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.setPurchaseLimit(2)
+		old := s.copyGroup(paymentGroup)
+		s.awaitOutcome(s.send(s.newCardCheckout("lost", availableLine)), schema.OK)
+		s.returnToCopies(old)
+		s.awaitOutcome(s.send(s.newCardCheckout("available", availableLine)), schema.AuthorizationUsed)
+		s.restartNodes(false, s.listMembers(orderGroup)...)
+		s.awaitOutcome(s.send(s.newCardCheckout("unknown", schema.Line{SKU: []byte("unknown"), Quantity: 1})), schema.AuthorizationUsed)
+		for _, expected := range []schema.Code{schema.OK, schema.PurchaseLimitExceeded} {
+			other := s.newCardCheckout(expected.String(), availableLine)
+			other.Cart.Payment.Authorization = other.Key
+			s.awaitOutcome(s.send(other), expected)
+		}
+	})
+}
+
+func TestCancellationDuringSearchOfLostChargesIsAnswered(t *testing.T) {
+	for authorization, expected := range map[string]schema.Code{"card": schema.AuthorizationUsed, "other": schema.Cancelled} {
+		runScript(t, func(s *scenario) {
+			old := s.copyGroup(paymentGroup)
+			s.awaitOutcome(s.send(s.newCardCheckout("lost", availableLine)), schema.OK)
+			s.returnToCopies(old)
+			s.healAndSettle()
+			checkout := s.newCardCheckout("key", availableLine)
+			checkout.Cart.Payment.Authorization = []byte(authorization)
+			finishRead := s.stallNextRead(1)
+			s.send(checkout)
+			s.runFor(30 * time.Millisecond)
+			s.send(s.newKeyed(schema.Cancel, "key"))
+			s.runFor(20 * time.Millisecond)
+			finishRead()
+			s.awaitOutcome(checkout, expected)
+		})
+	}
+}

@@ -14,21 +14,25 @@ import (
 
 // dependsOnEarlierOrders is also true of a refund that exceeds a limit, which the order's earlier refund may have caused.
 func (a *attempt) dependsOnEarlierOrders() bool {
-	return a.code == schema.OK || a.code == schema.LimitExceeded && a.transaction.operation == schema.Refund || a.mayHideUsedAuthorization()
+	return a.code == schema.OK || a.code == schema.LimitExceeded && a.transaction.operation == schema.Refund ||
+		a.mayHideUsedAuthorization() || a.mayReuseLostAuthorization()
 }
 
 // checkOrderRules may change a commit into a decline. It returns false while a read is running, and then advances a itself.
 func (l *leader) checkOrderRules(a *attempt) (isChecked bool) {
+	if a.ruleCheck == unchecked && a.mayReuseLostAuthorization() {
+		l.searchLostCharges(a)
+	}
 	switch {
-	case a.ruleCheck != unchecked:
+	case a.ruleCheck != unchecked && a.ruleCheck != searchedLosses:
 	case a.transaction.operation == schema.Refund:
 		l.checkRefund(a)
 	case a.mayHideUsedAuthorization():
 		l.checkAuthorization(a)
-	case len(a.purchaseLimits) > 0:
+	case a.code == schema.OK && len(a.purchaseLimits) > 0:
 		l.checkPurchaseLimits(a)
 	}
-	return a.ruleCheck != checking
+	return a.ruleCheck != checking && a.ruleCheck != searchingLosses
 }
 
 func (l *leader) listProposedCommits(customerHash uint64) iter.Seq[*transaction] {

@@ -77,7 +77,8 @@ func (w *Writer) AddOrder(customerHash uint64, id schema.AttemptID, request []by
 type Query struct {
 	Table state.Table
 	Hash  uint64
-	First schema.AttemptID
+	// End, unless it is zero, follows the last selected attempt.
+	First, End schema.AttemptID
 	// Limit 0 selects all attempts, and SKUs 0 all orders.
 	Limit int
 	SKUs  SKUFilter
@@ -93,6 +94,9 @@ func (q Query) List(reader state.Reader) []schema.AttemptID {
 func (q Query) Scan(reader state.Reader) (attempts []schema.AttemptID, visitedCount int) {
 	const entrySize = state.HashSize + schema.AttemptKeySize
 	reader.ScanHash(q.Table, appendEntry(make([]byte, 0, entrySize), q.Hash, q.First), func(key []byte) bool {
+		if q.End != (schema.AttemptID{}) && schema.ParseAttemptKey(key[:entrySize]).Compare(q.End) >= 0 {
+			return false
+		}
 		visitedCount++
 		if q.SKUs == 0 || SKUFilter(binary.BigEndian.Uint16(key[entrySize:])).MayContain(q.SKUs) {
 			attempts = append(attempts, schema.ParseAttemptKey(key[:entrySize]))

@@ -13,13 +13,8 @@ import (
 func (v View) MarkUsedAuthorizations(customer []byte, isUsed map[string]bool) {
 	usedCount := 0
 	for _, attempt := range slices.Backward(index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer)}.List(v.Reader)) {
-		record := v.getRecord(schema.NewOrderID(customer, attempt))
-		if record == nil {
-			continue
-		}
-		request := mustDecodeRequest(mustDecodeRecord(record).Request)
-		authorization := request.Cart.Payment.Authorization
-		if wasUsed, isListed := isUsed[string(authorization)]; isListed && !wasUsed && bytes.Equal(request.Owner, customer) {
+		authorization := v.getAuthorization(customer, attempt)
+		if wasUsed, isListed := isUsed[string(authorization)]; isListed && !wasUsed {
 			isUsed[string(authorization)] = true
 			usedCount++
 		}
@@ -27,4 +22,22 @@ func (v View) MarkUsedAuthorizations(customer []byte, isUsed map[string]bool) {
 			return
 		}
 	}
+}
+
+// IsAuthorizationUsed reports whether a card authorization pays for one of a customer's orders with attempts from first to before end.
+func (v View) IsAuthorizationUsed(customer, authorization []byte, first, end schema.AttemptID) bool {
+	query := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), First: first, End: end}
+	return slices.ContainsFunc(query.List(v.Reader), func(attempt schema.AttemptID) bool {
+		return bytes.Equal(v.getAuthorization(customer, attempt), authorization)
+	})
+}
+
+// getAuthorization returns nothing unless attempt is a card order of customer.
+func (v View) getAuthorization(customer []byte, attempt schema.AttemptID) []byte {
+	if record := v.getRecord(schema.NewOrderID(customer, attempt)); record != nil {
+		if request := mustDecodeRequest(mustDecodeRecord(record).Request); bytes.Equal(request.Owner, customer) {
+			return request.Cart.Payment.Authorization
+		}
+	}
+	return nil
 }

@@ -1,0 +1,16 @@
+# One authorization paid for two orders after an accepted loss
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** After the payment disks were rolled back and trusted, a used card authorization got 201 under a new key, although its first order existed.
+
+**Cause.** Only the payment group's index was asked, and it had lost the charge.
+
+**Fix.** An order group with an accepted loss also searches the customer's orders in the lost range, before it decides a card checkout that the payment
+group has accepted. The search is at the decision, because a request can arrive before the loss is recorded.
+
+**Tests.** `TestAuthorizationOfLostChargeStaysUsed` and `TestCancellationDuringSearchOfLostChargesIsAnswered` in the simulator.
+
+**Cost.** After such a loss, each card checkout reads the customer index and that customer's lost orders while it holds its reservations.
+
+**Remaining.** Earlier releases recorded no losses, so those that they accepted are not searched.
