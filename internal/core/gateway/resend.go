@@ -18,6 +18,8 @@ const (
 	maxResentMaintenanceBytes = 4 << 10
 	// maxProbeCount bounds the overdue calls that one sweep sends again without evidence of their loss.
 	maxProbeCount = 8
+	// minSilence is the time without an answer after which a node may be unreachable.
+	minSilence = 100 * time.Millisecond
 	// copyLifetime is how long a copy of a request may wait to start. Only a call whose client still waits gets another,
 	// so a cancellation needs no message.
 	copyLifetime = time.Second
@@ -30,6 +32,9 @@ type flow struct {
 	stall     stall
 	// answeredSentAt is when the newest answered call was sent.
 	answeredSentAt, sampledAt, sweptAt instant
+	// isLeaderSilent means that the leader's node answers no flow. The last such silence ended at resumedAt.
+	isLeaderSilent        bool
+	answeredAt, resumedAt instant
 }
 
 func (g *Gateway) getFlow(p *pendingCall) *flow { return &g.groups[p.call.Group].flows[p.priority] }
@@ -39,6 +44,7 @@ func (f *flow) getResendTimeout() time.Duration { return f.roundTrip.GetResendTi
 // observeAnswer takes one bounded sample per round trip, so that one stall does not lengthen the timeout.
 // For a call that was sent again, the time since its last copy is a lower bound.
 func (f *flow) observeAnswer(now instant, p *pendingCall) {
+	f.answeredAt = now
 	if !p.isResent {
 		f.answeredSentAt = max(f.answeredSentAt, p.sentAt)
 	}
@@ -82,7 +88,9 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 		return age >= refusalDelay
 	}
 	backoff := min((p.sentAt-p.getStart())/3, copyLifetime)
-	if age < max(timeout, backoff) {
+	// After a cut that was too short for an election, no new leader causes a resend.
+	wasResentDuringSilence := p.isResent && !p.isRelayed && p.sentAt < g.getFlow(p).resumedAt
+	if age < max(timeout, backoff) && !wasResentDuringSilence {
 		return false
 	}
 	switch p.getOperation() {
@@ -141,7 +149,28 @@ func (g *Gateway) observeWait(p *pendingCall) {
 			g.observeFailure(p)
 		}
 		g.tracker.ObserveWait(g.clock, p.call.Group, g.now-p.getStart(), &f.roundTrip)
+		if p.isResent {
+			f.observeLeader(g.now, g.findLastAnswerTime(g.GetLeader(p.call.Group)))
+		}
 	}
+}
+
+func (f *flow) observeLeader(now, answeredAt instant) {
+	wasSilent := f.isLeaderSilent
+	if f.isLeaderSilent = now-answeredAt >= minSilence; wasSilent && !f.isLeaderSilent {
+		f.resumedAt = answeredAt
+	}
+}
+
+func (g *Gateway) findLastAnswerTime(leader layout.NodeID) (answeredAt instant) {
+	for id := range g.groups {
+		if g.GetLeader(layout.GroupID(id)) == leader {
+			for priority := range g.groups[id].flows {
+				answeredAt = max(answeredAt, g.groups[id].flows[priority].answeredAt)
+			}
+		}
+	}
+	return answeredAt
 }
 
 func (g *Gateway) sendToNewLeader(group layout.GroupID) {

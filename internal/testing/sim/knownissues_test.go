@@ -7,7 +7,7 @@ import (
 
 // The seed is the only one of the first 3,000 that fails. A change of any message can move the bug to another seed.
 func TestRareFailoverIsSlowAsExpected(t *testing.T) {
-	const seed = 2131
+	const seed = 1714
 	f := newFailover(seed, newDefaultPlacement(t))
 	switch err := f.runProtected(f.run).Err; {
 	case err == nil:
