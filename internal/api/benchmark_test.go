@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -74,6 +75,7 @@ func (p *requestPath) blockLoop(t testing.TB) {
 func (p *requestPath) runIteration(input []byte) {
 	w := p.connection.worker
 	p.output.data = p.output.data[:0]
+	p.connection.arrivals.addInput(futureArrival, len(input), 0)
 	p.connection.session.Receive(w.loop.Now(), input)
 	w.flush(w.loop.Now())
 }
@@ -178,3 +180,6 @@ func BenchmarkBatchOf100(b *testing.B) {
 		return p.prepareHTTP1("POST /v1/checkouts/batch", formatBatch(slices.Repeat([]string{"customer-123456"}, 100)...))
 	})
 }
+
+// futureArrival replaces the arrival time that a blocked Loop cannot provide, so that no request needs a probe.
+var futureArrival = time.Now().Add(24 * time.Hour)

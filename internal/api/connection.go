@@ -47,6 +47,8 @@ type connection struct {
 	session  protocol.Session
 	prefix   string
 	arrivals arrivalLog
+	// confirmedAt is the start of the last probe that the client has answered for a delayedWrite.
+	confirmedAt time.Time
 	// index is that in worker.connections.
 	index int
 	// activeAt is the time of the last input, response or completed write.
@@ -187,6 +189,7 @@ func (c *connection) checkTimeouts(now time.Time, isStopping bool) {
 		c.close()
 	case c.session == nil && c.prefix != "" && silence > timeouts.read:
 		c.session = c.worker.http1Pool.NewSession(c, c.conn)
+		c.arrivals.addInput(c.activeAt, len(c.prefix), 0)
 		c.session.Receive(c.activeAt, []byte(c.prefix))
 		c.session.CheckTimeouts(now)
 		c.markActive()

@@ -24,16 +24,23 @@ func (w *worker) isFlooded() bool {
 }
 
 func (w *worker) addWaitingBatch(e *exchange) {
+	if w.retainBody(e) {
+		w.waitingBatches = append(w.waitingBatches, e.pendingRequest)
+	}
+}
+
+// retainBody moves e.content to e.body, for a later start. It returns false after it has refused the request.
+func (w *worker) retainBody(e *exchange) bool {
 	// Nothing else bounds the number of small ones.
 	if !e.reserveBytes(smallBufferSize + max(len(e.content), 1)) {
 		w.sendResponse(e, nil)
-		return
+		return false
 	}
 	if e.body == nil {
 		e.body = bytes.Clone(e.content)
 	}
 	e.content = nil
-	w.waitingBatches = append(w.waitingBatches, e.pendingRequest)
+	return true
 }
 
 func (w *worker) runWaitingBatches(now time.Time) {

@@ -20,7 +20,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const patchBody = `{"price":1}`
+const patchTarget, patchBody = "PATCH /v1/skus/a", `{"price":1}`
 
 func respondWithNotFound(layout.GroupID, *schema.Request) schema.Response {
 	return schema.Response{Code: schema.NotFound}
@@ -69,23 +69,43 @@ func (f *patchFixture) pauseLoops() func() {
 }
 
 func (f *patchFixture) sendHTTP1Patch(conn net.Conn) {
-	_, err := fmt.Fprintf(conn, "PATCH /v1/skus/a HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
-		f.tokens.Admin[0], len(patchBody), patchBody)
-	requireNoError(f.t, err)
+	f.sendHTTP1Request(conn, patchTarget, patchBody)
 }
 
 func (f *patchFixture) sendHTTP2Patch(conn net.Conn) *http2.Framer {
+	return f.sendHTTP2Requests(conn, patchTarget, patchBody, 1)
+}
+
+func (f *patchFixture) sendHTTP1Request(conn net.Conn, target, body string) {
+	_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s",
+		target, f.tokens.Admin[0], len(body), body)
+	requireNoError(f.t, err)
+}
+
+func (f *patchFixture) sendHTTP2Requests(conn net.Conn, target, body string, requestCount uint32) *http2.Framer {
 	_, err := io.WriteString(conn, http2.ClientPreface)
 	requireNoError(f.t, err)
 	var block bytes.Buffer
 	framer, encoder := http2.NewFramer(conn, conn), hpack.NewEncoder(&block)
-	for _, field := range [][2]string{{":method", "PATCH"}, {":scheme", "http"}, {":path", "/v1/skus/a"}, {"authorization", "Bearer " + f.tokens.Admin[0]}} {
+	method, path, _ := strings.Cut(target, " ")
+	for _, field := range [][2]string{{":method", method}, {":scheme", "http"}, {":path", path}, {"authorization", "Bearer " + f.tokens.Admin[0]}, {"idempotency-key", "k"}} {
 		requireNoError(f.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
 	requireNoError(f.t, framer.WriteSettings())
-	requireNoError(f.t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
-	requireNoError(f.t, framer.WriteData(1, true, []byte(patchBody)))
+	for i := range requestCount {
+		requireNoError(f.t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+		requireNoError(f.t, framer.WriteData(2*i+1, true, []byte(body)))
+	}
 	return framer
+}
+
+func readPing(t *testing.T, framer *http2.Framer) (ping *http2.PingFrame) {
+	for ping == nil {
+		frame, err := framer.ReadFrame()
+		requireNoError(t, err)
+		ping, _ = frame.(*http2.PingFrame)
+	}
+	return ping
 }
 
 func TestPatchWaitsForPingAnswerAfterEachVersionRead(t *testing.T) {
@@ -97,12 +117,7 @@ func TestPatchWaitsForPingAnswerAfterEachVersionRead(t *testing.T) {
 	defer f.finishSubmission(submission)
 	for _, isReset := range []bool{false, true} {
 		submission.OnVersionRead()
-		var ping *http2.PingFrame
-		for ping == nil {
-			frame, err := framer.ReadFrame()
-			requireNoError(t, err)
-			ping, _ = frame.(*http2.PingFrame)
-		}
+		ping := readPing(t, framer)
 		expectEqual(t, "submissions before the answer to PING", 0, len(f.submissions))
 		if isReset {
 			requireNoError(t, framer.WriteRSTStream(1, http2.ErrCodeCancel))

@@ -27,6 +27,8 @@ type requestState struct {
 	stream     protocol.Stream
 	route      *route
 	startedAt  time.Time
+	// earliestArrival bounds the time at which the head reached the socket.
+	earliestArrival time.Time
 	// done is nil unless the request runs in a goroutine, which waits on it for the gateway.
 	done chan struct{}
 
@@ -86,7 +88,7 @@ func (r *pendingRequest) copyText(text []byte) []byte {
 func (c *connection) StartRequest(stream protocol.Stream, head *protocol.Head) protocol.Receiver {
 	w := c.worker
 	r := w.takeRequest()
-	r.connection, r.stream = c, stream
+	r.connection, r.stream, r.earliestArrival = c, stream, c.arrivals.getEarliest(c.session.GetState().QueuedBytes)
 	e := w.exchange.bindRequest(r)
 	if !e.acceptHead(head) {
 		w.sendResponse(e, nil)
@@ -103,14 +105,22 @@ func (r *pendingRequest) ReceiveBody(part []byte, isLast bool) {
 	case !e.addBodyPart(part, isLast):
 		w.sendResponse(e, nil)
 	case !isLast:
-	case e.isOrdinaryBatch() && (len(w.waitingBatches) > 0 || w.isFlooded()):
-		w.addWaitingBatch(e)
+	case e.needsProbe():
+		w.addDelayedWrite(e)
 	default:
+		w.admitRequest(e)
+	}
+}
+
+// admitRequest takes a request whose body is complete.
+func (w *worker) admitRequest(e *exchange) {
+	if e.isOrdinaryBatch() && (len(w.waitingBatches) > 0 || w.isFlooded()) {
+		w.addWaitingBatch(e)
+	} else {
 		w.runRequest(e)
 	}
 }
 
-// runRequest takes a request whose body is complete.
 func (w *worker) runRequest(e *exchange) {
 	if e.route.class == bulkWrite && e.shedIfOverloaded(w.unstartedWork) { // Other requests have followed its head.
 		w.sendResponse(e, nil)

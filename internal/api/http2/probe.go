@@ -9,6 +9,10 @@ import (
 // StartProbe implements protocol.Stream with a PING, whose answer follows any RST_STREAM that the client has sent by now.
 func (st *stream) StartProbe() {
 	s := st.session
+	if s.isInReceive && s.sentProbeNumber > s.probeNumberAtReceive { // Clients take thousands of PINGs for a flood.
+		st.probeNumber = s.sentProbeNumber
+		return
+	}
 	s.sentProbeNumber++
 	st.probeNumber = s.sentProbeNumber
 	if !st.isClosed {

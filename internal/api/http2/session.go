@@ -70,8 +70,9 @@ type Session struct {
 	blockedIDs []uint32
 	copiedSize int
 
-	// A probe is a PING with its number as the payload.
-	sentProbeNumber, answeredProbeNumber uint64
+	// A probe is a PING with its number as the payload. The probes that start in one call of Receive share one.
+	sentProbeNumber, answeredProbeNumber, probeNumberAtReceive uint64
+	isInReceive                                                bool
 
 	// shutdownDeadline is set by the first GOAWAY. The second one lowers maxAcceptedID.
 	shutdownDeadline       time.Time
@@ -98,6 +99,7 @@ func (p *Pool) NewSession(handler protocol.Handler, output protocol.Output) *Ses
 // Receive implements protocol.Session.
 func (s *Session) Receive(now time.Time, data []byte) {
 	s.now, s.shedBlock.encoded = now, s.shedBlock.encoded[:0]
+	s.isInReceive, s.probeNumberAtReceive = true, s.sentProbeNumber
 	for len(data) > 0 && !s.isFinished {
 		size, err := s.consume(data)
 		if err != nil {
@@ -105,6 +107,7 @@ func (s *Session) Receive(now time.Time, data []byte) {
 		}
 		data = data[size:]
 	}
+	s.isInReceive = false
 	if isPartial := !s.hasSettings || len(s.partialFrame) > 0 || s.partialHeaders.streamID != 0; isPartial && s.partialSince.IsZero() {
 		s.partialSince = now
 	}

@@ -14,6 +14,8 @@ type TCPState struct {
 	SendIdleTime time.Duration
 	// IsClosed means that the peer has closed or reset the connection, possibly behind unread input.
 	IsClosed bool
+	// IsReset means that the connection has ended in both directions, which also discards unacknowledged output.
+	IsReset bool
 	// IsOutputAcknowledged means that the peer's kernel has accepted everything that was written.
 	IsOutputAcknowledged bool
 }
@@ -26,7 +28,7 @@ func GetTCPState(descriptor int) (TCPState, error) {
 	}
 	return TCPState{
 		SendIdleTime: time.Duration(info.Last_data_sent) * time.Millisecond, IsClosed: info.State != unix.BPF_TCP_ESTABLISHED,
-		IsOutputAcknowledged: info.Unacked == 0 && info.Notsent_bytes == 0,
+		IsOutputAcknowledged: info.Unacked == 0 && info.Notsent_bytes == 0, IsReset: info.State == unix.BPF_TCP_CLOSE,
 	}, nil
 }
 

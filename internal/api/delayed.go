@@ -1,0 +1,79 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api/protocol"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/network/rawsocket"
+)
+
+// A write that has waited in a socket precedes the news of its client's departure, which may also be lost. If it started
+// at once, it could store a decline whose cause arose after that departure.
+
+// maxUnprobedAge exceeds the error of an arrivalLog and the backlog of a busy connection.
+const maxUnprobedAge = 500 * time.Millisecond
+
+// delayedWrite has a complete body, and starts once its client has proved to wait.
+type delayedWrite struct {
+	*pendingRequest
+	probedAt time.Time
+}
+
+func (r *route) canStoreDecline() bool {
+	return r.class == write || r.class == bulkWrite && r.finish != nil
+}
+
+// needsProbe does not use the Loop's time, which can predate a pause.
+func (r *pendingRequest) needsProbe() bool {
+	return r.route.canStoreDecline() && time.Since(message.GetLater(r.earliestArrival, r.connection.confirmedAt)) > maxUnprobedAge
+}
+
+func (w *worker) addDelayedWrite(e *exchange) {
+	if w.retainBody(e) {
+		e.stream.StartProbe()
+		w.delayedWrites = append(w.delayedWrites, delayedWrite{e.pendingRequest, time.Now()})
+	}
+}
+
+// checkProbe accepts a half-closed client, which acknowledges output. A closed socket answers it with a reset.
+func (d delayedWrite) checkProbe(now time.Time) (probe protocol.ProbeState, isAbandoned bool) {
+	c := d.connection
+	if d.IsCancelled.Load() || c.isClosed || now.Sub(d.probedAt) >= d.Timeout {
+		return protocol.ProbeFinished, true
+	}
+	if probe = d.stream.GetProbeState(); probe != protocol.ProbeAwaitsDelivery {
+		return probe, false
+	}
+	state, err := rawsocket.GetTCPState(c.conn.GetDescriptor())
+	if state.IsOutputAcknowledged && c.conn.CountUnsentBytes() == 0 {
+		probe = protocol.ProbeFinished
+	}
+	return probe, err != nil || state.IsReset
+}
+
+// runDelayedWrites returns when it must run again, or zero if input and the worker's sweeps suffice.
+func (w *worker) runDelayedWrites(now time.Time) (pollAt time.Time) {
+	w.delayedWrites = slices.DeleteFunc(w.delayedWrites, func(d delayedWrite) bool {
+		switch probe, isAbandoned := d.checkProbe(now); {
+		case isAbandoned:
+			e := w.exchange.bindRequest(d.pendingRequest)
+			e.failCode(schema.Unavailable)
+			w.sendResponse(e, nil)
+		case probe == protocol.ProbeFinished:
+			e := w.exchange.bindRequest(d.pendingRequest)
+			e.content, e.connection.confirmedAt = e.body, d.probedAt
+			e.Timeout -= max(now.Sub(d.probedAt), 0)
+			w.admitRequest(e)
+		case probe == protocol.ProbeAwaitsDelivery:
+			pollAt = now.Add(acknowledgmentPollInterval)
+			return false
+		default:
+			return false
+		}
+		return true
+	})
+	return pollAt
+}
