@@ -11,7 +11,7 @@ A delayed prepare had the same effect.
 another copy of the same request shows that the client still waits. A new request for the key gets a new vote.
 
 **Not covered.** A disconnect sends no message, so the leader regards that request as waiting until its last copy expires, at most 1 s later.
-`e2e/testdata/knownissues/decline_after_disconnect.py` shows that, and is expected to fail.
+[A confirmation by the gateway](decline-after-disconnect.md) has since replaced the rule for a No.
 
 **Tests.** `TestParkedCheckoutStoresNoDeclineAfterItsRequest`, `TestDelayedPrepareStoresNoDeclineAfterItsRequest` (sim).
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -38,8 +39,8 @@ type Submission struct {
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
 	// sent again, and complete as Unavailable.
 	IsCancelled atomic.Bool
-	// isFromGateway marks a call that this node relays.
-	isFromGateway bool
+	// origin is the sender of a call that this node relays, or nil.
+	origin *rpc.Caller
 	// suspendedPatch is set from OnVersionRead until the Submission returns.
 	suspendedPatch *patchOperation
 	// parent is the patch of which this is a step, or nil.

@@ -65,7 +65,8 @@ type Gateway struct {
 	requester *rpc.Requester
 	round     round
 	// responder answers the calls that this node relays.
-	responder *rpc.Responder
+	responder  *rpc.Responder
+	waitSender *rpc.WaitSender
 
 	// clock and now are the time of the current Receive or Flush.
 	epoch, clock time.Time
@@ -94,7 +95,7 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 		layout: l, self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
 		requester: rpc.NewRequester(outbox), round: round{requester: rpc.NewRequester(outbox)}, responder: rpc.NewResponder(outbox),
 		groups: make([]groupState, len(l.Groups)), clockOffsets: map[layout.NodeID]rpc.Timestamp{},
-		firstID: rpc.DrawFirstID(outbox.Self.Port, random),
+		firstID: rpc.DrawFirstID(outbox.Self.Port, random), waitSender: rpc.NewWaitSender(outbox),
 	}
 }
 
@@ -130,19 +131,40 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		header := rpc.ReadResponseHeader(&reader)
 		g.clockOffsets[m.From.Node] = header.Clock - rpc.NewTimestamp(now)
 		for id, response := range rpc.ReadResponses(&reader) {
-			if index := id - g.firstID; index < uint64(len(g.pending)) && g.pending[index].call != nil {
-				g.receiveResponse(&g.pending[index], m.From, header, response)
+			if p := g.findPending(id); p != nil {
+				g.receiveResponse(p, m.From, header, response)
 			} else {
 				g.observeLateResponse(m.From.Port, response.Code)
 			}
 		}
 	case message.Requests:
 		g.startRelayedCalls(m.From.Node, &reader)
+	case message.WaitQueries:
+		for query := range rpc.ReadWaitQueries(&reader) {
+			g.answerWaitQuery(query)
+		}
 	case message.LeaderHint:
 		group, isChanged := g.tracker.ReceiveHint(&reader)
 		if isChanged {
 			g.sendToNewLeader(group)
 		}
+	}
+}
+
+// findPending returns nil once the call with the request ID id has completed.
+func (g *Gateway) findPending(id uint64) *pendingCall {
+	if index := id - g.firstID; index < uint64(len(g.pending)) && g.pending[index].call != nil {
+		return &g.pending[index]
+	}
+	return nil
+}
+
+// answerWaitQuery forwards the query for a relayed call to the gateway that has its client.
+func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
+	if p := g.findPending(query.RequestID); p != nil && p.submission.origin != nil {
+		g.waitSender.SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
+	} else {
+		g.waitSender.SendReply(query, p != nil && !g.checkAbandoned(p))
 	}
 }
 
@@ -264,7 +286,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 		credit := g.getCreditToLimit(p)
 		g.completeCall(p, response)
 		credit.Limit(g.clock)
-	case p.submission.isFromGateway:
+	case p.submission.origin != nil:
 		g.completeCall(p, response)
 	default:
 		g.completeCall(p, schema.Response{Code: schema.Overloaded})
@@ -303,6 +325,7 @@ func (g *Gateway) Flush(now time.Time) time.Time {
 	}
 	g.requester.Flush()
 	g.responder.Flush(now)
+	g.waitSender.Flush()
 	g.publishedCount.Store(int64(g.pendingCount))
 	if len(g.pending) == 0 {
 		return time.Time{}

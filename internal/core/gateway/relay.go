@@ -50,7 +50,7 @@ func (g *Gateway) startRelayedCalls(from layout.NodeID, reader *codec.Reader) {
 		}
 		calls := []Call{{Group: request.Group, Request: request.Body}}
 		timeout := min(request.GetRemainingTime(g.clock), copyLifetime)
-		g.startCalls(&Submission{Calls: calls, Timeout: timeout, isFromGateway: true, OnDone: func() {
+		g.startCalls(&Submission{Calls: calls, Timeout: timeout, origin: &request.Caller, OnDone: func() {
 			response := calls[0].Response
 			if response.Code == schema.Unavailable { // Only this copy has timed out.
 				response.Code = schema.Expired

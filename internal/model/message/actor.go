@@ -35,6 +35,9 @@ const (
 	ForwardedEntries
 	// commit
 	StreamTallies
+	// rpc
+	WaitQueries
+	WaitReplies
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -107,10 +107,10 @@ func (s *simulation) newOwnedRequest(kind layout.Kind, body schema.Request) *req
 	return s.newRequest(kind, layout.HashSlot(body.Owner), body)
 }
 
-// sendCall submits one copy of r at a node's gateway.
-func (s *simulation) sendCall(r *request, n *node) {
+// sendCall submits one copy of r at a node's gateway. It returns nil while calls are suspended.
+func (s *simulation) sendCall(r *request, n *node) *gateway.Submission {
 	if s.history.isSuspended {
-		return
+		return nil
 	}
 	c := &call{request: r, callTime: s.history.advanceTime()}
 	r.lastCallTime = c.callTime
@@ -125,6 +125,7 @@ func (s *simulation) sendCall(r *request, n *node) {
 	submission := &gateway.Submission{Calls: []gateway.Call{{Group: r.group, Request: body.Append(nil)}}, Timeout: s.gatewayTimeout}
 	submission.OnDone = func() { s.finishCall(c, submission.Calls[0].Response) }
 	n.postEvent(message.GatewayPort, []*gateway.Submission{submission})
+	return submission
 }
 
 func (s *simulation) finishCall(c *call, response schema.Response) {

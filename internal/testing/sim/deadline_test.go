@@ -32,20 +32,109 @@ func TestParkedCheckoutStoresNoDeclineAfterItsRequest(t *testing.T) {
 	})
 }
 
+func TestDifferentRequestDoesNotExtendExpiredCheckout(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.cutPaymentFromCoordinator()
+		s.send(s.newCheckout("key", 1))
+		s.runFor(gateway.DefaultTimeout + 500*time.Millisecond)
+		edited := s.send(s.newCheckout("key", 2))
+		s.runFor(2 * time.Second)
+		s.healFaults()
+		s.awaitOutcome(edited, schema.OK)
+		s.requireSold(2)
+	})
+}
+
+func (s *scenario) setOnSale(isOnSale bool) {
+	s.execute(s.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: skuName, Patch: schema.Patch{HasOnSale: true, OnSale: isOnSale}}))
+}
+
 func TestDelayedPrepareStoresNoDeclineAfterItsRequest(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.gatewayTimeout = 200 * time.Millisecond
 		s.holdMessages(func(m message.Message) bool { return hasItem(m, commit.PrepareItem) })
 		checkout := s.send(s.newCheckout("key", 1))
 		s.runFor(300 * time.Millisecond)
-		setOnSale := func(isOnSale bool) {
-			s.execute(s.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: skuName, Patch: schema.Patch{HasOnSale: true, OnSale: isOnSale}}))
-		}
-		setOnSale(false)
+		s.setOnSale(false)
 		s.releaseMessages()
 		s.runFor(50 * time.Millisecond)
-		setOnSale(true)
+		s.setOnSale(true)
 		s.awaitOutcome(s.send(checkout), schema.OK)
+	})
+}
+
+// The SKU is off sale only between the two requests, and the first one's copy has not expired.
+func TestVoteAfterDisconnectStoresNoDecline(t *testing.T) {
+	for _, options := range []struct{ isRelayed, isRetryBeforeReply bool }{{false, false}, {true, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", options), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				if options.isRelayed {
+					s.findRelay()
+				}
+				s.holdMessages(func(m message.Message) bool { return hasItem(m, commit.PrepareItem) })
+				checkout := s.newCheckout("key", 1)
+				submission := s.sendCall(checkout, s.client)
+				s.runFor(20 * time.Millisecond)
+				submission.IsCancelled.Store(true)
+				s.setOnSale(false)
+				s.releaseMessages()
+				s.holdMessages(func(m message.Message) bool { return options.isRetryBeforeReply && hasType(m, message.StreamReply) })
+				s.runFor(30 * time.Millisecond)
+				s.setOnSale(true)
+				s.send(checkout)
+				s.runFor(10 * time.Millisecond)
+				s.releaseMessages()
+				s.awaitOutcome(checkout, schema.OK)
+			})
+		})
+	}
+}
+
+func hasType(m message.Message, expected message.Type) bool {
+	messageType, _ := m.Open()
+	return messageType == expected
+}
+
+func TestUnconfirmedDeclineBlocksNoOtherRequest(t *testing.T) {
+	for i, key := range []string{"declined", "other"} {
+		runScenario(t, func(s *scenario) {
+			s.holdMessages(func(m message.Message) bool { return hasType(m, message.WaitQueries) && m.To.Node == s.client.id })
+			s.setOnSale(false)
+			first := s.send(s.newCheckout("declined", 1))
+			s.runUntil("the query", func() bool { return len(s.held) > 0 })
+			read := s.send(s.newRead(paymentGroup))
+			s.runFor(50 * time.Millisecond)
+			requireEqual("whether the read of the account has an answer", read.answer != nil, true)
+			s.setOnSale(true)
+			checkout := s.newCheckout(key, 1)
+			s.sendCall(checkout, s.nodes[0])
+			s.runFor(200 * time.Millisecond)
+			requireEqual("whether the checkout has an answer", checkout.answer != nil, true)
+			s.releaseMessages()
+			s.awaitOutcome(first, schema.OK)
+			s.requireSold(int64(1 + i))
+		})
+	}
+}
+
+// One round trip per cart would take 60 s.
+func TestCustomersDeclinesAreConfirmedTogetherBySlowGateway(t *testing.T) {
+	const cartCount = 200
+	runScript(t, func(base *scenario) {
+		s := newSale(base)
+		sku := s.createFreeSKU([]byte("limited"), initialStock, 1)
+		s.network.intercept = func(m message.Message) bool {
+			if !hasType(m, message.WaitReplies) {
+				return false
+			}
+			s.queue.push(s.now+300*time.Millisecond, &packet{s.nodes[m.To.Node], m, s.now})
+			return true
+		}
+		for range cartCount {
+			s.submit(s.newCart([]byte("reseller"), sku), 0)
+		}
+		s.requireAnswers(time.Second)
+		requireEqual("the number of declines", s.outcomeCounts[schema.PurchaseLimitExceeded], cartCount-1)
 	})
 }
 

@@ -163,6 +163,10 @@ func describeMessage(m message.Message) string {
 		return fmt.Sprintf("%s requests for g%d", route, m.To.Port-message.GetGroupPort(0))
 	case message.Responses:
 		return route + " responses"
+	case message.WaitQueries:
+		return route + " wait queries"
+	case message.WaitReplies:
+		return route + " wait replies"
 	default:
 		name := map[message.Type]string{
 			message.RecoveryRequest: "RecoveryRequest", message.RecoveryReport: "RecoveryReport", message.RecoveryFence: "RecoveryFence",

@@ -53,10 +53,8 @@ type attempt struct {
 	startedAt time.Time
 	phase     phase
 	ruleCheck checkState
-	// isLate means that a vote may be from a time at which no request waited.
-	isLate bool
-	// isLast means that no retry follows an abort.
-	isLast bool
+	// refusal, unless it is schema.OK, ends the transaction after an abort, instead of a retry.
+	refusal schema.Code
 	// isDelivered means that the decision is in the participants' streams.
 	isDelivered bool
 	// code and sku are the decision, from the phase concluded on. Before that, they are those of a No.
@@ -70,6 +68,9 @@ type attempt struct {
 	// queuedSKU is that of the last Queued vote, or nil.
 	queuedSKU    []byte
 	createdCount uint64
+	// voterSequence is that of the earliest attempt whose votes a decline may use.
+	voterSequence uint64
+	confirmation  confirmation
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int
@@ -98,6 +99,7 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 		a = new(attempt)
 	}
 	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.getNextSequence(), now.UnixMilli(), now
+	a.voterSequence = a.sequence
 	t.attempt, l.attempts = a, append(l.attempts, a)
 	l.attemptCount++
 	return a
@@ -197,10 +199,18 @@ func (l *leader) prefetchAttempts(queue []*attempt) {
 	}
 }
 
+// findAttempt returns nil once the decision of the attempt with sequence is applied.
+func (l *leader) findAttempt(sequence uint64) *attempt {
+	if index := sequence - l.firstSequence; index < uint64(len(l.attempts)) {
+		return l.attempts[index]
+	}
+	return nil
+}
+
 // findVotingAttempt returns nil once the attempt with sequence has concluded.
 func (l *leader) findVotingAttempt(sequence uint64) *attempt {
-	if index := sequence - l.firstSequence; index < uint64(len(l.attempts)) && l.attempts[index] != nil && l.attempts[index].phase == voting {
-		return l.attempts[index]
+	if a := l.findAttempt(sequence); a != nil && a.phase == voting {
+		return a
 	}
 	return nil
 }
@@ -260,13 +270,8 @@ func (l *leader) advanceVoting(now time.Time, a *attempt) {
 		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.stage <= a.stage && leg.verdict == 0), hasUnsentLeg || !leg.isSent
 		isContended = isContended || leg.verdict == commit.Contended
 	}
-	isDeclined := a.code != schema.OK && !a.isAwaitingAuthorization()
-	a.isLate = !a.transaction.isWithinRequest(now, a)
 	switch {
-	case isDeclined && now.After(a.transaction.deadline): // The next copy shows whether the request still waits.
-	case isDeclined && a.isLate:
-		l.concludeAttempt(a, abortAttempt)
-	case isDeclined:
+	case a.code != schema.OK && !a.isAwaitingAuthorization():
 		l.concludeAttempt(a, a.code)
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
 	case isContended || a.isQueued() && !a.mayWait():
@@ -282,13 +287,13 @@ func (l *leader) advanceVoting(now time.Time, a *attempt) {
 }
 
 // declineTransaction decides a transaction that has no proposed outcome, without asking any participant.
-func (l *leader) declineTransaction(now time.Time, t *transaction, code schema.Code, sku []byte) {
+func (l *leader) declineTransaction(now time.Time, t *transaction, decline pendingDecline) {
 	a := t.attempt
 	if a == nil {
 		a = l.newAttempt(now, t)
 		l.enqueueBehindCustomers(a)
 	}
 	// A Hold can delay the proposal, and a parked or retrying transaction must not start another attempt meanwhile.
-	a.sku, t.isDecided = sku, true
-	l.concludeAttempt(a, code)
+	a.sku, a.voterSequence, t.isDecided = decline.sku, decline.voterSequence, true
+	l.concludeAttempt(a, decline.code)
 }

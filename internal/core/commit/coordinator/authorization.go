@@ -54,7 +54,7 @@ func (l *leader) checkAuthorization(first *attempt) {
 	declines, customer := listUncheckedDeclines(first), first.transaction.changes[0].Name
 	isProposed := map[string]bool{}
 	for _, a := range declines {
-		a.transaction.isDecided, a.isLast, isProposed[string(a.transaction.authorization)] = true, true, false
+		a.transaction.isDecided, a.refusal, isProposed[string(a.transaction.authorization)] = true, schema.Unavailable, false
 	}
 	isStored := maps.Clone(isProposed)
 	for earlier := range l.listProposedCommits(first.transaction.ownerHash) {

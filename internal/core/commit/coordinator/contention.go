@@ -93,7 +93,7 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 				return true
 			}
 		case t.attempt == nil || t.attempt.phase == voting:
-			l.declineTransaction(now, t, code, sku)
+			l.declineTransaction(now, t, pendingDecline{code, sku, voter.sequence})
 			return true
 		}
 		row.maxAmount = max(row.maxAmount, debit.amount)
@@ -101,7 +101,8 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 	})
 }
 
-// pendingDecline is a shortage that declines a card checkout once the payment group has voted on its authorization.
+// pendingDecline is a decline that no vote of its own transaction has caused. A card checkout keeps it until the payment
+// group has voted on its authorization.
 type pendingDecline struct {
 	code          schema.Code
 	sku           []byte
@@ -117,7 +118,7 @@ func (a *attempt) applyPendingDecline() bool {
 	if decline == nil || t.arrivalSequence > decline.voterSequence {
 		return false
 	}
-	a.code, a.sku = decline.code, decline.sku
+	a.code, a.sku, a.voterSequence = decline.code, decline.sku, decline.voterSequence
 	for i := 1; i < len(a.legs); i++ {
 		a.legs[i].stage = 1
 	}

@@ -228,6 +228,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {
 			c.responder.RespondCode(request.Caller, c.getRefusal())
 		}
+	case messageType == message.WaitReplies && c.leader != nil:
+		c.leader.receiveWaitReplies(now, &reader)
 	case messageType == message.LeaderHint:
 		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil && c.leader.streamsByGroup[group] != nil {
 			c.leader.streamsByGroup[group].resendBatches(now, 0)

@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // A gateway sends copies of a request only while its client waits, so the deadline of the latest copy bounds the request.
-// After it a transaction starts no attempt and stores no decline, whose cause could have arisen after the request.
+// After it a transaction starts no attempt.
 
 const (
 	// maxCopyLifetime is the gateways'. It also applies to a copy that has no deadline.
@@ -19,24 +20,24 @@ const (
 )
 
 func newWaiter(now time.Time, request *rpc.Request) waiter {
-	return waiter{request.Caller, request.Body, now.Add(min(request.GetRemainingTime(now), maxCopyLifetime))}
+	return waiter{caller: request.Caller, request: request.Body, deadline: now.Add(min(request.GetRemainingTime(now), maxCopyLifetime))}
 }
 
 // extendDeadline follows a copy of a request. A new request, unlike a resent one, does not cover the time before its arrival.
-func (l *leader) extendDeadline(now time.Time, t *transaction, deadline time.Time, isResent bool) {
+func (l *leader) extendDeadline(now time.Time, t *transaction, w waiter, isResent bool) {
+	if t.operation.IsKeyed() && !orders.IsSameRequest(w.request, t.request) {
+		return // It waits only for the key, and must not keep another request running.
+	}
 	hasLapsed := now.After(t.deadline)
-	if deadline.After(t.deadline) {
-		t.deadline = deadline
+	if w.deadline.After(t.deadline) {
+		t.deadline = w.deadline
 	}
 	if hasLapsed && !isResent {
 		t.arrivalSequence = l.getNextSequence()
 	}
-	switch {
-	case t.isSuspended:
+	if t.isSuspended {
 		t.isSuspended = false
 		l.startAttempt(now, t)
-	case t.attempt != nil && t.attempt.phase == voting && t.attempt.code != schema.OK:
-		l.advanceVoting(now, t.attempt)
 	}
 }
 

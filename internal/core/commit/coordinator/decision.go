@@ -17,6 +17,9 @@ func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 		l.endExclusiveRetries(a.transaction.ownerHash)
 	}
 	l.dropDeferredPrepares(a)
+	if a.predecessorCount > 0 && (a.needsConfirmation() || code == schema.OK && len(a.purchaseLimits) > 0) {
+		l.startConfirmation(a) // A customer's declines would otherwise take one round trip each.
+	}
 	l.advanceAttempts(a)
 }
 
@@ -58,8 +61,8 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.dependsOnEarlierOrders() && !l.checkOrderRules(a) {
 		return
 	}
-	if a.code == schema.PurchaseLimitExceeded && a.isLate {
-		a.code = abortAttempt
+	if a.needsConfirmation() && !l.confirmDecline(a) {
+		return
 	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
 	t.isDecided = t.isDecided || a.code != abortAttempt
@@ -109,8 +112,8 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 		l.deliverDecision(now, a)
 	}
 	switch {
-	case a.code == abortAttempt && a.isLast:
-		l.refuseTransaction(t, schema.Unavailable)
+	case a.code == abortAttempt && a.refusal != schema.OK:
+		l.refuseTransaction(t, a.refusal)
 	case a.code == abortAttempt:
 		l.scheduleRetry(now, t)
 	case t.operation == schema.CreateAccounts:

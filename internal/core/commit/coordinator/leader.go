@@ -42,6 +42,7 @@ type leader struct {
 	searchersByCustomer hashmap.Map[attempt]
 	// suspended includes all transactions with isSuspended.
 	suspended []*transaction
+	confirmer confirmer
 
 	// attempts[i] has the sequence firstSequence+i, or is nil if its decision is applied. attempts[0] is not nil.
 	attempts      []*attempt
@@ -81,6 +82,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 		reconciliation: commit.NewReconciliation(c.layout, c.group, &c.terms.Confirmation),
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
+	l.confirmer = confirmer{sender: rpc.NewWaitSender(c.outbox), roundTrips: map[layout.NodeID]time.Duration{}}
 	l.server = rpc.NewServer(c.group, c.responder, l.addToChunk)
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {
 		s := newOutgoingStream(now, l, participant)
@@ -105,6 +107,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 		l.sweepAt = now.Add(sweepInterval)
 		l.abortExpiredAttempts(now)
 		l.abortSlowCounts(now)
+		l.expireConfirmations(now)
 		l.abortAttemptsBehindSlowSearches(now)
 		l.expireTransactions(now)
 		l.removeUncontendedRows()
@@ -119,6 +122,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 		s.startParked(now)
 	}
 	l.yieldToSuccessors(now)
+	l.confirmer.sender.Flush()
 	for _, s := range l.streams {
 		if now.Before(s.flushAt) {
 			wakeAt = message.GetEarlier(wakeAt, s.flushAt)

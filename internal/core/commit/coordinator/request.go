@@ -48,6 +48,7 @@ func (l *leader) prefetchKey(encoded []byte) {
 }
 
 func (l *leader) receiveRequest(now time.Time, w waiter) {
+	w.arrivalSequence = l.getNextSequence()
 	request, caller, encoded := &l.request, w.caller, w.request
 	switch operation := schema.PeekOperation(encoded); {
 	case operation.IsMaintenance() && request.Decode(encoded) == nil:
@@ -105,9 +106,9 @@ func (l *leader) startTransaction(now time.Time, t *transaction, request *schema
 	case l.maintainer.Mode != schema.Serving:
 		l.refuseStoppedWrite(t)
 	case request.Operation == schema.Cancel:
-		l.declineTransaction(now, t, schema.Cancelled, nil)
+		l.declineTransaction(now, t, pendingDecline{code: schema.Cancelled})
 	case request.Operation == schema.Refund && order.IsRefunded:
-		l.declineTransaction(now, t, schema.AlreadyRefunded, nil)
+		l.declineTransaction(now, t, pendingDecline{code: schema.AlreadyRefunded})
 	default:
 		l.startAttempt(now, t)
 	}
@@ -117,7 +118,7 @@ func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 	if i := slices.IndexFunc(t.waiters[:min(len(t.waiters), maxComparedWaiterCount)], func(other waiter) bool { return other.caller.IsSame(w.caller) }); i >= 0 {
 		w.caller.Discard()
 		t.waiters[i].deadline = w.deadline
-		l.extendDeadline(now, t, w.deadline, true)
+		l.extendDeadline(now, t, w, true)
 		return
 	}
 	l.expireDuplicates(now, t)
@@ -126,14 +127,14 @@ func (l *leader) joinTransaction(now time.Time, t *transaction, w waiter) {
 	if schema.PeekOperation(w.request) == schema.Cancel && !t.isLookingUp {
 		l.cancelTransaction(now, t, w.request)
 	}
-	l.extendDeadline(now, t, w.deadline, false)
+	l.extendDeadline(now, t, w, false)
 }
 
 func (l *leader) cancelTransaction(now time.Time, t *transaction, cancel []byte) {
 	if t.operation == schema.Checkout && !t.isDecided {
 		t.operation, t.request = schema.Cancel, cancel
 		l.cancelCount(t)
-		l.declineTransaction(now, t, schema.Cancelled, nil)
+		l.declineTransaction(now, t, pendingDecline{code: schema.Cancelled})
 	}
 }
 
@@ -144,12 +145,13 @@ func (l *leader) startCreation(now time.Time, w waiter, request *schema.Request)
 	}
 	if i := slices.IndexFunc(l.creations, func(t *transaction) bool { return t.waiters[0].caller.IsSame(w.caller) }); i >= 0 {
 		w.caller.Discard()
-		l.extendDeadline(now, l.creations[i], w.deadline, true)
+		l.extendDeadline(now, l.creations[i], w, true)
 		return
 	}
 	// The record only has to name the attempt; the payment database has the rows.
 	record := schema.Request{Operation: schema.CreateAccounts}
-	t := l.newTransaction(now, waiter{w.caller, record.Append(nil), w.deadline}, schema.CreateAccounts)
+	w.request = record.Append(nil)
+	t := l.newTransaction(now, w, schema.CreateAccounts)
 	l.planChanges(t, request, nil)
 	l.creations = append(l.creations, t)
 	l.startAttempt(now, t)

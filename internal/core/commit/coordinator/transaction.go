@@ -23,6 +23,8 @@ type waiter struct {
 	request []byte
 	// deadline is that of the request's latest copy.
 	deadline time.Time
+	// arrivalSequence is that of the first attempt, of any transaction, to start after the request arrived.
+	arrivalSequence uint64
 }
 
 // transaction is a request that has no outcome yet, with its duplicates. It has at most one undecided attempt.

@@ -37,14 +37,14 @@ func Replay(request, encoded []byte) schema.Response {
 	original := mustDecodeRecord(encoded).Request
 	operation := schema.PeekOperation(request)
 	isCancelledCheckout := operation == schema.Checkout && schema.PeekOperation(original) == schema.Cancel
-	if operation == schema.Cancel || isCancelledCheckout || isSameRequest(request, original) {
+	if operation == schema.Cancel || isCancelledCheckout || IsSameRequest(request, original) {
 		return schema.Response{IsReplayed: true, Body: encoded}
 	}
 	return schema.Response{Code: schema.KeyReused}
 }
 
-// isSameRequest ignores the order of a cart's lines, the only freedom that the encoding leaves.
-func isSameRequest(a, b []byte) bool {
+// IsSameRequest ignores the order of a cart's lines, the only freedom that the encoding leaves.
+func IsSameRequest(a, b []byte) bool {
 	return bytes.Equal(a, b) || (len(a) == len(b) && bytes.Equal(sortLines(a), sortLines(b)))
 }
 

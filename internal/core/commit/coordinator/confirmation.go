@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// A decline's cause must hold during a request, and a disconnect sends no message. So a decline is proposed only after a
+// gateway has confirmed that a request which arrived before the votes still waits after them. Otherwise the transaction
+// ends without an outcome, and the gateways send its remaining requests again.
+
+// minConfirmationTimeout bounds how long a failed gateway delays a customer's other writes, unless it was slow before.
+const minConfirmationTimeout = 100 * time.Millisecond
+
+// confirmation is the state of one attempt's queries.
+type confirmation struct {
+	// sentAt is zero until they are sent.
+	sentAt  time.Time
+	timeout time.Duration
+	// pendingCount is the number of awaited replies.
+	pendingCount int
+	isConfirmed  bool
+}
+
+// confirmer is a leader's state for all confirmations.
+type confirmer struct {
+	sender *rpc.WaitSender
+	// sequences includes those of the attempts that await replies.
+	sequences []uint64
+	// roundTrips has the last sample of each node's gateways.
+	roundTrips map[layout.NodeID]time.Duration
+}
+
+func (c *confirmer) getTimeout(node layout.NodeID) time.Duration {
+	return max(latencyFactor*c.roundTrips[node], minConfirmationTimeout)
+}
+
+// needsConfirmation excludes permanent causes, which also hold during any request that replays the decline.
+func (a *attempt) needsConfirmation() bool {
+	switch a.code {
+	case schema.OK, abortAttempt, schema.Cancelled, schema.AlreadyRefunded, schema.AuthorizationUsed:
+		return false
+	}
+	return true
+}
+
+// startConfirmation must follow the votes of a. Only its first call has an effect.
+func (l *leader) startConfirmation(a *attempt) {
+	if a.confirmation.sentAt.IsZero() {
+		l.confirmer.sequences = append(l.confirmer.sequences, a.sequence)
+		l.sendWaitQueries(a)
+	}
+}
+
+func (l *leader) sendWaitQueries(a *attempt) {
+	c, t := &a.confirmation, a.transaction
+	*c = confirmation{sentAt: l.now}
+	for _, w := range t.waiters {
+		if w.arrivalSequence <= a.voterSequence && orders.IsSameRequest(w.request, t.request) {
+			l.buffer = codec.AppendUint(l.getAttemptID(a).Append(l.buffer[:0]), uint64(w.caller.Node))
+			l.buffer = codec.AppendInt(l.buffer, int64(l.now.Sub(l.electedAt)))
+			l.confirmer.sender.SendQuery(w.caller, l.outbox.Self, l.buffer)
+			c.pendingCount, c.timeout = c.pendingCount+1, max(c.timeout, l.confirmer.getTimeout(w.caller.Node))
+		}
+	}
+}
+
+// confirmDecline may change a decline into an abort. It returns false while replies are awaited, whose end advances a.
+func (l *leader) confirmDecline(a *attempt) (isFinished bool) {
+	l.startConfirmation(a)
+	a.transaction.isDecided = true // No other attempt may be in the log when the abort removes the transaction.
+	switch c := &a.confirmation; {
+	case c.isConfirmed:
+	case c.pendingCount > 0:
+		return false
+	default:
+		a.code, a.refusal = abortAttempt, schema.Expired
+	}
+	return true
+}
+
+// findConfirmingAttempt returns nil unless the attempt with sequence awaits replies.
+func (l *leader) findConfirmingAttempt(sequence uint64) *attempt {
+	if a := l.findAttempt(sequence); a != nil && a.phase == concluded && a.confirmation.pendingCount > 0 {
+		return a
+	}
+	return nil
+}
+
+func (l *leader) receiveWaitReplies(now time.Time, reader *codec.Reader) {
+	for encoded, isWaiting := range rpc.ReadWaitReplies(reader) {
+		token := codec.NewReader(encoded)
+		id, node, sentAt := schema.ReadAttemptID(&token), layout.NodeID(token.ReadUint()), l.electedAt.Add(time.Duration(token.ReadInt()))
+		if token.Err() != nil || id.Term != l.term {
+			continue
+		}
+		l.confirmer.roundTrips[node] = min(now.Sub(sentAt), maxCopyLifetime)
+		if a := l.findConfirmingAttempt(id.Sequence); a != nil {
+			a.confirmation.pendingCount--
+			if isWaiting || a.confirmation.pendingCount == 0 {
+				l.finishConfirmation(a, isWaiting)
+			}
+		}
+	}
+}
+
+func (l *leader) finishConfirmation(a *attempt, isConfirmed bool) {
+	a.confirmation.pendingCount, a.confirmation.isConfirmed = 0, isConfirmed
+	if a.needsConfirmation() {
+		l.advanceAttempts(a)
+	}
+}
+
+// expireConfirmations also keeps the declines of a slow gateway from holding reservations and the admission window.
+func (l *leader) expireConfirmations(now time.Time) {
+	l.confirmer.sequences = slices.DeleteFunc(l.confirmer.sequences, func(sequence uint64) bool { return l.findConfirmingAttempt(sequence) == nil })
+	for _, sequence := range l.confirmer.sequences {
+		switch a := l.findConfirmingAttempt(sequence); {
+		case a == nil:
+		case now.Sub(a.confirmation.sentAt) >= a.confirmation.timeout:
+			if t := a.transaction; len(a.successors) > 0 || len(t.waiters) > 1 || now.After(t.deadline) {
+				l.finishConfirmation(a, false)
+			} else { // The wait delays no other request.
+				l.sendWaitQueries(a)
+			}
+		case now.Sub(a.confirmation.sentAt) >= sweepInterval && a.needsConfirmation() && !a.isDelivered && !l.hold.isActive():
+			a.transaction.waiters[0].caller.Suspend()
+			l.deliverDecision(now, a) // No leader can commit a declined attempt.
+		}
+	}
+}
