@@ -7,7 +7,7 @@
 **Cause.** Each coordinator delayed only its own credits. Together they always left one pending, so no vote could be No.
 
 **Fix.** The inventory leader, which sees all credits, [queues](bundle-livelock.md) them behind the waiting debits, and reserves them together
-when one is the oldest. Accounts have one coordinator, and keep the delay there.
+when one is the oldest. Coordinators [keep their own delay too](restocks-passed-yielded-carts.md).
 
 **Test.** `TestRefundsFromManyCoordinatorsLeaveRoomForDeclines` (sim).
 

@@ -425,3 +425,26 @@ func TestQueuedPreparesOfLostCoordinatorTakeNoRestock(t *testing.T) {
 		s.requireAnswers(200 * time.Millisecond)
 	})
 }
+
+// All but a customer's last cart yield, so they leave the SKU's queue before the credits that it delays.
+func TestBatchesOfFewCustomersAreDeclinedDuringRestocks(t *testing.T) {
+	const cartCount, customerCount, restockerCount = 600, 2, 6
+	runScript(t, func(base *scenario) {
+		s := newSale(base)
+		sku := s.createFreeSKU([]byte("scarce"), 1, schema.NoPurchaseLimit)
+		s.linkDelay = 4 * time.Millisecond
+		var sendRestock func(*call)
+		sendRestock = func(*call) {
+			restock := schema.Request{Operation: schema.Adjustment, Owner: sku, Key: fmt.Append(nil, len(s.history.requests)), Amount: 1}
+			s.send(s.newOwnedRequest(layout.Order, restock)).onAnswer = sendRestock
+		}
+		for range restockerCount {
+			sendRestock(nil)
+			s.runFor(7 * time.Millisecond)
+		}
+		for i := range cartCount {
+			s.submit(s.newCart(fmt.Append(nil, i%customerCount), sku), 0)
+		}
+		s.requireAnswers(time.Second)
+	})
+}

@@ -10,8 +10,9 @@ import (
 )
 
 // A decline needs a moment at which the row is short whatever its reservations do. An empty account with a stream of
-// deposits may never have one, and its buyers would retry forever. So a credit waits for the account's contended debits
-// that arrived before it, which lets the pending credits end. A SKU has many coordinators, so its participant does that.
+// deposits may never have one, and its buyers would retry forever. So a credit waits for the row's contended debits
+// that arrived before it, which lets the pending credits end. A SKU's queue does that across coordinators, but lacks the
+// debits that have yielded.
 // For either kind of row, one vote that shows the shortage declines all contended debits.
 
 // maxCreditDelay bounds the wait, since those debits can depend on other rows and other coordinators.
@@ -125,13 +126,13 @@ func (a *attempt) applyPendingDecline() bool {
 	return true
 }
 
-// mustDelayCredit reports whether t credits an account on which an earlier debit still waits.
+// mustDelayCredit reports whether t credits a row on which an earlier debit still waits.
 func (l *leader) mustDelayCredit(t *transaction) bool {
 	if l.contendedRows.Len() == 0 || t.operation == schema.Checkout || t.retryCount > 0 || t.isReleased {
 		return false
 	}
 	return slices.ContainsFunc(t.changes, func(change plannedChange) bool {
-		if !change.stream.isPayment || change.Kind != commit.Return && change.Kind != commit.Supply {
+		if change.Kind != commit.Return && change.Kind != commit.Supply {
 			return false
 		}
 		row := l.findContendedRow(change.stream, change.Name)
