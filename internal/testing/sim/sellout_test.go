@@ -406,24 +406,30 @@ func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
 }
 
 func TestQueuedPreparesOfLostCoordinatorTakeNoRestock(t *testing.T) {
-	const lostGroup = 1
-	runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
-		s := newSale(base)
-		sku := s.createFreeSKU(s.findName("scarce", 0), 1, schema.NoPurchaseLimit) // Group 0 coordinates its restock.
-		s.getLeader(lostGroup).setHold(coordinator.Hold{Decisions: true})
-		for i := range 10 {
-			s.send(s.newCart(s.findName(fmt.Sprint(i), lostGroup), sku))
-		}
-		s.runFor(100 * time.Millisecond)
-		for _, n := range s.listMembers(lostGroup) {
-			n.stopProcess(false)
-		}
-		s.runFor(3 * time.Second)
-		restock := schema.Request{Operation: schema.Adjustment, Owner: sku, Key: []byte("restock"), Amount: 5}
-		s.awaitOutcome(s.send(s.newRequest(layout.Order, layout.HashSlot(sku), restock)), schema.OK)
-		s.submit(s.newCart(s.findName("buyer", 0), sku), 0)
-		s.requireAnswers(200 * time.Millisecond)
-	})
+	const lostGroup, skuGroup = 1, 2
+	for _, isLeaderLost := range []bool{false, true} {
+		runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
+			s := newSale(base)
+			sku := s.createFreeSKU(s.findName("scarce", 0), 1, schema.NoPurchaseLimit) // Group 0 coordinates its restock.
+			s.getLeader(lostGroup).setHold(coordinator.Hold{Decisions: true})
+			for i := range 10 {
+				s.send(s.newCart(s.findName(fmt.Sprint(i), lostGroup), sku))
+			}
+			s.runFor(100 * time.Millisecond)
+			for _, n := range s.listMembers(lostGroup) {
+				n.stopProcess(false)
+			}
+			s.runFor(3 * time.Second)
+			if isLeaderLost {
+				s.getLeader(skuGroup).stopProcess(true)
+				s.runFor(time.Second)
+			}
+			restock := schema.Request{Operation: schema.Adjustment, Owner: sku, Key: []byte("restock"), Amount: 5}
+			s.awaitOutcome(s.send(s.newRequest(layout.Order, layout.HashSlot(sku), restock)), schema.OK)
+			s.submit(s.newCart(s.findName("buyer", 0), sku), 0)
+			s.requireAnswers(200 * time.Millisecond)
+		})
+	}
 }
 
 // All but a customer's last cart yield, so they leave the SKU's queue before the credits that it delays.

@@ -78,6 +78,8 @@ type leadership struct {
 	// queues has the values of queuesBySKU, in a deterministic order.
 	queues      []*prepareQueue
 	queuesBySKU map[string]*prepareQueue
+	// refusalsProposedAt is the time of the last search for refused prepares.
+	refusalsProposedAt time.Time
 }
 
 // New returns the state machine of a payment or inventory group.
@@ -156,6 +158,8 @@ func (p *Participant) Apply(now time.Time, command []byte) {
 		p.terms.ApplyAccusation(&reader)
 	case reconciledCommand:
 		p.terms.Reconciled = reader.ReadUint()
+	case refusalCommand:
+		err = p.applyRefusals(&reader)
 	case catalogCommand:
 		version := schema.Version(reader.ReadUint())
 		err = p.applyCatalogWrite(version, reader.PeekRest())
@@ -187,6 +191,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)
 	p.escrow.all.trackAge(now, p.escrow.serial, &schema.Row{}, false)
+	wakeAt = message.GetEarlier(wakeAt, p.proposeRefusals(now))
 	p.saved.expire(now)
 	return message.GetEarlier(wakeAt, p.sendPositions(now))
 }

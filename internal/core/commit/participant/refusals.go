@@ -1,0 +1,52 @@
+package participant
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// A new leader reserves every pending prepare, so those of a failed coordinator could take all stock although they were
+// refused. A leader therefore logs its refusals once decisions are overdue. It was the first to vote on those prepares,
+// and a later leader applies the command before its takeover or never, so none of them can get a Yes.
+
+const (
+	// A refusalCommand continues with pairs of a coordinator's group and a schema.AttemptID.
+	refusalCommand  = 170
+	maxRefusalBytes = 128 << 10
+	refusalInterval = time.Second
+)
+
+// proposeRefusals skips payment groups, whose rows have only one coordinator. Its result is as for Flush.
+func (p *Participant) proposeRefusals(now time.Time) (wakeAt time.Time) {
+	l := p.leader
+	if l == nil || p.isPayment || p.escrow.all.heldSince.IsZero() || l.reconciliation.GetRefusal() != schema.OK {
+		return wakeAt
+	}
+	if wakeAt = message.GetLater(p.escrow.all.heldSince, l.refusalsProposedAt).Add(refusalInterval); now.Before(wakeAt) {
+		return wakeAt
+	}
+	command := []byte{refusalCommand}
+	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
+		for pending := range p.escrow.peekSource(coordinator).pending.listAll() {
+			if pending.reservation == nil && pending.queued == nil && len(command) < maxRefusalBytes {
+				command = pending.id.Append(codec.AppendUint(command, uint64(coordinator)))
+			}
+		}
+	}
+	if len(command) > 1 {
+		l.proposer.Propose(command)
+	}
+	l.refusalsProposedAt = now
+	return now.Add(refusalInterval)
+}
+
+func (p *Participant) applyRefusals(reader *codec.Reader) error {
+	for reader.HasMore() {
+		p.abortPrepare(p.escrow.peekSource(layout.GroupID(reader.ReadUint())), schema.ReadAttemptID(reader))
+	}
+	return reader.Err()
+}
