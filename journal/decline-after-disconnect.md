@@ -1,6 +1,6 @@
 # A decline's cause arose after its client had disconnected
 
-**Found by** the author of [the previous fix](decline-after-request.md) (a model).
+**Found by** the author of [the previous fix](decline-after-request.md) (a model). An independent tester of the core (a model) showed it for a request in a paused node's socket.
 
 **Symptom.** A client disconnected while its checkout was delayed between nodes. The SKU was then off sale for a moment, and the retry replayed `not_on_sale`.
 
@@ -16,7 +16,8 @@ because a transaction that a shortage has declined may still be in a list of ret
 
 **Tests.** `TestVoteAfterDisconnectStoresNoDecline`, `TestUnconfirmedDeclineBlocksNoOtherRequest`, `TestCustomersDeclinesAreConfirmedTogetherBySlowGateway` (sim).
 
-**Not covered.** A request lasts until its node sees the disconnect, or for 5 s if the network or a proxy hides it. A node cannot probe a client behind a proxy.
+**Not covered.** A gateway confirms a request until it sees the disconnect. That takes a round trip to a distant HTTP/1.1 client, also after a pause, and never happens if the
+network or a proxy hides it. A node cannot probe a client behind a proxy. `e2e/testdata/knownissues/decline_after_disconnect.py` shows that; its control is the fixed case.
 
 **Cost.** Two message types in peer protocol 6. A decline takes another round trip between leader and gateway, and its customer's later commits wait for it: about 100 ms if the
 gateway has failed, or three of its last round trips. A client whose every timeout is shorter than a vote gets no decline until it waits longer, as the Go client does.

@@ -92,6 +92,8 @@ type Vote struct {
 	MaxQuantity int64
 	// PurchaseLimits is a series of AppendPurchaseLimit. Only a Queued vote has it.
 	PurchaseLimits []byte
+	// IsStalled marks a Queued vote whose queue probably waits for a transaction in doubt.
+	IsStalled bool
 }
 
 // Append appends the encoding of v.
@@ -99,7 +101,7 @@ func (v *Vote) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(codec.AppendUint(buffer, v.Sequence), byte(v.Verdict), byte(v.Code)), v.Detail)
 	buffer = codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
 	if v.Verdict == Queued {
-		buffer = codec.AppendBytes(buffer, v.PurchaseLimits)
+		buffer = codec.AppendBool(codec.AppendBytes(buffer, v.PurchaseLimits), v.IsStalled)
 	}
 	return buffer
 }
@@ -111,7 +113,7 @@ func ReadVote(reader *codec.Reader) Vote {
 		IsShortage: reader.ReadBool(), MaxQuantity: reader.ReadInt(),
 	}
 	if v.Verdict == Queued {
-		v.PurchaseLimits = reader.ReadBytes()
+		v.PurchaseLimits, v.IsStalled = reader.ReadBytes(), reader.ReadBool()
 	}
 	return v
 }

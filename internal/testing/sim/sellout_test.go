@@ -454,3 +454,51 @@ func TestBatchesOfFewCustomersAreDeclinedDuringRestocks(t *testing.T) {
 		s.requireAnswers(time.Second)
 	})
 }
+
+func TestCartsOverLimitOfOtherGroupDoNotHoldLastUnit(t *testing.T) {
+	const ownerCount = 600
+	for hotGroup := range layout.GroupID(2) {
+		runScriptOnGroups(t, 2, [3]int{1, 2, 1}, func(base *scenario) {
+			s := newSale(base)
+			hot := s.createFreeSKU(s.findName("hot", 1+hotGroup), 1, schema.NoPurchaseLimit)
+			limited := s.createFreeSKU(s.findName("limited", 2-hotGroup), 2*ownerCount, 1)
+			for i := range ownerCount {
+				s.submit(s.newCart(fmt.Append(nil, i), limited), cartInterval)
+			}
+			for i := range ownerCount {
+				s.submit(s.newCart(fmt.Append(nil, i), hot, limited), time.Millisecond)
+			}
+			s.submit(s.newCart([]byte("eligible"), hot), 0)
+			s.requireAnswers(300 * time.Millisecond)
+			requireEqual("the number of orders", s.outcomeCounts[schema.OK], ownerCount+1)
+		})
+	}
+}
+
+// Carts without an account would take the last unit in turn for as long as they prepared it before their payment.
+func TestUnfundedCartsLeaveQueueAfterItsStall(t *testing.T) {
+	runScriptOnGroups(t, 2, [3]int{2, 2, 1}, func(base *scenario) {
+		s := newSale(base)
+		accessory, hot := s.createFreeSKU(s.findName("accessory", 2), initialStock, schema.NoPurchaseLimit), s.createFreeSKU(s.findName("hot", 3), 1, schema.NoPurchaseLimit)
+		newUnfundedCart := func(index int, group layout.GroupID) *request {
+			cart := s.newCart(s.findName(fmt.Sprint(index), group), accessory, hot)
+			cart.Cart.Payment = schema.Payment{}
+			return cart
+		}
+		s.holdMessages(func(m message.Message) bool {
+			return m.From.Port == message.GetGroupPort(0) && hasItem(m, commit.AbortItem)
+		})
+		s.await(s.send(newUnfundedCart(0, 0)))
+		waiting := s.send(s.newCart(s.findName("waiting", 1), hot))
+		for i := range 2000 {
+			if i == 700 {
+				s.awaitOutcome(s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Cancel, Owner: waiting.Owner, Key: waiting.Key})), schema.Cancelled)
+				s.releaseMessages()
+			}
+			s.send(newUnfundedCart(i, 1))
+			s.runFor(2 * time.Millisecond)
+		}
+		s.submit(s.newCart([]byte("eligible"), hot), 0)
+		s.requireAnswers(200 * time.Millisecond)
+	})
+}

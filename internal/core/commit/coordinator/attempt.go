@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -65,9 +66,9 @@ type attempt struct {
 	stage int
 	// purchaseLimits joins the details of inventory's Yes votes.
 	purchaseLimits []byte
-	// queuedSKU is that of the last Queued vote, or nil.
-	queuedSKU    []byte
-	createdCount uint64
+	// hasQueuedVote stays set after the final vote.
+	hasQueuedVote bool
+	createdCount  uint64
 	// voterSequence is that of the earliest attempt whose votes a decline may use.
 	voterSequence uint64
 	confirmation  confirmation
@@ -229,9 +230,6 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	if leg == nil || leg.verdict != 0 && leg.verdict != commit.Queued {
 		return
 	}
-	if leg.verdict == commit.Queued && vote.Verdict == commit.Contended {
-		l.observeStalledQueue(now, a)
-	}
 	if vote.Verdict == commit.LateYes && a.mustYieldToSuccessor() {
 		*vote = commit.Vote{Verdict: commit.Contended}
 	} else if vote.Verdict == commit.LateYes {
@@ -244,8 +242,8 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	}
 	switch vote.Verdict {
 	case commit.Queued:
-		a.queuedSKU = vote.Detail
-		l.checkQueuedPurchase(a, vote.PurchaseLimits)
+		a.hasQueuedVote = true
+		l.checkQueuedPurchase(a, slices.Concat(a.purchaseLimits, vote.PurchaseLimits))
 	case commit.No:
 		if from.isPayment {
 			a.code, a.sku = vote.Code, nil
@@ -257,6 +255,9 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 			a.createdCount += reader.ReadUint()
 		} else {
 			a.purchaseLimits = append(a.purchaseLimits, vote.Detail...)
+			if a.hasQueuedVote && !from.isPayment && a.isQueued() {
+				l.checkQueuedPurchase(a, vote.Detail)
+			}
 		}
 	}
 	l.advanceVoting(now, a)
@@ -276,6 +277,7 @@ func (l *leader) advanceVoting(now time.Time, a *attempt) {
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
 	case isContended || a.isQueued() && !a.mayWait():
 		a.transaction.hasYielded, a.transaction.wasQueued, a.transaction.queuedLegIndex = true, a.isQueued(), a.findQueuedLeg()
+		l.awaitQueuedCount(a)
 		l.concludeAttempt(a, abortAttempt)
 	case a.isQueued():
 		a.transaction.waiters[0].caller.Suspend()

@@ -13,7 +13,7 @@ func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 		panic(fmt.Sprintf("group %s: attempt %v is concluded with %v after its proposal", l.group.Name, l.getAttemptID(a), code))
 	}
 	a.phase, a.code = concluded, code
-	if l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a) && a.queuedSKU == nil && code != abortAttempt {
+	if l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a) && !a.hasQueuedVote && code != abortAttempt {
 		l.endExclusiveRetries(a.transaction.ownerHash)
 	}
 	l.dropDeferredPrepares(a)

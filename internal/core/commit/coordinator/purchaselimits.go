@@ -161,6 +161,15 @@ func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
 	isInline = false
 }
 
+// awaitQueuedCount takes an attempt that yields during a count. Its retry needs the result, and every group's limits
+// before it waits, so it does not take the participants' order yet.
+func (l *leader) awaitQueuedCount(a *attempt) {
+	t := a.transaction
+	if running := l.purchases.running[string(t.changes[0].Name)]; running != nil && len(a.purchaseLimits) > 0 && t.retryCount < exclusiveRetryCount {
+		t.hasYielded, t.awaitedCount, running.isAwaited = false, running, true
+	}
+}
+
 // startCount calls done unless the term ends or the count is cancelled first.
 func (l *leader) startCount(count *purchaseCount, done func(exceededSKU []byte, isComplete bool)) {
 	if l.purchases.running == nil {

@@ -48,19 +48,12 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
 				hint.refusedAmount = 0
 			}
 			if isCause && (vote.Verdict == commit.Contended || vote.Verdict == commit.Queued) {
-				hint.contendedUntil = now.Add(hintLifetime)
+				hint.contendedUntil, hint.stalledUntil = now.Add(hintLifetime), time.Time{}
+			}
+			if isCause && vote.IsStalled { // The hint outlasts this attempt's wait.
+				hint.stalledUntil = now.Add(attemptTimeout + hintLifetime)
 			}
 		}
-		l.hints[hash] = hint
-	}
-}
-
-// observeStalledQueue takes an attempt that has expired, here or at its participant. The hint outlasts the next such attempt.
-func (l *leader) observeStalledQueue(now time.Time, a *attempt) {
-	if a.isQueued() {
-		hash := l.table.HashName(a.queuedSKU)
-		hint := l.hints[hash]
-		hint.stalledUntil = now.Add(attemptTimeout + hintLifetime)
 		l.hints[hash] = hint
 	}
 }

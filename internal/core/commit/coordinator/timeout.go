@@ -61,7 +61,6 @@ func (l *leader) abortExpiredAttempts(now time.Time) {
 		case now.Sub(a.startedAt) < attemptTimeout || l.hold.isActive():
 			return
 		case a.isExpired(now):
-			l.observeStalledQueue(now, a)
 			l.concludeAttempt(a, abortAttempt)
 		}
 	}

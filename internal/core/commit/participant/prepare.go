@@ -149,7 +149,7 @@ func (p *Participant) tryReserve(coordinator layout.GroupID, pending *pendingPre
 	r := p.openReservation(prepare)
 	vote := p.vote(r, prepare)
 	if change := p.findBlockedChange(pending, prepare, &vote, previous); change != nil {
-		p.enqueuePrepare(coordinator, pending, change)
+		vote.IsStalled = p.enqueuePrepare(coordinator, pending, change).isStalled
 		r.isAccepted, vote.Verdict, vote.Detail, vote.PurchaseLimits = false, commit.Queued, change.Name, r.detail
 	}
 	if r.isAccepted {

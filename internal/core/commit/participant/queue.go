@@ -95,15 +95,19 @@ func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decode
 }
 
 // enqueuePrepare keeps the seniority of a prepare that comes from another SKU's queue.
-func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, change *commit.Change) {
+func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendingPrepare, change *commit.Change) *prepareQueue {
 	q := p.leader.queuesBySKU[string(change.Name)]
 	if q == nil {
 		q = &prepareQueue{sku: change.Name}
+		if row := p.findRow(q.sku); row != nil && !row.heldSince.IsZero() { // An earlier queue has observed its reservations.
+			q.isStalled = p.now.Sub(row.heldSince) >= minStallTimeout
+		}
 		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
 	}
 	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, p.now, effect{change.Kind, change.Amount}}
 	index, _ := slices.BinarySearchFunc(q.prepares, pending.serial, func(queued *queuedPrepare, serial uint64) int { return cmp.Compare(queued.serial, serial) })
 	q.prepares = slices.Insert(q.prepares, index, pending.queued)
+	return q
 }
 
 // advanceQueues sends the votes of all queued prepares that need not wait any longer. Its result is as for Flush.
