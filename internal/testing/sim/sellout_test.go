@@ -502,3 +502,20 @@ func TestUnfundedCartsLeaveQueueAfterItsStall(t *testing.T) {
 		s.requireAnswers(200 * time.Millisecond)
 	})
 }
+
+func TestOverLimitCartsAreDeclinedWithoutTheirFunds(t *testing.T) {
+	const cartCount = 200
+	runScript(t, func(base *scenario) {
+		s := newSale(base)
+		s.setPurchaseLimit(1)
+		s.awaitOutcome(s.send(s.newCheckout("first", 1)), schema.OK)
+		withdrawal := s.newKeyed(schema.Withdrawal, "withdrawal")
+		withdrawal.Amount = initialBalance - 2*unitPrice
+		s.awaitOutcome(s.send(withdrawal), schema.OK)
+		for i := range cartCount {
+			s.submit(s.newCheckout(fmt.Sprint(i), 1), 0)
+		}
+		s.requireAnswers(200 * time.Millisecond)
+		requireEqual("the number of declines", s.outcomeCounts[schema.PurchaseLimitExceeded], cartCount)
+	})
+}

@@ -92,6 +92,10 @@ func (a *attempt) findLeg(s *outgoingStream) *leg {
 	return nil
 }
 
+func (a *attempt) isContended() bool {
+	return slices.ContainsFunc(a.legs, func(leg leg) bool { return leg.verdict == commit.Contended })
+}
+
 func (l *leader) getNextSequence() uint64 { return l.firstSequence + uint64(len(l.attempts)) }
 
 func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
@@ -244,6 +248,8 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	case commit.Queued:
 		a.hasQueuedVote = true
 		l.checkQueuedPurchase(a, slices.Concat(a.purchaseLimits, vote.PurchaseLimits))
+	case commit.Contended:
+		l.checkQueuedPurchase(a, a.purchaseLimits)
 	case commit.No:
 		if from.isPayment {
 			a.code, a.sku = vote.Code, nil
@@ -255,7 +261,7 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 			a.createdCount += reader.ReadUint()
 		} else {
 			a.purchaseLimits = append(a.purchaseLimits, vote.Detail...)
-			if a.hasQueuedVote && !from.isPayment && a.isQueued() {
+			if len(vote.Detail) > 0 && (a.isQueued() || a.isContended()) {
 				l.checkQueuedPurchase(a, vote.Detail)
 			}
 		}
@@ -265,17 +271,16 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 
 // advanceVoting concludes a, or starts its next stage, if its votes allow that.
 func (l *leader) advanceVoting(now time.Time, a *attempt) {
-	isAwaitingVote, hasUnsentLeg, isContended := false, false, false
+	isAwaitingVote, hasUnsentLeg := false, false
 	for i := range a.legs {
 		leg := &a.legs[i]
 		isAwaitingVote, hasUnsentLeg = isAwaitingVote || (leg.stage <= a.stage && leg.verdict == 0), hasUnsentLeg || !leg.isSent
-		isContended = isContended || leg.verdict == commit.Contended
 	}
 	switch {
 	case a.code != schema.OK && !a.isAwaitingAuthorization():
 		l.concludeAttempt(a, a.code)
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
-	case isContended || a.isQueued() && !a.mayWait():
+	case a.isContended() || a.isQueued() && !a.mayWait():
 		a.transaction.hasYielded, a.transaction.wasQueued, a.transaction.queuedLegIndex = true, a.isQueued(), a.findQueuedLeg()
 		l.awaitQueuedCount(a)
 		l.concludeAttempt(a, abortAttempt)

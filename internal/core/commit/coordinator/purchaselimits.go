@@ -141,8 +141,8 @@ func (l *leader) checkPurchaseLimits(a *attempt) {
 	}
 }
 
-// checkQueuedPurchase declines a cart that exceeds a limit before it gets the stock, which such carts would otherwise
-// hold one after the other. The customer's undecided attempts are concurrent with the decline, so they need not count.
+// checkQueuedPurchase declines a cart that exceeds a limit before it gets the stock or the funds, which such carts would
+// otherwise hold one after the other. The customer's undecided attempts are concurrent with the decline, so they need not count.
 func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
 	checks, exceededSKU := l.listLimitChecks(a.transaction, limits)
 	a.declineIfExceeded(exceededSKU)
