@@ -56,18 +56,7 @@ func acceptLossOfPayments(t *testing.T, c *clustertest.Cluster) {
 		_, err := store.Checkout(t.Context(), newTentCheckout(fmt.Sprint("lost", i), 1))
 		c.RequireNoError(err)
 	}
-	c.RequireNoError(c.Kill(nodes...))
-	c.RequireNoError(c.Restart(restoredCopy, nodes...))
-	waitForRollbackReport(t, c, "payment")
-	clustertest.WaitUntil(t, "trust-disk has taken effect", func() error {
-		reporter := findRollbackReporter(t, c, "payment")
-		if reporter == nil {
-			_, err := c.RunCommand("status")
-			return err
-		}
-		_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
-		return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
-	})
+	trustSavedPaymentDisks(t, c)
 	changeBalance("deposits", "later")
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
@@ -87,4 +76,34 @@ func requireListedLoss(t *testing.T, c *clustertest.Cluster) {
 	if expected := map[string]int{audit.AcceptedLoss: 1, audit.LostWrite: 2, audit.MissingCharge: lostOrderCount}; !maps.Equal(counts, expected) || report.IsTruncated {
 		t.Errorf("the audit lists %v with IsTruncated %t, expected %v", counts, report.IsTruncated, expected)
 	}
+}
+
+func trustSavedPaymentDisks(t *testing.T, c *clustertest.Cluster) {
+	nodes := c.RequireNodes("database:payment")
+	c.RequireNoError(c.Kill(nodes...))
+	c.RequireNoError(c.Restart(restoredCopy, nodes...))
+	waitForRollbackReport(t, c, "payment")
+	clustertest.WaitUntil(t, "trust-disk has taken effect", func() error {
+		reporter := findRollbackReporter(t, c, "payment")
+		if reporter == nil {
+			_, err := c.RunCommand("status")
+			return err
+		}
+		_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+		return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
+	})
+}
+
+func TestBackupKeepsDepositThatThePaymentGroupHasLost(t *testing.T) {
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
+	store, nodes := createShop(t, c, 10, 1000), c.RequireNodes("database:payment")
+	_, err := store.GetAccount(t.Context(), "alice") // It waits until the payment group has the account.
+	c.RequireNoError(errors.Join(err, c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
+	c.RequireReady()
+	_, err = store.Deposit(t.Context(), "alice", "lost", 5)
+	c.RequireNoError(err)
+	takeBackup(c, directory)
+	trustSavedPaymentDisks(t, c)
+	requireCommandError(t, c, "has lost", "backup", "--out", directory)
 }

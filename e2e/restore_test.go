@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -197,8 +198,9 @@ func TestBackupKeepsPatchThatTheClusterHasLost(t *testing.T) {
 	takeBackup(c, directory)
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
-	for range 2 { // A refused run must not erase the evidence.
+	for range 2 { // Neither a refused run nor a backup into another directory may erase the evidence.
 		requireCommandError(t, c, "has lost", "backup", "--out", directory)
+		takeBackup(c, t.TempDir())
 	}
 }
 
@@ -226,7 +228,7 @@ func TestUpgradeKeepsIdentityOfUnchangedBackup(t *testing.T) {
 		return file
 	}
 	earlier := readManifest().Manifest
-	delete(earlier, "epoch")
+	earlier["parts"] = regexp.MustCompile(`,\s*"history_point": "[^"]*"`).ReplaceAll(earlier["parts"], nil)
 	compact, err := json.Marshal(earlier)
 	c.RequireNoError(errors.Join(err, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"sha256":"%x","manifest":%s}`, sha256.Sum256(compact), compact), 0o600)))
 	takeBackup(c, directory)

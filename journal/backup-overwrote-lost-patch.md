@@ -6,4 +6,4 @@
 - **Fix:** the manifest has the epoch of its barrier, which every inventory group logs after all patches in the backup. A group with a lower epoch was rolled back, and the command refuses before it starts another barrier.
 - **Test:** `TestBackupKeepsPatchThatTheClusterHasLost`.
 - **Cost:** such a rollback needs a new directory even if it lost nothing.
-- **Remaining:** backups into other directories raise the epoch again. A later backup into the first one then finds lost rows and outcomes, but no lost patch. Nor does one into a directory of an earlier release.
+- **Replaced** by [history points](backup-overwrote-lost-deposit.md), because later barriers raise the epoch again.

@@ -1,12 +1,24 @@
-"""A cluster loses only a patch, and is backed up elsewhere before its usual directory. --control omits the backup elsewhere."""
+"""A cluster loses only a patch, and its backup has the manifest of the second release. --control keeps the current format."""
+import hashlib
+import json
 import os
 
 from cluster_library import Cluster, require, run_script, wait_until
 
 
+def downgrade_manifest(path):
+    with open(path) as file:
+        manifest = json.load(file)["manifest"]
+    for part in manifest["parts"]:
+        part.pop("history_point", None)
+    checksum = hashlib.sha256(json.dumps(manifest, separators=(",", ":")).encode()).hexdigest()
+    with open(path, "w") as file:
+        json.dump({"version": 1, "sha256": checksum, "manifest": manifest}, file)
+
+
 def run_test(binary, is_control):
     with Cluster(binary) as cluster:
-        usual, other = (os.path.join(cluster.directory, name) for name in ("usual", "other"))
+        usual = os.path.join(cluster.directory, "usual")
         cluster.start_cluster()
         cluster.create_rows(["tent"], ["ann"])
         cluster.stop_nodes(cluster.nodes)
@@ -21,7 +33,7 @@ def run_test(binary, is_control):
         cluster.start_nodes(cluster.nodes)
         require(wait_until(lambda: cluster.send_request("o1", "GET", "/v1/skus/tent")[1].get("price") == 100, 60), "the patch was not lost")
         if not is_control:
-            require(cluster.run_command("backup", "--out", other)[0] == 0, "the other backup failed")
+            downgrade_manifest(os.path.join(usual, "manifest.json"))
         exit_status = cluster.run_command("backup", "--out", usual)[0]
         return exit_status == 0, f"the backup into the usual directory exits with {exit_status}"
 

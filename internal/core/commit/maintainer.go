@@ -120,13 +120,20 @@ func (m *Maintainer) Propose(now time.Time, proposer *replication.Proposer, acti
 }
 
 // RespondWithState answers with the schema.GroupState after all proposed commands.
-func (m *Maintainer) RespondWithState(proposer *replication.Proposer, caller rpc.Caller, setCounts func(*schema.GroupState)) {
+func (m *Maintainer) RespondWithState(
+	proposer *replication.Proposer, history replication.History, caller rpc.Caller, action *schema.Maintenance, setCounts func(*schema.GroupState),
+) {
+	var earlier replication.HistoryPoint
+	if reader := codec.NewReader(action.Items); action.Action == schema.GetState {
+		earlier = replication.ReadHistoryPoint(&reader)
+	}
 	proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
 		if !isConfirmed {
 			m.reads.responder.RespondCode(caller, schema.NotLeader)
 			return
 		}
-		result := schema.GroupState{MaintenanceState: m.MaintenanceState}
+		point, _ := history.GetAppliedPoint() // A confirmed read follows the leadership's first command.
+		result := schema.GroupState{MaintenanceState: m.MaintenanceState, HistoryPoint: point.Append(nil), LacksPoint: !history.ContainsPoint(earlier)}
 		if m.pause.term == proposer.GetTerm() { // Otherwise another leader may have served during the pause.
 			result.CompletedPauseID = m.pause.completedID
 		}

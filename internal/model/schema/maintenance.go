@@ -31,14 +31,14 @@ type Action uint8
 
 // Each comment gives the Maintenance fields that are used. The values are stored in logs.
 const (
-	GetState      Action = iota + 1
-	StopWrites           // Number: the expected ModeVersion
-	ResumeWrites         // the same
-	StartBackup          // order group; Number: the new epoch. The leader sets To, the boundary.
-	FinishBackup         // participant; Number: the epoch
-	StartRestore         // BackupID, ModeVersion; Number: the highest term in the backup
-	ImportItems          // BackupID, Section, Items; Number: the expected ImportCount
-	FinishRestore        // BackupID; Number: the expected ImportCount; Items: empty, or a list of AcceptedLoss
+	GetState      Action = iota + 1 // Items: empty, or an earlier GroupState.HistoryPoint
+	StopWrites                      // Number: the expected ModeVersion
+	ResumeWrites                    // the same
+	StartBackup                     // order group; Number: the new epoch. The leader sets To, the boundary.
+	FinishBackup                    // participant; Number: the epoch
+	StartRestore                    // BackupID, ModeVersion; Number: the highest term in the backup
+	ImportItems                     // BackupID, Section, Items; Number: the expected ImportCount
+	FinishRestore                   // BackupID; Number: the expected ImportCount; Items: empty, or a list of AcceptedLoss
 	// ExportItems is the action of the operation Export: Section; Number: the epoch. Records and charges are those from
 	// From to before To, charges also of one Coordinator.
 	ExportItems
@@ -163,18 +163,23 @@ type GroupState struct {
 	// CompletedPauseID is that of the last pause that has lasted from before its barrier until its EndPause, or 0.
 	CompletedPauseID uint64
 	Losses           []AcceptedLoss
+	// HistoryPoint identifies the last applied entry. LacksPoint means that the group has lost that of a GetState.
+	HistoryPoint []byte
+	LacksPoint   bool
 }
 
 // Append appends the encoding of s.
 func (s *GroupState) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
+	buffer = codec.AppendBool(codec.AppendBytes(buffer, s.HistoryPoint), s.LacksPoint)
 	return AppendAcceptedLosses(codec.AppendUint(codec.AppendBool(buffer, s.IsEmpty), s.CompletedPauseID), s.Losses...)
 }
 
 // DecodeGroupState decodes the output of GroupState.Append.
 func DecodeGroupState(data []byte) (GroupState, error) {
 	reader := codec.NewReader(data)
-	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint(), IsEmpty: reader.ReadBool()}
+	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint()}
+	s.HistoryPoint, s.LacksPoint, s.IsEmpty = reader.ReadBytes(), reader.ReadBool(), reader.ReadBool()
 	s.CompletedPauseID, s.Losses = reader.ReadUint(), ReadAcceptedLosses(&reader)
 	return s, reader.Err()
 }

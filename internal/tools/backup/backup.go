@@ -52,7 +52,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 	}
 	defer d.close()
 	b := &backupRun{Cluster: c, directory: d, progress: progress}
-	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.checkRows, b.copyAppendOnlyParts, b.checkNoLaterRestore} {
+	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.checkRows, b.checkHistories, b.copyAppendOnlyParts, b.checkNoLaterRestore} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}

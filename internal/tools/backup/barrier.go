@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,8 +44,7 @@ func (b *backupRun) selectEpoch(ctx context.Context) (err error) {
 	for _, state := range b.states {
 		b.epoch = max(b.epoch, state.Barrier.Epoch+1)
 	}
-	b.manifest.Epoch = b.epoch
-	return cmp.Or(b.checkNoRestore(b.states), b.checkEpochs())
+	return b.checkNoRestore(b.states)
 }
 
 // passBarrier reports whether no group has logged a write after its barrier until all groups had theirs. Payment groups

@@ -41,10 +41,8 @@ type manifest struct {
 	ClusterID string    `json:"cluster_id"`
 	CreatedAt time.Time `json:"created_at"`
 	// MaxTerm is at least the term of every attempt.
-	MaxTerm uint64 `json:"max_term"`
-	// Epoch is that of the backup's barrier. Earlier releases omit it.
-	Epoch uint64  `json:"epoch,omitempty"`
-	Parts []*part `json:"parts"`
+	MaxTerm uint64  `json:"max_term"`
+	Parts   []*part `json:"parts"`
 	// Losses is empty, or an encoded list of schema.AcceptedLoss.
 	Losses []byte `json:"accepted_losses,omitempty"`
 	// version is that of the file that the manifest was read from.
@@ -57,6 +55,8 @@ type part struct {
 	Chunks []chunk `json:"chunks"`
 	// LastItem is where the next backup continues a part of records or charges.
 	LastItem []byte `json:"last_item,omitempty"`
+	// HistoryPoint is that of the group's state after a part of rows was copied. Earlier releases omit it.
+	HistoryPoint []byte `json:"history_point,omitempty"`
 }
 
 type partKey struct {

@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -34,15 +33,24 @@ func (b *backupRun) newLostWritesError(p *part) error {
 	return fmt.Errorf("the directory's backup has writes that group %s has lost; keep it, and use another directory", b.layout.Groups[p.Group].Name)
 }
 
-// checkEpochs returns an error if an inventory group has lost the previous backup's barrier, and so perhaps a patch, which
-// no comparison of rows can tell from a later one. It must precede the next barrier, which erases that evidence.
-func (b *backupRun) checkEpochs() error {
-	for _, group := range b.listGroups(layout.Inventory) {
-		if b.states[group.ID].Barrier.Epoch < b.previous.Epoch {
+// checkHistories returns an error if a group has lost the log entries up to the previous backup of its rows, and so perhaps
+// a patch or a deposit, whose loss no comparison of rows can tell from a later write.
+func (b *backupRun) checkHistories(ctx context.Context) error {
+	return runConcurrently(ctx, b.listParts(false), func(ctx context.Context, p *part) error {
+		if p.Section != schema.RowSection {
+			return nil
+		}
+		group, action := &b.layout.Groups[p.Group], schema.Maintenance{Action: schema.GetState}
+		if old := b.previous.findPart(p.partKey); old != nil {
+			action.Items = old.HistoryPoint
+		}
+		state, err := b.maintain(ctx, group, action)
+		if err == nil && state.LacksPoint {
 			return fmt.Errorf("group %s was rolled back, and the directory's backup may have writes that it has lost; keep it, and use another directory", group.Name)
 		}
-	}
-	return nil
+		p.HistoryPoint = state.HistoryPoint
+		return err
+	})
 }
 
 // checkRows returns an error if the previous backup has a row that the new one lacks. Only a rollback removes a row.

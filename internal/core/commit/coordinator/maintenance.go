@@ -27,7 +27,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 	default:
 		l.maintainer.Propose(l.now, l.proposer, &action)
 	}
-	l.maintainer.RespondWithState(l.proposer, caller, func(result *schema.GroupState) {
+	l.maintainer.RespondWithState(l.proposer, l.terms.History, caller, &action, func(result *schema.GroupState) {
 		result.PendingCount, result.Losses = uint64(l.countTransactions()), l.losses
 		for _, s := range l.streams {
 			if s.isPayment {

@@ -99,7 +99,9 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case action.Action != schema.ExportItems:
 		p.maintainer.Propose(p.now, p.leader.proposer, &action)
-		p.maintainer.RespondWithState(p.leader.proposer, caller, func(result *schema.GroupState) { result.PendingCount = uint64(p.escrow.all.reservationCount) })
+		p.maintainer.RespondWithState(p.leader.proposer, p.terms.History, caller, &action, func(result *schema.GroupState) {
+			result.PendingCount = uint64(p.escrow.all.reservationCount)
+		})
 	case action.Section == schema.ChargeSection:
 		p.exportCharges(caller, request, &action)
 	default:
