@@ -123,6 +123,7 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 		{"lost charge", audit.MissingCharge, plantedMismatch{"charges", "order_id", committed, remove}},
 		{"lost order", audit.MissingOrder, plantedMismatch{"orders", "order_id", refunded, remove}},
 		{"double charge", audit.DuplicateRow, plantedMismatch{"charges", "order_id", committed, repeat}},
+		{"two orders of one key", audit.DuplicateRow, plantedMismatch{"orders", "order_id", committed, set("idempotency_key", "0")}},
 		{"amount", audit.ChargeDiffers, plantedMismatch{"charges", "order_id", committed, set("amount", 99)}},
 		{"customer", audit.ChargeDiffers, plantedMismatch{"charges", "order_id", committed, set("customer_id", "bob")}},
 		{"only the order refunded", audit.ChargeDiffers, plantedMismatch{"charges", "order_id", refunded, set("status", "committed")}},
@@ -147,6 +148,17 @@ func TestAuditCatchesPlantedMismatches(t *testing.T) {
 			}
 		})
 	}
+
+	t.Run("reused authorization of a lost charge", func(t *testing.T) {
+		config := getAdminConfig(c)
+		endpoint := plantedMismatch{"charges", "order_id", paidByCard, remove}.startProxy(t, config.Endpoints[0])
+		endpoint = plantedMismatch{"orders", "order_id", paidByCard, set("payment", jsonRow{"authorization": "auth_2", "amount": 100})}.startProxy(t, endpoint)
+		config.Endpoints, config.DisableRouting = []string{endpoint}, true
+		report, err := audit.Run(ctx, openGoClient(t, config), audit.Options{})
+		if err != nil || !slices.ContainsFunc(report.Mismatches, func(m audit.Mismatch) bool { return m.Kind == audit.ReusedAuthorization }) {
+			t.Fatalf("got %+v, %v; expected the mismatch %s", report, err, audit.ReusedAuthorization)
+		}
+	})
 
 	node := c.GetConfig().Nodes[0]
 	proxyURL := plantedMismatch{"skus", "sku", "tent", set("stock", -1)}.startProxy(t, c.GetConfig().GetAPIURL(node))

@@ -6,6 +6,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -112,7 +113,10 @@ type auditor struct {
 	mutex  sync.Mutex
 	report Report
 
+	keys           *keyChecker
 	authorizations authorizationHashes
+	// unchargedOrders has the card orders without a charge.
+	unchargedOrders []*client.Charge
 }
 
 func newAuditor(ctx context.Context, c *client.Client, options Options) (*auditor, error) {
@@ -121,6 +125,7 @@ func newAuditor(ctx context.Context, c *client.Client, options Options) (*audito
 		return nil, fmt.Errorf("get the list of groups: %w", err)
 	}
 	a := &auditor{client: c, options: options, groups: map[string][]string{}, seed: maphash.MakeSeed(), report: Report{IsExact: true}}
+	a.keys = a.newKeyChecker()
 	for _, group := range routing.Groups {
 		a.groups[group.Kind] = append(a.groups[group.Kind], group.Group)
 	}
@@ -137,6 +142,9 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Report, error
 	if err := a.reconcile(ctx); err != nil {
 		return nil, err
 	}
+	if err := a.reportReusedAuthorizations(ctx); err != nil {
+		return nil, err
+	}
 	a.report.Seconds = time.Since(startedAt).Seconds()
 	a.report.Mismatches = append([]Mismatch{}, a.report.Mismatches...)
 	return &a.report, nil
@@ -145,9 +153,6 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Report, error
 func (a *auditor) reconcile(ctx context.Context) error {
 	first, err := a.scanSales(ctx, math.MaxInt64, true)
 	if err != nil {
-		return err
-	}
-	if err := a.reportReusedAuthorizations(ctx); err != nil {
 		return err
 	}
 	stock, money, err := a.scanRows(ctx)
@@ -220,6 +225,6 @@ func (a *auditor) scanOrdersAndCharges(
 		chargeCount, err = scanList(ctx, a.groups["payment"], a.client.ListCharges, visitCharge)
 		return err
 	})
-	err = lists.Wait()
+	err = cmp.Or(lists.Wait(), a.keys.readers.Wait())
 	return orderCount, chargeCount, err
 }

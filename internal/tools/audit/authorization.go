@@ -28,6 +28,18 @@ func (a *auditor) recordAuthorization(charge *client.Charge) {
 	stripe.hashes = append(stripe.hashes, hash)
 }
 
+// recordUnchargedOrder counts the authorization of an order as if its charge existed.
+func (a *auditor) recordUnchargedOrder(order payment) {
+	if order.authorization == "" {
+		return
+	}
+	charge := &client.Charge{OrderID: order.orderID, CustomerID: order.customerID, Authorization: order.authorization}
+	a.recordAuthorization(charge)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unchargedOrders = append(a.unchargedOrders, charge)
+}
+
 func (h *authorizationHashes) findRepeated() map[uint64]bool {
 	var sorts sync.WaitGroup
 	for i := range h {
@@ -52,7 +64,7 @@ func (a *auditor) reportReusedAuthorizations(ctx context.Context) error {
 		return nil
 	}
 	var firstOrderIDs sync.Map
-	_, err := scanList(ctx, a.groups["payment"], a.client.ListCharges, func(charge *client.Charge) {
+	checkCharge := func(charge *client.Charge) {
 		used := authorization{charge.CustomerID, charge.Authorization}
 		if used.value == "" || !isRepeated[maphash.Comparable(a.seed, used)] {
 			return
@@ -61,6 +73,10 @@ func (a *auditor) reportReusedAuthorizations(ctx context.Context) error {
 		if first != charge.OrderID {
 			a.addMismatch(ReusedAuthorization, "authorization %q of customer %q pays for the orders %s and %s", used.value, used.customerID, first, charge.OrderID)
 		}
-	})
+	}
+	for _, charge := range a.unchargedOrders {
+		checkCharge(charge)
+	}
+	_, err := scanList(ctx, a.groups["payment"], a.client.ListCharges, checkCharge)
 	return err
 }

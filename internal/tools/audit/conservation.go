@@ -80,7 +80,7 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 			refundedCount.Add(1)
 		}
 		if isFirst {
-			a.checkOrder(order)
+			a.checkOrder(ctx, order)
 		}
 	}, func(charge *client.Charge) {
 		addPair(getChargePayment(charge), charge.CreatedAt.UnixMilli(), -1)
@@ -97,7 +97,8 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 	return s, err
 }
 
-func (a *auditor) checkOrder(order *client.Order) {
+func (a *auditor) checkOrder(ctx context.Context, order *client.Order) {
+	a.keys.checkKey(ctx, order)
 	total, smallest := order.Tax+order.Shipping-order.Discount, min(order.Total, order.Tax, order.Shipping, order.Discount)
 	for _, line := range order.Lines {
 		total, smallest = total+line.Quantity*line.UnitPrice, min(smallest, line.Quantity, line.UnitPrice)

@@ -112,6 +112,7 @@ func (a *auditor) recheckPair(ctx context.Context, orderID string, p *pair) erro
 		switch {
 		case p.charge.getStage() == 0:
 			a.addMismatch(MissingCharge, "order %s (%v) has no charge", orderID, p.order)
+			a.recordUnchargedOrder(p.order)
 		case p.order.getStage() == 0:
 			a.addMismatch(MissingOrder, "charge %s (%v) has no order", orderID, p.charge)
 		case orderStage == chargeStage || min(p.order.getStage(), p.charge.getStage()) < max(orderStage, chargeStage):

@@ -56,7 +56,7 @@ func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int)
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.Go(func() (err error) {
 		a.report.OrderCount, a.report.ChargeCount, err = a.scanOrdersAndCharges(ctx, func(order *client.Order) {
-			a.checkOrder(order)
+			a.checkOrder(ctx, order)
 			orderChecksum.Add(xxh3.HashString(order.OrderID))
 			pairs.Add(getOrderPayment(order).getFingerprint())
 			if order.Status == client.StatusRefunded {
