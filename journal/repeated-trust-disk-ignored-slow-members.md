@@ -7,9 +7,10 @@ election, made them elect a leader without any data.
 
 **Cause.** The second call requests a new floor, and discards the reports. A trusted replica then took the floor of whoever had replied within 200 ms.
 
-**Fix.** A trusted replica also waits for the report of each member whose probes arrived within the last 2 s. Keeping the first floor was rejected:
+**Fix.** A trusted replica also waits for the report of each member whose probes arrived within the last 2 s, and for all members in the first 2 s of its process.
+Keeping the first floor was rejected:
 its holder may have lost its disk, which is why a repeat exists.
 
-**Test.** `TestRepeatedTrustDiskAwaitsReportsOfSlowMembers` in the simulator.
+**Tests.** `TestRepeatedTrustDiskAwaitsReportsOfSlowMembers` and `TestTrustDiskAtStartAwaitsFirstConnections` in the simulator.
 
 **Cost.** `trust-disk` takes effect up to 30 s later if a member sends probes but no report, as over a one-way link.

@@ -225,7 +225,8 @@ func (g *raftGroup) describeTrustedWait() string {
 	var slowMembers []layout.NodeID
 	for member, report := range g.recovery.reports {
 		l := &g.set.links[g.getSetMember(member)]
-		if report == nil && l.isUp && g.host.tickCount-l.heardTick <= recoveryRestartTicks {
+		// The silence of a member that has not connected yet counts from the start of this process.
+		if report == nil && (l.isUp || l.heardAt.IsZero()) && g.host.tickCount-l.heardTick <= recoveryRestartTicks {
 			slowMembers = append(slowMembers, g.Members[member])
 		}
 	}

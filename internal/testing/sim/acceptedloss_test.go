@@ -134,3 +134,23 @@ func TestCancellationDuringSearchOfLostChargesIsAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestTrustDiskAtStartAwaitsFirstConnections(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeCheckouts("before", 3)
+		s.healAndSettle()
+		members := s.listMembers(paymentGroup)
+		s.splitNetwork(members[:quorumSize], members[quorumSize:], time.Second)
+		for _, n := range members[:quorumSize] {
+			n.stopProcess(true)
+			n.damageDisk(emptied, emptied)
+		}
+		s.runFor(100 * time.Millisecond)
+		for _, n := range members[:quorumSize] {
+			n.startProcess()
+			n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: paymentGroup})
+		}
+		s.runFor(time.Second)
+		s.requireSold(3)
+	})
+}
