@@ -54,10 +54,10 @@ func (h *Host) recordDial(address string, err error) {
 	}
 }
 
-func (h *Host) negotiateAt(hostName, address string, isHTTP1 bool) (socket net.Conn, multiplexed *http2Connection, err error) {
+func (h *Host) negotiateAt(hostName, address string, isHTTP1 bool) (net.Conn, *http2Connection, error) {
 	ctx, cancel := context.WithTimeoutCause(h.lifetime, h.pool.DialTimeout, os.ErrDeadlineExceeded)
 	defer cancel()
-	socket, err = h.openSocket(ctx, hostName, address, isHTTP1)
+	socket, err := h.openSocket(ctx, hostName, address, isHTTP1)
 	if err != nil && ctx.Err() != nil {
 		err = &net.OpError{Op: "dial", Net: "tcp", Err: context.Cause(ctx)}
 	}
@@ -76,7 +76,7 @@ func (h *Host) negotiateAt(hostName, address string, isHTTP1 bool) (socket net.C
 		defer time.AfterFunc(h.pool.DialTimeout/4, func() { answersHTTP1.Store(h.probeHTTP1(ctx, address)) }).Stop()
 	}
 	stopTimeout := context.AfterFunc(ctx, func() { closeSocket(socket) })
-	multiplexed = newHTTP2Connection(h, socket)
+	multiplexed := newHTTP2Connection(h, socket)
 	err = multiplexed.exchangePrefaces()
 	switch isInTime := stopTimeout(); {
 	case isInTime && err == nil:
