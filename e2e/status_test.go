@@ -41,6 +41,15 @@ func TestStatusFailsWhileGatewayIsCutOff(t *testing.T) {
 	c.RequireCommand("status", "--wait", "2m")
 }
 
+func TestStatusFailsWhileGatewayIsCutFromPaymentNodes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
+	c.RequireNoError(c.Partition(t.Context(), []string{"gateway-1"}, c.RequireNodes("database:payment")))
+	waitForStatusFailure(t, c, "reads of group payment-0 fail at node gateway-1", "--wait", "2s")
+	c.RequireNoError(c.Heal(t.Context()))
+	c.RequireCommand("status", "--wait", "2m")
+}
+
 func TestStatusWaitsForFollowerThatCannotSend(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // pathTimeout is the time in which each order group must pass one probe. A failover or a burst of load fails single ones.
@@ -27,7 +30,7 @@ func (c *Client) ProbeReadiness(ctx context.Context, node config.Node) (control.
 }
 
 // CheckPaths returns an error, and sets report.FailedPaths, unless every order group gets commits from its participants,
-// and every gateway reaches it. No replica's own view shows a cut between groups, or around a gateway.
+// and every gateway reaches all groups. No replica's own view shows a cut between groups, or around a gateway.
 func (c *Client) CheckPaths(ctx context.Context, report *Report) error {
 	// A leader is in contact with a quorum, unlike a node that is cut off by itself.
 	index := slices.IndexFunc(report.Nodes, func(node NodeReport) bool { return node.LeaderCount > 0 && node.Error == "" })
@@ -64,9 +67,39 @@ func (c *Client) checkPathsFrom(ctx context.Context, report *Report, index int) 
 				report.FailedPaths = append(report.FailedPaths, fmt.Sprintf("checkouts fail at node %s: %s; check the network and the disks", report.Nodes[index].Name, failure))
 			}
 		}
+		if len(report.FailedPaths) == 0 && report.Nodes[index].Role == config.RoleGateway {
+			report.FailedPaths = c.listFailedReads(context.WithoutCancel(ctx), c.Config.Nodes[index], hasPassed)
+		}
 		if len(report.FailedPaths) > 0 {
 			return errors.New(report.FailedPaths[0])
 		}
 		return nil
 	})
+}
+
+// listFailedReads reads one row of each inventory and payment group that is not in hasPassed, and adds those that answer.
+// A gateway sends such reads directly, so the probes of the order groups do not cover them.
+func (c *Client) listFailedReads(ctx context.Context, node config.Node, hasPassed map[string]bool) (failures []string) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	paths := map[layout.Kind]string{layout.Inventory: "/v1/skus", layout.Payment: "/v1/accounts"}
+	groups := c.Config.Layout.Groups
+	errs := make([]error, len(groups))
+	var readers sync.WaitGroup
+	for i, group := range groups {
+		if path := paths[group.Kind]; path != "" && !hasPassed[group.Name] {
+			readers.Go(func() {
+				errs[i] = c.Call(ctx, node, http.MethodGet, path+"?limit=1&group="+url.QueryEscape(group.Name), nil, nil)
+			})
+		}
+	}
+	readers.Wait()
+	for i, err := range errs {
+		if responseError := (*ResponseError)(nil); err == nil || errors.As(err, &responseError) && responseError.StatusCode != http.StatusServiceUnavailable {
+			hasPassed[groups[i].Name] = true
+		} else {
+			failures = append(failures, fmt.Sprintf("reads of group %s fail at node %s; check the network", groups[i].Name, node.Name))
+		}
+	}
+	return failures
 }
