@@ -98,7 +98,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.groups = []*replicaGroup{&c.unrouted}
 	c.pool = &httpclient.Pool{
-		Authorization: strings.TrimSpace("Bearer " + config.Token), TLS: config.TLS, DisableHTTP2: config.DisableHTTP2,
+		Authorization: strings.TrimSpace("Bearer " + config.Token), TLS: refuseRetiredKeys(config.TLS), DisableHTTP2: config.DisableHTTP2,
 		DialTimeout: max(2*config.AttemptTimeout, time.Second), MaxConnections: config.MaxConnections,
 	}
 	for _, endpoint := range config.Endpoints {

@@ -7,7 +7,10 @@
 - **Test:** `TestAPIClientRefusesCertificateOfEarlierGeneration`. The tester's script was not rerun.
 - **HAProxy** can compare only a name. A replacement's certificate therefore has a DNS name for its generation, and those of the last 31, so that
   an older file keeps working. The file requires the current one. A revocation list is impossible: existing authorities may not sign one. Test: `TestOnlyRetiredNodeKeysAreRefused`.
-- **Limits:** a storefront that has only `ca.pem` still accepts the old certificate, since it has nothing that tells the two apart. A key that an
+- **The Go client** refuses a node's key once it has verified a later one of that node. Test: `TestRetiredKeyIsRefusedAfterItsSuccessor`.
+- **Limits:** a client that has only `ca.pem`, and has not seen the new key, still accepts the old one. No fix exists for it: whoever has the node's address
+  can replay the time before the rotation, when it had to accept that key. Asking other nodes first fails with one endpoint, and blocks in an outage.
+  Short-lived certificates or revocation proofs would need `ca.key` online. A key that an
   earlier release rotated has no such name until its next rotation.
 
-**Cost.** The HAProxy file must be written again after a rotation.
+**Cost.** The HAProxy file must be written again after a rotation. Undoing a rotation requires a restart of the Go clients.
