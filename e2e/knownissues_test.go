@@ -31,7 +31,6 @@ var knownIssueSymptoms = map[string]string{
 	"restore_reorders_old_backup.py":     `^BUG: the feed has order.committed, order.committed, order.refunded$`,
 	"route_needs_three_relays.py":        `^BUG: the checkout committed only after the links returned, `,
 	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
-	"http2_refusal_of_upload.py":         `^BUG: curl got no status: curl: \(92\) `,
 }
 
 // TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.

@@ -10,5 +10,4 @@
 
 **Test.** `TestRefusedUploadsCanFinishBeforeReadingTheRefusal`.
 
-**Remaining.** Over HTTP/2, the node follows its refusal of a long upload with `RST_STREAM`, as RFC 9113 allows, and curl 7.88 and Java 17 then drop the response
-(`e2e/testdata/knownissues/http2_refusal_of_upload.py`, expected to fail).
+HTTP/2 has [its own fix](http2-reset-lost-refusal.md).

@@ -8,7 +8,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
-const responseVersion = "HTTP/1.1 "
+const (
+	responseVersion = "HTTP/1.1 "
+	// maxDiscardedSize is the largest rest of a refused body after which the connection stays open.
+	maxDiscardedSize = 256 << 10
+)
 
 // Prefetch implements protocol.Stream.
 func (s *Session) Prefetch() { cpucache.PrefetchValue(s) }
@@ -21,7 +25,7 @@ func (s *Session) Respond(response *protocol.Response) {
 		return
 	}
 	// A client that awaits a 100 may or may not send its body after a refusal.
-	canDiscardBody := s.phase == readingBody && s.remainingSize <= protocol.MaxDiscardedSize && !s.isContinueDue
+	canDiscardBody := s.phase == readingBody && s.remainingSize <= maxDiscardedSize && !s.isContinueDue
 	if s.phase < responding && !canDiscardBody {
 		s.phase, s.isLast = responding, true
 	}

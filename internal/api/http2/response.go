@@ -72,13 +72,13 @@ func (st *stream) sendData() bool {
 	return true
 }
 
-// endResponse follows END_STREAM and any later content. The short rest of a refused request is discarded, because it is usually in transit
-// and some clients report RST_STREAM as a failure. A long one is stopped as RFC 9113 8.1 describes.
+// endResponse follows END_STREAM and any later content. The rest of a refused request is discarded, because some clients
+// drop the response at the RST_STREAM that RFC 9113 8.1 allows.
 func (st *stream) endResponse() {
 	switch {
 	case !st.isReceiving:
 		st.close()
-	case st.isStalled || max(st.remainingSize, st.discardedSize) > protocol.MaxDiscardedSize:
+	case st.isStalled || st.discardedSize > maxDiscardedSize:
 		st.reset(noError)
 	}
 }

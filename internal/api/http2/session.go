@@ -14,9 +14,11 @@ const (
 	// maxStreamCount lets one connection hold the requests that accumulate during a failover.
 	maxStreamCount = 10_000
 	// The Handler consumes or refuses a body as it arrives, so the windows bound no buffer. streamWindowSize bounds what
-	// a client sends in vain for a refused request.
+	// a client sends in vain before it can see a refusal.
 	streamWindowSize     = 256 << 10
 	connectionWindowSize = 16 << 20
+	// maxDiscardedSize bounds the content of one request that is read after its response.
+	maxDiscardedSize = 64 << 20
 	// shutdownPingTimeout bounds the wait for the requests that a client sent before it saw GOAWAY.
 	shutdownPingTimeout = 250 * time.Millisecond
 	shutdownPingPayload = "shutdown"

@@ -36,7 +36,11 @@ var exchanges = map[string]struct {
 		f.sendData(1, true, "x")
 		f.sendData(3, false, "x")
 		f.sendFields(3, true, "checksum", "1")
-	}, "1: 401; 1: refused.; 3: 401; 3: refused.; 3: NO_ERROR"},
+	}, "1: 401; 1: refused.; 3: 401; 3: refused."},
+	"refused body that ends early": {func(f *fixture) {
+		f.sendRequest(1, "POST /refuse", "content-length", "1000")
+		f.sendData(1, true, "x")
+	}, "1: 401; 1: refused."},
 	"key in a trailer": {func(f *fixture) {
 		f.sendRequest(1, "POST /")
 		f.sendFields(1, true, "idempotency-key", "k")
@@ -136,6 +140,17 @@ func TestContentInTransitForRefusedUploadsIsNoFlood(t *testing.T) {
 			t.Fatalf("upload %d got %s", i, frames)
 		}
 	}
+}
+
+func TestRefusedUploadIsResetOnlyAtItsTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.sendRequest(1, "POST /refuse")
+	for range 100 {
+		f.sendData(1, false, strings.Repeat("x", maxFrameSize))
+	}
+	f.expectFrames("1: 401; 1: refused." + strings.Repeat("; WINDOW_UPDATE", 100*maxFrameSize/(streamWindowSize/2)))
+	f.advanceTime(protocoltest.Limits.TransferTimeout)
+	f.expectFrames("1: NO_ERROR")
 }
 
 func TestFloodEndsTheConnection(t *testing.T) {

@@ -89,7 +89,8 @@ func (s *Session) receiveData(f *frame) *connectionError {
 func (st *stream) receiveContent(part []byte, isLast bool) {
 	if st.remainingSize != protocol.UnknownLength {
 		st.remainingSize -= int64(len(part))
-		if st.remainingSize < 0 || isLast && st.remainingSize > 0 {
+		// curl ends its upload early once it has a refusal.
+		if st.remainingSize < 0 || isLast && st.remainingSize > 0 && !st.hasResponse {
 			st.reset(protocolError)
 			return
 		}
@@ -125,6 +126,8 @@ func (st *stream) checkTimeout(now time.Time) {
 	case st.receiver != nil:
 		st.isStalled = true
 		st.receiver.Abort(protocol.Timeout)
+	case len(st.unsentBody.Data) == 0:
+		st.reset(noError)
 	default:
 		st.reset(cancel)
 	}

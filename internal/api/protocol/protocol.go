@@ -114,8 +114,6 @@ type Limits struct {
 const (
 	// SmallBodySize is the largest body that must arrive within Limits.ReadTimeout.
 	SmallBodySize = 64 << 10
-	// MaxDiscardedSize is the largest rest of a refused body that is read. A larger one ends its stream or connection.
-	MaxDiscardedSize = 256 << 10
 	// UnknownLength is the ContentLength of a body that ends with a marker.
 	UnknownLength = -1
 )
