@@ -1,6 +1,6 @@
 # A write that was abandoned in a paused node's socket stored a decline
 
-**Found by** an independent tester of the core (a model).
+**Found by** independent testers of the core and of the clients (models).
 
 **Symptom.** A client sent a checkout to a paused node, and closed after 0.5 s. The SKU went off sale 7 s later. The node resumed and stored `not_on_sale`, which the retry replayed.
 
@@ -8,7 +8,7 @@
 
 **Fix.** A keyed write or batch whose head may be older than 500 ms waits for [the probe of a patch](patch-after-lost-fin.md) (`api/delayed.go`), which here accepts a half-close.
 The requests of one read share a `PING`, and an answer covers its connection for 500 ms, so pipelined requests are not probed one by one.
-Shorter delays are left to [the leader's confirmation](decline-after-request.md).
+Shorter delays are left to [the leader's confirmation](decline-after-disconnect.md).
 
 **Rejected.** Counting the 5 s timeout from the arrival, as for a patch, covers no pause under 5 s. After a longer one it refuses all waiting clients, since the arrival's only bound
 is the start of the pause. Dropping requests at a FIN would refuse half-closed clients.
