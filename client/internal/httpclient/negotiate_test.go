@@ -16,12 +16,12 @@ func TestFallbackAtDialTimeoutHasNoDataRace(t *testing.T) {
 	}
 	defer listener.Close()
 	go func() {
-		for i := time.Duration(0); ; i++ {
+		for i := 0; ; i++ {
 			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			time.AfterFunc(dialTimeout-i%20*100*time.Microsecond, func() { _ = conn.Close() })
+			time.AfterFunc(dialTimeout-time.Duration(i%20*100)*time.Microsecond, func() { _ = conn.Close() })
 			go func() {
 				method := make([]byte, len("GET"))
 				if _, _ = conn.Read(method); string(method) == "GET" {
