@@ -68,7 +68,10 @@ type attempt struct {
 	purchaseLimits []byte
 	// hasQueuedVote stays set after the final vote.
 	hasQueuedVote bool
-	createdCount  uint64
+	// hasQueuedCheck means that checkQueuedPurchase has run. refundCount is the customer's from before its first run.
+	hasQueuedCheck bool
+	refundCount    uint32
+	createdCount   uint64
 	// voterSequence is that of the earliest attempt whose votes a decline may use.
 	voterSequence uint64
 	confirmation  confirmation

@@ -64,6 +64,9 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.needsConfirmation() && !l.confirmDecline(a) {
 		return
 	}
+	if l.isLimitDeclineOutdated(a) {
+		a.code, a.refusal = abortAttempt, schema.Expired // As without a confirmation, the gateways send the requests again.
+	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
 	t.isDecided = t.isDecided || a.code != abortAttempt
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {

@@ -27,6 +27,12 @@ type purchaseCache struct {
 	// running has at most one count per customer. reserving has those that started with reservations, oldest first.
 	running   map[string]*purchaseCount
 	reserving []*purchaseCount
+	// refundCounts counts the proposed refunds by customer hash. A collision costs only a retry.
+	refundCounts [4096]uint32
+}
+
+func (c *purchaseCache) getRefundCount(t *transaction) *uint32 {
+	return &c.refundCounts[t.ownerHash%uint64(len(c.refundCounts))]
 }
 
 func (c *purchaseCache) put(customer, sku []byte, purchases orders.Purchases) {
@@ -42,6 +48,9 @@ func (c *purchaseCache) put(customer, sku []byte, purchases orders.Purchases) {
 
 // addCommit counts a proposed checkout or refund.
 func (c *purchaseCache) addCommit(t *transaction) {
+	if t.operation == schema.Refund {
+		*c.getRefundCount(t)++
+	}
 	customer := t.changes[0].Name
 	if count := c.running[string(customer)]; count != nil {
 		for i := range count.checks {
@@ -144,6 +153,9 @@ func (l *leader) checkPurchaseLimits(a *attempt) {
 // checkQueuedPurchase declines a cart that exceeds a limit before it gets the stock or the funds, which such carts would
 // otherwise hold one after the other. The customer's undecided attempts are concurrent with the decline, so they need not count.
 func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
+	if !a.hasQueuedCheck {
+		a.hasQueuedCheck, a.refundCount = true, *l.purchases.getRefundCount(a.transaction)
+	}
 	checks, exceededSKU := l.listLimitChecks(a.transaction, limits)
 	a.declineIfExceeded(exceededSKU)
 	customer, sequence, isInline := a.transaction.changes[0].Name, a.sequence, true
@@ -159,6 +171,11 @@ func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
 		}
 	})
 	isInline = false
+}
+
+// isLimitDeclineOutdated reports whether a refund that checkQueuedPurchase did not count may precede the decline in the log.
+func (l *leader) isLimitDeclineOutdated(a *attempt) bool {
+	return a.code == schema.PurchaseLimitExceeded && a.hasQueuedCheck && a.refundCount != *l.purchases.getRefundCount(a.transaction)
 }
 
 // awaitQueuedCount takes an attempt that yields during a count. Its retry needs the result, and every group's limits
