@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/audit"
@@ -106,4 +107,34 @@ func TestBackupKeepsDepositThatThePaymentGroupHasLost(t *testing.T) {
 	takeBackup(c, directory)
 	trustSavedPaymentDisks(t, c)
 	requireCommandError(t, c, "has lost", "backup", "--out", directory)
+}
+
+func TestAcceptedLossIncludesRestoredWrites(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	payByCard := func(store *client.Client, key string) error {
+		checkout := newTentCheckout(key, 1)
+		checkout.Payment = client.Payment{Authorization: "auth_81", Amount: 100}
+		_, err := store.Checkout(t.Context(), checkout)
+		return err
+	}
+	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+		store := createShop(t, c, 10, 1000)
+		_, err := store.Deposit(t.Context(), "alice", "restored-deposit", 5)
+		c.RequireNoError(errors.Join(err, payByCard(store, "restored")))
+		takeBackup(c, directory)
+	})
+	runStep(t, "target", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+		nodes := c.RequireNodes("database:payment")
+		c.RequireNoError(errors.Join(c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
+		c.RequireReady()
+		c.RequireCommand("restore", "--from", directory)
+		trustSavedPaymentDisks(t, c)
+		if err := payByCard(openGoClient(t, getAdminConfig(c)), "repeated"); err == nil || !strings.Contains(err.Error(), "authorization_used") {
+			t.Errorf("the restored order's authorization got the error %v, expected authorization_used", err)
+		}
+		if output, _ := c.RunCommand("audit"); !strings.Contains(output, "restored-deposit") {
+			t.Errorf("the audit does not list restored-deposit: %s", output)
+		}
+	})
 }

@@ -36,7 +36,8 @@ type AcceptedLoss struct {
 	Coordinator, Participant GroupSpan
 	// CoordinatorCount and ParticipantCount are the numbers of shared commits that the two had.
 	CoordinatorCount, ParticipantCount uint64
-	// The participant had none of the attempts from From to before To.
+	// The participant had none of the attempts from From to before To. It can also lack earlier ones, whose prepares were deferred.
+	// From is zero if it lacked a restore.
 	From, To AttemptID
 }
 

@@ -115,6 +115,31 @@ func TestAuthorizationOfLostChargeStaysUsed(t *testing.T) {
 	})
 }
 
+func TestAuthorizationOfLostDeferredPrepareStaysUsed(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.createSoldOutSKU()
+		sendSoldOutCart := func(key string) *request {
+			checkout := s.newCheckout(key, 1)
+			checkout.Cart.Lines[0] = scarceLine
+			return s.send(checkout)
+		}
+		s.awaitOutcome(sendSoldOutCart("hint"), schema.OutOfStock)
+		s.holdMessages(func(m message.Message) bool { return isVote(m) && !isPaymentVote(m) })
+		sendSoldOutCart("predecessor")
+		s.runFor(10 * time.Millisecond)
+		deferred := s.send(s.newCardCheckout("deferred", availableLine))
+		s.runFor(10 * time.Millisecond)
+		deposit := s.newKeyed(schema.Deposit, "later")
+		deposit.Owner = []byte("other customer")
+		s.awaitOutcome(s.send(deposit), schema.OK)
+		old := s.copyRunningGroup(paymentGroup)
+		s.releaseMessages()
+		s.awaitOutcome(deferred, schema.OK)
+		s.returnToCopies(old)
+		s.awaitOutcome(s.send(s.newCardCheckout("repeated", availableLine)), schema.AuthorizationUsed)
+	})
+}
+
 func TestCancellationDuringSearchOfLostChargesIsAnswered(t *testing.T) {
 	for authorization, expected := range map[string]schema.Code{"card": schema.AuthorizationUsed, "other": schema.Cancelled} {
 		runScript(t, func(s *scenario) {

@@ -23,6 +23,10 @@ type groupCopy struct {
 
 func (s *scenario) copyGroup(group layout.GroupID) groupCopy {
 	s.healAndSettle()
+	return s.copyRunningGroup(group)
+}
+
+func (s *scenario) copyRunningGroup(group layout.GroupID) groupCopy {
 	c := groupCopy{group: group, images: map[*node]diskImage{}, history: s.groups[group]}
 	c.history.committed, c.history.stateHashes = slices.Clone(c.history.committed), slices.Clone(c.history.stateHashes)
 	c.history.leaders = maps.Clone(c.history.leaders)

@@ -11,7 +11,7 @@ import (
 // The stream must wait for it, because its opening removes the difference.
 func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	l, opening := s.leader, s.matched.Opening
-	if opening.Tally == l.tallies[s.group] {
+	if opening.Tally == l.tallies[s.group] && !s.matched.lacksRestore {
 		return true
 	}
 	loss := schema.AcceptedLoss{
@@ -20,6 +20,8 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 		From: schema.AttemptID{Term: opening.LastAttempt.Term, Sequence: opening.LastAttempt.Sequence + 1}, To: schema.AttemptID{Term: l.term},
 	}
 	switch {
+	case s.matched.lacksRestore:
+		loss.From = schema.AttemptID{}
 	case opening.LastAttempt == schema.AttemptID{}:
 		loss.From = schema.AttemptID{Term: l.maintainer.RestoredTerm + 1}
 	case opening.LastAttempt.Sequence == commit.UnknownSequence:

@@ -7,7 +7,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// A payment group that has lost a charge accepts its authorization again, so the orders of each accepted loss are searched too.
+// A payment group that has lost a charge accepts its authorization again, so the orders before an accepted loss are searched too.
+// The search ignores AcceptedLoss.From, because prepares do not arrive in sequence.
 
 // These states come between unchecked and checking.
 const (
@@ -15,32 +16,30 @@ const (
 	searchedLosses
 )
 
-// listPaymentLosses returns the losses that may include charges of a's customer.
-func (a *attempt) listPaymentLosses() (losses []schema.AcceptedLoss) {
+// getPaymentLossEnd returns an ID above every lost charge of a's customer, or zero if there is no loss.
+func (a *attempt) getPaymentLossEnd() (end schema.AttemptID) {
 	change := &a.transaction.changes[0]
 	for _, loss := range change.stream.leader.losses {
-		if loss.Participant.Kind == layout.Payment && loss.ContainsSlot(layout.HashSlot(change.Name)) {
-			losses = append(losses, loss)
+		if loss.Participant.Kind == layout.Payment && loss.ContainsSlot(layout.HashSlot(change.Name)) && loss.To.Compare(end) > 0 {
+			end = loss.To
 		}
 	}
-	return losses
+	return end
 }
 
 // mayReuseLostAuthorization reports whether a's outcome rests on the Yes of a payment group with a loss.
 func (a *attempt) mayReuseLostAuthorization() bool {
 	t := a.transaction
-	return len(t.authorization) > 0 && a.code != abortAttempt && !t.lacksAuthorizationVote(a) && a.listPaymentLosses() != nil
+	return len(t.authorization) > 0 && a.code != abortAttempt && !t.lacksAuthorizationVote(a) && a.getPaymentLossEnd() != schema.AttemptID{}
 }
 
 // searchLostCharges corrects the payment group's vote. A decline without a Yes then goes through checkAuthorization.
 func (l *leader) searchLostCharges(a *attempt) {
-	customer, authorization, losses := a.transaction.changes[0].Name, a.transaction.authorization, a.listPaymentLosses()
+	customer, authorization, end := a.transaction.changes[0].Name, a.transaction.authorization, a.getPaymentLossEnd()
 	isInline, isUsed := true, false
 	a.ruleCheck = searchingLosses
 	l.store.StartRead(func(reader state.Reader) {
-		for _, loss := range losses {
-			isUsed = isUsed || l.table.NewView(reader).IsAuthorizationUsed(customer, authorization, loss.From, loss.To)
-		}
+		isUsed = l.table.NewView(reader).IsAuthorizationUsed(customer, authorization, end)
 	}, func(isComplete bool) {
 		a.ruleCheck = searchedLosses
 		if l.leader != l || a.phase != concluded {

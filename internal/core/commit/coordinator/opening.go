@@ -43,6 +43,8 @@ type matchedOpening struct {
 	isCommitted []bool
 	from        message.Address
 	isReported  bool
+	// lacksRestore means that the participant has lost the restored writes, which no tally counts.
+	lacksRestore bool
 }
 
 // compareHistories changes nothing at the participant, so that the latest disks can still return after a rollback.
@@ -56,6 +58,7 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 	}
 	comparison := l.compareProvenance(s.group, opening.Provenance)
 	comparison.Coordinator, comparison.Participant = l.tallies[s.group], opening.Tally
+	lacksRestore := comparison.ParticipantLoss == commit.MissingRestore && l.maintainer.RestoredTerm != 0
 	if opening.LacksLeadership {
 		comparison.ParticipantLoss = commit.MissingLeadership
 	}
@@ -70,7 +73,7 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 	if l.lacksRestore(opening.Provenance) {
 		l.proposer.Propose(codec.AppendUint([]byte{backupCommand}, opening.BackupID))
 	}
-	s.matched = &matchedOpening{Opening: opening, isCommitted: isCommitted, from: from}
+	s.matched = &matchedOpening{Opening: opening, isCommitted: isCommitted, from: from, lacksRestore: lacksRestore}
 	s.recordComparison(commit.Comparison{})
 }
 

@@ -24,9 +24,9 @@ func (v View) MarkUsedAuthorizations(customer []byte, isUsed map[string]bool) {
 	}
 }
 
-// IsAuthorizationUsed reports whether a card authorization pays for one of a customer's orders with attempts from first to before end.
-func (v View) IsAuthorizationUsed(customer, authorization []byte, first, end schema.AttemptID) bool {
-	query := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), First: first, End: end}
+// IsAuthorizationUsed reports whether a card authorization pays for one of a customer's orders with attempts before end.
+func (v View) IsAuthorizationUsed(customer, authorization []byte, end schema.AttemptID) bool {
+	query := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), End: end}
 	return slices.ContainsFunc(query.List(v.Reader), func(attempt schema.AttemptID) bool {
 		return bytes.Equal(v.getAuthorization(customer, attempt), authorization)
 	})
