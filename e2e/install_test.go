@@ -116,8 +116,17 @@ func TestDevDemoSurvivesSupervisorKill(t *testing.T) {
 		}
 		return nil
 	})
-	header, body := runPrintedCheckout(clustertest.StartProgram(t, directory, binary, arguments...))
+	dev = clustertest.StartProgram(t, directory, binary, arguments...)
+	header, body := runPrintedCheckout(dev)
 	if body != firstBody || !strings.Contains(header, "Idempotent-Replayed: true") {
 		t.Errorf("after the restart, the response is:\n%s\n%s\nexpected a replay of %s", header, body, firstBody)
+	}
+
+	dev.Stop(syscall.SIGTERM)
+	if err := os.RemoveAll(filepath.Join(directory, "shop's data", "data")); err != nil {
+		t.Fatal(err)
+	}
+	if header, _ := runPrintedCheckout(clustertest.StartProgram(t, directory, binary, arguments...)); strings.Contains(header, "Idempotent-Replayed") {
+		t.Errorf("after the removal of the data directory, the response is:\n%s\nexpected a new order", header)
 	}
 }

@@ -6,4 +6,4 @@
 - **Fix:** before each pause it asks all five members of each group, and uses the one that answers first. Changing the member after a failed pause would still have held the writes once.
 - **Test:** `TestPauseDoesNotWaitForSlowMember`.
 - **Cost:** five more requests per group.
-- **Remaining:** if the path to every member of a group is that slow, writes wait and `backup` fails as before (`TestPauseOverSlowPathsTimesOutAsExpected`). With all ten nodes behind a delay of 2 s, it failed after 119 s, and checkouts waited for up to 2 s at a time.
+- A slow path to every member needed [another fix](backup-failed-over-slow-paths.md).

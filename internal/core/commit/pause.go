@@ -11,7 +11,7 @@ import (
 // could still precede another group's. So each leader logs no write from its barrier until the command has seen all barriers.
 
 // maxPauseTimeout bounds the delay that a failed command can cause.
-const maxPauseTimeout = 4 * time.Second
+const maxPauseTimeout = time.Minute
 
 // pause is the state of one leader. One that ends with its term or at its deadline is not completed, and the command starts again.
 type pause struct {

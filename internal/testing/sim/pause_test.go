@@ -41,6 +41,21 @@ func TestPauseDelaysEveryKindOfWrite(t *testing.T) {
 	})
 }
 
+func TestLongPauseIsCompleted(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		pause := testPause
+		pause.Timeout = 20 * time.Second
+		s.maintain(orderGroup, pause)
+		s.maintain(orderGroup, schema.Maintenance{Action: schema.StartBackup, Number: pause.Number})
+		checkout := s.send(s.newCheckout("key", 1))
+		s.runFor(15 * time.Second)
+		requireEqual("whether the checkout has an outcome during the pause", checkout.answer != nil, false)
+		requireEqual("whether the pause is completed", s.isPauseCompleted(orderGroup), true)
+		s.awaitOutcome(s.send(s.newCheckout("key", 1)), schema.OK)
+		s.requireSold(1)
+	})
+}
+
 func TestInterruptedPauseEndsAndIsNotCompleted(t *testing.T) {
 	for _, hasLeaderChange := range []bool{false, true} {
 		runScenario(t, func(s *scenario) {

@@ -16,20 +16,25 @@ import (
 
 const (
 	// firstPauseTimeout is how long writes wait if this command or a group fails during the pause. It doubles with each retry.
-	firstPauseTimeout = 400 * time.Millisecond
+	firstPauseTimeout      = 400 * time.Millisecond
+	maxDoubledPauseTimeout = 4 * time.Second
 	// maxPauseCount bounds the retries after a pause has timed out, or has ended with a leadership.
 	maxPauseCount = 10
 )
 
 // startBarrier divides the writes of all groups at one point in time.
 func (b *backupRun) startBarrier(ctx context.Context) error {
+	// A pause spans several round trips. A delay of both previous attempts is a slow path, not a single fault, and extends the timeout.
+	var lastDurations [2]time.Duration
 	for i := range maxPauseCount {
 		if err := b.selectEpoch(ctx); err != nil {
 			return err
 		}
-		if isCompleted, err := b.passBarrier(ctx, firstPauseTimeout<<i); isCompleted || err != nil {
+		startedAt, timeout := time.Now(), min(firstPauseTimeout<<i, maxDoubledPauseTimeout)+slices.Min(lastDurations[:])
+		if isCompleted, err := b.passBarrier(ctx, timeout); isCompleted || err != nil {
 			return err
 		}
+		lastDurations[i%len(lastDurations)] = time.Since(startedAt)
 	}
 	return fmt.Errorf("the groups did not reach a common point in %d attempts, because of leader changes or slow responses", maxPauseCount)
 }

@@ -21,6 +21,7 @@ type slowMemberGroup struct {
 	mutex         sync.Mutex
 	state         schema.GroupState
 	pausedAt      time.Time
+	pauseTimeout  time.Duration
 	pauseDuration time.Duration
 }
 
@@ -33,11 +34,13 @@ func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	g.mutex.Lock()
 	switch action, _ := schema.DecodeMaintenance(request.Argument); action.Action {
 	case schema.StartPause:
-		g.pausedAt = time.Now()
+		g.pausedAt, g.pauseTimeout = time.Now(), action.Timeout
 	case schema.StartBackup:
 		g.state.Barrier.Epoch = action.Number
 	case schema.EndPause:
-		g.state.CompletedPauseID, g.pauseDuration = action.BackupID, time.Since(g.pausedAt)
+		if g.pauseDuration = time.Since(g.pausedAt); g.pauseDuration < g.pauseTimeout {
+			g.state.CompletedPauseID = action.BackupID
+		}
 	}
 	response := httptest.NewRecorder()
 	response.Body.Write(g.state.Append(nil))
@@ -69,5 +72,14 @@ func TestPauseDoesNotWaitForSlowMember(t *testing.T) {
 		if duration, err := measurePause(t, "01234"); err != nil || duration >= firstPauseTimeout {
 			t.Errorf("the barrier returned the error %v after a pause of %v, expected under %v", err, duration, firstPauseTimeout)
 		}
+	})
+}
+
+func TestPauseCompletesIfAllMembersAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := measurePause(t, "00000"); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute) // The requests to the other members end.
 	})
 }
