@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -126,10 +127,15 @@ func (c *Cluster) startAll() (err error) {
 		return err
 	}
 	c.supervisor = c
-	if c.runDirectory, err = prepareRunDirectory(c.GetConfigDirectory(), c.IsRestarted); err != nil {
+	names := c.ListNodes()
+	// Removing the data asks for an empty cluster, which the bootstrap markers in the run directory would prevent.
+	hasData := slices.ContainsFunc(names, func(name string) bool {
+		entries, err := os.ReadDir(c.GetDataDirectory(name))
+		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	})
+	if c.runDirectory, err = prepareRunDirectory(c.GetConfigDirectory(), c.IsRestarted && hasData); err != nil {
 		return err
 	}
-	names := c.ListNodes()
 	for _, name := range names {
 		c.nodes[name] = &supervisedNode{cluster: c, name: name}
 	}
