@@ -30,6 +30,7 @@ var knownIssueSymptoms = map[string]string{
 	"decline_after_disconnect.py":        `^BUG: the retry got not_on_sale, `,
 	"restore_reorders_old_backup.py":     `^BUG: the feed has order.committed, order.committed, order.refunded$`,
 	"route_needs_three_relays.py":        `^BUG: the checkout committed only after the links returned, `,
+	"old_loss_frees_authorization.py":    `^BUG: the used authorization got 201$`,
 	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
 }
 

@@ -6,4 +6,4 @@
 - **Fix:** the search for an authorization has no lower bound. Any order of the customer uses its authorization, so a wider range is safe.
 - **Test:** `TestAuthorizationOfLostDeferredPrepareStaysUsed` in the simulator.
 - **Cost:** after a loss, each card checkout reads all its customer's orders from before that loss.
-- **Remaining:** `audit` only counts such a deposit. A wider range would name deposits that the balance has, and a participant cannot tell a deferred attempt from one of another participant.
+- **Remaining:** `audit` only counts such a deposit (`TestLossRangeOmitsDeferredDepositAsExpected`). A wider range would name deposits that the balance has, and a participant cannot tell a deferred attempt from one of another participant.

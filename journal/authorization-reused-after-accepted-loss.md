@@ -13,4 +13,5 @@ group has accepted. The search is at the decision, because a request can arrive 
 
 **Cost.** After such a loss, each card checkout reads the customer index and that customer's lost orders while it holds its reservations.
 
-**Remaining.** Earlier releases recorded no losses, so those that they accepted are not searched.
+**Remaining.** Earlier releases recorded no losses, so those that they accepted are not searched (`old_loss_frees_authorization.py`, expected to fail).
+They also made the tallies equal, so only a full scan tells such a cluster from others. Searching in every cluster was rejected without a measurement: each card checkout would read its customer's whole history.

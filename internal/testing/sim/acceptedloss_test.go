@@ -115,28 +115,49 @@ func TestAuthorizationOfLostChargeStaysUsed(t *testing.T) {
 	})
 }
 
+// loseDeferredWrite returns the payment group to a copy that has a later attempt's prepare, but not that of deferred.
+func (s *scenario) loseDeferredWrite(deferred *request) schema.Record {
+	s.createSoldOutSKU()
+	sendSoldOutCart := func(key string) *request {
+		checkout := s.newCheckout(key, 1)
+		checkout.Cart.Lines[0] = scarceLine
+		return s.send(checkout)
+	}
+	s.awaitOutcome(sendSoldOutCart("hint"), schema.OutOfStock)
+	s.holdMessages(func(m message.Message) bool { return isVote(m) && !isPaymentVote(m) })
+	sendSoldOutCart("predecessor")
+	s.runFor(10 * time.Millisecond)
+	s.send(deferred)
+	s.runFor(10 * time.Millisecond)
+	deposit := s.newKeyed(schema.Deposit, "later")
+	deposit.Owner = []byte("other customer")
+	s.awaitOutcome(s.send(deposit), schema.OK)
+	old := s.copyRunningGroup(paymentGroup)
+	s.releaseMessages()
+	record := s.awaitOutcome(deferred, schema.OK)
+	s.returnToCopies(old)
+	return record
+}
+
 func TestAuthorizationOfLostDeferredPrepareStaysUsed(t *testing.T) {
 	runScript(t, func(s *scenario) {
-		s.createSoldOutSKU()
-		sendSoldOutCart := func(key string) *request {
-			checkout := s.newCheckout(key, 1)
-			checkout.Cart.Lines[0] = scarceLine
-			return s.send(checkout)
-		}
-		s.awaitOutcome(sendSoldOutCart("hint"), schema.OutOfStock)
-		s.holdMessages(func(m message.Message) bool { return isVote(m) && !isPaymentVote(m) })
-		sendSoldOutCart("predecessor")
-		s.runFor(10 * time.Millisecond)
-		deferred := s.send(s.newCardCheckout("deferred", availableLine))
-		s.runFor(10 * time.Millisecond)
-		deposit := s.newKeyed(schema.Deposit, "later")
-		deposit.Owner = []byte("other customer")
-		s.awaitOutcome(s.send(deposit), schema.OK)
-		old := s.copyRunningGroup(paymentGroup)
-		s.releaseMessages()
-		s.awaitOutcome(deferred, schema.OK)
-		s.returnToCopies(old)
+		s.loseDeferredWrite(s.newCardCheckout("deferred", availableLine))
 		s.awaitOutcome(s.send(s.newCardCheckout("repeated", availableLine)), schema.AuthorizationUsed)
+	})
+}
+
+// audit names only the deposits in the range of a loss.
+func TestLossRangeOmitsDeferredDepositAsExpected(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		lost := s.loseDeferredWrite(s.newKeyed(schema.Deposit, "deferred"))
+		s.healAndSettle()
+		losses := s.maintain(orderGroup, schema.Maintenance{Action: schema.GetState}).Losses
+		requireEqual("the number of losses", len(losses), 1)
+		if lost.Attempt.Compare(losses[0].From) < 0 {
+			t.Logf("expected failure: the lost attempt %v precedes the range from %v", lost.Attempt, losses[0].From)
+		} else {
+			t.Log("the bug did not show; remove the test if it is fixed")
+		}
 	})
 }
 
