@@ -56,7 +56,7 @@ type attempt struct {
 	ruleCheck checkState
 	// refusal, unless it is schema.OK, ends the transaction after an abort, instead of a retry.
 	refusal schema.Code
-	// isDelivered means that the decision is in the participants' streams.
+	// isDelivered means that the decision is in the participants' streams. Before the phase applied, that is an abort.
 	isDelivered bool
 	// code and sku are the decision, from the phase concluded on. Before that, they are those of a No.
 	code schema.Code
@@ -75,6 +75,8 @@ type attempt struct {
 	// voterSequence is that of the earliest attempt whose votes a decline may use.
 	voterSequence uint64
 	confirmation  confirmation
+	// lastCommitNumber is confirmer.commitCount after the last commit among this attempt and its cleared predecessors, or 0.
+	lastCommitNumber uint64
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 // minConfirmationTimeout bounds how long a failed gateway delays a customer's other writes, unless it was slow before.
 const minConfirmationTimeout = 100 * time.Millisecond
 
+// maxReleaseRetryCount keeps a customer's continuous declines from starving a commit.
+const maxReleaseRetryCount = 1
+
 // confirmation is the state of one attempt's queries.
 type confirmation struct {
 	// sentAt is zero until they are sent.
@@ -26,6 +30,8 @@ type confirmation struct {
 	// pendingCount is the number of awaited replies.
 	pendingCount int
 	isConfirmed  bool
+	// commitCount is confirmer.commitCount at the first query. Replies with another value are outdated.
+	commitCount uint64
 }
 
 // confirmer is a leader's state for all confirmations.
@@ -35,6 +41,8 @@ type confirmer struct {
 	sequences []uint64
 	// roundTrips has the last sample of each node's gateways.
 	roundTrips map[layout.NodeID]time.Duration
+	// commitCount is the number of checkouts and refunds whose commit this leader has proposed.
+	commitCount uint64
 }
 
 func (c *confirmer) getTimeout(node layout.NodeID) time.Duration {
@@ -50,21 +58,43 @@ func (a *attempt) needsConfirmation() bool {
 	return true
 }
 
-// startConfirmation must follow the votes of a. Only its first call has an effect.
-func (l *leader) startConfirmation(a *attempt) {
-	if a.confirmation.sentAt.IsZero() {
-		l.confirmer.sequences = append(l.confirmer.sequences, a.sequence)
-		l.sendWaitQueries(a)
+// mayExceedPurchaseLimit is also true of a concluded attempt whose limits are yet to be checked.
+func (a *attempt) mayExceedPurchaseLimit() bool {
+	return a.code == schema.PurchaseLimitExceeded || a.code == schema.OK && len(a.purchaseLimits) > 0
+}
+
+// listConcludedSuccessors yields the unproposed decisions behind a in its customer's order, up to a creation of accounts.
+func (a *attempt) listConcludedSuccessors() iter.Seq[*attempt] {
+	return func(yield func(*attempt) bool) {
+		for next := a; len(next.successors) == 1 && next.successors[0].transaction.operation.IsKeyed(); {
+			if next = next.successors[0]; next.phase == concluded && !yield(next) {
+				return
+			}
+		}
 	}
+}
+
+// startConfirmation must follow the votes of a. It has no effect if a has sent queries after commit number minCommitCount.
+func (l *leader) startConfirmation(a *attempt, minCommitCount uint64) (hasSent bool) {
+	c := &a.confirmation
+	if !c.sentAt.IsZero() && c.commitCount >= minCommitCount {
+		return false
+	}
+	if c.pendingCount == 0 {
+		l.confirmer.sequences = append(l.confirmer.sequences, a.sequence)
+	}
+	c.commitCount = l.confirmer.commitCount
+	l.sendWaitQueries(a)
+	return true
 }
 
 func (l *leader) sendWaitQueries(a *attempt) {
 	c, t := &a.confirmation, a.transaction
-	*c = confirmation{sentAt: l.now}
+	*c = confirmation{sentAt: l.now, commitCount: c.commitCount}
 	for _, w := range t.waiters {
 		if w.arrivalSequence <= a.voterSequence && orders.IsSameRequest(w.request, t.request) {
 			l.buffer = codec.AppendUint(l.getAttemptID(a).Append(l.buffer[:0]), uint64(w.caller.Node))
-			l.buffer = codec.AppendInt(l.buffer, int64(l.now.Sub(l.electedAt)))
+			l.buffer = codec.AppendUint(codec.AppendInt(l.buffer, int64(l.now.Sub(l.electedAt))), c.commitCount)
 			l.confirmer.sender.SendQuery(w.caller, l.outbox.Self, l.buffer)
 			c.pendingCount, c.timeout = c.pendingCount+1, max(c.timeout, l.confirmer.getTimeout(w.caller.Node))
 		}
@@ -73,7 +103,15 @@ func (l *leader) sendWaitQueries(a *attempt) {
 
 // confirmDecline may change a decline into an abort. It returns false while replies are awaited, whose end advances a.
 func (l *leader) confirmDecline(a *attempt) (isFinished bool) {
-	l.startConfirmation(a)
+	if a.code != schema.PurchaseLimitExceeded {
+		l.startConfirmation(a, 0)
+	} else if l.startConfirmation(a, a.lastCommitNumber) { // The cause can be a predecessor's commit after the votes.
+		for successor := range a.listConcludedSuccessors() {
+			if successor.mayExceedPurchaseLimit() {
+				l.startConfirmation(successor, a.lastCommitNumber)
+			}
+		}
+	}
 	a.transaction.isDecided = true // No other attempt may be in the log when the abort removes the transaction.
 	switch c := &a.confirmation; {
 	case c.isConfirmed:
@@ -97,11 +135,12 @@ func (l *leader) receiveWaitReplies(now time.Time, reader *codec.Reader) {
 	for encoded, isWaiting := range rpc.ReadWaitReplies(reader) {
 		token := codec.NewReader(encoded)
 		id, node, sentAt := schema.ReadAttemptID(&token), layout.NodeID(token.ReadUint()), l.electedAt.Add(time.Duration(token.ReadInt()))
+		commitCount := token.ReadUint()
 		if token.Err() != nil || id.Term != l.term {
 			continue
 		}
 		l.confirmer.roundTrips[node] = min(now.Sub(sentAt), maxCopyLifetime)
-		if a := l.findConfirmingAttempt(id.Sequence); a != nil {
+		if a := l.findConfirmingAttempt(id.Sequence); a != nil && a.confirmation.commitCount == commitCount {
 			a.confirmation.pendingCount--
 			if isWaiting || a.confirmation.pendingCount == 0 {
 				l.finishConfirmation(a, isWaiting)
@@ -130,8 +169,25 @@ func (l *leader) expireConfirmations(now time.Time) {
 				l.sendWaitQueries(a)
 			}
 		case now.Sub(a.confirmation.sentAt) >= sweepInterval && a.needsConfirmation() && !a.isDelivered && !l.hold.isActive():
-			a.transaction.waiters[0].caller.Suspend()
-			l.deliverDecision(now, a) // No leader can commit a declined attempt.
+			l.releaseReservations(now, a)
+		case now.Sub(a.confirmation.sentAt) >= maxReservedCountTime && a.needsConfirmation() && a.predecessorCount == 0 && !l.hold.isActive():
+			l.releaseSuccessors(now, a)
 		}
 	}
+}
+
+// releaseSuccessors spares an attempt until the confirmation of a has taken longer than new votes would.
+func (l *leader) releaseSuccessors(now time.Time, a *attempt) {
+	hasSlowerVotes := func(leg leg) bool { return leg.stream.voteTimer.latency > now.Sub(a.confirmation.sentAt) }
+	for successor := range a.listConcludedSuccessors() {
+		if !successor.isDelivered && successor.transaction.retryCount <= maxReleaseRetryCount && !slices.ContainsFunc(successor.legs, hasSlowerVotes) {
+			l.releaseReservations(now, successor)
+		}
+	}
+}
+
+// releaseReservations aborts an unproposed attempt at its participants. It can still be declined, but no leader commits it.
+func (l *leader) releaseReservations(now time.Time, a *attempt) {
+	a.transaction.waiters[0].caller.Suspend()
+	l.deliverDecision(now, a)
 }

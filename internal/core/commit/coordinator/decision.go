@@ -17,8 +17,8 @@ func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 		l.endExclusiveRetries(a.transaction.ownerHash)
 	}
 	l.dropDeferredPrepares(a)
-	if a.predecessorCount > 0 && (a.needsConfirmation() || code == schema.OK && len(a.purchaseLimits) > 0) {
-		l.startConfirmation(a) // A customer's declines would otherwise take one round trip each.
+	if a.predecessorCount > 0 && (a.needsConfirmation() || a.mayExceedPurchaseLimit()) {
+		l.startConfirmation(a, 0) // A customer's declines would otherwise take one round trip each.
 	}
 	l.advanceAttempts(a)
 }
@@ -41,6 +41,7 @@ func (l *leader) advanceAttempts(first *attempt) {
 func (l *leader) clearAttempt(a *attempt) {
 	a.isCleared = true
 	for _, successor := range a.successors {
+		successor.lastCommitNumber = max(successor.lastCommitNumber, a.lastCommitNumber)
 		successor.predecessorCount--
 		if successor.predecessorCount == 0 {
 			l.ready = append(l.ready, successor)
@@ -67,11 +68,16 @@ func (l *leader) proposeDecision(a *attempt) {
 	if l.isLimitDeclineOutdated(a) {
 		a.code, a.refusal = abortAttempt, schema.Expired // As without a confirmation, the gateways send the requests again.
 	}
+	if a.code == schema.OK && a.isDelivered { // releaseReservations has aborted it at the participants.
+		a.code = abortAttempt
+	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
 	t.isDecided = t.isDecided || a.code != abortAttempt
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
 		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
 		l.purchases.addCommit(t)
+		l.confirmer.commitCount++
+		a.lastCommitNumber = l.confirmer.commitCount
 	}
 	l.proposer.Propose(l.buffer)
 	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)
@@ -135,7 +141,7 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
 	for _, leg := range a.legs {
 		if leg.isSent && !a.isDelivered {
-			leg.stream.addDecision(now, l.getAttemptID(a), a.code == schema.OK)
+			leg.stream.addDecision(now, l.getAttemptID(a), a.code == schema.OK && a.phase == applied)
 		}
 	}
 	a.isDelivered = true

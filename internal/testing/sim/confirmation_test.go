@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+func (s *scenario) refundCheckout(checkout *request) {
+	record := s.awaitOutcome(checkout, schema.OK)
+	refund := schema.Request{Operation: schema.Refund, Owner: checkout.Owner, Key: append([]byte("refund-"), checkout.Key...), Order: record.GetOrderID(), Restock: true}
+	s.awaitOutcome(s.send(s.newOwnedRequest(layout.Order, refund)), schema.OK)
+}
+
+func TestCommitAfterDisconnectStoresNoLimitDecline(t *testing.T) {
+	const limitedGroup, delayedGroup = 1, 2
+	for _, isReplyDelayed := range []bool{false, true} {
+		runScriptOnGroups(t, 2, [3]int{1, 2, 1}, func(s *scenario) {
+			limited := s.createFreeSKU(s.findName("limited", limitedGroup), initialStock, 1)
+			delayed := s.createFreeSKU(s.findName("delayed", delayedGroup), initialStock, schema.NoPurchaseLimit)
+			s.holdMessages(func(m message.Message) bool {
+				return m.To.Port == message.GetGroupPort(delayedGroup) && hasItem(m, commit.PrepareItem) || isReplyDelayed && hasType(m, message.WaitReplies)
+			})
+			first := s.send(s.newCart(customerName, limited, delayed))
+			s.runFor(20 * time.Millisecond)
+			second := s.newCart(customerName, limited)
+			submission := s.sendCall(second, s.client)
+			s.runFor(50 * time.Millisecond)
+			submission.IsCancelled.Store(true)
+			s.releaseMessages()
+			s.runFor(100 * time.Millisecond)
+			s.refundCheckout(first)
+			s.awaitOutcome(s.send(second), schema.OK)
+		})
+	}
+}
+
+func TestUnconfirmedDeclineReleasesSuccessorsReservations(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.intercept = func(m message.Message) bool {
+			if !hasType(m, message.WaitReplies) {
+				return false
+			}
+			s.queue.push(s.now+600*time.Millisecond, &packet{s.nodes[m.To.Node], m, s.now})
+			return true
+		}
+		s.execute(s.newCart(customerName, []byte("unknown"))) // The leader measures the gateway's round trip.
+		declined := s.send(s.newCart(customerName, []byte("unknown")))
+		s.runFor(20 * time.Millisecond)
+		valid := s.send(s.newCheckout("valid", 1))
+		s.runFor(100 * time.Millisecond)
+		read := s.send(s.newRead(inventoryGroup))
+		s.runFor(50 * time.Millisecond)
+		requireEqual("whether the read of the SKU has an answer", read.answer != nil, true)
+		s.awaitOutcome(declined, schema.UnknownSKU)
+		s.awaitOutcome(valid, schema.OK)
+		s.releaseMessages()
+		s.requireSold(1)
+	})
+}
