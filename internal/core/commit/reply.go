@@ -94,6 +94,9 @@ type Vote struct {
 	PurchaseLimits []byte
 	// IsStalled marks a Queued vote whose queue probably waits for a transaction in doubt.
 	IsStalled bool
+	// CauseVersion is equal in two votes on one request only if the cause of a No, or the purchase limits of a Yes,
+	// held throughout the time between them. It is 0 if that is unknown, and if Detail is empty.
+	CauseVersion uint64
 }
 
 // Append appends the encoding of v.
@@ -102,6 +105,9 @@ func (v *Vote) Append(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendBool(buffer, v.IsShortage), v.MaxQuantity)
 	if v.Verdict == Queued {
 		buffer = codec.AppendBool(codec.AppendBytes(buffer, v.PurchaseLimits), v.IsStalled)
+	}
+	if len(v.Detail) > 0 {
+		buffer = codec.AppendUint(buffer, v.CauseVersion)
 	}
 	return buffer
 }
@@ -114,6 +120,9 @@ func ReadVote(reader *codec.Reader) Vote {
 	}
 	if v.Verdict == Queued {
 		v.PurchaseLimits, v.IsStalled = reader.ReadBytes(), reader.ReadBool()
+	}
+	if len(v.Detail) > 0 {
+		v.CauseVersion = reader.ReadUint()
 	}
 	return v
 }

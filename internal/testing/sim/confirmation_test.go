@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,5 +61,74 @@ func TestUnconfirmedDeclineReleasesSuccessorsReservations(t *testing.T) {
 		s.awaitOutcome(valid, schema.OK)
 		s.releaseMessages()
 		s.requireSold(1)
+	})
+}
+
+// runForDeclineCauses starts script in a state that declines a checkout with code.
+func runForDeclineCauses(t *testing.T, script func(s *scenario, code schema.Code, addCause, removeCause func())) {
+	for _, name := range []string{"stock", "sale", "refund", "limit"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				newKey := func() string { return fmt.Sprint(len(s.history.requests)) }
+				setLimit := func(limit int64) {
+					s.execute(s.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: skuName, Patch: schema.Patch{HasPurchaseLimit: true, PurchaseLimit: limit}}))
+				}
+				var order *request
+				placeOrder := func() {
+					order = s.send(s.newCheckout(newKey(), 1))
+					s.awaitOutcome(order, schema.OK)
+				}
+				code, addCause, removeCause := schema.PurchaseLimitExceeded, placeOrder, func() { s.refundCheckout(order) }
+				switch name {
+				case "stock":
+					code, addCause = schema.OutOfStock, func() { s.adjustStock(skuName, newKey(), -initialStock) }
+					removeCause = func() { s.adjustStock(skuName, newKey(), initialStock) }
+				case "sale":
+					code, addCause, removeCause = schema.NotOnSale, func() { s.setOnSale(false) }, func() { s.setOnSale(true) }
+				case "refund":
+					setLimit(1)
+				case "limit":
+					placeOrder()
+					addCause, removeCause = func() { setLimit(1) }, func() { setLimit(2) }
+				}
+				addCause()
+				script(s, code, addCause, removeCause)
+			})
+		})
+	}
+}
+
+// sendAndDisconnect ends a request before its votes reach the coordinator.
+func (s *scenario) sendAndDisconnect(r *request) {
+	s.holdMessages(isVote)
+	submission := s.sendCall(r, s.client)
+	s.runFor(30 * time.Millisecond)
+	submission.IsCancelled.Store(true)
+	s.releaseMessages()
+	s.runFor(50 * time.Millisecond)
+}
+
+func TestRequestsShorterThanVotesStoreDecline(t *testing.T) {
+	runForDeclineCauses(t, func(s *scenario, code schema.Code, _, removeCause func()) {
+		checkout := s.newCheckout("key", 1)
+		for range 3 {
+			s.sendAndDisconnect(checkout)
+		}
+		removeCause()
+		s.awaitOutcome(s.send(checkout), code)
+	})
+}
+
+// The coordinator cannot distinguish these delayed votes from votes that were cast between the requests.
+func TestInterruptedCauseStoresNoDeclineForShortRequests(t *testing.T) {
+	runForDeclineCauses(t, func(s *scenario, _ schema.Code, addCause, removeCause func()) {
+		checkout := s.newCheckout("key", 1)
+		for range 4 {
+			s.sendAndDisconnect(checkout)
+			removeCause()
+			addCause()
+		}
+		removeCause()
+		s.awaitOutcome(s.send(checkout), schema.OK)
 	})
 }

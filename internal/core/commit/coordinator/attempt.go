@@ -41,8 +41,9 @@ type leg struct {
 	// isStalled means that it goes first because its queue probably waits for a transaction in doubt.
 	isStalled bool
 	// isDeferred means that it passes through outgoingStream.deferred.
-	isDeferred bool
-	verdict    commit.Verdict
+	isDeferred   bool
+	verdict      commit.Verdict
+	causeVersion uint64
 }
 
 // attempt is one run of two-phase commit.
@@ -244,7 +245,7 @@ func (l *leader) receiveVote(now time.Time, from *outgoingStream, vote *commit.V
 	} else if vote.Verdict == commit.LateYes {
 		vote.Verdict = commit.Yes
 	}
-	leg.verdict = vote.Verdict
+	leg.verdict, leg.causeVersion = vote.Verdict, vote.CauseVersion
 	l.updateHints(now, leg, vote)
 	if vote.IsShortage {
 		l.observeShortage(now, a, leg, vote)

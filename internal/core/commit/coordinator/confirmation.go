@@ -14,7 +14,7 @@ import (
 
 // A decline's cause must hold during a request, and a disconnect sends no message. So a decline is proposed only after a
 // gateway has confirmed that a request which arrived before the votes still waits after them. Otherwise the transaction
-// ends without an outcome, and the gateways send its remaining requests again.
+// ends without an outcome, and the gateways send its remaining requests again. unstoreddeclines.go covers shorter requests.
 
 // minConfirmationTimeout bounds how long a failed gateway delays a customer's other writes, unless it was slow before.
 const minConfirmationTimeout = 100 * time.Millisecond
@@ -43,6 +43,30 @@ type confirmer struct {
 	roundTrips map[layout.NodeID]time.Duration
 	// commitCount is the number of checkouts and refunds whose commit this leader has proposed.
 	commitCount uint64
+	// unstoredDeclines is keyed by the hash of the idempotency key.
+	unstoredDeclines map[uint64]*unstoredDecline
+}
+
+// waitToken identifies a query in its reply.
+type waitToken struct {
+	attempt schema.AttemptID
+	node    layout.NodeID
+	// sentAt is relative to leader.electedAt.
+	sentAt      time.Duration
+	commitCount uint64
+	// keyHash is 0 unless the query is for an unstoredDecline.
+	keyHash uint64
+}
+
+func (l *leader) sendWaitQuery(caller rpc.Caller, token waitToken) {
+	l.buffer = codec.AppendUint(token.attempt.Append(l.buffer[:0]), uint64(caller.Node))
+	l.buffer = codec.AppendInt(l.buffer, int64(l.now.Sub(l.electedAt)))
+	l.buffer = codec.AppendUint(codec.AppendUint(l.buffer, token.commitCount), token.keyHash)
+	l.confirmer.sender.SendQuery(caller, l.outbox.Self, l.buffer)
+}
+
+func readWaitToken(reader *codec.Reader) waitToken {
+	return waitToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint(), reader.ReadUint()}
 }
 
 func (c *confirmer) getTimeout(node layout.NodeID) time.Duration {
@@ -93,9 +117,7 @@ func (l *leader) sendWaitQueries(a *attempt) {
 	*c = confirmation{sentAt: l.now, commitCount: c.commitCount}
 	for _, w := range t.waiters {
 		if w.arrivalSequence <= a.voterSequence && orders.IsSameRequest(w.request, t.request) {
-			l.buffer = codec.AppendUint(l.getAttemptID(a).Append(l.buffer[:0]), uint64(w.caller.Node))
-			l.buffer = codec.AppendUint(codec.AppendInt(l.buffer, int64(l.now.Sub(l.electedAt))), c.commitCount)
-			l.confirmer.sender.SendQuery(w.caller, l.outbox.Self, l.buffer)
+			l.sendWaitQuery(w.caller, waitToken{attempt: l.getAttemptID(a), commitCount: c.commitCount})
 			c.pendingCount, c.timeout = c.pendingCount+1, max(c.timeout, l.confirmer.getTimeout(w.caller.Node))
 		}
 	}
@@ -114,10 +136,12 @@ func (l *leader) confirmDecline(a *attempt) (isFinished bool) {
 	}
 	a.transaction.isDecided = true // No other attempt may be in the log when the abort removes the transaction.
 	switch c := &a.confirmation; {
-	case c.isConfirmed:
+	case c.isConfirmed || l.repeatsConfirmedCause(a):
+		delete(l.confirmer.unstoredDeclines, a.transaction.keyHash)
 	case c.pendingCount > 0:
 		return false
 	default:
+		l.addUnstoredDecline(a)
 		a.code, a.refusal = abortAttempt, schema.Expired
 	}
 	return true
@@ -133,14 +157,15 @@ func (l *leader) findConfirmingAttempt(sequence uint64) *attempt {
 
 func (l *leader) receiveWaitReplies(now time.Time, reader *codec.Reader) {
 	for encoded, isWaiting := range rpc.ReadWaitReplies(reader) {
-		token := codec.NewReader(encoded)
-		id, node, sentAt := schema.ReadAttemptID(&token), layout.NodeID(token.ReadUint()), l.electedAt.Add(time.Duration(token.ReadInt()))
-		commitCount := token.ReadUint()
-		if token.Err() != nil || id.Term != l.term {
+		tokenReader := codec.NewReader(encoded)
+		token := readWaitToken(&tokenReader)
+		if tokenReader.Err() != nil || token.attempt.Term != l.term {
 			continue
 		}
-		l.confirmer.roundTrips[node] = min(now.Sub(sentAt), maxCopyLifetime)
-		if a := l.findConfirmingAttempt(id.Sequence); a != nil && a.confirmation.commitCount == commitCount {
+		l.confirmer.roundTrips[token.node] = min(now.Sub(l.electedAt)-token.sentAt, maxCopyLifetime)
+		if token.keyHash != 0 && isWaiting {
+			l.confirmUnstoredDecline(token)
+		} else if a := l.findConfirmingAttempt(token.attempt.Sequence); a != nil && a.confirmation.commitCount == token.commitCount {
 			a.confirmation.pendingCount--
 			if isWaiting || a.confirmation.pendingCount == 0 {
 				l.finishConfirmation(a, isWaiting)

@@ -85,6 +85,7 @@ func (l *leader) startKeyed(now time.Time, w waiter, request *schema.Request, or
 	}
 	ownerHash := l.table.HashName(request.Owner)
 	keyHash := l.table.HashKey(ownerHash, request.Key)
+	l.queryForUnstoredDecline(keyHash, w)
 	if t := l.transactions.Find(keyHash, func(t *transaction) bool { return orders.HaveSameKey(t.request, w.request) }); t != nil {
 		l.joinTransaction(now, t, w)
 		return

@@ -123,6 +123,7 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	if patch.HasOnSale {
 		row.OnSale = patch.OnSale
 	}
+	p.escrow.causeVersions.patchCounts[getCounterIndex(row)]++
 	setVersion(&row.Row, version)
 	p.storeRow(&row.Row, &row.hint)
 	// Later reads must not share the result of a read point that precedes the patch.

@@ -30,7 +30,8 @@ type reservations struct {
 	rowPool         pool[reservedRow]
 	reservationPool pool[reservation]
 	// hasCredits is set by the first refund to an account, from which on PrefetchCommands loads charges.
-	hasCredits bool
+	hasCredits    bool
+	causeVersions causeVersions
 }
 
 // source is the stream from one order group.

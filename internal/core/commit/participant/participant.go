@@ -103,6 +103,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 		reconciliation: commit.NewReconciliation(p.layout, p.group, &p.terms.Confirmation),
 		leases:         leaseTable{serveRead: p.confirmRead, refuse: p.responder.RespondCode, bySKU: map[string]*skuLease{}},
 	}
+	p.escrow.causeVersions.base = p.random.Uint64()
 	p.reservePending()
 }
 
