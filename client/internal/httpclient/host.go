@@ -48,6 +48,8 @@ type Host struct {
 	accepting atomic.Pointer[[]*http2Connection]
 	// waitingCount is the length of waiting.
 	waitingCount atomic.Int64
+	// handoverCount counts the goroutines that hold exchanges between waiting and a connection. It rises under mutex.
+	handoverCount atomic.Int64
 
 	// mutex is never held together with that of a connection.
 	mutex            sync.Mutex

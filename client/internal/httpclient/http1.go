@@ -144,10 +144,14 @@ func (c *http1Connection) takeWaiting() {
 		h.waiting[0] = nil
 		h.setWaiting(h.waiting[1:])
 		h.dialForWaiting()
+		h.handoverCount.Add(1)
 		h.mutex.Unlock()
 		err := e.checkCancellation()
 		if err == nil {
 			c.send(e) // Only this goroutine sets isClosed.
+		}
+		h.handoverCount.Add(-1)
+		if err == nil {
 			return
 		}
 		e.fail(err)

@@ -51,6 +51,7 @@ func (h *Host) Sweep(now time.Duration) Activity {
 		s.latency, h.latency, h.answeredAt = h.latency, latencySum{}, now
 	}
 	s.answeredAt = h.answeredAt
+	s.activity.IsBusy = h.handoverCount.Load() > 0
 	h.sweepWaiting(&s)
 	connections := h.http2Connections
 	h.sweptConnections = append(h.sweptConnections[:0], h.http1Connections...)
