@@ -73,6 +73,21 @@ func TestRefusalOfResentWriteIsUnknown(t *testing.T) {
 	}
 }
 
+func TestMisdirectedCopyOfResentWriteIsUnknown(t *testing.T) {
+	var count atomic.Int64
+	conn := startProxy(t, Options{}, func(w http.ResponseWriter, _ *http.Request) {
+		if count.Add(1) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			w.WriteHeader(http.StatusMisdirectedRequest)
+		}
+	}).dial()
+	for _, expected := range []int{http.StatusServiceUnavailable, http.StatusMisdirectedRequest} {
+		sendRequest(t, conn, checkoutTarget, keyHeader)
+		expectStatus(t, conn, expected)
+	}
+}
+
 func TestUpgradeHeaderIsIgnored(t *testing.T) {
 	conn := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) {}).dial()
 	sendRequest(t, conn, "GET /v1/skus/tent", "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk")
