@@ -31,6 +31,7 @@ var knownIssueSymptoms = map[string]string{
 	"restore_reorders_old_backup.py":     `^BUG: the feed has order.committed, order.committed, order.refunded$`,
 	"route_needs_three_relays.py":        `^BUG: the checkout committed only after the links returned, `,
 	"old_loss_frees_authorization.py":    `^BUG: the used authorization got 201$`,
+	"proxy_crashes_at_exit.py":           `^BUG: reload \d+ ended the old process with SIGSEGV$`,
 	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
 }
 
