@@ -20,8 +20,8 @@ type confirmation struct {
 	// mergedTick is when the last trailer was merged, and electedTick when this replica was last elected.
 	mergedTick, electedTick int
 	announced               Confirmation
-	// hasReachedMark is that of the stored log, and hasQuorumAtMarks that of a quorum at the last recovery from reports.
-	hasReachedMark, hasQuorumAtMarks bool
+	// hasReachedMark is that of the stored log.
+	hasReachedMark bool
 }
 
 // raiseTerm raises and stores a field of the hard state.
@@ -87,7 +87,7 @@ func (g *raftGroup) tickConfirmation() {
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
 	state := &g.log.hardState
-	current := Confirmation{RecoveryTerm: state.RecoveryTerm, HasQuorumAtMarks: g.confirmation.hasQuorumAtMarks}
+	current := Confirmation{RecoveryTerm: state.RecoveryTerm, HasQuorumAtMarks: state.HasQuorumAtMarks}
 	if state.IsUnconfirmed() {
 		current.IsPending, current.IsDiskTrusted, current.RestoredTerm = true, state.TrustedTerm >= state.RecoveryTerm, state.RestoredTerm
 		current.IsOverdue = g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks

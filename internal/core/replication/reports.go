@@ -252,7 +252,7 @@ func (g *raftGroup) adoptReports() {
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
 			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, bootstrappedTerm), 0
 		}
-		g.confirmation.hasQuorumAtMarks = summary.reachedMarkCount >= quorumSize
+		state.HasQuorumAtMarks = summary.reachedMarkCount >= quorumSize
 		state.ConfirmedTerm = min(state.ConfirmedTerm, summary.floor.term)
 		state.RaiseRecoveryTerm(summary.recoveryTerm)
 		if state.RestoredTerm = summary.restoredTerm; g.isRestoredCopy(&summary) {

@@ -39,6 +39,9 @@ type HardState struct {
 	DiskEpochs [layout.ReplicaCount]uint64
 	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven, and no operator has accepted that.
 	HasKnownLoss bool
+	// HasQuorumAtMarks means that a quorum had GroupLog.HasReachedMark at the last recovery from reports.
+	// A copy of the disk must not claim that, so an unproven start clears it.
+	HasQuorumAtMarks bool
 }
 
 // IsUnconfirmed reports whether the group may have recovered from old disks, as far as this replica knows.

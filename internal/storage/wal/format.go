@@ -217,7 +217,8 @@ const (
 	flagRecoveryTerm = 1 << 4
 	flagKnownLoss    = 1 << 5
 	// flagExtensions marks a record in which listExtensions follow the RecoveryTerm.
-	flagExtensions = 1 << 6
+	flagExtensions    = 1 << 6
+	flagQuorumAtMarks = 1 << 7
 )
 
 func encodeFlags(state raftlog.HardState) uint64 {
@@ -228,13 +229,16 @@ func encodeFlags(state raftlog.HardState) uint64 {
 	if state.HasKnownLoss {
 		flags |= flagKnownLoss
 	}
+	if state.HasQuorumAtMarks {
+		flags |= flagQuorumAtMarks
+	}
 	return flags
 }
 
 func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
 	return raftlog.HardState{
 		Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, HasKnownLoss: flags&flagKnownLoss != 0,
-		Damage: raftlog.Damage(flags >> damageShift & damageMask),
+		Damage: raftlog.Damage(flags >> damageShift & damageMask), HasQuorumAtMarks: flags&flagQuorumAtMarks != 0,
 	}
 }
 

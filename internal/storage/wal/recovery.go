@@ -90,7 +90,8 @@ func (r *recovery) recoverLog() error {
 			return err
 		}
 		for i := range r.groups {
-			r.groups[i].HardState.IsVerified = false
+			state := &r.groups[i].HardState
+			state.IsVerified, state.HasQuorumAtMarks = false, false
 		}
 	} else if err := r.mergeSavedEpochs(); err != nil {
 		return err

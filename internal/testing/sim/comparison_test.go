@@ -277,3 +277,21 @@ func TestConsistentCopyServesIfOneMachinePerSetHasRebooted(t *testing.T) {
 		s.executeCheckouts("after", 1)
 	})
 }
+
+func TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		old, peers := s.copyGroup(orderGroup), slices.Concat(s.listMembers(inventoryGroup), s.listMembers(paymentGroup))
+		for _, n := range peers {
+			n.stopProcess(false)
+			requireEqual("the error of RevokeMark", wal.RevokeMark(n.disk.runFiles), nil)
+		}
+		read := s.executeUnsharedWrite(orderGroup)
+		s.stopAndSaveDisks(s.listMembers(orderGroup), false)
+		for range 2 {
+			s.restartNodes(false, peers...)
+			s.runFor(time.Second)
+		}
+		s.restoreWithoutReboot(old)
+		s.requireRefusal(read)
+	})
+}
