@@ -24,6 +24,30 @@ type detachedLog struct {
 	hasSourceAccepted        bool
 }
 
+// detachedTail describes a detachedLog in a recoveryReport. It is zero if there is none, or if it has no entries.
+type detachedTail struct {
+	last               position
+	minCheckpointIndex uint64
+	// isIntact means that the log lacks only committed entries, as far as is known.
+	isIntact bool
+}
+
+func (g *raftGroup) getDetachedTail() detachedTail {
+	d := g.detached
+	if d == nil || len(d.stored.Entries) == 0 {
+		return detachedTail{}
+	}
+	last := d.stored.Entries[len(d.stored.Entries)-1]
+	isIntact := g.log.hardState.Damage == raftlog.Undamaged && d.getTermAfterCommittedBase() != 0
+	return detachedTail{position{last.Term, last.Index}, d.minCheckpointIndex, isIntact}
+}
+
+// isAwaited reports whether a recovery must wait for these entries. If no checkpoint up to maxCheckpointIndex closes the
+// gap, a damaged log is one of the tolerated ones. An intact log is not, so only trust-disk gives it up.
+func (t detachedTail) isAwaited(maxCheckpointIndex uint64, isTrusted bool) bool {
+	return t.minCheckpointIndex <= maxCheckpointIndex || t.isIntact && !isTrusted
+}
+
 func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.index, "log_base_index", stored.BaseIndex)
 	g.detached = &detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, source: g.self}
@@ -46,15 +70,42 @@ func (g *raftGroup) tickDetachedLog() {
 			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
-		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0, d.minCheckpointIndex, g.log.hardState.Term))
+		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0, d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase()))
+	}
+}
+
+// getTermAfterCommittedBase returns the first entry's term, or 0 unless its predecessor is known to be committed.
+func (d *detachedLog) getTermAfterCommittedBase() uint64 {
+	if len(d.stored.Entries) == 0 || d.stored.BaseIndex > d.stored.HardState.Commit {
+		return 0
+	}
+	return d.stored.Entries[0].Term
+}
+
+// commitDetachedBase takes the commit of baseIndex from member's detached log, which continues in nextTerm. No other
+// disk may have stored that commit, and no leader is elected while the recovery waits for that log.
+func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm uint64) {
+	l, committed := &g.log, g.peers[member].committed
+	if nextTerm == 0 || g.detached != nil || g.leaderID != raft.None || baseIndex <= l.hardState.Commit || committed.Index > l.getLast().index {
+		return
+	}
+	// An entry of the same leader at either index shows that the logs agree up to baseIndex.
+	hasSamePrefix := l.contains(position{nextTerm, baseIndex}) || l.contains(position{nextTerm, baseIndex + 1})
+	if id, isKnown := g.findHistoryID(committed.Index); !hasSamePrefix || !isKnown || id != committed.ID {
+		return
+	}
+	l.hardState.Commit = baseIndex
+	if g.node != nil {
+		g.restartRaft() // A RawNode reads the commit index only at its start.
 	}
 }
 
 func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
-	minIndex, term := reader.ReadUint(), reader.ReadUint()
+	minIndex, term, nextTerm := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	if reader.Err() != nil {
 		return
 	}
+	g.commitDetachedBase(member, minIndex, nextTerm)
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
@@ -67,7 +118,8 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	case g.node == nil && g.detached == nil:
 		g.deliverEntries(g.log.hardState.Commit) // A replica without a RawNode otherwise applies nothing.
 	}
-	isObsolete := g.role == raft.StateLeader && g.leaderTerm >= term && last.index < minIndex
+	// A leader on old disks may lack committed entries.
+	isObsolete := g.role == raft.StateLeader && g.leaderTerm >= term && last.index < minIndex && !g.log.hardState.IsUnconfirmed() && !g.set.hasKnownLoss()
 	g.sendToMember(member, newPayload(message.CheckpointReply, g.ID, 0, minIndex, encodeBool(p.isSendingSnapshot), encodeBool(isObsolete)))
 }
 

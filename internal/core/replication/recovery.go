@@ -153,7 +153,9 @@ func (g *raftGroup) trustDisk() {
 		if g.recovery.hasFloor {
 			g.startRecovery()
 		}
-		g.recovery.isTrusted = true
+		if r := g.recovery; !r.isTrusted { // The waits for slow members start now.
+			r.isTrusted, r.startTick = true, g.set.clock.tickCount
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ type recoveryReport struct {
 	// lacksWrites means that its log lacks entries of the receiver that are or may be committed.
 	lacksWrites                   bool
 	hasReachedMark, mayBeRestored bool
+	detached                      detachedTail
 	// receivedTick counts the ticks of the protocolClock.
 	receivedTick int
 }
@@ -53,7 +54,8 @@ func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
 		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
 		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence),
-		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)), encodeBool(report.hasReachedMark), encodeBool(report.mayBeRestored)))
+		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)), encodeBool(report.hasReachedMark), encodeBool(report.mayBeRestored),
+		report.detached.last.term, report.detached.last.index, report.detached.minCheckpointIndex, encodeBool(report.detached.isIntact)))
 	return report
 }
 
@@ -67,7 +69,7 @@ func (g *raftGroup) createReport() *recoveryReport {
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
 		hasReachedMark: g.confirmation.hasReachedMark, mayBeRestored: state.MayBeRestored(),
-		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm,
+		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm, detached: g.getDetachedTail(),
 	}
 }
 
@@ -80,6 +82,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	report.recoveryTerm, report.restoredTerm = sender.recoveryTerm, sender.restoredTerm
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
 	report.lacksWrites, report.hasReachedMark, report.mayBeRestored = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	report.detached = detachedTail{position{reader.ReadUint(), reader.ReadUint()}, reader.ReadUint(), reader.ReadBool()}
 	if reader.Err() != nil {
 		return
 	}
@@ -128,11 +131,14 @@ type reportSummary struct {
 	contestedMembers []layout.NodeID
 	// overruledMembers have the floor, but lack writes of this replica. Their leader was elected by old disks.
 	overruledMembers []layout.NodeID
+	// detachedMembers have a detached log that ends after floor, and that the floor must cover.
+	detachedMembers []layout.NodeID
 }
 
 func (g *raftGroup) summarizeReports() reportSummary {
 	g.recovery.reports[g.self] = g.createReport()
 	s := reportSummary{damageCounts: map[raftlog.Damage]int{}}
+	var maxCheckpointIndex uint64 // The highest index at which a member can write a checkpoint.
 	conflicts, excluded := combineConflicts(&g.recovery.reports)
 	ignored := (excluded | conflicts[g.self]) &^ (1 << g.self)
 	s.isExcluded = excluded.contains(g.self) || g.recovery.isContradictedByQuorum()
@@ -153,6 +159,7 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		}
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
 		s.recoveryTerm = max(s.recoveryTerm, report.recoveryTerm)
+		maxCheckpointIndex = max(maxCheckpointIndex, min(report.commit, report.last.index))
 		s.verifiedCount += int(encodeBool(report.isVerified))
 		s.reachedMarkCount += int(encodeBool(report.hasReachedMark))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
@@ -166,6 +173,10 @@ func (g *raftGroup) summarizeReports() reportSummary {
 	for member, report := range g.recovery.reports {
 		if report != nil && report.lacksWrites && report.last == s.floor && !ignored.contains(member) {
 			s.overruledMembers = append(s.overruledMembers, g.Members[member])
+		}
+		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) &&
+			report.detached.isAwaited(maxCheckpointIndex, g.recovery.isTrusted) {
+			s.detachedMembers = append(s.detachedMembers, g.Members[member])
 		}
 		switch {
 		case report == nil:
@@ -193,7 +204,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
-		return g.describeTrustedWait()
+		return g.describeTrustedWait(s)
 	case s.silentMembers != nil:
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
 	case s.rolledBackMembers != nil && g.recovery.hasEndangeredLog():
@@ -214,6 +225,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return g.describeRollbackWait(s.overruledMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
+	case s.detachedMembers != nil:
+		return fmt.Sprintf("a checkpoint for %s, or trust-disk: no other log has the last entries", g.host.FormatNodes(s.detachedMembers))
 	case s.floor.index == 0:
 		return g.describeBootstrapWait(preparedTerm)
 	}
@@ -221,7 +234,13 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 }
 
 // describeTrustedWait is describeReportWait after trust-disk, which gives up missing members, but not slow ones.
-func (g *raftGroup) describeTrustedWait() string {
+func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
+	if g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks {
+		return ""
+	}
+	if s.detachedMembers != nil {
+		return "a checkpoint for " + g.host.FormatNodes(s.detachedMembers)
+	}
 	var slowMembers []layout.NodeID
 	for member, report := range g.recovery.reports {
 		l := &g.set.links[g.getSetMember(member)]
@@ -230,7 +249,7 @@ func (g *raftGroup) describeTrustedWait() string {
 			slowMembers = append(slowMembers, g.Members[member])
 		}
 	}
-	if slowMembers == nil || g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks {
+	if slowMembers == nil {
 		return ""
 	}
 	return "replies from " + g.host.FormatNodes(slowMembers)
