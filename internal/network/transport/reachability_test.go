@@ -58,6 +58,18 @@ func TestTwoRelayRouteUsesRelaysWithinEachReplicaSet(t *testing.T) {
 	requireNoDuplicatesOrFailures(t, nodes...)
 }
 
+// The links form the chain 0-1-2-3, so the only link between the sets ends at node 3 and no second relay exists.
+func TestOneRelayRouteUsesRelayWithinReplicaSet(t *testing.T) {
+	nodes, _, _ := startTwoReplicaSets(t)
+	for i, cuts := range [][]layout.NodeID{{2, 3, 4, 5}, {3, 4, 5}, {0, 4, 5}, {0, 1, 4, 5}} {
+		nodes[i].cutLinks(cuts, cuts)
+	}
+	for _, pair := range [][2]int{{0, 2}, {2, 0}, {0, 3}, {3, 0}} {
+		sendUntilDelivered(t, nodes[pair[0]], nodes[pair[1]])
+	}
+	requireNoDuplicatesOrFailures(t, nodes...)
+}
+
 func TestTwoRelaysJoinNodesThatReachOnlyTheirOwnReplicaSets(t *testing.T) {
 	nodes, first, second := startTwoReplicaSets(t)
 	nodes[0].cutLinks(second, second)
