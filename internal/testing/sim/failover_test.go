@@ -246,6 +246,15 @@ func TestFailoverKeepsLatency(t *testing.T) {
 	}
 }
 
+// The seed once showed journal/late-resend-after-short-cut.md. A change of any message can give it another fault.
+func TestFailoverPassesPreviouslyFailingSeed(t *testing.T) {
+	const seed = 2131
+	f := newFailover(seed, newDefaultPlacement(t))
+	if result := f.runProtected(f.run); result.Err != nil {
+		t.Fatalf("seed %d failed %v", seed, result.Err)
+	}
+}
+
 // Three healthy members reach each other, but the leader hears from only two of them, which cannot commit without its disk.
 func TestLeaderWithFullDiskAndTwoFollowersTransfersLeadership(t *testing.T) {
 	runScenario(t, func(s *scenario) {
