@@ -23,6 +23,6 @@ index. An inventory group sends its position to the first order group, which log
 **Cost.** At most ten small log entries per second and stream, only after such writes, and one more reply status in peer protocol version 6. Copies of the two databases
 from different moments now need `trust-disk` even if only a decline lies between them.
 
-**Limit.** The position follows the answer, by a round trip or up to 100 ms, and waits while the payment group is down. That of an inventory group is
-not repeated if it is lost. A reboot onto old disks before it arrives is not detected, like that before a decision's delivery (`undetected_rollback_of_decline.py`, expected to fail).
+**Limit.** The position follows the answer, by a round trip or up to 100 ms, and waits while the payment group is down. That of an inventory group
+[is repeated](catalog-position-never-resent.md) until the first order group has it. A reboot onto old disks before it arrives is not detected, like that before a decision's delivery (`undetected_rollback_of_decline.py`, expected to fail).
 Closing that gap would make every answer, replay and read wait for the other database, which must not be needed to cancel a checkout or to read an order.

@@ -52,6 +52,7 @@ const (
 	// A HistoryItem starts the second batch, and is repeated by a ProgressTimer. It continues with a StreamStart.
 	HistoryItem
 	// A ProbeItem is all of the opening batch. It continues with the participant's last leadership that the coordinator knows.
+	// In a later batch it acknowledges a Progress.
 	ProbeItem
 )
 

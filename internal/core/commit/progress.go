@@ -12,7 +12,7 @@ const progressInterval = 100 * time.Millisecond
 // ProgressTimer schedules a leader's reports of its applied position. No tally covers a decline, a cancellation or a
 // catalog write, so only a peer that has logged a position beyond such a write can show that it was rolled back.
 type ProgressTimer struct {
-	// IsPending means that such a write follows the last report.
+	// IsPending makes Advance repeat the report. Its owner clears it once the delivery is certain.
 	IsPending bool
 	dueAt     time.Time
 }
@@ -26,8 +26,10 @@ func (t *ProgressTimer) Advance(now time.Time, history replication.History, repo
 		return t.dueAt
 	}
 	if point, isApplied := history.GetAppliedPoint(); isApplied { // Otherwise the next applied entry causes a call.
-		t.IsPending, t.dueAt = false, now.Add(progressInterval)
-		report(point)
+		t.dueAt = now.Add(progressInterval)
+		if report(point); t.IsPending {
+			return t.dueAt
+		}
 	}
 	return time.Time{}
 }

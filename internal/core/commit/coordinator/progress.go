@@ -14,6 +14,7 @@ func (l *leader) reportProgress(now time.Time) (wakeAt time.Time) {
 	for _, s := range l.streams {
 		if s.progress.IsPending && s.isReachable(now) {
 			wakeAt = message.GetEarlier(wakeAt, s.progress.Advance(now, l.terms.History, func(point replication.HistoryPoint) {
+				s.progress.IsPending = false
 				s.addItem(now, commit.StreamStart{Leadership: point}.Append([]byte{byte(commit.HistoryItem)}))
 			}))
 		}
@@ -24,11 +25,14 @@ func (l *leader) reportProgress(now time.Time) (wakeAt time.Time) {
 // receiveProgress logs an inventory group's position. The payment groups then learn of that entry, in case the inventory
 // group shares this group's disks.
 func (s *outgoingStream) receiveProgress(now time.Time, point replication.HistoryPoint) {
-	if !s.isOpen {
+	if !s.isOpen || point.Index <= max(s.reportedIndex, s.peerLeadership.Index) {
 		return
 	}
 	s.logPeerLeadership(point)
-	s.sendBatch(now) // While the stream is open, only the loss of a batch starts a comparison; see receivePosition.
+	// If that proposal is lost, the next opening's ProbeItem revokes this acknowledgement.
+	s.items = point.Append(append(s.items, byte(commit.ProbeItem)))
+	s.reportedIndex, s.acknowledgementNumber = point.Index, s.firstNumber+uint64(len(s.unanswered))
+	s.sendBatch(now)
 }
 
 func (c *Coordinator) scheduleProgressReport() {

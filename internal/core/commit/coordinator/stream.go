@@ -35,6 +35,8 @@ type outgoingStream struct {
 	peerLeadership replication.HistoryPoint
 	progress       commit.ProgressTimer
 	proposedLoss   schema.AcceptedLoss
+	// reportedIndex is the highest one of a commit.Progress. The batch acknowledgementNumber, unless that is 0, acknowledges it.
+	reportedIndex, acknowledgementNumber uint64
 
 	// items will form the next batch, at flushAt.
 	items           []byte
@@ -171,6 +173,9 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		return
 	}
 	switch index := header.Number - s.firstNumber; {
+	// Without that batch, the participant may lack reportedIndex too. Only an opening compares it.
+	case status == commit.Position && header.Number <= s.acknowledgementNumber:
+		s.observeLostBatch(now)
 	case status == commit.Position:
 		s.receivePosition(now, from, header, commit.ReadProvenance(reader))
 	case header.Term != l.term:
@@ -197,7 +202,7 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
-		if header.Number == commit.OpeningNumber+1 {
+		if header.Number == commit.OpeningNumber+1 && s.reportedIndex == 0 { // A reported point is later.
 			s.logPeerLeadership(s.peerLeadership)
 		}
 		s.markAnswered(now, index)

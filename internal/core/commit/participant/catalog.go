@@ -51,11 +51,11 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	default:
 		createdCount = p.createSKUs(request.Rows, version)
 	}
+	if code == schema.OK && (request.Operation == schema.PatchSKU || createdCount > 0) {
+		p.catalogProgress.hasNewWrite = true
+	}
 	if p.leader == nil {
 		return nil
-	}
-	if code == schema.OK && (request.Operation == schema.PatchSKU || createdCount > 0) {
-		p.leader.progress.IsPending = true
 	}
 	p.leader.leases.releaseLease(p.now, &request)
 	caller := p.leader.writers[0]

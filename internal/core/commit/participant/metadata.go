@@ -45,6 +45,8 @@ func (p *Participant) EncodeMetadata() []byte {
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	p.refundCount++ // A snapshot can contain refunds.
+	// The metadata does not say whether the last catalog write was acknowledged.
+	p.catalogProgress.hasNewWrite = !p.isPayment && len(metadata) > 0
 	reader := codec.NewReader(slices.Clone(metadata))
 	version := uint64(1)
 	p.terms.Reconciled, p.maintainer.MaintenanceState, p.saved = 0, schema.MaintenanceState{}, savedRows{}

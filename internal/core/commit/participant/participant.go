@@ -58,6 +58,7 @@ type Participant struct {
 	// hasCardPayments is set by a leader's first one, from which on PrefetchCommands collects authorizationLookups.
 	hasCardPayments      bool
 	authorizationLookups []authorizationLookup
+	catalogProgress      catalogProgress
 }
 
 // leadership is the state of one term as leader.
@@ -176,6 +177,7 @@ func (p *Participant) Apply(now time.Time, command []byte) {
 
 // FinishEntry implements replication.StateMachine.
 func (p *Participant) FinishEntry(index uint64) {
+	p.catalogProgress.finishEntry(index)
 	if p.saved.values != nil && p.laterRowStore != nil && index <= p.laterRowStore.GetLaterRowIndex() {
 		p.saved = savedRows{} // It may have a later row's value.
 	}
@@ -187,7 +189,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	if p.leader != nil {
 		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
 		wakeAt = message.GetEarlier(wakeAt, p.leader.leases.advance(now))
-		wakeAt = message.GetEarlier(wakeAt, p.leader.progress.Advance(now, p.terms.History, p.reportProgress))
+		wakeAt = message.GetEarlier(wakeAt, p.advanceProgress(now))
 	}
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)

@@ -44,15 +44,6 @@ func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
 	return l.positionsAt
 }
 
-// reportProgress sends point to all members of the first order group, whose leader may be unknown here.
-func (p *Participant) reportProgress(point replication.HistoryPoint) {
-	coordinator := p.layout.ListGroups(layout.Order)[0]
-	term, body := p.escrow.peekSource(coordinator.ID).term, point.Append(nil)
-	for _, member := range coordinator.Members {
-		p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator.ID)}, term, 0, commit.Progress, body)
-	}
-}
-
 func (p *Participant) getProvenance(coordinator layout.GroupID) commit.Provenance {
 	leadership := p.terms.History.GetPeerLeadership(coordinator)
 	// A payment group's tallies omit only the writes of the first release, which precede every known leadership.

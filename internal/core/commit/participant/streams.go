@@ -142,7 +142,7 @@ func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, it
 	case commit.HistoryItem:
 		p.applyStreamStart(coordinator, commit.ReadStreamStart(items))
 	case commit.ProbeItem:
-		replication.ReadHistoryPoint(items)
+		p.applyProbe(coordinator, replication.ReadHistoryPoint(items))
 	case commit.BarrierItem:
 		p.applyBarrier(s, schema.ReadBarrier(items))
 	case commit.AbortFormat1Item:
