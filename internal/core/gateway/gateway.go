@@ -25,6 +25,8 @@ type pendingCall struct {
 	submission *Submission
 	work       admission.Work
 	sentAt     instant
+	// confirmedAt is when the gateway first confirmed that the client waits, or 0. A later delay is no sign of congestion.
+	confirmedAt instant
 	// copiesExpireAt is when no copy can start any longer.
 	copiesExpireAt instant
 	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
@@ -164,7 +166,12 @@ func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 	if p := g.findPending(query.RequestID); p != nil && p.submission.origin != nil {
 		g.waitSender.SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
 	} else {
-		g.waitSender.SendReply(query, p != nil && !g.checkAbandoned(p))
+		isWaiting := p != nil && !g.checkAbandoned(p)
+		if isWaiting && p.confirmedAt == 0 {
+			f := g.getFlow(p)
+			p.confirmedAt, f.confirmedStart = g.now, max(f.confirmedStart, p.getStart())
+		}
+		g.waitSender.SendReply(query, isWaiting)
 	}
 }
 
@@ -294,6 +301,10 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 }
 
 func (g *Gateway) abandonCall(p *pendingCall) {
+	if p.confirmedAt != 0 || p.getStart() < g.getFlow(p).confirmedStart { // It may have waited for its customer's decline.
+		g.completeCall(p, schema.Response{Code: schema.Unavailable})
+		return
+	}
 	g.observeFailure(p)
 	credit, start := g.getCreditToLimit(p), p.getStart()
 	hadLateAnswer := g.lateAnswerAt > start && !g.getFlow(p).stall.explains(start)

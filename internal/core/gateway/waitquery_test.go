@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// The round trip is 350 ms, and every other checkout waits behind a decline. Each client gives up before its answer.
+func TestTimeoutsAfterConfirmationsShedNothing(t *testing.T) {
+	m := newQueueModel()
+	m.latency = 700 * time.Millisecond
+	firstID := m.gateway.firstID
+	var submissions []*Submission
+	for millisecond := range 1500 {
+		submissions = append(submissions, m.submitCheckouts(1))
+		if m.countsByCode[schema.Overloaded] > 0 {
+			t.Fatalf("the gateway shed a checkout at %d ms", millisecond)
+		}
+		if millisecond >= 350 && millisecond%2 == 0 {
+			m.gateway.answerWaitQuery(rpc.WaitQuery{RequestID: firstID + uint64(millisecond-350)})
+		}
+		if millisecond >= 500 {
+			submissions[millisecond-500].IsCancelled.Store(true)
+		}
+		m.run(time.Millisecond, 0, 100)
+	}
+}
