@@ -132,3 +132,33 @@ func TestInterruptedCauseStoresNoDeclineForShortRequests(t *testing.T) {
 		s.awaitOutcome(s.send(checkout), schema.OK)
 	})
 }
+
+// The vote on a third withdrawal declines the contended one, whose confirmation outlasts a deposit.
+func TestSharedShortageIsNotStoredAfterDeposit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.holdMessages(func(m message.Message) bool { return hasType(m, message.WaitQueries) && m.To.Node == s.client.id })
+		holdQuery := s.network.intercept
+		s.network.intercept = func(m message.Message) bool {
+			if !isVote(m) {
+				return holdQuery(m)
+			}
+			s.queue.push(s.now+60*time.Millisecond, &packet{s.nodes[m.To.Node], m, s.now})
+			return true
+		}
+		sendTransfer := func(operation schema.Operation, key string, from *node, pause time.Duration) *request {
+			r := s.newKeyed(operation, key)
+			r.Amount = initialBalance
+			s.sendCall(r, from)
+			s.runFor(pause)
+			return r
+		}
+		leader := s.getLeader(orderGroup)
+		sendTransfer(schema.Withdrawal, "first", leader, 50*time.Millisecond)
+		contended := sendTransfer(schema.Withdrawal, "contended", s.client, 45*time.Millisecond)
+		sendTransfer(schema.Withdrawal, "voter", leader, time.Millisecond)
+		s.awaitOutcome(sendTransfer(schema.Deposit, "deposit", leader, 0), schema.OK)
+		requireEqual("whether a query is held", len(s.held) > 0, true)
+		s.releaseMessages()
+		s.awaitOutcome(contended, schema.OK)
+	})
+}

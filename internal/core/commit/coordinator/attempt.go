@@ -75,7 +75,9 @@ type attempt struct {
 	createdCount   uint64
 	// voterSequence is that of the earliest attempt whose votes a decline may use.
 	voterSequence uint64
-	confirmation  confirmation
+	// creditCount is the customer's when the vote of another attempt has declined this one.
+	creditCount  uint32
+	confirmation confirmation
 	// lastCommitNumber is confirmer.commitCount after the last commit among this attempt and its cleared predecessors, or 0.
 	lastCommitNumber uint64
 
@@ -308,5 +310,6 @@ func (l *leader) declineTransaction(now time.Time, t *transaction, decline pendi
 	}
 	// A Hold can delay the proposal, and a parked or retrying transaction must not start another attempt meanwhile.
 	a.sku, a.voterSequence, t.isDecided = decline.sku, decline.voterSequence, true
+	a.creditCount = *l.getCreditCount(t)
 	l.concludeAttempt(a, decline.code)
 }

@@ -56,7 +56,7 @@ func (l *leader) findContendedRow(s *outgoingStream, name []byte) *contendedRow 
 }
 
 // observeShortage handles a vote on a debit that its row could not certainly cover. It runs before the vote concludes
-// its own attempt, so the declines precede every later commit of the customer, as that attempt's own would.
+// its own attempt, so no later commit of that attempt's customer has been proposed.
 func (l *leader) observeShortage(now time.Time, a *attempt, leg *leg, vote *commit.Vote) {
 	row := l.findContendedRow(leg.stream, vote.Detail)
 	if row != nil && row.maxAmount > vote.MaxQuantity {
@@ -100,6 +100,15 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 		row.maxAmount = max(row.maxAmount, debit.amount)
 		return false
 	})
+}
+
+func (l *leader) getCreditCount(t *transaction) *uint32 {
+	return &l.creditCounts[t.ownerHash%uint64(len(l.creditCounts))]
+}
+
+// isShortageOutdated reports whether a credit that the vote of another attempt did not count may precede the decline in the log.
+func (l *leader) isShortageOutdated(a *attempt) bool {
+	return a.code == schema.InsufficientFunds && a.voterSequence != a.sequence && a.creditCount != *l.getCreditCount(a.transaction)
 }
 
 // pendingDecline is a decline that no vote of its own transaction has caused. A card checkout keeps it until the payment

@@ -65,7 +65,7 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.needsConfirmation() && !l.confirmDecline(a) {
 		return
 	}
-	if l.isLimitDeclineOutdated(a) {
+	if l.isLimitDeclineOutdated(a) || l.isShortageOutdated(a) {
 		a.code, a.refusal = abortAttempt, schema.Expired // As without a confirmation, the gateways send the requests again.
 	}
 	if a.code == schema.OK && a.isDelivered { // releaseReservations has aborted it at the participants.
@@ -78,6 +78,9 @@ func (l *leader) proposeDecision(a *attempt) {
 		l.purchases.addCommit(t)
 		l.confirmer.commitCount++
 		a.lastCommitNumber = l.confirmer.commitCount
+	}
+	if a.code == schema.OK && (t.operation == schema.Deposit || t.operation == schema.Refund) {
+		*l.getCreditCount(t)++
 	}
 	l.proposer.Propose(l.buffer)
 	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)

@@ -32,6 +32,8 @@ type leader struct {
 	retryAt        time.Time
 	contendedRows  hashmap.Map[contendedRow]
 	delayedCredits []*transaction
+	// creditCounts counts the proposed deposits and refunds by customer hash. A collision costs only a retry.
+	creditCounts [4096]uint32
 	// blocked has the transactions for which isBlockedByCustomer was true.
 	blocked             []*transaction
 	exclusiveByCustomer hashmap.Map[attempt]
