@@ -6,6 +6,9 @@
 
 **Fix.** It discards the rest for up to 60 s and 64 MiB, and accepts an early end. All of 80 uploads by curl and 8 by Java then got their status.
 
-**Tests.** `TestRefusedUploadIsResetOnlyAtItsTimeout`, and two exchanges of `TestFramesDoNotDependOnHowInputIsSplit`, of which one used to expect the reset.
+The first fix kept the reset for `Expect: 100-continue`, where an independent tester (a model) saw curl lose 25 of 25 refusals.
+
+**Tests.** `TestRefusedUploadIsResetOnlyAtItsTimeout`, `TestRefusedExpectationIsResetOnlyAtItsTimeout`, `TestRefusedUploadIsResetAtItsSizeLimit`, and three exchanges of
+`TestFramesDoNotDependOnHowInputIsSplit`, of which two used to expect the reset.
 
 **Cost.** The node reads a whole refused upload from a client that does not stop it. The Go client does.

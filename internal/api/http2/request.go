@@ -226,7 +226,7 @@ func (s *Session) startRequest(st *stream, head *parsedHead, hasBody bool) {
 	s.flood.creditFrames(framesPerRequest)
 	st.remainingSize, st.isHead = head.ContentLength, string(head.Method) == http.MethodHead
 	if hasBody {
-		st.isReceiving, st.isStalled = true, head.expectsContinue
+		st.isReceiving = true
 		st.deadline = s.now.Add(s.pool.limits.GetRequestTimeout(head.ContentLength))
 		s.receivingCount++
 	}
@@ -235,8 +235,7 @@ func (s *Session) startRequest(st *stream, head *parsedHead, hasBody bool) {
 		return
 	}
 	st.receiver = receiver
-	if st.isStalled {
-		st.isStalled = false
+	if hasBody && head.expectsContinue {
 		s.sendHeaders(st.id, 0, &protocol.Response{StatusCode: http.StatusContinue})
 	}
 	if !hasBody {

@@ -29,7 +29,7 @@ var exchanges = map[string]struct {
 	"expectation": {func(f *fixture) {
 		f.sendRequest(1, "POST /", "expect", "100-continue")
 		f.sendRequest(3, "POST /refuse", "expect", "100-continue", "content-length", "1")
-	}, "1: 100; 3: 401; 3: refused.; 3: NO_ERROR"},
+	}, "1: 100; 3: 401; 3: refused."},
 	"refusal before a small and a large body": {func(f *fixture) {
 		f.sendRequest(1, "POST /refuse", "content-length", "1")
 		f.sendRequest(3, "POST /refuse", "content-length", "1000000")
@@ -151,6 +151,24 @@ func TestRefusedUploadIsResetOnlyAtItsTimeout(t *testing.T) {
 	f.expectFrames("1: 401; 1: refused." + strings.Repeat("; WINDOW_UPDATE", 100*maxFrameSize/(streamWindowSize/2)))
 	f.advanceTime(protocoltest.Limits.TransferTimeout)
 	f.expectFrames("1: NO_ERROR")
+}
+
+func TestRefusedExpectationIsResetOnlyAtItsTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.sendRequest(1, "POST /refuse", "expect", "100-continue")
+	f.expectFrames("1: 401; 1: refused.")
+	f.advanceTime(protocoltest.Limits.TransferTimeout)
+	f.expectFrames("1: NO_ERROR")
+}
+
+func TestRefusedUploadIsResetAtItsSizeLimit(t *testing.T) {
+	f := newFixture(t)
+	f.sendRequest(1, "POST /refuse")
+	content := strings.Repeat("x", maxFrameSize)
+	for i := range maxDiscardedSize/maxFrameSize + 1 {
+		f.sendData(1, false, content)
+		protocoltest.ExpectEqual(t, "whether the stream is reset", i == maxDiscardedSize/maxFrameSize, strings.Contains(f.readFrames(), "1: NO_ERROR"))
+	}
 }
 
 func TestFloodEndsTheConnection(t *testing.T) {

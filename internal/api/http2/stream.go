@@ -14,7 +14,7 @@ type stream struct {
 	id       uint32
 	// isReceiving lasts until the client's END_STREAM.
 	isReceiving, isClosed, hasResponse, isHead bool
-	// isStalled means that the client has timed out or awaits a 100, so the rest of the body may never come.
+	// isStalled means that the client has timed out, so the rest of the body may never come.
 	isStalled bool
 	// remainingSize is the rest of the request's Content-Length, or protocol.UnknownLength.
 	remainingSize      int64
