@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -22,7 +23,11 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
-const bootIDPath = "/proc/sys/kernel/random/boot_id"
+const (
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// ownerFileName is in the run directory. The file names the first node that has used the directory.
+	ownerFileName = "mark-owner"
+)
 
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
 func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Group) error) (err error) {
@@ -90,7 +95,35 @@ func (n *node) getMarkDirectory(bootIDPath string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("identify this boot: %w", err)
 	}
-	return filepath.Abs(filepath.Join(n.RunDirectory, fmt.Sprintf("boot-%s-generation-%d", bytes.TrimSpace(bootID), n.self.Generation)))
+	runDirectory, err := n.claimRunDirectory()
+	if err != nil {
+		return "", fmt.Errorf("create the run directory: %w", err)
+	}
+	return filepath.Abs(filepath.Join(runDirectory, fmt.Sprintf("boot-%s-generation-%d", bytes.TrimSpace(bootID), n.self.Generation)))
+}
+
+// claimRunDirectory returns a directory that no other node uses, because another log's mark shows a rollback. The first
+// node gets RunDirectory itself, where earlier releases have left their marks, and every other node a subdirectory.
+func (n *node) claimRunDirectory() (string, error) {
+	if err := os.MkdirAll(n.RunDirectory, 0o700); err != nil {
+		return "", err
+	}
+	identity, path := n.Name+"@"+n.config.ClusterID, filepath.Join(n.RunDirectory, ownerFileName)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", path, err)
+	}
+	owner, err := io.ReadAll(file)
+	if err == nil && len(owner) == 0 {
+		_, err = file.WriteString(identity)
+	} else if string(owner) != identity {
+		return filepath.Join(n.RunDirectory, identity), err
+	}
+	return n.RunDirectory, err
 }
 
 func (n *node) closeDisk() (err error) {
