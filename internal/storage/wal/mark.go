@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // The run directory has two marks. The current one follows the log's writes, and is the only one that can prove a disk.
@@ -20,6 +22,8 @@ const (
 	markSize            = 16 + 12 + 8 + 4
 	// provisionalBit is stored in the field FirstNeeded.
 	provisionalBit = 1 << 63
+	// firstProvisionalVersion is the first format version whose marks can have provisionalBit.
+	firstProvisionalVersion = 4
 )
 
 // markFields is the contents of a mark file, followed by a checksum.
@@ -109,6 +113,28 @@ func (r *recovery) selectMark(lineage lineageID, ancestors ancestry) error {
 		r.mark, r.isMarkPresent, r.isMarkConsistent = *selected, true, true
 	}
 	return errors.Join(err, previousErr)
+}
+
+// isKnownToBeOld reports whether a peer has proven a loss on this disk, or every group is still empty or rolled back.
+func (r *recovery) isKnownToBeOld() bool {
+	hasKnownLoss := func(group groupSummary) bool { return group.HardState.HasKnownLoss }
+	mayBeLatest := func(group groupSummary) bool {
+		return group.LastIndex > 0 && group.HardState.Damage != raftlog.RolledBack
+	}
+	return slices.ContainsFunc(r.groups, hasKnownLoss) || !slices.ContainsFunc(r.groups, mayBeLatest)
+}
+
+// makeMarkProvisional precedes the first header of the current version, after which no start would repeat it.
+func (r *recovery) makeMarkProvisional() error {
+	r.mark.isProvisional = true
+	switch {
+	case r.isMarkCurrent:
+		return saveMark(r.options.RunFiles, markFileName, r.mark)
+	case r.isMarkInherited:
+		r.isMarkInherited = false
+		return r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName)
+	}
+	return r.options.RunFiles.RemoveFile(earlierMarkFileName)
 }
 
 // announceLineage precedes the first header of a new lineage, so that a crash before or after it leaves the same evidence.

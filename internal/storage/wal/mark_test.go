@@ -101,3 +101,29 @@ func TestMarkDoesNotAccuseDiskThatReturnsFromAnotherMachine(t *testing.T) {
 		h.requireUnverifiedStart(disk, expected)
 	}
 }
+
+func TestVersion3MarkIsEvidenceOnlyIfItsDiskMayBeLatest(t *testing.T) {
+	for state, expected := range map[raftlog.HardState]raftlog.Damage{
+		{RecoveryTerm: 1, IsVerified: true, HasKnownLoss: true}: raftlog.Undamaged,
+		{RecoveryTerm: 1, Damage: raftlog.RolledBack}:           raftlog.Undamaged,
+		{RecoveryTerm: 1, IsVerified: true}:                     raftlog.RolledBack,
+		{RecoveryTerm: 1}:                                       raftlog.RolledBack,
+	} {
+		for _, isRevoked := range []bool{false, true} {
+			h, other := newMemoryHarness(t, 1)
+			h.appendEntry(verifiedState)
+			record := createEntryRecord(1, nil)
+			record.HardState = state
+			h.writeVersion3Log(nil, position{}, record)
+			if isRevoked {
+				requireNoError(t, RevokeMark(h.runFiles))
+			}
+			for range 2 {
+				if actual := h.reopen()[testGroups[0]].HardState; actual.IsVerified != (state.IsVerified && !isRevoked) {
+					t.Fatalf("IsVerified is %t after an upgrade of %+v with isRevoked %t", actual.IsVerified, state, isRevoked)
+				}
+			}
+			h.requireUnverifiedStart(other, expected)
+		}
+	}
+}

@@ -76,6 +76,11 @@ func (r *recovery) recoverLog() error {
 	}
 	reachesMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage && r.mark.Last.Sequence <= r.last.Sequence
 	isProven := reachesMark && r.isMarkCurrent && !r.isStartMissing() && r.damage == nil
+	if reachesMark && r.version < firstProvisionalVersion && r.isKnownToBeOld() {
+		if err := r.makeMarkProvisional(); err != nil {
+			return err
+		}
+	}
 	// A new lineage that has the marked writes takes over their evidence. Otherwise their mark would later accuse this log.
 	r.hasReachedMark = reachesMark && !r.mark.isProvisional
 	r.mayHaveServed = r.hasReachedMark
