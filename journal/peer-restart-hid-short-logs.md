@@ -7,8 +7,10 @@ started on old disks without a reboot, and served without a cancellation.
 
 **Cause.** Only memory recorded that a quorum of the payment logs had reached their marks. Without that, the payment group seemed to have returned to a copy too.
 
-**Fix.** The hard state has the flag. An unproven start clears it, so a copy of the disk cannot claim it.
+**Fix.** The hard state has `QuorumAtMarksTerm`, which travels in the trailers and counts until the next recovery of a majority. An unproven start clears it, so a copy of the disk cannot claim it.
 
-**Test.** `TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers` in the simulator.
+**Failed attempt.** A flag that each member stored for itself. The reboot of one machine, which then led again, still hid the rollback.
 
-**Cost.** One flag in the log format.
+**Tests.** `TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers` and `TestShortLogsAreRefusedAfterUnconfirmedPeersRebootInTurn` in the simulator.
+
+**Cost.** About one byte per log record and per message between members.

@@ -49,6 +49,7 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 		g.writeHardState()
 	}
 	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
+	g.raiseTerm(&state.QuorumAtMarksTerm, t.quorumAtMarksTerm)
 	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().term {
 		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
 		g.raiseReconciledTerm(t.reconciledTerm)
@@ -87,7 +88,7 @@ func (g *raftGroup) tickConfirmation() {
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
 	state := &g.log.hardState
-	current := Confirmation{RecoveryTerm: state.RecoveryTerm, HasQuorumAtMarks: state.HasQuorumAtMarks}
+	current := Confirmation{RecoveryTerm: state.RecoveryTerm, HasQuorumAtMarks: state.QuorumAtMarksTerm >= max(state.RecoveryTerm, 1)}
 	if state.IsUnconfirmed() {
 		current.IsPending, current.IsDiskTrusted, current.RestoredTerm = true, state.TrustedTerm >= state.RecoveryTerm, state.RestoredTerm
 		current.IsOverdue = g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks

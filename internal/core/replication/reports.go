@@ -271,9 +271,11 @@ func (g *raftGroup) adoptReports() {
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
 			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, bootstrappedTerm), 0
 		}
-		state.HasQuorumAtMarks = summary.reachedMarkCount >= quorumSize
 		state.ConfirmedTerm = min(state.ConfirmedTerm, summary.floor.term)
 		state.RaiseRecoveryTerm(summary.recoveryTerm)
+		if summary.reachedMarkCount >= quorumSize {
+			state.QuorumAtMarksTerm = state.RecoveryTerm
+		}
 		if state.RestoredTerm = summary.restoredTerm; g.isRestoredCopy(&summary) {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			state.RestoredTerm = term

@@ -33,15 +33,15 @@ type HardState struct {
 	TrustedTerm uint64
 	// RestoredTerm is the term of the latest known recovery from five disks that the marks showed to be old, or 0.
 	RestoredTerm uint64
+	// QuorumAtMarksTerm is the latest known RecoveryTerm at which a quorum had GroupLog.HasReachedMark, or 0.
+	// A copy of the disk must not claim that, so an unproven start clears it.
+	QuorumAtMarksTerm uint64
 	// HistoryID is the group's history ID as of Commit, or 0.
 	HistoryID uint64
 	// DiskEpochs has, for each member, the number of its latest known recovery.
 	DiskEpochs [layout.ReplicaCount]uint64
 	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven, and no operator has accepted that.
 	HasKnownLoss bool
-	// HasQuorumAtMarks means that a quorum had GroupLog.HasReachedMark at the last recovery from reports.
-	// A copy of the disk must not claim that, so an unproven start clears it.
-	HasQuorumAtMarks bool
 }
 
 // IsUnconfirmed reports whether the group may have recovered from old disks, as far as this replica knows.

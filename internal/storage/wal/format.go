@@ -69,11 +69,11 @@ type storedSummary struct {
 }
 
 // extensionCount is the number of fields of raftlog.HardState that version 4 adds.
-const extensionCount = 5 + layout.ReplicaCount
+const extensionCount = 6 + layout.ReplicaCount
 
 func listExtensions(s *raftlog.HardState) [extensionCount]*uint64 {
 	return [...]*uint64{
-		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &s.RestoredTerm, &s.HistoryID,
+		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &s.RestoredTerm, &s.QuorumAtMarksTerm, &s.HistoryID,
 		&s.DiskEpochs[0], &s.DiskEpochs[1], &s.DiskEpochs[2], &s.DiskEpochs[3], &s.DiskEpochs[4],
 	}
 }
@@ -217,8 +217,7 @@ const (
 	flagRecoveryTerm = 1 << 4
 	flagKnownLoss    = 1 << 5
 	// flagExtensions marks a record in which listExtensions follow the RecoveryTerm.
-	flagExtensions    = 1 << 6
-	flagQuorumAtMarks = 1 << 7
+	flagExtensions = 1 << 6
 )
 
 func encodeFlags(state raftlog.HardState) uint64 {
@@ -229,16 +228,13 @@ func encodeFlags(state raftlog.HardState) uint64 {
 	if state.HasKnownLoss {
 		flags |= flagKnownLoss
 	}
-	if state.HasQuorumAtMarks {
-		flags |= flagQuorumAtMarks
-	}
 	return flags
 }
 
 func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
 	return raftlog.HardState{
 		Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, HasKnownLoss: flags&flagKnownLoss != 0,
-		Damage: raftlog.Damage(flags >> damageShift & damageMask), HasQuorumAtMarks: flags&flagQuorumAtMarks != 0,
+		Damage: raftlog.Damage(flags >> damageShift & damageMask),
 	}
 }
 

@@ -96,7 +96,7 @@ func (r *recovery) recoverLog() error {
 		}
 		for i := range r.groups {
 			state := &r.groups[i].HardState
-			state.IsVerified, state.HasQuorumAtMarks = false, false
+			state.IsVerified, state.QuorumAtMarksTerm = false, 0
 		}
 	} else if err := r.mergeSavedEpochs(); err != nil {
 		return err
