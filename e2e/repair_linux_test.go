@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
@@ -72,5 +73,27 @@ func TestNodeThatStartsOnFullDiskReportsItAndStops(t *testing.T) {
 	c.RequireNoError(os.Remove(fillerPath))
 	c.RequireReady()
 	c.waitForProgress()
+	c.checkHistory()
+}
+
+func TestClusterRecoversFromPowerFailureBesideFullDisk(t *testing.T) {
+	const name = "order-5"
+	c := startCheckedCluster(t, clustertest.Options{})
+	directory := c.GetDataDirectory(name)
+	c.RequireNoError(c.Kill(name))
+	c.requireCommitted(c.newProbeCheckouts())
+	c.mountSmallDisk(name, directory)
+	// A real reboot changes the boot ID, so the node must rewrite this file.
+	path := filepath.Join(directory, "mark-path")
+	markPath, err := os.ReadFile(path)
+	c.RequireNoError(err)
+	c.RequireNoError(os.WriteFile(path, []byte(strings.Replace(string(markPath), "boot-", "last-", 1)), 0o600))
+	fillerPath := c.fillSmallDisk(directory)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
+	c.waitForStatusText(syscall.ENOSPC.Error(), name)
+	c.requireCommitted(c.newProbeCheckouts())
+	c.RequireNoError(os.Remove(fillerPath))
+	c.RequireReady()
 	c.checkHistory()
 }

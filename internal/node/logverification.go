@@ -52,7 +52,7 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 	if filepath.IsAbs(string(previous)) {
 		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
-	return n.directory.ReplaceFile(markPathFileName, []byte(markDirectory))
+	return n.directory.OverwriteFile(markPathFileName, []byte(markDirectory)) // A torn path only revokes the mark again.
 }
 
 // inheritMarks creates markDirectory from that of another generation in this boot, whose mark can still show a loss.

@@ -102,8 +102,9 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	// The new header voids whatever follows the valid prefix. A proven log can start without it on a full disk, because
-	// Append retries.
-	if err := r.startSegment(); err != nil && !isProven {
+	// Append retries. So can an undamaged log without a mark: it has no evidence to store, and its next start is unproven too.
+	canDeferHeader := isProven || len(r.segments) > 0 && !r.isMarkPresent && r.damage == nil
+	if err := r.startSegment(); err != nil && !canDeferHeader {
 		return err
 	}
 	if reachesMark && r.isMarkInherited {
