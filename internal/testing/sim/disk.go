@@ -33,6 +33,8 @@ type disk struct {
 	// isDamaged has the groups whose replicas were damaged and are not yet durably verified again. A disk starts that
 	// way, because no peer can tell one that has never joined from one that was emptied.
 	isDamaged map[layout.GroupID]bool
+	// logBaseIndexes has the start of each group's log as of the last process start, in the order of node.hosted.
+	logBaseIndexes []uint64
 	// hasServed is set by each write of a verified replica of a confirmed group.
 	hasServed bool
 }
@@ -49,6 +51,7 @@ const (
 
 func newDisk(hosted []*layout.Group) disk {
 	d := disk{diskImage: diskImage{logFiles: wal.NewMemoryFileSystem()}, runFiles: wal.NewMemoryFileSystem(), isDamaged: map[layout.GroupID]bool{}}
+	d.logBaseIndexes = make([]uint64, len(hosted))
 	for _, group := range hosted {
 		d.stores, d.isDamaged[group.ID] = append(d.stores, state.NewMemoryStore()), true
 	}
@@ -87,8 +90,16 @@ func (n *node) canDamage() bool {
 				otherCount++
 			}
 		}
-		return otherCount >= maxDamagedCount
+		// A verified log can still lack its store, and nothing can recover from the loss of all five stores.
+		return otherCount >= maxDamagedCount || !slices.ContainsFunc(group.Members[:], func(member layout.NodeID) bool {
+			return member != n.id && n.nodes[member].hasUsableStore(group)
+		})
 	})
+}
+
+func (n *node) hasUsableStore(group *layout.Group) bool {
+	i := slices.Index(n.hosted, group)
+	return !n.disk.isDamaged[group.ID] && n.disk.stores[i].GetCheckpoint().Index >= n.disk.logBaseIndexes[i]
 }
 
 // damageDisk changes the disk of a stopped node. The real store sets a corrupt directory aside, so it becomes empty.
@@ -135,8 +146,9 @@ func (p *process) openDisk(options *core.Options) error {
 	if err != nil {
 		return err
 	}
-	for _, group := range p.hosted {
+	for i, group := range p.hosted {
 		stored := storedLogs[group.ID]
+		p.disk.logBaseIndexes[i] = stored.BaseIndex
 		p.logs[group.ID] = logView{
 			isVerified: stored.HardState.IsVerified, isConfirmed: !stored.HardState.IsUnconfirmed(), lastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
 			commitIndexAtStart: uint64(len(p.groups[group.ID].committed)),
