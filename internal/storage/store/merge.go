@@ -58,6 +58,9 @@ func selectMergeInputs(files []*file) []*file {
 		if slices.ContainsFunc(files, func(f *file) bool { return f.isMerging }) {
 			return nil
 		}
+		if inputs := selectDuplicateFiles(files); inputs != nil {
+			return inputs
+		}
 		maxSize = max(minRecordFileSize, sumFileSizes(files)/recordFileCount)
 	}
 	for start := range files {
@@ -71,6 +74,30 @@ func selectMergeInputs(files []*file) []*file {
 			if totalWeight >= ratio*maxWeight {
 				return files[start : start+i+1]
 			}
+		}
+	}
+	return nil
+}
+
+// selectDuplicateFiles returns adjacent intact files with one span, of which the first and the last share a row, or
+// nil. A repair produces them when it fetches the rows of an earlier partial repair again. The span alone proves
+// nothing, because all files of BuildStore have the same.
+func selectDuplicateFiles(files []*file) []*file {
+	// fileIndexes has the lowest and the highest key of each file since the span last changed.
+	fileIndexes := map[string]int{}
+	for i, f := range files {
+		isExcluded := len(f.Ranges) == 0 || f.GetDamage() != nil
+		if isExcluded || i > 0 && (f.baseIndex != files[i-1].baseIndex || f.lastIndex != files[i-1].lastIndex) {
+			clear(fileIndexes)
+		}
+		if isExcluded {
+			continue
+		}
+		for _, key := range [][]byte{f.Ranges[0].First, f.Ranges[len(f.Ranges)-1].Last} {
+			if start, isFound := fileIndexes[string(key)]; isFound && start < i {
+				return files[start : i+1]
+			}
+			fileIndexes[string(key)] = i
 		}
 	}
 	return nil

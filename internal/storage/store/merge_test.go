@@ -44,3 +44,15 @@ func TestMergesBoundFileCountAndRewrites(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeRecordFilesOfOneSpanAreMergedOnlyIfTheyShareRows(t *testing.T) {
+	var files []*file
+	for _, keys := range []string{"ad", "cf", "gg", "hk", "ik", "lm"} {
+		f := &file{fileInfo: fileInfo{table: state.Outcomes}, File: new(sstable.File)}
+		f.Size, f.Ranges = 2*minRecordFileSize, []sstable.KeyRange{{First: []byte(keys[:1]), Last: []byte(keys[1:])}}
+		files = append(files, f)
+	}
+	if inputs := selectMergeInputs(files); len(inputs) != 2 || inputs[0] != files[3] {
+		t.Fatalf("selected %d files, expected the 2 with key k", len(inputs))
+	}
+}

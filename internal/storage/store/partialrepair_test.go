@@ -269,3 +269,37 @@ func TestIndexIsRepairedPartially(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedPartialRepairsKeepOneCopyOfRecords(t *testing.T) {
+	write := func(store state.Store, _ uint64) {
+		random := rand.NewChaCha8([32]byte{})
+		for number := range 1000 {
+			value := make([]byte, 1000)
+			_, _ = random.Read(value)
+			store.Put(state.Outcomes, fmt.Appendf(nil, "%08d", number), value)
+		}
+	}
+	store, model := createTrackedStore(t, 1, write, nil)
+	peer, _ := createTrackedStore(t, 1, write, nil)
+	intactPeer, _ := createTrackedStore(t, 1, write, nil)
+	flipBit(t, peer.directory.fileSystem, "000001.sst", 100)
+	fileSize := sumFileSizes(store.reader.version.files[state.Outcomes])
+	requireCopyCount := func(expected int64) {
+		t.Helper()
+		waitForMerges(store)
+		if size := sumFileSizes(store.reader.version.files[state.Outcomes]); (size+fileSize/2)/fileSize != expected {
+			t.Fatalf("the table has %d bytes, expected about %d times %d", size, expected, fileSize)
+		}
+	}
+	store = reopenWithoutFile(t, store, 0)
+	for range 3 {
+		failRepairs(t, store, peer, 1)
+		requireCopyCount(2) // The missing file counts too.
+		requireNoError(t, store.directory.Close())
+		store = openTestStore(t, store.directory.fileSystem, Options{})
+	}
+	requireNoError(t, store.Repair(listRepairSources(intactPeer), 1))
+	requireCopyCount(1)
+	requireNoError(t, errors.Join(store.verifyFiles(), store.GetDamage()))
+	requireExactRowsOrErrors(t, []*Store{store}, model, state.Outcomes)
+}
