@@ -56,7 +56,7 @@ func (n *node) sendSnapshot(ctx context.Context, request replication.SendSnapsho
 
 func (s *hostedStore) receiveSnapshot(from layout.NodeID, leaderTerm uint64, stream io.ReadWriter) (err error) {
 	event := replication.SnapshotReceived{From: from, LeaderTerm: leaderTerm}
-	event.Snapshot, err = s.transferSlot.runTransfer(leaderTerm, stream, s.ReadSnapshot)
+	event.Snapshot, err = s.transferSlot.runTransfer(pushSnapshot, leaderTerm, stream, s.ReadSnapshot)
 	if errors.Is(err, errOtherTransfer) {
 		return err
 	}
@@ -86,7 +86,7 @@ func (s *hostedStore) pullSnapshot(ctx context.Context, event replication.Snapsh
 	for _, openStream := range s.listSources(ctx, pullSnapshot) {
 		stream, err := openStream()
 		if err == nil {
-			event.Snapshot, err = s.transferSlot.runTransfer(event.LeaderTerm, stream, s.ReadSnapshot)
+			event.Snapshot, err = s.transferSlot.runTransfer(pullSnapshot, event.LeaderTerm, stream, s.ReadSnapshot)
 			_ = stream.Close() // The snapshot marks its own end.
 		}
 		if err == nil {
