@@ -37,6 +37,7 @@ type hostedStore struct {
 	group           *layout.Group
 	transferSlot    transferSlot
 	failedTransfers chan failedTransfer
+	sourceBackoff   sourceBackoff
 }
 
 // failedTransfer has the event that a complete transfer would have caused, without its snapshot.
@@ -82,7 +83,8 @@ func (s *hostedStore) listSources(ctx context.Context, kind streamKind) (sources
 	header := streamHeader{kind, s.group.ID, status.Term, status.AppliedIndex}
 	for _, i := range rand.Perm(len(s.group.Members)) {
 		if member := s.group.Members[i]; member != s.node.self.ID {
-			sources = append(sources, func() (io.ReadWriteCloser, error) { return s.node.openStream(ctx, member, header) })
+			source := func() (io.ReadWriteCloser, error) { return s.node.openStream(ctx, member, header) }
+			sources = append(sources, func() (io.ReadWriteCloser, error) { return s.sourceBackoff.openStream(i, source) })
 		}
 	}
 	return sources
