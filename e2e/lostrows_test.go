@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/history"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 // createFillerRows creates accounts and SKUs that fill several blocks and precede the probe rows. The results are sorted.
@@ -190,10 +192,21 @@ func TestListCrossesBadBlocksBeforeOneThatNoReplicaHas(t *testing.T) {
 		}
 	}
 	c.restartNodes(nodes...)
-	clustertest.WaitUntil(t, "the list is served", func() error {
-		if actual := listAccounts(); actual != expected {
-			return fmt.Errorf("the response is %.300s", actual)
+	clustertest.WaitUntil(t, "each listed account is served", func() error {
+		for i := 0; i < listedCount; i += 20 {
+			url := c.getURL(c.RequireNodes("database:order")[0]) + "/v1/customers/" + customers[i] + "/account"
+			if response, text := sendAPIRequest(t, http.MethodGet, url, c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusOK {
+				return fmt.Errorf("the lookup of %s returned %d: %s", customers[i], response.StatusCode, text)
+			}
 		}
 		return nil
 	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	c.RequireNoError(operator.WaitUntil(ctx, func() error {
+		if actual := listAccounts(); actual != expected {
+			return fmt.Errorf("the accounts are readable, but the list is %.300s", actual)
+		}
+		return nil
+	}))
 }
