@@ -10,8 +10,8 @@ import (
 // Groups pass a backup's barrier at different times. If one acknowledged a write after its barrier, the client's next write
 // could still precede another group's. So each leader logs no write from its barrier until the command has seen all barriers.
 
-// maxPauseTimeout bounds the delay that a failed command can cause.
-const maxPauseTimeout = time.Minute
+// MaxPauseTimeout bounds the delay that a failed command can cause.
+const MaxPauseTimeout = time.Minute
 
 // pause is the state of one leader. One that ends with its term or at its deadline is not completed, and the command starts again.
 type pause struct {
@@ -38,7 +38,7 @@ func (m *Maintainer) startPause(now time.Time, proposer *replication.Proposer, a
 	if id == m.pause.id && proposer.GetTerm() == m.pause.term || action.Number <= m.Barrier.Epoch {
 		return
 	}
-	m.pause = pause{id: id, epoch: action.Number, term: proposer.GetTerm(), deadline: now.Add(min(action.Timeout, maxPauseTimeout))}
+	m.pause = pause{id: id, epoch: action.Number, term: proposer.GetTerm(), deadline: now.Add(min(action.Timeout, MaxPauseTimeout))}
 	proposer.ConfirmRead(func(time.Time, bool) {
 		if m.pause.id == id && m.pause.epoch <= m.Barrier.Epoch { // The barrier was already proposed, and perhaps later writes.
 			m.pause.deadline, m.pause.completedID = time.Time{}, 0

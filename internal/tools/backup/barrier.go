@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/concurrent"
@@ -67,6 +68,11 @@ func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isC
 		return false, err
 	}
 	pause := schema.Maintenance{Action: schema.StartPause, BackupID: 1 + rand.Uint64N(math.MaxUint64), Number: b.epoch, Timeout: timeout}
+	defer func() {
+		if err != nil {
+			b.abortPause(ctx, groups, pause)
+		}
+	}()
 	sendPause := func(ctx context.Context, group *layout.Group) (err error) {
 		state, err := b.maintain(ctx, group, pause)
 		b.states[group.ID].CompletedPauseID = state.CompletedPauseID
@@ -84,6 +90,18 @@ func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isC
 		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
 	}
 	return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return b.states[group.ID].CompletedPauseID != pause.BackupID }), nil
+}
+
+// abortPause resumes the writes of groups, also if ctx is cancelled. It ignores errors, because a pause ends at its timeout too.
+func (b *backupRun) abortPause(ctx context.Context, groups []*layout.Group, pause schema.Maintenance) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pause.Timeout)
+	defer cancel()
+	pause.Action = schema.EndPause
+	var requests sync.WaitGroup
+	for _, group := range groups {
+		requests.Go(func() { _, _ = b.maintain(ctx, group, pause) })
+	}
+	requests.Wait()
 }
 
 // waitForBarrier starts an order group's barrier, in several steps if its epoch is far behind. An inventory group gets it from them.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
@@ -23,6 +26,10 @@ type slowMemberGroup struct {
 	pausedAt      time.Time
 	pauseTimeout  time.Duration
 	pauseDuration time.Duration
+	// startCount and endCount are the numbers of StartPause and EndPause requests.
+	startCount, endCount int
+	// onAction, if set, runs after each action and before its response.
+	onAction func(schema.Action)
 }
 
 func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -32,15 +39,21 @@ func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	g.mutex.Lock()
-	switch action, _ := schema.DecodeMaintenance(request.Argument); action.Action {
+	action, _ := schema.DecodeMaintenance(request.Argument)
+	switch action.Action {
 	case schema.StartPause:
-		g.pausedAt, g.pauseTimeout = time.Now(), action.Timeout
+		g.pausedAt, g.pauseTimeout = time.Now(), min(action.Timeout, commit.MaxPauseTimeout)
+		g.startCount++
 	case schema.StartBackup:
 		g.state.Barrier.Epoch = action.Number
 	case schema.EndPause:
+		g.endCount++
 		if g.pauseDuration = time.Since(g.pausedAt); g.pauseDuration < g.pauseTimeout {
 			g.state.CompletedPauseID = action.BackupID
 		}
+	}
+	if g.onAction != nil {
+		g.onAction(action.Action)
 	}
 	response := httptest.NewRecorder()
 	response.Body.Write(g.state.Append(nil))
@@ -51,25 +64,25 @@ func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response.Result(), nil
 }
 
-// measurePause passes a barrier in a slowMemberGroup whose members have the one-digit ports.
-func measurePause(t *testing.T, ports string) (time.Duration, error) {
+// measurePause passes a barrier in group, whose members have the one-digit ports.
+func measurePause(ctx context.Context, group *slowMemberGroup, ports string) (time.Duration, error) {
 	access := operator.AdminAccess{Config: new(config.Config)}
 	for _, port := range ports {
 		access.Config.Nodes = append(access.Config.Nodes, config.Node{APIAddress: "localhost:" + string(port)})
 	}
-	group, transport := new(slowMemberGroup), new(http.Transport)
+	transport := new(http.Transport)
 	transport.RegisterProtocol("http", group)
 	b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: &Cluster{
 		config: access.Config, client: access.NewClient(transport, time.Minute), failureCounts: make([]atomic.Uint32, 1),
 		layout: layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0),
 	}}
-	err := b.startBarrier(t.Context())
+	err := b.startBarrier(ctx)
 	return group.pauseDuration, err
 }
 
 func TestPauseDoesNotWaitForSlowMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if duration, err := measurePause(t, "01234"); err != nil || duration >= firstPauseTimeout {
+		if duration, err := measurePause(t.Context(), new(slowMemberGroup), "01234"); err != nil || duration >= firstPauseTimeout {
 			t.Errorf("the barrier returned the error %v after a pause of %v, expected under %v", err, duration, firstPauseTimeout)
 		}
 	})
@@ -77,9 +90,42 @@ func TestPauseDoesNotWaitForSlowMember(t *testing.T) {
 
 func TestPauseCompletesIfAllMembersAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, err := measurePause(t, "00000"); err != nil {
-			t.Error(err)
+		group := new(slowMemberGroup)
+		duration, err := measurePause(t.Context(), group, "00000")
+		if err != nil || group.startCount > 3 {
+			t.Errorf("the barrier returned the error %v after %d pauses, expected no error after at most 3", err, group.startCount)
+		}
+		if group.pauseTimeout > 3*duration {
+			t.Errorf("a pause of %v had the timeout %v, expected at most %v", duration, group.pauseTimeout, 3*duration)
 		}
 		time.Sleep(time.Minute) // The requests to the other members end.
 	})
+}
+
+func TestPauseTimeoutIsBoundedOverFastPaths(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const documentedTimeout = 4 * time.Second
+		group := new(slowMemberGroup)
+		group.onAction = func(schema.Action) { group.state.CompletedPauseID = 0 } // As after a leader change.
+		if _, err := measurePause(t.Context(), group, "12345"); err == nil || group.pauseTimeout != documentedTimeout {
+			t.Errorf("the barrier returned the error %v with the last timeout %v, expected an error and %v", err, group.pauseTimeout, documentedTimeout)
+		}
+	})
+}
+
+func TestInterruptedBackupEndsPause(t *testing.T) {
+	for _, lastAction := range []schema.Action{schema.StartPause, schema.StartBackup} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			group := &slowMemberGroup{onAction: func(action schema.Action) {
+				if action == lastAction {
+					cancel()
+				}
+			}}
+			if _, err := measurePause(ctx, group, "12345"); !errors.Is(err, context.Canceled) || group.endCount == 0 {
+				t.Errorf("a cancellation at action %d gave the error %v and %d EndPause requests, expected context.Canceled and at least 1", lastAction, err, group.endCount)
+			}
+		})
+	}
 }
