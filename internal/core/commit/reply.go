@@ -36,6 +36,8 @@ type Opening struct {
 	LacksLeadership bool
 	// LastAttempt is the highest one whose prepare the participant has had, or zero.
 	LastAttempt schema.AttemptID
+	// HasAdoptedBackupID means that BackupID is from a StreamStart of any coordinator, and not from a restore.
+	HasAdoptedBackupID bool
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
@@ -44,6 +46,7 @@ type Opening struct {
 func (o *Opening) Append(buffer []byte) []byte {
 	buffer = o.Provenance.Append(o.Consent.Append(o.Tally.Append(buffer)))
 	buffer = o.LastAttempt.Append(codec.AppendBool(o.OwnLeadership.Append(buffer), o.LacksLeadership))
+	buffer = codec.AppendBool(buffer, o.HasAdoptedBackupID)
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -54,6 +57,7 @@ func (o *Opening) Append(buffer []byte) []byte {
 func ReadOpening(reader *codec.Reader) Opening {
 	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Provenance: ReadProvenance(reader)}
 	o.OwnLeadership, o.LacksLeadership, o.LastAttempt = replication.ReadHistoryPoint(reader), reader.ReadBool(), schema.ReadAttemptID(reader)
+	o.HasAdoptedBackupID = reader.ReadBool()
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

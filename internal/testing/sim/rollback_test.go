@@ -37,8 +37,8 @@ func (s *scenario) copyRunningGroup(group layout.GroupID) groupCopy {
 }
 
 func (s *scenario) copyCluster() (copies []groupCopy) {
-	for _, group := range scenarioGroups {
-		copies = append(copies, s.copyGroup(group))
+	for _, group := range s.layout.Groups {
+		copies = append(copies, s.copyGroup(group.ID))
 	}
 	return copies
 }

@@ -27,7 +27,7 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	case opening.LastAttempt.Sequence == commit.UnknownSequence:
 		loss.From = schema.AttemptID{Term: opening.LastAttempt.Term + 1}
 	}
-	isRecorded = slices.ContainsFunc(l.losses, func(other schema.AcceptedLoss) bool {
+	isRecorded = slices.ContainsFunc(s.listLosses(), func(other schema.AcceptedLoss) bool {
 		other.To = loss.To // An earlier leader may have recorded it.
 		return other == loss
 	})
@@ -36,6 +36,18 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 		l.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
 	}
 	return isRecorded
+}
+
+// listLosses returns the recorded losses of this stream. Those that a backup carried belong to another cluster.
+func (s *outgoingStream) listLosses() []schema.AcceptedLoss {
+	l := s.leader
+	return slices.DeleteFunc(slices.Clone(l.losses), func(loss schema.AcceptedLoss) bool {
+		return loss.To.Term <= l.maintainer.RestoredTerm || loss.Participant != schema.NewGroupSpan(&l.layout.Groups[s.group])
+	})
+}
+
+func (s *outgoingStream) hasRecordedMissingRestore() bool {
+	return slices.ContainsFunc(s.listLosses(), func(loss schema.AcceptedLoss) bool { return loss.From == schema.AttemptID{} })
 }
 
 // dropCreditOfLostCharge makes a refund retry without its credit if the payment group's vote is that it has no charge.

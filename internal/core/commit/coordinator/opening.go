@@ -58,7 +58,9 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 	}
 	comparison := l.compareProvenance(s.group, opening.Provenance)
 	comparison.Coordinator, comparison.Participant = l.tallies[s.group], opening.Tally
-	lacksRestore := comparison.ParticipantLoss == commit.MissingRestore && l.maintainer.RestoredTerm != 0
+	// Another coordinator's stream may have ended the mismatch before this group logged its loss.
+	lacksRestore := l.maintainer.RestoredTerm != 0 && l.getRestoredBackupID() != 0 &&
+		(comparison.ParticipantLoss == commit.MissingRestore || opening.HasAdoptedBackupID && !s.hasRecordedMissingRestore())
 	if opening.LacksLeadership {
 		comparison.ParticipantLoss = commit.MissingLeadership
 	}
