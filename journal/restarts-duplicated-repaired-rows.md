@@ -7,7 +7,7 @@ after four starts, and stayed so after the complete repair. This was a regressio
 
 **Fix.** Adjacent intact files of records with the same log span and the same first or last key are merged, whatever their size. The other tables' merges already bound their copies.
 
-**Wrong guess.** A first version merged all files of a span if any overlapped. But all files of a migrated or restored store share one span, so it could have rewritten a whole table.
+**Wrong guess.** A first version merged all files of a span if any overlapped. But all files of a migrated store share one span, so it could have rewritten a whole table.
 
 **Test.** `TestRepeatedPartialRepairsKeepOneCopyOfRecords` fails without the fix.
 
