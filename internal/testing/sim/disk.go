@@ -90,16 +90,27 @@ func (n *node) canDamage() bool {
 				otherCount++
 			}
 		}
-		// A verified log can still lack its store, and nothing can recover from the loss of all five stores.
-		return otherCount >= maxDamagedCount || !slices.ContainsFunc(group.Members[:], func(member layout.NodeID) bool {
-			return member != n.id && n.nodes[member].hasUsableStore(group)
-		})
+		return otherCount >= maxDamagedCount || n.hasLastUsableCheckpoint(group)
 	})
 }
 
-func (n *node) hasUsableStore(group *layout.Group) bool {
-	i := slices.Index(n.hosted, group)
-	return !n.disk.isDamaged[group.ID] && n.disk.stores[i].GetCheckpoint().Index >= n.disk.logBaseIndexes[i]
+// hasLastUsableCheckpoint covers the verified logs that still lack their stores. With more than maxDamagedCount unusable
+// replicas, a group must recover only if another member has reached the start of their logs.
+func (n *node) hasLastUsableCheckpoint(group *layout.Group) bool {
+	var unusableCount int
+	var requiredIndex, reachedIndex uint64
+	for _, member := range group.Members {
+		d, i := &n.nodes[member].disk, slices.Index(n.nodes[member].hosted, group)
+		switch index := d.stores[i].GetCheckpoint().Index; {
+		case member == n.id:
+			requiredIndex = max(requiredIndex, index)
+		case d.isDamaged[group.ID] || index < d.logBaseIndexes[i]:
+			unusableCount, requiredIndex = unusableCount+1, max(requiredIndex, d.logBaseIndexes[i])
+		default:
+			reachedIndex = max(reachedIndex, index)
+		}
+	}
+	return unusableCount >= maxDamagedCount && reachedIndex < requiredIndex
 }
 
 // damageDisk changes the disk of a stopped node. The real store sets a corrupt directory aside, so it becomes empty.
