@@ -11,7 +11,8 @@ Recomputing `supplied` from the records was rejected: a backup has no records of
 
 **Cost.** The metadata of checkpoints has version 3, with each stream's highest attempt.
 
-**Limits.** The keys are not listed if the order group lost them, or if the participant's copy is from an earlier release. A write whose
-prepare waited behind a later one at the moment of the copy is only counted. `e2e/testdata/knownissues/audit_counts_lost_deposit.py` shows the first case, and is expected to fail.
+**Limits.** The keys are not listed if the order group lost them. A write whose
+prepare [waited behind a later one](accepted-loss-omitted-deferred-prepares.md) at the moment of the copy is only counted. `e2e/testdata/knownissues/audit_counts_lost_deposit.py` shows the first case, and is expected to fail.
+A participant's copy from an earlier release also had no keys listed, until [a later fix](audit-omitted-losses-of-upgrade-copy.md).
 
 **Test.** `TestAuditListsEveryCommitOfAcceptedLoss`.

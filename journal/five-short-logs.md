@@ -11,8 +11,7 @@ at every comparison. That also stopped a payment group from serving old balances
 **Failed attempts.** Waiting before the first election would have ended the `rolled_back` report on the peers. A flag that spread to
 all members outlived the return of the latest disks (1 of 600 random runs), so it now follows the leader's log.
 
-**Limit.** After a reboot the marks are gone. If the lost part has only declines, creations or patches, every disk equals one of
-a cluster that never got those requests, so no fix exists short of storing each of them in both databases.
-If the peers have rebooted before they saw the short logs, the disks equal a consistent copy, which must serve.
+**Limit.** After a reboot the marks are gone. A loss of only declines, creations or patches then went undetected, as it did if the peers had rebooted
+before they saw the short logs. [A later fix](rollback-of-unshared-writes.md) detects both, once another group has learned those writes' log position.
 
 **Tests.** `TestFiveShortLogsRefuseWithoutLostCommit`, `TestRolledBackOrderGroupConfirmsNoParticipant`, `TestConsistentCopyServesWhicheverSetsHaveRebooted`.
