@@ -33,6 +33,7 @@ var knownIssueSymptoms = map[string]string{
 	"old_loss_frees_authorization.py":    `^BUG: the used authorization got 201$`,
 	"proxy_crashes_at_exit.py":           `^BUG: reload \d+ ended the old process with SIGSEGV$`,
 	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
+	"concurrent_patches_time_out.py":     `^BUG: \d+ of 250 patches failed, with the status codes \[503\]$`,
 }
 
 // TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.

@@ -11,6 +11,6 @@
 
 **Test.** The lost leader in `TestQueuedPreparesOfLostCoordinatorTakeNoRestock` (sim).
 
-**Not covered.** If the inventory leader fails within about 2.5 s of the coordinator, its successor cannot know the votes, and all those prepares stay in doubt.
+**Not covered.** If the inventory leader fails within about 2.5 s of the coordinator, its successor cannot know the votes, and all those prepares stay in doubt (`TestEarlyTakeoverReservesRefusedPreparesAsExpected`).
 
 **Cost.** One command type in log version 4, and one pass over the pending prepares per second during an outage.

@@ -123,28 +123,40 @@ func TestLateTrustDiskAwaitsReportsOfSlowMembers(t *testing.T) {
 // Only the leader knows that the entries before its log's start are committed, and only it has the last entry.
 func TestDetachedLogProvesCommitOfItsStart(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.segmentBytes, s.checkpointLogBytes = 1, 1
-		s.restartNodes(false, s.listMembers(orderGroup)...)
-		s.healAndSettle()
-		members := s.listMembers(orderGroup)
-		leader := members[0]
-		commitIndex := leader.getStatus(orderGroup).CommitIndex
-		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgAppResp) })
-		cancellation := s.send(s.newKeyed(schema.Cancel, "committed"))
-		s.runUntil("the entry on all disks", func() bool {
-			return !slices.ContainsFunc(members, func(n *node) bool { return n.process.logs[orderGroup].lastIndex <= commitIndex })
-		})
-		s.runFor(2 * s.linkDelay)
-		s.cutLinks(members[:1], members[1:], forever)
-		s.releaseMessages()
-		s.awaitOutcome(cancellation, schema.Cancelled)
-		s.runFor(15 * time.Millisecond)
+		members := s.commitWithoutInformingFollowers()
 		s.send(s.newKeyed(schema.Cancel, "uncommitted"))
-		s.runFor(60 * time.Millisecond)
-		s.stopAndSaveDisks(members[1:], true)
-		leader.postEvent(message.GetGroupPort(orderGroup), replication.CheckpointRequested{})
-		s.runFor(2 * time.Second)
-		leader.stopProcess(false)
-		leader.damageDisk(intact, emptied)
+		s.detachLogOfLeader(members)
 	})
+}
+
+// commitWithoutInformingFollowers returns the order group's members, the leader first. Its outgoing links to the others stay cut.
+func (s *scenario) commitWithoutInformingFollowers() []*node {
+	s.segmentBytes, s.checkpointLogBytes = 1, 1
+	s.restartNodes(false, s.listMembers(orderGroup)...)
+	s.healAndSettle()
+	members := s.listMembers(orderGroup)
+	leader := members[0]
+	commitIndex := leader.getStatus(orderGroup).CommitIndex
+	s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgAppResp) })
+	cancellation := s.send(s.newKeyed(schema.Cancel, "committed"))
+	s.runUntil("the entry on all disks", func() bool {
+		return !slices.ContainsFunc(members, func(n *node) bool { return n.process.logs[orderGroup].lastIndex <= commitIndex })
+	})
+	s.runFor(2 * s.linkDelay)
+	s.cutLinks(members[:1], members[1:], forever)
+	s.releaseMessages()
+	s.awaitOutcome(cancellation, schema.Cancelled)
+	s.runFor(15 * time.Millisecond)
+	return members
+}
+
+// detachLogOfLeader stops all members, the first after it has truncated its log, and erases that member's store.
+func (s *scenario) detachLogOfLeader(members []*node) {
+	leader := members[0]
+	s.runFor(60 * time.Millisecond)
+	s.stopAndSaveDisks(members[1:], true)
+	leader.postEvent(message.GetGroupPort(orderGroup), replication.CheckpointRequested{})
+	s.runFor(2 * time.Second)
+	leader.stopProcess(false)
+	leader.damageDisk(intact, emptied)
 }

@@ -1,8 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // The seed is the only one of the first 3,000 that fails. A change of any message can move the bug to another seed.
@@ -17,4 +25,101 @@ func TestRareFailoverIsSlowAsExpected(t *testing.T) {
 	default:
 		t.Errorf("seed %d failed %v, expected a slow answer after a cut input", seed, err)
 	}
+}
+
+func logKnownIssue(t *testing.T, isShown bool, symptom string) {
+	t.Helper()
+	if isShown {
+		t.Logf("expected failure: %s", symptom)
+	} else {
+		t.Log("the bug did not show; remove the test if it is fixed")
+	}
+}
+
+func TestRefundOfLostSaleAddsStockAsExpected(t *testing.T) {
+	const quantity = 3
+	runScript(t, func(s *scenario) {
+		old := s.copyGroup(inventoryGroup)
+		order := s.awaitOutcome(s.send(s.newCheckout("lost", quantity)), schema.OK)
+		s.healAndSettle()
+		s.restoreGroups(old)
+		s.requireRollbackReport(inventoryGroup)
+		s.acceptLoss(inventoryGroup)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
+		stock := decodeRowState(s.execute(s.newRead(inventoryGroup))).Quantity
+		if stock != initialStock {
+			requireEqual("the stock", stock, initialStock+quantity)
+		}
+		logKnownIssue(t, stock != initialStock, fmt.Sprintf("the stock is %d of %d supplied units", stock, initialStock))
+	})
+}
+
+// tolerateWaitForTrustDisk requires that a checkout commits, by itself or after trust-disk ends the order group's expectedWait.
+func (s *scenario) tolerateWaitForTrustDisk(t *testing.T, expectedWait string) {
+	t.Helper()
+	s.healFaults()
+	s.runFor(40 * time.Second) // Longer than every timeout of a recovery.
+	checkout := s.send(s.newCheckout("after", 1))
+	s.runFor(time.Second)
+	isWaiting := checkout.answer == nil
+	if isWaiting {
+		s.requireWaitingFor(orderGroup, expectedWait)
+		for _, n := range s.listMembers(orderGroup) {
+			for _, group := range n.hosted {
+				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: group.ID})
+			}
+		}
+		s.runFor(5 * time.Second)
+		checkout = s.send(s.newCheckout("after", 1))
+	}
+	s.awaitOutcome(checkout, schema.OK)
+	logKnownIssue(t, isWaiting, "the checkout committed only after trust-disk")
+}
+
+func TestConsistentCopyNeedsTrustDiskAsExpected(t *testing.T) {
+	for _, markCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(markCount, " marks"), func(t *testing.T) {
+			runScriptOnSets(t, 1, func(s *scenario) {
+				copies := s.copyCluster()
+				s.executeCheckouts("lost", 1)
+				s.healAndSettle()
+				for _, n := range s.listOtherNodes(append(s.listMembers(orderGroup)[:markCount], s.client)) {
+					n.stopProcess(true)
+				}
+				s.restoreWithoutReboot(copies...)
+				s.tolerateWaitForTrustDisk(t, fmt.Sprintf("trust-disk: %d of 5 disks are damaged", markCount))
+			})
+		})
+	}
+}
+
+// Only the leader has stored the commit of its log's base, and only it has the first entry of its next term.
+func TestDetachedLogOfNewTermNeedsTrustDiskAsExpected(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.commitWithoutInformingFollowers()
+		leader := members[0]
+		baseIndex := leader.process.logs[orderGroup].lastIndex
+		s.healFaults()
+		s.holdMessages(func(m message.Message) bool {
+			if m.From.Node != leader.id {
+				return isRaftMessage(m, orderGroup, pb.MsgPreVote) || isRaftMessage(m, orderGroup, pb.MsgVote)
+			}
+			return isRaftMessage(m, orderGroup, pb.MsgApp) || isRaftMessage(m, orderGroup, pb.MsgHeartbeat)
+		})
+		s.runUntil("the first entry of the next term", func() bool { return leader.process.logs[orderGroup].lastIndex > baseIndex })
+		s.detachLogOfLeader(members)
+		s.tolerateWaitForTrustDisk(t, "no other log has the last entries")
+	})
+}
+
+func TestEarlyTakeoverReservesRefusedPreparesAsExpected(t *testing.T) {
+	runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
+		s := newSale(base)
+		sku := s.restockAfterLostCoordinator(500*time.Millisecond, true)
+		checkout := s.send(s.newCart(s.findName("buyer", 0), sku))
+		s.runFor(10 * time.Second)
+		logKnownIssue(t, checkout.answer == nil, "the restocked units were not for sale while another order group was down")
+		s.healAndSettle()
+		s.awaitOutcome(s.send(s.newCart(s.findName("buyer", 0), sku)), schema.OK)
+	})
 }

@@ -405,27 +405,33 @@ func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
 	}
 }
 
-func TestQueuedPreparesOfLostCoordinatorTakeNoRestock(t *testing.T) {
+// restockAfterLostCoordinator stops order group 1 during a sell-out, and returns the SKU. If isLeaderLost, its leader fails after delay.
+func (s *sale) restockAfterLostCoordinator(delay time.Duration, isLeaderLost bool) []byte {
 	const lostGroup, skuGroup = 1, 2
+	sku := s.createFreeSKU(s.findName("scarce", 0), 1, schema.NoPurchaseLimit) // Group 0 coordinates its restock.
+	s.getLeader(lostGroup).setHold(coordinator.Hold{Decisions: true})
+	for i := range 10 {
+		s.send(s.newCart(s.findName(fmt.Sprint(i), lostGroup), sku))
+	}
+	s.runFor(100 * time.Millisecond)
+	for _, n := range s.listMembers(lostGroup) {
+		n.stopProcess(false)
+	}
+	s.runFor(delay)
+	if isLeaderLost {
+		s.getLeader(skuGroup).stopProcess(true)
+		s.runFor(time.Second)
+	}
+	restock := schema.Request{Operation: schema.Adjustment, Owner: sku, Key: []byte("restock"), Amount: 5}
+	s.awaitOutcome(s.send(s.newRequest(layout.Order, layout.HashSlot(sku), restock)), schema.OK)
+	return sku
+}
+
+func TestQueuedPreparesOfLostCoordinatorTakeNoRestock(t *testing.T) {
 	for _, isLeaderLost := range []bool{false, true} {
 		runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
 			s := newSale(base)
-			sku := s.createFreeSKU(s.findName("scarce", 0), 1, schema.NoPurchaseLimit) // Group 0 coordinates its restock.
-			s.getLeader(lostGroup).setHold(coordinator.Hold{Decisions: true})
-			for i := range 10 {
-				s.send(s.newCart(s.findName(fmt.Sprint(i), lostGroup), sku))
-			}
-			s.runFor(100 * time.Millisecond)
-			for _, n := range s.listMembers(lostGroup) {
-				n.stopProcess(false)
-			}
-			s.runFor(3 * time.Second)
-			if isLeaderLost {
-				s.getLeader(skuGroup).stopProcess(true)
-				s.runFor(time.Second)
-			}
-			restock := schema.Request{Operation: schema.Adjustment, Owner: sku, Key: []byte("restock"), Amount: 5}
-			s.awaitOutcome(s.send(s.newRequest(layout.Order, layout.HashSlot(sku), restock)), schema.OK)
+			sku := s.restockAfterLostCoordinator(3*time.Second, isLeaderLost)
 			s.submit(s.newCart(s.findName("buyer", 0), sku), 0)
 			s.requireAnswers(200 * time.Millisecond)
 		})
