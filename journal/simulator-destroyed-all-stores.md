@@ -7,9 +7,8 @@ In the other two seeds, three disks were damaged, and the entries before the det
 
 **Cause.** A replica with a verified log and a lost store stops counting as damaged at its next write of the hard state. The simulator then damaged the next one.
 
-**Fix.** It damages a third replica only if another member's checkpoint reaches their logs. Sparing only the last store covered only the first seed.
-Counting such replicas as damaged was rejected, because no run would then have three unusable replicas.
+**Fix.** The faults are unchanged. A progress timeout is accepted only if, both directly after an injected damage and at the timeout, over two replicas are unusable and a committed entry is on no disk (`destroyed.go`).
 
-**Test.** Those seeds, on that commit with this change. No check or limit has changed.
+**Failed attempt.** Damaging a third replica only if another member's checkpoint reaches their logs. An independent tester (a model) showed that this hid [a lost write](floor-ignored-detached-log.md), and wrote the fix.
 
-**Cost.** The seed that found [a lost write](floor-ignored-detached-log.md) no longer reaches it. A scenario covers that bug.
+**Test.** Those seeds, on that commit with this change.

@@ -33,8 +33,6 @@ type disk struct {
 	// isDamaged has the groups whose replicas were damaged and are not yet durably verified again. A disk starts that
 	// way, because no peer can tell one that has never joined from one that was emptied.
 	isDamaged map[layout.GroupID]bool
-	// logBaseIndexes has the start of each group's log as of the last process start, in the order of node.hosted.
-	logBaseIndexes []uint64
 	// hasServed is set by each write of a verified replica of a confirmed group.
 	hasServed bool
 }
@@ -51,7 +49,6 @@ const (
 
 func newDisk(hosted []*layout.Group) disk {
 	d := disk{diskImage: diskImage{logFiles: wal.NewMemoryFileSystem()}, runFiles: wal.NewMemoryFileSystem(), isDamaged: map[layout.GroupID]bool{}}
-	d.logBaseIndexes = make([]uint64, len(hosted))
 	for _, group := range hosted {
 		d.stores, d.isDamaged[group.ID] = append(d.stores, state.NewMemoryStore()), true
 	}
@@ -90,27 +87,8 @@ func (n *node) canDamage() bool {
 				otherCount++
 			}
 		}
-		return otherCount >= maxDamagedCount || n.hasLastUsableCheckpoint(group)
+		return otherCount >= maxDamagedCount
 	})
-}
-
-// hasLastUsableCheckpoint covers the verified logs that still lack their stores. With more than maxDamagedCount unusable
-// replicas, a group must recover only if another member has reached the start of their logs.
-func (n *node) hasLastUsableCheckpoint(group *layout.Group) bool {
-	var unusableCount int
-	var requiredIndex, reachedIndex uint64
-	for _, member := range group.Members {
-		d, i := &n.nodes[member].disk, slices.Index(n.nodes[member].hosted, group)
-		switch index := d.stores[i].GetCheckpoint().Index; {
-		case member == n.id:
-			requiredIndex = max(requiredIndex, index)
-		case d.isDamaged[group.ID] || index < d.logBaseIndexes[i]:
-			unusableCount, requiredIndex = unusableCount+1, max(requiredIndex, d.logBaseIndexes[i])
-		default:
-			reachedIndex = max(reachedIndex, index)
-		}
-	}
-	return unusableCount >= maxDamagedCount && reachedIndex < requiredIndex
 }
 
 // damageDisk changes the disk of a stopped node. The real store sets a corrupt directory aside, so it becomes empty.
@@ -157,9 +135,8 @@ func (p *process) openDisk(options *core.Options) error {
 	if err != nil {
 		return err
 	}
-	for i, group := range p.hosted {
+	for _, group := range p.hosted {
 		stored := storedLogs[group.ID]
-		p.disk.logBaseIndexes[i] = stored.BaseIndex
 		p.logs[group.ID] = logView{
 			isVerified: stored.HardState.IsVerified, isConfirmed: !stored.HardState.IsUnconfirmed(), lastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
 			commitIndexAtStart: uint64(len(p.groups[group.ID].committed)),

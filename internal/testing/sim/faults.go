@@ -142,6 +142,7 @@ func (f *fault) damageNode(n *node) {
 	default:
 		n.damageDisk(damage, damage)
 	}
+	n.recordDestroyedGroups()
 }
 
 // partitionNodes separates some members from the rest, in one or both directions, by loss or by delay.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -44,6 +45,8 @@ type simulation struct {
 	history history
 	// hasSeveralHistories ends the checks of replicas against groups, which describes one history.
 	hasSeveralHistories bool
+	// destroyedGroups has the groups for which isDestroyed was true directly after an injected damage.
+	destroyedGroups []*layout.Group
 
 	counters Counters
 	// healCount cancels the scheduled ends of earlier faults.
@@ -94,6 +97,8 @@ func (s *simulation) runProtected(script func()) (result Result) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
+		case expectedWait:
+			s.counters["runs with a destroyed group"]++
 		case violation:
 			result.Err = fmt.Errorf("at %v: %w", s.now, cause.error)
 		default:
@@ -160,6 +165,9 @@ func (s *simulation) runFor(duration time.Duration) {
 func (s *simulation) runUntil(goal string, isReached func() bool) {
 	for deadline := s.now + progressTimeout; !isReached(); s.runFor(5 * time.Millisecond) {
 		if s.now > deadline {
+			if slices.ContainsFunc(s.destroyedGroups, s.isDestroyed) {
+				panic(expectedWait{})
+			}
 			failf("no progress: %v passed without %s\n%s", progressTimeout, goal, s.describeCluster())
 		}
 	}
