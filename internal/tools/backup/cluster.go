@@ -111,6 +111,9 @@ func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byt
 	if err == nil {
 		return body, nil
 	}
+	if errors.Is(ctx.Err(), context.Canceled) { // The member has not failed, and abortPause needs it.
+		return nil, err
+	}
 	// Concurrent failures at one member count once. Five of them would otherwise select it again.
 	c.failureCounts[group.ID].CompareAndSwap(failureCount, failureCount+1)
 	if ctx.Err() != nil {

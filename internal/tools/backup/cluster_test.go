@@ -49,3 +49,15 @@ func TestConcurrentCallsLeaveSilentMember(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestCancelledRequestKeepsItsMember(t *testing.T) {
+	access := operator.AdminAccess{Config: &config.Config{Nodes: []config.Node{{APIAddress: "localhost:0"}}}}
+	transport := new(http.Transport)
+	transport.RegisterProtocol("http", silentTransport{})
+	c := &Cluster{config: access.Config, client: access.NewClient(transport, 10*time.Second), failureCounts: make([]atomic.Uint32, 1)}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := c.call(ctx, new(layout.Group), &schema.Request{Operation: schema.Maintain}); err == nil || c.failureCounts[0].Load() != 0 {
+		t.Errorf("got the error %v and %d failures, expected an error and 0", err, c.failureCounts[0].Load())
+	}
+}
