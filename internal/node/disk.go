@@ -108,7 +108,7 @@ func (n *node) claimRunDirectory() (string, error) {
 	if err := os.MkdirAll(n.RunDirectory, 0o700); err != nil {
 		return "", err
 	}
-	identity, path := n.Name+"@"+n.config.ClusterID, filepath.Join(n.RunDirectory, ownerFileName)
+	identity, path := n.getMarkOwner(), filepath.Join(n.RunDirectory, ownerFileName)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return "", err
@@ -125,6 +125,8 @@ func (n *node) claimRunDirectory() (string, error) {
 	}
 	return n.RunDirectory, err
 }
+
+func (n *node) getMarkOwner() string { return n.Name + "@" + n.config.ClusterID }
 
 func (n *node) closeDisk() (err error) {
 	if n.log.AsyncLog != nil {

@@ -41,6 +41,9 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 	if string(previous) == markDirectory {
 		return nil
 	}
+	if n.isOwnedByOtherNode(string(previous)) {
+		previous = nil
+	}
 	for _, directory := range []string{string(previous), markDirectory} {
 		if !filepath.IsAbs(directory) {
 			continue
@@ -53,6 +56,12 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
 	return n.directory.OverwriteFile(markPathFileName, []byte(markDirectory)) // A torn path only revokes the mark again.
+}
+
+// isOwnedByOtherNode reports whether another node has claimed the run directory of markDirectory, and so owns its mark.
+func (n *node) isOwnedByOtherNode(markDirectory string) bool {
+	owner, _ := os.ReadFile(filepath.Join(filepath.Dir(markDirectory), ownerFileName)) // After an error, revoking is the safe choice.
+	return len(owner) > 0 && string(owner) != n.getMarkOwner()
 }
 
 // inheritMarks creates markDirectory from that of another generation in this boot, whose mark can still show a loss.

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/storage/store"
@@ -22,7 +24,7 @@ func appendToDisk(t *testing.T, dataDirectory, markDirectory string) (wasVerifie
 	}
 	directory, err := store.OpenDirectory(store.Options{Directory: dataDirectory, GroupCount: 1, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(err)
-	n := &node{Options: Options{DataDirectory: dataDirectory}, directory: directory}
+	n := &node{Options: Options{DataDirectory: dataDirectory}, directory: directory, config: new(config.Config)}
 	options := wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), Groups: []layout.GroupID{0}}
 	requireNoError(n.switchMarkDirectory(markDirectory, &options))
 	if markDirectory != "" {
@@ -50,5 +52,24 @@ func TestCopyFromBeforeRunWithAnotherRunDirectoryIsUnverified(t *testing.T) {
 		if appendToDisk(t, copyDirectory, markDirectory) {
 			t.Errorf("the old copy is verified after a run with the mark directory %q", otherMarkDirectory)
 		}
+	}
+}
+
+func TestMarkInPreviousDirectoryOfAnotherOwnerIsKept(t *testing.T) {
+	runDirectory, firstData, secondData := t.TempDir(), t.TempDir(), t.TempDir()
+	markDirectory := filepath.Join(runDirectory, "generation-0")
+	if err := os.Mkdir(markDirectory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	appendToDisk(t, secondData, markDirectory)
+	// The run directory is emptied, and the first node claims it.
+	if err := errors.Join(os.RemoveAll(markDirectory), os.Mkdir(markDirectory, 0o700),
+		os.WriteFile(filepath.Join(runDirectory, ownerFileName), []byte("first@cluster"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	appendToDisk(t, firstData, markDirectory)
+	appendToDisk(t, secondData, t.TempDir())
+	if !appendToDisk(t, firstData, markDirectory) {
+		t.Error("the second node revoked the mark of the run directory's owner")
 	}
 }
