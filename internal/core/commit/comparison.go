@@ -57,6 +57,12 @@ func (c Comparison) hasParticipantLoss() bool {
 	return c.ParticipantLoss != 0 || c.Coordinator != c.Participant && c.Participant.Count <= c.Coordinator.Count
 }
 
+// IsSubsetOf reports whether other shows every loss that c shows.
+func (c Comparison) IsSubsetOf(other Comparison) bool {
+	return (c.Coordinator == c.Participant || c.Coordinator == other.Coordinator && c.Participant == other.Participant) &&
+		(c.CoordinatorLoss == 0 || c.CoordinatorLoss == other.CoordinatorLoss) && (c.ParticipantLoss == 0 || c.ParticipantLoss == other.ParticipantLoss)
+}
+
 // IsAccepted reports whether the consents at the two sides cover every loss that c shows.
 func (c Comparison) IsAccepted(coordinator, participant Consent) bool {
 	return c == coordinator.Reported || c == participant.Reported ||

@@ -47,6 +47,8 @@ const (
 	peerCommand
 	// A lossCommand continues with a list of schema.AcceptedLoss.
 	lossCommand
+	// A consentCommand continues with a participant's group and an acceptedMismatch.
+	consentCommand
 )
 
 // Hold is the fault-injection event that stops decisions before they are proposed, or before they are delivered.
@@ -117,6 +119,8 @@ func (c *Coordinator) Apply(now time.Time, command []byte) {
 		c.applyPeerPoint(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
 	case lossCommand:
 		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
+	case consentCommand:
+		c.applyConsent(&reader)
 	case backupCommand:
 		c.maintainer.BackupID = reader.ReadUint()
 	default:

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -15,9 +16,10 @@ const metadataVersion = 3
 type metadata struct {
 	// termOffset plus the Raft term is the term of attempts and streams.
 	termOffset uint64
-	// tallies is indexed by the participant's layout.GroupID.
-	tallies []commit.Tally
-	losses  []schema.AcceptedLoss
+	// tallies and acceptedMismatches are indexed by the participant's layout.GroupID.
+	tallies            []commit.Tally
+	acceptedMismatches []acceptedMismatch
+	losses             []schema.AcceptedLoss
 }
 
 // EncodeMetadata implements replication.StateMachine.
@@ -26,12 +28,19 @@ func (c *Coordinator) EncodeMetadata() []byte {
 	for _, participant := range c.layout.ListPeers(c.group.ID) {
 		buffer = c.tallies[participant].Append(buffer)
 	}
-	return schema.AppendAcceptedLosses(c.maintainer.Append(buffer), c.losses...)
+	buffer = schema.AppendAcceptedLosses(c.maintainer.Append(buffer), c.losses...)
+	if slices.ContainsFunc(c.acceptedMismatches, func(m acceptedMismatch) bool { return m != acceptedMismatch{} }) {
+		for _, participant := range c.layout.ListPeers(c.group.ID) {
+			buffer = c.acceptedMismatches[participant].appendTo(buffer)
+		}
+	}
+	return buffer
 }
 
 // Restore implements replication.StateMachine.
 func (c *Coordinator) Restore(encoded []byte) error {
 	c.metadata, c.terms.Reconciled = metadata{tallies: make([]commit.Tally, len(c.layout.Groups))}, 0
+	c.acceptedMismatches = make([]acceptedMismatch, len(c.layout.Groups))
 	c.maintainer.MaintenanceState = schema.MaintenanceState{}
 	if len(encoded) == 0 {
 		return nil
@@ -47,6 +56,11 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	c.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
 	if encoded[0] > 2 {
 		c.losses = schema.ReadAcceptedLosses(&reader)
+	}
+	if len(reader.PeekRest()) > 0 {
+		for _, participant := range c.layout.ListPeers(c.group.ID) {
+			c.acceptedMismatches[participant] = readAcceptedMismatch(&reader)
+		}
 	}
 	return reader.Err()
 }

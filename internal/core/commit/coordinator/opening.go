@@ -64,13 +64,19 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 	if opening.LacksLeadership {
 		comparison.ParticipantLoss = commit.MissingLeadership
 	}
-	if !comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
-		if s.matched = nil; comparison.ParticipantLoss == commit.ShortLogs {
-			l.terms.ProposeAccusation(l.proposer, s.group, true)
+	mismatch := acceptedMismatch{comparison, l.terms.Confirmation.RecoveryTerm, opening.OwnLeadership}
+	if !comparison.IsMatch() && !l.acceptedMismatches[s.group].coversMismatch(mismatch, opening.IsCurrent) {
+		if s.matched = nil; !comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
+			if comparison.ParticipantLoss == commit.ShortLogs {
+				l.terms.ProposeAccusation(l.proposer, s.group, true)
+			}
+			s.sendComparison(from, comparison)
+			s.recordComparison(comparison)
+			return
 		}
-		s.sendComparison(from, comparison)
-		s.recordComparison(comparison)
-		return
+		if s.proposeMismatch(mismatch); !comparison.IsAccepted(commit.Consent{}, opening.Consent) {
+			return // Only this leader knows the consent, until a later probe finds it applied.
+		}
 	}
 	if l.lacksRestore(opening.Provenance) {
 		l.proposer.Propose(codec.AppendUint([]byte{backupCommand}, opening.BackupID))
@@ -155,6 +161,7 @@ func (s *outgoingStream) logPeerLeadership(point replication.HistoryPoint) {
 	if known := l.terms.History.GetPeerLeadership(s.group); !known.HasSameLeadership(point) || known.Index < point.Index {
 		l.proposer.Propose(point.Append(codec.AppendUint([]byte{peerCommand}, uint64(s.group))))
 	}
+	s.proposeMismatch(acceptedMismatch{})
 }
 
 func (s *outgoingStream) sendComparison(participant message.Address, comparison commit.Comparison) {

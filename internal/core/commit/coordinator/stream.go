@@ -32,9 +32,10 @@ type outgoingStream struct {
 	// matched is set from the comparison until the stream opens.
 	matched *matchedOpening
 	// peerLeadership is that of the participant when the stream opened.
-	peerLeadership replication.HistoryPoint
-	progress       commit.ProgressTimer
-	proposedLoss   schema.AcceptedLoss
+	peerLeadership   replication.HistoryPoint
+	progress         commit.ProgressTimer
+	proposedLoss     schema.AcceptedLoss
+	proposedMismatch acceptedMismatch
 	// reportedIndex is the highest one of a commit.Progress. The batch acknowledgementNumber, unless that is 0, acknowledges it.
 	reportedIndex, acknowledgementNumber uint64
 
