@@ -162,3 +162,28 @@ func TestSharedShortageIsNotStoredAfterDeposit(t *testing.T) {
 		s.awaitOutcome(contended, schema.OK)
 	})
 }
+
+// The restock comes from another order group, so the adjustment's coordinator does not observe it.
+func TestAdjustmentKeyReadWaitsForEarlierVotes(t *testing.T) {
+	const adjustmentGroup, refundGroup = 0, 1
+	isWaitQuery := func(m message.Message) bool { return hasType(m, message.WaitQueries) }
+	for name, isDelayed := range map[string]func(message.Message) bool{"vote": isVote, "confirmation": isWaitQuery} {
+		t.Run(name, func(t *testing.T) {
+			runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(s *scenario) {
+				sku := s.createFreeSKU(s.findName("sku", adjustmentGroup), 1, schema.NoPurchaseLimit)
+				checkout := s.send(s.newCart(s.findName("customer", refundGroup), sku))
+				s.awaitOutcome(checkout, schema.OK)
+				s.holdMessages(func(m message.Message) bool { return isDelayed(m) && m.To.Port != message.GetGroupPort(refundGroup) })
+				key := []byte("removal")
+				removal := s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Adjustment, Owner: sku, Key: key, Amount: -1}))
+				s.runFor(20 * time.Millisecond)
+				s.refundCheckout(checkout)
+				read := s.submitAt(s.client, adjustmentGroup, schema.Request{Operation: schema.GetAdjustment, Owner: sku, Key: key})
+				s.runFor(20 * time.Millisecond)
+				s.releaseMessages()
+				s.awaitOutcome(removal, schema.OutOfStock)
+				requireEqual("the code of the key's read", read().Code, schema.OK)
+			})
+		})
+	}
+}

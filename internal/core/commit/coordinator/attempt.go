@@ -112,7 +112,7 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 		a = new(attempt)
 	}
 	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.getNextSequence(), now.UnixMilli(), now
-	a.voterSequence = a.sequence
+	a.voterSequence, t.lastSequence = a.sequence, a.sequence
 	t.attempt, l.attempts = a, append(l.attempts, a)
 	l.attemptCount++
 	return a

@@ -188,7 +188,7 @@ func (l *leader) expireConfirmations(now time.Time) {
 		switch a := l.findConfirmingAttempt(sequence); {
 		case a == nil:
 		case now.Sub(a.confirmation.sentAt) >= a.confirmation.timeout:
-			if t := a.transaction; len(a.successors) > 0 || len(t.waiters) > 1 || now.After(t.deadline) {
+			if t := a.transaction; len(a.successors) > 0 || len(t.waiters) > 1 || a.sequence < t.keyReadSequence || now.After(t.deadline) {
 				l.finishConfirmation(a, false)
 			} else { // The wait delays no other request.
 				l.sendWaitQueries(a)

@@ -87,7 +87,7 @@ func (l *leader) declineDebits(now time.Time, row *contendedRow, voter *attempt,
 		switch t := debit.transaction; {
 		case row.hasEnded(debit):
 			return true
-		case debit.amount <= maxQuantity || !t.isWithinRequest(now, voter) || t == voter.transaction:
+		case debit.amount <= maxQuantity || !t.isWithinRequest(now, voter) || voter.sequence < t.keyReadSequence || t == voter.transaction:
 		case t.lacksAuthorizationVote(t.attempt): // Concurrent votes cost less than a search of its customer's orders.
 			if t.needsExclusiveAttempt() {
 				t.pendingDecline, t.wasQueued, t.contendedRow = &pendingDecline{code, sku, voter.sequence}, false, nil

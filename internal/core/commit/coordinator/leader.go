@@ -59,6 +59,7 @@ type leader struct {
 	ready []*attempt
 	// heldAttempts and heldDeliveries are stopped by a Hold, the former also by a backup's pause.
 	heldAttempts, heldDeliveries []*attempt
+	deferredKeyReads             []deferredKeyRead
 
 	streams        []*outgoingStream
 	streamsByGroup map[layout.GroupID]*outgoingStream
@@ -101,6 +102,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.openStreams(now)
 	wakeAt = message.GetEarlier(l.server.Flush(now), l.reportProgress(now))
 	l.startChunk(now)
+	l.serveDeferredKeyReads()
 	l.proposeHeldDecisions()
 	if len(l.retries) > 0 && !now.Before(l.retryAt) {
 		l.startRetries(now)
@@ -161,6 +163,9 @@ func (l *leader) refuseWaiters() {
 	l.server.Close()
 	for _, w := range l.received {
 		l.responder.RespondCode(w.caller, schema.NotLeader)
+	}
+	for _, read := range l.deferredKeyReads {
+		l.responder.RespondCode(read.caller, schema.NotLeader)
 	}
 	for _, t := range slices.AppendSeq(l.creations, l.transactions.All()) {
 		code := schema.NotLeader

@@ -29,6 +29,12 @@ func (l *leader) serveRead(caller rpc.Caller, encoded []byte) {
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 		return
 	}
+	if request.Operation != schema.GetAdjustment || !l.deferKeyRead(caller, request, encoded) {
+		l.serveFromStore(caller, request)
+	}
+}
+
+func (l *leader) serveFromStore(caller rpc.Caller, request *schema.Request) {
 	l.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response { return l.table.NewView(reader).Read(request) })
 }
 

@@ -36,6 +36,10 @@ type transaction struct {
 	arrivedAt, deadline time.Time
 	// arrivalSequence is that of the first attempt, of any transaction, to start after this one arrived.
 	arrivalSequence uint64
+	// keyReadSequence is that of the first attempt to start after the last deferKeyRead of its key, or 0.
+	keyReadSequence uint64
+	// lastSequence is that of its latest attempt, or 0.
+	lastSequence uint64
 	// changes has each participant's changes together, payment first.
 	changes       []plannedChange
 	refundedOrder schema.OrderID
