@@ -28,6 +28,7 @@ var knownIssueSymptoms = map[string]string{
 	"accepted_change_of_lost_row.py":     `^BUG: an intact account's checkout did not commit$`,
 	"adjacent_lost_tables.py":            `^BUG: the accounts are refused$`,
 	"decline_after_disconnect.py":        `^BUG: the retry got not_on_sale, `,
+	"no_decline_during_credits.py":       `^BUG: the unpayable cart got no outcome in 10 s of retries$`,
 	"restore_reorders_old_backup.py":     `^BUG: the feed has order.committed, order.committed, order.refunded$`,
 	"route_needs_three_relays.py":        `^BUG: the checkout committed only after the links returned, `,
 	"old_loss_frees_authorization.py":    `^BUG: the used authorization got 201$`,

@@ -14,7 +14,7 @@ the gateway of any later copy whether it waits. If an attempt that starts after 
 
 **Tests.** `TestRequestsShorterThanVotesStoreDecline`, `TestInterruptedCauseStoresNoDeclineForShortRequests` (sim).
 
-**Not covered.** One request must still outlast the votes if the row gets a credit or a patch between every two attempts, for a credit's `limit_exceeded`, a refund without a charge, and a queued cart's purchase limit.
+**Not covered.** One request must still outlast the votes if the row gets [a large credit](no-decline-during-credits.md) or a patch between every two attempts, for a refund without a charge, and a queued cart's purchase limit.
 
 **Cost.** Up to 10 bytes in votes that have a detail (peer protocol 6), 32 KiB per participant replica, and up to 65,536 entries per coordinator. Such a decline takes two or three rounds of votes:
 1.5 s in the first case above and 7.8 s in the second, where commits take 0.5 s and 2.5 s.

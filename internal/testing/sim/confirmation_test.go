@@ -187,3 +187,37 @@ func TestAdjustmentKeyReadWaitsForEarlierVotes(t *testing.T) {
 		})
 	}
 }
+
+// Between the requests, transfers move the balance toward the amount that would end the cause, and back.
+func TestShortRequestsStoreDeclineUnlessTransfersCoverShortfall(t *testing.T) {
+	const shortfall = 64
+	for _, code := range []schema.Code{schema.InsufficientFunds, schema.LimitExceeded} {
+		for transferAmount, expectedCode := range map[int64]schema.Code{1: code, shortfall: schema.OK} {
+			t.Run(fmt.Sprint(code, "/", transferAmount), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					newTransfer := func(operation schema.Operation, amount int64) *request {
+						r := s.newKeyed(operation, fmt.Sprint(len(s.history.requests)))
+						r.Amount = amount
+						return r
+					}
+					executeTransfer := func(operation schema.Operation, amount int64) {
+						s.awaitOutcome(s.send(newTransfer(operation, amount)), schema.OK)
+					}
+					executeTransfer(schema.Deposit, shortfall)
+					operation, inverse, maxAmount := schema.Withdrawal, schema.Deposit, int64(initialBalance+shortfall)
+					if code == schema.LimitExceeded {
+						operation, inverse, maxAmount = inverse, operation, schema.MaxAmount-maxAmount
+					}
+					excessive := newTransfer(operation, maxAmount+shortfall)
+					for range 4 {
+						s.sendAndDisconnect(excessive)
+						executeTransfer(inverse, transferAmount)
+						executeTransfer(operation, transferAmount)
+					}
+					executeTransfer(inverse, shortfall)
+					s.awaitOutcome(s.send(excessive), expectedCode)
+				})
+			})
+		}
+	}
+}

@@ -90,9 +90,7 @@ func (p *Participant) reserve(r *reservation) {
 		if h.row.reservationCount == 0 {
 			p.escrow.rows.Add(h.row.hint.Hash, h.row)
 		}
-		if h.kind == commit.Return || h.kind == commit.Supply {
-			p.escrow.causeVersions.creditCounts[getCounterIndex(h.row)]++
-		}
+		p.escrow.causeVersions.addHold(h)
 		kept = append(kept, h)
 	}
 	r.holds, r.serial = kept, p.escrow.serial
@@ -126,7 +124,7 @@ func (p *Participant) vote(r *reservation, prepare *decodedPrepare) commit.Vote 
 		switch verdict, code := p.evaluateChange(change, row, prepare.Authorization); {
 		case verdict != commit.Yes:
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
-			vote.CauseVersion = p.escrow.causeVersions.getDeclineVersion(row, code)
+			vote.CauseVersion = p.escrow.causeVersions.getDeclineVersion(row, code, change.Amount)
 			lowest, highest := row.getBounds()
 			vote.IsShortage, vote.MaxQuantity = isDebit(change.Kind) && row.exists && !row.isLost && change.Amount > lowest, highest
 		case change.Kind == commit.Create && !row.exists:
