@@ -1,13 +1,25 @@
 # What the fixes since the second release cost together
 
-Three runs of each commit, alternating, on an otherwise idle machine with 32 vCPUs (AMD EPYC). Each lasted 15 s, without an audit:
+Three runs of each commit, alternating, on an otherwise idle machine with 32 vCPUs (AMD EPYC). The steal time was at most 0.3%, except in the run marked * (4.7%).
 
 ```sh
-scripts/benchmark.sh ./checkoutdb -- --skip-audit --duration 15s
-scripts/benchmark.sh ./checkoutdb -- --skip-audit --rate 250000 --warmup 3s --ramp-up --duration 15s
+scripts/benchmark.sh ./checkoutdb -- --skip-audit --duration 20s
+scripts/benchmark.sh ./checkoutdb -- --skip-audit --rate 250000 --warmup 3s --ramp-up --duration 20s
+./checkoutdb scenario failover/kill-order
+./checkoutdb scenario failover/pause-order
 ```
 
-| | 665f19a | db23d5c |
+| | 665f19a | b4f6de7 |
 |---|---|---|
-| p99 at 15,000/s, ms | 19.2, 20.0, 19.5 | 19.7, 20.0, 20.0 |
-| p99 at 250,000/s, ms | 80.9 (6.6% steal time), 28.2, 31.5 | 30.7, 34.8, 34.3 |
+| Nodes' cores at 15,000/s | 1.42, 1.28, 1.13 | 1.34, 1.40, 1.27 |
+| p99 at 15,000/s, ms | 20.5, 19.5, 18.9 | 20.0, 20.2, 19.7 |
+| Nodes' cores at 250,000/s | 11.6*, 10.3, 9.7 | 10.6, 10.8, 10.5 |
+| p99 at 250,000/s, ms | 52.7*, 30.0, 29.4 | 30.5, 35.3, 31.2 |
+| Longest wait after a leader's kill, ms | 105, 102, 80 | 79, 91, 89 |
+| Longest wait after a leader's pause, ms | 254, 268, 247 | 283, 255, 261 |
+
+These workloads have no declines, which now take [one more round trip](decline-after-disconnect.md).
+An earlier series, of d868bcf, had 9 to 39% steal time at 250,000/s, and neither commit held that rate.
+
+**Bounds.** 2d11352 committed 15,000 checkouts/s for 30 minutes on a busy machine, with a node's restart every two minutes. There was no error, and the audit of 27 million orders was clean.
+In samples a minute apart, a node had at most 773 MiB and five files in its log directory. Its descriptors rose steadily to 985, so the run did not reach the [limit of 1,500 open sstables](sstable-descriptors.md).
