@@ -79,9 +79,8 @@ func (p *Participant) receiveTallies(reader *codec.Reader) {
 	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
 		return
 	}
-	// A match ends the accusation before the coordinator serves, because a copy that contained it would be refused.
-	if isShort := comparison.CoordinatorLoss == commit.ShortLogs; isShort || comparison.IsMatch() {
-		p.terms.ProposeAccusation(p.leader.proposer, header.Group, isShort)
+	if comparison.CoordinatorLoss == commit.ShortLogs {
+		p.terms.ProposeAccusation(p.leader.proposer, header.Group, true)
 	}
 	if p.leader.reconciliation.Compare(header.Group, comparison) {
 		p.leader.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, p.leader.proposer.GetTerm()))
