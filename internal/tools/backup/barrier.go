@@ -99,7 +99,21 @@ func (b *backupRun) abortPause(ctx context.Context, groups []*layout.Group, paus
 	pause.Action = schema.EndPause
 	var requests sync.WaitGroup
 	for _, group := range groups {
-		requests.Go(func() { _, _ = b.maintain(ctx, group, pause) })
+		// The selected member may be silent. The others get one request each, and the first response ends the rest.
+		groupContext, cancelGroup := context.WithCancel(ctx)
+		requests.Go(func() {
+			defer cancelGroup()
+			_, _ = b.maintain(groupContext, group, pause)
+		})
+		request := newGroupRequest(group, &schema.Request{Operation: schema.Maintain, Argument: pause.Append(nil)})
+		selected := b.failureCounts[group.ID].Load()
+		for i := range uint32(layout.ReplicaCount - 1) {
+			requests.Go(func() {
+				if _, err := b.sendToMember(groupContext, request, selected+1+i); err == nil {
+					cancelGroup()
+				}
+			})
+		}
 	}
 	requests.Wait()
 }

@@ -30,6 +30,8 @@ type slowMemberGroup struct {
 	startCount, endCount int
 	// onAction, if set, runs after each action and before its response.
 	onAction func(schema.Action)
+	// isSilent, if set, selects requests that get no response.
+	isSilent func(port string, argument []byte) bool
 }
 
 func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -37,6 +39,10 @@ func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	body, _ := io.ReadAll(r.Body)
 	if err := request.Decode(body); err != nil {
 		return nil, err
+	}
+	if g.isSilent != nil && g.isSilent(r.URL.Port(), request.Argument) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
 	}
 	g.mutex.Lock()
 	action, _ := schema.DecodeMaintenance(request.Argument)
@@ -128,4 +134,22 @@ func TestInterruptedBackupEndsPause(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestInterruptedBackupEndsPauseBesideSilentMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var silentPort atomic.Value
+		group := &slowMemberGroup{isSilent: func(port string, argument []byte) bool {
+			if action, _ := schema.DecodeMaintenance(argument); action.Action == schema.StartBackup {
+				silentPort.Store(port)
+				cancel()
+			}
+			return silentPort.Load() == port
+		}}
+		if duration, _ := measurePause(ctx, group, "12345"); group.endCount == 0 || duration >= group.pauseTimeout {
+			t.Errorf("got %d EndPause requests after %v, expected one before the timeout of %v", group.endCount, duration, group.pauseTimeout)
+		}
+	})
 }
