@@ -12,3 +12,6 @@ In the other two seeds, three disks were damaged, and the entries before the det
 **Failed attempt.** Damaging a third replica only if another member's checkpoint reaches their logs. An independent tester (a model) showed that this hid [a lost write](floor-ignored-detached-log.md), and wrote the fix.
 
 **Test.** Those seeds, on that commit with this change.
+
+**Open.** Seed 40064002 fails on 089fde3 for lack of progress. It damages two logs and two other members' stores of one group, and the fifth member's checkpoint has not reached the start of the detached logs.
+The group waits for `trust-disk`, as the fault model allows, but every committed entry is still on some disk, so the simulator does not accept the wait. Recovering from those logs is untried.
