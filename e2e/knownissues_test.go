@@ -1,16 +1,19 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/scenario"
 )
 
 // knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
@@ -65,6 +68,28 @@ func TestKnownIssuesFailAsExpected(t *testing.T) {
 				t.Logf("expected failure: %s", lastLine)
 			default:
 				t.Errorf("%v, expected a last line that matches %q:\n%s", err, symptom, output)
+			}
+		})
+	}
+}
+
+// The cases run at the customer's rate, and therefore not in parallel with this package's other tests.
+func TestScenariosMissRequirementsAsExpected(t *testing.T) {
+	for _, selector := range []string{"slow/cpu-order", "failover/kill-zone-a", "rejoin/old-reboot"} {
+		t.Run(selector, func(t *testing.T) {
+			output, commandErr := clustertest.RunCommand(t, "scenario", selector, "--json", "--accounts=20000", "--skus=2000",
+				"--base-port", strconv.Itoa(clustertest.ReservePorts(t, 20)))
+			var results []scenario.CaseResult
+			if err := json.Unmarshal([]byte(output), &results); err != nil || len(results) != 2 {
+				t.Fatalf("expected one case and an audit, got %v, %v:\n%s", commandErr, err, output)
+			}
+			switch result, audit := results[0], results[1]; {
+			case result.Verdict == scenario.Failed || audit.Verdict != scenario.Passed:
+				t.Errorf("%v\n%s", commandErr, output)
+			case result.Verdict == scenario.Missed:
+				t.Logf("expected failure: %+v", result.Figures)
+			default:
+				t.Log("the case met its requirements")
 			}
 		})
 	}

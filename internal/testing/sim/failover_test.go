@@ -362,3 +362,39 @@ func TestStallOfAllDisksReplacesNoLeader(t *testing.T) {
 		requireEqual("the number of elections", f.counters["elections"], electionCount)
 	})
 }
+
+// Only a leader that is slower than a quorum may be replaced, and the same stall on all machines is no reason.
+func TestSlowLogWriteOnNodesThatWaitForCPUCausesNoNeedlessElection(t *testing.T) {
+	for _, isUniform := range []bool{true, false} {
+		runFailoverSeeds(t, 5, func(f *failover) {
+			f.createRows()
+			group := f.layout.ListGroups(layout.Inventory)[0].ID
+			leader := f.getLeader(group)
+			slowNodes, maxChangeCount := []*node{leader}, 1
+			if isUniform {
+				slowNodes, maxChangeCount = f.nodes, 0
+			}
+			f.requestInterval = 4 * time.Millisecond
+			f.sendRequests()
+			changeCount := 0
+			for round := range 200 {
+				for _, n := range slowNodes {
+					if round < 100 {
+						n.blockActors(15*time.Millisecond, message.ReplicationPort)
+					} else if round == 100 {
+						n.blockActors(250*time.Millisecond, message.LogPort)
+					}
+				}
+				f.runFor(20 * time.Millisecond)
+				if current := f.getLeader(group); current != leader {
+					leader = current
+					changeCount++
+				}
+			}
+			f.finishRequests()
+			if wait := f.longestWaits[f.phase]; changeCount > maxChangeCount || wait >= clientTimeout {
+				failf("%d leader changes and a wait of %v, expected at most %d and less than %v", changeCount, wait, maxChangeCount, clientTimeout)
+			}
+		})
+	}
+}
