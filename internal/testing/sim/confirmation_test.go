@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -37,6 +39,31 @@ func TestCommitAfterDisconnectStoresNoLimitDecline(t *testing.T) {
 			s.refundCheckout(first)
 			s.awaitOutcome(s.send(second), schema.OK)
 		})
+	}
+}
+
+// The first cart is proposed while the client of the second waits, and committed only afterwards.
+func TestProposedCommitConfirmsNoLimitDecline(t *testing.T) {
+	for _, interval := range []time.Duration{0, 20 * time.Millisecond} {
+		for isDisconnected, expectedCode := range map[bool]schema.Code{true: schema.OK, false: schema.PurchaseLimitExceeded} {
+			t.Run(fmt.Sprint(interval, "/", expectedCode), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					s.setPurchaseLimit(1)
+					s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgApp) })
+					first := s.send(s.newCheckout("first", 1))
+					s.runFor(interval)
+					second := s.newCheckout("second", 1)
+					submission := s.sendCall(second, s.client)
+					s.runFor(40 * time.Millisecond)
+					requireEqual("whether the first cart has an answer", first.answer != nil, false)
+					submission.IsCancelled.Store(isDisconnected)
+					s.releaseMessages()
+					s.runFor(50 * time.Millisecond)
+					s.refundCheckout(first)
+					s.awaitOutcome(s.send(second), expectedCode)
+				})
+			})
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -39,6 +40,8 @@ type confirmer struct {
 	sender *rpc.WaitSender
 	// sequences includes those of the attempts that await replies.
 	sequences []uint64
+	// deferredDeclines have yet to send their queries.
+	deferredDeclines []deferredDecline
 	// roundTrips has the last sample of each node's gateways.
 	roundTrips map[layout.NodeID]time.Duration
 	// commitCount is the number of checkouts and refunds whose commit this leader has proposed.
@@ -46,6 +49,9 @@ type confirmer struct {
 	// unstoredDeclines is keyed by the hash of the idempotency key.
 	unstoredDeclines map[uint64]*unstoredDecline
 }
+
+// deferredDecline is a purchase-limit decline that waits until the commit with causeSequence is applied.
+type deferredDecline struct{ sequence, causeSequence uint64 }
 
 // waitToken identifies a query in its reply.
 type waitToken struct {
@@ -98,10 +104,47 @@ func (a *attempt) listConcludedSuccessors() iter.Seq[*attempt] {
 	}
 }
 
-// startConfirmation must follow the votes of a. It has no effect if a has sent queries after commit number minCommitCount.
+// findUnappliedLimitCause returns the last proposed checkout that counts toward a purchase limit which a may exceed, or nil.
+// Reads do not see it yet, so a query must wait for it.
+func (l *leader) findUnappliedLimitCause(a *attempt) *attempt {
+	if !a.mayExceedPurchaseLimit() {
+		return nil
+	}
+	customer := a.transaction.changes[0].Name
+	for earlier := l.lastCommitByCustomer.Find(a.transaction.ownerHash, nil); earlier != nil && earlier.phase == proposed; earlier = earlier.previousCommit {
+		if a.code != schema.OK && earlier.transaction.countUnits(customer, a.sku) > 0 {
+			return earlier
+		}
+		for reader := codec.NewReader(a.purchaseLimits); a.code == schema.OK && reader.HasMore(); {
+			if sku, _ := commit.ReadPurchaseLimit(&reader); earlier.transaction.countUnits(customer, sku) > 0 {
+				return earlier
+			}
+		}
+	}
+	return nil
+}
+
+func (l *leader) resumeDeferredDeclines() {
+	deferred := l.confirmer.deferredDeclines
+	l.confirmer.deferredDeclines = nil
+	for _, d := range deferred {
+		if l.findAttempt(d.causeSequence) != nil {
+			l.confirmer.deferredDeclines = append(l.confirmer.deferredDeclines, d)
+		} else if a := l.findAttempt(d.sequence); a != nil {
+			l.advanceAttempts(a)
+		}
+	}
+}
+
+func (c *confirmation) isSentAfter(commitCount uint64) bool {
+	return !c.sentAt.IsZero() && c.commitCount >= commitCount
+}
+
+// startConfirmation must follow the votes of a. It has no effect if a has sent queries after commit number minCommitCount,
+// or if they must wait for findUnappliedLimitCause.
 func (l *leader) startConfirmation(a *attempt, minCommitCount uint64) (hasSent bool) {
 	c := &a.confirmation
-	if !c.sentAt.IsZero() && c.commitCount >= minCommitCount {
+	if c.isSentAfter(minCommitCount) || l.findUnappliedLimitCause(a) != nil {
 		return false
 	}
 	if c.pendingCount == 0 {
@@ -125,6 +168,7 @@ func (l *leader) sendWaitQueries(a *attempt) {
 
 // confirmDecline may change a decline into an abort. It returns false while replies are awaited, whose end advances a.
 func (l *leader) confirmDecline(a *attempt) (isFinished bool) {
+	a.transaction.isDecided = true // No other attempt may be in the log when the abort removes the transaction.
 	if a.code != schema.PurchaseLimitExceeded {
 		l.startConfirmation(a, 0)
 	} else if l.startConfirmation(a, a.lastCommitNumber) { // The cause can be a predecessor's commit after the votes.
@@ -133,8 +177,10 @@ func (l *leader) confirmDecline(a *attempt) (isFinished bool) {
 				l.startConfirmation(successor, a.lastCommitNumber)
 			}
 		}
+	} else if !a.confirmation.isSentAfter(a.lastCommitNumber) {
+		l.confirmer.deferredDeclines = append(l.confirmer.deferredDeclines, deferredDecline{a.sequence, l.findUnappliedLimitCause(a).sequence})
+		return false
 	}
-	a.transaction.isDecided = true // No other attempt may be in the log when the abort removes the transaction.
 	switch c := &a.confirmation; {
 	case c.isConfirmed || l.repeatsConfirmedCause(a):
 		delete(l.confirmer.unstoredDeclines, a.transaction.keyHash)
