@@ -10,6 +10,6 @@
 
 **Rejected.** A [count of credits](shortage-stored-after-deposit.md) misses other groups' refunds. Dropping the decline at each read would let polling starve it.
 
-**Test.** `TestAdjustmentKeyReadWaitsForEarlierVotes` (sim). It does not cover the shared vote.
+**Tests.** `TestAdjustmentKeyReadWaitsForEarlierVotes` and `TestAdjustmentKeyReadExcludesEarlierSharedVote` (sim).
 
 **Cost.** Such a read lasts as long as one attempt, including a backup's pause or a wait in the SKU's queue, and can time out with it.

@@ -1,6 +1,6 @@
 # A purchase-limit decline was confirmed before its cause had committed
 
-**Found by** an independent tester of the commit protocol (a model), as a lead from reading the code. A developer (a model) reproduced it in the simulator.
+**Found by** an independent tester of the commit protocol (a model), as a lead from reading the code. A developer (a model) reproduced it on real processes, in 8 of 8 rounds with stalled disks.
 
 **Symptom.** A customer's first cart was proposed, but its replication was delayed. The client of a second cart disconnected meanwhile. That cart stored `purchase_limit_exceeded`,
 although the customer had no order during its request, and its retry replayed the decline after a refund.

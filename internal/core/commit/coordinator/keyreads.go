@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -12,11 +13,23 @@ import (
 // the commit that ends the cause follows the decline in this log. A SKU also changes through other groups, so the read of
 // an adjustment's key waits for the attempt whose vote may precede it.
 
-// deferredKeyRead waits until the decision of the attempt with sequence is applied.
-type deferredKeyRead struct {
-	caller   rpc.Caller
-	request  *schema.Request
+const (
+	// maxKeyReadWait exceeds a request's timeout. A gateway whose client still waits sends the read again.
+	maxKeyReadWait = 6 * time.Second
+	// maxKeyReadCount bounds the reads that wait for one attempt. Reads of other keys are never refused.
+	maxKeyReadCount = 256
+)
+
+// deferredKeyReads wait until the decision of the attempt with sequence is applied. They are in the order of their expiry.
+type deferredKeyReads struct {
 	sequence uint64
+	reads    []deferredKeyRead
+}
+
+type deferredKeyRead struct {
+	caller    rpc.Caller
+	request   *schema.Request
+	expiresAt time.Time
 }
 
 // deferKeyRead takes a schema.GetAdjustment whose leadership is confirmed.
@@ -31,17 +44,32 @@ func (l *leader) deferKeyRead(caller rpc.Caller, request *schema.Request, encode
 	if a == nil || a.phase != voting && !a.needsConfirmation() {
 		return false
 	}
-	caller.Suspend()
-	l.deferredKeyReads = append(l.deferredKeyReads, deferredKeyRead{caller, request, a.sequence})
+	index := slices.IndexFunc(l.deferredKeyReads, func(d *deferredKeyReads) bool { return d.sequence == a.sequence })
+	if index < 0 {
+		index, l.deferredKeyReads = len(l.deferredKeyReads), append(l.deferredKeyReads, &deferredKeyReads{sequence: a.sequence})
+	}
+	switch d := l.deferredKeyReads[index]; {
+	case slices.ContainsFunc(d.reads, func(read deferredKeyRead) bool { return read.caller.IsSame(caller) }):
+		caller.Discard()
+	case len(d.reads) == maxKeyReadCount:
+		l.responder.RespondCode(caller, schema.Throttled)
+	default:
+		caller.Suspend()
+		d.reads = append(d.reads, deferredKeyRead{caller, request, l.now.Add(maxKeyReadWait)})
+	}
 	return true
 }
 
-func (l *leader) serveDeferredKeyReads() {
-	l.deferredKeyReads = slices.DeleteFunc(l.deferredKeyReads, func(read deferredKeyRead) bool {
-		isApplied := l.findAttempt(read.sequence) == nil
-		if isApplied {
-			l.serveFromStore(read.caller, read.request)
+func (l *leader) serveDeferredKeyReads(now time.Time) {
+	l.deferredKeyReads = slices.DeleteFunc(l.deferredKeyReads, func(d *deferredKeyReads) bool {
+		isApplied := l.findAttempt(d.sequence) == nil
+		for ; len(d.reads) > 0 && (isApplied || now.After(d.reads[0].expiresAt)); d.reads[0], d.reads = (deferredKeyRead{}), d.reads[1:] {
+			if isApplied {
+				l.serveFromStore(d.reads[0].caller, d.reads[0].request)
+			} else {
+				l.responder.RespondCode(d.reads[0].caller, schema.Expired)
+			}
 		}
-		return isApplied
+		return len(d.reads) == 0
 	})
 }

@@ -59,7 +59,7 @@ type leader struct {
 	ready []*attempt
 	// heldAttempts and heldDeliveries are stopped by a Hold, the former also by a backup's pause.
 	heldAttempts, heldDeliveries []*attempt
-	deferredKeyReads             []deferredKeyRead
+	deferredKeyReads             []*deferredKeyReads
 
 	streams        []*outgoingStream
 	streamsByGroup map[layout.GroupID]*outgoingStream
@@ -102,7 +102,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.openStreams(now)
 	wakeAt = message.GetEarlier(l.server.Flush(now), l.reportProgress(now))
 	l.startChunk(now)
-	l.serveDeferredKeyReads()
+	l.serveDeferredKeyReads(now)
 	l.resumeDeferredDeclines()
 	l.proposeHeldDecisions()
 	if len(l.retries) > 0 && !now.Before(l.retryAt) {
@@ -165,8 +165,10 @@ func (l *leader) refuseWaiters() {
 	for _, w := range l.received {
 		l.responder.RespondCode(w.caller, schema.NotLeader)
 	}
-	for _, read := range l.deferredKeyReads {
-		l.responder.RespondCode(read.caller, schema.NotLeader)
+	for _, deferred := range l.deferredKeyReads {
+		for _, read := range deferred.reads {
+			l.responder.RespondCode(read.caller, schema.NotLeader)
+		}
 	}
 	for _, t := range slices.AppendSeq(l.creations, l.transactions.All()) {
 		code := schema.NotLeader
