@@ -7,4 +7,4 @@
 - **Rejected:** exporting the records through the feed would have made a backup's completeness depend on a derived table. Merging the feed with the records needs unbounded memory in a restored cluster, whose feed has one source group after another.
 - **Test:** `TestRestoreKeepsEventsThatAreNotInAttemptOrder`.
 - **Cost:** a full backup of a million orders took 3.2, 2.9 and 2.5 s, against 2.7, 2.3 and 2.0 s, in alternating runs on a busy machine. The first backup after the upgrade is a full one.
-- **Remaining:** a backup that an earlier release wrote has no record of the order (`e2e/testdata/knownissues/restore_reorders_old_backup.py`, expected to fail). Two events of a customer that are over 262,144 events apart in their group are ordered by attempt.
+- **Remaining:** a backup that an earlier release wrote has no record of the order (`e2e/testdata/knownissues/restore_reorders_old_backup.py`, expected to fail). Two events of a customer that are over 262,144 events apart in their group can be ordered by attempt (`TestBackupReordersEventsBeyondWindowAsExpected`).
