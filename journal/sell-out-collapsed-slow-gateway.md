@@ -12,6 +12,6 @@
 
 **Test.** `TestTimeoutsAfterConfirmationsShedNothing` (gateway).
 
-**Not covered.** A gateway whose round trip alone exceeds the client's timeout still lowers its limit, as it did before confirmations; the tester saw that at 800 ms.
+**Not covered.** A gateway whose round trip alone exceeds the client's timeout [still lowers its limit](long-round-trip-sheds-checkouts.md), as it did before confirmations.
 
 **Cost.** None by itself. Declines at that gateway still take two round trips and a retry (950 ms), and their customers' commits wait for them at any gateway.

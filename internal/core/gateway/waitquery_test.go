@@ -28,3 +28,26 @@ func TestTimeoutsAfterConfirmationsShedNothing(t *testing.T) {
 		m.run(time.Millisecond, 0, 100)
 	}
 }
+
+// The round trip is 800 ms, and the leader is idle. Every other client gives up after 500 ms, and the others wait.
+func TestLongRoundTripShedsCheckoutsAsExpected(t *testing.T) {
+	m := newQueueModel()
+	m.latency = 800 * time.Millisecond
+	var submissions []*Submission
+	shedCount := 0
+	for millisecond := range 5000 {
+		submissions = append(submissions, m.submitCheckouts(1))
+		shedCount += m.countsByCode[schema.Overloaded]
+		if millisecond >= 500 && millisecond%2 == 0 {
+			submissions[millisecond-500].IsCancelled.Store(true)
+		}
+		if m.run(time.Millisecond, 0, 100); millisecond < 800 && shedCount > 0 {
+			t.Fatalf("the gateway shed a checkout at %d ms, before any late answer", millisecond)
+		}
+	}
+	if shedCount > 0 {
+		t.Logf("expected failure: the gateway shed %d of %d checkouts", shedCount, len(submissions))
+	} else {
+		t.Log("the bug did not show; remove the test if it is fixed")
+	}
+}
