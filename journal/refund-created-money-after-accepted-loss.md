@@ -18,5 +18,4 @@ Committing the repeated refund without a credit could restock twice.
 
 **Cost.** Each refund to a balance reads two more rows, and gets 503 while its charge is unreadable. An order whose refund was lost stays `committed`.
 
-**Remaining.** An inventory group has no rows per order. If it has lost a sale, a restocking refund adds units that it never removed, and the
-`stock_not_conserved` that `audit` has listed since the loss stays (`TestRefundOfLostSaleAddsStockAsExpected`).
+The same refund [also added stock](refund-restocked-lost-sale.md).

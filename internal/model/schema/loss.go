@@ -46,6 +46,11 @@ func (l *AcceptedLoss) ContainsSlot(slot layout.Slot) bool {
 	return l.Coordinator.ContainsSlot(slot) && l.Participant.ContainsSlot(slot)
 }
 
+// ContainsAttempt reports whether the participant is known to lack id. From says nothing about attempts of format 1, unless it is zero.
+func (l *AcceptedLoss) ContainsAttempt(id AttemptID) bool {
+	return l.From.Compare(id) <= 0 && id.Compare(l.To) < 0 && (!id.IsFromFormat1() || l.From == AttemptID{})
+}
+
 // AppendAcceptedLosses appends the encoding of losses.
 func AppendAcceptedLosses(buffer []byte, losses ...AcceptedLoss) []byte {
 	buffer = codec.AppendUint(buffer, uint64(len(losses)))

@@ -47,21 +47,35 @@ func logKnownIssue(t *testing.T, isShown bool, symptom string) {
 	}
 }
 
-func TestRefundOfLostSaleAddsStockAsExpected(t *testing.T) {
+// The sale's prepare waits behind its customer's staged cart. The copy has a later prepare, after which the range of the loss starts.
+func TestRefundOfLostDeferredSaleAddsStockAsExpected(t *testing.T) {
 	const quantity = 3
 	runScript(t, func(s *scenario) {
-		old := s.copyGroup(inventoryGroup)
-		order := s.awaitOutcome(s.send(s.newCheckout("lost", quantity)), schema.OK)
-		s.healAndSettle()
-		s.restoreGroups(old)
-		s.requireRollbackReport(inventoryGroup)
-		s.acceptLoss(inventoryGroup)
-		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
-		stock := decodeRowState(s.execute(s.newRead(inventoryGroup))).Quantity
-		if stock != initialStock {
-			requireEqual("the stock", stock, initialStock+quantity)
+		s.createSoldOutSKU()
+		s.adjustStock(scarceLine.SKU, "restock", 1)
+		s.holdMessages(isPaymentVote)
+		reserving, queued := s.newCart([]byte("other customer"), scarceLine.SKU), s.newCart([]byte("third customer"), scarceLine.SKU)
+		for _, checkout := range []*request{reserving, queued} { // These make the SKU contended, so that a cart prepares its payment first.
+			checkout.Cart.Payment.Authorization = []byte("card")
+			s.send(checkout)
+			s.runFor(10 * time.Millisecond)
 		}
-		logKnownIssue(t, stock != initialStock, fmt.Sprintf("the stock is %d of %d supplied units", stock, initialStock))
+		s.send(s.newCart(customerName, scarceLine.SKU))
+		s.runFor(10 * time.Millisecond)
+		deferred := s.send(s.newCheckout("deferred", quantity))
+		s.runFor(10 * time.Millisecond)
+		s.adjustStock(skuName, "later", 1)
+		old := s.copyRunningGroup(inventoryGroup)
+		s.releaseMessages()
+		order := s.awaitOutcome(deferred, schema.OK)
+		s.returnToCopies(old)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
+		const suppliedQuantity = initialStock + 1
+		stock := s.readStock(skuName)
+		if stock != suppliedQuantity {
+			requireEqual("the stock", stock, suppliedQuantity+quantity)
+		}
+		logKnownIssue(t, stock != suppliedQuantity, fmt.Sprintf("the stock is %d of %d supplied units", stock, suppliedQuantity))
 	})
 }
 

@@ -84,7 +84,7 @@ func (c *Cluster) visitLostWrites(ctx context.Context, group *layout.Group, loss
 				return fmt.Errorf("group %s exported the invalid record %x: %w", group.Name, item, err)
 			}
 			operation, isUnpaired := unpairedOperations[request.Operation]
-			isLost := record.Code == schema.OK && (!record.Attempt.IsFromFormat1() || loss.From == schema.AttemptID{})
+			isLost := record.Code == schema.OK && loss.ContainsAttempt(record.Attempt)
 			slot := layout.HashSlot(request.Owner)
 			if isUnpaired && isLost && operation.kind == loss.Participant.Kind && loss.ContainsSlot(slot) {
 				visit(fmt.Sprintf("the %s of %d for %q with the key %q replays as committed, but %s lost it",

@@ -181,6 +181,9 @@ func (l *leader) sendPrepare(now time.Time, a *attempt, leg *leg) {
 	leg.isSent = true
 	l.prepare = commit.Prepare{Sequence: a.sequence, Changes: l.prepare.Changes[:0]}
 	for _, change := range leg.changes {
+		if change.Kind == commit.Return && l.isSaleLost(t.refundedOrder, change) {
+			change.Amount = 0 // The group never removed these units.
+		}
 		l.prepare.Changes = append(l.prepare.Changes, change.Change)
 	}
 	if leg.stream.isPayment {

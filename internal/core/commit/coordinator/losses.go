@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -48,6 +49,15 @@ func (s *outgoingStream) listLosses() []schema.AcceptedLoss {
 
 func (s *outgoingStream) hasRecordedMissingRestore() bool {
 	return slices.ContainsFunc(s.listLosses(), func(loss schema.AcceptedLoss) bool { return loss.From == schema.AttemptID{} })
+}
+
+// isSaleLost reports whether an inventory group has lost the line of order that change returns. The stream is open, so its
+// losses are recorded.
+func (l *leader) isSaleLost(order schema.OrderID, change plannedChange) bool {
+	return !change.stream.isPayment && slices.ContainsFunc(l.losses, func(loss schema.AcceptedLoss) bool {
+		return loss.Participant.Kind == layout.Inventory && loss.ContainsAttempt(order.Attempt) &&
+			loss.Coordinator.ContainsSlot(order.Slot) && loss.Participant.ContainsSlot(layout.HashSlot(change.Name))
+	})
 }
 
 // dropCreditOfLostCharge makes a refund retry without its credit if the payment group's vote is that it has no charge.
