@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ func (r *route) canStoreDecline() bool {
 
 // needsProbe does not use the Loop's time, which can predate a pause.
 func (r *pendingRequest) needsProbe() bool {
+	if r.route.method == http.MethodPatch {
+		return r.isConditionalPatchAfterFIN()
+	}
 	return r.route.canStoreDecline() && time.Since(message.GetLater(r.earliestArrival, r.connection.confirmedAt)) > maxUnprobedAge
 }
 

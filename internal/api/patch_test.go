@@ -206,6 +206,41 @@ func TestPatchIsDroppedAtUnreadFIN(t *testing.T) {
 	expectEqual(t, "status", http.StatusServiceUnavailable, response.StatusCode)
 }
 
+// sendConditionalPatchWithFIN ends conn with end before the server reads the patch.
+func (f *patchFixture) sendConditionalPatchWithFIN(conn net.Conn, end func() error) {
+	resumeLoops := f.pauseLoops()
+	defer resumeLoops()
+	_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: %d\r\n\r\n%s",
+		patchTarget, f.tokens.Admin[0], formatETag(1), len(patchBody), patchBody)
+	requireNoError(f.t, err)
+	requireNoError(f.t, conn.(*net.TCPConn).CloseWrite())
+	waitUntil(f.t, "the server's kernel acknowledges the FIN", func() bool { return isFINAcknowledged(f.t, conn) })
+	requireNoError(f.t, end())
+}
+
+func TestHalfClosedConditionalPatchIsAnswered(t *testing.T) {
+	f := newPatchFixture(t)
+	f.backend.diverted.Store(nil)
+	conn := f.dial()
+	f.sendConditionalPatchWithFIN(conn, func() error { return conn.SetDeadline(time.Now().Add(20 * time.Second)) })
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	expectEqual(t, "status", http.StatusNotFound, response.StatusCode)
+}
+
+func TestClosedConditionalPatchIsDropped(t *testing.T) {
+	f := newPatchFixture(t)
+	conn := f.dial()
+	f.sendConditionalPatchWithFIN(conn, conn.Close)
+	time.Sleep(200 * time.Millisecond)
+	f.pauseLoops()()
+	if len(f.submissions) > 0 {
+		f.finishSubmission(<-f.submissions)
+		t.Fatal("the gateway got a patch whose client had left")
+	}
+}
+
 func isFINAcknowledged(t *testing.T, conn net.Conn) bool {
 	rawConn, err := conn.(*net.TCPConn).SyscallConn()
 	requireNoError(t, err)
