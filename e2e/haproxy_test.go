@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"bufio"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -140,6 +142,37 @@ func TestHAProxyRoutesToLeadersOverTLS(t *testing.T) {
 	if err != nil || !strings.Contains(body, `"code":"unavailable"`) {
 		t.Errorf("without nodes, the proxy returned %q and the error %v", body, err)
 	}
+}
+
+func TestHAProxyPassesRefusalsOfNodes(t *testing.T) {
+	t.Parallel()
+	p := startProxy(t, clustertest.Start(t, clustertest.Options{}))
+	for _, head := range []string{
+		"a HTTP/1.1\r\nHost: a\r\nX: a\x00b", "a HTTP/1.1\r\nHost: a\r\nX: a\x01b", "a HTTP/1.1\r\nHost: a\r\nX: a\x0bb",
+		"a HTTP/1.1\r\nHost: a\r\nX: a\x7fb", "a HTTP/1.1\r\nHost: a b", "te\x7fnt HTTP/1.1\r\nHost: a",
+	} {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(p.proxyURL, "http://"))
+		p.RequireNoError(err)
+		_, err = fmt.Fprintf(conn, "GET /v1/skus/%s\r\n\r\n", head)
+		p.RequireNoError(err)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		p.RequireNoError(err)
+		p.RequireNoError(errors.Join(response.Body.Close(), conn.Close()))
+		if response.StatusCode != http.StatusBadRequest {
+			t.Errorf("the head %q got the status %d, expected 400", head, response.StatusCode)
+		}
+	}
+
+	p.RequireCommand("stop-writes")
+	// A response that takes over 250 ms causes a resend, after which the outcome is unknown.
+	clustertest.WaitUntil(t, "a checkout gets writes_stopped", func() error {
+		body, err := p.sendRequest(http.MethodPost, p.getCustomerURL(p.customers[0])+"/checkouts", proxiedCart, http.StatusServiceUnavailable)
+		p.RequireNoError(err)
+		if !strings.Contains(body, `"code":"writes_stopped"`) {
+			return errors.New(body)
+		}
+		return nil
+	})
 }
 
 func TestHAProxyHidesFailuresFromShoppers(t *testing.T) {

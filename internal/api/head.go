@@ -37,6 +37,7 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		e.worker.metrics.ArrivalCount++
 	}
 	e.keyHeader, e.keyHeaderCount = e.copyText(head.IdempotencyKey.Value), int32(head.IdempotencyKey.Count)
+	e.resends503 = head.Resends503
 	if head.IfMatch.Count > 0 {
 		e.ifMatch = e.copyText(head.IfMatch.Value)
 	}

@@ -37,6 +37,8 @@ type requestState struct {
 	path, keyHeader, ifMatch []byte
 	// isRouted means that the client took this node's address from cached routes.
 	isRouted bool
+	// resends503 is protocol.Head.Resends503.
+	resends503 bool
 	// hasStoppedGroup and hasStoppedWrite are set by recordStoppedGroups.
 	hasStoppedGroup, hasStoppedWrite bool
 	query                            url.Values

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"net/http"
+
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -24,5 +26,10 @@ func (e *exchange) reportStoppedGroups() {
 	case e.hasStoppedWrite:
 		// A proxy reads no bodies, and writes_stopped says nothing about the other copies that it has sent.
 		e.addField("Checkoutdb-Writes-Stopped", "true")
+		// The proxy turns 423 into 503 again. After a resend, it could report only an unknown outcome.
+		if e.resends503 && e.outcome == render.Outcome(schema.WritesStopped) {
+			e.statusCode = http.StatusLocked
+			e.addField("Retry-After", "1")
+		}
 	}
 }

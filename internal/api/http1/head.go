@@ -97,7 +97,7 @@ func parseField(line []byte) (kind protocol.FieldKind, name, value []byte, refus
 	if !protocol.IsFieldValue(value) {
 		return 0, nil, nil, protocol.NewMalformed("the field %.64s has a control character", name)
 	}
-	var lowerCase [len("checkoutdb-cluster")]byte
+	var lowerCase [len("checkoutdb-resends-503")]byte
 	if len(name) > len(lowerCase) {
 		return protocol.OtherField, name, value, nil
 	}

@@ -16,6 +16,7 @@ const (
 	IdempotencyKey
 	IfMatch
 	Cluster
+	Resends503
 	Host
 	ContentLength
 	TransferEncoding
@@ -36,6 +37,8 @@ func ClassifyField(name []byte) FieldKind {
 		return IfMatch
 	case "checkoutdb-cluster":
 		return Cluster
+	case "checkoutdb-resends-503":
+		return Resends503
 	case "host":
 		return Host
 	case "content-length":

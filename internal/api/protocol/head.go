@@ -12,6 +12,8 @@ type Head struct {
 	Method, Path, Query                             []byte
 	Authorization, IdempotencyKey, IfMatch, Cluster FieldValue
 	ContentLength                                   int64
+	// Resends503 means that the sender is a proxy that repeats a request after every 503.
+	Resends503 bool
 	// Refusal, if set, is the only valid member, and the Handler must respond with it during StartRequest.
 	Refusal *Refusal
 }
@@ -37,6 +39,8 @@ func (h *Head) AddField(kind FieldKind, value []byte) {
 		h.IdempotencyKey.Add(value)
 	case Cluster:
 		h.Cluster.Add(value)
+	case Resends503:
+		h.Resends503 = true
 	case IfMatch:
 		if h.IfMatch.Count > 0 { // The lines of a list are one list (RFC 9110 5.3).
 			value = slices.Concat(h.IfMatch.Value, []byte(","), value)

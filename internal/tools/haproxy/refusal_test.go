@@ -119,6 +119,41 @@ func TestStoppedWritesSayNothingAboutEarlierCopies(t *testing.T) {
 	}
 }
 
+func TestStoppedWriteIsUnknownOnlyAfterResend(t *testing.T) {
+	for _, isSingleHop := range []bool{false, true} {
+		var failureCount atomic.Int64
+		conn := startProxy(t, Options{IsSingleHop: isSingleHop}, func(w http.ResponseWriter, r *http.Request) {
+			if failureCount.Add(-1) >= 0 || r.Header.Get("Checkoutdb-Resends-503") == "" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				_, _ = io.WriteString(w, `"code":"unavailable"`)
+				return
+			}
+			w.Header().Set("Checkoutdb-Writes-Stopped", "true")
+			w.WriteHeader(http.StatusLocked)
+			_, _ = io.WriteString(w, `"code":"writes_stopped"`)
+		}).dial()
+		// One hop makes three attempts. A delay of 250 ms also causes a resend, so only the case without failures may be repeated.
+		for count, expected := range map[int64]string{0: "writes_stopped", 1: "unavailable", 3: "unavailable"} {
+			clustertest.WaitUntil(t, "the proxy returns "+expected, func() error {
+				failureCount.Store(count)
+				sendRequest(t, conn, checkoutTarget, keyHeader)
+				response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+				requireNoError(t, err)
+				body, err := io.ReadAll(response.Body)
+				requireNoError(t, errors.Join(err, response.Body.Close()))
+				isExpected := strings.Contains(string(body), `"code":"`+expected)
+				if response.StatusCode != http.StatusServiceUnavailable || !isExpected && count > 0 {
+					t.Fatalf("after %d failures got %d %s, expected 503 %s", count, response.StatusCode, body, expected)
+				}
+				if !isExpected {
+					return errors.New(string(body))
+				}
+				return nil
+			})
+		}
+	}
+}
+
 func TestUnconditionalPatchIsRefusedAfterPauseOfProxy(t *testing.T) {
 	p := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) {})
 	conn := p.dial()
