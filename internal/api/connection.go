@@ -49,6 +49,10 @@ type connection struct {
 	arrivals arrivalLog
 	// confirmedAt is the start of the last probe that the client has answered for a delayedWrite.
 	confirmedAt time.Time
+	// steadySince is the end of the last stall: a time over maxUnprobedAge in which no input arrived, or none was read.
+	steadySince time.Time
+	// lastArrival is the earliest arrival of the last input.
+	lastArrival time.Time
 	// index is that in worker.connections.
 	index int
 	// activeAt is the time of the last input, response or completed write.
@@ -96,7 +100,11 @@ func (c *connection) HandleInput(data []byte) {
 		data = c.selectProtocol(data)
 	}
 	if len(data) > 0 {
-		c.arrivals.addInput(c.conn.GetEarliestArrival(), len(data), c.session.GetState().QueuedBytes)
+		if now.Sub(c.lastArrival) > maxUnprobedAge {
+			c.steadySince = now
+		}
+		c.lastArrival = c.conn.GetEarliestArrival()
+		c.arrivals.addInput(c.lastArrival, len(data), c.session.GetState().QueuedBytes)
 		c.session.Receive(now, data)
 		c.markActive()
 		c.updateHeldBytes(c.session.GetState())

@@ -32,7 +32,16 @@ func (r *pendingRequest) needsProbe() bool {
 	if r.route.method == http.MethodPatch {
 		return r.isConditionalPatchAfterFIN()
 	}
-	return r.route.canStoreDecline() && time.Since(message.GetLater(r.earliestArrival, r.connection.confirmedAt)) > maxUnprobedAge
+	return r.route.canStoreDecline() && time.Since(message.GetLater(r.getWaitStart(), r.connection.confirmedAt)) > maxUnprobedAge
+}
+
+// getWaitStart does not count a steady upload as a wait. On a slow link, a probe's answer would follow all queued uploads.
+func (r *pendingRequest) getWaitStart() time.Time {
+	c := r.connection
+	if r.startedAt.Before(c.steadySince) || r.startedAt.Sub(r.earliestArrival) > maxUnprobedAge {
+		return r.earliestArrival
+	}
+	return c.arrivals.getEarliest(c.session.GetState().QueuedBytes)
 }
 
 func (w *worker) addDelayedWrite(e *exchange) {

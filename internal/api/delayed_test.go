@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"fmt"
 	"net"
 	"net/http"
 	"testing"
@@ -78,4 +79,33 @@ func TestDelayedHTTP2WritesStartAfterOnePingUnlessReset(t *testing.T) {
 	}
 	f.pauseLoops()()
 	f.requireNoSubmission()
+}
+
+// A slow link would delay the answer to a PING by all the uploads behind this one.
+func TestUploadIsProbedOnlyAfterStall(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	f := newPatchFixture(t)
+	f.backend.setResponder(respondWithCommit)
+	// isProbed uploads for 2*maxUnprobedAge, with gap in the middle. A busy machine can add a stall.
+	isProbed := func(gap time.Duration) bool {
+		conn := f.dial()
+		defer conn.Close()
+		padding := int(2 * maxUnprobedAge / interval)
+		_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s",
+			checkoutTarget, f.tokens.Admin[0], len(testCart)+padding, testCart)
+		requireNoError(t, err)
+		for i := range padding {
+			if time.Sleep(interval); i == padding/2 {
+				time.Sleep(gap)
+			}
+			_, err = conn.Write([]byte(" "))
+			requireNoError(t, err)
+		}
+		defer f.finishSubmission(f.takeSubmission())
+		requireNoError(t, conn.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+		size, _ := conn.Read(make([]byte, 1))
+		return size > 0
+	}
+	waitUntil(t, "an upload with a stall is probed", func() bool { return isProbed(2 * maxUnprobedAge) })
+	waitUntil(t, "a steady upload is not probed", func() bool { return !isProbed(0) })
 }
