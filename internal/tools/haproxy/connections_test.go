@@ -1,11 +1,16 @@
 package haproxy
 
 import (
+	"bufio"
+	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
 func TestClientThatStopsReadingBlocksNoOtherClient(t *testing.T) {
@@ -67,4 +72,30 @@ func TestReloadFinishesRequestsInFlight(t *testing.T) {
 	p.WaitForOutput("Proxy checkoutdb stopped")
 	release()
 	expectStatus(t, conn, http.StatusOK)
+}
+
+// A node computes the status page's rates from consecutive requests.
+func TestOverviewStaysWithOneNode(t *testing.T) {
+	clusterConfig := createConfig(t)
+	for i := range clusterConfig.Nodes {
+		server := newNodeServer(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Node", strconv.Itoa(i)) })
+		server.Start()
+		clusterConfig.Nodes[i].APIAddress = server.Listener.Addr().String()
+	}
+	conn := startEditedProxy(t, Options{}, clusterConfig, strings.Clone).dial()
+	// A health check that times out moves the requests.
+	clustertest.WaitUntil(t, "one node answers every request", func() error {
+		nodes := map[string]bool{}
+		for range clusterConfig.Nodes {
+			sendRequest(t, conn, "GET /v1/overview", keyHeader)
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			requireNoError(t, err)
+			requireNoError(t, response.Body.Close())
+			nodes[response.Header.Get("Node")] = true
+		}
+		if len(nodes) > 1 || nodes[""] {
+			return fmt.Errorf("the nodes %v answered", nodes)
+		}
+		return nil
+	})
 }
