@@ -28,7 +28,7 @@ func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU
 		return c.sendPatch(ctx, sku, patch)
 	}
 	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
-		current, err := c.GetSKU(ctx, sku)
+		current, err := c.readETag(ctx, sku)
 		if _, isRefusal := errors.AsType[*APIError](err); isRefusal {
 			return nil, err
 		} else if err != nil {
@@ -40,6 +40,16 @@ func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU
 			return patched, err
 		}
 	}
+}
+
+// readETag returns a SKU with at least its ETag. It prefers the availability, which waits for no transaction in doubt.
+func (c *Client) readETag(ctx context.Context, sku string) (*SKU, error) {
+	r := newGetRequest(c.findGroup(inventoryKind, hashName(sku)), buildPath("skus", sku, "availability"))
+	current, err := fetch[SKU](ctx, c, r, validateName("sku", sku))
+	if err == nil && current.ETag == "" { // The node has an earlier release.
+		return c.GetSKU(ctx, sku)
+	}
+	return current, err
 }
 
 func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -113,5 +114,36 @@ func TestPatchIsNotConfirmedByAnotherWritersEqualValues(t *testing.T) {
 	patch := client.SKUPatch{Price: new(int64(101)), IfMatch: `"0"`}
 	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", patch); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("got the error %v, expected an unknown outcome", err)
+	}
+}
+
+func TestPatchDoesNotWaitForTransactionsInDoubt(t *testing.T) {
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		isAvailability := strings.HasSuffix(r.URL.Path, "/availability")
+		if !isAvailability && r.Header.Get("If-Match") != `"1"` {
+			http.Error(w, formatProblem("unavailable"), http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("ETag", `"1"`)
+		_, _ = fmt.Fprint(w, `{"sku":"tent","price":1,"on_sale":true,"min_stock":1,"max_stock":2}`)
+	})
+	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{OnSale: new(false)}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The second release has no ETag in a SKU's availability.
+func TestPatchReadsSKUIfAvailabilityHasNoETag(t *testing.T) {
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPatch && r.Header.Get("If-Match") != `"1"` {
+			t.Errorf("If-Match is %q, expected the SKU's ETag", r.Header.Get("If-Match"))
+		}
+		if !strings.HasSuffix(r.URL.Path, "/availability") {
+			w.Header().Set("ETag", `"1"`)
+		}
+		_, _ = fmt.Fprint(w, "{}")
+	})
+	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{OnSale: new(false)}); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -139,7 +139,7 @@ paths:
       tags: [storefront]
       summary: Read stock bounds without waiting for in-doubt transactions
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Availability"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Availability"}}}}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
   /v1/routing:

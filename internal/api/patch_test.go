@@ -252,6 +252,14 @@ func isFINAcknowledged(t *testing.T, conn net.Conn) bool {
 	return info.State == unix.BPF_TCP_FIN_WAIT2
 }
 
+func TestAvailabilityHasETagForPatch(t *testing.T) {
+	f := newFixture(t, func(layout.GroupID, *schema.Request) schema.Response {
+		availability := schema.Availability{Row: schema.Row{Name: []byte("a"), Version: 7}}
+		return schema.Response{Body: availability.Append(nil)}
+	})
+	expectEqual(t, "ETag", formatETag(7), f.send("GET /v1/skus/a/availability", "").expectResponse(200).Header.Get("ETag"))
+}
+
 func TestProbesLeaveHTTP1ResponseValid(t *testing.T) {
 	f := newPatchFixture(t)
 	conn := f.dial()

@@ -35,10 +35,17 @@ func (e *exchange) finishRow(appendRow render.AppendFunc) {
 
 // setETag also forbids caching, because the ETag does not cover the stock.
 func (e *exchange) setETag(body []byte) {
-	if operation := schema.PeekOperation(e.Calls[0].Request); operation != schema.GetRow && operation != schema.PatchSKU {
-		return
+	var row schema.Row
+	var err error
+	switch schema.PeekOperation(e.Calls[0].Request) {
+	case schema.GetRow, schema.PatchSKU:
+		row, err = schema.DecodeRow(body)
+	case schema.GetAvailability:
+		var availability schema.Availability
+		availability, err = schema.DecodeAvailability(body)
+		row = availability.Row
 	}
-	if row, err := schema.DecodeRow(body); err == nil && row.Version != schema.NoVersion {
+	if err == nil && row.Version != schema.NoVersion {
 		e.addField("ETag", formatETag(row.Version))
 		e.addField("Cache-Control", "no-store")
 	}
