@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -19,6 +20,8 @@ type detachedLog struct {
 	stored raftlog.GroupLog
 	// minCheckpointIndex is the index of the oldest checkpoint that closes the gap.
 	minCheckpointIndex uint64
+	// baseHistoryID is the history ID as of stored.BaseIndex, if that entry is committed.
+	baseHistoryID uint64
 	// source is the member that is asked until sourceExpiryTick.
 	source, sourceExpiryTick int
 	hasSourceAccepted        bool
@@ -50,11 +53,20 @@ func (t detachedTail) isAwaited(maxCheckpointIndex uint64, isTrusted bool) bool 
 
 func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.index, "log_base_index", stored.BaseIndex)
-	g.detached = &detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, source: g.self}
+	g.detached = &detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
 	if len(stored.Entries) > 0 && stored.BaseIndex > stored.HardState.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
 		g.detached.minCheckpointIndex++
 	}
+}
+
+func findBaseHistoryID(stored raftlog.GroupLog) uint64 {
+	for _, entry := range stored.Entries {
+		if entry.Index <= stored.HardState.Commit && isHistoryEntry(entry.Data) {
+			return byteOrder.Uint64(entry.Data[len(historyEntryPrefix):]) // The previous ID.
+		}
+	}
+	return stored.HardState.HistoryID
 }
 
 func (g *raftGroup) tickDetachedLog() {
@@ -70,7 +82,8 @@ func (g *raftGroup) tickDetachedLog() {
 			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
-		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0, d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase()))
+		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
+			d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase(), d.baseHistoryID))
 	}
 }
 
@@ -84,14 +97,14 @@ func (d *detachedLog) getTermAfterCommittedBase() uint64 {
 
 // commitDetachedBase takes the commit of baseIndex from member's detached log, which continues in nextTerm. No other
 // disk may have stored that commit, and no leader is elected while the recovery waits for that log.
-func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm uint64) {
-	l, committed := &g.log, g.peers[member].committed
-	if nextTerm == 0 || g.detached != nil || g.leaderID != raft.None || baseIndex <= l.hardState.Commit || committed.Index > l.getLast().index {
+func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHistoryID uint64) {
+	l := &g.log
+	if nextTerm == 0 || g.detached != nil || g.leaderID != raft.None || baseIndex <= l.hardState.Commit {
 		return
 	}
 	// An entry of the same leader at either index shows that the logs agree up to baseIndex.
 	hasSamePrefix := l.contains(position{nextTerm, baseIndex}) || l.contains(position{nextTerm, baseIndex + 1})
-	if id, isKnown := g.findHistoryID(committed.Index); !hasSamePrefix || !isKnown || id != committed.ID {
+	if !hasSamePrefix || !g.hasCommittedPointOf(member) && !g.hasAppliedLeadership(baseHistoryID, nextTerm) {
 		return
 	}
 	l.hardState.Commit = baseIndex
@@ -100,12 +113,24 @@ func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm uint64) {
 	}
 }
 
+// hasCommittedPointOf reports whether the log reaches member's commit index, with the same history ID.
+func (g *raftGroup) hasCommittedPointOf(member int) bool {
+	committed := g.peers[member].committed
+	id, isKnown := g.findHistoryID(committed.Index)
+	return committed.Index <= g.log.getLast().index && isKnown && id == committed.ID
+}
+
+// hasAppliedLeadership reports whether the leader of term has logged historyID. Another history can repeat term, but not with that ID.
+func (g *raftGroup) hasAppliedLeadership(historyID, term uint64) bool {
+	return slices.ContainsFunc(g.replica.getChain(), func(point HistoryPoint) bool { return point.ID == historyID && point.Term == term })
+}
+
 func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
-	minIndex, term, nextTerm := reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	minIndex, term, nextTerm, baseHistoryID := reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	if reader.Err() != nil {
 		return
 	}
-	g.commitDetachedBase(member, minIndex, nextTerm)
+	g.commitDetachedBase(member, minIndex, nextTerm, baseHistoryID)
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:

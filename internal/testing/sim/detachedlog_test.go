@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -159,4 +160,112 @@ func (s *scenario) detachLogOfLeader(members []*node) {
 	s.runFor(2 * time.Second)
 	leader.stopProcess(false)
 	leader.damageDisk(intact, emptied)
+}
+
+// truncateOrderLog makes the log of n start at its applied index, which it returns. It needs disablePeriodicCheckpoints.
+func (s *scenario) truncateOrderLog(n *node) (baseIndex uint64) {
+	n.postEvent(message.GetGroupPort(orderGroup), replication.CheckpointRequested{})
+	s.runFor(2 * time.Second)
+	return n.getStatus(orderGroup).AppliedIndex
+}
+
+// disablePeriodicCheckpoints also gives each write its own segment, so that a checkpoint releases all earlier entries.
+func (s *scenario) disablePeriodicCheckpoints() {
+	s.segmentBytes, s.checkpointLogBytes, s.checkpointInterval = 1, 1<<20, time.Hour
+	s.restartNodes(false, s.listMembers(orderGroup)...)
+	s.runFor(2 * time.Second) // The leadership moves to the preferred member.
+	s.healAndSettle()
+}
+
+// Two lagging logs end at the start of the detached one, without its commit. No other disk has the later committed entries.
+func TestDetachedLogBeyondAllOthersProvesCommitOfItsStart(t *testing.T) {
+	for name, hasLaterLeadership := range map[string]bool{"one leadership": false, "two leaderships": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.disablePeriodicCheckpoints()
+				members := s.listMembers(orderGroup)
+				leader, quorum, lagging := members[0], members[:quorumSize], members[quorumSize:]
+				commitIndex := leader.getStatus(orderGroup).CommitIndex
+				s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgAppResp) })
+				first := s.send(s.newKeyed(schema.Cancel, "first"))
+				s.runUntil("the entry on all disks", func() bool {
+					return !slices.ContainsFunc(members, func(n *node) bool { return n.process.logs[orderGroup].lastIndex <= commitIndex })
+				})
+				s.splitNetwork(quorum, lagging, forever)
+				s.releaseMessages()
+				s.awaitOutcome(first, schema.Cancelled)
+				baseIndex := s.truncateOrderLog(leader)
+				s.awaitOutcome(s.send(s.newKeyed(schema.Cancel, "second")), schema.Cancelled)
+				if hasLaterLeadership {
+					s.restartNodes(false, quorum...)
+					s.awaitOutcome(s.send(s.newKeyed(schema.Cancel, "third")), schema.Cancelled)
+				}
+				s.runFor(time.Second)
+				s.stopAndSaveDisks(quorum, false)
+				requireEqual("the base index of the leader's log", leader.readStoredLog(orderGroup).BaseIndex, baseIndex)
+				requireEqual("the last index of a lagging log", lagging[0].process.logs[orderGroup].lastIndex, baseIndex)
+				requireEqual("the commit index of a lagging log", lagging[0].getStatus(orderGroup).CommitIndex, baseIndex-1)
+				leader.damageDisk(intact, emptied)
+				for _, n := range quorum[1:] {
+					n.damageDisk(emptied, emptied)
+				}
+				s.healAndSettle()
+				s.awaitOutcome(s.send(s.newCheckout("second", 1)), schema.Cancelled)
+			})
+		})
+	}
+}
+
+func (s *scenario) executeCancellations(count int) {
+	for range count {
+		s.awaitOutcome(s.send(s.newKeyed(schema.Cancel, fmt.Sprint(len(s.history.requests)))), schema.Cancelled)
+	}
+}
+
+// Both histories have an entry of the same term at the start of the detached log, but only the abandoned one has committed it.
+func TestDetachedLogOfAnotherHistoryProvesNoCommit(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.disablePeriodicCheckpoints()
+		copies := s.copyCluster()
+		s.restartNodes(true, s.listMembers(orderGroup)...)
+		s.healAndSettle()
+		returning := s.listFollowers(orderGroup)[0]
+		s.executeCancellations(8)
+		s.runFor(time.Second)
+		baseIndex := s.truncateOrderLog(returning)
+		s.executeCancellations(3)
+		s.runFor(time.Second)
+		abandoned := s.copyGroup(orderGroup)
+
+		s.restoreGroups(copies...)
+		s.healAndSettle()
+		members := s.listMembers(orderGroup)
+		holder := members[0]
+		requireEqual("the term of the second history", s.groups[orderGroup].term, abandoned.history.term)
+		for s.runFor(time.Second); holder.getStatus(orderGroup).CommitIndex < baseIndex-1; s.runFor(time.Second) {
+			s.executeCancellations(1)
+		}
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgApp) })
+		s.send(s.newKeyed(schema.Cancel, "uncommitted"))
+		s.runFor(50 * time.Millisecond)
+		s.stopAndSaveDisks(members, false)
+		s.held, s.network.intercept = nil, nil
+		returning.disk.diskImage, returning.hasOtherHistory = abandoned.images[returning], true
+		returning.damageDisk(intact, emptied)
+		holder.startProcess()
+		returning.startProcess()
+		requireEqual("the base index of the detached log", returning.readStoredLog(orderGroup).BaseIndex, baseIndex)
+		requireEqual("the last index of the other log", holder.process.logs[orderGroup].lastIndex, baseIndex)
+		s.runFor(5 * time.Second)
+		requireEqual("the commit index of the other log", holder.getStatus(orderGroup).CommitIndex, baseIndex-1)
+	})
+}
+
+// In these seeds, only detached logs have the last committed entries. A change of any message can move it to other seeds.
+func TestMixedDamageOfMajorityRecovers(t *testing.T) {
+	for _, seed := range []uint64{40064002, 40082495} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("seed %d failed %v", seed, err)
+		}
+	}
 }

@@ -27,17 +27,6 @@ func TestRareFailoverIsSlowAsExpected(t *testing.T) {
 	}
 }
 
-// These are the only failures of 100,000 seeds. A change of any message can move them.
-func TestMixedDamageOfMajorityWaitsAsExpected(t *testing.T) {
-	for _, seed := range []uint64{40064002, 40082495} {
-		err := Run(seed, nil).Err
-		if err != nil && (!strings.Contains(err.Error(), "no progress") || !strings.Contains(err.Error(), "another member's checkpoint at index")) {
-			t.Fatalf("seed %d failed %v, expected a wait for a checkpoint", seed, err)
-		}
-		logKnownIssue(t, err != nil, fmt.Sprintf("a group waits for trust-disk with seed %d", seed))
-	}
-}
-
 func logKnownIssue(t *testing.T, isShown bool, symptom string) {
 	t.Helper()
 	if isShown {
