@@ -77,7 +77,7 @@ func (g *raftGroup) tickRecovery() {
 			g.expireLeaderReports()
 			g.requestReports(r.nonce)
 		}
-	case r.isTrusted: // The operator may need minutes to trust enough members. Another trust-disk requests a new floor.
+	case r.isTrusted: // The operator may need minutes to trust enough members. A later trust-disk requests a new floor.
 	case r.lastPosition != g.log.getLast():
 		r.lastPosition, r.progressTick = g.log.getLast(), g.set.clock.tickCount
 	case g.set.clock.tickCount-r.progressTick > recoveryRestartTicks:
@@ -150,7 +150,8 @@ func (g *raftGroup) trustDisk() {
 	}
 	if g.recovery != nil {
 		g.logger.Warn("an operator has trusted this disk; data that only the missing disks held is lost")
-		if g.recovery.hasFloor {
+		// A quorum needs its floors for the length of an election, so a prompt repeat keeps this one.
+		if r := g.recovery; r.hasFloor && (!r.isTrusted || g.set.clock.tickCount-r.progressTick > recoveryRestartTicks) {
 			g.startRecovery()
 		}
 		if r := g.recovery; !r.isTrusted { // The waits for slow members start now.
