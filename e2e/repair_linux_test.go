@@ -97,3 +97,24 @@ func TestClusterRecoversFromPowerFailureBesideFullDisk(t *testing.T) {
 	c.RequireReady()
 	c.checkHistory()
 }
+
+func TestRebootWithThreeFullDisksWaitsForSpaceOnOne(t *testing.T) {
+	names := []string{"order-3", "order-4", "order-5"}
+	c := startCheckedCluster(t, clustertest.Options{})
+	c.RequireNoError(c.Kill(names[1:]...)) // The disks that stay full must not have the longest log.
+	c.requireCommitted(c.newProbeCheckouts())
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	var fillerPaths []string
+	for _, name := range names {
+		c.mountSmallDisk(name, c.GetDataDirectory(name))
+		fillerPaths = append(fillerPaths, c.fillSmallDisk(c.GetDataDirectory(name)))
+	}
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
+	c.waitForStatusText(syscall.ENOSPC.Error(), names...)
+	c.requireNoAnswer("order-1")
+	c.RequireNoError(os.Remove(fillerPaths[0]))
+	c.requireCommitted(c.newProbeCheckouts())
+	c.RequireNoError(errors.Join(os.Remove(fillerPaths[1]), os.Remove(fillerPaths[2])))
+	c.RequireReady()
+	c.checkHistory()
+}
