@@ -14,6 +14,7 @@ It covers only the same losses or fewer, and nothing once either side has recove
 Always waiting for the record: an order group that cannot commit then kept the payment group unconfirmed (`TestLossOfRestoredWritesIsRecordedAfterOrderGroupFailure`).
 
 **Tests.** `TestConsentSurvivesFailover` fails without the fix. `TestLoggedConsentExcludesLaterRollback` checks the record's limits.
+`TestFailoverBeforeConsentCommitsKeepsRefusal` covers the limit below, and two more tests in `consent_test.go` an inventory group with order groups on two replica sets.
 
 **Cost.** `trust-disk` takes one more probe, about 50 ms. Order groups have a new log command, and an optional end of their checkpoint metadata.
 

@@ -18,4 +18,4 @@ log knew that its start was committed, which led to the last part of the fix.
 **Tests.** `TestFloorCoversDetachedLog` and `TestDetachedLogProvesCommitOfItsStart` in the simulator.
 
 **Cost.** Reports and checkpoint requests have more fields. A recovery without a leader can wait for one checkpoint transfer. It needs `trust-disk` if the detached log starts
-exactly with a term that no other member has, and no other member has stored the commit of the entry before (`TestDetachedLogOfNewTermNeedsTrustDiskAsExpected`).
+exactly with a term that no other member has, or [before they can identify its leader](detached-log-beyond-other-logs.md), and no other member has stored the commit of the entry before (`TestDetachedLogOfNewTermNeedsTrustDiskAsExpected`).

@@ -10,6 +10,7 @@
 so each later start is unproven too. On a full disk, `mark-path` is overwritten in place.
 
 **Tests.** `TestPowerFailureBesideFullDisksNeedsNoOperator` in the simulator, and `TestClusterRecoversFromPowerFailureBesideFullDisk`.
+`TestRebootWithThreeFullDisksWaitsForSpaceOnOne` checks that three full disks stop a group only until one has space.
 
 **Cost.** None known.
 

@@ -12,5 +12,6 @@ Keeping the first floor was rejected:
 its holder may have lost its disk, which is why a repeat exists.
 
 **Tests.** `TestRepeatedTrustDiskAwaitsReportsOfSlowMembers` and `TestTrustDiskAtStartAwaitsFirstConnections` in the simulator.
+Since [a first call takes 200 ms](late-trust-disk-ignored-slow-members.md), the first test no longer replaces a floor, and passes without the wait. `TestTrustDiskThatReplacesFloorAwaitsReportsOfSlowMembers` fails without it.
 
 **Cost.** `trust-disk` takes effect up to 30 s later if a member sends probes but no report, as over a one-way link.

@@ -13,6 +13,4 @@ In the other two seeds, three disks were damaged, and the entries before the det
 
 **Test.** Those seeds, on that commit with this change.
 
-**Open.** Seed 40064002 fails on 089fde3 for lack of progress. It damages two logs and two other members' stores of one group, and the fifth member's checkpoint has not reached the start of the detached logs.
-The group waits for `trust-disk`, as the fault model allows, but the simulator does not count it as destroyed. Recovering from those logs is untried.
-Seed 40082495 ends in a similar wait after damage to three replicas within 70 ms, and is not diagnosed further. `TestMixedDamageOfMajorityWaitsAsExpected` runs both.
+Two later seeds that waited without a destroyed entry showed [a bug of the system](detached-log-beyond-other-logs.md).

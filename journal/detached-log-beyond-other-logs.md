@@ -1,0 +1,26 @@
+# A group waited for `trust-disk` although every committed entry was on a disk
+
+**Found by** a developer of recovery (a model), with seeds 40064002 and 40082495 of 100,000 on 089fde3.
+
+**Symptom.** Members that had lost their stores waited for a checkpoint, and the others for `trust-disk`. Both seeds ended in the same state:
+
+| Seed | The detached log | The longest other log |
+|---|---|---|
+| 40064002 | Entries 7 to 9, commit index 8 | Ends at 6, commit index 5 |
+| 40082495 | Entry 73, commit index 73 | Ends at 72, commit index 71 |
+
+**Cause.** The other member had the entry that closes the gap, but not its commit, so it wrote no checkpoint. It [takes that commit from the detached log](floor-ignored-detached-log.md)
+only if their history IDs agree, and compared them at the detached log's commit index, which its own log did not reach.
+
+**Fix.** The checkpoint request also has the history ID as of the detached log's start. The member takes the commit if it has applied that ID, and the ID's leader
+is the one of the detached log's first entry. One leader then wrote the entry at the gap in both logs.
+
+**Wrong guesses.** The waits were first put down to damage beyond the fault model. Equal IDs alone would not do: a leader changes the ID only some entries into its term,
+so two histories can have the same ID and term at different entries.
+
+**Tests.** `TestDetachedLogBeyondAllOthersProvesCommitOfItsStart` and `TestMixedDamageOfMajorityRecovers`, which runs both seeds, fail without the fix.
+`TestDetachedLogOfAnotherHistoryProvesNoCommit` fails without the comparison of the IDs.
+
+**Cost.** One more field in a checkpoint request.
+
+**Limit.** The group still waits if the detached log starts so early in a term that no other member has applied that leader's ID.
