@@ -115,7 +115,9 @@ func (g *raftGroup) isPreferred(m *pb.Message) bool {
 	return own.isBefore(other) || (own == other && g.isOutrankedBy(m.GetFrom()))
 }
 
-func (g *raftGroup) isOutrankedBy(id uint64) bool { return g.GetRank(int(id)-1) < g.GetRank(g.self) }
+func (g *raftGroup) isOutrankedBy(id uint64) bool {
+	return g.getAnnouncedRank(int(id)-1) < g.getAnnouncedRank(g.self)
+}
 
 func (g *raftGroup) observePreVote(m *pb.Message) {
 	e, status := &g.election, g.node.BasicStatus()

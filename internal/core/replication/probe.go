@@ -28,6 +28,8 @@ type probe struct {
 	suspects      memberMask
 	condition     condition
 	isLeading     bool
+	// leaderRank is the sender's own element of LeaderRanks, which is the same in all groups of a set.
+	leaderRank uint8
 }
 
 // link is the state for one other member of a replicaSet.
@@ -77,7 +79,7 @@ func (s *replicaSet) sendProbes(now time.Time) {
 func (s *replicaSet) sendProbe(now time.Time, member int, p probe) {
 	l := &s.links[member]
 	p.incarnation, p.sendTime, p.localDelay = s.host.incarnation, s.host.readClock(now), s.getLocalDelay()+l.loss.getLatency()
-	p.loadAllowance = s.host.loadMeter.allowance
+	p.loadAllowance, p.leaderRank = s.host.loadMeter.allowance, s.groups[0].LeaderRanks[s.self]
 	if !l.echoArrival.IsZero() {
 		p.echoIncarnation, p.echoTime, p.holdTime = l.last.incarnation, l.echoTime, now.Sub(l.echoArrival)
 	}
@@ -117,7 +119,7 @@ func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *cod
 func encodeProbe(group layout.GroupID, p *probe) []byte {
 	return newPayload(message.Probe, group, 8, p.incarnation, p.sendTime, p.echoIncarnation, p.echoTime,
 		uint64(p.holdTime), uint64(p.localDelay), uint64(p.loadAllowance),
-		uint64(p.suspects), uint64(p.condition), encodeBool(p.isLeading))
+		uint64(p.suspects), uint64(p.condition), encodeBool(p.isLeading), uint64(p.leaderRank))
 }
 
 func decodeProbe(r *codec.Reader) probe {
@@ -125,5 +127,6 @@ func decodeProbe(r *codec.Reader) probe {
 		incarnation: r.ReadUint(), sendTime: r.ReadUint(), echoIncarnation: r.ReadUint(), echoTime: r.ReadUint(),
 		holdTime: time.Duration(r.ReadUint()), localDelay: time.Duration(r.ReadUint()),
 		loadAllowance: time.Duration(r.ReadUint()), suspects: memberMask(r.ReadUint8()), condition: condition(r.ReadUint8()), isLeading: r.ReadBool(),
+		leaderRank: r.ReadUint8(),
 	}
 }

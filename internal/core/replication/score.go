@@ -54,7 +54,18 @@ type applyProgress struct {
 
 // getScore orders a group's members for elections and transfers. The lowest score should lead.
 func (g *raftGroup) getScore(member int) int {
-	return int(g.getCondition(member))*layout.ReplicaCount + g.GetRank(member)
+	return int(g.getCondition(member))*layout.ReplicaCount + g.getAnnouncedRank(member)
+}
+
+// getAnnouncedRank is GetRank by each member's own cluster.toml. After replace-node their files differ, and two members could prefer each other.
+func (g *raftGroup) getAnnouncedRank(member int) int {
+	announced := layout.Group{LeaderRanks: g.LeaderRanks}
+	for other := range g.Members {
+		if l := &g.set.links[g.getSetMember(other)]; !l.heardAt.IsZero() {
+			announced.LeaderRanks[other] = l.last.leaderRank
+		}
+	}
+	return announced.GetRank(member)
 }
 
 func (g *raftGroup) getCondition(member int) condition {
