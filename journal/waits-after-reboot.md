@@ -10,13 +10,23 @@ problem meanwhile. It now reports `unconfirmed` with the groups that it needs. T
 participant, so only that inventory group can show that it was lost. Without the wait, another tester got acknowledged writes on old disks,
 which no set of disks had afterwards (`TestOrderGroupThatLostAdjustmentWaitsForInventory`).
 
-A second attempt found no safe part to serve either; the options were compared on paper.
+**Failed attempt.** A developer of recovery (a model) built a variant in which an order group waits only for its payment groups and its neighboring order groups.
+To replace the missing witnesses, it [sent its log position](rollback-of-unshared-writes.md) to the payment groups after each adjustment, and an inventory group
+sent its own through an order group on the same disks after each commit. On real processes, that passed the tester's case and the six cases of old disks that had led to the wait.
+
+It fails if the position does not arrive. In the simulator, a replica set was cut from the payment nodes, and then did one of two writes with another set:
+an adjustment of that set's SKU, or a sale to that set's customer. The other set stopped, and the first rebooted onto older disks.
+The variant acknowledged a cancellation there, which the latest disks lack. Without the cut it refused. Another group knows both commits, so the guarantees require a refusal, and the code was discarded.
+
+**Why no variant works.** After that reboot, every running machine has the same state as after a plain reboot without the write. To differ, a payment group
+would have to store the position before the other set learns of the write.
 
 | Option | Result |
 |---|---|
-| Serve requests that need nothing from that inventory group | Every keyed write needs the lost key, and forks the log from the latest disks. Reads alone would break the promise that a rolled-back group refuses requests. |
-| Tell the payment groups [the log position](rollback-of-unshared-writes.md) after each adjustment | The inventory group can get the decision before they get the position, and then has the only evidence. |
-| Make a payment group a participant of each adjustment | Restocking would stop with the payment database, and the adjustments of earlier releases would stay uncovered. |
-| Any of these | An inventory group on the rebooted disks still needs the order groups of the set that is down, and its neighbors wait for it. |
+| Hold an adjustment's decision until a payment group has its position | Restocking stops with the payment database, and the sale stays uncovered. |
+| Also hold each inventory vote | Every checkout takes two more commits, and needs a second order group and its payment group. That breaks the promise that it needs only its own three groups. |
+| Record at the payment groups that a silent set's streams are closed (not built) | It helps only if that set failed well before the reboot, and reopening a stream needs those further groups too. |
+| Serve only reads | It breaks the promise that a rolled-back group refuses requests. |
 
 **Tests.** `rebooted_majority_waits.py` and `reboot_waits_for_inventory.py` in `e2e/testdata/knownissues`, both expected to fail.
+`TestRebootedSetWaitsForOnlyWitnessOfLostWrite` in the simulator has both counterexamples.
