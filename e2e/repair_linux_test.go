@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -94,6 +95,33 @@ func TestClusterRecoversFromPowerFailureBesideFullDisk(t *testing.T) {
 	c.waitForStatusText(syscall.ENOSPC.Error(), name)
 	c.requireCommitted(c.newProbeCheckouts())
 	c.RequireNoError(os.Remove(fillerPath))
+	c.RequireReady()
+	c.checkHistory()
+}
+
+// A path of another length needs a new file, as any write does on a copy-on-write file system.
+func TestClusterRecoversFromPowerFailureIfMarkPathCannotBeWritten(t *testing.T) {
+	const name = "order-5"
+	c := startCheckedCluster(t, clustertest.Options{})
+	directory := c.GetDataDirectory(name)
+	c.RequireNoError(c.Kill(name))
+	c.requireCommitted(c.newProbeCheckouts())
+	c.mountSmallDisk(name, directory)
+	path := filepath.Join(directory, "mark-path")
+	markPath, err := os.ReadFile(path)
+	c.RequireNoError(err)
+	c.RequireNoError(os.WriteFile(path, []byte(strings.Replace(string(markPath), "boot-", "previous-boot-", 1)), 0o600))
+	fillerPath := c.fillSmallDisk(directory)
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
+	c.requireCommitted(c.newProbeCheckouts())
+	c.RequireNoError(os.Remove(fillerPath))
+	clustertest.WaitUntil(t, "the node stores its mark directory", func() error {
+		if stored, err := os.ReadFile(path); string(stored) != string(markPath) {
+			return fmt.Errorf("%s has %q (error %v), expected %q", path, stored, err, markPath)
+		}
+		return nil
+	})
 	c.RequireReady()
 	c.checkHistory()
 }

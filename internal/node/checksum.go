@@ -3,11 +3,13 @@ package node
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"os"
+	"syscall"
 )
 
-var errCorruptFile = errors.New("wrong size or checksum")
+var errCorruptFile = errors.New("wrong size, wrong checksum or bad sector")
 
 // appendChecksum appends the little-endian CRC-32 of content.
 func appendChecksum(content []byte) []byte {
@@ -17,6 +19,9 @@ func appendChecksum(content []byte) []byte {
 // readChecksummedFile returns the content that was passed to appendChecksum.
 func readChecksummedFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", errCorruptFile, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -35,10 +36,13 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 		return fmt.Errorf("move the mark of an earlier generation to %s: %w", markDirectory, err)
 	}
 	previous, err := os.ReadFile(filepath.Join(n.DataDirectory, markPathFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	isUnreadable := errors.Is(err, syscall.EIO)
+	if isUnreadable {
+		n.Logger.Error("replacing a corrupt file", "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if string(previous) == markDirectory {
+	if string(previous) == markDirectory && !isUnreadable {
 		return nil
 	}
 	if n.isOwnedByOtherNode(string(previous)) {
@@ -55,7 +59,23 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 	if filepath.IsAbs(string(previous)) {
 		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
-	return n.directory.OverwriteFile(markPathFileName, []byte(markDirectory)) // A torn path only revokes the mark again.
+	n.unsavedMarkPath = &markDirectory
+	if err := n.saveMarkPath(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	return nil // A rebooted group needs this member's report, and verifyLog repeats the write.
+}
+
+// saveMarkPath writes unsavedMarkPath, if any. Until then, the old or a torn path only makes a start revoke the mark again.
+func (n *node) saveMarkPath() error {
+	if n.unsavedMarkPath == nil {
+		return nil
+	}
+	err := n.directory.OverwriteFile(markPathFileName, []byte(*n.unsavedMarkPath))
+	if err == nil {
+		n.unsavedMarkPath = nil
+	}
+	return err
 }
 
 // isOwnedByOtherNode reports whether another node has claimed the run directory of markDirectory, and so owns its mark.
@@ -103,6 +123,7 @@ func (n *node) verifyLog(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-nameTicks:
+			_ = n.saveMarkPath() // The log reports a full disk.
 			err = verifier.VerifyNames()
 		case <-segmentTicks:
 			err = verifier.VerifyNextSegment()

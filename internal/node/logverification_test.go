@@ -24,7 +24,7 @@ func appendToDisk(t *testing.T, dataDirectory, markDirectory string) (wasVerifie
 	}
 	directory, err := store.OpenDirectory(store.Options{Directory: dataDirectory, GroupCount: 1, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(err)
-	n := &node{Options: Options{DataDirectory: dataDirectory}, directory: directory, config: new(config.Config)}
+	n := &node{Options: Options{DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler)}, directory: directory, config: new(config.Config)}
 	options := wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), Groups: []layout.GroupID{0}}
 	requireNoError(n.switchMarkDirectory(markDirectory, &options))
 	if markDirectory != "" {

@@ -65,6 +65,9 @@ type node struct {
 	router     *router
 	goroutines sync.WaitGroup
 
+	// unsavedMarkPath is the mark directory until markPathFileName has it. After the start, only verifyLog uses it.
+	unsavedMarkPath *string
+
 	directory  *store.Directory
 	stores     map[layout.GroupID]*hostedStore
 	log        monitoredLog
