@@ -117,10 +117,11 @@ func TestClusterRecoversFromPowerFailureIfMarkPathCannotBeWritten(t *testing.T) 
 	c.requireCommitted(c.newProbeCheckouts())
 	c.RequireNoError(os.Remove(fillerPath))
 	clustertest.WaitUntil(t, "the node stores its mark directory", func() error {
-		if stored, err := os.ReadFile(path); string(stored) != string(markPath) {
-			return fmt.Errorf("%s has %q (error %v), expected %q", path, stored, err, markPath)
+		stored, err := os.ReadFile(path)
+		if err == nil && string(stored) != string(markPath) {
+			return fmt.Errorf("%s has %q, expected %q", path, stored, markPath)
 		}
-		return nil
+		return err
 	})
 	c.RequireReady()
 	c.checkHistory()
