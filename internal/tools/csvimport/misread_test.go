@@ -97,6 +97,22 @@ func (c importCase) check(t *testing.T) (result *Result) {
 	return result
 }
 
+func TestHeadingWithSymbolsMatchesNoOtherColumn(t *testing.T) {
+	for _, c := range []struct {
+		heading, header string
+		isFound         bool
+	}{
+		{"€", "#", false}, {"€", "", false}, {"#", "%", false}, {"Price €", "Price $", false},
+		{"€", "#, € ", true}, {"Price €", "Price $,price (€)", true}, {"price", "Price ($)", true},
+	} {
+		input := "sku,stock," + c.header + "\nA,1" + strings.Repeat(",x", strings.Count(c.header, ",")) + ",5\n"
+		_, err := Read(strings.NewReader(input), Options{Kind: SKUs, Headings: map[string]string{"price": c.heading}})
+		if c.isFound && err != nil || !c.isFound && !strings.Contains(fmt.Sprint(err), "lacks the columns price") {
+			t.Errorf("the heading %q in %q gave the error %v", c.heading, input, err)
+		}
+	}
+}
+
 func TestShortRowIsNotMisread(t *testing.T) {
 	for _, c := range []importCase{
 		{input: "sku,price,limit\nA,4", storedName: "A", isUpdate: true, expectedError: "row 2 has 2 cells"},

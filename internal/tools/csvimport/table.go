@@ -112,6 +112,17 @@ func normalizeHeading(heading string) string {
 	}, heading)
 }
 
+// matchesHeading requires the currency symbols of name, and all of a name that has nothing but symbols.
+func matchesHeading(name, heading string) bool {
+	if normalizeHeading(name) == "" {
+		return strings.TrimSpace(heading) == strings.TrimSpace(name)
+	}
+	isMissing := func(character rune) bool {
+		return unicode.Is(unicode.Sc, character) && !strings.ContainsRune(heading, character)
+	}
+	return normalizeHeading(heading) == normalizeHeading(name) && !strings.ContainsFunc(name, isMissing)
+}
+
 func (t *table) matchHeader() error {
 	var ambiguity error
 	for i := range t.indexes {
@@ -121,7 +132,7 @@ func (t *table) matchHeader() error {
 	for _, c := range t.columns {
 		index := -1
 		for _, name := range c.aliases {
-			isMatch := func(heading string) bool { return normalizeHeading(heading) == normalizeHeading(name) }
+			isMatch := func(heading string) bool { return matchesHeading(name, heading) }
 			index = slices.IndexFunc(t.header, isMatch)
 			if index >= 0 {
 				if slices.ContainsFunc(t.header[index+1:], isMatch) {
