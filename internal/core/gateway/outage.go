@@ -10,7 +10,8 @@ import (
 
 const (
 	// outageItemTimeout is how long the items of a batch wait for a group in an outage, if other items have their answers.
-	outageItemTimeout = 250 * time.Millisecond
+	// HAProxy would discard those answers after 250 ms.
+	outageItemTimeout = 200 * time.Millisecond
 	// minStallDuration exceeds the latency at which an overload begins to give late answers.
 	minStallDuration = 750 * time.Millisecond
 	outageMemory     = 2 * DefaultTimeout

@@ -131,6 +131,25 @@ func TestBatchDoesNotWaitForGroupInOutage(t *testing.T) {
 	}
 }
 
+func TestPartialAnswerOfBatchPrecedesResendByProxy(t *testing.T) {
+	const proxyTimeout, linkDelay = 250 * time.Millisecond, 2 * time.Millisecond
+	m := newTwoGroupModel()
+	m.linkDelay = linkDelay
+	answeredCount := 0
+	for range 40 {
+		batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+		m.run(proxyTimeout - 2*linkDelay)
+		if batch.remainingCount == 0 {
+			answeredCount++
+		}
+		batch.IsCancelled.Store(true)
+		m.run(proxyTimeout)
+	}
+	if answeredCount < 25 {
+		t.Errorf("%d of 40 batches were answered in time, expected all but those that detect and confirm the outage", answeredCount)
+	}
+}
+
 func TestShortTimeoutsLastAsLongAsTheOutage(t *testing.T) {
 	const clientTimeout = 500 * time.Millisecond
 	m := newTwoGroupModel()
