@@ -116,7 +116,7 @@ func mirrorFile(source, destination string, mode os.FileMode) error {
 		return writeFile(destination, content, mode)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		err = os.Remove(destination)
+		err = removeFile(destination)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

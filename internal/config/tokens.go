@@ -131,7 +131,7 @@ func (c *Config) StartTokenRotation(role TokenRole) error {
 
 // FinishTokenRotation deletes the old token of role.
 func (c *Config) FinishTokenRotation(role TokenRole) error {
-	err := os.Remove(c.getTokenPath(role) + previousTokenSuffix)
+	err := removeFile(c.getTokenPath(role) + previousTokenSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("no rotation of the %s token is in progress", role)
 	}
