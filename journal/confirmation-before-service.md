@@ -6,4 +6,4 @@ Found by an independent tester of recovery (a model): the runbook's repair lost 
 
 **Fix.** A stored term records that all groups on the disks matched all their peers. Cost: after a reboot of a majority, order groups also wait for every inventory group.
 
-**Test.** `TestOrderGroupThatLostAdjustmentWaitsForInventory`.
+**Tests.** `TestOrderGroupThatLostAdjustmentWaitsForInventory`, and `TestIntactGroupRefusesWritesOnDisksOfRolledBackGroup` for the neighbor.

@@ -98,6 +98,37 @@ func TestOrderGroupThatLostAdjustmentWaitsForInventory(t *testing.T) {
 	})
 }
 
+// The idle group matches all its peers. A write to it would still be lost when the latest disks return for the other one.
+func TestIntactGroupRefusesWritesOnDisksOfRolledBackGroup(t *testing.T) {
+	runScriptOnGroups(t, 1, [3]int{2, 1, 1}, func(s *scenario) {
+		copyOrderSet := func() (copies []groupCopy) {
+			s.runFor(time.Second)
+			for _, group := range s.layout.Groups {
+				if group.Kind != layout.Payment {
+					copies = append(copies, s.copyGroup(group.ID))
+				}
+			}
+			return copies
+		}
+		deposit := s.newKeyed(schema.Deposit, "key")
+		idleCustomer := []byte("idle")
+		for s.layout.FindGroup(layout.Order, layout.HashSlot(idleCustomer)) == deposit.group {
+			idleCustomer = append(idleCustomer, 'x')
+		}
+		newCancel := func() *request {
+			return s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Cancel, Owner: idleCustomer, Key: []byte("cart")})
+		}
+		old := copyOrderSet()
+		s.awaitOutcome(s.send(deposit), schema.OK)
+		latest := copyOrderSet()
+		s.restoreGroups(old...)
+		s.requireRefusal(newCancel())
+		s.restoreGroups(latest...)
+		s.healAndSettle()
+		s.awaitOutcome(s.send(newCancel()), schema.Cancelled)
+	})
+}
+
 func TestTrustDiskAcceptsNoLossOfAnotherGroup(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		old, members := s.copyGroup(paymentGroup), s.listMembers(orderGroup)
