@@ -1,9 +1,12 @@
 package commit
 
 import (
+	"reflect"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -42,6 +45,25 @@ func TestRestoreAppliesEachBatchOnceAndInOrder(t *testing.T) {
 		action := schema.Maintenance{Action: step.action, BackupID: step.backupID, Number: step.number}
 		if isApplied := m.Apply(action.Append(nil)).Action != 0; isApplied != step.isApplied {
 			t.Fatalf("step %d, %+v, was applied: %t", i, step, isApplied)
+		}
+	}
+}
+
+func TestLeaderProposesOnlyFirstCopyOfNextBatch(t *testing.T) {
+	proposeBatches := func(numbers ...uint64) *replication.Proposer {
+		m, proposer := newRestoringMaintainer(layout.Order), new(replication.Proposer)
+		for _, number := range numbers {
+			m.Propose(time.Time{}, proposer, &schema.Maintenance{Action: schema.ImportItems, BackupID: testBackupID, Number: number})
+		}
+		return proposer
+	}
+	expected := proposeBatches(0)
+	if reflect.DeepEqual(proposeBatches(), expected) {
+		t.Fatal("batch 0 was not proposed")
+	}
+	for _, numbers := range [][]uint64{{0, 0}, {1, 0}} {
+		if !reflect.DeepEqual(proposeBatches(numbers...), expected) {
+			t.Errorf("the batches %v gave other proposals than one copy of batch 0", numbers)
 		}
 	}
 }

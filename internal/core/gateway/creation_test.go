@@ -56,3 +56,19 @@ func TestSlowCreationReportsCountOfItsFirstCopyOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeMaintenanceRequestIsNotResentToItsLeader(t *testing.T) {
+	for argumentSize, isResendExpected := range map[int]bool{16: true, 1 << 20: false} {
+		m := newQueueModel()
+		m.submitCheckouts(1)
+		m.run(time.Second, 0, 1) // The response tells the leader's clock.
+		request := schema.Request{Operation: schema.Maintain, Argument: make([]byte, argumentSize)}
+		submission := &Submission{Calls: []Call{{Request: request.Append(nil)}}, Timeout: DefaultTimeout, OnDone: func() {}}
+		m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+		m.run(3*time.Second, 0, 0)
+		if len(m.started) != 1 || (m.resendCount > 0) != isResendExpected {
+			t.Errorf("with argumentSize=%d, %d requests started and %d copies followed, expected 1 and isResendExpected=%t",
+				argumentSize, len(m.started), m.resendCount, isResendExpected)
+		}
+	}
+}
