@@ -15,3 +15,4 @@ all members outlived the return of the latest disks (1 of 600 random runs), so i
 before they saw the short logs. [A later fix](rollback-of-unshared-writes.md) detects both, once another group has learned those writes' log position.
 
 **Tests.** `TestFiveShortLogsRefuseWithoutLostCommit`, `TestRolledBackOrderGroupConfirmsNoParticipant`, `TestConsistentCopyServesWhicheverSetsHaveRebooted`.
+The later fix alone now passes the first; `TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers` still needs this one.
