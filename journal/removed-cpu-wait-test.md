@@ -10,4 +10,4 @@ that commit replaces a leader that is slower than a quorum, as `scenario slow` r
 **Failed attempt.** Restored as it was, the test fails with seed 0, since the leader is replaced. Both requirements cannot hold.
 
 **Fix.** `TestSlowLogWriteOnNodesThatWaitForCPUCausesNoNeedlessElection` has the same faults and timing. On all machines they must cause no election,
-which is the overload that the old rule guarded against. On the leader alone they may cause one. No request may wait 500 ms. The system is unchanged, so there is no cost.
+which is the overload that the old rule guarded against. On the leader alone they may cause one, which the old test forbade, and no request may wait 200 ms. The system is unchanged, so there is no cost.

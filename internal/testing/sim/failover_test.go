@@ -370,9 +370,9 @@ func TestSlowLogWriteOnNodesThatWaitForCPUCausesNoNeedlessElection(t *testing.T)
 			f.createRows()
 			group := f.layout.ListGroups(layout.Inventory)[0].ID
 			leader := f.getLeader(group)
-			slowNodes, maxChangeCount := []*node{leader}, 1
+			slowNodes, maxWait, electionCount := []*node{leader}, 200*time.Millisecond, f.counters["elections"]
 			if isUniform {
-				slowNodes, maxChangeCount = f.nodes, 0
+				slowNodes, maxWait = f.nodes, clientTimeout
 			}
 			f.requestInterval = 4 * time.Millisecond
 			f.sendRequests()
@@ -392,8 +392,11 @@ func TestSlowLogWriteOnNodesThatWaitForCPUCausesNoNeedlessElection(t *testing.T)
 				}
 			}
 			f.finishRequests()
-			if wait := f.longestWaits[f.phase]; changeCount > maxChangeCount || wait >= clientTimeout {
-				failf("%d leader changes and a wait of %v, expected at most %d and less than %v", changeCount, wait, maxChangeCount, clientTimeout)
+			if isUniform {
+				requireEqual("the number of elections", f.counters["elections"], electionCount)
+			}
+			if wait := f.longestWaits[f.phase]; changeCount > 1 || wait >= maxWait {
+				failf("%d leader changes and a wait of %v, expected at most 1 and less than %v", changeCount, wait, maxWait)
 			}
 		})
 	}
