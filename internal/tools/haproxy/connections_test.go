@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -98,4 +99,33 @@ func TestOverviewStaysWithOneNode(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Otherwise the abandoned requests of an unavailable group occupy every connection that the proxy accepts.
+func TestClosedConnectionCancelsRequest(t *testing.T) {
+	for _, target := range []string{checkoutTarget, "POST /v1/checkouts/batch", "POST /v1/skus"} {
+		t.Run(target, func(t *testing.T) {
+			received, cancelled := make(chan struct{}, 100), make(chan struct{}, 100)
+			server := newNodeServer(t, func(_ http.ResponseWriter, r *http.Request) {
+				received <- struct{}{}
+				<-r.Context().Done()
+				cancelled <- struct{}{}
+			})
+			server.Start()
+			clusterConfig := createConfig(t)
+			setAPIAddresses(clusterConfig, server.Listener.Addr().String())
+			// Without these timeouts, only the client can end an attempt.
+			conn := startEditedProxy(t, Options{}, clusterConfig, func(text string) string {
+				return regexp.MustCompile(`(?m)^ +http-request set-timeout .*\n`).ReplaceAllString(text, "")
+			}).dial()
+			sendRequest(t, conn, target, keyHeader)
+			waitForSignal(t, received)
+			requireNoError(t, conn.Close())
+			select {
+			case <-cancelled:
+			case <-time.After(30 * time.Second):
+				t.Fatal("the node's request was not cancelled within 30 s")
+			}
+		})
+	}
 }

@@ -18,19 +18,24 @@ import (
 )
 
 func TestHalfCloseIsNoRefusal(t *testing.T) {
-	for target, expected := range map[string]int{checkoutTarget: http.StatusOK, patchTarget: http.StatusServiceUnavailable} {
-		received := make(chan struct{}, 100)
-		conn := startProxy(t, Options{}, func(_ http.ResponseWriter, r *http.Request) {
-			received <- struct{}{}
-			time.Sleep(100 * time.Millisecond)
-			if r.Method == http.MethodPatch {
+	for _, isSingleHop := range []bool{false, true} {
+		for _, target := range []string{checkoutTarget, "POST /v1/checkouts/batch", "POST /v1/skus", patchTarget} {
+			received := make(chan struct{}, 100)
+			conn := startProxy(t, Options{IsSingleHop: isSingleHop}, func(_ http.ResponseWriter, r *http.Request) {
+				received <- struct{}{}
 				<-r.Context().Done()
+			}).dial()
+			sendRequest(t, conn, target, keyHeader+"\r\n"+conditionHeader)
+			waitForSignal(t, received)
+			requireNoError(t, conn.CloseWrite())
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			requireNoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			requireNoError(t, errors.Join(err, response.Body.Close()))
+			if response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), `"code":"unavailable"`) {
+				t.Errorf("%s with IsSingleHop %t returned %d %s, expected 503 unavailable", target, isSingleHop, response.StatusCode, body)
 			}
-		}).dial()
-		sendRequest(t, conn, target, keyHeader+"\r\n"+conditionHeader)
-		waitForSignal(t, received)
-		requireNoError(t, conn.CloseWrite())
-		expectStatus(t, conn, expected)
+		}
 	}
 }
 
