@@ -11,8 +11,8 @@ participant, so only that inventory group can show that it was lost. Without the
 which no set of disks had afterwards (`TestOrderGroupThatLostAdjustmentWaitsForInventory`).
 
 **Failed attempt.** A developer of recovery (a model) built a variant in which an order group waits only for its payment groups and its neighboring order groups.
-To replace the missing witnesses, it [sent its log position](rollback-of-unshared-writes.md) to the payment groups after each adjustment, and an inventory group
-sent its own through an order group on the same disks after each commit. On real processes, that passed the tester's case and the six cases of old disks that had led to the wait.
+To replace the missing witnesses, it relied on [the log position that follows each adjustment](rollback-of-adjustment.md), and an inventory group
+sent its own to the payment groups through an order group on the same disks after each commit. On real processes, that passed the tester's case and the six cases of old disks that had led to the wait.
 
 It fails if the position does not arrive. In the simulator, a replica set was cut from the payment nodes, and then did one of two writes with another set:
 an adjustment of that set's SKU, or a sale to that set's customer. The other set stopped, and the first rebooted onto older disks.

@@ -295,3 +295,22 @@ func TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers(t *testing.T) {
 		s.requireRefusal(read)
 	})
 }
+
+// Both groups of an adjustment share five disks, so their tallies still match.
+func TestRebootOntoDisksWithoutAdjustmentIsRefused(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		copySet := func() []groupCopy {
+			s.runFor(2 * time.Second)
+			return []groupCopy{s.copyGroup(orderGroup), s.copyRunningGroup(inventoryGroup)}
+		}
+		old := copySet()
+		s.adjustStock(skuName, "removal", -1)
+		latest := copySet()
+		s.restoreGroups(old...)
+		s.requireRefusal(s.newRead(inventoryGroup))
+		s.requireRollbackReport(orderGroup)
+		s.restoreGroups(latest...)
+		s.healAndSettle()
+		requireEqual("the stock", decodeRowState(s.execute(s.newRead(inventoryGroup))).Quantity, initialStock-1)
+	})
+}

@@ -137,8 +137,14 @@ func (c *Coordinator) tallyCommit(command codec.Reader) (record []byte) {
 	}
 	record = command.PeekRest()
 	id := schema.ReadAttemptID(&command)
+	hasPaymentLeg := false
 	for range count {
-		c.tallies[participants.ReadUint()].Add(id)
+		participant := participants.ReadUint()
+		c.tallies[participant].Add(id)
+		hasPaymentLeg = hasPaymentLeg || c.layout.Groups[participant].Kind == layout.Payment
+	}
+	if !hasPaymentLeg { // An inventory group's tally can be on this group's disks.
+		c.scheduleProgressReport()
 	}
 	return record
 }
