@@ -7,7 +7,7 @@
 **Cause.** The second cart's confirmation followed its votes, but preceded the commit that caused the decline.
 
 **Fix.** A confirmation of that decline counts only if it was sent after the last commit among the cart's predecessors was proposed. Otherwise the leader queries again, for the customer's later carts too, and ignores the earlier replies.
-A commit of the limited SKU [must also be applied](limit-decline-before-commit.md).
+That [was not enough](limit-decline-before-commit.md), and [a retry](limit-decline-after-limit-cleared.md) has replaced it.
 
 **Test.** `TestCommitAfterDisconnectStoresNoLimitDecline` (sim).
 

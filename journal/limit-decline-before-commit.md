@@ -14,3 +14,5 @@ although the customer had no order during its request, and its retry replayed th
 **Test.** `TestProposedCommitConfirmsNoLimitDecline` (sim).
 
 **Cost.** Such a decline, and its customer's later commits, wait for one more commit of the order group.
+
+**Replaced** by [a retry](limit-decline-after-limit-cleared.md), because those waits [added up](limit-declines-stalled-batch.md).

@@ -248,3 +248,72 @@ func TestShortRequestsStoreDeclineUnlessTransfersCoverShortfall(t *testing.T) {
 		}
 	}
 }
+
+// The limit ends before the first cart commits, so the second never exceeds it.
+func TestLimitClearedBeforeCommitDeclinesNoCart(t *testing.T) {
+	for name, isDelayed := range map[string]func(message.Message) bool{
+		"votes":  isPaymentVote,
+		"commit": func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgApp) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.setPurchaseLimit(1)
+				s.holdMessages(isDelayed)
+				first := s.send(s.newCheckout("first", 1))
+				s.runFor(20 * time.Millisecond)
+				second := s.send(s.newCheckout("second", 1))
+				s.runFor(20 * time.Millisecond)
+				patch := schema.Patch{HasPurchaseLimit: true, PurchaseLimit: schema.NoPurchaseLimit}
+				s.send(s.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: skuName, Patch: patch}))
+				s.runFor(20 * time.Millisecond)
+				requireEqual("whether the first cart has an answer", first.answer != nil, false)
+				s.releaseMessages()
+				s.awaitOutcome(first, schema.OK)
+				s.awaitOutcome(second, schema.OK)
+			})
+		})
+	}
+}
+
+// No commit is applied before all are proposed, so a decline that waited for its cause would stop the later carts.
+func TestLimitDeclinesDelayNoLaterCart(t *testing.T) {
+	const skuCount = 20
+	runScenario(t, func(s *scenario) {
+		var carts []*request
+		for i := range skuCount {
+			sku := s.createFreeSKU(fmt.Append(nil, "limited", i), initialStock, 1)
+			carts = append(carts, s.newCart(customerName, sku), s.newCart(customerName, sku))
+		}
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, orderGroup, pb.MsgApp) })
+		for _, cart := range carts {
+			s.send(cart)
+			s.runFor(time.Millisecond)
+		}
+		s.runFor(20 * time.Millisecond)
+		s.releaseMessages()
+		s.runUntil("the first cart has an answer", func() bool { return carts[0].answer != nil })
+		s.runFor(10 * time.Millisecond)
+		requireEqual("whether the last valid cart has an answer", carts[len(carts)-2].answer != nil, true)
+		for i := 0; i < len(carts); i += 2 {
+			s.awaitOutcome(carts[i], schema.OK)
+			s.awaitOutcome(carts[i+1], schema.PurchaseLimitExceeded)
+		}
+	})
+}
+
+func TestContinuousCheckoutsStarveNoLimitDecline(t *testing.T) {
+	const limit, cartCount = 1000, 200
+	runScenario(t, func(s *scenario) {
+		sku := s.createFreeSKU([]byte("limited"), 2*limit, limit)
+		excessive := s.newCart(customerName, sku)
+		excessive.Cart.Lines[0].Quantity = limit
+		for i := range cartCount {
+			if s.send(s.newCart(customerName, sku)); i == 10 {
+				s.send(excessive)
+			}
+			s.runFor(time.Millisecond)
+		}
+		requireEqual("whether the excessive cart has an answer", excessive.answer != nil, true)
+		s.awaitOutcome(excessive, schema.PurchaseLimitExceeded)
+	})
+}

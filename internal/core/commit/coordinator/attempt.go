@@ -78,8 +78,8 @@ type attempt struct {
 	// creditCount is the customer's when the vote of another attempt has declined this one.
 	creditCount  uint32
 	confirmation confirmation
-	// lastCommitNumber is confirmer.commitCount after the last commit among this attempt and its cleared predecessors, or 0.
-	lastCommitNumber uint64
+	// exceededLimit is set with schema.PurchaseLimitExceeded.
+	exceededLimit purchaseLimit
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -31,8 +30,6 @@ type confirmation struct {
 	// pendingCount is the number of awaited replies.
 	pendingCount int
 	isConfirmed  bool
-	// commitCount is confirmer.commitCount at the first query. Replies with another value are outdated.
-	commitCount uint64
 }
 
 // confirmer is a leader's state for all confirmations.
@@ -40,26 +37,18 @@ type confirmer struct {
 	sender *rpc.WaitSender
 	// sequences includes those of the attempts that await replies.
 	sequences []uint64
-	// deferredDeclines have yet to send their queries.
-	deferredDeclines []deferredDecline
 	// roundTrips has the last sample of each node's gateways.
 	roundTrips map[layout.NodeID]time.Duration
-	// commitCount is the number of checkouts and refunds whose commit this leader has proposed.
-	commitCount uint64
 	// unstoredDeclines is keyed by the hash of the idempotency key.
 	unstoredDeclines map[uint64]*unstoredDecline
 }
-
-// deferredDecline is a purchase-limit decline that waits until the commit with causeSequence is applied.
-type deferredDecline struct{ sequence, causeSequence uint64 }
 
 // waitToken identifies a query in its reply.
 type waitToken struct {
 	attempt schema.AttemptID
 	node    layout.NodeID
 	// sentAt is relative to leader.electedAt.
-	sentAt      time.Duration
-	commitCount uint64
+	sentAt time.Duration
 	// keyHash is 0 unless the query is for an unstoredDecline.
 	keyHash uint64
 }
@@ -67,12 +56,12 @@ type waitToken struct {
 func (l *leader) sendWaitQuery(caller rpc.Caller, token waitToken) {
 	l.buffer = codec.AppendUint(token.attempt.Append(l.buffer[:0]), uint64(caller.Node))
 	l.buffer = codec.AppendInt(l.buffer, int64(l.now.Sub(l.electedAt)))
-	l.buffer = codec.AppendUint(codec.AppendUint(l.buffer, token.commitCount), token.keyHash)
+	l.buffer = codec.AppendUint(l.buffer, token.keyHash)
 	l.confirmer.sender.SendQuery(caller, l.outbox.Self, l.buffer)
 }
 
 func readWaitToken(reader *codec.Reader) waitToken {
-	return waitToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint(), reader.ReadUint()}
+	return waitToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint()}
 }
 
 func (c *confirmer) getTimeout(node layout.NodeID) time.Duration {
@@ -104,63 +93,20 @@ func (a *attempt) listConcludedSuccessors() iter.Seq[*attempt] {
 	}
 }
 
-// findUnappliedLimitCause returns the last proposed checkout that counts toward a purchase limit which a may exceed, or nil.
-// Reads do not see it yet, so a query must wait for it.
-func (l *leader) findUnappliedLimitCause(a *attempt) *attempt {
-	if !a.mayExceedPurchaseLimit() {
-		return nil
-	}
-	customer := a.transaction.changes[0].Name
-	for earlier := l.lastCommitByCustomer.Find(a.transaction.ownerHash, nil); earlier != nil && earlier.phase == proposed; earlier = earlier.previousCommit {
-		if a.code != schema.OK && earlier.transaction.countUnits(customer, a.sku) > 0 {
-			return earlier
-		}
-		for reader := codec.NewReader(a.purchaseLimits); a.code == schema.OK && reader.HasMore(); {
-			if sku, _ := commit.ReadPurchaseLimit(&reader); earlier.transaction.countUnits(customer, sku) > 0 {
-				return earlier
-			}
-		}
-	}
-	return nil
-}
-
-func (l *leader) resumeDeferredDeclines() {
-	deferred := l.confirmer.deferredDeclines
-	l.confirmer.deferredDeclines = nil
-	for _, d := range deferred {
-		if l.findAttempt(d.causeSequence) != nil {
-			l.confirmer.deferredDeclines = append(l.confirmer.deferredDeclines, d)
-		} else if a := l.findAttempt(d.sequence); a != nil {
-			l.advanceAttempts(a)
-		}
-	}
-}
-
-func (c *confirmation) isSentAfter(commitCount uint64) bool {
-	return !c.sentAt.IsZero() && c.commitCount >= commitCount
-}
-
-// startConfirmation must follow the votes of a. It has no effect if a has sent queries after commit number minCommitCount,
-// or if they must wait for findUnappliedLimitCause.
-func (l *leader) startConfirmation(a *attempt, minCommitCount uint64) (hasSent bool) {
-	c := &a.confirmation
-	if c.isSentAfter(minCommitCount) || l.findUnappliedLimitCause(a) != nil {
-		return false
-	}
-	if c.pendingCount == 0 {
+// startConfirmation must follow the votes of a. Only its first call has an effect.
+func (l *leader) startConfirmation(a *attempt) {
+	if a.confirmation.sentAt.IsZero() {
 		l.confirmer.sequences = append(l.confirmer.sequences, a.sequence)
+		l.sendWaitQueries(a)
 	}
-	c.commitCount = l.confirmer.commitCount
-	l.sendWaitQueries(a)
-	return true
 }
 
 func (l *leader) sendWaitQueries(a *attempt) {
 	c, t := &a.confirmation, a.transaction
-	*c = confirmation{sentAt: l.now, commitCount: c.commitCount}
+	*c = confirmation{sentAt: l.now}
 	for _, w := range t.waiters {
 		if w.arrivalSequence <= a.voterSequence && orders.IsSameRequest(w.request, t.request) {
-			l.sendWaitQuery(w.caller, waitToken{attempt: l.getAttemptID(a), commitCount: c.commitCount})
+			l.sendWaitQuery(w.caller, waitToken{attempt: l.getAttemptID(a)})
 			c.pendingCount, c.timeout = c.pendingCount+1, max(c.timeout, l.confirmer.getTimeout(w.caller.Node))
 		}
 	}
@@ -169,18 +115,7 @@ func (l *leader) sendWaitQueries(a *attempt) {
 // confirmDecline may change a decline into an abort. It returns false while replies are awaited, whose end advances a.
 func (l *leader) confirmDecline(a *attempt) (isFinished bool) {
 	a.transaction.isDecided = true // No other attempt may be in the log when the abort removes the transaction.
-	if a.code != schema.PurchaseLimitExceeded {
-		l.startConfirmation(a, 0)
-	} else if l.startConfirmation(a, a.lastCommitNumber) { // The cause can be a predecessor's commit after the votes.
-		for successor := range a.listConcludedSuccessors() {
-			if successor.mayExceedPurchaseLimit() {
-				l.startConfirmation(successor, a.lastCommitNumber)
-			}
-		}
-	} else if !a.confirmation.isSentAfter(a.lastCommitNumber) {
-		l.confirmer.deferredDeclines = append(l.confirmer.deferredDeclines, deferredDecline{a.sequence, l.findUnappliedLimitCause(a).sequence})
-		return false
-	}
+	l.startConfirmation(a)
 	switch c := &a.confirmation; {
 	case c.isConfirmed || l.repeatsConfirmedCause(a):
 		delete(l.confirmer.unstoredDeclines, a.transaction.keyHash)
@@ -211,7 +146,7 @@ func (l *leader) receiveWaitReplies(now time.Time, reader *codec.Reader) {
 		l.confirmer.roundTrips[token.node] = min(now.Sub(l.electedAt)-token.sentAt, maxCopyLifetime)
 		if token.keyHash != 0 && isWaiting {
 			l.confirmUnstoredDecline(token)
-		} else if a := l.findConfirmingAttempt(token.attempt.Sequence); a != nil && a.confirmation.commitCount == token.commitCount {
+		} else if a := l.findConfirmingAttempt(token.attempt.Sequence); a != nil {
 			a.confirmation.pendingCount--
 			if isWaiting || a.confirmation.pendingCount == 0 {
 				l.finishConfirmation(a, isWaiting)

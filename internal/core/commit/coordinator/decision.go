@@ -18,7 +18,7 @@ func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
 	}
 	l.dropDeferredPrepares(a)
 	if a.predecessorCount > 0 && (a.needsConfirmation() || a.mayExceedPurchaseLimit()) {
-		l.startConfirmation(a, 0) // A customer's declines would otherwise take one round trip each.
+		l.startConfirmation(a) // A customer's declines would otherwise take one round trip each.
 	}
 	l.advanceAttempts(a)
 }
@@ -41,7 +41,6 @@ func (l *leader) advanceAttempts(first *attempt) {
 func (l *leader) clearAttempt(a *attempt) {
 	a.isCleared = true
 	for _, successor := range a.successors {
-		successor.lastCommitNumber = max(successor.lastCommitNumber, a.lastCommitNumber)
 		successor.predecessorCount--
 		if successor.predecessorCount == 0 {
 			l.ready = append(l.ready, successor)
@@ -62,6 +61,9 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.dependsOnEarlierOrders() && !l.checkOrderRules(a) {
 		return
 	}
+	if a.code == schema.PurchaseLimitExceeded && !t.isDecided {
+		l.abortUnprovenLimitDecline(a)
+	}
 	if a.needsConfirmation() && !l.confirmDecline(a) {
 		return
 	}
@@ -76,8 +78,6 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
 		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
 		l.purchases.addCommit(t)
-		l.confirmer.commitCount++
-		a.lastCommitNumber = l.confirmer.commitCount
 	}
 	if a.code == schema.OK && (t.operation == schema.Deposit || t.operation == schema.Refund) {
 		*l.getCreditCount(t)++
@@ -118,6 +118,9 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 		l.attempts, l.firstSequence = l.attempts[1:], l.firstSequence+1
 	}
 	wasLastCommit := l.lastCommitByCustomer.Remove(t.ownerHash, a)
+	if a.code == schema.OK && t.operation == schema.Checkout {
+		*l.purchases.getCheckoutSequence(t) = l.getNextSequence()
+	}
 	if l.hold.Delivery {
 		l.heldDeliveries = append(l.heldDeliveries, a)
 	} else {

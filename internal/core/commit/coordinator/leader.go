@@ -103,7 +103,6 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	wakeAt = message.GetEarlier(l.server.Flush(now), l.reportProgress(now))
 	l.startChunk(now)
 	l.serveDeferredKeyReads(now)
-	l.resumeDeferredDeclines()
 	l.proposeHeldDecisions()
 	if len(l.retries) > 0 && !now.Before(l.retryAt) {
 		l.startRetries(now)

@@ -29,10 +29,16 @@ type purchaseCache struct {
 	reserving []*purchaseCount
 	// refundCounts counts the proposed refunds by customer hash. A collision costs only a retry.
 	refundCounts [4096]uint32
+	// checkoutSequences has, by customer hash, the first attempt to start after the last applied checkout. A collision costs only a retry.
+	checkoutSequences [4096]uint64
 }
 
 func (c *purchaseCache) getRefundCount(t *transaction) *uint32 {
 	return &c.refundCounts[t.ownerHash%uint64(len(c.refundCounts))]
+}
+
+func (c *purchaseCache) getCheckoutSequence(t *transaction) *uint64 {
+	return &c.checkoutSequences[t.ownerHash%uint64(len(c.checkoutSequences))]
 }
 
 func (c *purchaseCache) put(customer, sku []byte, purchases orders.Purchases) {
@@ -69,10 +75,15 @@ func (c *purchaseCache) addCommit(t *transaction) {
 	}
 }
 
-// limitCheck is one purchase limit of a cart that needs the store.
-type limitCheck struct {
+// purchaseLimit is the limit of one line of a cart. Its zero value means none.
+type purchaseLimit struct {
 	sku             []byte
 	maxEarlierCount int64
+}
+
+// limitCheck is one purchase limit of a cart that needs the store.
+type limitCheck struct {
+	purchaseLimit
 	// proposedCount has the commits that are unapplied when the read starts, and laterCount those that are proposed during it.
 	proposedCount, laterCount orders.Count
 	// purchases and cost are the results of the read.
@@ -93,15 +104,15 @@ type purchaseCount struct {
 	isAwaited, isFinished bool
 }
 
-// listLimitChecks returns the limits that need the store, or else a SKU whose cached count exceeds its limit.
-func (l *leader) listLimitChecks(t *transaction, limits []byte) (checks []limitCheck, exceededSKU []byte) {
+// listLimitChecks returns the limits that need the store, or else one that a cached count exceeds.
+func (l *leader) listLimitChecks(t *transaction, limits []byte) (checks []limitCheck, exceeded purchaseLimit) {
 	customer := t.changes[0].Name
 	for reader := codec.NewReader(limits); reader.HasMore(); {
 		var check limitCheck
 		check.sku, check.maxEarlierCount = commit.ReadPurchaseLimit(&reader)
 		switch cached := l.purchases.byCustomer[string(customer)][string(check.sku)]; {
 		case cached != nil && cached.Exceeds(check.maxEarlierCount):
-			return nil, check.sku
+			return nil, check.purchaseLimit
 		case cached == nil || cached.IsLowerBound:
 			for earlier := range l.listProposedCommits(t.ownerHash) {
 				check.proposedCount = check.proposedCount.Add(earlier.countUnits(customer, check.sku))
@@ -109,19 +120,19 @@ func (l *leader) listLimitChecks(t *transaction, limits []byte) (checks []limitC
 			checks = append(checks, check)
 		}
 	}
-	return checks, nil
+	return checks, purchaseLimit{}
 }
 
-func (a *attempt) declineIfExceeded(sku []byte) {
-	if sku != nil {
-		a.code, a.sku = schema.PurchaseLimitExceeded, sku
+func (a *attempt) declineIfExceeded(limit purchaseLimit) {
+	if limit.sku != nil {
+		a.code, a.sku, a.exceededLimit = schema.PurchaseLimitExceeded, limit.sku, limit
 	}
 }
 
 func (l *leader) checkPurchaseLimits(a *attempt) {
-	checks, exceededSKU := l.listLimitChecks(a.transaction, a.purchaseLimits)
+	checks, exceeded := l.listLimitChecks(a.transaction, a.purchaseLimits)
 	if len(checks) == 0 {
-		a.declineIfExceeded(exceededSKU)
+		a.declineIfExceeded(exceeded)
 		return
 	}
 	customer := a.transaction.changes[0].Name
@@ -131,12 +142,12 @@ func (l *leader) checkPurchaseLimits(a *attempt) {
 	}
 	count, isInline := &purchaseCount{customer: customer, checks: checks, transaction: a.transaction, attempt: a, startedAt: l.now}, true
 	a.ruleCheck = checking
-	l.startCount(count, func(exceededSKU []byte, isComplete bool) {
+	l.startCount(count, func(exceeded purchaseLimit, isComplete bool) {
 		if count.attempt == nil {
 			return
 		}
 		a.ruleCheck = checked
-		a.declineIfExceeded(exceededSKU)
+		a.declineIfExceeded(exceeded)
 		if !isComplete {
 			a.code = abortAttempt
 		}
@@ -156,21 +167,45 @@ func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
 	if !a.hasQueuedCheck {
 		a.hasQueuedCheck, a.refundCount = true, *l.purchases.getRefundCount(a.transaction)
 	}
-	checks, exceededSKU := l.listLimitChecks(a.transaction, limits)
-	a.declineIfExceeded(exceededSKU)
+	checks, exceeded := l.listLimitChecks(a.transaction, limits)
+	a.declineIfExceeded(exceeded)
 	customer, sequence, isInline := a.transaction.changes[0].Name, a.sequence, true
 	if len(checks) == 0 || l.purchases.running[string(customer)] != nil {
 		return
 	}
-	l.startCount(&purchaseCount{customer: customer, checks: checks}, func(exceededSKU []byte, _ bool) {
-		if exceededSKU != nil && l.findVotingAttempt(sequence) != nil {
-			a.declineIfExceeded(exceededSKU)
+	l.startCount(&purchaseCount{customer: customer, checks: checks}, func(exceeded purchaseLimit, _ bool) {
+		if exceeded.sku != nil && l.findVotingAttempt(sequence) != nil {
+			a.declineIfExceeded(exceeded)
 			if !isInline {
 				l.advanceVoting(l.now, a)
 			}
 		}
 	})
 	isInline = false
+}
+
+// limitExcess is a limit that the customer's applied orders exceed until the next refund.
+type limitExcess struct {
+	purchaseLimit
+	refundCount uint32
+}
+
+// abortUnprovenLimitDecline retries a cart unless its count already held at its vote, the only moment at which the limit is
+// known. The retry starts after all counted commits are applied, and holds no reservation and no other cart until then.
+func (l *leader) abortUnprovenLimitDecline(a *attempt) {
+	t := a.transaction
+	refundCount := *l.purchases.getRefundCount(t)
+	if l.lastCommitByCustomer.Find(t.ownerHash, nil) == nil && *l.purchases.getCheckoutSequence(t) <= a.sequence {
+		return
+	}
+	// The earlier count suffices, so that the customer's continuous checkouts cannot starve the decline.
+	if e := t.limitExcess; e != nil && e.refundCount == refundCount && bytes.Equal(e.sku, a.sku) && a.exceededLimit.maxEarlierCount <= e.maxEarlierCount {
+		return
+	}
+	if !l.isLimitDeclineOutdated(a) {
+		t.limitExcess = &limitExcess{a.exceededLimit, refundCount}
+	}
+	a.code = abortAttempt
 }
 
 // isLimitDeclineOutdated reports whether a refund that checkQueuedPurchase did not count may precede the decline in the log.
@@ -188,7 +223,7 @@ func (l *leader) awaitQueuedCount(a *attempt) {
 }
 
 // startCount calls done unless the term ends or the count is cancelled first.
-func (l *leader) startCount(count *purchaseCount, done func(exceededSKU []byte, isComplete bool)) {
+func (l *leader) startCount(count *purchaseCount, done func(exceeded purchaseLimit, isComplete bool)) {
 	if l.purchases.running == nil {
 		l.purchases.running = map[string]*purchaseCount{}
 	}
@@ -204,18 +239,18 @@ func (l *leader) startCount(count *purchaseCount, done func(exceededSKU []byte, 
 			return
 		}
 		l.purchases.finishCount(count)
-		var exceededSKU []byte
+		var exceeded purchaseLimit
 		for i := 0; i < len(results) && isComplete; i++ {
 			result := &results[i]
-			if exceededSKU == nil && result.purchases.Exceeds(result.maxEarlierCount) {
-				exceededSKU = result.sku
+			if exceeded.sku == nil && result.purchases.Exceeds(result.maxEarlierCount) {
+				exceeded = result.purchaseLimit
 			}
 			if result.cost >= minCachedCost || count.isAwaited {
 				result.purchases.Count = result.purchases.AddCount(count.checks[i].laterCount)
 				l.purchases.put(customer, result.sku, result.purchases)
 			}
 		}
-		done(exceededSKU, isComplete)
+		done(exceeded, isComplete)
 	})
 }
 

@@ -60,6 +60,8 @@ type transaction struct {
 	queuedLegIndex int
 	// awaitedCount is the count of purchases that has aborted its last attempt, or nil.
 	awaitedCount *purchaseCount
+	// limitExcess is from its last attempt that abortUnprovenLimitDecline aborted, or nil.
+	limitExcess *limitExcess
 	// isReleased marks a credit that has waited for maxCreditDelay.
 	isReleased bool
 	// isSuspended is set while it waits for a copy of a request.
