@@ -138,7 +138,8 @@ func (r *Reconciliation) ListProblems() []control.Problem {
 		detail.WriteString(r.describeMismatch(peer))
 	}
 	fmt.Fprintf(&detail, "Start all members of both groups from their latest disks, or restore a backup into a new cluster. "+
-		"To continue without the lost writes, run trust-disk for group %s on this node, and then audit", r.group.Name)
+		"To continue without the lost writes, run trust-disk for group %s on this node and for each other group that still reports %s, and then audit",
+		r.group.Name, RolledBack)
 	return []control.Problem{{Kind: RolledBack, Group: r.group.Name, Detail: detail.String()}}
 }
 

@@ -174,3 +174,22 @@ func TestConsentOfOrderGroupCoversNoOtherReplicaSet(t *testing.T) {
 		})
 	}
 }
+
+// The order group opens no stream while its mismatch with the payment group is not accepted.
+func TestRollbackAdviceNamesOtherReportingGroups(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		old := s.copyGroup(orderGroup)
+		s.awaitOutcome(s.send(s.newCheckout("lost", 1)), schema.OK)
+		s.healAndSettle()
+		s.restoreGroups(old)
+		s.requireRollbackReport(orderGroup)
+		s.runFor(time.Second)
+		s.postConsent(inventoryGroup)
+		s.runFor(3 * time.Second)
+		advice := s.describeRollback(inventoryGroup)
+		requireEqual("whether the inventory group's problem remains", advice != "", true)
+		requireEqual("whether its advice names the other groups", strings.Contains(advice, "each other group that still reports rolled_back"), true)
+		s.acceptLoss(paymentGroup)
+		s.runUntil("the end of the inventory group's problem", func() bool { return s.describeRollback(inventoryGroup) == "" })
+	})
+}
