@@ -21,5 +21,6 @@ scripts/benchmark.sh ./checkoutdb -- --skip-audit --rate 250000 --warmup 3s --ra
 These workloads have no declines, which now take [one more round trip](decline-after-disconnect.md).
 An earlier series, of d868bcf, had 9 to 39% steal time at 250,000/s, and neither commit held that rate.
 
-**Bounds.** 2d11352 committed 15,000 checkouts/s for 30 minutes on a busy machine, with a node's restart every two minutes. There was no error, and the audit of 27 million orders was clean.
-In samples a minute apart, a node had at most 773 MiB and five files in its log directory. Its descriptors rose steadily to 985, so the run did not reach the [limit of 1,500 open sstables](sstable-descriptors.md).
+**Bounds.** 7f27089 committed 15,000 checkouts/s for 30 minutes on a busy machine, with a node's restart every two minutes. There was no error, and the audit of 27 million orders was clean.
+In samples a minute apart, a node had at most 715 MiB and four files in its log directory. With `ulimit -n 2000`, which [allows 500 open sstables](sstable-descriptors.md),
+the most descriptors of a node stayed between 609 and 624 from minute 13 on, while its sstables grew from 516 to 876. With the default limit of 1,500 sstables, an earlier run had ended at 985 descriptors.

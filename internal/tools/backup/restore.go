@@ -90,6 +90,11 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 		if r.states, err = r.getStates(ctx); err != nil {
 			return err
 		}
+		for _, group := range groups {
+			if r.states[group.ID].Mode == schema.Restoring { // That run needs the other groups to stay reserved.
+				return newModeConflictError(group)
+			}
+		}
 	}
 	if err = r.checkEmpty(groups); err == nil || isStarted {
 		return err
