@@ -33,6 +33,19 @@ type batch struct {
 	replies  []httpclient.Response
 }
 
+// batchContext ends with the contexts of all items. A node could otherwise store a decline whose cause arose after their calls.
+type batchContext struct{ *batch }
+
+// Err implements httpclient.Exchange.Context.
+func (c batchContext) Err() (err error) {
+	for _, item := range c.items {
+		if err = item.exchange.Context.Err(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
 // batchQueue collects the checkouts for one node, whichever of its groups they belong to.
 type batchQueue struct {
 	mutex sync.Mutex
@@ -82,7 +95,7 @@ func (n *node) flushBatch() {
 func (n *node) sendBatch(b *batch) {
 	e := &b.exchange
 	e.Request = httpclient.Request{Method: http.MethodPost, Path: batchPath, Cluster: b.items[0].exchange.Cluster, Body: append(e.Body, "]}"...)}
-	e.Handler, e.BatchSize, e.QueueDeadline = b, len(b.items), b.items[0].deadline
+	e.Handler, e.Context, e.BatchSize, e.QueueDeadline = b, batchContext{b}, len(b.items), b.items[0].deadline
 	if slices.ContainsFunc(b.items, func(item *call) bool { return item.attemptCount > 0 }) {
 		e.Timeout *= time.Duration(1 + len(e.Body)/bytesPerTimeout)
 	}

@@ -8,7 +8,6 @@
 package httpclient
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -63,7 +62,7 @@ type Exchange struct {
 	Request
 	Handler Handler
 	// Context, if not nil, cancels the exchange.
-	Context context.Context
+	Context interface{ Err() error }
 	// Timeout limits the wait for a connection or stream, and separately the wait for the response. With one limit
 	// for both, a long queue would send only requests that are about to expire.
 	Timeout time.Duration
