@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,6 +97,54 @@ func trustSavedPaymentDisks(t *testing.T, c *clustertest.Cluster) {
 		_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
 		return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
 	})
+}
+
+// swapPaymentDisks exchanges the payment nodes' disks with their saved ones. It accepts each loss until audit lists exactly expectedKeys.
+func swapPaymentDisks(t *testing.T, c *clustertest.Cluster, expectedKeys ...string) {
+	t.Helper()
+	nodes, spare := c.RequireNodes("database:payment"), filepath.Join(c.Directory, "spare")
+	c.RequireNoError(c.Kill(nodes...))
+	for _, node := range nodes {
+		data, saved := c.GetDataDirectory(node), filepath.Join(c.Directory, "saved", node)
+		c.RequireNoError(errors.Join(os.Rename(data, spare), os.Rename(saved, data), os.Rename(spare, saved)))
+	}
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, nodes...))
+	clustertest.WaitUntil(t, "the audit lists the lost deposits", func() error {
+		if reporter := findRollbackReporter(t, c, "payment"); reporter != nil {
+			_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
+			return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
+		}
+		if _, err := c.RunCommand("status"); err != nil {
+			return err
+		}
+		output, _ := c.RunCommand("audit")
+		keys := regexp.MustCompile(`deposit-\w+`).FindAllString(output, -1)
+		if !strings.Contains(output, audit.AcceptedLoss) || !slices.Equal(keys, expectedKeys) {
+			return fmt.Errorf("the audit lists %q, expected %q: %s", keys, expectedKeys, output)
+		}
+		return nil
+	})
+}
+
+func TestAuditOmitsWritesThatReturnedWithTheirDisks(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	store, nodes := createShop(t, c, 10, 1000), c.RequireNodes("database:payment")
+	deposit := func(key string) {
+		_, err := store.Deposit(t.Context(), "alice", key, 5)
+		c.RequireNoError(err)
+		_, err = store.GetAccount(t.Context(), "alice") // It waits until the payment group has the deposit.
+		c.RequireNoError(err)
+	}
+	deposit("kept")
+	c.RequireNoError(errors.Join(c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
+	deposit("deposit-a")
+	swapPaymentDisks(t, c, "deposit-a")
+	swapPaymentDisks(t, c) // The tallies are equal.
+	swapPaymentDisks(t, c, "deposit-a")
+	deposit("deposit-b")
+	swapPaymentDisks(t, c, "deposit-b")
+	swapPaymentDisks(t, c, "deposit-a")
 }
 
 func TestBackupKeepsDepositThatThePaymentGroupHasLost(t *testing.T) {

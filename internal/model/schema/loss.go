@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"slices"
+
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -49,6 +51,21 @@ func (l *AcceptedLoss) ContainsSlot(slot layout.Slot) bool {
 // ContainsAttempt reports whether the participant is known to lack id. From says nothing about attempts of format 1, unless it is zero.
 func (l *AcceptedLoss) ContainsAttempt(id AttemptID) bool {
 	return l.From.Compare(id) <= 0 && id.Compare(l.To) < 0 && (!id.IsFromFormat1() || l.From == AttemptID{})
+}
+
+// SelectCurrentLosses omits each loss that a later one of the same groups has superseded: the participant has since returned
+// to disks without any attempt that followed it, so only the later range is missing. losses is in the order of the log.
+func SelectCurrentLosses(losses []AcceptedLoss) (current []AcceptedLoss) {
+	laterFrom := map[[2]GroupSpan]AttemptID{}
+	for _, loss := range slices.Backward(losses) {
+		groups := [2]GroupSpan{loss.Coordinator, loss.Participant}
+		// No attempt shows whether a participant has the rows of a restore.
+		if from, hasLater := laterFrom[groups]; !hasLater || loss.To.Compare(from) < 0 || loss.From == (AttemptID{}) {
+			current, laterFrom[groups] = append(current, loss), loss.From
+		}
+	}
+	slices.Reverse(current)
+	return current
 }
 
 // AppendAcceptedLosses appends the encoding of losses.

@@ -28,11 +28,13 @@ func (c *Cluster) VisitLosses(ctx context.Context, visitLoss, visitWrite func(de
 	if err != nil {
 		return err
 	}
-	for _, loss := range c.listLosses(states) {
+	losses := c.listLosses(states)
+	currentLosses := schema.SelectCurrentLosses(losses)
+	for _, loss := range losses {
 		visitLoss(fmt.Sprintf("trust-disk continued %s with %d and %s with %d of their shared commits",
 			loss.Coordinator.Name, loss.CoordinatorCount, loss.Participant.Name, loss.ParticipantCount))
 		for _, group := range groups {
-			if !hasRecordsOfLoss(group, loss) {
+			if !hasRecordsOfLoss(group, loss) || !slices.Contains(currentLosses, loss) {
 				continue
 			}
 			if err := c.visitLostWrites(ctx, group, loss, visitWrite); err != nil {

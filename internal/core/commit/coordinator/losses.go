@@ -12,9 +12,6 @@ import (
 // The stream must wait for it, because its opening removes the difference.
 func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	l, opening := s.leader, s.matched.Opening
-	if opening.Tally == l.tallies[s.group] && !s.matched.lacksRestore {
-		return true
-	}
 	loss := schema.AcceptedLoss{
 		Coordinator: schema.NewGroupSpan(l.group), Participant: schema.NewGroupSpan(&l.layout.Groups[s.group]),
 		CoordinatorCount: l.tallies[s.group].Count, ParticipantCount: opening.Tally.Count,
@@ -28,10 +25,18 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	case opening.LastAttempt.Sequence == commit.UnknownSequence:
 		loss.From = schema.AttemptID{Term: opening.LastAttempt.Term + 1}
 	}
-	isRecorded = slices.ContainsFunc(s.listLosses(), func(other schema.AcceptedLoss) bool {
-		other.To = loss.To // An earlier leader may have recorded it.
-		return other == loss
-	})
+	var last schema.AcceptedLoss
+	if losses := s.listLosses(); len(losses) > 0 {
+		last = losses[len(losses)-1]
+	}
+	// Other disks than those of the last record can have an equal tally, since each opening replaces it.
+	hasOtherDisks := last.From != schema.AttemptID{} && loss.From != last.From &&
+		opening.LastAttempt.Compare(last.To) < 0 && opening.LastAttempt.Sequence != commit.UnknownSequence
+	if opening.Tally == l.tallies[s.group] && !s.matched.lacksRestore && !hasOtherDisks {
+		return true
+	}
+	last.To = loss.To // An earlier leader may have recorded it.
+	isRecorded = last == loss
 	if !isRecorded && s.proposedLoss != loss {
 		s.proposedLoss = loss
 		l.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
@@ -54,7 +59,7 @@ func (s *outgoingStream) hasRecordedMissingRestore() bool {
 // isSaleLost reports whether an inventory group has lost the line of order that change returns. The stream is open, so its
 // losses are recorded.
 func (l *leader) isSaleLost(order schema.OrderID, change plannedChange) bool {
-	return !change.stream.isPayment && slices.ContainsFunc(l.losses, func(loss schema.AcceptedLoss) bool {
+	return !change.stream.isPayment && slices.ContainsFunc(schema.SelectCurrentLosses(l.losses), func(loss schema.AcceptedLoss) bool {
 		return loss.Participant.Kind == layout.Inventory && loss.ContainsAttempt(order.Attempt) &&
 			loss.Coordinator.ContainsSlot(order.Slot) && loss.Participant.ContainsSlot(layout.HashSlot(change.Name))
 	})
