@@ -1,10 +1,14 @@
 package client_test
 
 import (
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -56,6 +60,25 @@ func TestRetiredKeyIsRefusedAfterItsSuccessor(t *testing.T) {
 		serverTLS.Store(accepted)
 		if _, err := c.GetSKU(t.Context(), "a"); err != nil {
 			t.Fatalf("certificate %d: %v", i, err)
+		}
+	}
+	// The operator's own certificate is accepted, unless it has the name and usage of a renewed certificate of generation 0.
+	authority, err := tls.LoadX509KeyPair(filepath.Join(cluster.Directory, "ca.pem"), filepath.Join(cluster.Directory, "ca.key"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, usages := range map[string][]x509.ExtKeyUsage{
+		cluster.Nodes[0].Name: {x509.ExtKeyUsageServerAuth}, "api": {x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	} {
+		own := successor.Certificates[0]
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, ExtKeyUsage: usages, IPAddresses: own.Leaf.IPAddresses, NotAfter: own.Leaf.NotAfter}
+		encoded, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, own.Leaf.PublicKey, authority.PrivateKey)
+		if err != nil {
+			t.Fatal(err)
+		}
+		serverTLS.Store(&tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: own.PrivateKey}}, SessionTicketsDisabled: true})
+		if _, err := c.GetSKU(t.Context(), "a"); err != nil {
+			t.Errorf("the API certificate for %s: %v", name, err)
 		}
 	}
 	serverTLS.Store(retired)
