@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
@@ -63,4 +66,37 @@ func TestBackupHasNoWriteWithoutThoseAcknowledgedBeforeIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only the command can end the pause, so the round trips of a distant one are an outage of writes.
+func TestDistantBackupFailsWritesAsExpected(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	createShop(t, c, 10, 1000)
+	ctx, cancel := context.WithCancel(t.Context())
+	var command sync.WaitGroup
+	defer command.Wait()
+	defer cancel()
+	cluster := openFilteredCluster(t, c, func(_ string, action *schema.Maintenance) (bool, bool) {
+		if action.Action == schema.EndPause {
+			select {
+			case <-time.After(gateway.DefaultTimeout + 2*time.Second):
+			case <-ctx.Done():
+			}
+		}
+		return false, false
+	})
+	command.Go(func() {
+		defer cancel()
+		_, _ = cluster.Backup(ctx, t.TempDir(), new(backup.Progress))
+	})
+	for i := 0; ctx.Err() == nil; i++ {
+		response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/deposits", c.Tokens.Admin[0], fmt.Sprint(i), `{"amount":1}`)
+		if response.StatusCode == http.StatusServiceUnavailable {
+			t.Logf("expected failure: a deposit during the backup got %s", body)
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	t.Fatal("no deposit failed during the backup; remove the known issue if it is fixed")
 }

@@ -37,13 +37,25 @@ var knownIssueSymptoms = map[string]string{
 	"old_loss_frees_authorization.py":    `^BUG: the used authorization got 201$`,
 	"proxy_crashes_at_exit.py":           `^BUG: reload \d+ ended the old process with SIGSEGV$`,
 	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
+	"half_closed_patch_is_refused.py":    `^BUG: the half-closed patches got \[503\]$`,
+	"proxy_refuses_valid_patch.py":       `^BUG: the large patch got 413, and the patch after the pause (503|200)$`,
+	"applied_patch_waits_for_stock.py":   `^BUG: the patch got (503|0); applied: True$`,
 	"concurrent_patches_time_out.py":     `^BUG: \d+ of 250 patches failed, with the status codes \[503\]$`,
+}
+
+func newScriptCommand(t *testing.T, script string, flags ...string) *exec.Cmd {
+	const portCount = 80
+	arguments := append([]string{"-B", filepath.Join("testdata", "knownissues", script), clustertest.BuildBinary(t)}, flags...)
+	command := exec.CommandContext(t.Context(), clustertest.FindTool(t, "python3"), arguments...)
+	clustertest.ReserveCapacity(t)
+	command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", clustertest.ReservePorts(t, portCount)))
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // The script then ends its nodes.
+	return command
 }
 
 // TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.
 func TestKnownIssuesFailAsExpected(t *testing.T) {
 	t.Parallel()
-	const portCount = 80
 	readme, err := os.ReadFile(filepath.Join(clustertest.GetModuleRoot(t), "README.md"))
 	if err != nil {
 		t.Fatal(err)
@@ -55,10 +67,7 @@ func TestKnownIssuesFailAsExpected(t *testing.T) {
 			if !strings.Contains(string(readme), path) {
 				t.Errorf("README.md has no known issue that links to %s", path)
 			}
-			command := exec.CommandContext(t.Context(), clustertest.FindTool(t, "python3"), "-B", path, clustertest.BuildBinary(t))
-			clustertest.ReserveCapacity(t)
-			command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", clustertest.ReservePorts(t, portCount)))
-			command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // The script then ends its nodes.
+			command := newScriptCommand(t, script)
 			output, err := command.CombinedOutput()
 			lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 			switch lastLine := lines[len(lines)-1]; {
@@ -90,6 +99,19 @@ func TestScenariosMissRequirementsAsExpected(t *testing.T) {
 				t.Logf("expected failure: %+v", result.Figures)
 			default:
 				t.Log("the case met its requirements")
+			}
+		})
+	}
+}
+
+// The controls of these scripts are regression tests of what was fixed.
+func TestControlsOfKnownIssuesPass(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{"decline_after_disconnect.py", "both_clusters_answer_move.py", "half_closed_patch_is_refused.py"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			if output, err := newScriptCommand(t, script, "--control").CombinedOutput(); err != nil {
+				t.Errorf("%v:\n%s", err, output)
 			}
 		})
 	}

@@ -1,4 +1,4 @@
-"""A client reaches a new cluster before its restore, and the old one after the move. --control uses each cluster only in its turn."""
+"""A client reaches a new cluster before its restore, and the old one after the move. --control follows the documented procedure."""
 import os
 
 from cluster_library import Cluster, require, run_script, wait_until
@@ -8,6 +8,17 @@ def send_until_answered(send):
     response = wait_until(lambda: (result := send())[0] not in (0, 429, 503) and result, 60)
     require(response, "a request got no answer")
     return response
+
+
+def switch_clusters(old, new):
+    """Reads of both clusters must succeed and agree for as long as a client can reach either."""
+    require(new.run_command("stop-writes")[0] == 0, "stop-writes failed")
+    require(wait_until(lambda: new.send_checkout("o1", "ann", "cart-1")[1].get("code") == "writes_stopped", 60), "the new cluster accepts writes")
+    for path in ("/v1/skus/tent", "/v1/customers/ann/account"):
+        responses = [send_until_answered(lambda: cluster.send_request("o1", "GET", path)) for cluster in (old, new)]
+        require(responses[0] == responses[1] and responses[0][0] == 200, f"{path} got {responses}")
+    old.stop_nodes(old.nodes)
+    require(new.run_command("resume-writes")[0] == 0, "resume-writes failed")
 
 
 def run_test(binary, is_control):
@@ -26,6 +37,8 @@ def run_test(binary, is_control):
             new.base_port += 40
             new.start_cluster()
             require(new.run_command("restore", "--from", backup)[0] == 0, "the restore failed")
+            if is_control:
+                switch_clusters(old, new)
             path = "/v1/orders/" + send_until_answered(lambda: new.send_checkout("o1", "ann", "cart-1"))[1]["order_id"]
             status_code = send_until_answered(lambda: (new if is_control else old).send_request("o1", "GET", path))[0]
         return is_refused or status_code != 200, f"restore refused the new cluster: {is_refused}; the new order got {status_code}"

@@ -17,7 +17,12 @@ def abandon_checkout(cluster, key, close_delay):
     connection.request("POST", "/v1/customers/ann/checkouts", json.dumps({"lines": [{"sku": "tent", "quantity": 1, "unit_price": 100}]}),
                        {"Authorization": "Bearer " + cluster.storefront_token, "Idempotency-Key": key})
     time.sleep(0.1)
-    threading.Timer(close_delay, connection.close).start()
+    if close_delay:
+        threading.Timer(close_delay, connection.close).start()
+        return
+    connection.close()
+    for _ in range(2):  # Even a node that was stalled has then seen the FIN, and the reset that answers its probe.
+        require(wait_until(lambda: cluster.send_request("p5", "GET", "/healthz")[0] == 200, 60), "p5 does not answer")
 
 
 def run_test(binary, is_control):
