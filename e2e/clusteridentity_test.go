@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -140,4 +141,21 @@ func TestClientLeavesClusterThatItsEndpointHasLeft(t *testing.T) {
 	if len(orderIDs) != 2 {
 		t.Errorf("the first list after the switch has the orders %v, expected both of the successor's", orderIDs)
 	}
+}
+
+// Only an endpoint can tell whether the data has moved, so the cached routes of a stopped cluster are no fallback.
+func TestReadOfStoppedClusterFailsWithoutEndpointAsExpected(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	createShop(t, c, 10, 1000)
+	store, failEndpoint := startBalancer(t, c, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
+	c.RequireCommand("stop-writes")
+	failEndpoint()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := store.GetSKU(ctx, "tent")
+	if err == nil {
+		t.Fatal("the read succeeded; remove the known issue if it is fixed")
+	}
+	t.Logf("expected failure: %v", err)
 }
