@@ -17,5 +17,5 @@ is the start of the pause. Dropping requests at a FIN would refuse half-closed c
 
 **Tests.** `TestDelayedHTTP1WriteStartsOnlyForWaitingClient`, `TestDelayedHTTP2WritesStartAfterOnePingUnlessReset`.
 
-**Cost.** A round trip for delayed writes and slow uploads, and a clock read per write. Probed requests count toward the node's buffer limit, which holds about 30,000.
+**Cost.** A round trip for delayed writes and [stalled uploads](probe-failed-slow-uploads.md), and a clock read per write. Probed requests count toward the node's buffer limit, which holds about 30,000.
 After a pause of 2 s, all of 6,000 waiting checkouts committed as fast as before, in four runs with each protocol.

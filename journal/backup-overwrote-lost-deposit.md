@@ -14,4 +14,4 @@ Comparing the accepted losses would miss a patch, which no tally covers.
 
 **Cost.** One request per inventory and payment group. A payment group's rollback needs a new directory even if it lost nothing.
 
-**Remaining.** A backup of an earlier release has no points, and a group forgets those from about 4,000 elections ago.
+**Remaining.** A backup of an earlier release has no points, and a group forgets those from about 4,000 elections ago (`TestLostPointIsAcceptedAfterManyElectionsAsExpected`).

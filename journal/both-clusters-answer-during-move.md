@@ -10,10 +10,10 @@ Neither can be fixed in the nodes, because each cluster is in the same state as 
 | The old one, after the switch | The same cluster before the switch, or in a move that will be abandoned. No message passes between the clusters, and after a disaster none can. | Serve reads and replays while writes are stopped |
 | The new one, before `restore` | A new installation | Decline a checkout of an unknown SKU, and store that |
 
-Only the operator can tell them, and a new flag or command would do no more than the means that exist. The procedures now use those by default. The old cluster is
-stopped before any client is switched. A new cluster that clients can reach keeps its own tokens until it is restored, so they get 401, which stores nothing.
+Only the operator can tell them, and a new flag or command would do no more than the means that exist. The procedures now use those by default. The new cluster's writes stay
+stopped until the old cluster is, so both have the same state while clients switch. A new cluster that clients can reach keeps its own tokens until it is restored, so they get 401, which stores nothing.
 `restore` still refuses a stored decline: a client has seen it, and the backup can have a commit under the same key.
 
-- **Cost:** reads fail between the last two steps of a resize.
-- **Test:** `e2e/testdata/knownissues/both_clusters_answer_move.py`, expected to fail.
+- **Cost:** two more commands. A first procedure stopped the old cluster before the switch, so that reads failed in between.
+- **Test:** `e2e/testdata/knownissues/both_clusters_answer_move.py`, expected to fail. Its control follows the procedure, and must pass.
 - **Remaining:** an operator who departs from that order gets the symptoms above.

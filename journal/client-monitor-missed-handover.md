@@ -6,6 +6,6 @@
 
 **Fix.** A host is busy during such a handover.
 
-**Test.** `TestHostIsBusyWhileExchangeMovesToConnection`, for HTTP/1.1. The handover to a new HTTP/2 connection has no test.
+**Test.** `TestHostIsBusyWhileExchangeMovesToConnection` and `TestHostIsBusyWhileExchangeMovesToHTTP2Connection`.
 
 **Cost.** Two atomic additions per handover.

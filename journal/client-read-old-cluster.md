@@ -7,3 +7,4 @@
 - **Test:** `TestClientReadsFromStoppedClusterOnlyThroughItsEndpoint`.
 - **Cost:** about 60 bytes per routed request and one byte per peer response (peer protocol 6). While writes are stopped, a call can take one more round trip, and needs a working endpoint.
 - **Remaining:** a client whose configured endpoint still leads to the old cluster reads its old state, since reads continue after `stop-writes` and the old cluster cannot know of its successor. See [both clusters of a move](both-clusters-answer-during-move.md).
+- **Open:** without a working endpoint, reads fail while writes are stopped. Falling back to the routes would be this bug again. `TestReadOfStoppedClusterFailsWithoutEndpointAsExpected` shows it.

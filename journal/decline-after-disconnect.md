@@ -17,7 +17,7 @@ because a transaction that a shortage has declined may still be in a list of ret
 **Tests.** `TestVoteAfterDisconnectStoresNoDecline`, `TestUnconfirmedDeclineBlocksNoOtherRequest`, `TestCustomersDeclinesAreConfirmedTogetherBySlowGateway` (sim).
 
 **Not covered.** A gateway confirms a request until it sees the disconnect. That takes a round trip to a distant HTTP/1.1 client, also after a pause, and never happens if the
-network or a proxy hides it. A node cannot probe a client behind a proxy. `e2e/testdata/knownissues/decline_after_disconnect.py` shows that; its control is the fixed case.
+network or a proxy hides it. A node cannot probe a client behind a proxy. `e2e/testdata/knownissues/decline_after_disconnect.py` shows that; its control is the fixed case, and must pass.
 
 **Cost.** Two message types in peer protocol 6. A decline takes another round trip between leader and gateway, and its customer's later commits wait for it: about 100 ms if the
 gateway has failed, or three of its last round trips. A client whose every timeout is shorter than a vote [needs several retries](no-decline-behind-proxy.md).

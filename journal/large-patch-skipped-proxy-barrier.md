@@ -13,3 +13,6 @@
 **Cost.** The proxy refuses unconditional patches of 8 to 64 KiB that a node accepts. Only whitespace makes a valid patch that large.
 
 **Test.** `TestLargeUnconditionalPatchIsRefused`.
+
+**Open.** The 413 is a known issue, and `e2e/testdata/knownissues/proxy_refuses_valid_patch.py` is expected to fail. With buffers of 96 KiB, 3,900 waiting requests took 950 MB
+of the proxy's memory instead of 437 MB, in one run each.

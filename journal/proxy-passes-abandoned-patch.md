@@ -19,3 +19,4 @@ remains. Without those 20 ms, up to 4 of 50 still passed.
 **Tests.** `TestUnconditionalPatchIsRefusedAfterPauseOfProxy`, `TestPatchThatWasClosedInAcceptQueueIsNotForwarded`.
 
 **Cost.** 20 ms per patch, and 503 for patches without an `ETag` for 5 s after a pause.
+That 503 is a known issue, since the proxy cannot tell a waiting client from one whose reset it has not read. `e2e/testdata/knownissues/proxy_refuses_valid_patch.py` is expected to fail.

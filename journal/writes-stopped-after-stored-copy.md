@@ -13,4 +13,4 @@
 The Go client was suspected too. It retries every 503 and then returns `ErrOutcomeUnknown`, so it needed no change.
 
 - **Tests:** `TestResentWriteIsNotRefusedAfterItsFirstCopyApplied`, `TestWriteIsRefusedOnlyOnceAllItsCopiesAre`, `TestDeposedLeaderDoesNotRefuseStoredWrite` (sim), `TestStoppedWritesSayNothingAboutEarlierCopies`, `TestStoppedWritesAreMarkedForProxies`.
-- **Cost:** a refusal takes a round of the log, or 5 s if a copy was lost. HAProxy resends after every 503, so its clients see `unavailable` for a keyed write, with the cause in `detail`.
+- **Cost:** a refusal takes a round of the log, or 5 s if a copy was lost. HAProxy's clients saw only `unavailable` until [a later fix](proxy-hid-writes-stopped.md).
