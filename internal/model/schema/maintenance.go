@@ -171,15 +171,16 @@ type GroupState struct {
 // Append appends the encoding of s.
 func (s *GroupState) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
+	buffer = codec.AppendBool(buffer, s.IsEmpty) // New fields go last: an earlier release's restore must not take a group for empty.
 	buffer = codec.AppendBool(codec.AppendBytes(buffer, s.HistoryPoint), s.LacksPoint)
-	return AppendAcceptedLosses(codec.AppendUint(codec.AppendBool(buffer, s.IsEmpty), s.CompletedPauseID), s.Losses...)
+	return AppendAcceptedLosses(codec.AppendUint(buffer, s.CompletedPauseID), s.Losses...)
 }
 
 // DecodeGroupState decodes the output of GroupState.Append.
 func DecodeGroupState(data []byte) (GroupState, error) {
 	reader := codec.NewReader(data)
 	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint()}
-	s.HistoryPoint, s.LacksPoint, s.IsEmpty = reader.ReadBytes(), reader.ReadBool(), reader.ReadBool()
+	s.IsEmpty, s.HistoryPoint, s.LacksPoint = reader.ReadBool(), reader.ReadBytes(), reader.ReadBool()
 	s.CompletedPauseID, s.Losses = reader.ReadUint(), ReadAcceptedLosses(&reader)
 	return s, reader.Err()
 }
