@@ -53,11 +53,12 @@ func (g *raftGroup) sendFloor(member int, nonce uint64, floor position) {
 	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, encodeBool(g.role == raft.StateLeader)))
 }
 
-func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
+func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader, sender *trailer) {
 	nonce, floor := reader.ReadUint(), position{reader.ReadUint(), reader.ReadUint()}
 	isFromLeader := reader.ReadBool()
 	switch r := g.recovery; {
 	case !g.isAwaitingFloor(nonce, reader):
+	case isFromLeader && g.mayBeLaterThanCopy(sender.getPendingRestoredTerm()):
 	case isFromLeader && r.isContradictedByFence(floor):
 		g.stopDivergedReplica()
 	default:

@@ -175,7 +175,7 @@ func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType mes
 	case message.RecoveryReport:
 		g.receiveRecoveryReport(member, &reader, &sender)
 	case message.RecoveryFence:
-		g.receiveRecoveryFence(&reader)
+		g.receiveRecoveryFence(&reader, &sender)
 	case message.CheckpointRequest:
 		g.answerCheckpointRequest(member, &reader)
 	case message.CheckpointReply:

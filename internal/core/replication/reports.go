@@ -21,6 +21,7 @@ type recoveryReport struct {
 	// commit exceeds last.index if the log is detached.
 	commit                     uint64
 	recoveryTerm, restoredTerm uint64
+	pendingRestoredTerm        uint64
 	damage                     raftlog.Damage
 	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
 	hasKnownLoss, hasRolledBackDisk bool
@@ -79,7 +80,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
 	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	incarnation := reader.ReadUint()
-	report.recoveryTerm, report.restoredTerm = sender.recoveryTerm, sender.restoredTerm
+	report.recoveryTerm, report.restoredTerm, report.pendingRestoredTerm = sender.recoveryTerm, sender.restoredTerm, sender.getPendingRestoredTerm()
 	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
 	report.lacksWrites, report.hasReachedMark, report.mayBeRestored = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	report.detached = detachedTail{position{reader.ReadUint(), reader.ReadUint()}, reader.ReadUint(), reader.ReadBool()}
@@ -131,6 +132,8 @@ type reportSummary struct {
 	contestedMembers []layout.NodeID
 	// overruledMembers have the floor, but lack writes of this replica. Their leader was elected by old disks.
 	overruledMembers []layout.NodeID
+	// restoredMembers have the floor, from an unconfirmed copy that may be older than this replica's disk.
+	restoredMembers []layout.NodeID
 	// detachedMembers have a detached log that ends after floor, and that the floor must cover.
 	detachedMembers []layout.NodeID
 }
@@ -174,6 +177,9 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		if report != nil && report.lacksWrites && report.last == s.floor && !ignored.contains(member) {
 			s.overruledMembers = append(s.overruledMembers, g.Members[member])
 		}
+		if report != nil && g.mayBeLaterThanCopy(report.pendingRestoredTerm) && report.last == s.floor && !ignored.contains(member) {
+			s.restoredMembers = append(s.restoredMembers, g.Members[member])
+		}
 		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) &&
 			report.detached.isAwaited(maxCheckpointIndex, g.recovery.isTrusted) {
 			s.detachedMembers = append(s.detachedMembers, g.Members[member])
@@ -201,6 +207,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return divergenceAdvice
 	case s.hasLeader && s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
+	case s.hasLeader && s.restoredMembers != nil:
+		return "the other groups to confirm the restored copy that the leader has"
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
@@ -223,6 +231,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
 	case s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
+	case s.restoredMembers != nil && !g.isRestoredCopy(s):
+		return g.describeRollbackWait(s.restoredMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
 	case s.detachedMembers != nil:

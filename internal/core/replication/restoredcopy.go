@@ -29,3 +29,18 @@ func (r *recovery) countRestoredDisks() (count int) {
 	}
 	return count
 }
+
+// getPendingRestoredTerm returns 0 unless the sender's log continues a restored copy that no peer has confirmed.
+func (t *trailer) getPendingRestoredTerm() uint64 {
+	if t.confirmedTerm > t.restoredTerm {
+		return 0
+	}
+	return t.restoredTerm
+}
+
+// mayBeLaterThanCopy reports whether this disk had no part in the recovery of pendingRestoredTerm, and so may be its member's
+// latest. It must not follow that log yet: it would inherit the RestoredTerm, and count as rolled back although it lost nothing.
+func (g *raftGroup) mayBeLaterThanCopy(pendingRestoredTerm uint64) bool {
+	state := &g.log.hardState
+	return state.RestoredTerm < pendingRestoredTerm && state.Damage != raftlog.Empty && !state.MayBeRestored()
+}
