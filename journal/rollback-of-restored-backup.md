@@ -8,3 +8,4 @@ Found by an independent tester of backups (a model): the cluster served restored
 Adding the ID to the tallies was rejected, because the groups finish at different times. Cost: a few bytes per opening.
 
 **Test.** `TestRollbackOfRestoredBackupIsDetected`.
+`TestRandomDiskHistoriesAfterRestore` fails in 74 of its 150 seeds if the backup IDs are not compared, 73 times with a wrong answer.
