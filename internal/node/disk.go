@@ -71,7 +71,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 		return fmt.Errorf("open the log: %w", err)
 	}
 	options.Log, options.SaveDiskEpochs = &n.log, n.log.saveDiskEpochs
-	return nil
+	return n.finishMarkSwitch()
 }
 
 func (n *node) openDirectory(groupCount int) (err error) {

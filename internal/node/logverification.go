@@ -60,6 +60,11 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
 	n.unsavedMarkPath = &markDirectory
+	return nil
+}
+
+// finishMarkSwitch must follow the opening of the log, so that a start which fails earlier finds the previous mark again.
+func (n *node) finishMarkSwitch() error {
 	if err := n.saveMarkPath(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}

@@ -32,6 +32,7 @@ func appendToDisk(t *testing.T, dataDirectory, markDirectory string) (wasVerifie
 	}
 	log, stored, err := wal.Open(options)
 	requireNoError(err)
+	requireNoError(n.finishMarkSwitch())
 	requireNoError(log.Append([]raftlog.Record{{HardState: raftlog.HardState{Term: 1, IsVerified: true}}}))
 	requireNoError(log.Close())
 	requireNoError(directory.Close())
@@ -71,5 +72,40 @@ func TestMarkInPreviousDirectoryOfAnotherOwnerIsKept(t *testing.T) {
 	appendToDisk(t, secondData, t.TempDir())
 	if !appendToDisk(t, firstData, markDirectory) {
 		t.Error("the second node revoked the mark of the run directory's owner")
+	}
+}
+
+// A start on a full disk fails after switchMarkDirectory, and is repeated.
+func TestRepeatedStartUsesMarkOfPreviousRunDirectory(t *testing.T) {
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	appendEntry := func(dataDirectory, markDirectory string, startCount int) raftlog.Damage {
+		directory, err := store.OpenDirectory(store.Options{Directory: dataDirectory, GroupCount: 1, Logger: slog.New(slog.DiscardHandler)})
+		requireNoError(err)
+		n := &node{Options: Options{DataDirectory: dataDirectory}, directory: directory, config: new(config.Config)}
+		var options wal.Options
+		for range startCount {
+			options = wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), RunFiles: wal.NewOSFileSystem(markDirectory), Groups: []layout.GroupID{0}}
+			requireNoError(n.switchMarkDirectory(markDirectory, &options))
+		}
+		log, stored, err := wal.Open(options)
+		requireNoError(err)
+		entry := raftlog.Entry{Term: 1, Index: uint64(len(stored[0].Entries)) + 1}
+		record := raftlog.Record{Entries: []raftlog.Entry{entry}, HardState: raftlog.HardState{Term: 1, IsVerified: true}}
+		requireNoError(errors.Join(n.finishMarkSwitch(), log.Append([]raftlog.Record{record}), log.Close(), directory.Close()))
+		return stored[0].HardState.Damage
+	}
+	for _, startCount := range []int{1, 2} {
+		dataDirectory, copyDirectory, markDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy"), t.TempDir()
+		appendEntry(dataDirectory, markDirectory, 1)
+		requireNoError(os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+		appendEntry(dataDirectory, markDirectory, 1)
+		if damage := appendEntry(copyDirectory, t.TempDir(), startCount); damage != raftlog.RolledBack {
+			t.Errorf("after %d starts, the old copy has Damage %d, expected %d", startCount, damage, raftlog.RolledBack)
+		}
 	}
 }
