@@ -43,4 +43,4 @@ Three alternating runs each, unless stated.
 One end-to-end test hung for six minutes on a healthy, idle cluster, and continued when `status` connected to the node. After a pause, `Wait` polled and
 then opened the gate. Linux signals that change only if the gate does not still list an earlier event, so input between the two calls
 woke nothing until the next event. Under load that comes within a millisecond, which hid the fault. `Wait` now polls again after opening.
-`TestInputRightAfterPauseEndsWait` hit the window within 260 rounds in three of three runs.
+`TestInputRightAfterPauseEndsWait` hit the window within 260 rounds in three of three runs. It was removed with that poller.

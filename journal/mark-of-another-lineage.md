@@ -9,4 +9,4 @@ Found by an independent tester of recovery (a model): after an upgrade, a key ro
 The first version also accused the right disk after two revocations in a row, or after a start without the run directory. A log that reaches
 the mark now takes over its evidence.
 
-**Tests.** `TestMarkOutlivesStartsOnOtherDisks`, `TestRevokedMarkDoesNotAccuseItsSuccessors`.
+**Tests.** `TestMarkOfAnotherLineageShowsRollback`, `TestMarkOutlivesStartsOnOtherDisks`, `TestRevokedMarkDoesNotAccuseItsSuccessors`.

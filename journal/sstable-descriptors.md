@@ -9,6 +9,6 @@
 descriptor per file while they sleep. A closed file would be lost to a deletion, which a running node used to survive without a peer, so it keeps a memory mapping that is
 read only then. Lowering the connection limit as files accumulate was rejected: it locks clients out, and a low `RLIMIT_NOFILE` would still stop the node.
 
-**Test.** `TestFilesBeyondDescriptorLimitStayReadable` fails with the cache's bound removed.
+**Test.** `TestFilesBeyondDescriptorLimitStayReadable` fails with the cache's bound removed, and `TestStoresKeepDescriptorsForClients` if the node passes none.
 
 **Cost.** A request that needs a closed file leaves the replica's goroutine and opens it. Each direct read of 512 KiB opens its file. Neither was measured.
