@@ -11,7 +11,7 @@ A record whose range reaches a later record's start is superseded, for `audit` a
 
 **Failed attempt.** Recording only if the participant's last attempt lay in a lost range hid the loss when the old disks returned once more: their tally had been replaced by an equal one.
 
-**Test.** `TestAuditOmitsWritesThatReturnedWithTheirDisks`. No test covers the refund.
+**Test.** `TestAuditOmitsWritesThatReturnedWithTheirDisks`. [Another test](restock-withheld-after-newer-copy.md) covers the refund.
 
 **Limit.** The loss of a restore is never superseded.
 

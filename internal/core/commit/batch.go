@@ -54,6 +54,8 @@ const (
 	// A ProbeItem is all of the opening batch. It continues with the participant's last leadership that the coordinator knows.
 	// In a later batch it acknowledges a Progress.
 	ProbeItem
+	// A LossItem continues with a list of schema.AcceptedLoss, which the participant adds to its Opening.Losses.
+	LossItem
 )
 
 // StreamStart is what a participant remembers of the coordinator that has last used its stream.
@@ -164,6 +166,8 @@ func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 			ReadStreamStart(items)
 		case ProbeItem:
 			replication.ReadHistoryPoint(items)
+		case LossItem:
+			schema.ReadAcceptedLosses(items)
 		case BarrierItem:
 			schema.ReadBarrier(items)
 		default:

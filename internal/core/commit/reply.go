@@ -38,6 +38,8 @@ type Opening struct {
 	LastAttempt schema.AttemptID
 	// HasAdoptedBackupID means that BackupID is from a StreamStart of any coordinator, and not from a restore.
 	HasAdoptedBackupID bool
+	// Losses is its copy of the coordinator's records, which outlasts a rollback of the coordinator.
+	Losses []schema.AcceptedLoss
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
@@ -46,7 +48,7 @@ type Opening struct {
 func (o *Opening) Append(buffer []byte) []byte {
 	buffer = o.Provenance.Append(o.Consent.Append(o.Tally.Append(buffer)))
 	buffer = o.LastAttempt.Append(codec.AppendBool(o.OwnLeadership.Append(buffer), o.LacksLeadership))
-	buffer = codec.AppendBool(buffer, o.HasAdoptedBackupID)
+	buffer = schema.AppendAcceptedLosses(codec.AppendBool(buffer, o.HasAdoptedBackupID), o.Losses...)
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -57,7 +59,7 @@ func (o *Opening) Append(buffer []byte) []byte {
 func ReadOpening(reader *codec.Reader) Opening {
 	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Provenance: ReadProvenance(reader)}
 	o.OwnLeadership, o.LacksLeadership, o.LastAttempt = replication.ReadHistoryPoint(reader), reader.ReadBool(), schema.ReadAttemptID(reader)
-	o.HasAdoptedBackupID = reader.ReadBool()
+	o.HasAdoptedBackupID, o.Losses = reader.ReadBool(), schema.ReadAcceptedLosses(reader)
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"math"
 	"testing"
+	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -66,4 +69,105 @@ func TestRefundOfUndeliveredSaleRestocks(t *testing.T) {
 		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
 		requireEqual("the stock", s.readStock(skuName), initialStock)
 	})
+}
+
+func TestRefundRestocksSaleThatReturnedWithNewerCopy(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		s.awaitOutcome(s.send(s.newCheckout("kept", 1)), schema.OK)
+		older := s.copyGroup(inventoryGroup)
+		returned := s.awaitOutcome(s.send(s.newCheckout("returned", 3)), schema.OK)
+		newer := s.copyGroup(inventoryGroup)
+		lost := s.awaitOutcome(s.send(s.newCheckout("lost", 2)), schema.OK)
+		s.returnToCopies(older)
+		s.returnToCopies(newer)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund returned", returned)), schema.OK)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund lost", lost)), schema.OK)
+		requireEqual("the stock", s.readStock(skuName), initialStock-1)
+	})
+}
+
+// loseRecordOfLoss accepts that participant has lost checkout, and then that the order group has lost the record of that loss.
+func (s *scenario) loseRecordOfLoss(participant layout.GroupID, checkout *request, isCheckpointed bool) schema.Record {
+	oldParticipant := s.copyGroup(participant)
+	order := s.awaitOutcome(s.send(checkout), schema.OK)
+	oldCoordinator := s.copyGroup(orderGroup)
+	s.returnToCopies(oldParticipant)
+	s.executeUnsharedWrite(orderGroup) // It shows the second rollback.
+	s.runFor(time.Second)
+	if isCheckpointed {
+		s.runFor(3 * time.Second)
+		s.restartNodes(false, s.listMembers(participant)...)
+	}
+	s.returnToCopies(oldCoordinator)
+	s.healAndSettle()
+	return order
+}
+
+func TestLossOutlastsRollbackOfOrderGroup(t *testing.T) {
+	for _, isCheckpointed := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			order := s.loseRecordOfLoss(inventoryGroup, s.newCheckout("lost", 3), isCheckpointed)
+			s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
+			requireEqual("the stock", s.readStock(skuName), initialStock)
+			requireEqual("the number of losses", len(s.maintain(orderGroup, schema.Maintenance{Action: schema.GetState}).Losses), 1)
+		})
+		runScript(t, func(s *scenario) {
+			s.loseRecordOfLoss(paymentGroup, s.newCardCheckout("lost", availableLine), isCheckpointed)
+			s.awaitOutcome(s.send(s.newCardCheckout("repeated", availableLine)), schema.AuthorizationUsed)
+		})
+	}
+}
+
+const restoredSaleQuantity = 3
+
+// restoreSale restores a backup that has losses and one sale from initialStock. beforeRestore runs on the empty cluster.
+func (s *scenario) restoreSale(beforeRestore func(), losses ...schema.AcceptedLoss) schema.Record {
+	const backupID = 7
+	order := s.awaitOutcome(s.send(s.newCheckout("restored", restoredSaleQuantity)), schema.OK)
+	order.Attempt.Term = backupMaxTerm
+	s.restoreGroups(s.copyEmptyDisks()...)
+	s.healAndSettle()
+	beforeRestore()
+	sku := schema.Row{Name: skuName, Quantity: initialStock - restoredSaleQuantity, Price: unitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
+	items := map[layout.GroupID][]byte{
+		orderGroup: order.Append(nil), inventoryGroup: sku.Append(nil), paymentGroup: (&schema.Row{Name: customerName, Quantity: initialBalance}).Append(nil),
+	}
+	for _, group := range scenarioGroups {
+		s.maintain(group, schema.Maintenance{Action: schema.StopWrites})
+		s.maintain(group, schema.Maintenance{Action: schema.StartRestore, BackupID: backupID, Number: backupMaxTerm})
+	}
+	for _, group := range scenarioGroups {
+		section := map[bool]schema.Section{true: schema.RecordSection, false: schema.RowSection}[group == orderGroup]
+		s.maintain(group, schema.Maintenance{Action: schema.ImportItems, BackupID: backupID, Section: section, Items: codec.AppendBytes(nil, items[group])})
+		s.maintain(group, schema.Maintenance{Action: schema.FinishRestore, BackupID: backupID, Number: 1, Items: schema.AppendAcceptedLosses(nil, losses...)})
+	}
+	return order
+}
+
+// The inventory group's last attempt is from before the restore, and so precedes the restored ones.
+func TestLossAfterRestoreOmitsRestoredSales(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		order := s.restoreSale(func() { s.sendAndDisconnect(s.newCheckout("early", 1)) })
+		old := s.copyGroup(inventoryGroup)
+		s.awaitOutcome(s.send(s.newCheckout("lost", 1)), schema.OK)
+		s.returnToCopies(old)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
+		requireEqual("the stock", s.readStock(skuName), initialStock)
+	})
+}
+
+// A restore can merge order groups, whose attempts have overlapping IDs.
+func TestRestoredLossCoversOnlySalesOfItsOrderGroup(t *testing.T) {
+	slot := layout.HashSlot(customerName)
+	for firstSlot, expectedStock := range map[layout.Slot]int64{slot: initialStock - restoredSaleQuantity, slot + 1: initialStock} {
+		runScript(t, func(s *scenario) {
+			order := s.restoreSale(func() {}, schema.AcceptedLoss{
+				Coordinator: schema.GroupSpan{Kind: layout.Order, FirstSlot: firstSlot, EndSlot: firstSlot + 1},
+				Participant: schema.NewGroupSpan(&s.layout.Groups[inventoryGroup]),
+				From:        schema.AttemptID{Term: 1}, To: schema.AttemptID{Term: backupMaxTerm, Sequence: math.MaxUint64},
+			})
+			s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
+			requireEqual("the stock", s.readStock(skuName), expectedStock)
+		})
+	}
 }

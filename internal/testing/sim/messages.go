@@ -63,6 +63,8 @@ func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
 			commit.ReadStreamStart(&reader)
 		case commit.ProbeItem:
 			replication.ReadHistoryPoint(&reader)
+		case commit.LossItem:
+			schema.ReadAcceptedLosses(&reader)
 		case commit.AbortFormat1Item:
 		case commit.BarrierItem:
 			item.attempt = schema.ReadBarrier(&reader).Boundary

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -12,6 +13,12 @@ import (
 // The stream must wait for it, because its opening removes the difference.
 func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	l, opening := s.leader, s.matched.Opening
+	for _, loss := range opening.Losses { // A rollback of this group removes its own record.
+		if loss.To.Term > l.maintainer.RestoredTerm && !slices.Contains(l.losses, loss) {
+			s.proposeLoss(loss)
+			return false
+		}
+	}
 	loss := schema.AcceptedLoss{
 		Coordinator: schema.NewGroupSpan(l.group), Participant: schema.NewGroupSpan(&l.layout.Groups[s.group]),
 		CoordinatorCount: l.tallies[s.group].Count, ParticipantCount: opening.Tally.Count,
@@ -20,7 +27,7 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	switch {
 	case s.matched.lacksRestore:
 		loss.From = schema.AttemptID{}
-	case opening.LastAttempt == schema.AttemptID{}:
+	case opening.LastAttempt.Term <= l.maintainer.RestoredTerm: // The participant has the restored attempts, whose IDs can be higher.
 		loss.From = schema.AttemptID{Term: l.maintainer.RestoredTerm + 1}
 	case opening.LastAttempt.Sequence == commit.UnknownSequence:
 		loss.From = schema.AttemptID{Term: opening.LastAttempt.Term + 1}
@@ -37,11 +44,25 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	}
 	last.To = loss.To // An earlier leader may have recorded it.
 	isRecorded = last == loss
-	if !isRecorded && s.proposedLoss != loss {
-		s.proposedLoss = loss
-		l.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
+	if !isRecorded {
+		s.proposeLoss(loss)
 	}
 	return isRecorded
+}
+
+func (s *outgoingStream) proposeLoss(loss schema.AcceptedLoss) {
+	if s.proposedLoss != loss {
+		s.proposedLoss = loss
+		s.leader.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
+	}
+}
+
+// addLossItem gives the participant the current losses that its opening lacks.
+func (s *outgoingStream) addLossItem(now time.Time, opening *commit.Opening) {
+	isKnown := func(loss schema.AcceptedLoss) bool { return slices.Contains(opening.Losses, loss) }
+	if losses := slices.DeleteFunc(schema.SelectCurrentLosses(s.listLosses()), isKnown); len(losses) > 0 {
+		s.addItem(now, schema.AppendAcceptedLosses([]byte{byte(commit.LossItem)}, losses...))
+	}
 }
 
 // listLosses returns the recorded losses of this stream. Those that a backup carried belong to another cluster.

@@ -147,6 +147,7 @@ func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint
 	if tally.Count == 0 || opening.Tally.Count == 0 { // A participant with a counted commit has had this item.
 		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
 	}
+	s.addLossItem(now, opening)
 	if opening.Tally != tally {
 		s.addItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
 	}

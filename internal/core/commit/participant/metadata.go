@@ -16,6 +16,8 @@ const (
 	// The metadata starts with versionBase plus its version. In format 1 it starts with a group ID, which is lower.
 	versionBase     = 1 << 16
 	metadataVersion = 3
+	// lossesTag replaces a group ID before the losses of the preceding stream, if it has any.
+	lossesTag = 1 << 16
 
 	typicalPrepareSize = 80
 )
@@ -37,6 +39,9 @@ func (p *Participant) EncodeMetadata() []byte {
 			buffer = codec.AppendBytes(r.id.Append(buffer), r.encoded)
 		}
 		buffer = s.lastAttempt.Append(buffer)
+		if len(s.losses) > 0 {
+			buffer = schema.AppendAcceptedLosses(codec.AppendUint(buffer, lossesTag), s.losses...)
+		}
 	}
 	return buffer
 }
@@ -73,6 +78,10 @@ func (p *Participant) Restore(metadata []byte) error {
 			s.lastAttempt = schema.ReadAttemptID(&reader)
 		} else if s.tally.Count > 0 {
 			s.lastAttempt = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
+		}
+		if lookahead := reader; lookahead.ReadUint() == lossesTag {
+			reader.ReadUint()
+			s.losses = schema.ReadAcceptedLosses(&reader)
 		}
 	}
 	return reader.Err()

@@ -61,7 +61,7 @@ func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commi
 	return commit.Opening{
 		Tally: s.tally, LastAttempt: s.lastAttempt, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
 		OwnLeadership: leadership, LacksLeadership: !p.terms.History.ContainsPoint(p.leader.streams[coordinator].probedLeadership),
-		HasAdoptedBackupID: p.maintainer.BackupID != 0 && p.maintainer.RestoredTerm == 0,
+		HasAdoptedBackupID: p.maintainer.BackupID != 0 && p.maintainer.RestoredTerm == 0, Losses: s.losses,
 	}
 }
 

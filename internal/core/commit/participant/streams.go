@@ -139,6 +139,8 @@ func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, it
 	switch itemType {
 	case commit.TallyItem:
 		s.tally = commit.ReadTally(items)
+	case commit.LossItem:
+		s.losses = append(s.losses, schema.ReadAcceptedLosses(items)...)
 	case commit.HistoryItem:
 		p.applyStreamStart(coordinator, commit.ReadStreamStart(items))
 	case commit.ProbeItem:
