@@ -9,6 +9,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
+// maxPatchStall is the time between a patch's read and its conflict after which it is not repeated. Its client may have
+// timed out and sent the conflicting patch, while a proxy that has lost the reset still answers probes.
+const maxPatchStall = 400 * time.Millisecond
+
 // patchOperation is a PatchSKU in progress. It reads the SKU's version, and then writes on the condition that the version
 // is unchanged. However long the write is delayed, it cannot overwrite a patch that began after its client gave up,
 // provided that the client outlasted the read (see OnVersionRead). The read also tells the leader's clock for the write's deadline.
@@ -73,10 +77,13 @@ func (o *patchOperation) receiveVersion(read schema.Response) {
 
 func (o *patchOperation) writePatch() {
 	o.startStep(&o.request, func(written schema.Response) {
-		if written.Code == schema.PreconditionFailed && !o.hasClientCondition {
-			o.readVersion(schema.MinLeaseDuration + 2*(o.gateway.now-o.versionReadAt))
-		} else {
+		switch duration := o.gateway.now - o.versionReadAt; {
+		case written.Code != schema.PreconditionFailed || o.hasClientCondition:
 			o.finish(written)
+		case o.submission.OnVersionRead != nil && duration >= maxPatchStall:
+			o.finish(schema.Response{Code: schema.Unavailable})
+		default:
+			o.readVersion(schema.MinLeaseDuration + 2*duration)
 		}
 	})
 }

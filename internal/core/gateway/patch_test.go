@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -51,5 +52,24 @@ func TestConditionalPatchDoesNotWaitForItsClient(t *testing.T) {
 	m.run(baseLatency, 0, 0)
 	if len(m.started) != 2 {
 		t.Fatalf("got %d requests, expected the read and the write", len(m.started))
+	}
+}
+
+// A proxy that has lost its client's reset confirms every version read, so only the stall shows that the client may have left.
+func TestStalledPatchIsNotRepeatedAfterConflict(t *testing.T) {
+	for stall, expectedRequestCount := range map[time.Duration]int{300 * time.Millisecond: 3, 450 * time.Millisecond: 2} {
+		m, isDone := newQueueModel(), false
+		request := schema.Request{Operation: schema.PatchSKU, Owner: []byte("tent"), Patch: schema.Patch{HasPrice: true}}
+		submission := &Submission{Calls: []Call{{Request: request.Append(nil)}}, Timeout: DefaultTimeout, OnDone: func() { isDone = true }, OnVersionRead: func() {}}
+		for _, response := range []schema.Response{{Body: new(schema.Availability).Append(nil)}, {Code: schema.PreconditionFailed}} {
+			m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+			m.run(stall, 0, 0)
+			m.responder.Respond(m.started[len(m.started)-1].caller, response)
+			m.run(baseLatency, 0, 0)
+		}
+		isDropped := isDone && submission.Calls[0].Response.Code == schema.Unavailable
+		if len(m.started) != expectedRequestCount || isDropped != (expectedRequestCount == 2) {
+			t.Errorf("after a stall of %v the patch has sent %d requests, expected %d, and has the response %+v", stall, len(m.started), expectedRequestCount, submission.Calls[0].Response)
+		}
 	}
 }
