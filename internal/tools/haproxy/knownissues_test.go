@@ -2,7 +2,12 @@ package haproxy
 
 import (
 	"bufio"
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -27,5 +32,49 @@ func TestHalfClosedClientLosesResponseAsExpected(t *testing.T) {
 		t.Log("the bug did not show; remove the known issue if it is fixed")
 	default:
 		t.Errorf("got the status %d, expected 200 or 503", response.StatusCode)
+	}
+}
+
+// The Go client opens eight connections to the proxy, and this client one.
+func TestUnavailableGroupOccupiesStreamsAsExpected(t *testing.T) {
+	const streamCount = 100
+	var paths sync.Map
+	received := make(chan struct{}, streamCount)
+	p := startProxy(t, Options{}, func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "unavailable") {
+			if _, isCopy := paths.LoadOrStore(r.URL.Path, true); !isCopy {
+				received <- struct{}{}
+			}
+			<-r.Context().Done()
+		}
+	})
+	httpClient := newHTTP2Client(t)
+	readAccount := func(ctx context.Context, customer string) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.address+"/v1/customers/"+customer+"/account", http.NoBody)
+		if err != nil {
+			return err
+		}
+		response, err := httpClient.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	requireNoError(t, readAccount(t.Context(), "ann"))
+	var requests sync.WaitGroup
+	t.Cleanup(requests.Wait)
+	for i := range streamCount {
+		requests.Go(func() { _ = readAccount(t.Context(), fmt.Sprint("unavailable-", i)) })
+		waitForSignal(t, received)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	switch err := readAccount(ctx, "ann"); {
+	case errors.Is(err, context.DeadlineExceeded):
+		t.Log("expected failure: a request for an available group got no stream")
+	case err == nil:
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+	default:
+		t.Error(err)
 	}
 }

@@ -1,0 +1,22 @@
+# One group's outage blocks a Go client's other checkouts through HAProxy (open)
+
+**Found by** an independent tester of the clients and connectors (a model).
+
+**Symptom.** One of three order replica sets lost its quorum while one Go client sent 3,000 checkouts/s through the proxy. Only 33 to 59% of the healthy groups' checkouts committed within 1 s.
+On a more heavily loaded host, that share fell to 0% within 15 s, with and without [the cancellation of abandoned requests](proxy-kept-abandoned-requests.md). At the nodes it was 100%.
+
+**Cause.** HAProxy allows 100 streams per connection, and the client opens eight. The proxy keeps each of the failed group's requests while its client waits, so those and their 1,600 retries/s occupy every stream.
+Other clients that wait for seconds can fill the proxy's 4,000 request slots in the same way.
+
+**Failed attempts.** The figures are the healthy share in the last 15 s of each run, on a host with a load average of 50 to 95 on 32 cores.
+
+| Attempt | 3,000/s | 1,500/s |
+|---|---|---|
+| 1,000 streams per connection, and at most 1,000 requests in `slow-retries` while 3,000 are in progress | 89, 67, 93% | 4, 22, 98% |
+| The same, with higher `tune.pool-*-fd-ratio` values, so that the hops keep reusing connections | 90, 51% | 58% |
+
+With more streams, the proxy resent about 20,000 copies/s to the failed group, and its threads were 9 to 20% idle. One client could thus slow every other, so the change was dropped.
+
+**Left to try.** A limit per group on the requests in progress, or a retry budget per group, that an ordinary failover at peak load does not reach.
+
+**Test.** `TestUnavailableGroupOccupiesStreamsAsExpected`, an expected failure.
