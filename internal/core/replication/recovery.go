@@ -49,6 +49,8 @@ type recovery struct {
 	initial  logEnds
 	hasFloor bool
 	floor    position
+	// floorEpochs are the members' disk epochs as of the floor's adoption.
+	floorEpochs [layout.ReplicaCount]uint64
 	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             position
@@ -150,8 +152,7 @@ func (g *raftGroup) trustDisk() {
 	}
 	if g.recovery != nil {
 		g.logger.Warn("an operator has trusted this disk; data that only the missing disks held is lost")
-		// A quorum needs its floors for the length of an election, so a prompt repeat keeps this one.
-		if r := g.recovery; r.hasFloor && (!r.isTrusted || g.set.clock.tickCount-r.progressTick > recoveryRestartTicks) {
+		if r := g.recovery; r.hasFloor && (!r.isTrusted || g.isTrustedFloorStalled()) {
 			g.startRecovery()
 		}
 		if r := g.recovery; !r.isTrusted { // The waits for slow members start now.
@@ -160,9 +161,23 @@ func (g *raftGroup) trustDisk() {
 	}
 }
 
+// isTrustedFloorStalled reports whether a repeated trust-disk replaces the floor. That skips trustedTermGap again, which
+// delays the election by seconds, so it is a last resort while a member that reported the floor runs on the same disk.
+func (g *raftGroup) isTrustedFloorStalled() bool {
+	r, timeoutTicks := g.recovery, recoveryRestartTicks
+	for member, report := range r.reports {
+		if report != nil && report.last == r.floor && r.floorEpochs[member] == g.log.hardState.DiskEpochs[member] &&
+			g.host.tickCount-g.set.links[g.getSetMember(member)].heardTick <= recoveryRestartTicks {
+			timeoutTicks = maxReportWaitTicks
+		}
+	}
+	return g.set.clock.tickCount-r.progressTick > timeoutTicks
+}
+
 func (g *raftGroup) adoptFloor(term uint64, floor position) {
 	r := g.recovery
 	r.hasFloor, r.floor, r.progressTick, r.appendTick = true, floor, g.set.clock.tickCount, g.set.clock.tickCount
+	r.floorEpochs = g.log.hardState.DiskEpochs
 	if hardState := &g.log.hardState; term >= hardState.Term {
 		hardState.Term, hardState.Vote = term, getRaftID(g.self)
 	}

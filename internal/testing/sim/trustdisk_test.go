@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -43,6 +45,50 @@ func TestTrustDiskInRetryLoopElectsLeader(t *testing.T) {
 	}
 }
 
+// Each new floor raises the term by a gap, after which the only possible candidates delay their campaigns for seconds.
+func TestRepeatedTrustDiskKeepsFloorOfRunningMember(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		emptyMembers := s.emptyPaymentQuorum(3)
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgPreVote) })
+		trustPaymentDisks(emptyMembers[0])
+		s.runFor(time.Second)
+		term := emptyMembers[0].getStatus(paymentGroup).Term
+		for range 20 {
+			trustPaymentDisks(emptyMembers[0])
+			s.runFor(500 * time.Millisecond)
+		}
+		requireEqual("the term after the repeats", emptyMembers[0].getStatus(paymentGroup).Term, term)
+		s.held = nil
+		s.releaseMessages()
+		s.requireSold(3)
+	})
+}
+
+func TestRepeatedTrustDiskReplacesFloorOfLostMembers(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			members, emptyMembers := s.listMembers(paymentGroup), s.emptyPaymentQuorum(0)
+			s.hasSeveralHistories = true
+			s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgPreVote) })
+			trustPaymentDisks(emptyMembers...)
+			s.runFor(time.Second)
+			for _, n := range members {
+				if !slices.Contains(emptyMembers, n) {
+					if n.stopProcess(true); isErased {
+						n.damageDisk(emptied, emptied)
+						n.startProcess()
+					}
+				}
+			}
+			s.runFor(3 * time.Second)
+			s.requireWaitingFor(paymentGroup, "log entry")
+			trustPaymentDisks(emptyMembers...)
+			s.runFor(3 * time.Second)
+			requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
+		})
+	}
+}
+
 // Each empty member has a floor, but no leader, when the repeat discards its reports.
 func TestTrustDiskThatReplacesFloorAwaitsReportsOfSlowMembers(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -52,7 +98,7 @@ func TestTrustDiskThatReplacesFloorAwaitsReportsOfSlowMembers(t *testing.T) {
 				slices.Contains(emptyMembers, s.nodes[m.To.Node])
 		})
 		trustPaymentDisks(emptyMembers...)
-		s.runFor(3 * time.Second)
+		s.runFor(35 * time.Second)
 		s.requireWaitingFor(paymentGroup, "log entry")
 		trustPaymentDisks(emptyMembers...)
 		s.runFor(5 * time.Second)
