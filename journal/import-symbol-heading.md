@@ -6,8 +6,11 @@
 
 **Cause.** Headings were compared by their letters and digits, of which those have none, or the same.
 
-**Fix.** A name without letters or digits must equal the heading, and the heading needs each currency symbol of the name. `price` still matches `Price ($)`.
+**Fix.** A name without letters or digits must equal the heading, and the heading needs each symbol of the name. `price` still matches `Price ($)`.
 
-**Test.** `TestHeadingWithSymbolsMatchesNoOtherColumn`.
+The first version compared only currency symbols. An independent tester of that fix (a model) then imported prices from `Sale price %`, and with an empty `--column price=`
+from an unnamed column. Both are now refused.
 
-**Cost.** `--column price="Price €"` no longer finds a heading `Price`.
+**Test.** `TestHeadingWithSymbolsMatchesNoOtherColumn`, `TestEmptyHeadingIsRefused`.
+
+**Cost.** `--column price="Price €"` no longer finds a heading `Price`, and a column without a heading cannot be imported.

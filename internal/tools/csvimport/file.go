@@ -112,6 +112,9 @@ func (o Options) listColumns() ([]column, error) {
 		c := &columns[i]
 		names = append(names, c.name)
 		if heading, isMapped := o.Headings[c.name]; isMapped {
+			if strings.TrimSpace(heading) == "" {
+				return nil, fmt.Errorf("--column %s has an empty heading; give that column a heading in the file", c.name)
+			}
 			c.aliases, c.isOptional = []string{heading}, false
 		} else {
 			c.aliases = append([]string{c.name}, c.aliases...)

@@ -103,6 +103,7 @@ func TestHeadingWithSymbolsMatchesNoOtherColumn(t *testing.T) {
 		isFound         bool
 	}{
 		{"€", "#", false}, {"€", "", false}, {"#", "%", false}, {"Price €", "Price $", false},
+		{"Sale price", "Sale price %", false}, {"Stock +", "Stock -", false}, {"Sale %", "sale (%)", true},
 		{"€", "#, € ", true}, {"Price €", "Price $,price (€)", true}, {"price", "Price ($)", true},
 	} {
 		input := "sku,stock," + c.header + "\nA,1" + strings.Repeat(",x", strings.Count(c.header, ",")) + ",5\n"
@@ -110,6 +111,13 @@ func TestHeadingWithSymbolsMatchesNoOtherColumn(t *testing.T) {
 		if c.isFound && err != nil || !c.isFound && !strings.Contains(fmt.Sprint(err), "lacks the columns price") {
 			t.Errorf("the heading %q in %q gave the error %v", c.heading, input, err)
 		}
+	}
+}
+
+func TestEmptyHeadingIsRefused(t *testing.T) {
+	_, err := Read(strings.NewReader(",sku,cost,stock\n7,A,100,5\n"), Options{Kind: SKUs, Headings: map[string]string{"price": " "}})
+	if !strings.Contains(fmt.Sprint(err), "--column price has an empty heading") {
+		t.Errorf("got the error %v", err)
 	}
 }
 

@@ -112,15 +112,16 @@ func normalizeHeading(heading string) string {
 	}, heading)
 }
 
-// matchesHeading requires the currency symbols of name, and all of a name that has nothing but symbols.
+// matchesHeading requires the symbols of name, and all of a name that has nothing else. A percentage is another quantity.
 func matchesHeading(name, heading string) bool {
 	if normalizeHeading(name) == "" {
 		return strings.TrimSpace(heading) == strings.TrimSpace(name)
 	}
 	isMissing := func(character rune) bool {
-		return unicode.Is(unicode.Sc, character) && !strings.ContainsRune(heading, character)
+		return unicode.IsSymbol(character) && !strings.ContainsRune(heading, character)
 	}
-	return normalizeHeading(heading) == normalizeHeading(name) && !strings.ContainsFunc(name, isMissing)
+	return normalizeHeading(heading) == normalizeHeading(name) && !strings.ContainsFunc(name, isMissing) &&
+		strings.Contains(heading, "%") == strings.Contains(name, "%")
 }
 
 func (t *table) matchHeader() error {
