@@ -1,0 +1,12 @@
+# After a replacement and a power failure, one full disk stops its group
+
+**Found by** an independent tester of the recovery fixes (a model). One member's disk was full, another member was replaced, and all machines lost power. No checkout committed until that disk had space.
+
+**Cause.** A node saves a higher generation before it starts, and a rebooted majority waits for all five members.
+
+**Rejected.** Starting with the generation of `cluster.toml` alone, as a gateway does. The replacement recovers on the promise that this member never counts the old machine again.
+After a restart with an older file it would, and two machines would vote as one member. Space that is reserved for the file would not help on a copy-on-write file system, and was not tried.
+
+**Test.** `TestUnsavedGenerationPreventsStartAsExpected`, expected to fail. The bug is open.
+
+The same tester saw a full btrfs volume stop a recovery if `--run-dir` survives the reboot. That directory must be memory-backed.
