@@ -91,9 +91,9 @@ func TestGoClient(t *testing.T) {
 	expect(receipt, err, func() bool { return receipt.Delta == 1000 })
 	account, err := store.GetAccount(ctx, "alice")
 	expect(account, err, func() bool { return account.Balance == 99_000 })
-	sku, err := store.PatchSKU(ctx, "tent", client.SKUPatch{PurchaseLimit: new(int64(3))})
+	sku, err := patchTentUntilAnswered(t, store, client.SKUPatch{PurchaseLimit: new(int64(3))})
 	expect(sku, err, func() bool { return sku.Stock == 1009 && *sku.PurchaseLimit == 3 })
-	sku, err = store.PatchSKU(ctx, "tent", client.SKUPatch{ClearPurchaseLimit: true})
+	sku, err = patchTentUntilAnswered(t, store, client.SKUPatch{ClearPurchaseLimit: true})
 	expect(sku, err, func() bool { return sku.PurchaseLimit == nil })
 	availability, err := store.GetAvailability(ctx, "tent")
 	expect(availability, err, func() bool { return availability.MaxStock == 1009 })
@@ -158,4 +158,15 @@ func TestGoClientBatchesThroughLeaderFailures(t *testing.T) {
 	if actual := countListRows(t, store.ListCustomerCharges(t.Context(), "alice", client.ListOptions{})); actual != 3*checkoutsPerRound {
 		t.Fatalf("found %d charges, expected %d", actual, 3*checkoutsPerRound)
 	}
+}
+
+// patchTentUntilAnswered repeats a patch whose outcome is unknown, as after its leader has stepped down.
+func patchTentUntilAnswered(t *testing.T, store *client.Client, patch client.SKUPatch) (sku *client.SKU, err error) {
+	clustertest.WaitUntil(t, "the patch has a known outcome", func() error {
+		if sku, err = store.PatchSKU(t.Context(), "tent", patch); errors.Is(err, client.ErrOutcomeUnknown) {
+			return err
+		}
+		return nil
+	})
+	return sku, err
 }

@@ -131,7 +131,11 @@ func TestErasedFollowerRecoversDespiteLeadersDamagedFiles(t *testing.T) {
 	c.restartNodes(follower)
 	c.waitForProblem("damaged_store", true, leader)
 	c.RequireReady()
-	if log := c.ReadLogEnd(follower, 1<<20); !strings.Contains(log, `msg="fetched a snapshot from another member" group=order-0`) {
+	// If the leadership moves meanwhile, the successor's snapshot replaces the one that the follower is fetching.
+	isSentBySuccessor := slices.ContainsFunc(c.RequireNodes("database:order"), func(name string) bool {
+		return name != leader && name != follower && strings.Contains(c.ReadLogEnd(name, 1<<20), `msg="snapshot transfer ended" group=order-0 to=`+follower)
+	})
+	if log := c.ReadLogEnd(follower, 1<<20); !isSentBySuccessor && !strings.Contains(log, `msg="fetched a snapshot from another member" group=order-0`) {
 		t.Errorf("node %s tried no other source after the leader's snapshot failed:\n%s", follower, log)
 	}
 	c.checkHistory()
