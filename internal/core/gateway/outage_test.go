@@ -181,6 +181,23 @@ func TestShortTimeoutsLastAsLongAsTheOutage(t *testing.T) {
 	}
 }
 
+func TestOneLongWaitShortensLaterBatchesAsExpected(t *testing.T) {
+	m := newTwoGroupModel()
+	m.submit(emptyCheckout, healthyGroup, stalledGroup)
+	m.run(3 * time.Second)
+	m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
+	batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
+	m.run(500 * time.Millisecond)
+	switch code := batch.Calls[1].Response.Code; code {
+	case schema.Unavailable:
+		t.Log("expected failure: the slow item has timed out")
+	case schema.OK:
+		t.Error("the slow item has committed; remove the known issue")
+	default:
+		t.Errorf("the slow item has the code %v", code)
+	}
+}
+
 func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {
 	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 2 * time.Second} {
 		m := newTwoGroupModel()

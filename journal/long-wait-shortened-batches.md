@@ -1,0 +1,9 @@
+# One long wait gave other customers' batch items 503
+
+**Found by** an independent tester of the commit protocol (a model). After one customer's carts had waited over 5 s, bursts of other customers had 14 to 269 503s, although they ended within 3.5 s.
+
+**Cause.** A call that waits 2.5 s starts an outage of its group, in which a batch's items wait only 200 ms. The gateway cannot tell an unavailable row from a slow one.
+
+**Rejected.** Ending the outage at any answer of the group. An order group also answers while one of its payment groups is down, and every batch would then wait 5 s for those items.
+
+**Test.** `TestOneLongWaitShortensLaterBatchesAsExpected`, expected to fail. The bug is open. A late success ends the outage, and a batch of only such items has no short timeout.
