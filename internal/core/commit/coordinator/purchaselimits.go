@@ -263,6 +263,9 @@ func (c *purchaseCache) finishCount(count *purchaseCount) {
 func (l *leader) cancelCount(t *transaction) {
 	if count := l.purchases.running[string(t.changes[0].Name)]; count != nil && count.transaction == t {
 		l.purchases.finishCount(count)
+		if count.attempt != nil { // Its callback no longer runs.
+			count.attempt.ruleCheck = checked
+		}
 	}
 }
 
