@@ -13,4 +13,4 @@ The retry is declined if the earlier count still exceeds its limit and no refund
 
 **Tests.** `TestLimitClearedBeforeCommitDeclinesNoCart` and `TestContinuousCheckoutsStarveNoLimitDecline` (sim).
 
-**Cost.** One more attempt for a decline that is concurrent with its customer's commits, or with those of a customer in the same of 4,096 hash buckets. Another for each refund in between.
+**Cost.** One more attempt for a decline that is concurrent with its customer's commits, or with those of a customer in the same of 4,096 hash buckets. Another for each refund of the SKU in between.

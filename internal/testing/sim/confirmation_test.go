@@ -317,3 +317,26 @@ func TestContinuousCheckoutsStarveNoLimitDecline(t *testing.T) {
 		s.awaitOutcome(excessive, schema.PurchaseLimitExceeded)
 	})
 }
+
+func TestRefundsOfOtherSKUStarveNoLimitDecline(t *testing.T) {
+	const orderCount = 200
+	runScenario(t, func(s *scenario) {
+		limited, other := s.createFreeSKU([]byte("limited"), 10, 1), s.createFreeSKU([]byte("other"), 2*orderCount, schema.NoPurchaseLimit)
+		s.awaitOutcome(s.send(s.newCart(customerName, limited)), schema.OK)
+		var orders []schema.OrderID
+		for range orderCount {
+			record := s.awaitOutcome(s.send(s.newCart(customerName, other)), schema.OK)
+			orders = append(orders, record.GetOrderID())
+		}
+		excessive := s.newCart(customerName, limited)
+		for i, order := range orders {
+			s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Refund, Owner: customerName, Key: fmt.Append(nil, "refund", i), Order: order}))
+			if s.send(s.newCart(customerName, other)); i == 10 {
+				s.send(excessive)
+			}
+			s.runFor(time.Millisecond)
+		}
+		requireEqual("whether the excessive cart has an answer", excessive.answer != nil, true)
+		s.awaitOutcome(excessive, schema.PurchaseLimitExceeded)
+	})
+}

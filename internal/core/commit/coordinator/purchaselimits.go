@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -28,13 +29,18 @@ type purchaseCache struct {
 	running   map[string]*purchaseCount
 	reserving []*purchaseCount
 	// refundCounts counts the proposed refunds by customer hash. A collision costs only a retry.
-	refundCounts [4096]uint32
+	// skuRefundCounts does so by customer and SKU.
+	refundCounts, skuRefundCounts [4096]uint32
 	// checkoutSequences has, by customer hash, the first attempt to start after the last applied checkout. A collision costs only a retry.
 	checkoutSequences [4096]uint64
 }
 
 func (c *purchaseCache) getRefundCount(t *transaction) *uint32 {
 	return &c.refundCounts[t.ownerHash%uint64(len(c.refundCounts))]
+}
+
+func (c *purchaseCache) getSKURefundCount(t *transaction, sku []byte) *uint32 {
+	return &c.skuRefundCounts[(t.ownerHash+uint64(layout.HashSlot(sku)))%uint64(len(c.skuRefundCounts))]
 }
 
 func (c *purchaseCache) getCheckoutSequence(t *transaction) *uint64 {
@@ -56,6 +62,9 @@ func (c *purchaseCache) put(customer, sku []byte, purchases orders.Purchases) {
 func (c *purchaseCache) addCommit(t *transaction) {
 	if t.operation == schema.Refund {
 		*c.getRefundCount(t)++
+		for _, change := range t.changes[1:] {
+			*c.getSKURefundCount(t, change.Name)++
+		}
 	}
 	customer := t.changes[0].Name
 	if count := c.running[string(customer)]; count != nil {
@@ -184,7 +193,7 @@ func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
 	isInline = false
 }
 
-// limitExcess is a limit that the customer's applied orders exceed until the next refund.
+// limitExcess is a limit that the customer's applied orders exceed until the next refund of its SKU.
 type limitExcess struct {
 	purchaseLimit
 	refundCount uint32
@@ -194,7 +203,7 @@ type limitExcess struct {
 // known. The retry starts after all counted commits are applied, and holds no reservation and no other cart until then.
 func (l *leader) abortUnprovenLimitDecline(a *attempt) {
 	t := a.transaction
-	refundCount := *l.purchases.getRefundCount(t)
+	refundCount := *l.purchases.getSKURefundCount(t, a.sku)
 	if l.lastCommitByCustomer.Find(t.ownerHash, nil) == nil && *l.purchases.getCheckoutSequence(t) <= a.sequence {
 		return
 	}
