@@ -459,6 +459,7 @@ components:
         400, 401, 403, 408 and 413 store nothing. After 429 the outcome is unknown, and so it is after 421,
         which answers an optional Checkoutdb-Cluster request header that does not match the node.
         After 500 and 503 the outcome is unknown, except that writes_stopped, which has the header Checkoutdb-Writes-Stopped, stores nothing.
+        Its status is 423 instead of 503 if the request has the header Checkoutdb-Resends-503, which the HAProxy configuration adds.
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
