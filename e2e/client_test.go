@@ -91,9 +91,9 @@ func TestGoClient(t *testing.T) {
 	expect(receipt, err, func() bool { return receipt.Delta == 1000 })
 	account, err := store.GetAccount(ctx, "alice")
 	expect(account, err, func() bool { return account.Balance == 99_000 })
-	sku, err := patchTentUntilAnswered(t, store, client.SKUPatch{PurchaseLimit: new(int64(3))})
+	sku, err := patchTentUntilAnswered(t, c, store, client.SKUPatch{PurchaseLimit: new(int64(3))})
 	expect(sku, err, func() bool { return sku.Stock == 1009 && *sku.PurchaseLimit == 3 })
-	sku, err = patchTentUntilAnswered(t, store, client.SKUPatch{ClearPurchaseLimit: true})
+	sku, err = patchTentUntilAnswered(t, c, store, client.SKUPatch{ClearPurchaseLimit: true})
 	expect(sku, err, func() bool { return sku.PurchaseLimit == nil })
 	availability, err := store.GetAvailability(ctx, "tent")
 	expect(availability, err, func() bool { return availability.MaxStock == 1009 })
@@ -160,13 +160,19 @@ func TestGoClientBatchesThroughLeaderFailures(t *testing.T) {
 	}
 }
 
-// patchTentUntilAnswered repeats a patch whose outcome is unknown, as after its leader has stepped down.
-func patchTentUntilAnswered(t *testing.T, store *client.Client, patch client.SKUPatch) (sku *client.SKU, err error) {
-	clustertest.WaitUntil(t, "the patch has a known outcome", func() error {
-		if sku, err = store.PatchSKU(t.Context(), "tent", patch); errors.Is(err, client.ErrOutcomeUnknown) {
-			return err
+// patchTentUntilAnswered repeats a patch whose outcome is unknown. Only a change of leader may cause that.
+func patchTentUntilAnswered(t *testing.T, c *clustertest.Cluster, store *client.Client, patch client.SKUPatch) (*client.SKU, error) {
+	for {
+		term := getInventoryTerm(t, c)
+		sku, err := store.PatchSKU(t.Context(), "tent", patch)
+		if !errors.Is(err, client.ErrOutcomeUnknown) {
+			return sku, err
 		}
-		return nil
-	})
-	return sku, err
+		clustertest.WaitUntil(t, "a new term explains the unknown outcome", func() error {
+			if getInventoryTerm(t, c) <= term {
+				return err
+			}
+			return nil
+		})
+	}
 }

@@ -65,7 +65,7 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	firstID := parseOrderID(buyTent("guest", "cart-1", "auth_1"))
 	requireOutput(buyTent("guest", "cart-1", "auth_1"), "order "+firstID+", total 100, replayed true\n")
 	setPrice := func(price int64) {
-		_, err := patchTentUntilAnswered(t, store, client.SKUPatch{Price: &price})
+		_, err := patchTentUntilAnswered(t, c, store, client.SKUPatch{Price: &price})
 		c.RequireNoError(err)
 	}
 	setPrice(120)

@@ -58,7 +58,7 @@ func requireCatalogWrite(t *testing.T, c *clustertest.Cluster, target, body stri
 
 func getInventoryTerm(t *testing.T, c *clustertest.Cluster) uint64 {
 	groups := c.CollectStatus(t.Context()).Groups
-	return groups[c.GetConfig().Layout.ListGroups(layout.Inventory)[0].ID].Term
+	return groups[c.GetConfig().Layout.FindGroup(layout.Inventory, layout.HashSlot([]byte("tent")))].Term
 }
 
 const readTent, patchTent = "GET /v1/skus/tent", "PATCH /v1/skus/tent"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -132,8 +133,10 @@ func TestErasedFollowerRecoversDespiteLeadersDamagedFiles(t *testing.T) {
 	c.waitForProblem("damaged_store", true, leader)
 	c.RequireReady()
 	// If the leadership moves meanwhile, the successor's snapshot replaces the one that the follower is fetching.
+	completeTransfer := regexp.MustCompile(`msg="snapshot transfer ended" group=order-0 to=` + follower + ` .* error=<nil>`)
 	isSentBySuccessor := slices.ContainsFunc(c.RequireNodes("database:order"), func(name string) bool {
-		return name != leader && name != follower && strings.Contains(c.ReadLogEnd(name, 1<<20), `msg="snapshot transfer ended" group=order-0 to=`+follower)
+		log := c.ReadLogEnd(name, 1<<20)
+		return name != leader && completeTransfer.MatchString(log[strings.LastIndex(log, `msg="node started"`)+1:])
 	})
 	if log := c.ReadLogEnd(follower, 1<<20); !isSentBySuccessor && !strings.Contains(log, `msg="fetched a snapshot from another member" group=order-0`) {
 		t.Errorf("node %s tried no other source after the leader's snapshot failed:\n%s", follower, log)

@@ -193,7 +193,7 @@ func TestBackupKeepsPatchThatTheClusterHasLost(t *testing.T) {
 	c.RequireNoError(c.SaveDisk(c.ListNodes()...))
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
 	c.RequireReady()
-	_, err := patchTentUntilAnswered(t, openGoClient(t, getAdminConfig(c)), client.SKUPatch{Price: new(int64(99))})
+	_, err := patchTentUntilAnswered(t, c, openGoClient(t, getAdminConfig(c)), client.SKUPatch{Price: new(int64(99))})
 	c.RequireNoError(err)
 	takeBackup(c, directory)
 	c.RequireNoError(c.Kill(c.ListNodes()...))

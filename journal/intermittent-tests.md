@@ -31,8 +31,8 @@ A slow leader is now replaced, so a busy test machine has unplanned elections. T
 | `TestStatusPageInBrowser` | It expected the leader in zone a, from which an election had moved it. | It compares the page with the actual leader |
 | `TestHAProxyHidesFailuresFromShoppers` | **A product bug:** 429s from an isolated node ([haproxy.md](haproxy.md)), and from [a gateway with a few late calls](few-timeouts-shed-shoppers.md). | An isolated node answers 503, and a gateway needs about 64 pending checkouts to shed |
 | `TestHAProxyRoutesToLeadersOverTLS` | One 503 from the proxy at a load average of several hundred. Its TLS health checks and fixed timeouts failed a slow host ([haproxy.md](haproxy.md)). | Plain checks, and retries with growing timeouts |
-| `TestBackupKeepsPatchThatTheClusterHasLost` | Its set-up's `PatchSKU` returned `ErrOutcomeUnknown`, as documented for a patch that applies while its leader steps down. | Set-ups repeat such a patch |
-| `TestErasedFollowerRecoversDespiteLeadersDamagedFiles` | The leadership moved, and the successor's snapshot replaced the one that the follower was fetching. A race with the old leader's retry was the wrong guess. | It accepts a successor's snapshot too, and still failed 4 of 4 runs without the fetch |
+| `TestBackupKeepsPatchThatTheClusterHasLost` | Its set-up's `PatchSKU` returned `ErrOutcomeUnknown`, as documented for a patch that applies while its leader steps down. | The tests repeat such a patch, and require a new term as its cause |
+| `TestErasedFollowerRecoversDespiteLeadersDamagedFiles` | The leadership moved, and the successor's snapshot replaced the one that the follower was fetching. A race with the old leader's retry was the wrong guess. | It accepts a successor's complete snapshot too, and still failed 4 of 4 runs without the fetch |
 | `TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned` | A leader that steps down answers its proposed SKU writes with 503 at once. | The test starts again after a write's 503, and requires a new term as its cause |
 
 The last one was first taken for 5 s without a leader, because the 503 named only the timeout and the status showed no leader. But that status was from the first
