@@ -525,3 +525,35 @@ func TestOverLimitCartsAreDeclinedWithoutTheirFunds(t *testing.T) {
 		requireEqual("the number of declines", s.outcomeCounts[schema.PurchaseLimitExceeded], cartCount)
 	})
 }
+
+// Each cart can reserve the funds or the authorization that all the others need.
+func TestCartsWithContendedPaymentAreDeclinedConcurrently(t *testing.T) {
+	const cartCount = 300
+	for _, isCard := range []bool{false, true} {
+		runScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(base *scenario) {
+			s := newSale(base)
+			sku, customer := []byte("scarce"), s.findName("reseller", 1)
+			s.execute(s.newSKUCreation(schema.Row{Name: sku, Quantity: 1, Price: 1, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
+			s.execute(s.newRequest(layout.Order, layout.HashSlot(customer), schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: customer, Quantity: 1}}}))
+			s.holdMessages(func(m message.Message) bool {
+				return m.From.Port == message.GetGroupPort(0) && hasItem(m, commit.CommitItem) && m.To.Port == message.GetGroupPort(2)
+			})
+			blocker := s.newCart(s.findName("blocker", 0), sku)
+			blocker.Cart.Lines[0].UnitPrice = 1
+			s.awaitOutcome(s.send(blocker), schema.OK)
+			for range cartCount {
+				cart := s.newCart(customer, sku)
+				cart.Cart.Lines[0].UnitPrice, cart.Cart.Payment.Authorization = 1, []byte("shared")
+				if !isCard {
+					cart.Cart.Payment = schema.Payment{}
+				}
+				s.submit(cart, 0)
+			}
+			s.runFor(100 * time.Millisecond)
+			requireEqual("the number of answers during the contention", s.answeredCount, 0)
+			s.releaseMessages()
+			s.requireAnswers(500 * time.Millisecond)
+			requireEqual("the number of shortages", s.outcomeCounts[schema.OutOfStock], cartCount)
+		})
+	}
+}

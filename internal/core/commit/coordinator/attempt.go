@@ -156,7 +156,7 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 	if t.needsExclusiveAttempt() {
 		l.exclusiveByCustomer.Add(t.ownerHash, a)
 	}
-	t.hasYielded = false
+	t.hasYielded, t.wasPaymentContended = false, false
 	l.enqueueBehindCustomers(a)
 	l.deferPrepares(a)
 	l.sendPrepares(now, a, 0)
@@ -293,6 +293,7 @@ func (l *leader) advanceVoting(now time.Time, a *attempt) {
 	case isAwaitingVote: // This includes a contended attempt, which a No would end without a retry.
 	case a.isContended() || a.isQueued() && !a.mayWait():
 		a.transaction.hasYielded, a.transaction.wasQueued, a.transaction.queuedLegIndex = true, a.isQueued(), a.findQueuedLeg()
+		a.transaction.wasPaymentContended = a.legs[0].verdict == commit.Contended && !a.isQueued()
 		l.awaitQueuedCount(a)
 		l.concludeAttempt(a, abortAttempt)
 	case a.isQueued():

@@ -64,6 +64,9 @@ func (l *leader) updateHints(now time.Time, leg *leg, vote *commit.Vote) {
 // so that the wait reserves no stock at other groups. Otherwise retries, and carts with a
 // contended SKU, all take one order: payment, then inventory. An attempt that reserves the stock then has the funds and
 // commits. After contention a retry prepares one participant at a time, so that it may wait in any queue.
+//
+// A payment group has no queue. So after a contended payment, a SKU that is probably sold out is prepared together with it.
+// Otherwise the customer's carts would need the same funds or authorization, one after another, only to be declined.
 func (l *leader) assignStages(now time.Time, a *attempt) {
 	t := a.transaction
 	if len(a.legs) < 2 || (len(l.hints) == 0 && t.retryCount == 0) {
@@ -75,7 +78,7 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 			hash := l.table.HashName(change.Name)
 			switch hint, isFound := l.hints[hash]; {
 			case !isFound:
-			case !t.hasYielded && hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
+			case (!t.hasYielded || t.wasPaymentContended) && hint.refusedAmount > 0 && change.Amount >= hint.refusedAmount:
 				a.legs[i].isHinted, isSoldOut = true, true
 			case now.Before(hint.stalledUntil) && len(a.legs) > 2:
 				lastStalledIndex = i
@@ -92,12 +95,14 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 		a.legs[lastStalledIndex].isHinted, a.legs[lastStalledIndex].isStalled, isSoldOut = true, true, true
 	}
 	// Alternating orders would make each of a customer's carts wait for both stages of the previous one.
-	if isSoldOut && slices.ContainsFunc(a.legs, func(leg leg) bool { return leg.isHinted && len(leg.stream.deferred[t.ownerHash]) > 0 }) {
+	hasDeferredPrepares := func(leg leg) bool { return leg.isHinted && len(leg.stream.deferred[t.ownerHash]) > 0 }
+	if isSoldOut && !t.wasPaymentContended && slices.ContainsFunc(a.legs, hasDeferredPrepares) {
 		isSoldOut, isContended = false, true
 	}
 	for i := range a.legs {
 		switch leg := &a.legs[i]; {
 		case i == 0 && len(t.authorization) > 0: // Any decline needs this vote, and its reservation blocks no other cart.
+		case i == 0 && t.wasPaymentContended: // The payment stays first, so the customer's orders of stages do not alternate.
 		case isSoldOut && !leg.isHinted:
 			leg.stage = 1
 		case isSoldOut:

@@ -58,6 +58,8 @@ type transaction struct {
 	hasYielded, wasQueued bool
 	// queuedLegIndex is then the result of that attempt's findQueuedLeg.
 	queuedLegIndex int
+	// wasPaymentContended is set with hasYielded if the payment vote was Contended and no leg was queued.
+	wasPaymentContended bool
 	// awaitedCount is the count of purchases that has aborted its last attempt, or nil.
 	awaitedCount *purchaseCount
 	// limitExcess is from its last attempt that abortUnprovenLimitDecline aborted, or nil.
