@@ -8,7 +8,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -135,5 +137,50 @@ func TestEarlyTakeoverReservesRefusedPreparesAsExpected(t *testing.T) {
 		logKnownIssue(t, checkout.answer == nil, "the restocked units were not for sale while another order group was down")
 		s.healAndSettle()
 		s.awaitOutcome(s.send(s.newCart(s.findName("buyer", 0), sku)), schema.OK)
+	})
+}
+
+// The workers send one write at a time for three customers. Small credits keep the accounts and the SKUs nearly empty.
+func TestCheckoutsOfBusyCustomersStarveAsExpected(t *testing.T) {
+	const workerCount, customerCount, skuCount, duration = 600, 3, 4, 5 * time.Second
+	runScript(t, func(base *scenario) {
+		s := newSale(base)
+		getName := func(index int) []byte { return fmt.Append(nil, "busy-", index) }
+		for i := range skuCount {
+			s.execute(s.newSKUCreation(schema.Row{Name: getName(i), Quantity: 3, Price: 100, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
+		}
+		for i := range customerCount {
+			s.execute(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.CreateAccounts, Rows: []schema.Row{{Name: getName(i), Quantity: 500}}}))
+		}
+		s.linkDelay = 20 * time.Millisecond
+		endAt, pendingCount := s.now+duration, 0
+		var sendWrite func()
+		sendWrite = func() {
+			write := schema.Request{Operation: schema.Checkout, Owner: getName(s.random.IntN(customerCount)), Key: fmt.Append(nil, len(s.history.requests))}
+			switch s.random.IntN(5) {
+			case 0:
+				write.Operation, write.Amount = schema.Deposit, 1+s.random.Int64N(500)
+			case 1:
+				write.Operation, write.Owner, write.Amount = schema.Adjustment, getName(s.random.IntN(skuCount)), 1+s.random.Int64N(5)
+			default:
+				for _, index := range s.random.Perm(skuCount)[:1+s.random.IntN(3)] {
+					write.Cart.Lines = append(write.Cart.Lines, schema.Line{SKU: getName(index), Quantity: 1 + s.random.Int64N(2), UnitPrice: 100})
+				}
+				if s.drawChance(30) {
+					write.Cart.Payment = schema.Payment{Authorization: write.Key, Amount: 1000}
+				}
+			}
+			pendingCount++
+			s.send(s.newOwnedRequest(layout.Order, write)).onAnswer = func(*call) {
+				if pendingCount--; s.now < endAt {
+					s.schedule(s.drawDuration(30*time.Millisecond), sendWrite)
+				}
+			}
+		}
+		for range workerCount {
+			sendWrite()
+		}
+		s.runFor(duration + gateway.DefaultTimeout)
+		logKnownIssue(t, pendingCount > 0, fmt.Sprint(pendingCount, " writes got no outcome without a fault"))
 	})
 }
