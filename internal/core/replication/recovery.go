@@ -166,12 +166,20 @@ func (g *raftGroup) trustDisk() {
 func (g *raftGroup) isTrustedFloorStalled() bool {
 	r, timeoutTicks := g.recovery, recoveryRestartTicks
 	for member, report := range r.reports {
-		if report != nil && report.last == r.floor && r.floorEpochs[member] == g.log.hardState.DiskEpochs[member] &&
-			g.host.tickCount-g.set.links[g.getSetMember(member)].heardTick <= recoveryRestartTicks {
+		if report != nil && report.last == r.floor && r.floorEpochs[member] == g.log.hardState.DiskEpochs[member] && g.mayBeRunning(member) {
 			timeoutTicks = maxReportWaitTicks
 		}
 	}
 	return g.set.clock.tickCount-r.progressTick > timeoutTicks
+}
+
+// mayBeRunning tolerates a long silence: on a slow link, a member's own appends delay its probes by many seconds.
+func (g *raftGroup) mayBeRunning(member int) bool {
+	l := &g.set.links[g.getSetMember(member)]
+	if l.heardAt.IsZero() { // It has not connected since the start of this process.
+		return g.host.tickCount <= recoveryRestartTicks
+	}
+	return l.isUp && g.host.tickCount-l.heardTick <= maxReportWaitTicks
 }
 
 func (g *raftGroup) adoptFloor(term uint64, floor position) {

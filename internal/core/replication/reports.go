@@ -11,7 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
-// maxReportWaitTicks bounds a trusted replica's wait for the report of a member whose probes arrive.
+// maxReportWaitTicks bounds a trusted replica's wait for the report of a running member.
 const maxReportWaitTicks = 15 * recoveryRestartTicks
 
 type recoveryReport struct {
@@ -253,9 +253,7 @@ func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
 	}
 	var slowMembers []layout.NodeID
 	for member, report := range g.recovery.reports {
-		l := &g.set.links[g.getSetMember(member)]
-		// The silence of a member that has not connected yet counts from the start of this process.
-		if report == nil && (l.isUp || l.heardAt.IsZero()) && g.host.tickCount-l.heardTick <= recoveryRestartTicks {
+		if report == nil && g.mayBeRunning(member) {
 			slowMembers = append(slowMembers, g.Members[member])
 		}
 	}

@@ -65,7 +65,11 @@ func TestRepeatedTrustDiskKeepsFloorOfRunningMember(t *testing.T) {
 }
 
 func TestRepeatedTrustDiskReplacesFloorOfLostMembers(t *testing.T) {
-	for _, isErased := range []bool{false, true} {
+	// A machine that loses power resets no connection, so it looks like a slow member for 30 s.
+	for _, c := range []struct {
+		isPoweredOff, isErased bool
+		delay                  time.Duration
+	}{{false, false, 3 * time.Second}, {true, true, 3 * time.Second}, {true, false, 31 * time.Second}} {
 		runScript(t, func(s *scenario) {
 			members, emptyMembers := s.listMembers(paymentGroup), s.emptyPaymentQuorum(0)
 			s.hasSeveralHistories = true
@@ -74,13 +78,18 @@ func TestRepeatedTrustDiskReplacesFloorOfLostMembers(t *testing.T) {
 			s.runFor(time.Second)
 			for _, n := range members {
 				if !slices.Contains(emptyMembers, n) {
-					if n.stopProcess(true); isErased {
+					if n.stopProcess(c.isPoweredOff); c.isErased {
 						n.damageDisk(emptied, emptied)
 						n.startProcess()
+					} else if !c.isPoweredOff { // stopProcess loses some resets.
+						s.runFor(100 * time.Millisecond)
+						for _, peer := range emptyMembers {
+							peer.postEvent(message.ReplicationPort, message.PeerDown{Node: n.id})
+						}
 					}
 				}
 			}
-			s.runFor(3 * time.Second)
+			s.runFor(c.delay)
 			s.requireWaitingFor(paymentGroup, "log entry")
 			trustPaymentDisks(emptyMembers...)
 			s.runFor(3 * time.Second)
@@ -103,6 +112,27 @@ func TestTrustDiskThatReplacesFloorAwaitsReportsOfSlowMembers(t *testing.T) {
 		trustPaymentDisks(emptyMembers...)
 		s.runFor(5 * time.Second)
 		s.requireWaitingFor(paymentGroup, "replies from")
+		s.held = nil
+		s.releaseMessages()
+		s.requireSold(3)
+	})
+}
+
+// On a slow link, a holder's own appends delay its probes by many seconds.
+func TestRepeatedTrustDiskAwaitsSilentHolder(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		emptyMembers := s.emptyPaymentQuorum(3)
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgPreVote) })
+		trustPaymentDisks(emptyMembers...)
+		s.runFor(time.Second)
+		s.holdMessages(func(m message.Message) bool {
+			return !slices.Contains(emptyMembers, s.nodes[m.From.Node]) && slices.Contains(emptyMembers, s.nodes[m.To.Node])
+		})
+		for range 20 {
+			trustPaymentDisks(emptyMembers...)
+			s.runFor(time.Second)
+		}
+		requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), true)
 		s.held = nil
 		s.releaseMessages()
 		s.requireSold(3)

@@ -1,0 +1,15 @@
+# A repeated `trust-disk` discarded the writes of a running member
+
+**Found by** an independent tester of [the fix for such loops](trust-disk-loop-prevented-election.md) (a model). Three members were empty, one was down, and the fifth had all data behind a link of 3 to 10 Mbit/s.
+With a `trust-disk` every second, 800 to 1,000 of 1,001 orders were lost in 6 of 6 runs, and a retry charged again. The second release did the same with one every 3 s.
+
+**Cause.** The holder's own appends delayed its probes, and 2 s of silence counted as its failure. The repeat then discarded its floor, and skipped the wait for its report.
+
+**Fix.** A member counts as running until its connection ends or it has been silent for 30 s. The tester's script now loses nothing at either interval.
+
+**Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder` (sim). `TestRepeatedTrustDiskReplacesFloorOfLostMembers` gave up a powered-off holder after 3 s, which was this bug.
+It keeps the 3 s for a killed or erased one, and has 31 s for that case.
+
+**Cost.** `trust-disk` takes effect up to 30 s after a member was paused, cut off or powered off, instead of 2 s.
+
+**Limit.** A holder whose messages take over 30 s is still given up. That needs a link below about 2 Mbit/s, by calculation.
