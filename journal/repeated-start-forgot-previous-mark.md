@@ -8,6 +8,6 @@
 
 **Fix.** It is overwritten after the log has stored that evidence. Both marks are still revoked first, so the old path proves no disk.
 
-**Cost.** None. A crash between the two steps needs a verification of the disk, as does the changed directory itself.
+**Cost.** It caused [a regression on full disks](changed-run-directory-on-full-disk.md). A crash between the two steps needs a verification of the disk, as does the changed directory itself.
 
 **Test.** `TestRepeatedStartUsesMarkOfPreviousRunDirectory`.

@@ -63,6 +63,8 @@ type Log struct {
 
 	// mayHaveServed means that a client may depend on a write of this lineage.
 	mayHaveServed bool
+	// isLineageUnsaved means that no header has the lineage yet. The mark then stays provisional, or it would accuse this disk.
+	isLineageUnsaved bool
 
 	markFile    File
 	markBuffer  []byte

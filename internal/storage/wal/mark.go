@@ -153,7 +153,7 @@ func (l *Log) writeMark(firstNeeded uint64) error {
 		return nil
 	}
 	l.mayHaveServed = l.mayHaveServed || slices.ContainsFunc(l.groups, canServe)
-	l.markBuffer = mark{markFields{l.lineage, l.last, firstNeeded}, !l.mayHaveServed}.append(l.markBuffer[:0])
+	l.markBuffer = mark{markFields{l.lineage, l.last, firstNeeded}, !l.mayHaveServed || l.isLineageUnsaved}.append(l.markBuffer[:0])
 	if _, err := l.markFile.WriteAt(l.markBuffer, 0); err != nil {
 		return fmt.Errorf("write the log mark in the run directory: %w", err)
 	}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"syscall"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -125,5 +126,32 @@ func TestVersion3MarkIsEvidenceOnlyIfItsDiskMayBeLatest(t *testing.T) {
 			}
 			h.requireUnverifiedStart(other, expected)
 		}
+	}
+}
+
+func TestFullDiskOpensWithMarkOfPreviousRunDirectory(t *testing.T) {
+	for _, hasAppended := range []bool{false, true} {
+		h, files := newMemoryHarness(t, 1)
+		h.appendEntry(verifiedState)
+		old := files.Clone()
+		h.appendEntry(verifiedState)
+		requireNoError(t, h.log.Close())
+		requireNoError(t, RevokeMark(h.runFiles))
+		beforeStart, options := files.Clone(), h.getOptions()
+		h.runFiles = NewMemoryFileSystem()
+		options.RunFiles, options.PreviousRunFiles = h.runFiles, options.RunFiles
+		files.SetWriteError(syscall.ENOSPC)
+		log, _, err := Open(options)
+		requireNoError(t, err)
+		h.log = log
+		h.requireUnverifiedStart(files, raftlog.Undamaged)
+		expected := raftlog.Undamaged
+		if hasAppended {
+			files.SetWriteError(nil)
+			h.appendEntry(raftlog.HardState{Term: 1})
+			expected = raftlog.RolledBack
+		}
+		h.requireUnverifiedStart(old, raftlog.RolledBack)
+		h.requireUnverifiedStart(beforeStart, expected)
 	}
 }

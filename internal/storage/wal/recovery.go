@@ -102,10 +102,18 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	// The new header voids whatever follows the valid prefix. A proven log can start without it on a full disk, because
-	// Append retries. So can an undamaged log without a mark: it has no evidence to store, and its next start is unproven too.
-	canDeferHeader := isProven || len(r.segments) > 0 && !r.isMarkPresent && r.damage == nil
-	if err := r.startSegment(); err != nil && !canDeferHeader {
-		return err
+	// Append retries. So can an undamaged log without a mark, or that reaches a revoked one: it has no evidence to store,
+	// and its next start is unproven too.
+	canDeferHeader := isProven || len(r.segments) > 0 && r.damage == nil && (!r.isMarkPresent || reachesMark && r.options.RunFiles != nil)
+	headerErr := r.startSegment()
+	if headerErr != nil && !canDeferHeader {
+		return headerErr
+	}
+	r.isLineageUnsaved = headerErr != nil && !isProven
+	if r.isLineageUnsaved && r.isMarkInherited { // The revoked mark stays the evidence, and the next start looks only here.
+		if err := saveMark(r.options.RunFiles, earlierMarkFileName, r.mark); err != nil {
+			return err
+		}
 	}
 	if reachesMark && r.isMarkInherited {
 		if err := r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName); err != nil {

@@ -73,7 +73,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.segments, l.starting = append(l.segments, next), nil
+	l.segments, l.starting, l.isLineageUnsaved = append(l.segments, next), nil, false
 	l.file, l.offset, l.last = file, len(buffer), first
 	l.publishExtent()
 	return nil
