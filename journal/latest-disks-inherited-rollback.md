@@ -14,6 +14,7 @@ neither by a fence nor from reports. The exception is the fifth member of a cons
 **Rejected.** Not inheriting the record: one latest disk that had lagged could then lead, and serve without the lost writes.
 
 **Cost.** A member of a consistent copy that lacks the mark's evidence, and misses the first election, joins only after the group is confirmed.
+That caused [an outage](late-member-of-copy-stayed-out.md), and [`trust-disk` during the wait](trust-disk-outlived-leader-of-copy.md) another.
 
 **Test.** `TestLatestDisksReturnBeforeRollbackIsProven` fails with either half of the rule undone. Its first version passed without the fix,
 because the group that should have lost nothing had logged its neighbor's position.

@@ -194,6 +194,9 @@ func (g *raftGroup) summarizeReports() reportSummary {
 			s.damageCounts[report.damage]++
 		}
 	}
+	if g.isRestoredCopy(&s) { // This is the fifth member of a consistent copy.
+		s.restoredMembers = nil
+	}
 	return s
 }
 
@@ -231,7 +234,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
 	case s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
-	case s.restoredMembers != nil && !g.isRestoredCopy(s):
+	case s.restoredMembers != nil:
 		return g.describeRollbackWait(s.restoredMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
@@ -265,6 +268,11 @@ func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
 
 func (g *raftGroup) adoptReports() {
 	r, summary, state := g.recovery, g.summarizeReports(), &g.log.hardState
+	if r.isTrusted && summary.hasLeader && summary.restoredMembers != nil {
+		// The consent would otherwise take effect when the leader stops, perhaps while the latest disks return.
+		g.logger.Warn("ignored trust-disk, because the group has a leader on a restored copy; repeat it if the group loses that leader")
+		r.isTrusted = false
+	}
 	switch {
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
@@ -284,7 +292,7 @@ func (g *raftGroup) adoptReports() {
 		if summary.reachedMarkCount >= quorumSize {
 			state.QuorumAtMarksTerm = state.RecoveryTerm
 		}
-		if state.RestoredTerm = summary.restoredTerm; g.isRestoredCopy(&summary) {
+		if state.RestoredTerm = summary.restoredTerm; g.isRestoredCopy(&summary) && !r.continuesRestoredCopy(&summary) {
 			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
 			state.RestoredTerm = term
 		}

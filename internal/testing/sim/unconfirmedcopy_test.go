@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// The inventory group never learns its comparison, so the order group on its nodes is reconciled but stays unconfirmed.
+func (s *scenario) holdInventoryComparisons() {
+	s.holdMessages(func(m message.Message) bool {
+		messageType, _ := m.Open()
+		return messageType == message.StreamTallies && m.To.Port == message.GetGroupPort(inventoryGroup)
+	})
+}
+
+func TestConsistentCopyServesAfterRebootBeforeConfirmation(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		copies := s.copyCluster()
+		s.executeCheckouts("lost", 1)
+		s.healAndSettle()
+		s.restoreWithoutReboot(copies...)
+		s.holdInventoryComparisons()
+		s.runFor(3 * time.Second)
+		s.restartNodes(true, s.listMembers(orderGroup)...)
+		s.healAndSettle()
+		s.executeCheckouts("after", 1)
+	})
+}
+
+// The payment group's missing member delays the confirmation.
+func TestLateMemberJoinsUnconfirmedConsistentCopy(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		copies := s.copyCluster()
+		s.executeCheckouts("lost", 1)
+		s.healAndSettle()
+		members, latePaymentNode := s.listMembers(orderGroup), s.listMembers(paymentGroup)[0]
+		lateMember := members[len(members)-1]
+		lateMember.stopProcess(true)
+		s.restoreWithoutReboot(copies...)
+		latePaymentNode.stopProcess(false)
+		s.holdMessages(func(m message.Message) bool {
+			messageType, _ := m.Open()
+			return messageType == message.BootstrapReply && m.To.Node == lateMember.id
+		})
+		s.runFor(3 * time.Second)
+		s.releaseMessages()
+		s.runFor(3 * time.Second)
+		for _, n := range members[:2] {
+			n.stopProcess(false)
+		}
+		latePaymentNode.startProcess()
+		s.executeCheckouts("after", 1)
+	})
+}
+
+// The inventory group has lost nothing, and has a leader on the old disks when the operator trusts the first latest one.
+func TestTrustDiskBesideLeaderOfCopyHasNoLaterEffect(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		s.runFor(time.Second)
+		copies := s.copyCluster()
+		for _, n := range s.listMembers(paymentGroup) {
+			n.stopProcess(false)
+		}
+		s.hasSeveralHistories = true
+		read := s.executeUnsharedWrite(orderGroup)
+		s.runFor(time.Second)
+		members, latest := s.listMembers(orderGroup), map[*node]diskImage{}
+		for _, n := range members {
+			latest[n] = n.swapDisk(copies[orderGroup].images[n], false)
+		}
+		s.restartNodes(false, members...)
+		for i, n := range members {
+			s.runFor(2 * time.Second)
+			n.swapDisk(latest[n], false)
+			s.restartNodes(false, n)
+			if i == 0 {
+				s.runFor(2 * time.Second)
+				s.requireWaitingFor(inventoryGroup, "confirm the restored copy")
+				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: inventoryGroup})
+			}
+		}
+		s.restartNodes(false, s.listMembers(paymentGroup)...)
+		s.runUntil("a healthy cluster", (&timeline{scenario: s}).isHealthy)
+		requireEqual("the code of "+read.String(), s.execute(read).Code, schema.OK)
+		s.executeCheckouts("after", 1)
+	})
+}
