@@ -5,11 +5,11 @@ With a `trust-disk` every second, 800 to 1,000 of 1,001 orders were lost in 6 of
 
 **Cause.** The holder's own appends delayed its probes, and 2 s of silence counted as its failure. The repeat then discarded its floor, and skipped the wait for its report.
 
-**Fix.** A member counts as running until its connection ends or it has been silent for 30 s. The tester's script now loses nothing at either interval.
+**Fix.** A member counts as running until its connection ends or it has been silent for 30 s. While appends arrive, a repeat keeps the floor. The tester's script now loses nothing at either interval.
 
-**Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder` (sim). `TestRepeatedTrustDiskReplacesFloorOfLostMembers` gave up a powered-off holder after 3 s, which was this bug.
+**Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder` and `TestRepeatedTrustDiskKeepsFloorDuringLongCatchUp` (sim). `TestRepeatedTrustDiskReplacesFloorOfLostMembers` gave up a powered-off holder after 3 s, which was this bug.
 It keeps the 3 s for a killed or erased one, and has 31 s for that case.
 
 **Cost.** `trust-disk` takes effect up to 30 s after a member was paused, cut off or powered off, instead of 2 s.
 
-**Limit.** A holder whose messages take over 30 s is still given up. That needs a link below about 2 Mbit/s, by calculation.
+**Limit.** A holder from which nothing arrives for 30 s counts as missing, and the operator's consent gives it up.

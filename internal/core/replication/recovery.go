@@ -164,13 +164,13 @@ func (g *raftGroup) trustDisk() {
 // isTrustedFloorStalled reports whether a repeated trust-disk replaces the floor. That skips trustedTermGap again, which
 // delays the election by seconds, so it is a last resort while a member that reported the floor runs on the same disk.
 func (g *raftGroup) isTrustedFloorStalled() bool {
-	r, timeoutTicks := g.recovery, recoveryRestartTicks
+	r := g.recovery
 	for member, report := range r.reports {
 		if report != nil && report.last == r.floor && r.floorEpochs[member] == g.log.hardState.DiskEpochs[member] && g.mayBeRunning(member) {
-			timeoutTicks = maxReportWaitTicks
+			return g.set.clock.tickCount-max(r.progressTick, r.appendTick) > maxReportWaitTicks
 		}
 	}
-	return g.set.clock.tickCount-r.progressTick > timeoutTicks
+	return g.set.clock.tickCount-r.progressTick > recoveryRestartTicks
 }
 
 // mayBeRunning tolerates a long silence: on a slow link, a member's own appends delay its probes by many seconds.

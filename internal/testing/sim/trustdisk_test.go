@@ -138,3 +138,25 @@ func TestRepeatedTrustDiskAwaitsSilentHolder(t *testing.T) {
 		s.requireSold(3)
 	})
 }
+
+// A new floor needs the holder's report, which would wait behind its appends.
+func TestRepeatedTrustDiskKeepsFloorDuringLongCatchUp(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		emptyMembers := s.emptyPaymentQuorum(3)
+		isSlow := false
+		s.network.intercept = func(m message.Message) bool {
+			return isRaftMessage(m, paymentGroup, pb.MsgAppResp) && slices.Contains(emptyMembers, s.nodes[m.From.Node]) ||
+				isSlow && hasType(m, message.RecoveryReport)
+		}
+		trustPaymentDisks(emptyMembers...)
+		s.runFor(time.Second)
+		isSlow = true
+		for range 70 {
+			trustPaymentDisks(emptyMembers...)
+			s.runFor(time.Second)
+			s.requireWaitingFor(paymentGroup, "log entry")
+		}
+		s.releaseMessages()
+		s.requireSold(3)
+	})
+}
