@@ -13,6 +13,6 @@ A record whose range reaches a later record's start is superseded, for `audit` a
 
 **Test.** `TestAuditOmitsWritesThatReturnedWithTheirDisks`. [Another test](restock-withheld-after-newer-copy.md) covers the refund.
 
-**Limit.** The loss of a restore is never superseded.
+The loss of a restore needed [a later fix](returned-restore-stayed-lost.md).
 
 **Cost.** One more `accepted_loss` per return.

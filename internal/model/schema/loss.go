@@ -59,8 +59,7 @@ func SelectCurrentLosses(losses []AcceptedLoss) (current []AcceptedLoss) {
 	laterFrom := map[[2]GroupSpan]AttemptID{}
 	for _, loss := range slices.Backward(losses) {
 		groups := [2]GroupSpan{loss.Coordinator, loss.Participant}
-		// No attempt shows whether a participant has the rows of a restore.
-		if from, hasLater := laterFrom[groups]; !hasLater || loss.To.Compare(from) < 0 || loss.From == (AttemptID{}) {
+		if from, hasLater := laterFrom[groups]; !hasLater || loss.To.Compare(from) < 0 {
 			current, laterFrom[groups] = append(current, loss), loss.From
 		}
 	}

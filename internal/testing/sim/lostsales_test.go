@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -154,6 +155,61 @@ func TestLossAfterRestoreOmitsRestoredSales(t *testing.T) {
 		s.awaitOutcome(s.send(s.newRestockingRefund("refund", order)), schema.OK)
 		requireEqual("the stock", s.readStock(skuName), initialStock)
 	})
+}
+
+// loseRestore returns the inventory group to disks from before a restore, and creates the SKU again.
+func (s *scenario) loseRestore() (restored schema.Record, latest groupCopy) {
+	var empty groupCopy
+	restored = s.restoreSale(func() { empty = s.copyGroup(inventoryGroup) })
+	latest = s.copyGroup(inventoryGroup)
+	s.returnToCopies(empty)
+	s.execute(s.newSKUCreation(schema.Row{Name: skuName, Quantity: initialStock, Price: unitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
+	return restored, latest
+}
+
+// Each case lists the disks that return after the loss of the restore. Only "latest" has the restored sale, and only "sold" the later one.
+func TestLossOfRestoreFollowsReturningDisks(t *testing.T) {
+	for _, labels := range [][]string{
+		{}, {"latest"}, {"recreated"}, {"sold"}, {"latest", "recreated"}, {"latest", "sold"}, {"latest", "sold", "latest"},
+	} {
+		t.Run(fmt.Sprint(labels), func(t *testing.T) {
+			runScript(t, func(s *scenario) {
+				restored, latest := s.loseRestore()
+				copies := map[string]groupCopy{"latest": latest, "recreated": s.copyGroup(inventoryGroup)}
+				later := s.awaitOutcome(s.send(s.newCheckout("later", 2)), schema.OK)
+				copies["sold"] = s.copyGroup(inventoryGroup)
+				last := s.awaitOutcome(s.send(s.newCheckout("last", 1)), schema.OK)
+				for _, label := range labels {
+					s.returnToCopies(copies[label])
+					copies[label] = s.copyGroup(inventoryGroup) // A copy can be restored only once.
+				}
+				s.restartNodes(false, s.nodes...)
+				s.healAndSettle()
+				s.runFor(3 * time.Second)
+				for i, order := range []schema.Record{restored, later, last} {
+					s.awaitOutcome(s.send(s.newRestockingRefund(fmt.Sprint("refund ", i), order)), schema.OK)
+				}
+				requireEqual("the stock", s.readStock(skuName), initialStock)
+			})
+		})
+	}
+}
+
+// No commit follows the loss, so the tallies are equal in each opening.
+func TestLossOfRestoreEndsOnlyWithRestoredDisks(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			restored, latest := s.loseRestore()
+			s.restartNodes(false, s.nodes...)
+			if hasReturned {
+				s.returnToCopies(latest)
+			}
+			s.healAndSettle()
+			s.runFor(3 * time.Second)
+			s.awaitOutcome(s.send(s.newRestockingRefund("refund", restored)), schema.OK)
+			requireEqual("the stock", s.readStock(skuName), initialStock)
+		})
+	}
 }
 
 // A restore can merge order groups, whose attempts have overlapping IDs.

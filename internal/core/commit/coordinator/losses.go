@@ -32,12 +32,18 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	case opening.LastAttempt.Sequence == commit.UnknownSequence:
 		loss.From = schema.AttemptID{Term: opening.LastAttempt.Term + 1}
 	}
+	losses := s.listLosses()
+	// No attempt shows whether a participant has the rows of a restore, so only disks with those rows may supersede its loss.
+	if (opening.HasAdoptedBackupID || containsMissingRestore(opening.Losses)) && containsMissingRestore(losses) &&
+		!containsMissingRestore(schema.SelectCurrentLosses(append(losses, loss))) {
+		loss.From = schema.AttemptID{}
+	}
 	var last schema.AcceptedLoss
-	if losses := s.listLosses(); len(losses) > 0 {
+	if len(losses) > 0 {
 		last = losses[len(losses)-1]
 	}
 	// Other disks than those of the last record can have an equal tally, since each opening replaces it.
-	hasOtherDisks := last.From != schema.AttemptID{} && loss.From != last.From &&
+	hasOtherDisks := len(losses) > 0 && loss.From != last.From &&
 		opening.LastAttempt.Compare(last.To) < 0 && opening.LastAttempt.Sequence != commit.UnknownSequence
 	if opening.Tally == l.tallies[s.group] && !s.matched.lacksRestore && !hasOtherDisks {
 		return true
@@ -74,7 +80,11 @@ func (s *outgoingStream) listLosses() []schema.AcceptedLoss {
 }
 
 func (s *outgoingStream) hasRecordedMissingRestore() bool {
-	return slices.ContainsFunc(s.listLosses(), func(loss schema.AcceptedLoss) bool { return loss.From == schema.AttemptID{} })
+	return containsMissingRestore(s.listLosses())
+}
+
+func containsMissingRestore(losses []schema.AcceptedLoss) bool {
+	return slices.ContainsFunc(losses, func(loss schema.AcceptedLoss) bool { return loss.From == schema.AttemptID{} })
 }
 
 // isSaleLost reports whether an inventory group has lost the line of order that change returns. The stream is open, so its
