@@ -13,5 +13,6 @@ If a record for such disks would supersede the loss of the restore, its range st
 **Failed attempt.** Without that rule, the next opening of the disks without the restore superseded the loss, and the refund added stock.
 
 **Tests.** `TestLossOfRestoreFollowsReturningDisks` and `TestLossOfRestoreEndsOnlyWithRestoredDisks` (sim).
+Their first version restarted all nodes as soon as the report had ended. With some seeds, and also without this fix, the rollback was then reported again.
 
 **Cost.** One more `accepted_loss` per return.

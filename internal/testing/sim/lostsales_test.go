@@ -183,9 +183,9 @@ func TestLossOfRestoreFollowsReturningDisks(t *testing.T) {
 					s.returnToCopies(copies[label])
 					copies[label] = s.copyGroup(inventoryGroup) // A copy can be restored only once.
 				}
+				s.runFor(time.Second) // An immediate restart of all nodes can need another acceptance.
 				s.restartNodes(false, s.nodes...)
 				s.healAndSettle()
-				s.runFor(3 * time.Second)
 				for i, order := range []schema.Record{restored, later, last} {
 					s.awaitOutcome(s.send(s.newRestockingRefund(fmt.Sprint("refund ", i), order)), schema.OK)
 				}
@@ -200,12 +200,12 @@ func TestLossOfRestoreEndsOnlyWithRestoredDisks(t *testing.T) {
 	for _, hasReturned := range []bool{false, true} {
 		runScript(t, func(s *scenario) {
 			restored, latest := s.loseRestore()
+			s.runFor(time.Second)
 			s.restartNodes(false, s.nodes...)
 			if hasReturned {
 				s.returnToCopies(latest)
 			}
 			s.healAndSettle()
-			s.runFor(3 * time.Second)
 			s.awaitOutcome(s.send(s.newRestockingRefund("refund", restored)), schema.OK)
 			requireEqual("the stock", s.readStock(skuName), initialStock)
 		})
