@@ -18,6 +18,17 @@ scripts/benchmark.sh ./checkoutdb -- --skip-audit --rate 250000 --warmup 3s --ra
 | Longest wait after a leader's kill, ms | 105, 102, 80 | 79, 91, 89 |
 | Longest wait after a leader's pause, ms | 254, 268, 247 | 283, 255, 261 |
 
+The same with a later commit, on another such machine, where both commits were slower, and became slower over the series. Runs marked * had 3 to 17% steal time.
+
+| | 665f19a | 60e3589 |
+|---|---|---|
+| Nodes' cores at 15,000/s | 2.09, 2.22, 2.67 | 2.56, 2.65, 2.81 |
+| p99 at 15,000/s, ms | 42.0, 47.1, 53.8 | 57.3, 66.6, 54.8 |
+| Nodes' cores at 250,000/s | 13.8*, 12.3*, 12.2 | 13.5*, 13.5*, 12.8 |
+| p99 at 250,000/s, ms | 5,046*, 73.7*, 58.9 | 89.1*, 75.8*, 80.9 |
+| Longest wait after a leader's kill, ms | 141, 114, 123 | 142, 103, 173 |
+| Longest wait after a leader's pause, ms | 353, 355, 297 | 333, 305, 304 |
+
 These workloads have no declines, which now take [one more round trip](decline-after-disconnect.md).
 An earlier series, of d868bcf, had 9 to 39% steal time at 250,000/s, and neither commit held that rate.
 
