@@ -5,7 +5,8 @@ It stayed undecided with its reservations until the order leader changed, so rea
 
 **Cause.** The cancellation abandoned the count, but left the attempt marked as being checked. That was harmless until [the search of lost charges](authorization-reused-after-accepted-loss.md) made a cancelled attempt wait for its checks too.
 
-**Fix.** Abandoning a count ends its attempt's check. The other reads of an attempt clear the mark in their callbacks, which always run. The tester's 600 races now all have an outcome.
+**Fix.** Abandoning a count ends its attempt's check. So does aborting a slow one, which the first fix missed: an independent tester of it (a model) cancelled the aborted attempt during a backup's pause.
+The other reads of an attempt clear the mark in their callbacks, which always run. The tester's 600 races now all have an outcome.
 
 **Test.** `TestCancellationDuringPurchaseCountAfterLossIsAnswered` (sim).
 

@@ -182,27 +182,35 @@ func TestCancellationDuringSearchOfLostChargesIsAnswered(t *testing.T) {
 }
 
 func TestCancellationDuringPurchaseCountAfterLossIsAnswered(t *testing.T) {
-	runScript(t, func(s *scenario) {
-		old := s.copyGroup(paymentGroup)
-		s.awaitOutcome(s.send(s.newCardCheckout("lost", availableLine)), schema.OK)
-		s.returnToCopies(old)
-		s.healAndSettle()
-		s.setPurchaseLimit(3)
-		finishRead := s.stallNextRead(1)
-		store, readCount := s.getLeader(orderGroup).process.stores[orderGroup], 0
-		store.ShouldDefer = func() bool { // The search of the lost charges precedes the count.
-			readCount += s.countInDoubt(orderGroup)
-			return readCount == 2
-		}
-		checkout := s.newCardCheckout("key", availableLine)
-		checkout.Cart.Payment.Authorization = []byte("other")
-		s.send(checkout)
-		s.runUntil("the count", func() bool { return readCount >= 2 })
-		cancel := s.send(s.newKeyed(schema.Cancel, "key"))
-		s.runFor(20 * time.Millisecond)
-		finishRead()
-		s.awaitOutcome(cancel, schema.Cancelled)
-	})
+	for _, isCountAborted := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			old := s.copyGroup(paymentGroup)
+			s.awaitOutcome(s.send(s.newCardCheckout("lost", availableLine)), schema.OK)
+			s.returnToCopies(old)
+			s.healAndSettle()
+			s.setPurchaseLimit(3)
+			finishRead := s.stallNextRead(1)
+			store, readCount := s.getLeader(orderGroup).process.stores[orderGroup], 0
+			store.ShouldDefer = func() bool { // The search of the lost charges precedes the count.
+				readCount += s.countInDoubt(orderGroup)
+				return readCount == 2
+			}
+			checkout := s.newCardCheckout("key", availableLine)
+			checkout.Cart.Payment.Authorization = []byte("other")
+			s.send(checkout)
+			s.runUntil("the count", func() bool { return readCount >= 2 })
+			leader := s.getLeader(orderGroup)
+			if isCountAborted { // The hold keeps the aborted attempt from being proposed, as a backup's pause does.
+				leader.postEvent(message.GetGroupPort(orderGroup), coordinator.Hold{Decisions: true})
+				s.runFor(200 * time.Millisecond)
+			}
+			cancel := s.send(s.newKeyed(schema.Cancel, "key"))
+			s.runFor(20 * time.Millisecond)
+			leader.postEvent(message.GetGroupPort(orderGroup), coordinator.Hold{})
+			finishRead()
+			s.awaitOutcome(cancel, schema.Cancelled)
+		})
+	}
 }
 
 func TestTrustDiskAtStartAwaitsFirstConnections(t *testing.T) {

@@ -318,25 +318,46 @@ func TestContinuousCheckoutsStarveNoLimitDecline(t *testing.T) {
 	})
 }
 
+// sendExcessiveCartDuringRefunds reports whether the cart is declined while its customer keeps buying and refunding a SKU.
+func (s *scenario) sendExcessiveCartDuringRefunds(isSameSKU bool) (isAnswered bool) {
+	const orderCount, limit = 200, 1000
+	limited := s.createFreeSKU([]byte("limited"), 2*limit, limit)
+	refunded := limited
+	if !isSameSKU {
+		refunded = s.createFreeSKU([]byte("other"), 2*orderCount, schema.NoPurchaseLimit)
+	}
+	s.awaitOutcome(s.send(s.newCart(customerName, limited)), schema.OK)
+	var orders []schema.OrderID
+	for range orderCount {
+		record := s.awaitOutcome(s.send(s.newCart(customerName, refunded)), schema.OK)
+		orders = append(orders, record.GetOrderID())
+	}
+	excessive := s.newCart(customerName, limited)
+	excessive.Cart.Lines[0].Quantity = limit
+	for i, order := range orders {
+		s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Refund, Owner: customerName, Key: fmt.Append(nil, "refund", i), Order: order}))
+		if s.send(s.newCart(customerName, refunded)); i == 10 {
+			s.send(excessive)
+		}
+		s.runFor(time.Millisecond)
+	}
+	isAnswered = excessive.answer != nil
+	s.awaitOutcome(excessive, schema.PurchaseLimitExceeded)
+	return isAnswered
+}
+
 func TestRefundsOfOtherSKUStarveNoLimitDecline(t *testing.T) {
-	const orderCount = 200
 	runScenario(t, func(s *scenario) {
-		limited, other := s.createFreeSKU([]byte("limited"), 10, 1), s.createFreeSKU([]byte("other"), 2*orderCount, schema.NoPurchaseLimit)
-		s.awaitOutcome(s.send(s.newCart(customerName, limited)), schema.OK)
-		var orders []schema.OrderID
-		for range orderCount {
-			record := s.awaitOutcome(s.send(s.newCart(customerName, other)), schema.OK)
-			orders = append(orders, record.GetOrderID())
+		requireEqual("whether the excessive cart has an answer", s.sendExcessiveCartDuringRefunds(false), true)
+	})
+}
+
+func TestRefundsOfLimitedSKUStarveDeclineAsExpected(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		if s.sendExcessiveCartDuringRefunds(true) {
+			t.Log("the bug did not show")
+		} else {
+			t.Log("expected failure: the cart was declined only after the refunds had ended")
 		}
-		excessive := s.newCart(customerName, limited)
-		for i, order := range orders {
-			s.send(s.newOwnedRequest(layout.Order, schema.Request{Operation: schema.Refund, Owner: customerName, Key: fmt.Append(nil, "refund", i), Order: order}))
-			if s.send(s.newCart(customerName, other)); i == 10 {
-				s.send(excessive)
-			}
-			s.runFor(time.Millisecond)
-		}
-		requireEqual("whether the excessive cart has an answer", excessive.answer != nil, true)
-		s.awaitOutcome(excessive, schema.PurchaseLimitExceeded)
 	})
 }

@@ -285,6 +285,7 @@ func (l *leader) abortSlowCounts(now time.Time) {
 		c.reserving[0], c.reserving = nil, c.reserving[1:]
 		if a := count.attempt; !count.isFinished {
 			count.attempt, count.isAwaited, a.transaction.awaitedCount = nil, true, count
+			a.ruleCheck = checked // A cancellation can still replace the abort.
 			l.concludeAttempt(a, abortAttempt)
 		}
 	}
