@@ -7,9 +7,12 @@ With a `trust-disk` every second, 800 to 1,000 of 1,001 orders were lost in 6 of
 
 **Fix.** A member counts as running until its connection ends or it has been silent for 30 s. While appends arrive, a repeat keeps the floor. The tester's script now loses nothing at either interval.
 
-**Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder` and `TestRepeatedTrustDiskKeepsFloorDuringLongCatchUp` (sim). `TestRepeatedTrustDiskReplacesFloorOfLostMembers` gave up a powered-off holder after 3 s, which was this bug.
+**That was not enough.** An independent tester of this fix (a model) still lost orders at 1 Mbit/s, in 3 of 3 runs. Only probes counted as a sign of life, and the wait for a report ended after 30 s,
+although it was queued behind other groups' appends. Any message now counts, and a member that has reported once is awaited for as long as it runs. That script then lost nothing in 2 of 2 runs.
+
+**Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder`, `TestRepeatedTrustDiskAwaitsHolderThatStillSends` and `TestRepeatedTrustDiskKeepsFloorDuringLongCatchUp` (sim). `TestRepeatedTrustDiskReplacesFloorOfLostMembers` gave up a powered-off holder after 3 s, which was this bug.
 It keeps the 3 s for a killed or erased one, and has 31 s for that case.
 
-**Cost.** `trust-disk` takes effect up to 30 s after a member was paused, cut off or powered off, instead of 2 s.
+**Cost.** `trust-disk` takes effect up to 30 s after a member was paused, cut off or powered off, instead of 2 s. A member that runs but has stopped reporting must be stopped.
 
 **Limit.** A holder from which nothing arrives for 30 s counts as missing, and the operator's consent gives it up.

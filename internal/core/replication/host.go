@@ -149,6 +149,7 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	case messageType == message.Probe:
 		g.set.receiveProbe(now, m.From.Node, &reader)
 	default:
+		g.set.links[g.getSetMember(member)].messageTick = h.tickCount
 		g.receiveFromMember(now, member, messageType, reader)
 	}
 }

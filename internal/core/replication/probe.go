@@ -38,6 +38,8 @@ type link struct {
 	last      probe
 	heardTick int
 	heardAt   time.Time
+	// messageTick is when any other message last arrived.
+	messageTick int
 	// isUp is false from the end of the member's process until a probe arrives.
 	isUp      bool
 	roundTrip time.Duration

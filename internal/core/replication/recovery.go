@@ -43,6 +43,8 @@ type recovery struct {
 	// that it leads, or never leads in it again. It could not confirm a recovery term that is its own.
 	previousFloorTerm uint64
 	isTrusted         bool
+	// reporters have reported to this recovery, or to one that it has replaced.
+	reporters memberMask
 	// isDiverged is final; see detectDivergence.
 	isDiverged bool
 	// initial describes the log before the nonce was drawn; see divergence.go.
@@ -59,7 +61,11 @@ type recovery struct {
 func (g *raftGroup) startRecovery() {
 	g.stopRaft()
 	g.log.hardState.IsVerified = false
+	previous := g.recovery
 	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount}
+	if previous != nil {
+		g.recovery.reporters = previous.reporters
+	}
 	g.alignLogWithCheckpoint()
 	g.recovery.initial = g.log.getEnds()
 	g.startDiskEpoch()
@@ -179,7 +185,7 @@ func (g *raftGroup) mayBeRunning(member int) bool {
 	if l.heardAt.IsZero() { // It has not connected since the start of this process.
 		return g.host.tickCount <= recoveryRestartTicks
 	}
-	return l.isUp && g.host.tickCount-l.heardTick <= maxReportWaitTicks
+	return l.isUp && g.host.tickCount-max(l.heardTick, l.messageTick) <= maxReportWaitTicks
 }
 
 func (g *raftGroup) adoptFloor(term uint64, floor position) {

@@ -11,7 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
-// maxReportWaitTicks bounds a trusted replica's wait for the report of a running member.
+// maxReportWaitTicks bounds a trusted replica's wait for the first report of a running member.
 const maxReportWaitTicks = 15 * recoveryRestartTicks
 
 type recoveryReport struct {
@@ -102,6 +102,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	}
 	if g.isAwaitingFloor(nonce, reader) {
 		g.recovery.reports[member], g.recovery.incarnations[member] = report, incarnation
+		g.recovery.reporters |= 1 << member
 		g.adoptReports()
 	}
 }
@@ -248,15 +249,14 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 
 // describeTrustedWait is describeReportWait after trust-disk, which gives up missing members, but not slow ones.
 func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
-	if g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks {
-		return ""
-	}
-	if s.detachedMembers != nil {
+	hasExpired := g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks
+	if s.detachedMembers != nil && !hasExpired {
 		return "a checkpoint for " + g.host.FormatNodes(s.detachedMembers)
 	}
 	var slowMembers []layout.NodeID
 	for member, report := range g.recovery.reports {
-		if report == nil && g.mayBeRunning(member) {
+		// A member that has reported before can do so again, however long that takes on its link.
+		if report == nil && g.mayBeRunning(member) && (!hasExpired || g.recovery.reporters.contains(member)) {
 			slowMembers = append(slowMembers, g.Members[member])
 		}
 	}

@@ -160,3 +160,25 @@ func TestRepeatedTrustDiskKeepsFloorDuringLongCatchUp(t *testing.T) {
 		s.requireSold(3)
 	})
 }
+
+// On a very slow link, a holder's reports wait behind other groups' appends, and its probes can be overtaken.
+func TestRepeatedTrustDiskAwaitsHolderThatStillSends(t *testing.T) {
+	for _, isProbeLost := range []bool{false, true} {
+		runScenario(t, func(s *scenario) {
+			emptyMembers := s.emptyPaymentQuorum(3)
+			s.network.intercept = func(m message.Message) bool {
+				if slices.Contains(emptyMembers, s.nodes[m.From.Node]) { // The holders keep sending their requests.
+					return isRaftMessage(m, paymentGroup, pb.MsgPreVoteResp)
+				}
+				return slices.Contains(emptyMembers, s.nodes[m.To.Node]) && (hasType(m, message.RecoveryReport) || isProbeLost && hasType(m, message.Probe))
+			}
+			for range 100 {
+				trustPaymentDisks(emptyMembers...)
+				s.runFor(time.Second)
+			}
+			s.requireWaitingFor(paymentGroup, "replies from")
+			s.releaseMessages()
+			s.requireSold(3)
+		})
+	}
+}
