@@ -9,6 +9,6 @@
 **Fix.** An undamaged log that reaches its revoked mark defers the header too. The mark moves to the new run directory, so it still shows an old disk.
 The new lineage's own mark stays provisional until a header has that lineage; it would otherwise accuse this disk at the next start.
 
-**Cost.** None known. A log that ends before its mark must still store that before it starts.
+**Cost.** Moving the mark caused [a regression](full-disk-lost-previous-mark.md). A log that ends before its mark must still store that before it starts.
 
 **Test.** `TestFullDiskOpensWithMarkOfPreviousRunDirectory`.

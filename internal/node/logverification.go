@@ -77,6 +77,9 @@ func (n *node) saveMarkPath() error {
 		return nil
 	}
 	err := n.directory.OverwriteFile(markPathFileName, []byte(*n.unsavedMarkPath))
+	if err == nil && n.log.AsyncLog != nil {
+		err = n.log.ReleasePreviousMark()
+	}
 	if err == nil {
 		n.unsavedMarkPath = nil
 	}

@@ -131,6 +131,9 @@ func (a *AsyncLog) CountSegments() int { return int(a.segmentCount.Load()) }
 // GetDamage is Log.GetDamage. Any goroutine may call it.
 func (a *AsyncLog) GetDamage() error { return a.log.GetDamage() }
 
+// ReleasePreviousMark is Log.ReleasePreviousMark. Any goroutine may call it.
+func (a *AsyncLog) ReleasePreviousMark() error { return a.log.ReleasePreviousMark() }
+
 // NewVerifier is Log.NewVerifier. Any goroutine may call it.
 func (a *AsyncLog) NewVerifier() *Verifier { return a.log.NewVerifier() }
 

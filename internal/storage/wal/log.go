@@ -1,12 +1,13 @@
 // Package wal is the write-ahead log that all Raft groups of a node share.
 //
-// It is synchronous and deterministic: it has no goroutine or clock, and one goroutine calls it. Another may use a Verifier.
+// It is synchronous and deterministic: it has no goroutine or clock, and one goroutine calls it. Another may use a Verifier or ReleasePreviousMark.
 package wal
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -65,6 +66,8 @@ type Log struct {
 	mayHaveServed bool
 	// isLineageUnsaved means that no header has the lineage yet. The mark then stays provisional, or it would accuse this disk.
 	isLineageUnsaved bool
+	// copiedMark is the inherited mark, until ReleasePreviousMark removes it from Options.PreviousRunFiles.
+	copiedMark atomic.Pointer[mark]
 
 	markFile    File
 	markBuffer  []byte

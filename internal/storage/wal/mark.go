@@ -106,7 +106,8 @@ func (r *recovery) selectMark(lineage lineageID, ancestors ancestry) error {
 		selected, err = readMark(r.options.RunFiles, earlierMarkFileName)
 	}
 	previous, previousErr := readMark(r.options.PreviousRunFiles, earlierMarkFileName)
-	if r.isMarkInherited = previous != nil && previous.Lineage == lineage && (selected == nil || selected.Lineage != lineage); r.isMarkInherited {
+	r.isMarkInherited = previous != nil && previous.Lineage == lineage && (selected == nil || selected.Lineage != lineage || *selected == *previous)
+	if r.isMarkInherited {
 		selected, r.isMarkCurrent = previous, false
 	}
 	if selected != nil && !ancestors.covers(selected) { // Otherwise the disk has been on another machine since.
@@ -148,9 +149,31 @@ func (r *recovery) announceLineage() error {
 	return saveMark(r.options.RunFiles, markFileName, mark{markFields{Lineage: r.lineage}, true})
 }
 
+// ReleasePreviousMark removes the mark that a start on a full disk has kept in Options.PreviousRunFiles, where it would hide
+// the loss of later writes. Call it once the disk names the present run directory. It is safe for concurrent use.
+func (l *Log) ReleasePreviousMark() error {
+	copied := l.copiedMark.Load()
+	if copied == nil {
+		return nil
+	}
+	if err := l.options.PreviousRunFiles.RemoveFile(earlierMarkFileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err := saveMark(l.options.RunFiles, earlierMarkFileName, *copied) // Both paths may name one directory.
+	if err == nil {
+		l.copiedMark.Store(nil)
+	}
+	return err
+}
+
 func (l *Log) writeMark(firstNeeded uint64) error {
 	if l.markFile == nil {
 		return nil
+	}
+	if !l.isLineageUnsaved {
+		if err := l.ReleasePreviousMark(); err != nil {
+			return fmt.Errorf("remove the log mark from the previous run directory: %w", err)
+		}
 	}
 	l.mayHaveServed = l.mayHaveServed || slices.ContainsFunc(l.groups, canServe)
 	l.markBuffer = mark{markFields{l.lineage, l.last, firstNeeded}, !l.mayHaveServed || l.isLineageUnsaved}.append(l.markBuffer[:0])

@@ -155,3 +155,71 @@ func TestFullDiskOpensWithMarkOfPreviousRunDirectory(t *testing.T) {
 		h.requireUnverifiedStart(beforeStart, expected)
 	}
 }
+
+// A full disk may fail to record its run directory, so each start gets the first one as PreviousRunFiles.
+func TestFullDiskKeepsMarkAcrossRunDirectoryChanges(t *testing.T) {
+	for _, isFirstDirectoryReused := range []bool{false, true} {
+		h, files := newMemoryHarness(t, 1)
+		h.appendEntry(verifiedState)
+		old := files.Clone()
+		h.appendEntry(verifiedState)
+		requireNoError(t, h.log.Close())
+		requireNoError(t, RevokeMark(h.runFiles))
+		files.SetWriteError(syscall.ENOSPC)
+		firstRunFiles, options := h.runFiles, h.getOptions()
+		for i := range 2 {
+			h.runFiles = NewMemoryFileSystem()
+			options.RunFiles, options.PreviousRunFiles = h.runFiles, firstRunFiles
+			if i == 1 && isFirstDirectoryReused {
+				h.runFiles, options.RunFiles, options.PreviousRunFiles = firstRunFiles, firstRunFiles, nil
+			}
+			log, _, err := Open(options)
+			requireNoError(t, err)
+			h.log = log
+			if i == 0 {
+				requireNoError(t, log.Close())
+			}
+		}
+		h.requireUnverifiedStart(old, raftlog.RolledBack)
+		h.requireUnverifiedStart(files, raftlog.Undamaged)
+	}
+}
+
+// The copy of the disk still names the first run directory, whose mark it reaches.
+func TestKeptMarkDoesNotHideLossOfLaterWrites(t *testing.T) {
+	for _, nextStep := range []string{"append", "restart", "release and restart"} {
+		t.Run(nextStep, func(t *testing.T) {
+			h, files := newMemoryHarness(t, 1)
+			h.appendEntry(verifiedState)
+			requireNoError(t, h.log.Close())
+			requireNoError(t, RevokeMark(h.runFiles))
+			old, options := files.Clone(), h.getOptions()
+			options.RunFiles, options.PreviousRunFiles = NewMemoryFileSystem(), h.runFiles
+			openLog := func(openOptions Options) (damage raftlog.Damage) {
+				log, groupLogs, err := Open(openOptions)
+				requireNoError(t, err)
+				h.log = log
+				return groupLogs[options.Groups[0]].HardState.Damage
+			}
+			files.SetWriteError(syscall.ENOSPC)
+			openLog(options)
+			files.SetWriteError(nil)
+			restartOptions := options
+			if nextStep == "release and restart" {
+				requireNoError(t, h.log.ReleasePreviousMark())
+				restartOptions.PreviousRunFiles = nil
+			}
+			if nextStep != "append" {
+				requireNoError(t, h.log.Close())
+				openLog(restartOptions)
+			}
+			h.appendEntry(verifiedState)
+			requireNoError(t, h.log.Close())
+			requireNoError(t, RevokeMark(options.RunFiles))
+			options.Files = old
+			if damage := openLog(options); damage != raftlog.RolledBack {
+				t.Errorf("Damage is %d, expected %d", damage, raftlog.RolledBack)
+			}
+		})
+	}
+}

@@ -110,12 +110,13 @@ func (r *recovery) recoverLog() error {
 		return headerErr
 	}
 	r.isLineageUnsaved = headerErr != nil && !isProven
-	if r.isLineageUnsaved && r.isMarkInherited { // The revoked mark stays the evidence, and the next start looks only here.
+	if r.isLineageUnsaved && r.isMarkInherited { // The revoked mark stays the evidence, and the disk may name either directory.
 		if err := saveMark(r.options.RunFiles, earlierMarkFileName, r.mark); err != nil {
 			return err
 		}
-	}
-	if reachesMark && r.isMarkInherited {
+		copiedMark := r.mark
+		r.copiedMark.Store(&copiedMark)
+	} else if reachesMark && r.isMarkInherited {
 		if err := r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName); err != nil {
 			return err
 		}
