@@ -4,10 +4,11 @@
 
 **Symptom.** Both databases returned to one copy. One member had rebooted, started late, and waited for the copy's confirmation. When two others failed, the group stopped with three members running.
 
-**Cause.** The exception for the fifth member of a consistent copy applied only without a leader.
+**Cause.** The exception for the fifth member of a consistent copy applies only without a leader.
 
-**Fix.** It applies to a leader's fence too, on the same evidence: the four other members, and four of a group of the other database, are on an unconfirmed copy.
+**Failed attempt.** Applying it to a leader's fence too [let a latest disk join the copy](latest-disk-joined-unconfirmed-copy.md), which was worse, and was undone.
+In a group without a write since the copy, both disks have the same log and get the same reports.
 
-**Limit.** Without that evidence the member cannot be told from a latest disk, and still waits for the confirmation.
+**Open.** This outage needs two more failures before the confirmation, loses nothing, and ends when the failed members return. It is a known issue.
 
-**Test.** `TestLateMemberJoinsUnconfirmedConsistentCopy`.
+**Test.** `TestLateMemberOfCopyStaysOutAsExpected` (an expected failure).

@@ -58,7 +58,7 @@ func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader, sender *trailer) 
 	isFromLeader := reader.ReadBool()
 	switch r := g.recovery; {
 	case !g.isAwaitingFloor(nonce, reader):
-	case isFromLeader && g.mayBeLaterThanCopy(sender.getPendingRestoredTerm()) && !g.isMemberOfRestoredCopy():
+	case isFromLeader && g.mayBeLaterThanCopy(sender.getPendingRestoredTerm()):
 	case isFromLeader && r.isContradictedByFence(floor):
 		g.stopDivergedReplica()
 	default:

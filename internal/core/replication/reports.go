@@ -195,9 +195,6 @@ func (g *raftGroup) summarizeReports() reportSummary {
 			s.damageCounts[report.damage]++
 		}
 	}
-	if g.isRestoredCopy(&s) { // This is the fifth member of a consistent copy.
-		s.restoredMembers = nil
-	}
 	return s
 }
 
@@ -235,7 +232,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
 	case s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
-	case s.restoredMembers != nil:
+	case s.restoredMembers != nil && !g.isRestoredCopy(s):
 		return g.describeRollbackWait(s.restoredMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)

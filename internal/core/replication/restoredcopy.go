@@ -21,11 +21,6 @@ func (g *raftGroup) isRestoredCopy(s *reportSummary) bool {
 		slices.ContainsFunc(g.bootstrap.witnesses, func(w witness) bool { return bits.OnesCount8(uint8(w.restored)) >= minCount })
 }
 
-func (g *raftGroup) isMemberOfRestoredCopy() bool {
-	summary := g.summarizeReports()
-	return g.isRestoredCopy(&summary)
-}
-
 // continuesRestoredCopy reports whether the floor's log already records every known return to a copy. A higher
 // RestoredTerm would void that log's reconciliation, by which its peers may have been confirmed.
 func (r *recovery) continuesRestoredCopy(s *reportSummary) bool {
