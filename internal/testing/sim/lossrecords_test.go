@@ -51,6 +51,20 @@ func TestRefundOfSaleFromAbandonedHistoryAddsStockAsExpected(t *testing.T) {
 	})
 }
 
+// The record of the loss covers a sale that the consistent copy has.
+func TestRefundOfSaleInAbandonedLossAddsNoStockAsExpected(t *testing.T) {
+	const quantity = 5
+	runScript(t, func(s *scenario) {
+		var empty groupCopy
+		restored := s.restoreSale(func() { empty = s.copyGroup(inventoryGroup) })
+		shared := s.awaitOutcome(s.send(s.newCheckout("shared", quantity)), schema.OK)
+		s.returnWithAbandonedLoss(empty)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund restored", restored)), schema.OK)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund shared", shared)), schema.OK)
+		s.tolerateExcessStock(t, -quantity)
+	})
+}
+
 // The payment group declines a second refund only if it has the first, and only for a balance.
 func TestRetryOfLostRefundRestocksTwiceAsExpected(t *testing.T) {
 	for _, isCard := range []bool{false, true} {

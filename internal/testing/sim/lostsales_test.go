@@ -212,6 +212,69 @@ func TestLossOfRestoreEndsOnlyWithRestoredDisks(t *testing.T) {
 	}
 }
 
+// returnAndAcceptLosses returns once the losses are recorded.
+func (s *scenario) returnAndAcceptLosses(disks groupCopy) {
+	s.healAndSettle()
+	s.restoreGroups(disks)
+	s.acceptAllLosses()
+	s.runFor(3 * time.Second)
+}
+
+// The order group learns the superseded loss of the restore again. The restored disks have the sale "kept", and not "lost".
+func TestRelearnedLossOfRestoreEndsWithRestoredDisks(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		var empty groupCopy
+		restored := s.restoreSale(func() { empty = s.copyGroup(inventoryGroup) })
+		kept := s.awaitOutcome(s.send(s.newCheckout("kept", 1)), schema.OK)
+		latest, oldCoordinator := s.copyGroup(inventoryGroup), s.copyGroup(orderGroup)
+		s.returnAndAcceptLosses(empty)
+		adopted := s.copyGroup(inventoryGroup)
+		s.returnAndAcceptLosses(latest)
+		later := s.awaitOutcome(s.send(s.newCheckout("later", 2)), schema.OK)
+		s.awaitOutcome(s.send(s.newRestockingRefund("refund later", later)), schema.OK)
+		latest = s.copyGroup(inventoryGroup)
+		s.returnAndAcceptLosses(oldCoordinator)
+		lost := s.awaitOutcome(s.send(s.newCheckout("lost", 4)), schema.OK)
+		s.returnAndAcceptLosses(adopted)
+		s.returnAndAcceptLosses(latest)
+		for i, order := range []schema.Record{restored, kept, lost} {
+			s.awaitOutcome(s.send(s.newRestockingRefund(fmt.Sprint("refund ", i), order)), schema.OK)
+		}
+		requireEqual("the stock", s.readStock(skuName), initialStock)
+	})
+}
+
+// returnWithAbandonedLoss copies the cluster, and loses a sale and the restore by a return to empty. The cluster then serves from
+// the copy, before the order group returns with the record of that loss.
+func (s *scenario) returnWithAbandonedLoss(empty groupCopy) (lost schema.Record) {
+	consistent := s.copyCluster()
+	lost = s.awaitOutcome(s.send(s.newCheckout("lost", 2)), schema.OK)
+	s.returnAndAcceptLosses(empty)
+	withRecord := s.copyGroup(orderGroup)
+	s.restoreGroups(consistent...)
+	for range 10 { // The next attempt's term must follow that of the record.
+		s.healAndSettle()
+		s.restartNodes(false, s.nodes...)
+	}
+	s.healAndSettle()
+	onCopy := s.awaitOutcome(s.send(s.newCheckout("on copy", 1)), schema.OK)
+	s.awaitOutcome(s.send(s.newRestockingRefund("refund on copy", onCopy)), schema.OK)
+	s.returnAndAcceptLosses(withRecord)
+	return lost
+}
+
+func TestLossOfRestoreEndsDespiteLaterAttempt(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		var empty groupCopy
+		restored := s.restoreSale(func() { empty = s.copyGroup(inventoryGroup) })
+		lost := s.returnWithAbandonedLoss(empty)
+		for i, order := range []schema.Record{restored, lost} {
+			s.awaitOutcome(s.send(s.newRestockingRefund(fmt.Sprint("refund ", i), order)), schema.OK)
+		}
+		requireEqual("the stock", s.readStock(skuName), initialStock)
+	})
+}
+
 // A restore can merge order groups, whose attempts have overlapping IDs.
 func TestRestoredLossCoversOnlySalesOfItsOrderGroup(t *testing.T) {
 	slot := layout.HashSlot(customerName)

@@ -30,7 +30,10 @@ func (c *Cluster) VisitLosses(ctx context.Context, visitLoss, visitWrite func(de
 	}
 	losses := c.listLosses(states)
 	currentLosses := schema.SelectCurrentLosses(losses)
-	for _, loss := range losses {
+	for i, loss := range losses {
+		if slices.Contains(losses[:i], loss) { // The return of a restore repeats records.
+			continue
+		}
 		visitLoss(fmt.Sprintf("trust-disk continued %s with %d and %s with %d of their shared commits",
 			loss.Coordinator.Name, loss.CoordinatorCount, loss.Participant.Name, loss.ParticipantCount))
 		for _, group := range groups {

@@ -56,10 +56,30 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	return isRecorded
 }
 
-func (s *outgoingStream) proposeLoss(loss schema.AcceptedLoss) {
+// recordReturnedRestore removes the restored attempts from a current loss if s.matched has them, and reports whether that is applied.
+// The shortened record supersedes the later ones, so they are repeated after it.
+func (s *outgoingStream) recordReturnedRestore() (isRecorded bool) {
+	l, opening := s.leader, s.matched.Opening
+	hasRestore := l.maintainer.RestoredTerm != 0 && opening.BackupID == l.maintainer.BackupID &&
+		!opening.IsRestoring && !opening.HasAdoptedBackupID && !containsMissingRestore(opening.Losses)
+	current := schema.SelectCurrentLosses(s.listLosses())
+	if !hasRestore || !containsMissingRestore(current) {
+		return true
+	}
+	shortened := current[0] // A record that starts at zero supersedes all earlier ones.
+	shortened.From = schema.AttemptID{Term: l.maintainer.RestoredTerm + 1}
+	// The participant's later records show which other attempts of that range it has.
+	superseded := slices.DeleteFunc(slices.Clone(opening.Losses), func(loss schema.AcceptedLoss) bool {
+		return loss.To.Compare(shortened.To) <= 0 || slices.Contains(current, loss)
+	})
+	s.proposeLoss(shortened, append(superseded, current[1:]...)...)
+	return false
+}
+
+func (s *outgoingStream) proposeLoss(loss schema.AcceptedLoss, later ...schema.AcceptedLoss) {
 	if s.proposedLoss != loss {
 		s.proposedLoss = loss
-		s.leader.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, loss))
+		s.leader.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, append([]schema.AcceptedLoss{loss}, later...)...))
 	}
 }
 

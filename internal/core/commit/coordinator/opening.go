@@ -129,7 +129,7 @@ func (l *leader) openStreams(now time.Time) {
 			s.matched.isReported = true
 			s.sendComparison(s.matched.from, commit.Comparison{})
 		}
-		if leadership, isApplied := l.terms.History.GetLeadership(); isApplied && !isPending && s.recordLoss() {
+		if leadership, isApplied := l.terms.History.GetLeadership(); isApplied && !isPending && s.recordLoss() && s.recordReturnedRestore() {
 			s.open(now, leadership)
 		}
 	}
