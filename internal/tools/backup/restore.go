@@ -25,7 +25,7 @@ type restoreRun struct {
 	directory *directory
 	progress  *Progress
 	manifest  *manifest
-	// states has, by group ID, the state at the end of reserveGroups.
+	// states has, by group ID, the state at the end of reserveGroups, and then of startGroups.
 	states []schema.GroupState
 	// batchCounts has, by group ID, the number of batches that the backup has for the group.
 	batchCounts []uint64
@@ -45,12 +45,19 @@ func (c *Cluster) Restore(ctx context.Context, path string, progress *Progress) 
 		return nil, err
 	}
 	r := &restoreRun{Cluster: c, directory: d, progress: progress, manifest: m, batchCounts: make([]uint64, len(c.layout.Groups))}
-	for _, step := range []func(context.Context) error{r.verifyChunks, r.reserveGroups, r.startGroups, r.loadGroups, r.finishGroups} {
-		if err := step(ctx); err != nil {
-			return nil, err
-		}
+	if err := r.runSteps(ctx); err != nil {
+		return nil, err
 	}
 	return m.summarize(), nil
+}
+
+func (r *restoreRun) runSteps(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{r.verifyChunks, r.reserveGroups, r.startGroups, r.loadGroups, r.finishGroups} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *restoreRun) verifyChunks(ctx context.Context) error {
@@ -103,8 +110,25 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 	if cancelErr := r.setModes(ctx, groups, r.states, schema.CancelRestore, schema.ReadOnly); cancelErr != nil {
 		return errors.Join(err, cancelErr)
 	}
+	// A restore leaves no group reserved, so such a group was rolled back. Its new writes would be lost when its latest disks return.
+	isRestored := slices.ContainsFunc(initial, func(state schema.GroupState) bool { return state.BackupID != 0 })
+	for _, group := range groups {
+		if isRestored && initial[group.ID].Mode == schema.Reserved {
+			return fmt.Errorf("%w. Its writes are stopped; run resume-writes to continue without those rows", newLostRestoreError(group))
+		}
+	}
 	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return initial[group.ID].Mode == schema.ReadOnly })
 	return errors.Join(err, r.setModes(ctx, groups, r.states, schema.ResumeWrites, schema.Serving))
+}
+
+// hasAdoptedBackupID reports whether trust-disk has continued a group without this restore, after a peer had finished it.
+func (r *restoreRun) hasAdoptedBackupID(state schema.GroupState) bool {
+	return state.BackupID == r.manifest.ID && state.RestoredTerm < r.manifest.MaxTerm
+}
+
+func newLostRestoreError(group *layout.Group) error {
+	return fmt.Errorf("group %s was rolled back and lacks the restored rows; "+
+		"to get them back, start its members from their latest disks, or restore into a new cluster", group.Name)
 }
 
 func (r *restoreRun) checkEmpty(groups []*layout.Group) error {
@@ -126,13 +150,27 @@ func (r *restoreRun) startGroups(ctx context.Context) error {
 		if err == nil && state.BackupID != r.manifest.ID {
 			return fmt.Errorf("group %s did not start the restore: another restore is running, or was interrupted", group.Name)
 		}
+		r.states[group.ID] = state
 		r.progress.update(group.ID, 0, 0)
 		return err
 	})
 }
 
+// selectStartedGroups omits the groups that are in service after an accepted loss of this restore, and so refuse its batches.
+func (r *restoreRun) selectStartedGroups(groups []*layout.Group) []*layout.Group {
+	return slices.DeleteFunc(groups, func(group *layout.Group) bool { return r.hasAdoptedBackupID(r.states[group.ID]) })
+}
+
 func (r *restoreRun) loadGroups(ctx context.Context) error {
-	return runConcurrently(ctx, r.listAllGroups(), r.loadGroup)
+	// An order group that is still restoring records no such loss, so its refunds would restock the lost sales.
+	if slices.ContainsFunc(r.listGroups(layout.Order), func(group *layout.Group) bool { return r.states[group.ID].Mode == schema.Restoring }) {
+		for _, group := range r.listGroups(layout.Inventory, layout.Payment) {
+			if r.hasAdoptedBackupID(r.states[group.ID]) {
+				return newLostRestoreError(group)
+			}
+		}
+	}
+	return runConcurrently(ctx, r.selectStartedGroups(r.listAllGroups()), r.loadGroup)
 }
 
 // importBatch is one log command of a restore, with the share of its group's chunks that was read before it.
@@ -234,7 +272,7 @@ func (r *restoreRun) finishGroups(ctx context.Context) error {
 		{schema.FinishRestore, r.listGroups(layout.Inventory, layout.Payment)},
 		{schema.FinishRestore, r.listGroups(layout.Order)},
 	} {
-		err := runConcurrently(ctx, step.groups, func(ctx context.Context, group *layout.Group) error {
+		err := runConcurrently(ctx, r.selectStartedGroups(step.groups), func(ctx context.Context, group *layout.Group) error {
 			expected := r.batchCounts[group.ID]
 			action := schema.Maintenance{Action: step.action, BackupID: r.manifest.ID, Number: expected, Items: r.manifest.selectLosses(group)}
 			state, err := r.maintain(ctx, group, action)
@@ -247,6 +285,9 @@ func (r *restoreRun) finishGroups(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if id := slices.IndexFunc(r.states, r.hasAdoptedBackupID); id >= 0 {
+		return fmt.Errorf("the restore has finished where it could, but %w", newLostRestoreError(&r.layout.Groups[id]))
 	}
 	return nil
 }

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -20,8 +22,92 @@ func (groups groupsByPort) RoundTrip(r *http.Request) (*http.Response, error) {
 	return groups[r.URL.Port()[0]-'1'].RoundTrip(r)
 }
 
+const backupID, backupMaxTerm = 7, 50
+
+// newRestoreRun restores a backup without items into an order group and a payment group.
+func newRestoreRun(order, payment *slowMemberGroup) *restoreRun {
+	access := operator.AdminAccess{Config: &config.Config{Nodes: []config.Node{{APIAddress: "localhost:1"}, {APIAddress: "localhost:2"}}}}
+	transport := new(http.Transport)
+	transport.RegisterProtocol("http", groupsByPort{order, payment})
+	return &restoreRun{manifest: &manifest{ID: backupID, MaxTerm: backupMaxTerm}, progress: new(Progress), batchCounts: make([]uint64, 2), Cluster: &Cluster{
+		config: access.Config, client: access.NewClient(transport, 0), failureCounts: make([]atomic.Uint32, 2),
+		layout: layout.New([]layout.Group{
+			{Kind: layout.Order, EndSlot: layout.SlotCount},
+			{ID: 1, Kind: layout.Payment, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{1, 1, 1, 1, 1}},
+		}, 0),
+	}}
+}
+
+// addRowParts gives each group of r one batch.
+func addRowParts(t *testing.T, r *restoreRun) {
+	var err error
+	if r.directory, err = openDirectory(t.TempDir(), syscall.LOCK_EX); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.directory.close)
+	c, _, err := r.directory.writeChunk(codec.AppendBytes(nil, (&schema.Row{Name: []byte("row")}).Append(nil)), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, group := range r.layout.Groups {
+		r.manifest.Parts = append(r.manifest.Parts, &part{partKey: partKey{Kind: group.Kind, EndSlot: layout.SlotCount, Section: schema.RowSection}, Chunks: []chunk{c}})
+	}
+}
+
+// restoreRolledBackGroups runs a restore on two groups with the given states. It returns their modes, and requires that it names lostGroup.
+func restoreRolledBackGroups(t *testing.T, lostGroup int, states ...schema.MaintenanceState) (modes [2]schema.Mode) {
+	groups := make([]*slowMemberGroup, len(states))
+	for i, state := range states {
+		group := &slowMemberGroup{state: schema.GroupState{MaintenanceState: state, IsEmpty: state.RestoredTerm == 0}}
+		group.onAction = func(action schema.Action) {
+			switch state := &group.state; {
+			case action == schema.ImportItems && state.Mode == schema.Restoring:
+				state.ImportCount = 1
+			case action == schema.CancelRestore && state.Mode == schema.Reserved:
+				state.Mode, state.ModeVersion = schema.ReadOnly, state.ModeVersion+1
+			case action == schema.ResumeWrites && state.Mode == schema.ReadOnly, action == schema.FinishRestore && state.Mode == schema.Restoring:
+				state.Mode, state.ModeVersion = schema.Serving, state.ModeVersion+1
+			}
+		}
+		groups[i] = group
+	}
+	r := newRestoreRun(groups[0], groups[1])
+	addRowParts(t, r)
+	if err, expected := r.runSteps(t.Context()), newLostRestoreError(&r.layout.Groups[lostGroup]); !strings.Contains(fmt.Sprint(err), expected.Error()) {
+		t.Errorf("got the error %v, expected %v", err, expected)
+	}
+	return [2]schema.Mode{groups[0].state.Mode, groups[1].state.Mode}
+}
+
+var (
+	restoredState  = schema.MaintenanceState{BackupID: backupID, RestoredTerm: backupMaxTerm}
+	restoringState = schema.MaintenanceState{Mode: schema.Restoring, BackupID: backupID, RestoredTerm: backupMaxTerm}
+	adoptedState   = schema.MaintenanceState{BackupID: backupID}
+)
+
+func TestRefusedRestoreResumesNoRolledBackGroup(t *testing.T) {
+	for _, adoptedID := range []uint64{0, backupID} {
+		modes := restoreRolledBackGroups(t, 1, restoredState, schema.MaintenanceState{Mode: schema.Reserved, BackupID: adoptedID})
+		if expected := [2]schema.Mode{schema.Serving, schema.ReadOnly}; modes != expected {
+			t.Errorf("adopted ID %d: got the modes %v, expected %v", adoptedID, modes, expected)
+		}
+	}
+}
+
+func TestRestoreFinishesBesideAcceptedLoss(t *testing.T) {
+	if modes := restoreRolledBackGroups(t, 0, adoptedState, restoringState); modes != [2]schema.Mode{schema.Serving, schema.Serving} {
+		t.Errorf("got the modes %v, expected both groups to serve", modes)
+	}
+}
+
+// A fix must also make the order group record the participant's loss.
+func TestRestoreOfOrderGroupBesideAcceptedLossFailsAsExpected(t *testing.T) {
+	if modes := restoreRolledBackGroups(t, 1, restoringState, adoptedState); modes[0] != schema.Restoring {
+		t.Errorf("the order group has the mode %v; if it records the loss, remove this known issue from the README", modes[0])
+	}
+}
+
 func TestRestoreLeavesGroupsToConcurrentRestore(t *testing.T) {
-	const backupID = 7
 	for _, concurrentID := range []uint64{backupID, backupID + 1} {
 		started, reserved := &slowMemberGroup{state: schema.GroupState{IsEmpty: true}}, &slowMemberGroup{state: schema.GroupState{IsEmpty: true}}
 		for _, group := range []*slowMemberGroup{started, reserved} {
@@ -36,16 +122,7 @@ func TestRestoreLeavesGroupsToConcurrentRestore(t *testing.T) {
 				}
 			}
 		}
-		access := operator.AdminAccess{Config: &config.Config{Nodes: []config.Node{{APIAddress: "localhost:1"}, {APIAddress: "localhost:2"}}}}
-		transport := new(http.Transport)
-		transport.RegisterProtocol("http", groupsByPort{started, reserved})
-		r := &restoreRun{manifest: &manifest{ID: backupID}, Cluster: &Cluster{
-			config: access.Config, client: access.NewClient(transport, 0), failureCounts: make([]atomic.Uint32, 2),
-			layout: layout.New([]layout.Group{
-				{Kind: layout.Order, EndSlot: layout.SlotCount},
-				{ID: 1, Kind: layout.Payment, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{1, 1, 1, 1, 1}},
-			}, 0),
-		}}
+		r := newRestoreRun(started, reserved)
 		if err := r.reserveGroups(t.Context()); !strings.HasPrefix(fmt.Sprint(err), "another ") {
 			t.Errorf("backup %d: got the error %v, expected one that names the other command", concurrentID, err)
 		}

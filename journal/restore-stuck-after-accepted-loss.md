@@ -1,0 +1,16 @@
+# A restore could not finish after another group's loss of it was accepted
+
+**Found by** an independent tester of the fixes of accepted losses (a model).
+
+**Symptom.** An inventory group lost a restore, and payment disks from the middle of that restore returned, each with `trust-disk`. Every `restore` failed with "run restore again", and the payment group stayed in the restore.
+
+**Cause.** A group adopts the backup's ID when its loss is accepted. `restore` took that for a started restore, but the group serves and refuses batches.
+
+**Fix.** `restore` skips a group that has the ID without the backup's term, and finishes the others. It then fails with the name of a group that lacks the rows.
+
+**Test.** `TestRestoreFinishesBesideAcceptedLoss`.
+
+**Open.** If the unfinished group is an order group and a participant lacks the rows, `restore` still refuses, now with the cause. A restoring order group records no such loss, and its streams do not open again
+when it finishes, so its refunds could restock lost sales. `TestRestoreOfOrderGroupBesideAcceptedLossFailsAsExpected` shows the refusal.
+
+**Cost.** None.
