@@ -11,7 +11,8 @@ With a `trust-disk` every second, 800 to 1,000 of 1,001 orders were lost in 6 of
 although it was queued behind other groups' appends. Any message now counts, and a member that has reported once is awaited for as long as it runs. That script then lost nothing in 2 of 2 runs.
 
 **Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder`, `TestRepeatedTrustDiskAwaitsHolderThatStillSends` and `TestRepeatedTrustDiskKeepsFloorDuringLongCatchUp` (sim). `TestRepeatedTrustDiskReplacesFloorOfLostMembers` gave up a powered-off holder after 3 s, which was this bug.
-It keeps the 3 s for a killed or erased one, and has 31 s for that case.
+It keeps the 3 s for a killed or erased one, and has 31 s for that case. For the same reason, seed 242 of `TestRandomDiskHistories` exceeded its 20 s.
+Those now start once no member waits for the missing one, or after 30 s.
 
 **Cost.** `trust-disk` takes effect up to 30 s after a member was paused, cut off or powered off, instead of 2 s. A member that runs but has stopped reporting must be stopped.
 

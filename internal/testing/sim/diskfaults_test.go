@@ -151,11 +151,15 @@ func (d *diskFaults) bootstrapAgain() {
 
 // trustDisks runs trust-disk for each group of nodes, wherever it would be accepted, until every such group serves.
 func (d *diskFaults) trustDisks(nodes []*node, isDone func() bool) {
-	d.runUntil("the effect of trust-disk", func() bool {
+	// A missing member that has reset no connection is awaited for 30 s, which the timeout does not cover.
+	awaitsMissingMember, waitEnd := len(nodes) < layout.ReplicaCount, d.now+30*time.Second
+	repeatTrust := func() bool {
+		awaitsMissingMember = false
 		d.runFor(d.drawDuration(time.Second))
 		for _, n := range nodes {
 			for _, group := range n.hosted {
 				status := n.getStatus(group.ID)
+				awaitsMissingMember = awaitsMissingMember || len(nodes) < layout.ReplicaCount && strings.Contains(status.WaitingFor, "replies from")
 				if slices.ContainsFunc(status.Problems, func(p control.Problem) bool { return p.Kind == commit.RolledBack }) {
 					n.postEvent(message.GetGroupPort(group.ID), commit.AcceptLoss{})
 				} else if strings.Contains(status.WaitingFor, "trust-disk") {
@@ -164,7 +168,13 @@ func (d *diskFaults) trustDisks(nodes []*node, isDone func() bool) {
 			}
 		}
 		return isDone()
-	})
+	}
+	for awaitsMissingMember && d.now < waitEnd {
+		if repeatTrust() {
+			return
+		}
+	}
+	d.runUntil("the effect of trust-disk", repeatTrust)
 }
 
 // acceptLoss continues one set from its last copy, with or without a member that keeps the lost writes and returns later.
