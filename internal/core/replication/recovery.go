@@ -185,7 +185,8 @@ func (g *raftGroup) mayBeRunning(member int) bool {
 	if l.heardAt.IsZero() { // It has not connected since the start of this process.
 		return g.host.tickCount <= recoveryRestartTicks
 	}
-	return l.isUp && g.host.tickCount-max(l.heardTick, l.messageTick) <= maxReportWaitTicks
+	// A reset does not prove the end of a process, and a member that has reported may have the only copy of a write.
+	return (l.isUp || g.recovery.reporters.contains(member)) && g.host.tickCount-max(l.heardTick, l.messageTick) <= maxReportWaitTicks
 }
 
 func (g *raftGroup) adoptFloor(term uint64, floor position) {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -247,7 +248,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 // describeTrustedWait is describeReportWait after trust-disk, which gives up missing members, but not slow ones.
 func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
 	hasExpired := g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks
-	if s.detachedMembers != nil && !hasExpired {
+	if slices.ContainsFunc(s.detachedMembers, func(node layout.NodeID) bool { return !hasExpired || g.mayBeRunning(g.FindMember(node)) }) {
 		return "a checkpoint for " + g.host.FormatNodes(s.detachedMembers)
 	}
 	var slowMembers []layout.NodeID
@@ -298,7 +299,7 @@ func (g *raftGroup) adoptReports() {
 		// Each holder of an entry may have reported while it was the damaged one, at different times.
 		*r = recovery{
 			nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount,
-			initial: r.initial, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term,
+			initial: r.initial, reporters: r.reporters, previousIncarnations: r.incarnations, previousFloorTerm: summary.floor.term,
 		}
 		g.requestReports(r.nonce)
 	}

@@ -38,7 +38,14 @@ func (s *scenario) holdMessagesOfType(heldType message.Type) {
 
 // Of the three holders of an entry, one has an undetectably old disk, one an empty disk, and one has lost only its store.
 func TestFloorCoversDetachedLog(t *testing.T) {
-	for name, isTrusted := range map[string]bool{"automatic recovery": false, "trust-disk on the other members": true} {
+	for name, c := range map[string]struct {
+		isTrusted        bool
+		transferDuration time.Duration
+	}{
+		"automatic recovery":              {false, 3 * time.Second},
+		"trust-disk on the other members": {true, 3 * time.Second},
+		"trust-disk and a long transfer":  {true, 45 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			for _, group := range scenarioGroups {
 				runScenario(t, func(s *scenario) {
@@ -50,11 +57,11 @@ func TestFloorCoversDetachedLog(t *testing.T) {
 					s.healFaults()
 					s.holdMessagesOfType(message.CheckpointRequest)
 					for _, n := range members[1:] {
-						if isTrusted {
+						if c.isTrusted {
 							n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: group})
 						}
 					}
-					s.runFor(3 * time.Second)
+					s.runFor(c.transferDuration)
 					s.releaseMessages()
 					s.requireSold(checkpointedSaleCount + 1)
 				})

@@ -65,11 +65,11 @@ func TestRepeatedTrustDiskKeepsFloorOfRunningMember(t *testing.T) {
 }
 
 func TestRepeatedTrustDiskReplacesFloorOfLostMembers(t *testing.T) {
-	// A machine that loses power resets no connection, so it looks like a slow member for 30 s.
+	// For 30 s, a member that has stopped looks like one with a slow or interrupted link.
 	for _, c := range []struct {
-		isPoweredOff, isErased bool
-		delay                  time.Duration
-	}{{false, false, 3 * time.Second}, {true, true, 3 * time.Second}, {true, false, 31 * time.Second}} {
+		isErased bool
+		delay    time.Duration
+	}{{true, 3 * time.Second}, {false, 31 * time.Second}} {
 		runScript(t, func(s *scenario) {
 			members, emptyMembers := s.listMembers(paymentGroup), s.emptyPaymentQuorum(0)
 			s.hasSeveralHistories = true
@@ -78,14 +78,9 @@ func TestRepeatedTrustDiskReplacesFloorOfLostMembers(t *testing.T) {
 			s.runFor(time.Second)
 			for _, n := range members {
 				if !slices.Contains(emptyMembers, n) {
-					if n.stopProcess(c.isPoweredOff); c.isErased {
+					if n.stopProcess(true); c.isErased {
 						n.damageDisk(emptied, emptied)
 						n.startProcess()
-					} else if !c.isPoweredOff { // stopProcess loses some resets.
-						s.runFor(100 * time.Millisecond)
-						for _, peer := range emptyMembers {
-							peer.postEvent(message.ReplicationPort, message.PeerDown{Node: n.id})
-						}
 					}
 				}
 			}
@@ -120,23 +115,32 @@ func TestTrustDiskThatReplacesFloorAwaitsReportsOfSlowMembers(t *testing.T) {
 
 // On a slow link, a holder's own appends delay its probes by many seconds.
 func TestRepeatedTrustDiskAwaitsSilentHolder(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		emptyMembers := s.emptyPaymentQuorum(3)
-		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgPreVote) })
-		trustPaymentDisks(emptyMembers...)
-		s.runFor(time.Second)
-		s.holdMessages(func(m message.Message) bool {
-			return !slices.Contains(emptyMembers, s.nodes[m.From.Node]) && slices.Contains(emptyMembers, s.nodes[m.To.Node])
-		})
-		for range 20 {
+	for _, isReset := range []bool{false, true} {
+		runScenario(t, func(s *scenario) {
+			emptyMembers := s.emptyPaymentQuorum(3)
+			s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgPreVote) })
 			trustPaymentDisks(emptyMembers...)
 			s.runFor(time.Second)
-		}
-		requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), true)
-		s.held = nil
-		s.releaseMessages()
-		s.requireSold(3)
-	})
+			s.holdMessages(func(m message.Message) bool {
+				return !slices.Contains(emptyMembers, s.nodes[m.From.Node]) && slices.Contains(emptyMembers, s.nodes[m.To.Node])
+			})
+			for range 20 {
+				for _, holder := range s.listOtherNodes(emptyMembers) {
+					for _, n := range emptyMembers {
+						if isReset {
+							n.postEvent(message.ReplicationPort, message.PeerDown{Node: holder.id})
+						}
+					}
+				}
+				trustPaymentDisks(emptyMembers...)
+				s.runFor(time.Second)
+			}
+			requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), true)
+			s.held = nil
+			s.releaseMessages()
+			s.requireSold(3)
+		})
+	}
 }
 
 // A new floor needs the holder's report, which would wait behind its appends.
