@@ -14,3 +14,8 @@
 when it finishes, so its refunds could restock lost sales. `TestRestoreOfOrderGroupBesideAcceptedLossFailsAsExpected` shows the refusal.
 
 **Cost.** None.
+
+**Two corrections.** An independent tester of this fix (a model) found both:
+
+- It took any `RestoredTerm` below the backup's for an adopted ID. A repeated backup keeps its ID but can have a higher term, so an interrupted restore could never finish. Only 0 now counts (`TestRestoreContinuesFromBackupWithHigherTerm`).
+- An adopted group whose writes were stopped accepted `StartRestore` and was loaded, although the record of its loss still withheld restocks. It now gets no such request (`TestRestoreLoadsNoStoppedGroupWithAcceptedLoss`).

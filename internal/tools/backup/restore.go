@@ -123,7 +123,7 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 
 // hasAdoptedBackupID reports whether trust-disk has continued a group without this restore, after a peer had finished it.
 func (r *restoreRun) hasAdoptedBackupID(state schema.GroupState) bool {
-	return state.BackupID == r.manifest.ID && state.RestoredTerm < r.manifest.MaxTerm
+	return state.BackupID == r.manifest.ID && state.RestoredTerm == 0 && r.manifest.MaxTerm > 0
 }
 
 func newLostRestoreError(group *layout.Group) error {
@@ -144,7 +144,7 @@ func (r *restoreRun) checkEmpty(groups []*layout.Group) error {
 }
 
 func (r *restoreRun) startGroups(ctx context.Context) error {
-	return runConcurrently(ctx, r.listAllGroups(), func(ctx context.Context, group *layout.Group) error {
+	return runConcurrently(ctx, r.selectStartedGroups(r.listAllGroups()), func(ctx context.Context, group *layout.Group) error {
 		action := schema.Maintenance{Action: schema.StartRestore, BackupID: r.manifest.ID, Number: r.manifest.MaxTerm, ModeVersion: r.states[group.ID].ModeVersion}
 		state, err := r.maintain(ctx, group, action)
 		if err == nil && state.BackupID != r.manifest.ID {

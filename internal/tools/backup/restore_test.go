@@ -54,6 +54,8 @@ func addRowParts(t *testing.T, r *restoreRun) {
 	}
 }
 
+const noLostGroup = -1
+
 // restoreRolledBackGroups runs a restore on two groups with the given states. It returns their modes, and requires that it names lostGroup.
 func restoreRolledBackGroups(t *testing.T, lostGroup int, states ...schema.MaintenanceState) (modes [2]schema.Mode) {
 	groups := make([]*slowMemberGroup, len(states))
@@ -61,6 +63,8 @@ func restoreRolledBackGroups(t *testing.T, lostGroup int, states ...schema.Maint
 		group := &slowMemberGroup{state: schema.GroupState{MaintenanceState: state, IsEmpty: state.RestoredTerm == 0}}
 		group.onAction = func(action schema.Action) {
 			switch state := &group.state; {
+			case action == schema.StartRestore && state.IsEmpty && state.Mode.CanStartRestore():
+				state.Mode, state.RestoredTerm = schema.Restoring, backupMaxTerm
 			case action == schema.ImportItems && state.Mode == schema.Restoring:
 				state.ImportCount = 1
 			case action == schema.CancelRestore && state.Mode == schema.Reserved:
@@ -73,7 +77,11 @@ func restoreRolledBackGroups(t *testing.T, lostGroup int, states ...schema.Maint
 	}
 	r := newRestoreRun(groups[0], groups[1])
 	addRowParts(t, r)
-	if err, expected := r.runSteps(t.Context()), newLostRestoreError(&r.layout.Groups[lostGroup]); !strings.Contains(fmt.Sprint(err), expected.Error()) {
+	var expected error
+	if lostGroup != noLostGroup {
+		expected = newLostRestoreError(&r.layout.Groups[lostGroup])
+	}
+	if err := r.runSteps(t.Context()); !strings.Contains(fmt.Sprint(err), fmt.Sprint(expected)) {
 		t.Errorf("got the error %v, expected %v", err, expected)
 	}
 	return [2]schema.Mode{groups[0].state.Mode, groups[1].state.Mode}
@@ -97,6 +105,24 @@ func TestRefusedRestoreResumesNoRolledBackGroup(t *testing.T) {
 func TestRestoreFinishesBesideAcceptedLoss(t *testing.T) {
 	if modes := restoreRolledBackGroups(t, 0, adoptedState, restoringState); modes != [2]schema.Mode{schema.Serving, schema.Serving} {
 		t.Errorf("got the modes %v, expected both groups to serve", modes)
+	}
+}
+
+// A repeated backup of unchanged data keeps its ID, but has the terms of later elections.
+func TestRestoreContinuesFromBackupWithHigherTerm(t *testing.T) {
+	started := restoringState
+	started.RestoredTerm--
+	if modes := restoreRolledBackGroups(t, noLostGroup, started, started); modes != [2]schema.Mode{schema.Serving, schema.Serving} {
+		t.Errorf("got the modes %v, expected both groups to serve", modes)
+	}
+}
+
+// The record of its loss would still cover the loaded rows.
+func TestRestoreLoadsNoStoppedGroupWithAcceptedLoss(t *testing.T) {
+	stopped := adoptedState
+	stopped.Mode = schema.ReadOnly
+	if modes := restoreRolledBackGroups(t, 0, stopped, restoringState); modes != [2]schema.Mode{schema.ReadOnly, schema.Serving} {
+		t.Errorf("got the modes %v, expected the stopped group to stay as it is", modes)
 	}
 }
 
