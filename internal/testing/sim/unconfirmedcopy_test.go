@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -134,5 +137,53 @@ func TestLatestDiskStaysOutOfUnconfirmedConsistentCopy(t *testing.T) {
 		s.runUntil("a healthy cluster", (&timeline{scenario: s}).isHealthy)
 		requireEqual("the code of "+read.String(), s.execute(read).Code, schema.OK)
 		s.executeCheckouts("after", 1)
+	})
+}
+
+// The copy's members restart with the first latest disk, which gets their reports before they have elected a leader.
+func TestLatestDiskJoinsLeaderlessCopyAsExpected(t *testing.T) {
+	runScriptOnSets(t, 1, func(s *scenario) {
+		s.runFor(time.Second)
+		copies := s.copyCluster()
+		members, payments := s.listMembers(orderGroup), s.listMembers(paymentGroup)
+		s.hasSeveralHistories = true
+		read := s.executeUnsharedWrite(orderGroup)
+		s.runFor(time.Second)
+		payments[0].stopProcess(false) // The copy is never confirmed.
+		restored, latest := slices.Concat(members, payments[1:]), map[*node]diskImage{}
+		for _, group := range []layout.GroupID{orderGroup, paymentGroup} {
+			for _, n := range s.listMembers(group) {
+				if n != payments[0] {
+					latest[n] = n.swapDisk(copies[group].images[n], false)
+				}
+			}
+		}
+		s.restartNodes(false, restored...)
+		s.runFor(3 * time.Second)
+		first := s.listFollowers(inventoryGroup)[0]
+		first.swapDisk(latest[first], false)
+		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, inventoryGroup, pb.MsgPreVote) })
+		s.restartNodes(false, members...)
+		s.runFor(3 * time.Second)
+		s.releaseMessages()
+		s.runFor(3 * time.Second)
+		for _, n := range restored {
+			if n != first {
+				n.swapDisk(latest[n], false)
+			}
+		}
+		s.restartNodes(false, slices.Concat(members, payments)...)
+		s.runFor(40 * time.Second) // Longer than every timeout of a recovery.
+		isWaiting := !(&timeline{scenario: s}).isHealthy()
+		if isWaiting {
+			s.requireWaitingFor(inventoryGroup, fmt.Sprintf("the latest disks of [%d]", first.id))
+			for _, n := range members {
+				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: inventoryGroup})
+			}
+			s.runUntil("a healthy cluster", (&timeline{scenario: s}).isHealthy)
+		}
+		requireEqual("the code of "+read.String(), s.execute(read).Code, schema.OK)
+		s.executeCheckouts("after", 1)
+		logKnownIssue(t, isWaiting, "a cluster with all its latest disks served only after trust-disk")
 	})
 }
