@@ -20,3 +20,6 @@ Those now start once no member waits for the missing one, or after 30 s.
 **Cost.** `trust-disk` takes effect up to 30 s after a member was paused, cut off or powered off, or was stopped after it had reported, instead of 2 s. A member that runs but has stopped reporting must be stopped.
 
 **Limit.** A holder from which nothing arrives for 30 s counts as missing, and the operator's consent gives it up.
+
+**Open.** A tester of the last change (a model) found that the wait for a checkpoint no longer ends if its only source reports and then dies (`TestTrustDiskAwaitsCheckpointOfStoppedMemberAsExpected`).
+The change stays, since the earlier timeout lost writes. Ignoring the checkpoints of members that have been silent for 30 s is untried.

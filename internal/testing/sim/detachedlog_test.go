@@ -276,3 +276,30 @@ func TestMixedDamageOfMajorityRecovers(t *testing.T) {
 		}
 	}
 }
+
+func TestTrustDiskAwaitsCheckpointOfStoppedMemberAsExpected(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.commitAfterLastCheckpoint(paymentGroup)
+		emptyMembers, source := members[1:4], members[4]
+		s.stopAndSaveDisks(members, true)
+		members[0].damageDisk(intact, emptied)
+		for _, n := range emptyMembers {
+			n.damageDisk(emptied, emptied)
+		}
+		s.healFaults()
+		s.holdMessagesOfType(message.CheckpointRequest)
+		s.runFor(3 * time.Second)
+		source.stopProcess(true)
+		for range 70 {
+			trustPaymentDisks(emptyMembers...)
+			s.runFor(time.Second)
+		}
+		isWaiting := slices.ContainsFunc(emptyMembers, (*node).isRecovering)
+		if logKnownIssue(t, isWaiting, "the trusted members wait for a checkpoint that no running member has"); isWaiting {
+			s.requireWaitingFor(paymentGroup, "a checkpoint for")
+			source.startProcess()
+			s.releaseMessages()
+			s.requireSold(checkpointedSaleCount + 1)
+		}
+	})
+}
