@@ -10,6 +10,6 @@
 
 **Rejected.** Never removing it: a copy of the disk that names the previous directory reaches that mark, which would hide the loss of later writes.
 
-**Limit.** If the log can still be written while `mark-path` cannot, a start with the first or a third run directory finds no mark, as after a reboot. That [stays open](header-before-mark-path-lost-mark.md).
+**Limit.** If the log could still be written while `mark-path` could not, a start with the first or a third run directory found no mark, as after a reboot. That needed [another fix](header-before-mark-path-lost-mark.md).
 
 **Tests.** `TestFullDiskKeepsMarkAcrossRunDirectoryChanges`, and `TestKeptMarkDoesNotHideLossOfLaterWrites` for the removal.

@@ -8,9 +8,11 @@ With `mark-path` saved before the stop, the old disk was detected in 2 of 2 runs
 
 **Cause.** `recoverLog` and `writeMark` remove the previous run directory's mark once the header is written, although `mark-path` still names that directory. The next start never looks in the second one.
 
-**Open.** No fix was tried, for lack of time to test one. Keeping the previous mark is no fix, because it would hide the loss of later writes. Two are left to try:
+**Fix.** The log stores no record until `mark-path` is saved. A start that inherits a mark copies it, saves `mark-path`, removes the previous mark, and only then writes the header.
+So the disk always names the directory whose mark has its last record. That also covers a kill between the header and `mark-path` on a disk with space.
 
-- Replace the previous mark with the path of the new run directory, which needs no space on the data volume, and follow that path at the start.
-- Write no header until `mark-path` is saved. The log would then be unwritable for longer, and a log that cannot defer its header could not start meanwhile.
+**Rejected.** Keeping the previous mark would hide the loss of later writes. A file in the previous run directory that names the new one fails if a reboot has removed that directory.
 
-**Test.** `TestHeaderBeforeMarkPathLosesMarkAsExpected` (an expected failure). It does not show the bug if the last start on the full disk is given the second run directory as the previous one.
+**Cost.** After a reboot or a change of the run directory, a full disk that could reuse a segment acknowledges nothing until `mark-path` has space. A path of the same length is overwritten in place, except on btrfs.
+
+**Tests.** `TestUnsavedMarkPathKeepsEvidenceOfRollback` and `TestLogRefusesRecordsUntilMarkPathIsSaved` replace an expected failure. On real processes, `mark-path` now precedes the header, and the old disk is detected.

@@ -60,6 +60,9 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
 	n.unsavedMarkPath = &markDirectory
+	if markDirectory != "" {
+		options.SaveMarkPath = n.saveMarkPath
+	}
 	return nil
 }
 
@@ -73,6 +76,8 @@ func (n *node) finishMarkSwitch() error {
 
 // saveMarkPath writes unsavedMarkPath, if any. Until then, the old or a torn path only makes a start revoke the mark again.
 func (n *node) saveMarkPath() error {
+	n.markPathMutex.Lock()
+	defer n.markPathMutex.Unlock()
 	if n.unsavedMarkPath == nil {
 		return nil
 	}

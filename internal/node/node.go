@@ -65,8 +65,9 @@ type node struct {
 	router     *router
 	goroutines sync.WaitGroup
 
-	// unsavedMarkPath is the mark directory until markPathFileName has it. After the start, only verifyLog uses it.
+	// unsavedMarkPath is the mark directory until markPathFileName has it. After the start, markPathMutex guards it.
 	unsavedMarkPath *string
+	markPathMutex   sync.Mutex
 
 	directory  *store.Directory
 	stores     map[layout.GroupID]*hostedStore

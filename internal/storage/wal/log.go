@@ -29,7 +29,10 @@ type Options struct {
 	Files, RunFiles FileSystem
 	// PreviousRunFiles, unless it is nil, has the revoked mark of the last process, which had other RunFiles.
 	PreviousRunFiles FileSystem
-	Groups           []layout.GroupID
+	// SaveMarkPath, unless it is nil, makes the disk name RunFiles, without which a start with other RunFiles would not
+	// find the mark. The log stores no record, and keeps an inherited mark valid, until it has succeeded.
+	SaveMarkPath func() error
+	Groups       []layout.GroupID
 	// SegmentSize is the size in bytes at which a segment ends. The default is 16 MiB.
 	SegmentSize int
 	// Random supplies lineage IDs and salts. The default is crypto/rand.
@@ -87,6 +90,9 @@ func (l *Log) Append(records []raftlog.Record) error {
 	}
 	maxSize, err := l.validateRecords(records)
 	if err != nil {
+		return err
+	}
+	if err := l.saveMarkPath(); err != nil {
 		return err
 	}
 	if l.needsSegment() {

@@ -149,7 +149,22 @@ func (r *recovery) announceLineage() error {
 	return saveMark(r.options.RunFiles, markFileName, mark{markFields{Lineage: r.lineage}, true})
 }
 
-// ReleasePreviousMark removes the mark that a start on a full disk has kept in Options.PreviousRunFiles, where it would hide
+// saveMarkPath calls Options.SaveMarkPath, and clears it after a success.
+func (l *Log) saveMarkPath() error {
+	if l.options.SaveMarkPath == nil {
+		return nil
+	}
+	if err := l.options.SaveMarkPath(); err != nil {
+		return fmt.Errorf("save the path of the run directory: %w", err)
+	}
+	if err := l.ReleasePreviousMark(); err != nil {
+		return fmt.Errorf("remove the log mark from the previous run directory: %w", err)
+	}
+	l.options.SaveMarkPath = nil
+	return nil
+}
+
+// ReleasePreviousMark removes the mark that Open has kept in Options.PreviousRunFiles, where it would hide
 // the loss of later writes. Call it once the disk names the present run directory. It is safe for concurrent use.
 func (l *Log) ReleasePreviousMark() error {
 	copied := l.copiedMark.Load()

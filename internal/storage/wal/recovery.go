@@ -105,23 +105,27 @@ func (r *recovery) recoverLog() error {
 	// Append retries. So can an undamaged log without a mark, or that reaches a revoked one: it has no evidence to store,
 	// and its next start is unproven too.
 	canDeferHeader := isProven || len(r.segments) > 0 && r.damage == nil && (!r.isMarkPresent || reachesMark && r.options.RunFiles != nil)
-	headerErr := r.startSegment()
-	if headerErr != nil && !canDeferHeader {
-		return headerErr
-	}
-	r.isLineageUnsaved = headerErr != nil && !isProven
-	if r.isLineageUnsaved && r.isMarkInherited { // The revoked mark stays the evidence, and the disk may name either directory.
+	var headerErr error
+	if reachesMark && r.isMarkInherited && r.options.RunFiles != nil {
+		// The revoked mark is the evidence until a header has the new lineage, and the disk may name either directory.
 		if err := saveMark(r.options.RunFiles, earlierMarkFileName, r.mark); err != nil {
 			return err
 		}
 		copiedMark := r.mark
 		r.copiedMark.Store(&copiedMark)
-	} else if reachesMark && r.isMarkInherited {
-		if err := r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName); err != nil {
-			return err
-		}
+		headerErr = r.saveMarkPath()
 	}
+	if headerErr == nil {
+		headerErr = r.startSegment()
+	}
+	if headerErr != nil && !canDeferHeader {
+		return headerErr
+	}
+	r.isLineageUnsaved = headerErr != nil && !isProven
 	if r.options.RunFiles == nil {
+		if reachesMark && r.isMarkInherited {
+			return r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName)
+		}
 		return nil
 	}
 	if r.markFile, err = r.options.RunFiles.OpenFile(markFileName, false); err != nil {

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/store"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
+)
+
+// startAndAppend opens the log as a node does, and appends an entry. Unless canSaveMarkPath, only the log is writable.
+func startAndAppend(t *testing.T, dataDirectory, markDirectory string, canSaveMarkPath bool) (damage raftlog.Damage, appendErr error) {
+	t.Helper()
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	logger := slog.New(slog.DiscardHandler)
+	directory, err := store.OpenDirectory(store.Options{Directory: dataDirectory, GroupCount: 1, Logger: logger})
+	requireNoError(err)
+	if !canSaveMarkPath { // A directory with the name of the temporary file fails the write.
+		path := filepath.Join(dataDirectory, markPathFileName+".tmp")
+		requireNoError(os.MkdirAll(filepath.Join(path, "entry"), 0o700))
+		defer os.RemoveAll(path)
+	}
+	n := &node{Options: Options{DataDirectory: dataDirectory, Logger: logger}, directory: directory, config: new(config.Config)}
+	options := wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), RunFiles: wal.NewOSFileSystem(markDirectory), Groups: []layout.GroupID{0}}
+	requireNoError(n.switchMarkDirectory(markDirectory, &options))
+	log, stored, err := wal.Open(options)
+	requireNoError(err)
+	if err := n.saveMarkPath(); (err == nil) != canSaveMarkPath {
+		t.Fatalf("saveMarkPath returned %v with canSaveMarkPath %t", err, canSaveMarkPath)
+	}
+	entry := raftlog.Entry{Term: 1, Index: uint64(len(stored[0].Entries)) + 1}
+	appendErr = log.Append([]raftlog.Record{{Entries: []raftlog.Entry{entry}, HardState: raftlog.HardState{Term: 1, IsVerified: true}}})
+	requireNoError(errors.Join(log.Close(), directory.Close()))
+	return stored[0].HardState.Damage, appendErr
+}
+
+func TestUnsavedMarkPathKeepsEvidenceOfRollback(t *testing.T) {
+	for _, runIndexes := range [][]int{{1, 0}, {1, 2}, {1, 1}, {1, 2, 1}, {1, 2, 0}} {
+		t.Run(fmt.Sprint(runIndexes), func(t *testing.T) {
+			dataDirectory, copyDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+			markDirectories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+			_, firstErr := startAndAppend(t, dataDirectory, markDirectories[0], true)
+			copyErr := os.CopyFS(copyDirectory, os.DirFS(dataDirectory))
+			_, secondErr := startAndAppend(t, dataDirectory, markDirectories[0], true)
+			if err := errors.Join(firstErr, copyErr, secondErr); err != nil {
+				t.Fatal(err)
+			}
+			lastIndex := len(runIndexes) - 1
+			for _, runIndex := range runIndexes[:lastIndex] {
+				if damage, _ := startAndAppend(t, dataDirectory, markDirectories[runIndex], false); damage != raftlog.Undamaged {
+					t.Fatalf("the latest disk has Damage %d in run directory %d", damage, runIndex)
+				}
+			}
+			markDirectory := markDirectories[runIndexes[lastIndex]]
+			if damage, err := startAndAppend(t, copyDirectory, markDirectory, true); damage != raftlog.RolledBack || err != nil {
+				t.Errorf("the old copy has Damage %d and the error %v, expected %d and none", damage, err, raftlog.RolledBack)
+			}
+		})
+	}
+}
+
+// After a reboot there is no mark to inherit, and no later start could find the new one.
+func TestLogRefusesRecordsUntilMarkPathIsSaved(t *testing.T) {
+	dataDirectory, firstMarkDirectory, secondMarkDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	if _, err := startAndAppend(t, dataDirectory, firstMarkDirectory, true); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.RemoveAll(firstMarkDirectory); err != nil {
+		t.Fatal(err)
+	}
+	for _, canSaveMarkPath := range []bool{false, true} {
+		damage, err := startAndAppend(t, dataDirectory, secondMarkDirectory, canSaveMarkPath)
+		if damage != raftlog.Undamaged || (err == nil) != canSaveMarkPath {
+			t.Errorf("Damage is %d and Append returned %v with canSaveMarkPath %t", damage, err, canSaveMarkPath)
+		}
+	}
+}
