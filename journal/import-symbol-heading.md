@@ -11,6 +11,9 @@
 The first version compared only currency symbols. An independent tester of that fix (a model) then imported prices from `Sale price %`, and with an empty `--column price=`
 from an unnamed column. Both are now refused.
 
+A later lead, reproduced in a unit test by a developer (a model): `Sale price` still matched `Sale price ％`, and the small, Arabic and per-mille signs, which Unicode classes as punctuation.
+The name and the heading must now have the same kind of ratio sign.
+
 **Test.** `TestHeadingWithSymbolsMatchesNoOtherColumn`, `TestEmptyHeadingIsRefused`.
 
 **Cost.** `--column price="Price €"` no longer finds a heading `Price`, and a column without a heading cannot be imported.

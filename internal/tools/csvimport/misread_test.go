@@ -104,6 +104,8 @@ func TestHeadingWithSymbolsMatchesNoOtherColumn(t *testing.T) {
 	}{
 		{"€", "#", false}, {"€", "", false}, {"#", "%", false}, {"Price €", "Price $", false},
 		{"Sale price", "Sale price %", false}, {"Stock +", "Stock -", false}, {"Sale %", "sale (%)", true},
+		{"Sale price", "Sale price ％", false}, {"Sale price", "Sale price ﹪", false}, {"Sale price", "Sale price ٪", false},
+		{"Sale price", "Sale price ‰", false}, {"Sale ％", "Sale", false}, {"Sale ‰", "Sale %", false}, {"Sale %", "Sale,Sale（％）", true},
 		{"€", "#, € ", true}, {"Price €", "Price $,price (€)", true}, {"price", "Price ($)", true},
 	} {
 		input := "sku,stock," + c.header + "\nA,1" + strings.Repeat(",x", strings.Count(c.header, ",")) + ",5\n"

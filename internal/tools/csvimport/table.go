@@ -121,7 +121,20 @@ func matchesHeading(name, heading string) bool {
 		return unicode.IsSymbol(character) && !strings.ContainsRune(heading, character)
 	}
 	return normalizeHeading(heading) == normalizeHeading(name) && !strings.ContainsFunc(name, isMissing) &&
-		strings.Contains(heading, "%") == strings.Contains(name, "%")
+		getRatioDenominator(heading) == getRatioDenominator(name)
+}
+
+// getRatioDenominator returns 100 if heading has a percent sign of any script or width, likewise for smaller ratios, or else 1.
+func getRatioDenominator(heading string) int {
+	switch {
+	case strings.ContainsAny(heading, "%\uff05\ufe6a\u066a"):
+		return 100
+	case strings.ContainsAny(heading, "\u2030\u0609"):
+		return 1000
+	case strings.ContainsAny(heading, "\u2031\u060a"):
+		return 10000
+	}
+	return 1
 }
 
 func (t *table) matchHeader() error {
