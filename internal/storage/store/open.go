@@ -33,7 +33,7 @@ func (t *tree) open() error {
 		t.removeUnlistedEntries()
 	}
 	if latest.sequence == 1 && errors.Is(damage, fs.ErrNotExist) { // A process ended between the first two copies.
-		damage = t.writeManifests(&t.durable.contents)
+		damage = t.completeFirstManifests(latest)
 	}
 	if name := format1.FindDatabase(t.unlistedNames); name != "" && !hasManifest(t.unlistedNames) && latest.sequence == 0 {
 		damage = fmt.Errorf("the first release's store %s is damaged, so it was not migrated; the node's log has the cause", filepath.Join(t.path, name))
@@ -46,6 +46,17 @@ func (t *tree) open() error {
 	t.startTask(func() { t.repeatVerification(t.verifyDirectory) })
 	t.startTask(func() { t.repeatVerification(t.verifyFiles) })
 	return nil
+}
+
+// completeFirstManifests writes both copies of first with the same sequence, so that the next start recognizes another interruption.
+func (t *tree) completeFirstManifests(first manifest) error {
+	t.manifestSequence = 0
+	err := t.writeManifests(&t.durable.contents)
+	if len(first.files) == 0 && first.checkpoint.Index == 0 && first.checkpoint.Metadata == nil {
+		return nil // After an error the store is still new, and initializeManifests repeats the write.
+	}
+	t.manifestSequence = first.sequence
+	return err
 }
 
 func (t *tree) listEntries() (err error) {
