@@ -4,7 +4,7 @@
 
 **Symptom.** Both databases returned to one copy. One member had rebooted, started late, and waited for the copy's confirmation. When two others failed, the group stopped with three members running.
 
-**Cause.** The exception for the fifth member of a consistent copy applies only without a leader.
+**Cause.** The exception for the fifth member of a consistent copy applies only before its first leader.
 
 **Failed attempt.** Applying it to a leader's fence too [let a latest disk join the copy](latest-disk-joined-unconfirmed-copy.md), which was worse, and was undone.
 In a group without a write since the copy, both disks have the same log and get the same reports.

@@ -7,7 +7,7 @@ With every latest disk in place, the cluster served nothing until `trust-disk --
 
 **Cause.** That disk passed for the copy's late fifth member, followed its leader, and [inherited the record of the rollback](latest-disks-inherited-rollback.md).
 
-**Fix.** The attempt is undone: beside a leader on an unconfirmed copy, a disk that may be later always waits. Without a leader it [still joins](latest-disk-joined-leaderless-copy.md).
+**Fix.** The attempt is undone: beside a leader on an unconfirmed copy, a disk that may be later always waits. Between two leaders it [still joined](latest-disk-joined-leaderless-copy.md).
 
 **Cost.** The late member's outage is back.
 

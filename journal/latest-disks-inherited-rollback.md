@@ -9,7 +9,7 @@ stayed `rolled_back`, or asked for the latest disks of members that had them. No
 [recovered from five short logs](five-short-logs.md), which a peer later held against it. Only a proven loss kept returning disks out.
 
 **Fix.** While such a recovery is unconfirmed, a disk that had no part in it, is not empty and is not known to be old takes no floor from that log,
-neither by a fence nor from reports. The exception is the fifth member of a consistent copy, if there is no leader, and [a latest disk can pass for it](latest-disk-joined-leaderless-copy.md). The rule only withholds floors.
+neither by a fence nor from reports. The exception is the fifth member of a consistent copy, [before its first leader](latest-disk-joined-leaderless-copy.md), and [a latest disk can pass for it](latest-disk-joined-first-election-of-copy.md). The rule only withholds floors.
 
 **Rejected.** Not inheriting the record: one latest disk that had lagged could then lead, and serve without the lost writes.
 

@@ -65,6 +65,9 @@ func (g *raftGroup) startRecovery() {
 	g.recovery = &recovery{nonce: g.host.Random.Uint64(), startTick: g.set.clock.tickCount}
 	if previous != nil {
 		g.recovery.reporters = previous.reporters
+	} else if g.log.getLast().term < g.log.hardState.TrustedTerm {
+		// An earlier process took a trusted floor and got no leader's entry. Any member may have reported to it.
+		g.recovery.reporters = 1<<layout.ReplicaCount - 1
 	}
 	g.alignLogWithCheckpoint()
 	g.recovery.initial = g.log.getEnds()
@@ -181,12 +184,12 @@ func (g *raftGroup) isTrustedFloorStalled() bool {
 
 // mayBeRunning tolerates a long silence: on a slow link, a member's own appends delay its probes by many seconds.
 func (g *raftGroup) mayBeRunning(member int) bool {
-	l := &g.set.links[g.getSetMember(member)]
-	if l.heardAt.IsZero() { // It has not connected since the start of this process.
+	l, hasReported := &g.set.links[g.getSetMember(member)], g.recovery.reporters.contains(member)
+	if l.heardAt.IsZero() && !hasReported { // It has not connected since the start of this process.
 		return g.host.tickCount <= recoveryRestartTicks
 	}
 	// A reset does not prove the end of a process, and a member that has reported may have the only copy of a write.
-	return (l.isUp || g.recovery.reporters.contains(member)) && g.host.tickCount-max(l.heardTick, l.messageTick) <= maxReportWaitTicks
+	return (l.isUp || hasReported) && g.host.tickCount-max(l.heardTick, l.messageTick) <= maxReportWaitTicks
 }
 
 func (g *raftGroup) adoptFloor(term uint64, floor position) {

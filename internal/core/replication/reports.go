@@ -164,7 +164,9 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		}
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
 		s.recoveryTerm = max(s.recoveryTerm, report.recoveryTerm)
-		maxCheckpointIndex = max(maxCheckpointIndex, min(report.commit, report.last.index))
+		if !g.recovery.isTrusted || member == g.self || g.mayBeRunning(member) { // A report outlives its sender.
+			maxCheckpointIndex = max(maxCheckpointIndex, min(report.commit, report.last.index))
+		}
 		s.verifiedCount += int(encodeBool(report.isVerified))
 		s.reachedMarkCount += int(encodeBool(report.hasReachedMark))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
@@ -233,7 +235,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
 	case s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
-	case s.restoredMembers != nil && !g.isRestoredCopy(s):
+	// A member without evidence joins a consistent copy only before its first leader. Later it may be a returning latest disk.
+	case s.restoredMembers != nil && (!g.isRestoredCopy(s) || s.floor.term > s.restoredTerm):
 		return g.describeRollbackWait(s.restoredMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)

@@ -277,29 +277,53 @@ func TestMixedDamageOfMajorityRecovers(t *testing.T) {
 	}
 }
 
-func TestTrustDiskAwaitsCheckpointOfStoppedMemberAsExpected(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		members := s.commitAfterLastCheckpoint(paymentGroup)
-		emptyMembers, source := members[1:4], members[4]
-		s.stopAndSaveDisks(members, true)
-		members[0].damageDisk(intact, emptied)
-		for _, n := range emptyMembers {
-			n.damageDisk(emptied, emptied)
-		}
-		s.healFaults()
-		s.holdMessagesOfType(message.CheckpointRequest)
-		s.runFor(3 * time.Second)
-		source.stopProcess(true)
-		for range 70 {
-			trustPaymentDisks(emptyMembers...)
-			s.runFor(time.Second)
-		}
-		isWaiting := slices.ContainsFunc(emptyMembers, (*node).isRecovering)
-		if logKnownIssue(t, isWaiting, "the trusted members wait for a checkpoint that no running member has"); isWaiting {
+// detachLongestPaymentLog leaves one member with only its log, three empty ones, and a source that has reported its checkpoint.
+func (s *scenario) detachLongestPaymentLog() (holder *node, emptyMembers []*node, source *node) {
+	members := s.commitAfterLastCheckpoint(paymentGroup)
+	holder, emptyMembers, source = members[0], members[1:4], members[4]
+	s.stopAndSaveDisks(members, true)
+	holder.damageDisk(intact, emptied)
+	for _, n := range emptyMembers {
+		n.damageDisk(emptied, emptied)
+	}
+	s.healFaults()
+	s.holdMessagesOfType(message.CheckpointRequest)
+	s.runFor(3 * time.Second)
+	return holder, emptyMembers, source
+}
+
+func (s *scenario) repeatPaymentTrustDisk(duration time.Duration, nodes ...*node) {
+	for range duration / time.Second {
+		trustPaymentDisks(nodes...)
+		s.runFor(time.Second)
+	}
+}
+
+func TestTrustDiskGivesUpDetachedLogOrSourceThatHasStopped(t *testing.T) {
+	for _, isSourceStopped := range []bool{false, true} {
+		runScript(t, func(s *scenario) {
+			stopped, emptyMembers, source := s.detachLongestPaymentLog()
+			if s.hasSeveralHistories = true; isSourceStopped {
+				stopped = source
+			}
+			stopped.stopProcess(true)
+			s.repeatPaymentTrustDisk(25*time.Second, emptyMembers...)
 			s.requireWaitingFor(paymentGroup, "a checkpoint for")
-			source.startProcess()
-			s.releaseMessages()
-			s.requireSold(checkpointedSaleCount + 1)
-		}
+			s.repeatPaymentTrustDisk(20*time.Second, emptyMembers...)
+			requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
+		})
+	}
+}
+
+func TestTrustDiskAwaitsCheckpointOfSourceThatRestarts(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		_, emptyMembers, source := s.detachLongestPaymentLog()
+		s.repeatPaymentTrustDisk(35*time.Second, emptyMembers...)
+		source.stopProcess(false)
+		s.repeatPaymentTrustDisk(25*time.Second, emptyMembers...)
+		source.startProcess()
+		s.repeatPaymentTrustDisk(10*time.Second, emptyMembers...)
+		s.releaseMessages()
+		s.requireSold(checkpointedSaleCount + 1)
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -16,13 +18,17 @@ func (s *scenario) emptyPaymentQuorum(saleCount int) []*node {
 	s.executeCheckouts("before", saleCount)
 	s.healAndSettle()
 	emptyMembers := s.listMembers(paymentGroup)[:quorumSize]
-	for _, n := range emptyMembers {
+	s.restartOnEmptyDisks(emptyMembers)
+	return emptyMembers
+}
+
+func (s *scenario) restartOnEmptyDisks(nodes []*node) {
+	for _, n := range nodes {
 		n.stopProcess(true)
 		n.damageDisk(emptied, emptied)
 		n.startProcess()
 	}
 	s.runFor(3 * time.Second)
-	return emptyMembers
 }
 
 func trustPaymentDisks(nodes ...*node) {
@@ -185,4 +191,65 @@ func TestRepeatedTrustDiskAwaitsHolderThatStillSends(t *testing.T) {
 			s.requireSold(3)
 		})
 	}
+}
+
+// The restart discards the floor and the holders' reports.
+func TestRepeatedTrustDiskAwaitsSilentHolderAfterRestart(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		runScenario(t, func(s *scenario) {
+			emptyMembers := s.emptyPaymentQuorum(3)
+			s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, paymentGroup, pb.MsgPreVote) })
+			trustPaymentDisks(emptyMembers...)
+			s.runFor(time.Second)
+			s.holdMessages(func(m message.Message) bool {
+				return !slices.Contains(emptyMembers, s.nodes[m.From.Node]) && slices.Contains(emptyMembers, s.nodes[m.To.Node])
+			})
+			s.runFor(time.Second)
+			s.restartNodes(isReboot, emptyMembers...)
+			s.repeatPaymentTrustDisk(20*time.Second, emptyMembers...)
+			s.held = nil
+			s.releaseMessages()
+			s.requireSold(3)
+		})
+	}
+}
+
+func TestTrustDiskSkipsStoppedMemberThatNeverReported(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeCheckouts("before", 3)
+		s.healAndSettle()
+		members := s.listMembers(paymentGroup)
+		emptyMembers, stopped := members[:quorumSize], members[quorumSize]
+		s.network.intercept = func(m message.Message) bool { return hasType(m, message.RecoveryReport) && m.From.Node == stopped.id }
+		s.restartOnEmptyDisks(emptyMembers)
+		s.repeatPaymentTrustDisk(3*time.Second, emptyMembers...)
+		s.requireWaitingFor(paymentGroup, "replies from")
+		stopped.stopProcess(false)
+		s.runUntil("the verification of the trusted disks", func() bool { return !slices.ContainsFunc(emptyMembers, (*node).isRecovering) })
+		s.releaseMessages()
+		s.requireSold(3)
+	})
+}
+
+func TestTrustDiskAwaitsMemberThatReportedOnlyInFirstRound(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeCheckouts("before", 3)
+		s.healAndSettle()
+		members, firstNonces := s.listMembers(paymentGroup), map[layout.NodeID]uint64{}
+		s.network.intercept = func(m message.Message) bool {
+			messageType, reader := m.Open()
+			if messageType != message.RecoveryReport || m.From.Node != members[0].id || layout.GroupID(reader.ReadUint()) != paymentGroup {
+				return false
+			}
+			nonce := reader.ReadUint()
+			firstNonces[m.To.Node] = cmp.Or(firstNonces[m.To.Node], nonce)
+			return nonce != firstNonces[m.To.Node]
+		}
+		s.restartNodes(true, members...)
+		s.runFor(3 * time.Second)
+		s.repeatPaymentTrustDisk(40*time.Second, members[1:]...)
+		s.requireWaitingFor(paymentGroup, "replies from")
+		s.releaseMessages()
+		s.requireSold(3)
+	})
 }

@@ -140,44 +140,96 @@ func TestLatestDiskStaysOutOfUnconfirmedConsistentCopy(t *testing.T) {
 	})
 }
 
-// The copy's members restart with the first latest disk, which gets their reports before they have elected a leader.
-func TestLatestDiskJoinsLeaderlessCopyAsExpected(t *testing.T) {
+// startUnconfirmedCopy returns all nodes but one of the payment group to a copy, which that one keeps unconfirmed.
+// It returns their latest disks, and the read of a write that the copy lacks.
+func (s *scenario) startUnconfirmedCopy() (latest map[*node]diskImage, read *request) {
+	s.runFor(time.Second)
+	copies, missing := s.copyCluster(), s.listMembers(paymentGroup)[0]
+	s.hasSeveralHistories = true
+	read = s.executeUnsharedWrite(orderGroup)
+	s.runFor(time.Second)
+	missing.stopProcess(false)
+	latest = map[*node]diskImage{}
+	var restored []*node
+	for _, group := range []layout.GroupID{orderGroup, paymentGroup} {
+		for _, n := range s.listMembers(group) {
+			if n != missing {
+				restored, latest[n] = append(restored, n), n.swapDisk(copies[group].images[n], false)
+			}
+		}
+	}
+	s.restartNodes(false, restored...)
+	return latest, read
+}
+
+// returnLatestDisks restarts all members of the order and inventory groups with the latest disk of first, which gets the
+// others' reports before they have elected a leader. Then it returns the other latest disks in one stop.
+func (s *scenario) returnLatestDisks(first *node, latest map[*node]diskImage, isReboot bool) {
+	members := s.listMembers(orderGroup)
+	nodes := slices.Concat(members, s.listMembers(paymentGroup))
+	first.swapDisk(latest[first], false)
+	s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, inventoryGroup, pb.MsgPreVote) })
+	s.restartNodes(isReboot, members...)
+	s.runFor(3 * time.Second)
+	s.releaseMessages()
+	s.runFor(3 * time.Second)
+	for _, n := range nodes {
+		if image, isRestored := latest[n]; isRestored && n != first {
+			n.swapDisk(image, false)
+		}
+	}
+	s.restartNodes(false, nodes...)
+}
+
+func TestLatestDiskStaysOutOfCopyBetweenLeaders(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		runScriptOnSets(t, 1, func(s *scenario) {
+			latest, read := s.startUnconfirmedCopy()
+			s.runFor(3 * time.Second)
+			s.returnLatestDisks(s.listFollowers(inventoryGroup)[0], latest, isReboot)
+			s.runUntil("a healthy cluster", (&timeline{scenario: s}).isHealthy)
+			requireEqual("the code of "+read.String(), s.execute(read).Code, schema.OK)
+			s.executeCheckouts("after", 1)
+		})
+	}
+}
+
+// The rebooted member misses the copy's first election, and the other four must recover again without it.
+func TestCopyWithLateMemberServesAfterRestartBeforeConfirmation(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		runScriptOnSets(t, 1, func(s *scenario) {
+			copies := s.copyCluster()
+			s.executeCheckouts("lost", 1)
+			s.healAndSettle()
+			members, latePaymentNode := s.listMembers(orderGroup), s.listMembers(paymentGroup)[0]
+			lateMember := members[len(members)-1]
+			lateMember.stopProcess(true)
+			s.restoreWithoutReboot(copies...)
+			latePaymentNode.stopProcess(false)
+			s.holdMessages(func(m message.Message) bool { return hasType(m, message.BootstrapReply) && m.To.Node == lateMember.id })
+			s.runFor(3 * time.Second)
+			s.releaseMessages()
+			s.restartNodes(isReboot, members...)
+			s.runFor(3 * time.Second)
+			s.healAndSettle()
+			s.executeCheckouts("after", 1)
+		})
+	}
+}
+
+// Before the copy's first election, a latest disk has the same evidence as its fifth member after a reboot.
+func TestLatestDiskJoinsFirstElectionOfCopyAsExpected(t *testing.T) {
 	runScriptOnSets(t, 1, func(s *scenario) {
-		s.runFor(time.Second)
-		copies := s.copyCluster()
-		members, payments := s.listMembers(orderGroup), s.listMembers(paymentGroup)
-		s.hasSeveralHistories = true
-		read := s.executeUnsharedWrite(orderGroup)
-		s.runFor(time.Second)
-		payments[0].stopProcess(false) // The copy is never confirmed.
-		restored, latest := slices.Concat(members, payments[1:]), map[*node]diskImage{}
-		for _, group := range []layout.GroupID{orderGroup, paymentGroup} {
-			for _, n := range s.listMembers(group) {
-				if n != payments[0] {
-					latest[n] = n.swapDisk(copies[group].images[n], false)
-				}
-			}
-		}
-		s.restartNodes(false, restored...)
-		s.runFor(3 * time.Second)
-		first := s.listFollowers(inventoryGroup)[0]
-		first.swapDisk(latest[first], false)
-		s.holdMessages(func(m message.Message) bool { return isRaftMessage(m, inventoryGroup, pb.MsgPreVote) })
-		s.restartNodes(false, members...)
-		s.runFor(3 * time.Second)
-		s.releaseMessages()
-		s.runFor(3 * time.Second)
-		for _, n := range restored {
-			if n != first {
-				n.swapDisk(latest[n], false)
-			}
-		}
-		s.restartNodes(false, slices.Concat(members, payments)...)
+		members := s.listMembers(orderGroup)
+		first := members[len(members)-1]
+		latest, read := s.startUnconfirmedCopy()
+		s.returnLatestDisks(first, latest, false)
 		s.runFor(40 * time.Second) // Longer than every timeout of a recovery.
 		isWaiting := !(&timeline{scenario: s}).isHealthy()
 		if isWaiting {
 			s.requireWaitingFor(inventoryGroup, fmt.Sprintf("the latest disks of [%d]", first.id))
 			for _, n := range members {
+				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: orderGroup})
 				n.postEvent(message.ReplicationPort, replication.TrustDisk{Group: inventoryGroup})
 			}
 			s.runUntil("a healthy cluster", (&timeline{scenario: s}).isHealthy)

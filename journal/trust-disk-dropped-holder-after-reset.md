@@ -1,0 +1,11 @@
+# `trust-disk` gave up a running member after a TCP reset
+
+**Found by** an independent tester of [the fix for queued reports](trust-disk-dropped-queued-report.md) (a model). Resets for 1.5 s during a `trust-disk` loop lost a running holder's writes. The second release lost them too.
+
+**Cause.** The end of a connection counted as the end of the member's process.
+
+**Fix.** A reset does not end the wait for a member that has reported. The tester's script then lost nothing, in one run.
+
+**Cost.** `trust-disk` takes effect up to 30 s after the stop of a member that had reported.
+
+**Tests.** `TestRepeatedTrustDiskAwaitsSilentHolder`. `TestTrustDiskSkipsStoppedMemberThatNeverReported` bounds the cost, and was added after a mutant had survived.
