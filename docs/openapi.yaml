@@ -346,6 +346,7 @@ paths:
       operationId: maintainGroup
       tags: [admin]
       summary: Send a request of the commands backup, restore, stop-writes and resume-writes; the format is internal
+      parameters: [{name: all_groups, in: query, description: Makes the node run the pause of a backup in all groups, schema: {type: string}}]
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200": {description: OK, content: {application/octet-stream: {}}}

@@ -68,8 +68,8 @@ func TestBackupHasNoWriteWithoutThoseAcknowledgedBeforeIt(t *testing.T) {
 	}
 }
 
-// Only the command can end the pause, so the round trips of a distant one are an outage of writes.
-func TestDistantBackupFailsWritesAsExpected(t *testing.T) {
+// The delay of the command's EndPause exceeds the timeout of a write.
+func TestDistantBackupFailsNoWrite(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	createShop(t, c, 10, 1000)
@@ -80,23 +80,24 @@ func TestDistantBackupFailsWritesAsExpected(t *testing.T) {
 	cluster := openFilteredCluster(t, c, func(_ string, action *schema.Maintenance) (bool, bool) {
 		if action.Action == schema.EndPause {
 			select {
-			case <-time.After(gateway.DefaultTimeout + 2*time.Second):
+			case <-time.After(gateway.DefaultTimeout + time.Second):
 			case <-ctx.Done():
 			}
 		}
 		return false, false
 	})
+	var backupErr error
 	command.Go(func() {
 		defer cancel()
-		_, _ = cluster.Backup(ctx, t.TempDir(), new(backup.Progress))
+		_, backupErr = cluster.Backup(ctx, t.TempDir(), new(backup.Progress))
 	})
 	for i := 0; ctx.Err() == nil; i++ {
 		response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/deposits", c.Tokens.Admin[0], fmt.Sprint(i), `{"amount":1}`)
-		if response.StatusCode == http.StatusServiceUnavailable {
-			t.Logf("expected failure: a deposit during the backup got %s", body)
-			return
+		if response.StatusCode >= http.StatusMultipleChoices {
+			t.Fatalf("a deposit during the backup got %s", body)
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-	t.Fatal("no deposit failed during the backup; remove the known issue if it is fixed")
+	command.Wait()
+	c.RequireNoError(backupErr)
 }

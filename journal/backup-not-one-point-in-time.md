@@ -7,4 +7,4 @@
 - **Alternatives:** without synchronized clocks, a group cannot know that another has passed its barrier unless one of them waits for a message.
 - **Tests:** `TestBackupHasNoWriteWithoutThoseAcknowledgedBeforeIt`; `TestPauseDelaysEveryKindOfWrite` and `TestInterruptedPauseEndsAndIsNotCompleted` (sim).
 - **Cost:** writes wait for at most the 33 to 63 ms that the three steps took at 5,000 checkouts/s, or for the timeout after a failure. `backup` needs nodes of its own release.
-- **Open:** over a slow path, writes get 503. `TestDistantBackupFailsWritesAsExpected` shows it. A node could run the pause instead of the command; that was not tried.
+- Over a slow path, writes got 503 until [a node ran the pause](distant-backup-failed-writes.md).

@@ -16,6 +16,10 @@ func (e *exchange) handleMaintenance() {
 		return
 	}
 	e.IsUrgent = e.request.Operation == schema.Maintain
+	if e.query.Has("all_groups") {
+		e.runPause()
+		return
+	}
 	e.callGroup(group.ID)
 	response := e.getResponse()
 	switch {

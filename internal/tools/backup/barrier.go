@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/concurrent"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -25,17 +27,19 @@ const (
 
 // startBarrier divides the writes of all groups at one point in time.
 func (b *backupRun) startBarrier(ctx context.Context) error {
-	// A pause spans several round trips. A delay of both previous attempts is a slow path, not a single fault, and extends the timeout.
+	// A pause spans several round trips. A delay of both previous attempts is a slow cluster, not a single fault, and extends the timeout.
 	var lastDurations [2]time.Duration
 	for i := range maxPauseCount {
 		if err := b.selectEpoch(ctx); err != nil {
 			return err
 		}
 		startedAt, timeout := time.Now(), min(firstPauseTimeout<<i, maxDoubledPauseTimeout)+slices.Min(lastDurations[:])
-		if isCompleted, err := b.passBarrier(ctx, timeout); isCompleted || err != nil {
+		// The first pause is short and depends on no single node. If it fails, the cause may be this command's path.
+		isCompleted, nodeDuration, err := b.passBarrier(ctx, timeout, i > 0)
+		if isCompleted || err != nil {
 			return err
 		}
-		lastDurations[i%len(lastDurations)] = time.Since(startedAt)
+		lastDurations[i%len(lastDurations)] = cmp.Or(nodeDuration, time.Since(startedAt))
 	}
 	return fmt.Errorf("the groups did not reach a common point in %d attempts, because of leader changes or slow responses", maxPauseCount)
 }
@@ -54,8 +58,8 @@ func (b *backupRun) selectEpoch(ctx context.Context) (err error) {
 }
 
 // passBarrier reports whether no group has logged a write after its barrier until all groups had theirs. Payment groups
-// need no pause, since only order groups decide their writes.
-func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isCompleted bool, err error) {
+// need no pause, since only order groups decide their writes. nodeDuration is the result of delegatePause, if isDelegated.
+func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration, isDelegated bool) (isCompleted bool, nodeDuration time.Duration, err error) {
 	groups := b.listGroups(layout.Order, layout.Inventory)
 	runForAll := func(run func(context.Context, *layout.Group) error) error {
 		return concurrent.RunForEach(ctx, slices.Values(groups), len(groups), run)
@@ -65,7 +69,7 @@ func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isC
 		b.selectFastestMember(ctx, group)
 		return ctx.Err()
 	}); err != nil {
-		return false, err
+		return false, 0, err
 	}
 	pause := schema.Maintenance{Action: schema.StartPause, BackupID: 1 + rand.Uint64N(math.MaxUint64), Number: b.epoch, Timeout: timeout}
 	defer func() {
@@ -73,23 +77,43 @@ func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration) (isC
 			b.abortPause(ctx, groups, pause)
 		}
 	}()
+	if isDelegated { // The steps below then only read the result, or do what the node has left.
+		nodeDuration = b.delegatePause(ctx, groups[0], pause)
+	}
 	sendPause := func(ctx context.Context, group *layout.Group) (err error) {
 		state, err := b.maintain(ctx, group, pause)
 		b.states[group.ID].CompletedPauseID = state.CompletedPauseID
 		return err
 	}
 	if err := runForAll(sendPause); err != nil {
-		return false, err
+		return false, 0, err
 	}
 	err = runForAll(b.waitForBarrier)
 	pause.Action = schema.EndPause
 	if err := errors.Join(err, runForAll(sendPause)); err != nil {
-		return false, err
+		return false, 0, err
 	}
 	for _, state := range b.states {
 		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
+		for _, loss := range state.Losses { // The state is later than the barrier, and a restore refuses a loss above MaxTerm.
+			b.manifest.MaxTerm = max(b.manifest.MaxTerm, loss.To.Term)
+		}
 	}
-	return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return b.states[group.ID].CompletedPauseID != pause.BackupID }), nil
+	return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return b.states[group.ID].CompletedPauseID != pause.BackupID }), nodeDuration, nil
+}
+
+// delegatePause makes the selected member of group run pause in all groups. It returns how long that took, or 0 after a failure.
+func (b *backupRun) delegatePause(ctx context.Context, group *layout.Group, pause schema.Maintenance) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+pause.Timeout)
+	defer cancel()
+	request := newGroupRequest(group, &schema.Request{Operation: schema.Maintain, Argument: pause.Append(nil)})
+	request.query = "?all_groups=true"
+	body, err := b.sendToMember(ctx, request, b.failureCounts[group.ID].Load())
+	if err != nil {
+		return 0
+	}
+	reader := codec.NewReader(body)
+	return time.Duration(reader.ReadUint())
 }
 
 // abortPause resumes the writes of groups, also if ctx is cancelled. It ignores errors, because a pause ends at its timeout too.

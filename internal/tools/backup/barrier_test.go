@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -28,6 +29,8 @@ type slowMemberGroup struct {
 	pauseDuration time.Duration
 	// startCount and endCount are the numbers of StartPause and EndPause requests.
 	startCount, endCount int
+	// nodeDuration is the response to a delegated pause, which has no other effect. Zero makes it fail.
+	nodeDuration time.Duration
 	// onAction, if set, runs after each action and before its response.
 	onAction func(schema.Action)
 	// isSilent, if set, selects requests that get no response.
@@ -44,8 +47,16 @@ func (g *slowMemberGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
-	g.mutex.Lock()
 	action, _ := schema.DecodeMaintenance(request.Argument)
+	if r.URL.Query().Has("all_groups") {
+		response := httptest.NewRecorder()
+		if g.nodeDuration == 0 {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+		response.Body.Write(codec.AppendUint(nil, uint64(g.nodeDuration)))
+		return response.Result(), nil
+	}
+	g.mutex.Lock()
 	switch action.Action {
 	case schema.StartPause:
 		g.pausedAt, g.pauseTimeout = time.Now(), min(action.Timeout, commit.MaxPauseTimeout)
@@ -119,6 +130,18 @@ func TestPauseTimeoutIsBoundedOverFastPaths(t *testing.T) {
 	})
 }
 
+func TestSlowCommandDoesNotExtendPauseTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &slowMemberGroup{nodeDuration: time.Millisecond}
+		group.onAction = func(schema.Action) { group.state.CompletedPauseID = 0 } // As after a leader change.
+		expected := maxDoubledPauseTimeout + group.nodeDuration
+		if _, err := measurePause(t.Context(), group, "00000"); err == nil || group.pauseTimeout != expected {
+			t.Errorf("the barrier returned the error %v with the last timeout %v, expected an error and %v", err, group.pauseTimeout, expected)
+		}
+		time.Sleep(time.Minute) // The requests to the other members end.
+	})
+}
+
 func TestInterruptedBackupEndsPause(t *testing.T) {
 	for _, lastAction := range []schema.Action{schema.StartPause, schema.StartBackup} {
 		synctest.Test(t, func(t *testing.T) {
@@ -150,6 +173,19 @@ func TestInterruptedBackupEndsPauseBesideSilentMember(t *testing.T) {
 		}}
 		if duration, _ := measurePause(ctx, group, "12345"); group.endCount == 0 || duration >= group.pauseTimeout {
 			t.Errorf("got %d EndPause requests after %v, expected one before the timeout of %v", group.endCount, duration, group.pauseTimeout)
+		}
+	})
+}
+
+// FinishRestore refuses a loss above the manifest's term, so such a backup could not be restored.
+func TestMaxTermCoversLossAcceptedAfterBarrier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lossTerm = 4
+		order := new(slowMemberGroup)
+		order.state.Barrier.Boundary.Term, order.state.Losses = lossTerm-1, []schema.AcceptedLoss{{To: schema.AttemptID{Term: lossTerm}}}
+		b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: newRestoreRun(order, new(slowMemberGroup)).Cluster}
+		if err := b.startBarrier(t.Context()); err != nil || b.manifest.MaxTerm != lossTerm {
+			t.Errorf("got the error %v and MaxTerm %d, expected none and %d", err, b.manifest.MaxTerm, lossTerm)
 		}
 	})
 }

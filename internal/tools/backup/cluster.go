@@ -94,12 +94,13 @@ func (c *Cluster) call(ctx context.Context, group *layout.Group, request *schema
 type groupRequest struct {
 	group   *layout.Group
 	encoded []byte
+	query   string
 	// timeout doubles after each attempt that reaches it, so that a slow link still makes progress.
 	timeout time.Duration
 }
 
 func newGroupRequest(group *layout.Group, request *schema.Request) *groupRequest {
-	return &groupRequest{group, request.Append(nil), requestTimeout}
+	return &groupRequest{group: group, encoded: request.Append(nil), timeout: requestTimeout}
 }
 
 func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byte, error) {
@@ -129,7 +130,7 @@ func (c *Cluster) sendToMember(ctx context.Context, request *groupRequest, failu
 	if len(c.targets) > 0 {
 		node = c.targets[int(failureCount)%len(c.targets)]
 	}
-	body, err := c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance", "application/octet-stream", request.encoded)
+	body, err := c.client.SendRequest(ctx, node, http.MethodPost, "/v1/groups/"+group.Name+"/maintenance"+request.query, "application/octet-stream", request.encoded)
 	if err != nil {
 		return nil, fmt.Errorf("group %s at node %s: %w", group.Name, node.Name, err)
 	}
