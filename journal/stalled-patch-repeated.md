@@ -11,7 +11,7 @@ again, and the proxy acknowledged the next probe.
 **Wrong guess.** That this was only [the known limit of proxies](proxy-passes-abandoned-patch.md). Here the node has evidence: another patch applied while this one was stalled.
 
 **Fix.** A patch whose conflict comes 400 ms or more after its read is not repeated, and gets 503. The script passed 5 of 5 rounds with that delay.
-A stall before the first read, or a client's timeout below 400 ms, remains that known issue.
+[A later fix](patch-stalled-in-second-read.md) covers the next read. A stall before the first read, or a client's timeout below 400 ms, remains that known issue.
 
 **Test.** `TestStalledPatchIsNotRepeatedAfterConflict`.
 

@@ -9,8 +9,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// maxPatchStall is the time between a patch's read and its conflict after which it is not repeated. Its client may have
-// timed out and sent the conflicting patch, while a proxy that has lost the reset still answers probes.
+// maxPatchStall is the time from a patch's read to its conflict, or to its next read, after which it is not repeated. Its client
+// may have timed out and sent a later patch, while a proxy that has lost the reset still answers probes.
 const maxPatchStall = 400 * time.Millisecond
 
 // patchOperation is a PatchSKU in progress. It reads the SKU's version, and then writes on the condition that the version
@@ -24,6 +24,7 @@ type patchOperation struct {
 	hasClientCondition bool
 	// versionReadAt is the end of the last read.
 	versionReadAt instant
+	hasConflicted bool
 }
 
 func (g *Gateway) startPatch(submission *Submission) {
@@ -71,6 +72,11 @@ func (o *patchOperation) receiveVersion(read schema.Response) {
 		o.writePatch()
 		return
 	}
+	// Without QueueTime, concurrent patches of one SKU would count as a stall.
+	if o.hasConflicted && o.gateway.now-o.versionReadAt-availability.QueueTime >= maxPatchStall {
+		o.finish(schema.Response{Code: schema.Unavailable})
+		return
+	}
 	o.submission.suspendedPatch, o.versionReadAt = o, o.gateway.now
 	o.submission.OnVersionRead()
 }
@@ -83,6 +89,7 @@ func (o *patchOperation) writePatch() {
 		case o.submission.OnVersionRead != nil && duration >= maxPatchStall:
 			o.finish(schema.Response{Code: schema.Unavailable})
 		default:
+			o.hasConflicted = true
 			o.readVersion(schema.MinLeaseDuration + 2*duration)
 		}
 	})

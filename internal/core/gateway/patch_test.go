@@ -73,3 +73,36 @@ func TestStalledPatchIsNotRepeatedAfterConflict(t *testing.T) {
 		}
 	}
 }
+
+// The second read can return the version of a patch that the client has sent after its timeout.
+func TestPatchIsNotRepeatedAfterStalledRead(t *testing.T) {
+	for _, c := range []struct {
+		writeTime, readTime, queueTime time.Duration
+		isDropped                      bool
+	}{
+		{readTime: 300 * time.Millisecond},
+		{readTime: 450 * time.Millisecond, isDropped: true},
+		{writeTime: 250 * time.Millisecond, readTime: 250 * time.Millisecond, isDropped: true},
+		{readTime: 900 * time.Millisecond, queueTime: 800 * time.Millisecond},
+		{readTime: 900 * time.Millisecond, queueTime: 300 * time.Millisecond, isDropped: true},
+	} {
+		m, isDone, readCount := newQueueModel(), false, 0
+		request := schema.Request{Operation: schema.PatchSKU, Owner: []byte("tent"), Patch: schema.Patch{HasPrice: true}}
+		submission := &Submission{
+			Calls: []Call{{Request: request.Append(nil)}}, Timeout: DefaultTimeout, OnDone: func() { isDone = true }, OnVersionRead: func() { readCount++ },
+		}
+		respond := func(delay time.Duration, response schema.Response) {
+			m.run(baseLatency+delay, 0, 0)
+			m.responder.Respond(m.started[len(m.started)-1].caller, response)
+			m.run(baseLatency, 0, 0)
+		}
+		m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+		respond(time.Second, schema.Response{Body: new(schema.Availability).Append(nil)})
+		m.gateway.Receive(m.now, message.Message{Event: []*Submission{submission}})
+		respond(c.writeTime, schema.Response{Code: schema.PreconditionFailed})
+		respond(c.readTime, schema.Response{Body: (&schema.Availability{QueueTime: c.queueTime}).Append(nil)})
+		if code := submission.Calls[0].Response.Code; isDone != c.isDropped || (code == schema.Unavailable) != c.isDropped || (readCount == 1) != c.isDropped {
+			t.Errorf("%+v: got isDone=%v, the code %v and %d calls of OnVersionRead", c, isDone, code, readCount)
+		}
+	}
+}

@@ -22,9 +22,10 @@ const (
 )
 
 type leaseRequest struct {
-	caller     rpc.Caller
-	request    *schema.Request
-	receivedAt time.Time
+	caller  rpc.Caller
+	request *schema.Request
+	// queuedAt is the arrival of its first copy, and receivedAt that of its last.
+	queuedAt, receivedAt time.Time
 }
 
 type skuLease struct {
@@ -54,11 +55,12 @@ func (t *leaseTable) addRequest(now time.Time, caller rpc.Caller, request *schem
 		t.leases, t.bySKU[lease.sku] = append(t.leases, lease), lease
 	}
 	index := slices.IndexFunc(lease.waiters, func(w leaseRequest) bool { return bytes.Equal(w.request.Key, request.Key) })
-	switch added := (leaseRequest{caller, request, now}); {
+	switch added := (leaseRequest{caller, request, now, now}); {
 	case bytes.Equal(lease.holder, request.Key):
-		t.serveRead(caller, request)
+		t.serveRequest(now, added)
 	case index >= 0:
 		lease.waiters[index].caller.Discard()
+		added.queuedAt = lease.waiters[index].queuedAt
 		lease.waiters[index] = added
 	case lease.isPreemptible && request.Amount == 0:
 		// The holder would outdate the version that this patch's client has read.
@@ -114,7 +116,13 @@ func (t *leaseTable) grantLease(now time.Time, lease *skuLease, holder leaseRequ
 	duration := time.Duration(holder.request.Amount)
 	lease.holder, lease.expiresAt = holder.request.Key, now.Add(min(max(duration, schema.MinLeaseDuration), maxLeaseDuration))
 	lease.isPreemptible = duration == schema.MinLeaseDuration
-	t.serveRead(holder.caller, holder.request)
+	t.serveRequest(now, holder)
+}
+
+// serveRequest replaces the lease's duration in Amount by the response's QueueTime.
+func (t *leaseTable) serveRequest(now time.Time, r leaseRequest) {
+	r.request.Amount = int64(now.Sub(r.queuedAt))
+	t.serveRead(r.caller, r.request)
 }
 
 func (t *leaseTable) refuseWaiters() {

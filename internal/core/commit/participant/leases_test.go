@@ -77,3 +77,22 @@ func TestLeasesServeOnePatchOfEachSKUAtATime(t *testing.T) {
 	table.refuseWaiters()
 	expectEvents(0, strings.TrimSpace(strings.Repeat("refused ", maxLeaseWaiterCount-1)))
 }
+
+func TestLeaseReportsQueueTimeSinceFirstCopy(t *testing.T) {
+	var queueTimes []time.Duration
+	table := leaseTable{
+		serveRead: func(_ rpc.Caller, request *schema.Request) {
+			queueTimes = append(queueTimes, time.Duration(request.Amount))
+		},
+		bySKU: map[string]*skuLease{},
+	}
+	now := time.Unix(1000, 0)
+	for _, key := range []string{"a", "b", "b", "b", "b"} {
+		table.addRequest(now, rpc.Caller{}, &schema.Request{Owner: []byte("tent"), Key: []byte(key), Amount: int64(3 * time.Second / 2)})
+		table.advance(now)
+		now = now.Add(time.Second / 2)
+	}
+	if actual, expected := fmt.Sprint(queueTimes), "[0s 1s 0s]"; actual != expected {
+		t.Errorf("got the queue times %s, expected %s", actual, expected)
+	}
+}

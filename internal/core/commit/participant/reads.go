@@ -60,7 +60,7 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 		caller.Suspend() // A popular SKU waits for every coordinator, which must not delay the reads of other rows.
 		p.respondWithRow(caller, request.Owner)
 	case schema.GetAvailability:
-		p.respondWithAvailability(caller, request.Owner)
+		p.respondWithAvailability(caller, request.Owner, time.Duration(request.Amount))
 	case schema.GetCharge:
 		p.respondWithCharge(caller, request.Order)
 	case schema.ListCharges:
@@ -128,10 +128,10 @@ func (p *Participant) readStoredRow(name []byte, encode rowEncoder, done func(sc
 	}, done)
 }
 
-func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
+func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte, queueTime time.Duration) {
 	var debit, credit int64
 	encode := func(row *schema.Row, buffer []byte) []byte {
-		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit}
+		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit, QueueTime: queueTime}
 		return availability.Append(buffer)
 	}
 	switch row := p.findRow(sku); {
