@@ -12,5 +12,4 @@
 
 **Cost.** 16 KiB per order leader.
 
-**Open.** Continuous refunds of the limited SKU itself still starve the decline, as another tester (a model) showed with 10 to 50 ms between zones (`TestRefundsOfLimitedSKUStarveDeclineAsExpected`).
-Subtracting the refunded units does not help, since a count stops at the first order beyond the limit. Counting further was not tried. The retry stays, because it prevents a false decline.
+**Replaced** by [a running count](refunds-of-limited-sku-starved-decline.md), because refunds of the limited SKU itself still starved the decline.

@@ -352,12 +352,8 @@ func TestRefundsOfOtherSKUStarveNoLimitDecline(t *testing.T) {
 	})
 }
 
-func TestRefundsOfLimitedSKUStarveDeclineAsExpected(t *testing.T) {
+func TestRefundsOfLimitedSKUStarveNoLimitDecline(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		if s.sendExcessiveCartDuringRefunds(true) {
-			t.Log("the bug did not show")
-		} else {
-			t.Log("expected failure: the cart was declined only after the refunds had ended")
-		}
+		requireEqual("whether the excessive cart has an answer", s.sendExcessiveCartDuringRefunds(true), true)
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -29,18 +28,15 @@ type purchaseCache struct {
 	running   map[string]*purchaseCount
 	reserving []*purchaseCount
 	// refundCounts counts the proposed refunds by customer hash. A collision costs only a retry.
-	// skuRefundCounts does so by customer and SKU.
-	refundCounts, skuRefundCounts [4096]uint32
+	refundCounts [4096]uint32
+	// excesses has the limitExcess of each transaction, by customer hash.
+	excesses map[uint64][]*limitExcess
 	// checkoutSequences has, by customer hash, the first attempt to start after the last applied checkout. A collision costs only a retry.
 	checkoutSequences [4096]uint64
 }
 
 func (c *purchaseCache) getRefundCount(t *transaction) *uint32 {
 	return &c.refundCounts[t.ownerHash%uint64(len(c.refundCounts))]
-}
-
-func (c *purchaseCache) getSKURefundCount(t *transaction, sku []byte) *uint32 {
-	return &c.skuRefundCounts[(t.ownerHash+uint64(layout.HashSlot(sku)))%uint64(len(c.skuRefundCounts))]
 }
 
 func (c *purchaseCache) getCheckoutSequence(t *transaction) *uint64 {
@@ -62,9 +58,10 @@ func (c *purchaseCache) put(customer, sku []byte, purchases orders.Purchases) {
 func (c *purchaseCache) addCommit(t *transaction) {
 	if t.operation == schema.Refund {
 		*c.getRefundCount(t)++
-		for _, change := range t.changes[1:] {
-			*c.getSKURefundCount(t, change.Name)++
-		}
+	}
+	for _, e := range c.excesses[t.ownerHash] {
+		e.count = e.count.Add(t.countUnits(e.customer, e.sku))
+		e.hasEnded = e.hasEnded || !e.count.Exceeds(e.maxEarlierCount)
 	}
 	customer := t.changes[0].Name
 	if count := c.running[string(customer)]; count != nil {
@@ -88,11 +85,15 @@ func (c *purchaseCache) addCommit(t *transaction) {
 type purchaseLimit struct {
 	sku             []byte
 	maxEarlierCount int64
+	// count is set if the limit is exceeded, to a lower bound of the customer's purchases.
+	count orders.Count
 }
 
 // limitCheck is one purchase limit of a cart that needs the store.
 type limitCheck struct {
 	purchaseLimit
+	// countLimit is the sum beyond which the read stops.
+	countLimit int64
 	// proposedCount has the commits that are unapplied when the read starts, and laterCount those that are proposed during it.
 	proposedCount, laterCount orders.Count
 	// purchases and cost are the results of the read.
@@ -119,8 +120,13 @@ func (l *leader) listLimitChecks(t *transaction, limits []byte) (checks []limitC
 	for reader := codec.NewReader(limits); reader.HasMore(); {
 		var check limitCheck
 		check.sku, check.maxEarlierCount = commit.ReadPurchaseLimit(&reader)
+		check.countLimit = check.maxEarlierCount
+		if e := t.limitExcess; e != nil && e.hasEnded && bytes.Equal(e.sku, check.sku) {
+			check.countLimit = schema.MaxAmount // One refund can end an excess whose count has stopped just beyond the limit.
+		}
 		switch cached := l.purchases.byCustomer[string(customer)][string(check.sku)]; {
-		case cached != nil && cached.Exceeds(check.maxEarlierCount):
+		case cached != nil && cached.Exceeds(check.maxEarlierCount) && (!cached.IsLowerBound || cached.Exceeds(check.countLimit)):
+			check.count = cached.Count
 			return nil, check.purchaseLimit
 		case cached == nil || cached.IsLowerBound:
 			for earlier := range l.listProposedCommits(t.ownerHash) {
@@ -193,26 +199,49 @@ func (l *leader) checkQueuedPurchase(a *attempt, limits []byte) {
 	isInline = false
 }
 
-// limitExcess is a limit that the customer's applied orders exceed until the next refund of its SKU.
+// limitExcess is a limit that the customer's orders exceeded at an aborted attempt. addCommit keeps its count current.
 type limitExcess struct {
 	purchaseLimit
-	refundCount uint32
+	customer []byte
+	// hasEnded means that the count has not exceeded the limit after some commit since then.
+	hasEnded bool
+}
+
+func (c *purchaseCache) setExcess(t *transaction, limit purchaseLimit) {
+	if c.excesses == nil {
+		c.excesses = map[uint64][]*limitExcess{}
+	}
+	if t.limitExcess == nil {
+		t.limitExcess = new(limitExcess)
+		c.excesses[t.ownerHash] = append(c.excesses[t.ownerHash], t.limitExcess)
+	}
+	*t.limitExcess = limitExcess{purchaseLimit: limit, customer: t.changes[0].Name}
+}
+
+func (c *purchaseCache) removeExcess(t *transaction) {
+	if t.limitExcess == nil {
+		return
+	}
+	c.excesses[t.ownerHash] = slices.DeleteFunc(c.excesses[t.ownerHash], func(e *limitExcess) bool { return e == t.limitExcess })
+	if len(c.excesses[t.ownerHash]) == 0 {
+		delete(c.excesses, t.ownerHash)
+	}
+	t.limitExcess = nil
 }
 
 // abortUnprovenLimitDecline retries a cart unless its count already held at its vote, the only moment at which the limit is
 // known. The retry starts after all counted commits are applied, and holds no reservation and no other cart until then.
 func (l *leader) abortUnprovenLimitDecline(a *attempt) {
 	t := a.transaction
-	refundCount := *l.purchases.getSKURefundCount(t, a.sku)
 	if l.lastCommitByCustomer.Find(t.ownerHash, nil) == nil && *l.purchases.getCheckoutSequence(t) <= a.sequence {
 		return
 	}
-	// The earlier count suffices, so that the customer's continuous checkouts cannot starve the decline.
-	if e := t.limitExcess; e != nil && e.refundCount == refundCount && bytes.Equal(e.sku, a.sku) && a.exceededLimit.maxEarlierCount <= e.maxEarlierCount {
+	// An excess that has lasted since before the vote suffices, so that continuous checkouts and refunds cannot starve the decline.
+	if e := t.limitExcess; e != nil && !e.hasEnded && bytes.Equal(e.sku, a.sku) && a.exceededLimit.maxEarlierCount <= e.maxEarlierCount {
 		return
 	}
 	if !l.isLimitDeclineOutdated(a) {
-		t.limitExcess = &limitExcess{a.exceededLimit, refundCount}
+		l.purchases.setExcess(t, a.exceededLimit)
 	}
 	a.code = abortAttempt
 }
@@ -241,7 +270,7 @@ func (l *leader) startCount(count *purchaseCount, done func(exceeded purchaseLim
 	l.store.StartRead(func(reader state.Reader) {
 		for i := range results {
 			c := &results[i]
-			c.purchases, c.cost = l.table.NewView(reader).CountPurchases(customer, c.sku, c.proposedCount, c.maxEarlierCount)
+			c.purchases, c.cost = l.table.NewView(reader).CountPurchases(customer, c.sku, c.proposedCount, c.countLimit)
 		}
 	}, func(isComplete bool) {
 		if l.leader != l || count.isFinished {
@@ -252,7 +281,7 @@ func (l *leader) startCount(count *purchaseCount, done func(exceeded purchaseLim
 		for i := 0; i < len(results) && isComplete; i++ {
 			result := &results[i]
 			if exceeded.sku == nil && result.purchases.Exceeds(result.maxEarlierCount) {
-				exceeded = result.purchaseLimit
+				exceeded = purchaseLimit{result.sku, result.maxEarlierCount, result.purchases.Count}
 			}
 			if result.cost >= minCachedCost || count.isAwaited {
 				result.purchases.Count = result.purchases.AddCount(count.checks[i].laterCount)

@@ -159,5 +159,6 @@ func (l *leader) removeTransaction(t *transaction) {
 		l.creations = slices.DeleteFunc(l.creations, func(other *transaction) bool { return other == t })
 		return
 	}
+	l.purchases.removeExcess(t)
 	l.transactions.Remove(t.keyHash, t)
 }
