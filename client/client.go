@@ -107,8 +107,10 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("endpoint %q is not of the form http://HOST:PORT or https://HOST:PORT", endpoint)
 		}
 		port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
-		c.endpoints = append(c.endpoints, c.getNode(parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port), healthy))
-		c.endpoints[len(c.endpoints)-1].isEndpoint = true
+		n := c.getNode(parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port), healthy)
+		n.isEndpoint, c.endpoints = true, append(c.endpoints, n)
+		n.host.TrackName()
+		n.bulkHost.TrackName()
 	}
 	go c.runMonitor()
 	return c, nil

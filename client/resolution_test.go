@@ -1,10 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,5 +25,83 @@ func TestClientConnectsAfterSlowNameResolution(t *testing.T) {
 	defer c.Close()
 	if sku, err := c.GetSKU(t.Context(), "tent"); err != nil || sku.SKU != "tent" {
 		t.Fatalf("GetSKU returned %+v and the error %v", sku, err)
+	}
+}
+
+func TestClientLeavesAddressThatItsEndpointNoLongerHas(t *testing.T) {
+	t.Parallel()
+	for i, disableHTTP2 := range []bool{false, true} {
+		t.Run(fmt.Sprint("DisableHTTP2=", disableHTTP2), func(t *testing.T) {
+			t.Parallel()
+			port, released := "0", make(chan struct{})
+			var heldCount, firstConnectionCount atomic.Int64
+			for _, address := range []string{"127.0.0.1", "127.0.0.3"} {
+				listener, err := net.Listen("tcp", net.JoinHostPort(address, port))
+				if err != nil {
+					t.Fatal(err)
+				}
+				_, port, _ = net.SplitHostPort(listener.Addr().String())
+				server := &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if strings.HasSuffix(r.URL.Path, "/held") {
+						heldCount.Add(1)
+						select {
+						case <-released:
+						case <-r.Context().Done():
+						}
+					}
+					_, _ = fmt.Fprintf(w, `{"sku":%q}`, address)
+				})}
+				server.ConnState = func(_ net.Conn, state http.ConnState) {
+					if address == "127.0.0.1" {
+						firstConnectionCount.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
+					}
+				}
+				server.Protocols.SetHTTP1(true)
+				server.Protocols.SetUnencryptedHTTP2(true)
+				go func() { _ = server.Serve(listener) }()
+				defer server.Close()
+			}
+			host := slowdns.FormatHost(time.Duration(1+i) * time.Millisecond)
+			slowdns.SetAddress(host, "127.0.0.1")
+			c, err := New(Config{
+				Endpoints: []string{"http://" + net.JoinHostPort(host, port)}, Token: "token", DisableRouting: true, DisableHTTP2: disableHTTP2, AttemptTimeout: time.Hour,
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			getAddress := func(sku string) string {
+				row, err := c.GetSKU(t.Context(), sku)
+				if err != nil {
+					return err.Error()
+				}
+				return row.SKU
+			}
+			waitUntil := func(description string, condition func() bool) {
+				for start := time.Now(); !condition(); time.Sleep(10 * time.Millisecond) {
+					if time.Since(start) > time.Minute {
+						t.Fatalf("timed out before %s", description)
+					}
+				}
+			}
+			heldResult := make(chan string, 1)
+			go func() { heldResult <- getAddress("held") }()
+			waitUntil("the held request arrived", func() bool { return heldCount.Load() > 0 })
+			waitUntil("a request reached the first address", func() bool { return getAddress("tent") == "127.0.0.1" })
+
+			slowdns.SetAddress(host, "")
+			time.Sleep(6 * time.Second)
+			if address := getAddress("tent"); address != "127.0.0.1" {
+				t.Fatalf("while lookups fail, GetSKU returned %q, expected the first address", address)
+			}
+
+			slowdns.SetAddress(host, "127.0.0.3")
+			waitUntil("only the held request used the first address", func() bool { return getAddress("tent") == "127.0.0.3" && firstConnectionCount.Load() == 1 })
+			close(released)
+			if address := <-heldResult; address != "127.0.0.1" || heldCount.Load() != 1 {
+				t.Errorf("the request in progress returned %q after %d attempts, expected the first address after 1", address, heldCount.Load())
+			}
+			waitUntil("its connection closed", func() bool { return getAddress("tent") == "127.0.0.3" && firstConnectionCount.Load() == 0 })
+		})
 	}
 }

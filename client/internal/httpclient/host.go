@@ -58,6 +58,7 @@ type Host struct {
 	http1Connections []*http1Connection
 	idle             []*http1Connection
 	dialState
+	resolutionState
 	// latency covers the HTTP/1.1 responses since the last sweep. answeredAt is the time of the last sweep that found one.
 	latency    latencySum
 	answeredAt time.Duration

@@ -35,6 +35,8 @@ type http1Connection struct {
 	isWriting atomic.Bool
 	// index is that in Host.http1Connections, and is guarded by the host's mutex.
 	index int
+	// isDraining means that it takes no further exchange. The host's mutex guards it.
+	isDraining bool
 	// inspectAt lets a sweep skip the connection: it is 0 while that is idle, and otherwise the time at which its exchange can stall.
 	inspectAt atomic.Int64
 	// latency is that of the last response, and belongs to the reader.
@@ -135,6 +137,11 @@ func (c *http1Connection) takeWaiting() {
 		h.mutex.Lock()
 		h.latency.add(c.latency)
 		c.latency = latencySum{}
+		if c.isDraining {
+			h.mutex.Unlock()
+			closeSocket(c.socket) // The next read fails.
+			return
+		}
 		if len(h.waiting) == 0 {
 			h.idle = append(h.idle, c)
 			h.mutex.Unlock()

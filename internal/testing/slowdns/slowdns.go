@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -28,6 +30,11 @@ const HostWithTwoAddresses, FirstOfTwoAddresses = "0.delay.test.two.test", "127.
 func FormatHost(delay time.Duration) string {
 	return fmt.Sprintf("%d.delay.test", delay.Milliseconds())
 }
+
+var addressesByName sync.Map
+
+// SetAddress makes a result of FormatHost resolve to address instead. An empty address makes its lookups fail.
+func SetAddress(host, address string) { addressesByName.Store(host+".", strings.Fields(address)) }
 
 // connWithoutDeadline makes the delay independent of the timeout in resolv.conf.
 type connWithoutDeadline struct{ net.Conn }
@@ -52,6 +59,9 @@ func answerQuery(conn net.Conn) {
 		addresses := []string{"127.0.0.1"}
 		if question.Name.String() == HostWithTwoAddresses+"." {
 			addresses = []string{FirstOfTwoAddresses, "127.0.0.1"}
+		}
+		if stored, isSet := addressesByName.Load(question.Name.String()); isSet {
+			addresses, _ = stored.([]string)
 		}
 		for _, address := range addresses {
 			m.Answers = append(m.Answers, dnsmessage.Resource{
