@@ -130,6 +130,13 @@ func (s *replicaSet) getAllowedLatency(member int) time.Duration {
 	return s.latencyBound + s.loadAllowances[member] + latencyMargin + s.getBackoff(member)
 }
 
+// hasBlockedLog reports whether a member's log write has lasted maxAllowance longer than its iterations and the quorum's
+// disks explain. The load allowance grows with the latency, and would excuse that write for another second.
+func (s *replicaSet) hasBlockedLog(member int) bool {
+	last := &s.links[member].last
+	return last.localDelay > sequentialWriteCount*maxAllowance+last.loadAllowance+s.latencyBound+s.getBackoff(member)
+}
+
 func (s *replicaSet) getBackoff(member int) time.Duration {
 	if member == s.replacedLeader || !s.links[member].last.isLeading {
 		return 0
@@ -152,6 +159,9 @@ func (s *replicaSet) updateSuspects() {
 		}
 		s.updateLoadAllowance(member)
 		slowness, overdueTime := s.getLatency(member)-s.getAllowedLatency(member), s.getOverdueTime(member)
+		if s.hasBlockedLog(member) {
+			slowness = max(slowness, maxSlowness)
+		}
 		if backoff := s.getBackoff(member); slowness+overdueTime+backoff <= 0 {
 			s.backoff -= backoff / smoothingTicks
 		}

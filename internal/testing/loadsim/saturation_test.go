@@ -53,3 +53,16 @@ func TestSaturationDoesNotDelayReplacementOfLostMachine(t *testing.T) {
 	failover := c.Run(300 * time.Millisecond).Summarize()
 	expectSummary(t, "the failover", failover, len(failover.LeaderChanges) > 0)
 }
+
+func TestSaturatedLeaderWithBlockedLogIsReplaced(t *testing.T) {
+	t.Parallel()
+	const maxBlockedTime, replacementTime = 2 * time.Second, 900 * time.Millisecond
+	c := Start(Options{Seed: *seed, CoreCount: 1, Costs: NewSmallVMCosts()})
+	c.SetConditions(Conditions{Slowdown: 4}, c.GetLeader(0))
+	c.SetLoad(Load{Rate: 40_000, MaxAttemptCount: 2})
+	overload := c.Run(2 * time.Second).Summarize()
+	expectSummary(t, "the overload", overload, overload.P50 > AttemptTimeout/2 && len(overload.LeaderChanges) == 0)
+	c.SetConditions(Conditions{Slowdown: 4, IOPS: 0.01}, c.GetLeader(0))
+	failover := c.Run(maxBlockedTime + replacementTime).Summarize()
+	expectSummary(t, "the failover", failover, len(failover.LeaderChanges) > 0)
+}
