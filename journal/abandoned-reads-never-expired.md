@@ -11,4 +11,4 @@ The limit applies per row, and its refusal does not lower the gateway's credit. 
 
 **Tests.** `TestAbandonedReadsOfRowInDoubtExpireAndBlockNoOtherRow` (sim), `TestReadsExpireAtLeaderThatCannotCommit`.
 
-**Cost.** Reads of the row in doubt get 429 from 8,192 waiting copies on.
+**Cost.** Reads of the row in doubt get 429 from [65,536 waiting copies](stall-shed-reads-of-popular-row.md) on.

@@ -45,3 +45,44 @@ func TestAbandonedReadsOfRowInDoubtExpireAndBlockNoOtherRow(t *testing.T) {
 		requireEqual("the number of reads that the leader retains", unansweredCount, 0)
 	})
 }
+
+// readDuringStall reads a SKU in doubt for stallDuration, and then another SKU, before the decision arrives.
+func (s *scenario) readDuringStall(readCount int, stallDuration time.Duration) map[schema.Code]int {
+	const stepCount = 20
+	other := s.createFreeSKU([]byte("other"), 1, schema.NoPurchaseLimit)
+	leader := s.getLeader(orderGroup)
+	leader.setHold(coordinator.Hold{Delivery: true})
+	s.awaitOutcome(s.send(s.newCheckout("key", 1)), schema.OK)
+	s.gatewayTimeout = 5 * time.Second
+	var reads []func() schema.Response
+	for range stepCount {
+		for range readCount / stepCount {
+			reads = append(reads, s.submitAt(s.client, inventoryGroup, schema.Request{Operation: schema.GetRow, Owner: skuName}))
+		}
+		s.runFor(stallDuration / stepCount)
+	}
+	otherRead := s.submitAt(s.client, inventoryGroup, schema.Request{Operation: schema.GetRow, Owner: other})
+	requireEqual("the code of the other SKU's read", otherRead().Code, schema.OK)
+	leader.setHold(coordinator.Hold{})
+	countsByCode := map[schema.Code]int{}
+	for _, read := range reads {
+		countsByCode[read().Code]++
+	}
+	return countsByCode
+}
+
+func TestStallShedsNoReadsOfPopularRow(t *testing.T) {
+	const readCount = 20_000
+	runScript(t, func(s *scenario) {
+		requireEqual("the number of served reads", s.readDuringStall(readCount, 2*time.Second)[schema.OK], readCount)
+	})
+}
+
+func TestReadsOfRowBeyondLimitAreRefused(t *testing.T) {
+	const readCount, maxRowReadCount = 70_000, 1 << 16
+	runScript(t, func(s *scenario) {
+		countsByCode := s.readDuringStall(readCount, 500*time.Millisecond)
+		requireEqual("whether the reads beyond the limit were refused", countsByCode[schema.Overloaded] >= readCount-maxRowReadCount, true)
+		requireEqual("the number of served or refused reads", countsByCode[schema.OK]+countsByCode[schema.Overloaded], readCount)
+	})
+}

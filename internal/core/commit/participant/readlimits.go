@@ -14,8 +14,8 @@ const (
 	maxReadWait       = 6 * time.Second
 	readSweepInterval = 500 * time.Millisecond
 	// A row may have maxRowReadCount waiting reads, or minRowReadCount while the group has maxWaitingReadCount.
-	minRowReadCount, maxRowReadCount = 1 << 8, 1 << 13
-	maxWaitingReadCount              = 1 << 15
+	minRowReadCount, maxRowReadCount = 1 << 8, 1 << 16
+	maxWaitingReadCount              = 1 << 17
 )
 
 func (p *Participant) isWaitListFull(list *waitList) bool {
