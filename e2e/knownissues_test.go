@@ -107,7 +107,7 @@ func TestScenariosMissRequirementsAsExpected(t *testing.T) {
 // The controls of these scripts are regression tests of what was fixed.
 func TestControlsOfKnownIssuesPass(t *testing.T) {
 	t.Parallel()
-	for _, script := range []string{"decline_after_disconnect.py", "both_clusters_answer_move.py", "half_closed_patch_is_refused.py"} {
+	for _, script := range []string{"decline_after_disconnect.py", "both_clusters_answer_move.py"} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			if output, err := newScriptCommand(t, script, "--control").CombinedOutput(); err != nil {

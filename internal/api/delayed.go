@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"slices"
 	"time"
 
@@ -29,9 +28,6 @@ func (r *route) canStoreDecline() bool {
 
 // needsProbe does not use the Loop's time, which can predate a pause.
 func (r *pendingRequest) needsProbe() bool {
-	if r.route.method == http.MethodPatch {
-		return r.isConditionalPatchAfterFIN()
-	}
 	return r.route.canStoreDecline() && time.Since(message.GetLater(r.getWaitStart(), r.connection.confirmedAt)) > maxUnprobedAge
 }
 

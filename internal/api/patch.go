@@ -20,17 +20,6 @@ const acknowledgmentPollInterval = time.Millisecond
 type pendingPatch struct {
 	*pendingRequest
 	expiresAt time.Time
-	// isConditional means that the client has named the versions, which orders the patch instead.
-	isConditional bool
-}
-
-// isConditionalPatchAfterFIN reports whether only a probe can tell if the client of a patch with an ETag has left.
-func (r *pendingRequest) isConditionalPatchAfterFIN() bool {
-	if versions, _ := parseIfMatch(r.ifMatch); len(versions) == 0 {
-		return false
-	}
-	state, _ := rawsocket.GetTCPState(r.connection.conn.GetDescriptor())
-	return state.IsClosed
 }
 
 // startPatch is exempt from shedding, so that an operator can take a SKU off sale during the overload that it causes.
@@ -46,11 +35,7 @@ func (e *exchange) startPatch() {
 	}
 	// The request may have waited in the socket of a paused process, or behind pipelined requests.
 	c := e.connection
-	arrival := c.arrivals.getEarliest(c.session.GetState().QueuedBytes)
-	if c.hasEnded { // The session has discarded its queue, so that time can be a later request's.
-		arrival = e.earliestArrival
-	}
-	patch := pendingPatch{e.pendingRequest, arrival.Add(e.Timeout), len(versions) > 0}
+	patch := pendingPatch{e.pendingRequest, c.arrivals.getEarliest(c.session.GetState().QueuedBytes).Add(e.Timeout)}
 	if _, isAbandoned := patch.inspectSocket(); isAbandoned {
 		e.fail(render.Outcome(schema.Unavailable), "the patch was dropped, because its connection closed or its deadline passed before it started")
 		return
@@ -63,18 +48,18 @@ func (e *exchange) startPatch() {
 
 func (e *exchange) finishPatch() { e.finishRow((*render.Renderer).AppendSKU) }
 
-// inspectSocket takes the half-close of an unconditional patch for a departure: a proxy that passes on its client's FIN
-// still acknowledges a probe. It does not use the Loop's time or events, which can predate a pause.
+// inspectSocket takes a half-close for a departure too, since the FIN is the same. It does not use the Loop's time or
+// events, which can predate a pause.
 func (p pendingPatch) inspectSocket() (state rawsocket.TCPState, isAbandoned bool) {
 	if p.hasEnded(time.Now()) {
 		return state, true
 	}
 	state, err := rawsocket.GetTCPState(p.connection.conn.GetDescriptor())
-	return state, err != nil || state.IsReset || state.IsClosed && !p.isConditional
+	return state, err != nil || state.IsClosed
 }
 
 func (p pendingPatch) hasEnded(now time.Time) bool {
-	return p.IsCancelled.Load() || p.connection.isClosed || p.connection.hasEnded && !p.isConditional || !now.Before(p.expiresAt)
+	return p.IsCancelled.Load() || p.connection.isClosed || p.connection.hasEnded || !now.Before(p.expiresAt)
 }
 
 func (p pendingPatch) probeClient() {

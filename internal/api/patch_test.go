@@ -218,15 +218,16 @@ func (f *patchFixture) sendConditionalPatchWithFIN(conn net.Conn, end func() err
 	requireNoError(f.t, end())
 }
 
-func TestHalfClosedConditionalPatchIsAnswered(t *testing.T) {
+// A TCP proxy whose client has closed passes on the FIN, and still acknowledges output.
+func TestConditionalPatchIsDroppedAtUnreadFIN(t *testing.T) {
 	f := newPatchFixture(t)
-	f.backend.diverted.Store(nil)
+	f.backend.diverted.Store(nil) // The gateway would answer 404.
 	conn := f.dial()
 	f.sendConditionalPatchWithFIN(conn, func() error { return conn.SetDeadline(time.Now().Add(20 * time.Second)) })
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	requireNoError(t, err)
 	requireNoError(t, response.Body.Close())
-	expectEqual(t, "status", http.StatusNotFound, response.StatusCode)
+	expectEqual(t, "status", http.StatusServiceUnavailable, response.StatusCode)
 }
 
 func TestClosedConditionalPatchIsDropped(t *testing.T) {
