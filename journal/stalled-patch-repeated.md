@@ -16,3 +16,4 @@ again, and the proxy acknowledged the next probe.
 **Test.** `TestStalledPatchIsNotRepeatedAfterConflict`.
 
 **Cost.** Beside frequent patches of a SKU, a client with a round trip of 400 ms needs `If-Match`. Each conflict used to lengthen its lease.
+That 503 is a known issue, and `TestSlowPatchFailsAfterConflictAsExpected` is expected to fail.

@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"net/http"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/client"
+)
+
+func TestClientLacksOperatorCallsAsExpected(t *testing.T) {
+	var methodNames strings.Builder
+	for method := range reflect.TypeFor[*client.Client]().Methods() {
+		methodNames.WriteString(method.Name + " ")
+	}
+	if !strings.Contains(methodNames.String(), "GetStatus ") {
+		t.Fatalf("the methods %s lack GetStatus", &methodNames)
+	}
+	for _, subject := range []string{"TrustDisk", "Faults", "Stats", "Overview", "Metrics", "Health"} {
+		if strings.Contains(methodNames.String(), subject) {
+			t.Logf("the bug did not show for %s; remove it from the test", subject)
+		} else {
+			t.Logf("expected failure: no method's name contains %s", subject)
+		}
+	}
+}
+
+func TestFirstConnectionsExceedMaxConnectionsAsExpected(t *testing.T) {
+	const nodeCount, maxConnections = 3, 1
+	var endpoints []string
+	var connectedNodeCount atomic.Int64
+	for range nodeCount {
+		var hasConnection atomic.Bool
+		endpoints = append(endpoints, startServer(t, func(http.ResponseWriter, *http.Request) {
+			if !hasConnection.Swap(true) {
+				connectedNodeCount.Add(1)
+			}
+			<-t.Context().Done() // The unanswered requests keep their connection open.
+		}))
+	}
+	c := newClient(t, client.Config{Endpoints: endpoints, AttemptTimeout: time.Hour, DisableRouting: true, MaxConnections: maxConnections})
+	for range 100 {
+		c.Submit(&client.Submission{Request: newCheckout("key"), OnReply: func(client.Reply) {}})
+	}
+	waitForCount(t, &connectedNodeCount, maxConnections)
+	for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(time.Millisecond) {
+		if count := connectedNodeCount.Load(); count > maxConnections {
+			t.Logf("expected failure: %d nodes have a connection with MaxConnections %d", count, maxConnections)
+			return
+		}
+	}
+	t.Log("the bug did not show; remove the test if it is fixed")
+}
