@@ -14,7 +14,7 @@ writes. `backup` no longer takes the replaced row for a lost one.
 **Rejected.** Omitting the credit when the commit is applied would make every replica read the charge, and a damaged one would stop the group.
 Committing the repeated refund without a credit could restock twice.
 
-**Tests.** `TestRefundOfLostChargeCreditsNothing`, `TestRefundThatOnlyOrderGroupLostIsNotRepeated` and `TestRefundOfUndeliveredChargeIsCredited` in the simulator.
+**Tests.** `TestRefundOfLostChargeCreditsNothing`, `TestRefundThatOnlyOrderGroupLostIsNotRepeated` and `TestRefundOfUndeliveredChargeIsCredited` in the simulator. `TestRefundOfUnreadableChargeIsRetried` covers a damaged store.
 
 **Cost.** Each refund to a balance reads two more rows, and gets 503 while its charge is unreadable. An order whose refund was lost stays `committed`.
 
