@@ -7,10 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
-	"unicode"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -42,6 +40,9 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := n.copyLatestMark(string(previous), markDirectory); err != nil {
+		return fmt.Errorf("copy the mark of the last run directory to %s: %w", markDirectory, err)
+	}
 	if string(previous) == markDirectory && !isUnreadable {
 		return nil
 	}
@@ -68,6 +69,7 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 
 // finishMarkSwitch must follow the opening of the log, so that a start which fails earlier finds the previous mark again.
 func (n *node) finishMarkSwitch() error {
+	n.saveMarkLinks()
 	if err := n.saveMarkPath(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}
@@ -107,7 +109,6 @@ func inheritMarks(markDirectory string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	trimGeneration := func(name string) string { return strings.TrimRightFunc(name, unicode.IsDigit) }
 	for _, entry := range entries {
 		if path := filepath.Join(runDirectory, entry.Name()); trimGeneration(entry.Name()) == trimGeneration(name) {
 			if err := wal.RevokeMark(wal.NewOSFileSystem(path)); err != nil {

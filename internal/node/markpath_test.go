@@ -37,8 +37,8 @@ func startAndAppend(t *testing.T, dataDirectory, markDirectory string, canSaveMa
 	requireNoError(n.switchMarkDirectory(markDirectory, &options))
 	log, stored, err := wal.Open(options)
 	requireNoError(err)
-	if err := n.saveMarkPath(); (err == nil) != canSaveMarkPath {
-		t.Fatalf("saveMarkPath returned %v with canSaveMarkPath %t", err, canSaveMarkPath)
+	if err := n.finishMarkSwitch(); (err == nil) != canSaveMarkPath {
+		t.Fatalf("finishMarkSwitch returned %v with canSaveMarkPath %t", err, canSaveMarkPath)
 	}
 	entry := raftlog.Entry{Term: 1, Index: uint64(len(stored[0].Entries)) + 1}
 	appendErr = log.Append([]raftlog.Record{{Entries: []raftlog.Entry{entry}, HardState: raftlog.HardState{Term: 1, IsVerified: true}}})
@@ -85,5 +85,61 @@ func TestLogRefusesRecordsUntilMarkPathIsSaved(t *testing.T) {
 		if damage != raftlog.Undamaged || (err == nil) != canSaveMarkPath {
 			t.Errorf("Damage is %d and Append returned %v with canSaveMarkPath %t", damage, err, canSaveMarkPath)
 		}
+	}
+}
+
+// The copy is made after the first start, and returns at the last one.
+func TestRollbackWithChangeOfRunDirectoryIsDetected(t *testing.T) {
+	for _, runIndexes := range [][]int{{0, 1, 0}, {0, 1, 2}, {0, 1, 2, 0}, {0, 1, 2, 1}, {0, 1, 0, 1}, {0, 1, 0, 2}} {
+		t.Run(fmt.Sprint(runIndexes), func(t *testing.T) {
+			dataDirectory, copyDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy")
+			markDirectories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+			requireDamage := func(dataDirectory string, runIndex int, expected raftlog.Damage) {
+				t.Helper()
+				if damage, err := startAndAppend(t, dataDirectory, markDirectories[runIndex], true); damage != expected || err != nil {
+					t.Fatalf("got Damage %d and the error %v in run directory %d, expected %d and none", damage, err, runIndex, expected)
+				}
+			}
+			lastIndex := len(runIndexes) - 1
+			for i, runIndex := range runIndexes[:lastIndex] {
+				requireDamage(dataDirectory, runIndex, raftlog.Undamaged)
+				if i == 0 {
+					if err := os.CopyFS(copyDirectory, os.DirFS(dataDirectory)); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			requireDamage(copyDirectory, runIndexes[lastIndex], raftlog.RolledBack)
+		})
+	}
+}
+
+func TestMarkOfEarlierBootIsNotCopied(t *testing.T) {
+	dataDirectory, copyDirectory, runDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy"), t.TempDir()
+	for i, name := range []string{"a/boot-a-generation-0", "b/boot-a-generation-0", "a/boot-b-generation-0"} {
+		if i == 2 {
+			dataDirectory = copyDirectory
+		}
+		if damage, err := startAndAppend(t, dataDirectory, filepath.Join(runDirectory, name), true); damage != raftlog.Undamaged || err != nil {
+			t.Fatalf("got Damage %d and the error %v in %s, expected neither", damage, err, name)
+		}
+		if i == 0 {
+			if err := os.CopyFS(copyDirectory, os.DirFS(dataDirectory)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// The start that cannot save its path leaves a mark that the copy reaches.
+func TestOutdatedMarkOfRunDirectoryHidesNoRollback(t *testing.T) {
+	dataDirectory, copyDirectory, firstMarkDirectory, secondMarkDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy"), t.TempDir(), t.TempDir()
+	_, firstErr := startAndAppend(t, dataDirectory, firstMarkDirectory, true)
+	copyErr := os.CopyFS(copyDirectory, os.DirFS(dataDirectory))
+	_, _ = startAndAppend(t, dataDirectory, secondMarkDirectory, false)
+	_, secondErr := startAndAppend(t, dataDirectory, firstMarkDirectory, true)
+	damage, lastErr := startAndAppend(t, copyDirectory, secondMarkDirectory, true)
+	if err := errors.Join(firstErr, copyErr, secondErr, lastErr); damage != raftlog.RolledBack || err != nil {
+		t.Errorf("the old copy has Damage %d and the error %v, expected %d and none", damage, err, raftlog.RolledBack)
 	}
 }

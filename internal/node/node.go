@@ -65,6 +65,9 @@ type node struct {
 	router     *router
 	goroutines sync.WaitGroup
 
+	// linkedMarkDirectories get a link to markDirectory at the start.
+	markDirectory         string
+	linkedMarkDirectories []string
 	// unsavedMarkPath is the mark directory until markPathFileName has it. After the start, markPathMutex guards it.
 	unsavedMarkPath *string
 	markPathMutex   sync.Mutex

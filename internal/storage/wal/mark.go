@@ -98,6 +98,19 @@ func RevokeMark(runFiles FileSystem) error {
 	return nil
 }
 
+// CopyRevokedMark revokes the mark of source, and gives it to destination unless that has an unrevoked one that can show a loss.
+func CopyRevokedMark(source, destination FileSystem) error {
+	if err := RevokeMark(source); err != nil {
+		return err
+	}
+	revoked, revokedErr := readMark(source, earlierMarkFileName)
+	current, currentErr := readMark(destination, markFileName)
+	if err := errors.Join(revokedErr, currentErr); err != nil || revoked == nil || current != nil && !current.isProvisional {
+		return err
+	}
+	return saveMark(destination, earlierMarkFileName, *revoked)
+}
+
 // selectMark chooses the mark by which a log of lineage is judged.
 func (r *recovery) selectMark(lineage lineageID, ancestors ancestry) error {
 	selected, err := readMark(r.options.RunFiles, markFileName)
