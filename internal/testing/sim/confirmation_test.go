@@ -275,6 +275,31 @@ func TestLimitClearedBeforeCommitDeclinesNoCart(t *testing.T) {
 	}
 }
 
+// The last cart's payment vote is Contended, so its decline follows a search for its authorization.
+func TestLimitClearedBeforeCommitDeclinesNoCartWithContendedAuthorization(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.setPurchaseLimit(1)
+		s.holdMessages(isPaymentVote)
+		carts := []*request{
+			s.newCheckout("first", 1),
+			s.newCardCheckout("old price", schema.Line{SKU: skuName, Quantity: 1, UnitPrice: unitPrice + 1}),
+			s.newCardCheckout("last", availableLine),
+		}
+		for _, cart := range carts {
+			s.send(cart)
+			s.runFor(15 * time.Millisecond)
+		}
+		patch := schema.Patch{HasPurchaseLimit: true, PurchaseLimit: schema.NoPurchaseLimit}
+		s.send(s.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: skuName, Patch: patch}))
+		s.runFor(20 * time.Millisecond)
+		requireEqual("whether the first cart has an answer", carts[0].answer != nil, false)
+		s.releaseMessages()
+		for i, expected := range []schema.Code{schema.OK, schema.PriceChanged, schema.OK} {
+			s.awaitOutcome(carts[i], expected)
+		}
+	})
+}
+
 // No commit is applied before all are proposed, so a decline that waited for its cause would stop the later carts.
 func TestLimitDeclinesDelayNoLaterCart(t *testing.T) {
 	const skuCount = 20

@@ -78,8 +78,9 @@ type attempt struct {
 	// creditCount is the customer's when the vote of another attempt has declined this one.
 	creditCount  uint32
 	confirmation confirmation
-	// exceededLimit is set with schema.PurchaseLimitExceeded.
+	// exceededLimit is set with schema.PurchaseLimitExceeded, and isLimitProven once it is known to have been exceeded at the vote.
 	exceededLimit purchaseLimit
+	isLimitProven bool
 
 	// An attempt is cleared once it is proposed and all its predecessors, the earlier attempts of its customers, are cleared.
 	predecessorCount int

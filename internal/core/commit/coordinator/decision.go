@@ -61,7 +61,7 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.dependsOnEarlierOrders() && !l.checkOrderRules(a) {
 		return
 	}
-	if a.code == schema.PurchaseLimitExceeded && !t.isDecided {
+	if a.code == schema.PurchaseLimitExceeded && !a.isLimitProven {
 		l.abortUnprovenLimitDecline(a)
 	}
 	if a.needsConfirmation() && !l.confirmDecline(a) {

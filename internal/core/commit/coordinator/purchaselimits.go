@@ -234,16 +234,21 @@ func (c *purchaseCache) removeExcess(t *transaction) {
 func (l *leader) abortUnprovenLimitDecline(a *attempt) {
 	t := a.transaction
 	if l.lastCommitByCustomer.Find(t.ownerHash, nil) == nil && *l.purchases.getCheckoutSequence(t) <= a.sequence {
+		a.isLimitProven = true
 		return
 	}
 	// An excess that has lasted since before the vote suffices, so that continuous checkouts and refunds cannot starve the decline.
 	if e := t.limitExcess; e != nil && !e.hasEnded && bytes.Equal(e.sku, a.sku) && a.exceededLimit.maxEarlierCount <= e.maxEarlierCount {
+		a.isLimitProven = true
 		return
 	}
 	if !l.isLimitDeclineOutdated(a) {
 		l.purchases.setExcess(t, a.exceededLimit)
 	}
 	a.code = abortAttempt
+	if t.isDecided { // After checkAuthorization it can start no attempt, so the gateways send its requests again.
+		a.refusal = schema.Expired
+	}
 }
 
 // isLimitDeclineOutdated reports whether a refund that checkQueuedPurchase did not count may precede the decline in the log.
