@@ -36,6 +36,7 @@ var knownIssueSymptoms = map[string]string{
 	"route_needs_three_relays.py":        `^BUG: the checkout committed only after the links returned, `,
 	"old_loss_frees_authorization.py":    `^BUG: the used authorization got 201$`,
 	"proxy_crashes_at_exit.py":           `^BUG: reload \d+ ended the old process with SIGSEGV$`,
+	"proxy_misses_close.py":              `^BUG: a key has stored not_on_sale, `,
 	"audit_counts_lost_deposit.py":       `^BUG: audit lists \['accepted_loss'\]$`,
 	"half_closed_patch_is_refused.py":    `^BUG: the half-closed patches got \[503\]$`,
 	"proxy_refuses_valid_patch.py":       `^BUG: the large patch got 413, and the patch after the pause (503|200)$`,
