@@ -9,6 +9,7 @@
 **Fix.** A batch is cancelled once the contexts of all its items have ended. None of the 8 retries was then declined.
 
 **Not fixed.** A batch with one waiting item stays open, since the API cannot cancel a part of it. Cancelling it with its first item would make every shopper who leaves resend the others' checkouts.
+`TestCancelledItemOfOpenBatchIsDeclinedAsExpected` (e2e) is expected to fail.
 
 **Test.** `TestBatchEndsWithTheContextsOfAllItsItems`.
 

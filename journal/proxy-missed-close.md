@@ -7,6 +7,11 @@
 
 **Cause.** HAProxy 2.6.12 logs the close, but keeps the stream on its shared HTTP/2 connection, also to a Go `net/http` server. That it sends no reset was inferred, not captured.
 
-**Not tried.** A connection per request would make the close visible, at the cost of a handshake for each checkout. The patches' barrier would add 20 ms to each.
+| Failed attempt | Result with a paused proxy |
+|---|---|
+| `http-reuse safe` | 66 of 1,800 retries were declined, against 37 without it. |
+| HTTP/1.1 to the nodes, where a close ends the connection | None of 1,800 was. But each concurrent request then needs a handshake: with TLS at 1,000 checkouts/s on a busy machine, over 85% failed in two runs, against none with HTTP/2. |
 
-**Test.** The bug is open, as a case of [a hidden disconnect](decline-after-disconnect.md), whose script is expected to fail.
+**Not tried.** The patches' barrier would add 20 ms to each checkout.
+
+**Test.** The bug is open, as a case of [a hidden disconnect](decline-after-disconnect.md). `e2e/testdata/knownissues/proxy_misses_close.py` is expected to fail.
