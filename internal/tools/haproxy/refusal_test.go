@@ -99,6 +99,40 @@ func TestUpgradeHeaderIsIgnored(t *testing.T) {
 	expectStatus(t, conn, http.StatusOK)
 }
 
+// Over HTTP/2 without Content-Length, HAProxy does not answer the expectation itself.
+func TestRequestWithExpectIsResent(t *testing.T) {
+	for _, target := range []string{checkoutTarget, patchTarget} {
+		t.Run(target, func(t *testing.T) {
+			var count atomic.Int64
+			p := startProxy(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+				if _, _ = io.Copy(io.Discard, r.Body); r.Method == http.MethodPost && count.Add(1) == 1 {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+			})
+			method, path, _ := strings.Cut(target, " ")
+			request, err := http.NewRequestWithContext(t.Context(), method, "http://"+p.address+path, io.MultiReader(strings.NewReader("{}")))
+			requireNoError(t, err)
+			request.Header = http.Header{"Expect": {"100-continue"}, "Idempotency-Key": {"k"}, "If-Match": {`"1"`}}
+			response, err := newHTTP2Client(t).Do(request)
+			requireNoError(t, err)
+			requireNoError(t, response.Body.Close())
+			if response.StatusCode != http.StatusOK {
+				t.Errorf("got the status %d, expected 200", response.StatusCode)
+			}
+		})
+	}
+}
+
+func TestHTTP1ClientGetsContinueBeforeItsBody(t *testing.T) {
+	conn := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) {}).dial()
+	_, err := io.WriteString(conn, checkoutTarget+" HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\nExpect: 100-continue\r\n"+keyHeader+"\r\n\r\n")
+	requireNoError(t, err)
+	expectStatus(t, conn, http.StatusContinue)
+	_, err = io.WriteString(conn, "{}")
+	requireNoError(t, err)
+	expectStatus(t, conn, http.StatusOK)
+}
+
 func TestStoppedWritesSayNothingAboutEarlierCopies(t *testing.T) {
 	var count atomic.Int64
 	conn := startProxy(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
