@@ -53,7 +53,7 @@ func (r *restoreRun) sendBatch(ctx context.Context, group *layout.Group, action 
 		if err == nil {
 			return schema.DecodeGroupState(body)
 		}
-		if hasStatusCode(err, isFinalStatusCode) {
+		if r.isFinalError(request, err) {
 			return schema.GroupState{}, err
 		}
 		state, stateErr := r.maintain(ctx, group, schema.Maintenance{Action: schema.GetState})

@@ -3,6 +3,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,18 @@ func isFinalStatusCode(statusCode int) bool {
 	return statusCode < http.StatusInternalServerError && statusCode != http.StatusTooManyRequests && statusCode != http.StatusRequestTimeout
 }
 
+func isUnauthorized(statusCode int) bool { return statusCode == http.StatusUnauthorized }
+
+// isFinalError reports whether no other node would accept request. A minority may have missed a rotation of the token.
+func (c *Cluster) isFinalError(request *groupRequest, err error) bool {
+	if hasStatusCode(err, isUnauthorized) {
+		return 2*len(request.refusingIndexes) > c.countNodesPerGroup()
+	}
+	return hasStatusCode(err, isFinalStatusCode)
+}
+
+func (c *Cluster) countNodesPerGroup() int { return cmp.Or(len(c.targets), layout.ReplicaCount) }
+
 // retry calls attempt until it is done or progressTimeout has passed, and returns its last error.
 func retry(ctx context.Context, attempt func() (isDone bool, err error)) error {
 	for deadline := time.Now().Add(progressTimeout); ; {
@@ -86,7 +99,7 @@ func (c *Cluster) call(ctx context.Context, group *layout.Group, request *schema
 	pending := newGroupRequest(group, request)
 	err = retry(ctx, func() (bool, error) {
 		body, err = c.sendAttempt(ctx, pending)
-		return err == nil || hasStatusCode(err, isFinalStatusCode), err
+		return err == nil || c.isFinalError(pending, err), err
 	})
 	return body, err
 }
@@ -97,6 +110,8 @@ type groupRequest struct {
 	query   string
 	// timeout doubles after each attempt that reaches it, so that a slow link still makes progress.
 	timeout time.Duration
+	// refusingIndexes has the members or targets that have answered an attempt with 401.
+	refusingIndexes []int
 }
 
 func newGroupRequest(group *layout.Group, request *schema.Request) *groupRequest {
@@ -114,6 +129,9 @@ func (c *Cluster) sendAttempt(ctx context.Context, request *groupRequest) ([]byt
 	}
 	if errors.Is(ctx.Err(), context.Canceled) { // The member has not failed, and abortPause needs it.
 		return nil, err
+	}
+	if index := int(failureCount) % c.countNodesPerGroup(); hasStatusCode(err, isUnauthorized) && !slices.Contains(request.refusingIndexes, index) {
+		request.refusingIndexes = append(request.refusingIndexes, index)
 	}
 	// Concurrent failures at one member count once. Five of them would otherwise select it again.
 	c.failureCounts[group.ID].CompareAndSwap(failureCount, failureCount+1)

@@ -61,3 +61,30 @@ func TestCancelledRequestKeepsItsMember(t *testing.T) {
 		t.Errorf("got the error %v and %d failures, expected an error and 0", err, c.failureCounts[0].Load())
 	}
 }
+
+// refusingTransport answers 401 at the ports below its value.
+type refusingTransport byte
+
+func (refusalCount refusingTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	response := httptest.NewRecorder()
+	if r.URL.Port()[0]-'0' < byte(refusalCount) {
+		response.WriteHeader(http.StatusUnauthorized)
+	}
+	return response.Result(), nil
+}
+
+func TestRefusedTokenIsFinalOnlyAtMajority(t *testing.T) {
+	for refusalCount := range layout.ReplicaCount + 1 {
+		access := operator.AdminAccess{Config: new(config.Config)}
+		for _, port := range "01234" {
+			access.Config.Nodes = append(access.Config.Nodes, config.Node{APIAddress: "localhost:" + string(port)})
+		}
+		transport := new(http.Transport)
+		transport.RegisterProtocol("http", refusingTransport(refusalCount))
+		c := &Cluster{config: access.Config, client: access.NewClient(transport, 0), failureCounts: make([]atomic.Uint32, 1)}
+		_, err := c.call(t.Context(), &layout.Group{Members: [5]layout.NodeID{0, 1, 2, 3, 4}}, &schema.Request{Operation: schema.Maintain})
+		if expectedCount := min(refusalCount, 3); (err != nil) != (refusalCount >= 3) || int(c.failureCounts[0].Load()) != expectedCount {
+			t.Errorf("%d refusing members gave the error %v after %d failures, expected %d", refusalCount, err, c.failureCounts[0].Load(), expectedCount)
+		}
+	}
+}
