@@ -14,4 +14,8 @@ group has accepted. The search is at the decision, because a request can arrive 
 **Cost.** After such a loss, each card checkout reads the customer index and that customer's lost orders while it holds its reservations.
 
 **Remaining.** Earlier releases recorded no losses, so those that they accepted are not searched (`old_loss_frees_authorization.py`, expected to fail).
-They also made the tallies equal, so only a full scan tells such a cluster from others. Searching in every cluster was rejected without a measurement: each card checkout would read its customer's whole history.
+They also made the tallies equal, so only a full scan tells such a cluster from others.
+
+**Failed attempt.** Searching the orders of all earlier terms, in every cluster, made that script pass. But after any election, each card checkout read its customer's whole history while it held its reservations.
+With 50,000 orders it took about 65 ms instead of 5, and 100 such checkouts blocked a read of their SKU for 4.7 s instead of 4 ms.
+Limiting the search to orders of earlier releases was not tried: it needs a replicated record of the upgrade's term, also in backups, and would cost upgraded clusters the same.

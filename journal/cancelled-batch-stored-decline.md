@@ -8,8 +8,11 @@
 
 **Fix.** A batch is cancelled once the contexts of all its items have ended. None of the 8 retries was then declined.
 
-**Not fixed.** A batch with one waiting item stays open, since the API cannot cancel a part of it. Cancelling it with its first item would make every shopper who leaves resend the others' checkouts.
+**Not fixed.** A batch with one waiting item stays open, since the API cannot cancel a part of it.
 `TestCancelledItemOfOpenBatchIsDeclinedAsExpected` (e2e) is expected to fail.
+
+**Failed attempt.** Cancelling a batch with its first item makes the others retry, in batches with further shoppers who leave. It was measured at 4,000 checkouts/s, against a mock server that answers after 300 ms.
+If 1% of the shoppers left after 100 ms, the checkouts sent doubled. If 10% did, all 18,000 others missed their deadline of 2 s, against none without the change.
 
 **Test.** `TestBatchEndsWithTheContextsOfAllItsItems`.
 
