@@ -83,25 +83,37 @@ func TestKnownIssuesFailAsExpected(t *testing.T) {
 	}
 }
 
-// The cases run at the customer's rate, and therefore not in parallel with this package's other tests.
+// The cases run at the customer's rate or above, and therefore not in parallel with this package's other tests.
+// Those that confine their nodes to two cores run beside the others.
 func TestScenariosMissRequirementsAsExpected(t *testing.T) {
-	for _, selector := range []string{"slow/cpu-order", "failover/kill-zone-a", "rejoin/old-reboot"} {
-		t.Run(selector, func(t *testing.T) {
-			output, commandErr := clustertest.RunCommand(t, "scenario", selector, "--json", "--accounts=20000", "--skus=2000",
-				"--base-port", strconv.Itoa(clustertest.ReservePorts(t, 20)))
-			var results []scenario.CaseResult
-			if err := json.Unmarshal([]byte(output), &results); err != nil || len(results) != 2 {
-				t.Fatalf("expected one case and an audit, got %v, %v:\n%s", commandErr, err, output)
-			}
-			switch result, audit := results[0], results[1]; {
-			case result.Verdict == scenario.Failed || audit.Verdict != scenario.Passed:
-				t.Errorf("%v\n%s", commandErr, output)
-			case result.Verdict == scenario.Missed:
-				t.Logf("expected failure: %+v", result.Figures)
-			default:
-				t.Log("the case met its requirements")
+	for name, commands := range map[string][]string{
+		"all cores": {"slow/cpu-order", "degraded/iops-down", "rejoin/old-reboot", "failover/kill-zone-a", "failover/pause-order", "greedy/batches"},
+		"two cores": {"overload --capacity=35000", "retries --capacity=27000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, command := range commands {
+				t.Run(command, func(t *testing.T) { tolerateMissedRequirements(t, strings.Fields(command)) })
 			}
 		})
+	}
+}
+
+// tolerateMissedRequirements runs one case of a scenario, and fails unless its safety checks and its audit pass.
+func tolerateMissedRequirements(t *testing.T, arguments []string) {
+	output, commandErr := clustertest.RunCommand(t, append([]string{"scenario", "--json", "--accounts=20000", "--skus=2000",
+		"--base-port", strconv.Itoa(clustertest.ReservePorts(t, 20))}, arguments...)...)
+	var results []scenario.CaseResult
+	if err := json.Unmarshal([]byte(output), &results); err != nil || len(results) != 2 {
+		t.Fatalf("expected one case and an audit, got %v, %v:\n%s", commandErr, err, output)
+	}
+	switch result, audit := results[0], results[1]; {
+	case result.Verdict == scenario.Failed || audit.Verdict != scenario.Passed:
+		t.Errorf("%v\n%s", commandErr, output)
+	case result.Verdict == scenario.Missed:
+		t.Logf("expected failure: %s", result.FormatLine())
+	default:
+		t.Log("the case met its requirements")
 	}
 }
 
