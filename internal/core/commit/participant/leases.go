@@ -65,12 +65,28 @@ func (t *leaseTable) addRequest(now time.Time, caller rpc.Caller, request *schem
 	case lease.isPreemptible && request.Amount == 0:
 		// The holder would outdate the version that this patch's client has read.
 		t.grantLease(now, lease, added)
-	case len(lease.waiters) == maxLeaseWaiterCount:
-		t.refuse(caller, schema.Expired)
 	default:
 		lease.waiters = append(lease.waiters, added)
+		t.refuseSurplusWaiter(lease)
 	}
 	t.advanceAt = now
+}
+
+// refuseSurplusWaiter prefers the last first attempt, because a repeated read's time outside the queue counts as a stall.
+func (t *leaseTable) refuseSurplusWaiter(lease *skuLease) {
+	if len(lease.waiters) <= maxLeaseWaiterCount {
+		return
+	}
+	index := maxLeaseWaiterCount
+	if time.Duration(lease.waiters[index].request.Amount) > schema.MinLeaseDuration {
+		for i, waiter := range lease.waiters {
+			if time.Duration(waiter.request.Amount) == schema.MinLeaseDuration {
+				index = i
+			}
+		}
+	}
+	t.refuse(lease.waiters[index].caller, schema.Expired)
+	lease.waiters = slices.Delete(lease.waiters, index, index+1)
 }
 
 // releaseLease follows the schema.PatchSKU that has the lease's key.

@@ -96,3 +96,29 @@ func TestLeaseReportsQueueTimeSinceFirstCopy(t *testing.T) {
 		t.Errorf("got the queue times %s, expected %s", actual, expected)
 	}
 }
+
+// A gateway takes the time outside the queue for a stall, and drops a patch that has conflicted.
+func TestRepeatedReadDisplacesFirstAttemptFromFullQueue(t *testing.T) {
+	var lastKey string
+	refusedCount, now := 0, time.Unix(1000, 0)
+	table := leaseTable{
+		serveRead: func(_ rpc.Caller, request *schema.Request) { lastKey = string(request.Key) },
+		refuse:    func(rpc.Caller, schema.Code) { refusedCount++ },
+		bySKU:     map[string]*skuLease{},
+	}
+	newRequest := func(key string, duration time.Duration) *schema.Request {
+		return &schema.Request{Owner: []byte("tent"), Key: []byte(key), Amount: int64(duration)}
+	}
+	for i := range maxLeaseWaiterCount {
+		table.addRequest(now, rpc.Caller{}, newRequest(fmt.Sprint(i), schema.MinLeaseDuration))
+	}
+	table.addRequest(now, rpc.Caller{}, newRequest("repeated", time.Second))
+	table.addRequest(now, rpc.Caller{}, newRequest("late", schema.MinLeaseDuration))
+	for range maxLeaseWaiterCount {
+		table.advance(now)
+		table.releaseLease(now, newRequest(lastKey, 0))
+	}
+	if lastKey != "repeated" || refusedCount != 2 {
+		t.Errorf("got the last lease %q and %d refusals, expected \"repeated\" and 2", lastKey, refusedCount)
+	}
+}
