@@ -182,6 +182,7 @@ func (c *call) retryAtEndpoint(response httpclient.Response) {
 	if table := c.client.routes.Load(); table != nil && table.byName[c.group.name] == c.group {
 		c.client.routes.CompareAndSwap(table, nil)
 	}
+	c.node.trackName() // The next cluster may have the same names.
 	c.recordFailure(response, nil)
 	if c.isSentOnce || httpclient.Now() > c.deadline {
 		c.fail(nil)

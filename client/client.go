@@ -109,8 +109,7 @@ func New(config Config) (*Client, error) {
 		port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
 		n := c.getNode(parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port), healthy)
 		n.isEndpoint, c.endpoints = true, append(c.endpoints, n)
-		n.host.TrackName()
-		n.bulkHost.TrackName()
+		n.trackName()
 	}
 	go c.runMonitor()
 	return c, nil

@@ -50,6 +50,11 @@ func (n *node) setHealth(to health) { n.health.Store(int32(to)) }
 
 func (n *node) markUnready() { n.health.CompareAndSwap(int32(healthy), int32(unready)) }
 
+func (n *node) trackName() {
+	n.host.TrackName()
+	n.bulkHost.TrackName()
+}
+
 func (n *node) send(host *httpclient.Host, e *httpclient.Exchange) {
 	host.Send(e)
 	n.client.wakeMonitor()

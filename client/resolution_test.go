@@ -105,3 +105,50 @@ func TestClientLeavesAddressThatItsEndpointNoLongerHas(t *testing.T) {
 		})
 	}
 }
+
+// The routed node is no endpoint, and refuses calls as one of another cluster does.
+func TestIdleClientClosesConnectionsToOldAddresses(t *testing.T) {
+	t.Parallel()
+	var openCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Checkoutdb-Cluster") != "" {
+			w.WriteHeader(http.StatusMisdirectedRequest)
+		}
+		_, _ = io.WriteString(w, `{"sku":"tent"}`)
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		openCount.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
+	}
+	server.Start()
+	defer server.Close()
+	_, port, _ := net.SplitHostPort(server.Listener.Addr().String())
+	endpointName, nodeName := slowdns.FormatHost(3*time.Millisecond), slowdns.FormatHost(4*time.Millisecond)
+	setAddresses := func(address string) {
+		slowdns.SetAddress(endpointName, address)
+		slowdns.SetAddress(nodeName, address)
+	}
+	setAddresses("127.0.0.1")
+	c, err := New(Config{
+		Endpoints: []string{"http://" + net.JoinHostPort(endpointName, port)}, Token: "token", DisableRouting: true, DisableHTTP2: true, AttemptTimeout: time.Hour,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	group := &replicaGroup{clusterHeader: "new;routed"}
+	c.mutex.Lock()
+	group.leader.Store(c.getNode("http", net.JoinHostPort(nodeName, port), healthy))
+	c.mutex.Unlock()
+	r := request{group: group}
+	r.Method, r.Path = http.MethodGet, []byte("/v1/skus/tent")
+	if _, err := c.perform(t.Context(), &r); err != nil || openCount.Load() != 2 {
+		t.Fatalf("the call returned the error %v over %d connections, expected none and 2", err, openCount.Load())
+	}
+	time.Sleep(time.Second) // The monitor becomes idle.
+	setAddresses("127.0.0.3")
+	for start := time.Now(); openCount.Load() > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatalf("%d connections to the old address are open after a minute", openCount.Load())
+		}
+	}
+}

@@ -96,6 +96,7 @@ func (h *Host) finishDial(socket net.Conn, multiplexed *http2Connection, err err
 		h.http1Connections = append(h.http1Connections, c)
 		go c.runReader()
 	}
+	h.scheduleResolution()
 	if len(waiting) > 0 {
 		h.handoverCount.Add(1)
 		defer h.handoverCount.Add(-1)

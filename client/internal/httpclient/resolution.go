@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// resolutionInterval is how often a host in use resolves its name again.
+// resolutionInterval is how often a host with a connection resolves its name again.
 const resolutionInterval = 5 * time.Second
 
 var errAddressChanged = fmt.Errorf("%w: the host name no longer has the connection's address", ErrNotSent)
@@ -17,26 +17,27 @@ var errAddressChanged = fmt.Errorf("%w: the host name no longer has the connecti
 type resolutionState struct {
 	// trackedName is empty unless TrackName has found a name.
 	trackedName string
-	resolveAt   time.Duration
+	// isResolving is set from the scheduling of a lookup until its end.
 	isResolving bool
 }
 
-// TrackName makes sweeps end the connections to addresses that the host's name no longer has, once their exchanges have finished.
-// A busy connection would otherwise stay at the old address for ever.
+// TrackName ends the connections to addresses that the host's name no longer has, once their exchanges have finished.
+// A busy connection would otherwise stay at the old address for ever, and an idle one would take the next call there.
 func (h *Host) TrackName() {
 	name, _, _ := net.SplitHostPort(h.address)
 	if _, err := netip.ParseAddr(name); err != nil {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.trackedName = name
+		h.scheduleResolution()
 	}
 }
 
-// startResolution requires the mutex.
-func (h *Host) startResolution(now time.Duration) {
-	if h.trackedName != "" && !h.isResolving && now >= h.resolveAt && h.countConnections() > 0 {
-		h.isResolving, h.resolveAt = true, now+resolutionInterval
-		go h.drainOutdatedConnections(h.trackedName)
+// scheduleResolution requires the mutex.
+func (h *Host) scheduleResolution() {
+	if name := h.trackedName; name != "" && !h.isResolving && h.countConnections() > 0 && h.lifetime.Err() == nil {
+		h.isResolving = true
+		time.AfterFunc(resolutionInterval, func() { h.drainOutdatedConnections(name) })
 	}
 }
 
@@ -49,6 +50,7 @@ func (h *Host) drainOutdatedConnections(name string) {
 	}
 	h.mutex.Lock()
 	h.isResolving = false
+	h.scheduleResolution()
 	for _, c := range h.http1Connections {
 		c.isDraining = isOutdated(c.socket)
 	}

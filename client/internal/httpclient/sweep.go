@@ -53,7 +53,6 @@ func (h *Host) Sweep(now time.Duration) Activity {
 	s.answeredAt = h.answeredAt
 	s.activity.IsBusy = h.handoverCount.Load() > 0
 	h.sweepWaiting(&s)
-	h.startResolution(now)
 	connections := h.http2Connections
 	h.sweptConnections = append(h.sweptConnections[:0], h.http1Connections...)
 	h.mutex.Unlock()
