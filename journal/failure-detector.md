@@ -156,5 +156,5 @@ An io_uring write can outlive its process, so a segment is locked before it is r
 ## Open
 
 - With ten nodes on six cores, a restarted zone causes waits of 0.5 to 3.9 s, also when it led nothing. Its replicas replay their logs unpaced on the leaders' cores.
-  That is the probable cause; it was not confirmed by moving them to other cores.
+  [Later runs](zone-return-on-shared-cores.md) moved them to other cores.
 - Two pauses of a leader gave waits of 472 and 689 ms at 3 and 12% steal time, and two gave 213 and 227 ms after it resumed. Eight traced runs did not repeat the former.

@@ -6,7 +6,10 @@
 On a more heavily loaded host, that share fell to 0% within 15 s, with and without [the cancellation of abandoned requests](proxy-kept-abandoned-requests.md). At the nodes it was 100%.
 
 **Cause.** HAProxy allows 100 streams per connection, and the client opens eight. The proxy keeps each of the failed group's requests while its client waits, so those and their 1,600 retries/s occupy every stream.
-Other clients that wait for seconds can fill the proxy's 4,000 request slots in the same way.
+
+**HTTP/1.1 clients fill the proxy's 4,000 connections in the same way.** A model killed one of two order replica sets, and sent it 500 checkouts/s with a timeout of 30 s. The proxy held each for up to 24 s.
+From 10 s on, none of the other group's checkouts on new connections committed within 1 s, in two runs and in one of the second release. They all committed, after up to 24 s. With a timeout of 500 ms, all did within 150 ms.
+With two of the set's nodes left, the healthy share was at least 70% in one run. No further fix was tried.
 
 **Failed attempts.** The figures are the healthy share in the last 15 s of each run, on a host with a load average of 50 to 95 on 32 cores.
 
@@ -19,4 +22,4 @@ With more streams, the proxy resent about 20,000 copies/s to the failed group, a
 
 **Left to try.** A limit per group on the requests in progress, or a retry budget per group, that an ordinary failover at peak load does not reach.
 
-**Test.** `TestUnavailableGroupOccupiesStreamsAsExpected`, an expected failure.
+**Tests.** `TestUnavailableGroupOccupiesStreamsAsExpected` and `TestUnavailableGroupOccupiesConnectionsAsExpected`, both expected failures.

@@ -23,4 +23,4 @@ loss, and slower when its congestion window shrinks. Emulated losses are added t
 - **Timing beside other work.** With little steal time but most cores busy with builds and other clusters, eight cases at 15,000/s had
   a worst p99 of 158 ms to 2.9 s, also with a slow follower. Two later cases waited 10 and 12 s, with 14 and 3% steal time. The
   HTTP/1.1 load was up to ten times slower than the Go client in the same run. Whether the nodes, the generator or the machine
-  caused this was not determined.
+  caused this was not determined then; [later runs](saturation-hid-slow-leader.md) found a cause.

@@ -25,3 +25,80 @@ func TestSuddenSaturationReplacesLeaderAsExpected(t *testing.T) {
 		}
 	}
 }
+
+// The same return on separate machines is the control.
+func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
+	t.Parallel()
+	const maxWait = 150 * time.Millisecond
+	measureWait := func(sharedCoreCount int) time.Duration {
+		c := Start(Options{SharedCoreCount: sharedCoreCount})
+		c.Run(3 * time.Second) // The groups reach their preferred leaders.
+		c.SetLoad(Load{Rate: 15_000, IsUnrouted: true, MaxAttemptCount: 6})
+		c.Run(300 * time.Millisecond)
+		zone := c.SelectNodes("b")
+		c.Kill(zone...)
+		c.Run(3 * time.Second)
+		c.Restart(zone...)
+		returned := c.Run(2 * time.Second)
+		c.Run(200 * time.Millisecond)
+		return returned.Summarize(zone...).Max
+	}
+	if wait := measureWait(0); wait > maxWait {
+		t.Errorf("a wait of %v on separate machines, expected at most %v", wait, maxWait)
+	}
+	if wait := measureWait(2); wait > maxWait {
+		t.Logf("expected failure: a wait of %v on 2 shared cores", wait)
+	} else {
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+	}
+}
+
+// The elections are the expected failure. The catch-up must finish despite them.
+func TestCatchUpOverSlowLinksDeposesLeaderAsExpected(t *testing.T) {
+	t.Parallel()
+	c := Start(Options{})
+	c.Run(3 * time.Second)
+	members := c.Layout.Groups[0].ListRankedMembers()
+	c.Kill(members[1:3]...)
+	c.SetLoad(Load{Rate: 15_000, MaxAttemptCount: 1})
+	c.Run(2 * time.Second)
+	c.SetLoad(Load{})
+	c.Run(time.Second)
+	c.SetConditions(Conditions{MbitPerSecond: 10}, members[:]...)
+	c.Kill(members[3:]...)
+	c.Restart(members[1:3]...)
+	changeCount := len(c.Run(20 * time.Second).Summarize().LeaderChanges)
+	const rate = 200
+	c.SetLoad(Load{Rate: rate, MaxAttemptCount: 1})
+	if after := c.Run(2 * time.Second).Summarize(); after.CommitRate < 0.8*rate {
+		t.Errorf("expected %d commits/s after the catch-up, got %v", rate, after)
+	}
+	if changeCount > len(c.Layout.Groups) {
+		t.Logf("expected failure: %d leader changes", changeCount)
+	} else {
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+	}
+}
+
+// The same link on a leader with spare CPU is the control.
+func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
+	t.Parallel()
+	runFault := func(slowdown float64) Summary {
+		c := Start(Options{CoreCount: 1})
+		c.Run(3 * time.Second)
+		leader := c.GetLeader(0)
+		c.SetConditions(Conditions{Slowdown: slowdown}, leader)
+		c.SetLoad(Load{Rate: 15_000, MaxAttemptCount: 6})
+		c.Run(time.Second)
+		c.SetConditions(Conditions{Slowdown: slowdown, MbitPerSecond: 16.8}, leader)
+		return c.Run(3 * time.Second).Summarize()
+	}
+	if control := runFault(2); len(control.LeaderChanges) == 0 {
+		t.Errorf("expected the replacement of the unsaturated leader: %v", control)
+	}
+	if summary := runFault(6); len(summary.LeaderChanges) == 0 {
+		t.Logf("expected failure: the leader kept its groups: %v", summary)
+	} else {
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+	}
+}

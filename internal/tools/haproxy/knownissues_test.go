@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -77,4 +79,41 @@ func TestUnavailableGroupOccupiesStreamsAsExpected(t *testing.T) {
 	default:
 		t.Error(err)
 	}
+}
+
+// Each waiting HTTP/1.1 request occupies one of MaxConnectionCount connections.
+func TestUnavailableGroupOccupiesConnectionsAsExpected(t *testing.T) {
+	const connectionCount = 20
+	var paths sync.Map
+	received := make(chan struct{}, connectionCount)
+	p := startProxy(t, Options{MaxConnectionCount: connectionCount}, func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "unavailable") {
+			if _, isCopy := paths.LoadOrStore(r.URL.Path, true); !isCopy {
+				received <- struct{}{}
+			}
+			<-r.Context().Done()
+		}
+	})
+	var waiting []net.Conn
+	for i := range connectionCount {
+		waiting = append(waiting, p.dial())
+		sendRequest(t, waiting[i], fmt.Sprintf("POST /v1/customers/unavailable-%d/checkouts", i), keyHeader)
+		waitForSignal(t, received)
+	}
+	conn := p.dial()
+	sendRequest(t, conn, checkoutTarget, keyHeader)
+	requireNoError(t, conn.SetReadDeadline(time.Now().Add(2*time.Second)))
+	err := checkStatus(conn, http.StatusOK)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		requireNoError(t, err)
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+		return
+	}
+	t.Log("expected failure: a checkout of an available group was not accepted")
+	for _, abandoned := range waiting {
+		requireNoError(t, abandoned.Close())
+	}
+	conn = p.dial()
+	sendRequest(t, conn, checkoutTarget, keyHeader)
+	expectStatus(t, conn, http.StatusOK)
 }
