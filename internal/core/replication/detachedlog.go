@@ -46,9 +46,10 @@ func (g *raftGroup) getDetachedTail() detachedTail {
 }
 
 // isAwaited reports whether a recovery must wait for these entries. If no checkpoint up to maxCheckpointIndex closes the
-// gap, a damaged log is one of the tolerated ones. An intact log is not, so only trust-disk gives it up.
-func (t detachedTail) isAwaited(maxCheckpointIndex uint64, isTrusted bool) bool {
-	return t.minCheckpointIndex <= maxCheckpointIndex || t.isIntact && !isTrusted
+// gap, a damaged log is one of the tolerated ones. An intact log is not, and a silent member may have its checkpoint.
+// While its member runs, only trust-disk on that member gives it up.
+func (t detachedTail) isAwaited(maxCheckpointIndex uint64) bool {
+	return t.minCheckpointIndex <= maxCheckpointIndex || t.isIntact
 }
 
 func (g *raftGroup) detachLog(stored raftlog.GroupLog) {

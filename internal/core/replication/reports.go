@@ -164,9 +164,7 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		}
 		s.term, s.commit, s.hasLeader = max(s.term, report.term), max(s.commit, report.commit), s.hasLeader || report.isLeader
 		s.recoveryTerm = max(s.recoveryTerm, report.recoveryTerm)
-		if !g.recovery.isTrusted || member == g.self || g.mayBeRunning(member) { // A report outlives its sender.
-			maxCheckpointIndex = max(maxCheckpointIndex, min(report.commit, report.last.index))
-		}
+		maxCheckpointIndex = max(maxCheckpointIndex, min(report.commit, report.last.index))
 		s.verifiedCount += int(encodeBool(report.isVerified))
 		s.reachedMarkCount += int(encodeBool(report.hasReachedMark))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
@@ -184,8 +182,7 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		if report != nil && g.mayBeLaterThanCopy(report.pendingRestoredTerm) && report.last == s.floor && !ignored.contains(member) {
 			s.restoredMembers = append(s.restoredMembers, g.Members[member])
 		}
-		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) &&
-			report.detached.isAwaited(maxCheckpointIndex, g.recovery.isTrusted) {
+		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) && report.detached.isAwaited(maxCheckpointIndex) {
 			s.detachedMembers = append(s.detachedMembers, g.Members[member])
 		}
 		switch {
@@ -252,7 +249,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
 	hasExpired := g.set.clock.tickCount-g.recovery.startTick > maxReportWaitTicks
 	if slices.ContainsFunc(s.detachedMembers, func(node layout.NodeID) bool { return !hasExpired || g.mayBeRunning(g.FindMember(node)) }) {
-		return "a checkpoint for " + g.host.FormatNodes(s.detachedMembers)
+		return fmt.Sprintf("a checkpoint for %s, or trust-disk there, which gives up the longest log", g.host.FormatNodes(s.detachedMembers))
 	}
 	var slowMembers []layout.NodeID
 	for member, report := range g.recovery.reports {

@@ -299,31 +299,47 @@ func (s *scenario) repeatPaymentTrustDisk(duration time.Duration, nodes ...*node
 	}
 }
 
-func TestTrustDiskGivesUpDetachedLogOrSourceThatHasStopped(t *testing.T) {
-	for _, isSourceStopped := range []bool{false, true} {
-		runScript(t, func(s *scenario) {
-			stopped, emptyMembers, source := s.detachLongestPaymentLog()
-			if s.hasSeveralHistories = true; isSourceStopped {
-				stopped = source
-			}
-			stopped.stopProcess(true)
-			s.repeatPaymentTrustDisk(25*time.Second, emptyMembers...)
-			s.requireWaitingFor(paymentGroup, "a checkpoint for")
-			s.repeatPaymentTrustDisk(20*time.Second, emptyMembers...)
-			requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
-		})
-	}
+func TestTrustDiskGivesUpDetachedLogThatHasStopped(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		holder, emptyMembers, _ := s.detachLongestPaymentLog()
+		s.hasSeveralHistories = true
+		holder.stopProcess(true)
+		s.repeatPaymentTrustDisk(25*time.Second, emptyMembers...)
+		s.requireWaitingFor(paymentGroup, "a checkpoint for")
+		s.repeatPaymentTrustDisk(20*time.Second, emptyMembers...)
+		requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
+	})
+}
+
+func TestTrustDiskOnHolderGivesUpLogWhoseSourceHasStopped(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		holder, emptyMembers, source := s.detachLongestPaymentLog()
+		s.hasSeveralHistories = true
+		source.stopProcess(true)
+		s.repeatPaymentTrustDisk(45*time.Second, emptyMembers...)
+		s.requireWaitingFor(paymentGroup, "or trust-disk there")
+		s.repeatPaymentTrustDisk(20*time.Second, append([]*node{holder}, emptyMembers...)...)
+		requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
+	})
 }
 
 func TestTrustDiskAwaitsCheckpointOfSourceThatRestarts(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		_, emptyMembers, source := s.detachLongestPaymentLog()
-		s.repeatPaymentTrustDisk(35*time.Second, emptyMembers...)
-		source.stopProcess(false)
-		s.repeatPaymentTrustDisk(25*time.Second, emptyMembers...)
-		source.startProcess()
-		s.repeatPaymentTrustDisk(10*time.Second, emptyMembers...)
-		s.releaseMessages()
-		s.requireSold(checkpointedSaleCount + 1)
-	})
+	for name, restartsEmptyMembers := range map[string]bool{"a source that has reported": false, "a source that never reported": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				_, emptyMembers, source := s.detachLongestPaymentLog()
+				s.repeatPaymentTrustDisk(35*time.Second, emptyMembers...)
+				source.stopProcess(false)
+				if restartsEmptyMembers {
+					s.runFor(time.Second)
+					s.restartNodes(false, emptyMembers...)
+				}
+				s.repeatPaymentTrustDisk(45*time.Second, emptyMembers...)
+				source.startProcess()
+				s.repeatPaymentTrustDisk(10*time.Second, emptyMembers...)
+				s.releaseMessages()
+				s.requireSold(checkpointedSaleCount + 1)
+			})
+		})
+	}
 }
