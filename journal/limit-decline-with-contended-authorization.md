@@ -7,8 +7,12 @@ The last cart stored `purchase_limit_exceeded`, in 8 of 8 trials.
 
 **Cause.** The check that the count held at the vote ran only once per attempt, and took `isDecided` as the sign that it had. The search for a contended authorization sets that earlier.
 
-**Fix.** The attempt has its own flag. After such a search the transaction cannot be retried in place, so its gateways send the requests again. All 8 carts then committed.
+**Fix.** The attempt has its own flag. The transaction is then retried like any other, unless a cancellation has arrived during the search. All 8 carts committed.
 
-**Test.** `TestLimitClearedBeforeCommitDeclinesNoCartWithContendedAuthorization` (sim).
+**First version.** It made the gateways send the requests again, which discarded the earlier count. An independent tester of the fix (a model) sent 12 over-limit carts with one authorization
+beside the customer's continuous checkouts. With 50 ms between zones, their declines took up to 4.3 s instead of 0.3 s. A retry in place alone was no better, because it asked inventory
+only once it had the authorization. It now prepares both together, like a first attempt.
 
-**Cost.** Such a cart is resent after about 40 ms, for as long as its authorization is contended and its customer's checkouts are concurrent with it.
+**Tests.** `TestLimitClearedBeforeCommitDeclinesNoCartWithContendedAuthorization`, `TestContinuousCheckoutsStarveNoLimitDeclineWithContendedAuthorization` (sim).
+
+**Cost.** One more attempt, and one more search, for such a cart.

@@ -343,6 +343,27 @@ func TestContinuousCheckoutsStarveNoLimitDecline(t *testing.T) {
 	})
 }
 
+func TestContinuousCheckoutsStarveNoLimitDeclineWithContendedAuthorization(t *testing.T) {
+	const excessiveCount, cartCount = 24, 300
+	runScenario(t, func(s *scenario) {
+		other := s.createFreeSKU([]byte("other"), cartCount, schema.NoPurchaseLimit)
+		s.setPurchaseLimit(1)
+		s.awaitOutcome(s.send(s.newCheckout("first", 1)), schema.OK)
+		var excessive []*request
+		for i := range cartCount {
+			s.send(s.newCart(customerName, other))
+			for i == 10 && len(excessive) < excessiveCount {
+				excessive = append(excessive, s.send(s.newCardCheckout(fmt.Sprint("excessive", len(excessive)), availableLine)))
+			}
+			s.runFor(time.Millisecond)
+		}
+		for _, cart := range excessive {
+			requireEqual("whether the excessive cart has an answer", cart.answer != nil, true)
+			s.awaitOutcome(cart, schema.PurchaseLimitExceeded)
+		}
+	})
+}
+
 // sendExcessiveCartDuringRefunds reports whether the cart is declined while its customer keeps buying and refunding a SKU.
 func (s *scenario) sendExcessiveCartDuringRefunds(isSameSKU bool) (isAnswered bool) {
 	const orderCount, limit = 200, 1000

@@ -246,8 +246,11 @@ func (l *leader) abortUnprovenLimitDecline(a *attempt) {
 		l.purchases.setExcess(t, a.exceededLimit)
 	}
 	a.code = abortAttempt
-	if t.isDecided { // After checkAuthorization it can start no attempt, so the gateways send its requests again.
-		a.refusal = schema.Expired
+	// A finished checkAuthorization has set isDecided and refusal. A cancellation that has arrived since needs a new transaction.
+	if slices.ContainsFunc(t.waiters, func(w waiter) bool { return schema.PeekOperation(w.request) == schema.Cancel }) {
+		t.isDecided, a.refusal = true, schema.Expired
+	} else {
+		t.isDecided, a.refusal = false, schema.OK
 	}
 }
 

@@ -72,7 +72,9 @@ func (l *leader) assignStages(now time.Time, a *attempt) {
 	if len(a.legs) < 2 || (len(l.hints) == 0 && t.retryCount == 0) {
 		return
 	}
-	isContended, isSoldOut, lastStalledIndex := t.retryCount > 0, false, 0
+	// A card cart that only has to prove its excess of a purchase limit needs inventory's vote, even if its authorization is contended.
+	isLimitRetry := t.limitExcess != nil && len(t.authorization) > 0 && !t.hasYielded
+	isContended, isSoldOut, lastStalledIndex := t.retryCount > 0 && !isLimitRetry, false, 0
 	for i := 1; i < len(a.legs) && t.operation == schema.Checkout; i++ {
 		for _, change := range a.legs[i].changes {
 			hash := l.table.HashName(change.Name)
