@@ -33,17 +33,16 @@ func TestAsyncLogReportsFailedWriteOnlyToItsCaller(t *testing.T) {
 	t.Run("AIO", func(t *testing.T) { testFailedWrite(t, true) })
 }
 
-func testFailedWrite(t *testing.T, usesAIO bool) {
-	options := Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}
+// openAsyncLog appends until a write is asynchronous, and returns the last index.
+func openAsyncLog(t *testing.T, options Options, usesAIO bool) (*AsyncLog, uint64) {
 	blockingLog, _, err := Open(options)
 	requireNoError(t, err)
-	file, isDirect := blockingLog.file.(*writeThroughFile)
-	if !isDirect {
+	if _, isDirect := blockingLog.file.(*writeThroughFile); !isDirect {
 		t.Skip("the temporary directory has no direct I/O")
 	}
 	eventDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	requireNoError(t, err)
-	defer func() { _ = unix.Close(eventDescriptor) }()
+	t.Cleanup(func() { _ = unix.Close(eventDescriptor) })
 	log, err := NewAsyncLog(blockingLog, eventDescriptor, func() {})
 	requireNoError(t, err)
 	if usesAIO {
@@ -60,7 +59,22 @@ func testFailedWrite(t *testing.T, usesAIO bool) {
 			t.Fatalf("append %d returned %v, expected an asynchronous write", index, err)
 		}
 	}
+	return log, index
+}
 
+func TestAsyncLogRefusesRecordsUntilMarkPathIsSaved(t *testing.T) {
+	log, index := openAsyncLog(t, Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}, false)
+	log.log.options.SaveMarkPath = func() error { return unix.ENOSPC }
+	if _, err := appendAndWait(log, index+1); !errors.Is(err, unix.ENOSPC) {
+		t.Errorf("Append returned %v, expected the ENOSPC of SaveMarkPath", err)
+	}
+	requireNoError(t, log.Close())
+}
+
+func testFailedWrite(t *testing.T, usesAIO bool) {
+	options := Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}
+	log, index := openAsyncLog(t, options, usesAIO)
+	file := log.log.file.(*writeThroughFile)
 	readOnly, err := os.Open(file.Name())
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(unix.Dup3(int(readOnly.Fd()), int(file.Fd()), unix.O_CLOEXEC), readOnly.Close()))
