@@ -35,6 +35,7 @@ type column struct {
 	name       string
 	aliases    []string
 	isOptional bool
+	isMoney    bool
 	parse      func(*numberParser, string) (int64, error)
 }
 
@@ -52,12 +53,12 @@ func (k Kind) listColumns() []column {
 	if k == Accounts {
 		return []column{
 			{field: nameField, name: "customer_id", aliases: []string{"customer"}},
-			{field: quantityField, name: "balance", parse: (*numberParser).parseMoney},
+			{field: quantityField, name: "balance", isMoney: true, parse: (*numberParser).parseMoney},
 		}
 	}
 	return []column{
 		{field: nameField, name: "sku", aliases: []string{"variant_sku"}},
-		{field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"}, parse: (*numberParser).parseMoney},
+		{field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"}, isMoney: true, parse: (*numberParser).parseMoney},
 		{field: quantityField, name: "stock", aliases: []string{"quantity", "qty", "variant_inventory_qty", "inventory_quantity"}, parse: (*numberParser).parseCount},
 		{field: limitField, name: "purchase_limit", aliases: []string{"limit"}, isOptional: true, parse: parseLimit},
 		{field: onSaleField, name: "on_sale", isOptional: true, parse: parseOnSale},

@@ -216,3 +216,32 @@ func TestNewNameHasNoSpreadsheetArtifact(t *testing.T) {
 		importCase{input: fmt.Sprintf(format, name), expectedNames: []string{name}}.check(t)
 	}
 }
+
+func TestHeadingWithCurrencyIsNoCount(t *testing.T) {
+	for _, c := range []struct {
+		header, stockHeading string
+		// expectedStock is 5 for the first column of header, 7 for the second, and 0 if the file is refused.
+		expectedStock int64
+	}{
+		{"Stock $,Qty", "", 7}, {"Stock (€),Stock", "", 7}, {"Stock $,Notes", "", 0}, {"Stock #,Qty", "", 5},
+		{"On hand £,On hand", "On hand", 7}, {"Stock $,Qty", "Stock $", 5}, {"Limit $,Qty", "", 7},
+	} {
+		options := Options{Kind: SKUs}
+		if c.stockHeading != "" {
+			options.Headings = map[string]string{"stock": c.stockHeading}
+		}
+		file, err := Read(strings.NewReader("sku,Price $,"+c.header+"\nA,1,5,7\n"), options)
+		expected := defaultValues
+		expected[priceField], expected[quantityField] = 1, c.expectedStock
+		if err != nil {
+			if c.expectedStock != 0 || !strings.Contains(err.Error(), "lacks the columns stock") {
+				t.Errorf("%+v gave the error %v", c, err)
+			}
+		} else if file.rows[0].values != expected {
+			t.Errorf("%+v gave the values %v, expected %v", c, file.rows[0].values, expected)
+		}
+	}
+	if _, err := Read(strings.NewReader("customer,Balance $\nalice,5\n"), Options{Kind: Accounts}); err != nil {
+		t.Errorf("a balance with a currency symbol gave the error %v", err)
+	}
+}

@@ -124,6 +124,11 @@ func matchesHeading(name, heading string) bool {
 		getRatioDenominator(heading) == getRatioDenominator(name)
 }
 
+// hasCurrencySymbol reports whether heading is that of an amount of money: "Stock $" is the stock's value, not its count.
+func hasCurrencySymbol(heading string) bool {
+	return strings.ContainsFunc(heading, func(character rune) bool { return unicode.Is(unicode.Sc, character) })
+}
+
 // getRatioDenominator returns 100 if heading has a percent sign of any script or width, likewise for smaller ratios, or else 1.
 func getRatioDenominator(heading string) int {
 	switch {
@@ -146,7 +151,9 @@ func (t *table) matchHeader() error {
 	for _, c := range t.columns {
 		index := -1
 		for _, name := range c.aliases {
-			isMatch := func(heading string) bool { return matchesHeading(name, heading) }
+			isMatch := func(heading string) bool {
+				return matchesHeading(name, heading) && (c.isMoney || hasCurrencySymbol(name) || !hasCurrencySymbol(heading))
+			}
 			index = slices.IndexFunc(t.header, isMatch)
 			if index >= 0 {
 				if slices.ContainsFunc(t.header[index+1:], isMatch) {
