@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -23,6 +25,13 @@ func TestCommandsAvoidNodeWithPreviousAdminToken(t *testing.T) {
 	c.RequireNoError(c.WaitUntilReady(t.Context()))
 	if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/status", tokens.Admin[0], "", ""); response.StatusCode != http.StatusUnauthorized {
 		t.Fatalf("the first node answered the new token with %s, expected 401", body)
+	}
+	accounts := filepath.Join(t.TempDir(), "accounts.csv")
+	c.RequireNoError(os.WriteFile(accounts, []byte("customer,balance\nann,1\nbea,2\ncid,3\ndan,4\neve,5\n"), 0o600))
+	targets := "--targets=" + c.GetConfig().Nodes[0].Name + "," + c.GetConfig().Nodes[1].Name
+	for range 5 {
+		c.RequireCommand("import", "accounts", accounts, targets)
+		c.RequireCommand("explain", "ann", "key", targets)
 	}
 	for _, arguments := range [][]string{{"backup", "--out", t.TempDir()}, {"audit"}, {"stop-writes"}, {"resume-writes"}} {
 		c.RequireCommand(arguments...)

@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 
-	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/tools/audit"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
-	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 var errMismatches = errors.New("the audit found mismatches")
@@ -25,27 +22,12 @@ func (*auditCommand) Help() string {
 		"balances equal what was supplied minus the unrefunded orders. It only reads, and can run under load."
 }
 
-// Run repeats an audit that got 401 without the refusing nodes, which may have missed a rotation of the token.
 func (c *auditCommand) Run(ctx context.Context) error {
 	err := c.runAudit(ctx)
-	if apiErr, isRefusal := errors.AsType[*client.APIError](err); !isRefusal || apiErr.StatusCode != http.StatusUnauthorized {
-		return err
+	if c.Flags.excludeRefusingNodes(ctx, err) {
+		return c.runAudit(ctx)
 	}
-	admin, adminErr := operator.NewClient(c.Flags.Config)
-	if adminErr != nil {
-		return errors.Join(err, adminErr)
-	}
-	var targets []string
-	for i, node := range admin.CollectStatus(ctx).Nodes {
-		if node.Error == "" && (len(c.Flags.Targets) == 0 || c.Flags.isTarget(admin.Config.Nodes[i])) {
-			targets = append(targets, node.Name)
-		}
-	}
-	if len(targets) == 0 {
-		return err
-	}
-	c.Flags.Targets = targets
-	return c.runAudit(ctx)
+	return err
 }
 
 func (c *auditCommand) runAudit(ctx context.Context) error {

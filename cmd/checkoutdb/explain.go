@@ -29,14 +29,26 @@ type explanation struct {
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
+	e, err := c.readExplanation(ctx)
+	if c.Flags.excludeRefusingNodes(ctx, err) {
+		e, err = c.readExplanation(ctx)
+	}
+	if e == nil {
+		return err
+	}
+	return errors.Join(err, c.Flags.printResult(e))
+}
+
+// readExplanation returns a partial result with its error once it has read the key.
+func (c *explainCommand) readExplanation(ctx context.Context) (*explanation, error) {
 	store, err := c.Flags.newClient()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer store.Close()
 	e := &explanation{CustomerID: c.Customer, Key: c.Key}
 	if e.Outcome, err = store.GetKeyRecord(ctx, c.Customer, c.Key); err != nil && !errors.Is(err, client.NotFound) {
-		return fmt.Errorf("read the key: %w", err)
+		return nil, fmt.Errorf("read the key: %w", err)
 	}
 	// The outcome is printed even if the payment database is unavailable.
 	var problems []error
@@ -53,7 +65,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if e.Account, err = store.GetAccount(ctx, c.Customer); err != nil && !errors.Is(err, client.NotFound) {
 		problems = append(problems, fmt.Errorf("read the account: %w", err))
 	}
-	return errors.Join(append(problems, c.Flags.printResult(e))...)
+	return e, errors.Join(problems...)
 }
 
 // FormatText quotes all text that a shopper can supply.

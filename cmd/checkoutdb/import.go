@@ -30,6 +30,15 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
+	err = c.importFile(ctx, file)
+	if c.Flags.excludeRefusingNodes(ctx, err) {
+		fmt.Fprintln(os.Stderr, "A node refused the admin token. Starting again with the others; rows that were already written count as existing.")
+		return c.importFile(ctx, file)
+	}
+	return err
+}
+
+func (c *importCommand) importFile(ctx context.Context, file *csvimport.File) error {
 	store, err := c.Flags.newClient()
 	if err != nil {
 		return err
