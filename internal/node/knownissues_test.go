@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
@@ -28,4 +29,12 @@ func TestUnsavedGenerationPreventsStartAsExpected(t *testing.T) {
 	default:
 		t.Errorf("got the error %v, expected that of the save", err)
 	}
+}
+
+// An empty disk names no run directory, so its start leaves no link in the former one.
+func TestFormerDiskWithFormerRunDirectoryIsUndetectedAsExpected(t *testing.T) {
+	if damage := returnFormerDisk(t, false, 0); damage != raftlog.Undamaged {
+		t.Fatalf("the former disk has Damage %d; remove the known issue", damage)
+	}
+	t.Log("expected failure: the former disk counts as undamaged")
 }

@@ -40,7 +40,8 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := n.copyLatestMark(string(previous), markDirectory); err != nil {
+	isSuperseded, err := n.copyLatestMark(string(previous), markDirectory)
+	if err != nil {
 		return fmt.Errorf("copy the mark of the last run directory to %s: %w", markDirectory, err)
 	}
 	if string(previous) == markDirectory && !isUnreadable {
@@ -57,7 +58,7 @@ func (n *node) switchMarkDirectory(markDirectory string, options *wal.Options) e
 			return fmt.Errorf("invalidate the proof of the disk in the run directory: %w", err)
 		}
 	}
-	if filepath.IsAbs(string(previous)) {
+	if filepath.IsAbs(string(previous)) && !isSuperseded { // A superseded mark would hide the later one.
 		options.PreviousRunFiles = wal.NewOSFileSystem(string(previous))
 	}
 	n.unsavedMarkPath = &markDirectory

@@ -35,17 +35,30 @@ func (n *node) followMarkLinks(directory, markDirectory string) (chain []string)
 }
 
 // copyLatestMark gives markDirectory the evidence of the directory that this node used last.
-// previous is the directory that the disk names.
-func (n *node) copyLatestMark(previous, markDirectory string) error {
+// previous is the directory that the disk names. isSuperseded means that the node has since served from another directory.
+func (n *node) copyLatestMark(previous, markDirectory string) (isSuperseded bool, err error) {
 	chain := n.followMarkLinks(markDirectory, markDirectory)
 	if len(chain) == 0 {
 		chain = n.followMarkLinks(previous, markDirectory)
 	}
 	n.markDirectory, n.linkedMarkDirectories = markDirectory, append(chain, previous, markDirectory)
-	if len(chain) == 0 || chain[len(chain)-1] == markDirectory {
-		return nil
+	if len(chain) == 0 {
+		return false, nil
 	}
-	return wal.CopyRevokedMark(wal.NewOSFileSystem(chain[len(chain)-1]), wal.NewOSFileSystem(markDirectory))
+	latest := chain[len(chain)-1]
+	isSuperseded = latest != previous && wal.HasServingMark(wal.NewOSFileSystem(latest)) && hasLaterStart(latest, previous)
+	if latest == markDirectory {
+		return isSuperseded, nil
+	}
+	return isSuperseded, wal.CopyRevokedMark(wal.NewOSFileSystem(latest), wal.NewOSFileSystem(markDirectory))
+}
+
+// hasLaterStart reports whether the last start in directory followed that in other. A start on an empty disk links no
+// directory to its own, so only the links' times have that order. They can be equal if one start wrote both.
+func hasLaterStart(directory, other string) bool {
+	link, err := os.Stat(filepath.Join(directory, markLinkFileName))
+	otherLink, otherErr := os.Stat(filepath.Join(other, markLinkFileName))
+	return err == nil && otherErr == nil && !link.ModTime().Before(otherLink.ModTime())
 }
 
 // saveMarkLinks must follow the opening of the log, which may discard the mark of an earlier release.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -141,5 +142,50 @@ func TestOutdatedMarkOfRunDirectoryHidesNoRollback(t *testing.T) {
 	damage, lastErr := startAndAppend(t, copyDirectory, secondMarkDirectory, true)
 	if err := errors.Join(firstErr, copyErr, secondErr, lastErr); damage != raftlog.RolledBack || err != nil {
 		t.Errorf("the old copy has Damage %d and the error %v, expected %d and none", damage, err, raftlog.RolledBack)
+	}
+}
+
+// The node changes its disk and its run directory in one stop. Its former disk then returns.
+func TestFormerDiskAfterChangeOfRunDirectoryIsDetected(t *testing.T) {
+	for _, c := range []struct {
+		isCopy   bool
+		runIndex int
+	}{{false, 1}, {true, 0}, {true, 1}, {true, 2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			if damage := returnFormerDisk(t, c.isCopy, c.runIndex); damage != raftlog.RolledBack {
+				t.Errorf("the former disk has Damage %d, expected %d", damage, raftlog.RolledBack)
+			}
+		})
+	}
+}
+
+// returnFormerDisk serves from a disk with run directory 0, and then from an empty disk or an older copy with directory 1.
+// It returns the damage of the first disk with runIndex.
+func returnFormerDisk(t *testing.T, isCopy bool, runIndex int) raftlog.Damage {
+	t.Helper()
+	formerDirectory, laterDirectory := t.TempDir(), t.TempDir()
+	markDirectories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	_, err := startAndAppend(t, formerDirectory, markDirectories[0], true)
+	if isCopy {
+		err = errors.Join(err, os.CopyFS(laterDirectory, os.DirFS(formerDirectory)))
+	}
+	_, formerErr := startAndAppend(t, formerDirectory, markDirectories[0], true)
+	_, laterErr := startAndAppend(t, laterDirectory, markDirectories[1], true)
+	damage, lastErr := startAndAppend(t, formerDirectory, markDirectories[runIndex], true)
+	if err := errors.Join(err, formerErr, laterErr, lastErr); err != nil {
+		t.Fatal(err)
+	}
+	return damage
+}
+
+// The first run directory keeps the unrevoked mark of an abandoned disk.
+func TestLatestDiskReturnsToFormerRunDirectoryUndamaged(t *testing.T) {
+	dataDirectory, firstMarkDirectory, secondMarkDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	_, firstErr := startAndAppend(t, t.TempDir(), firstMarkDirectory, true)
+	timeErr := os.Chtimes(filepath.Join(firstMarkDirectory, markLinkFileName), time.Time{}, time.Now().Add(-time.Minute))
+	_, secondErr := startAndAppend(t, dataDirectory, secondMarkDirectory, true)
+	damage, lastErr := startAndAppend(t, dataDirectory, firstMarkDirectory, true)
+	if err := errors.Join(firstErr, timeErr, secondErr, lastErr); damage != raftlog.Undamaged || err != nil {
+		t.Errorf("the latest disk has Damage %d and the error %v, expected neither", damage, err)
 	}
 }

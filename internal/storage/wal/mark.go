@@ -98,6 +98,12 @@ func RevokeMark(runFiles FileSystem) error {
 	return nil
 }
 
+// HasServingMark reports whether runFiles has an unrevoked mark of a lineage that may have served clients.
+func HasServingMark(runFiles FileSystem) bool {
+	current, _ := readMark(runFiles, markFileName) // RevokeMark and Open report the error.
+	return current != nil && !current.isProvisional
+}
+
 // CopyRevokedMark revokes the mark of source, and gives it to destination unless that has an unrevoked one that can show a loss.
 func CopyRevokedMark(source, destination FileSystem) error {
 	if err := RevokeMark(source); err != nil {
