@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -71,6 +73,13 @@ func TestBackupHasNoWriteWithoutThoseAcknowledgedBeforeIt(t *testing.T) {
 // The delay of the command's EndPause exceeds the timeout of a write.
 func TestDistantBackupFailsNoWrite(t *testing.T) {
 	t.Parallel()
+	if failure := writeDuringDistantBackup(t, func(*schema.Maintenance) bool { return false }); failure != "" {
+		t.Fatalf("a deposit during the backup got %s", failure)
+	}
+}
+
+// writeDuringDistantBackup returns the status code and body of the first deposit that fails, or "" after a successful backup.
+func writeDuringDistantBackup(t *testing.T, isRequestLost func(*schema.Maintenance) bool) string {
 	c := clustertest.Start(t, clustertest.Options{})
 	createShop(t, c, 10, 1000)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -84,7 +93,7 @@ func TestDistantBackupFailsNoWrite(t *testing.T) {
 			case <-ctx.Done():
 			}
 		}
-		return false, false
+		return isRequestLost(action), false
 	})
 	var backupErr error
 	command.Go(func() {
@@ -94,10 +103,35 @@ func TestDistantBackupFailsNoWrite(t *testing.T) {
 	for i := 0; ctx.Err() == nil; i++ {
 		response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/deposits", c.Tokens.Admin[0], fmt.Sprint(i), `{"amount":1}`)
 		if response.StatusCode >= http.StatusMultipleChoices {
-			t.Fatalf("a deposit during the backup got %s", body)
+			return fmt.Sprintf("%d %s", response.StatusCode, body)
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
 	command.Wait()
 	c.RequireNoError(backupErr)
+	return ""
+}
+
+// No node runs the pause, so the command takes over, and the pause's timeout grows to cover its delayed EndPause.
+func TestDistantBackupWithFailedDelegationFailsWritesAsExpected(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	var firstPauseID, lastPauseID uint64
+	failure := writeDuringDistantBackup(t, func(action *schema.Maintenance) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if action.Action != schema.StartPause || action.BackupID == lastPauseID {
+			return false
+		}
+		firstPauseID, lastPauseID = cmp.Or(firstPauseID, action.BackupID), action.BackupID
+		return lastPauseID != firstPauseID // The first request of each later attempt is the delegation.
+	})
+	switch {
+	case failure == "":
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+	case strings.HasPrefix(failure, "503 "):
+		t.Logf("expected failure: a deposit during the backup got %s", failure)
+	default:
+		t.Errorf("a deposit during the backup got %s, expected 503", failure)
+	}
 }

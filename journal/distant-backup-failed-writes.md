@@ -9,3 +9,4 @@
 - **Measured** on real processes with that delay: the slowest of the deposits took 0.10 s, and none failed. Nine such backups, eight of them at 0.15 s, restored to a prefix of each client's deposits across four groups.
 - **Tests:** `TestDistantBackupFailsNoWrite` replaces an expected failure. `TestSlowCommandDoesNotExtendPauseTimeout`, `TestNodeEndsPauseOnlyAfterAllBarriers`.
 - **Cost:** one more round trip per retry. Writes still wait for a slow group, or for the command's path if the node fails in two attempts.
+- **Open:** those writes can then get 503, which `TestDistantBackupWithFailedDelegationFailsWritesAsExpected` shows. Without the command's takeover, the backup would fail instead.
