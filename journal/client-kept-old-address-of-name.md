@@ -9,13 +9,12 @@
 
 **Fix.** A connected client resolves its endpoints' names every 5 s, and those of nodes that have answered 421. A connection to an address that is not in the answer finishes its requests and closes. A failed lookup changes nothing.
 
-**First version.** It resolved only the endpoints, and only during calls. An independent tester of the fix (a model) showed that an idle client's next read then went to the old cluster.
-Connections to nodes whose names had moved stayed too, and would answer each routed call with 421.
+**First version.** It [missed idle clients and the names of nodes](idle-client-kept-old-address.md).
 
 **Rejected.** A maximum age of connections would also cover a TCP load balancer that keeps them at the old cluster. But it would repeat thousands of handshakes over HTTP/1.1, and make a failure of DNS an outage.
 
 **Remaining.** Such a balancer, and the time until the next lookup, are cases of [an endpoint that still leads to the old cluster](both-clusters-answer-during-move.md). Stopping the old nodes first avoids both.
 
-**Tests.** `TestClientLeavesAddressThatItsEndpointNoLongerHas`, `TestIdleClientClosesConnectionsToOldAddresses`.
+**Test.** `TestClientLeavesAddressThatItsEndpointNoLongerHas`.
 
 **Cost.** Up to two lookups per such name every 5 s. A name whose answers rotate through its addresses causes new connections that often.

@@ -9,3 +9,5 @@
 **Fix.** The runbook now gives `replace-node` for that change. The program is unchanged: clients are right to refuse the certificate.
 
 **Test.** None was added. The tester's control ran that procedure on real processes, with the existing disk.
+
+**Cost.** That change also rotates the node's key.

@@ -13,3 +13,5 @@
 **Limit.** If the log could still be written while `mark-path` could not, a start with the first or a third run directory found no mark, as after a reboot. That needed [another fix](header-before-mark-path-lost-mark.md).
 
 **Tests.** `TestFullDiskKeepsMarkAcrossRunDirectoryChanges`, and `TestKeptMarkDoesNotHideLossOfLaterWrites` for the removal.
+
+**Cost.** Both run directories have a mark until `mark-path` is saved.

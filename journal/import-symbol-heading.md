@@ -11,8 +11,7 @@
 The first version compared only currency symbols. An independent tester of that fix (a model) then imported prices from `Sale price %`, and with an empty `--column price=`
 from an unnamed column. Both are now refused.
 
-A later lead, reproduced in a unit test by a developer (a model): `Sale price` still matched `Sale price ％`, and the small, Arabic and per-mille signs, which Unicode classes as punctuation.
-The name and the heading must now have the same kind of ratio sign.
+That left [other percent signs](import-ratio-sign-heading.md).
 
 **Test.** `TestHeadingWithSymbolsMatchesNoOtherColumn`, `TestEmptyHeadingIsRefused`.
 

@@ -9,10 +9,8 @@ The last cart stored `purchase_limit_exceeded`, in 8 of 8 trials.
 
 **Fix.** The attempt has its own flag. The transaction is then retried like any other, unless a cancellation has arrived during the search. All 8 carts committed.
 
-**First version.** It made the gateways send the requests again, which discarded the earlier count. An independent tester of the fix (a model) sent 12 over-limit carts with one authorization
-beside the customer's continuous checkouts. With 50 ms between zones, their declines took up to 4.3 s instead of 0.3 s. A retry in place alone was no better, because it asked inventory
-only once it had the authorization. It now prepares both together, like a first attempt.
+**First version.** It [delayed the declines of carts with one authorization](limit-declines-waited-for-authorization.md).
 
-**Tests.** `TestLimitClearedBeforeCommitDeclinesNoCartWithContendedAuthorization`, `TestContinuousCheckoutsStarveNoLimitDeclineWithContendedAuthorization` (sim).
+**Test.** `TestLimitClearedBeforeCommitDeclinesNoCartWithContendedAuthorization` (sim).
 
 **Cost.** One more attempt, and one more search, for such a cart.

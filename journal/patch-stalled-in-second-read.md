@@ -15,11 +15,10 @@ that hides the departure, and set another price elsewhere. The first price retur
 | Serving a repeated read first, so that its wait is short | It would always follow a first attempt whose lease expires before its write, and conflict again. |
 | The same limit for the first read | Every patch would fail in a slow failover. Limiting it to SKUs with a recent patch would still refuse pipelined patches, whose age includes the wait for those before them. |
 
-**Regression.** The leader queues at most 32 reads, and the time outside that queue counted as a stall. An independent tester of the fix (a model) got 503 for 5 of 350 patches from 70 clients.
-A repeated read now displaces the last first attempt, whose gateway asks again.
+**Regression.** [Patches got 503 beside a full queue of leases](patch-refused-by-full-lease-queue.md).
 
 **Remaining.** A delay before the first read or in the queue of leases is [the known limit of proxies](proxy-passes-abandoned-patch.md).
 
-**Tests.** `TestPatchIsNotRepeatedAfterStalledRead`, `TestLeaseReportsQueueTimeSinceFirstCopy`, `TestRepeatedReadDisplacesFirstAttemptFromFullQueue`.
+**Tests.** `TestPatchIsNotRepeatedAfterStalledRead`, `TestLeaseReportsQueueTimeSinceFirstCopy`.
 
-**Cost.** One optional field in a response of peer protocol 6. A patch that conflicts just before a failover, or beside 32 waiting patches of its SKU that have conflicted or have an `ETag`, can get 503.
+**Cost.** One optional field in a response of peer protocol 6. A patch that conflicts just before a failover can get 503.

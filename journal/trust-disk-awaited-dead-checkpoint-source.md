@@ -12,3 +12,5 @@ and `status` named no way out.
 **Fix.** The wait stays, because no member can tell a dead source from one that reboots. `status` now asks for `trust-disk` on the member with that log, which ends the wait. The runbook's procedure, a call on every waiting member, includes that.
 
 **Test.** `TestTrustDiskOnHolderGivesUpLogWhoseSourceHasStopped`.
+
+**Cost.** The operator must make that call, which discards the member's log.

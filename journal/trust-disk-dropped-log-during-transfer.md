@@ -7,3 +7,5 @@
 **Fix.** It lasts while that member runs. The tester's script then lost nothing, in one run. That [left the wait without an end](trust-disk-awaited-dead-checkpoint-source.md) if the checkpoint's source died.
 
 **Tests.** `TestFloorCoversDetachedLog`. `TestTrustDiskGivesUpDetachedLogThatHasStopped` shows that the wait ends, and was added after a mutant had survived.
+
+**Cost.** `trust-disk` takes effect only after the transfer.
