@@ -152,3 +152,39 @@ func TestIdleClientClosesConnectionsToOldAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestConnectionOutlastsFailedQueryOfItsAddressFamily(t *testing.T) {
+	t.Parallel()
+	var closedCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"sku":"tent"}`) }))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			closedCount.Add(1)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	host := slowdns.FormatHost(5 * time.Millisecond)
+	slowdns.SetAddress(host, "127.0.0.1")
+	c, err := New(Config{
+		Endpoints: []string{strings.Replace(server.URL, "127.0.0.1", host, 1)}, Token: "token", DisableRouting: true, DisableHTTP2: true, AttemptTimeout: time.Hour,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.GetSKU(t.Context(), "tent"); err != nil {
+		t.Fatal(err)
+	}
+	slowdns.SetAddress(host, slowdns.IPv4Failure+" ::1")
+	time.Sleep(7 * time.Second)
+	if count := closedCount.Load(); count > 0 {
+		t.Fatalf("%d connections closed while the query for their address failed, expected 0", count)
+	}
+	slowdns.SetAddress(host, "::1")
+	for start := time.Now(); closedCount.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("the IPv4 connection is open although the name has only an IPv6 address")
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -41,13 +42,51 @@ func (h *Host) scheduleResolution() {
 	}
 }
 
-// drainOutdatedConnections keeps all connections if the lookup fails.
-func (h *Host) drainOutdatedConnections(name string) {
-	addresses, err := net.DefaultResolver.LookupIPAddr(h.lifetime, name)
-	isOutdated := func(socket net.Conn) bool {
-		peer, isTCP := socket.RemoteAddr().(*net.TCPAddr)
-		return err == nil && isTCP && !slices.ContainsFunc(addresses, func(address net.IPAddr) bool { return address.IP.Equal(peer.IP) })
+func getPeerAddress(socket net.Conn) netip.Addr {
+	peer, _ := socket.RemoteAddr().(*net.TCPAddr)
+	return peer.AddrPort().Addr().Unmap().WithZone("")
+}
+
+// listPeerAddresses returns each address that has a connection once.
+func (h *Host) listPeerAddresses() (addresses []netip.Addr) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, c := range h.http1Connections {
+		addresses = append(addresses, getPeerAddress(c.socket))
 	}
+	for _, c := range *h.accepting.Load() {
+		addresses = append(addresses, getPeerAddress(c.socket))
+	}
+	slices.SortFunc(addresses, netip.Addr.Compare)
+	return slices.Compact(addresses)
+}
+
+// listOutdatedAddresses omits the addresses whose lookup fails.
+func (h *Host) listOutdatedAddresses(name string) []netip.Addr {
+	current, err := net.DefaultResolver.LookupIP(h.lifetime, "ip", name)
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(h.listPeerAddresses(), func(peer netip.Addr) bool {
+		// A resolver reports no error if only one family's query fails, so an absent family needs its own lookup.
+		if !slices.ContainsFunc(current, func(address net.IP) bool { return (address.To4() != nil) == peer.Is4() }) {
+			network := "ip6"
+			if peer.Is4() {
+				network = "ip4"
+			}
+			addresses, err := net.DefaultResolver.LookupIP(h.lifetime, network, name)
+			if dnsError, isDNSError := errors.AsType[*net.DNSError](err); isDNSError && !dnsError.IsNotFound {
+				return true
+			}
+			current = append(current, addresses...)
+		}
+		return slices.ContainsFunc(current, net.IP(peer.AsSlice()).Equal)
+	})
+}
+
+func (h *Host) drainOutdatedConnections(name string) {
+	outdated := h.listOutdatedAddresses(name)
+	isOutdated := func(socket net.Conn) bool { return slices.Contains(outdated, getPeerAddress(socket)) }
 	h.mutex.Lock()
 	h.isResolving = false
 	h.scheduleResolution()

@@ -33,8 +33,11 @@ func FormatHost(delay time.Duration) string {
 
 var addressesByName sync.Map
 
-// SetAddress makes a result of FormatHost resolve to address instead. An empty address makes its lookups fail.
-func SetAddress(host, address string) { addressesByName.Store(host+".", strings.Fields(address)) }
+// IPv4Failure, as an address, makes the queries for A records get SERVFAIL.
+const IPv4Failure = "SERVFAIL"
+
+// SetAddress makes a result of FormatHost resolve to the space-separated addresses instead. Without any, its lookups fail.
+func SetAddress(host, addresses string) { addressesByName.Store(host+".", strings.Fields(addresses)) }
 
 // connWithoutDeadline makes the delay independent of the timeout in resolv.conf.
 type connWithoutDeadline struct{ net.Conn }
@@ -54,8 +57,11 @@ func answerQuery(conn net.Conn) {
 	m.Response, m.Authoritative = true, true
 	if _, err := fmt.Sscanf(question.Name.String(), "%d.delay.test.", &milliseconds); err != nil {
 		m.RCode = dnsmessage.RCodeNameError
-	} else if question.Type == dnsmessage.TypeA {
-		time.Sleep(time.Duration(milliseconds) * time.Millisecond)
+	} else {
+		isIPv4 := question.Type == dnsmessage.TypeA
+		if isIPv4 {
+			time.Sleep(time.Duration(milliseconds) * time.Millisecond)
+		}
 		addresses := []string{"127.0.0.1"}
 		if question.Name.String() == HostWithTwoAddresses+"." {
 			addresses = []string{FirstOfTwoAddresses, "127.0.0.1"}
@@ -64,10 +70,15 @@ func answerQuery(conn net.Conn) {
 			addresses, _ = stored.([]string)
 		}
 		for _, address := range addresses {
-			m.Answers = append(m.Answers, dnsmessage.Resource{
-				Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
-				Body:   &dnsmessage.AResource{A: netip.MustParseAddr(address).As4()},
-			})
+			header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+			switch parsed, _ := netip.ParseAddr(address); {
+			case isIPv4 && address == IPv4Failure:
+				m.RCode = dnsmessage.RCodeServerFailure
+			case isIPv4 && parsed.Is4():
+				m.Answers = append(m.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: parsed.As4()}})
+			case question.Type == dnsmessage.TypeAAAA && parsed.Is6():
+				m.Answers = append(m.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AAAAResource{AAAA: parsed.As16()}})
+			}
 		}
 	}
 	if answer, err := m.Pack(); err == nil {
