@@ -13,7 +13,7 @@
 
 **Rejected.** A maximum age of connections would also cover a TCP load balancer that keeps them at the old cluster. But it would repeat thousands of handshakes over HTTP/1.1, and make a failure of DNS an outage.
 
-**Remaining.** Such a balancer, and the time until the next lookup, are cases of [an endpoint that still leads to the old cluster](both-clusters-answer-during-move.md). Stopping the old nodes first avoids both.
+**Remaining.** Such a balancer, and the time until the next lookup, are cases of [an endpoint that still leads to the old cluster](both-clusters-answer-during-move.md). Stopping the old nodes first avoids both. `TestOpenConnectionReadsOldClusterAsExpected` shows the first.
 
 **Test.** `TestClientLeavesAddressThatItsEndpointNoLongerHas`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The proxy deletes the header once it has the body. The tester's five checkouts then got 201.
 
-**Remaining.** HAProxy sends such a request no 100 before its body, so a client that waits without a timeout gets 408, which stores nothing. No rule runs that early.
+**Remaining.** HAProxy sends such a request no 100 before its body, so a client that waits without a timeout gets 408, which stores nothing. No rule runs that early. `TestRequestWithoutLengthGetsNoContinueAsExpected` shows it.
 
 **Tests.** `TestRequestWithExpectIsResent`, whose `PATCH` failed without the fix, and `TestHTTP1ClientGetsContinueBeforeItsBody`.
 

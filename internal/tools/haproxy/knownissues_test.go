@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -116,4 +117,26 @@ func TestUnavailableGroupOccupiesConnectionsAsExpected(t *testing.T) {
 	conn = p.dial()
 	sendRequest(t, conn, checkoutTarget, keyHeader)
 	expectStatus(t, conn, http.StatusOK)
+}
+
+// A node sends such a client the 100 at once.
+func TestRequestWithoutLengthGetsNoContinueAsExpected(t *testing.T) {
+	p := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) {})
+	client := newHTTP2Client(t)
+	client.Transport.(*http.Transport).ExpectContinueTimeout = time.Hour
+	method, path, _ := strings.Cut(checkoutTarget, " ")
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+p.address+path, io.MultiReader(strings.NewReader("{}")))
+	requireNoError(t, err)
+	request.Header = http.Header{"Expect": {"100-continue"}, "Idempotency-Key": {"k"}}
+	response, err := client.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusRequestTimeout:
+		t.Log("expected failure: got 408 instead of 100")
+	case http.StatusOK:
+		t.Log("the bug did not show; remove the known issue if it is fixed")
+	default:
+		t.Errorf("got the status %d, expected 200 or 408", response.StatusCode)
+	}
 }
