@@ -18,4 +18,6 @@ They also made the tallies equal, so only a full scan tells such a cluster from 
 
 **Failed attempt.** Searching the orders of all earlier terms, in every cluster, made that script pass. But after any election, each card checkout read its customer's whole history while it held its reservations.
 With 50,000 orders it took about 65 ms instead of 5, and 100 such checkouts blocked a read of their SKU for 4.7 s instead of 4 ms.
-Limiting the search to orders of earlier releases was not tried: it needs a replicated record of the upgrade's term, also in backups, and would cost upgraded clusters the same.
+
+**Second failed attempt.** A prototype searched only the orders from before an upgrade, for which it used a restore's term. The script passed. But a restored cluster that never had a loss then refused valid requests.
+For a customer with 50,000 restored orders, a card checkout took a median of 145 ms instead of 33 (one run each, on a loaded machine). Of 100 at once, 53 failed instead of none, and a read of their SKU got 503 after 5 s.

@@ -11,7 +11,7 @@ The return to the copy was consistent, so it recorded nothing.
 **Failed attempt.** The opening shows that the order group lacks the leadership which the participant last followed, but not where the histories diverged: each side stores only the other's last leadership.
 Starting the range at the first term in that case withheld the restock of a sale that both histories have (999 of 1000 units).
 
-**Not tried.** The participant could store its last attempt for every leadership, which changes checkpoints and openings. That alone is not exact: the range would also cover the attempts of the copy's history,
-which the participant has, and would be wrong if the order group returned to that history. A record would have to name its history too.
+**Prototype.** The participant stored its last attempt for every leadership, and the range started after the last leadership that both sides have. In the simulator, the test below then had the correct stock,
+also if the order group returned to the copy's history. It was not adopted, because it changes the checkpoints and openings of every cluster, too late for tests on real nodes.
 
 **Test.** `TestRefundOfSaleFromAbandonedHistoryAddsStockAsExpected` (sim) is expected to fail. It also requires the restock of the shared sale.
