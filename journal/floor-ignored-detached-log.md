@@ -8,7 +8,7 @@ The group recovered without the entry, although the third log had it.
 **Cause.** A replica whose log starts after its checkpoint reported only that checkpoint and its stored commit index, which lags.
 
 **Fix.** Its report also has the end of the detached log. If that is beyond the floor, the others wait until a checkpoint has closed the gap.
-After `trust-disk` they wait [while that member runs](trust-disk-dropped-log-during-transfer.md), if its log is intact or a member can write that checkpoint. A member also takes the commit of the detached log's
+After `trust-disk` they wait [while that member runs](trust-disk-dropped-log-during-transfer.md). A member also takes the commit of the detached log's
 start from its request, if the term and the history ID show that both have the same entry there.
 
 **Failed attempts.** Waiting for every undamaged detached log stopped 3 of 10,000 seeds for good: a log without its first segment has no damage flag,

@@ -12,7 +12,6 @@ The same steps on real processes then lost nothing.
 
 **Cost.** After such a restart, `trust-disk` takes up to 30 s if a member is missing.
 
-**Limit.** A replica that has taken no trusted floor stores nothing of its members' reports. It still gives up a member that it has not heard within 2 s of its start.
-An independent tester of the recovery fixes (a model) lost a checkout that way, by repeating `trust-disk` after such a restart while its only holder was paused. That call is a new consent to give up a missing member, and the runbook says so.
+**Limit.** A replica that had taken no trusted floor [still waits only 2 s](trust-disk-dropped-holder-silent-since-start.md).
 
 **Test.** `TestRepeatedTrustDiskAwaitsSilentHolderAfterRestart`. Its first version passed without the fix, because probes that were in flight reached the new processes.

@@ -25,6 +25,9 @@ type detachedLog struct {
 	// source is the member that is asked until sourceExpiryTick.
 	source, sourceExpiryTick int
 	hasSourceAccepted        bool
+	// isTrusted is the operator's consent to discard the log. It takes effect at minDiscardTick, which each sign of a transfer postpones.
+	isTrusted      bool
+	minDiscardTick int
 }
 
 // detachedTail describes a detachedLog in a recoveryReport. It is zero if there is none, or if it has no entries.
@@ -46,15 +49,16 @@ func (g *raftGroup) getDetachedTail() detachedTail {
 }
 
 // isAwaited reports whether a recovery must wait for these entries. If no checkpoint up to maxCheckpointIndex closes the
-// gap, a damaged log is one of the tolerated ones. An intact log is not, and a silent member may have its checkpoint.
-// While its member runs, only trust-disk on that member gives it up.
-func (t detachedTail) isAwaited(maxCheckpointIndex uint64) bool {
-	return t.minCheckpointIndex <= maxCheckpointIndex || t.isIntact
+// gap, a damaged log is one of the tolerated ones. After trust-disk that tolerance is exceeded, and a silent member may
+// have the checkpoint. While its member runs, only trust-disk on that member gives up an awaited log.
+func (t detachedTail) isAwaited(maxCheckpointIndex uint64, isTrusted bool) bool {
+	return t.minCheckpointIndex <= maxCheckpointIndex || t.isIntact || isTrusted
 }
 
 func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.index, "log_base_index", stored.BaseIndex)
 	g.detached = &detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
+	g.detached.minDiscardTick = g.host.tickCount + recoveryRestartTicks // Each member is asked once by then.
 	if len(stored.Entries) > 0 && stored.BaseIndex > stored.HardState.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
 		g.detached.minCheckpointIndex++
@@ -78,6 +82,9 @@ func (g *raftGroup) tickDetachedLog() {
 		g.logger.Info("a checkpoint has closed the gap before the log", "checkpoint_index", g.log.checkpoint.index)
 		g.detached = nil
 		g.attachLog(d.stored)
+	case d.isTrusted && g.host.tickCount >= d.minDiscardTick:
+		g.discardDetachedLog()
+		g.trustDisk()
 	case g.host.tickCount%recoveryRequestTicks == 0:
 		for d.source == g.self || g.host.tickCount >= d.sourceExpiryTick {
 			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
@@ -158,6 +165,7 @@ func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 		g.discardDetachedLog()
 	case isSending:
 		d.hasSourceAccepted, d.sourceExpiryTick = true, g.host.tickCount+snapshotRetryTicks/2
+		d.minDiscardTick = g.host.tickCount + maxReportWaitTicks
 	case !d.hasSourceAccepted: // Otherwise the Replica may be installing the checkpoint.
 		d.sourceExpiryTick = 0
 	}
@@ -172,5 +180,8 @@ func (g *raftGroup) discardDetachedLog() {
 }
 
 func (d *detachedLog) describeWait() string {
+	if d.hasSourceAccepted {
+		return fmt.Sprintf("another member's checkpoint at index %d or later, which is being transferred", d.minCheckpointIndex)
+	}
 	return fmt.Sprintf("another member's checkpoint at index %d or later, where its log starts; if no member has one, trust-disk", d.minCheckpointIndex)
 }

@@ -157,9 +157,9 @@ func (g *raftGroup) isAwaitingFloor(nonce uint64, reader *codec.Reader) bool {
 
 func (g *raftGroup) trustDisk() {
 	if g.detached != nil {
-		g.discardDetachedLog()
-	}
-	if g.recovery != nil {
+		g.logger.Warn("an operator has trusted this disk; its log is discarded unless a member sends its checkpoint")
+		g.detached.isTrusted = true
+	} else if g.recovery != nil {
 		g.logger.Warn("an operator has trusted this disk; data that only the missing disks held is lost")
 		if r := g.recovery; r.hasFloor && (!r.isTrusted || g.isTrustedFloorStalled()) {
 			g.startRecovery()

@@ -182,7 +182,8 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		if report != nil && g.mayBeLaterThanCopy(report.pendingRestoredTerm) && report.last == s.floor && !ignored.contains(member) {
 			s.restoredMembers = append(s.restoredMembers, g.Members[member])
 		}
-		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) && report.detached.isAwaited(maxCheckpointIndex) {
+		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) &&
+			report.detached.isAwaited(maxCheckpointIndex, g.recovery.isTrusted) {
 			s.detachedMembers = append(s.detachedMembers, g.Members[member])
 		}
 		switch {

@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -342,4 +343,42 @@ func TestTrustDiskAwaitsCheckpointOfSourceThatRestarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The runbook asks for trust-disk on every waiting member, which includes the holder.
+func TestTrustDiskKeepsLogDuringCheckpointTransfer(t *testing.T) {
+	for name, restartsHolder := range map[string]bool{"during the transfer": false, "before the first request": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				holder, emptyMembers, _ := s.detachLongestPaymentLog()
+				s.network.snapshotDelay = 45 * time.Second
+				s.releaseMessages()
+				s.runFor(3 * time.Second)
+				s.network.snapshotDelay = 0
+				if restartsHolder {
+					s.restartNodes(false, holder)
+				}
+				s.repeatPaymentTrustDisk(50*time.Second, append([]*node{holder}, emptyMembers...)...)
+				s.requireSold(checkpointedSaleCount + 1)
+			})
+		})
+	}
+}
+
+// No member that has reported can write the checkpoint, and the log is not intact.
+func TestTrustDiskAwaitsCorruptLogOfRunningMember(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		holder, emptyMembers, source := s.detachLongestPaymentLog()
+		s.hasSeveralHistories = true
+		s.stopAndSaveDisks([]*node{holder, source}, false)
+		image := holder.disk.clone()
+		for stored := holder.readStoredLog(paymentGroup); stored.HardState.Damage != raftlog.Corrupt || len(stored.Entries) == 0; stored = holder.readStoredLog(paymentGroup) {
+			holder.disk.diskImage = image.clone()
+			holder.disk.logFiles.CorruptByte(s.random)
+		}
+		holder.startProcess()
+		s.restartNodes(false, emptyMembers...)
+		s.repeatPaymentTrustDisk(45*time.Second, emptyMembers...)
+		s.requireWaitingFor(paymentGroup, "or trust-disk there")
+	})
 }

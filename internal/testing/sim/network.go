@@ -24,6 +24,8 @@ type network struct {
 	degradedUntil                                   time.Duration
 	// intercept, if set, sees each payload first, also within a node. It returns true to keep it from being sent.
 	intercept func(m message.Message) bool
+	// snapshotDelay lengthens each snapshot transfer.
+	snapshotDelay time.Duration
 }
 
 func newNetwork(nodeCount int) network {
@@ -123,7 +125,7 @@ type snapshotSender struct{ *process }
 func (p snapshotSender) Receive(_ time.Time, m message.Message) {
 	request := m.Event.(replication.SendSnapshot)
 	snapshot, receiver := p.stores[request.Group].CreateSnapshot(), p.nodes[request.To].process
-	p.schedule(p.drawDuration(drawElement(p.random, 5*time.Millisecond, 50*time.Millisecond, 400*time.Millisecond)), func() {
+	p.schedule(p.network.snapshotDelay+p.drawDuration(drawElement(p.random, 5*time.Millisecond, 50*time.Millisecond, 400*time.Millisecond)), func() {
 		isDelivered := receiver != nil && receiver.isRunning() && p.now >= p.network.links[p.id][request.To].cutUntil
 		p.tracef("n%d>n%d snapshot of g%d at index %d, isDelivered %t", p.id, request.To, request.Group, snapshot.GetIndex(), isDelivered)
 		if isDelivered {

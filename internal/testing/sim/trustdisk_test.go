@@ -214,6 +214,26 @@ func TestRepeatedTrustDiskAwaitsSilentHolderAfterRestart(t *testing.T) {
 	}
 }
 
+// The holders neither reply to the new processes nor refuse their connections, as during a pause.
+func TestTrustDiskGivesUpHolderThatIsSilentSinceStartAsExpected(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		emptyMembers := s.emptyPaymentQuorum(3)
+		s.hasSeveralHistories = true
+		s.holdMessages(func(m message.Message) bool {
+			return !slices.Contains(emptyMembers, s.nodes[m.From.Node]) && slices.Contains(emptyMembers, s.nodes[m.To.Node])
+		})
+		s.runFor(time.Second)
+		s.restartNodes(false, emptyMembers...)
+		s.repeatPaymentTrustDisk(20*time.Second, emptyMembers...)
+		isGivenUp := !slices.ContainsFunc(emptyMembers, (*node).isRecovering)
+		if logKnownIssue(t, isGivenUp, "the empty members elected a leader before the holders had been silent for 30 s"); !isGivenUp {
+			s.held = nil
+			s.releaseMessages()
+			s.requireSold(3)
+		}
+	})
+}
+
 func TestTrustDiskSkipsStoppedMemberThatNeverReported(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.executeCheckouts("before", 3)

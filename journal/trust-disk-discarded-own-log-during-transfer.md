@@ -1,0 +1,14 @@
+# `trust-disk` discarded a member's own log while its checkpoint was being transferred
+
+**Found by** an independent reviewer of the documents and an independent tester of recovery (both models), the latter on real processes.
+
+**Symptom.** A member had the only copy of an acknowledged checkout in its log, had lost its store, and was copying a checkpoint. The runbook's `trust-disk` on every waiting member erased that log.
+`status` did not show the transfer.
+
+**Cause.** The call discarded a log without its store unconditionally.
+
+**Fix.** The replica remembers the consent. It discards the log only after it has asked every member, and 30 s after the last sign of a transfer. The consent ends when the checkpoint arrives. `status` names the transfer.
+
+**Cost.** The call takes effect no earlier than 2 s after the node's start. A source whose transfers keep failing must be stopped.
+
+**Test.** `TestTrustDiskKeepsLogDuringCheckpointTransfer`.
