@@ -309,6 +309,7 @@ func TestTrustDiskGivesUpDetachedLogThatHasStopped(t *testing.T) {
 		s.requireWaitingFor(paymentGroup, "a checkpoint for")
 		s.repeatPaymentTrustDisk(20*time.Second, emptyMembers...)
 		requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
+		requireEqual("whether the group has a leader", s.getLeader(paymentGroup) != nil, true)
 	})
 }
 
@@ -321,6 +322,7 @@ func TestTrustDiskOnHolderGivesUpLogWhoseSourceHasStopped(t *testing.T) {
 		s.requireWaitingFor(paymentGroup, "or trust-disk there")
 		s.repeatPaymentTrustDisk(20*time.Second, append([]*node{holder}, emptyMembers...)...)
 		requireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*node).isRecovering), false)
+		requireEqual("whether the group has a leader", s.getLeader(paymentGroup) != nil, true)
 	})
 }
 
@@ -330,12 +332,12 @@ func TestTrustDiskAwaitsCheckpointOfSourceThatRestarts(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				_, emptyMembers, source := s.detachLongestPaymentLog()
 				s.repeatPaymentTrustDisk(35*time.Second, emptyMembers...)
-				source.stopProcess(false)
+				source.stopProcess(true)
 				if restartsEmptyMembers {
 					s.runFor(time.Second)
 					s.restartNodes(false, emptyMembers...)
 				}
-				s.repeatPaymentTrustDisk(45*time.Second, emptyMembers...)
+				s.repeatPaymentTrustDisk(70*time.Second, emptyMembers...)
 				source.startProcess()
 				s.repeatPaymentTrustDisk(10*time.Second, emptyMembers...)
 				s.releaseMessages()
