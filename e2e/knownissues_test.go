@@ -84,11 +84,13 @@ func TestKnownIssuesFailAsExpected(t *testing.T) {
 }
 
 // The cases run at the customer's rate or above, and therefore not in parallel with this package's other tests.
-// Those that confine their nodes to two cores run beside the others.
+// One that confines its nodes to two cores runs beside the others.
+// Each case stops its load before it waits for the answers, so a lack of CPU makes it miss, not fail. `retries` does not,
+// and is an expected failure in package loadsim instead.
 func TestScenariosMissRequirementsAsExpected(t *testing.T) {
 	for name, commands := range map[string][]string{
 		"all cores": {"slow/cpu-order", "degraded/iops-down", "rejoin/old-reboot", "failover/kill-zone-a", "failover/pause-order", "greedy/batches"},
-		"two cores": {"overload --capacity=35000", "retries --capacity=27000"},
+		"two cores": {"overload --capacity=35000"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

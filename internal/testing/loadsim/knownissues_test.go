@@ -102,3 +102,36 @@ func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 		t.Log("the bug did not show; remove the known issue if it is fixed")
 	}
 }
+
+// These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them.
+func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {
+	for name, test := range map[string]struct{ loadFactor, minGoodputShare float64 }{"threefold": {3, 0.85}, "tenfold": {10, 0.8}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const heldRate, maxAttemptCount, maxRecoverySeconds = 4000, 6, 30
+			c := Start(Options{SharedCoreCount: 2, CoreCount: 1})
+			c.SetConditions(Conditions{Slowdown: 4}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
+			isServed := func(s Summary, rate float64) bool {
+				return s.CommitRate >= 0.9*rate && s.ShedCount+s.TimeoutCount == 0 && s.Max < AttemptTimeout
+			}
+			c.SetLoad(Load{Rate: heldRate, MaxAttemptCount: maxAttemptCount})
+			c.Run(AttemptTimeout)
+			before := c.Run(time.Second).Summarize()
+			expectSummary(t, "the held rate", before, isServed(before, heldRate))
+			c.SetLoad(Load{Rate: test.loadFactor * heldRate, MaxAttemptCount: maxAttemptCount})
+			if during := c.Run(4 * time.Second).Summarize(); during.CommitRate < test.minGoodputShare*heldRate {
+				t.Logf("expected failure: %v", during)
+			} else {
+				t.Log("the bug did not show; remove the known issue if it is fixed")
+			}
+			c.SetLoad(Load{Rate: heldRate / 4, MaxAttemptCount: maxAttemptCount})
+			for second := range maxRecoverySeconds {
+				if isServed(c.Run(time.Second).Summarize(), heldRate/4) {
+					t.Logf("recovered after %d s", second)
+					return
+				}
+			}
+			t.Errorf("requests still fail %d s after the overload", maxRecoverySeconds)
+		})
+	}
+}
