@@ -14,7 +14,7 @@ Nodes that cannot commit 6,750/s never get there: 6,750/s for five intervals of 
 |---|---|
 | 6,750/s alone, prolonged to 18 s, before any overload | Rose to 40,000 |
 | The overload | Up to 389,000. Each of its checkouts ended within 29 s. |
-| The last 90 s of the wait | About 14,000 to 18,000, with about 32,000 attempts ending per second and the timer wheel on time |
+| The last 90 s of the wait | 12,900 to 20,500, with about 32,000 attempts ending per second and the timer wheel at most 1.3 s late |
 | 2.7 s after the remaining load was stopped | 0, with 5,959,995 retries scheduled, submitted and passed to `OnReply` |
 
 With one busy loop per core the wait ended, and the three counts were 1,279,529.
