@@ -245,3 +245,26 @@ func TestHeadingWithCurrencyIsNoCount(t *testing.T) {
 		t.Errorf("a balance with a currency symbol gave the error %v", err)
 	}
 }
+
+func TestWindows1252HeadingKeepsItsSymbols(t *testing.T) {
+	// The first column of each header must be ignored, and the second one read.
+	for _, header := range []string{"Stock \xa3,Qty", "Stock (\x80),Qty", "Stock \xa5,Qty", "Stock \x89,Qty", "Limit \xa3,Qty", "Price \x89,Qty",
+		"Stock \xdb,Qty", "Gr\xf6\xdfe,Stock\xa0", "Notes,Qty \x96"} {
+		for _, priceHeading := range []string{"Price \xa3", "Price (\x80)", "Price \xdb"} {
+			file, err := Read(strings.NewReader("sku,"+priceHeading+","+header+"\r\nA,1,5,7\r\n"), Options{Kind: SKUs})
+			expected := defaultValues
+			expected[priceField], expected[quantityField] = 1, 7
+			if err != nil {
+				t.Errorf("%q and %q gave the error %v", priceHeading, header, err)
+			} else if file.rows[0].values != expected {
+				t.Errorf("%q and %q gave the values %v, expected %v", priceHeading, header, file.rows[0].values, expected)
+			}
+		}
+	}
+	for _, name := range []string{"Stock £", "Stock \xa3"} {
+		file, err := Read(strings.NewReader("sku,Price,Stock \xa3,Qty\r\nA,1,5,7\r\n"), Options{Kind: SKUs, Headings: map[string]string{"stock": name}})
+		if err != nil || file.rows[0].values[quantityField] != 5 {
+			t.Errorf("the name %q did not select its column; the error is %v", name, err)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -112,6 +113,18 @@ func normalizeHeading(heading string) string {
 	}, heading)
 }
 
+// legacySymbolReplacer has the currency and ratio symbols of Windows-1252, and 0xDB, the euro sign of Mac OS Roman.
+var legacySymbolReplacer = strings.NewReplacer("\x80", "€", "\x89", "‰", "\xa2", "¢", "\xa3", "£", "\xa4", "¤", "\xa5", "¥", "\xdb", "€")
+
+// decodeLegacySymbols converts those symbols in a heading that is not UTF-8, as in Excel's plain CSV.
+// The encoding is unknown, so other bytes stay invalid, and normalizeHeading drops them.
+func decodeLegacySymbols(heading string) string {
+	if utf8.ValidString(heading) {
+		return heading
+	}
+	return legacySymbolReplacer.Replace(heading)
+}
+
 // matchesHeading requires the symbols of name, and all of a name that has nothing else. A percentage is another quantity.
 func matchesHeading(name, heading string) bool {
 	if normalizeHeading(name) == "" {
@@ -151,7 +164,9 @@ func (t *table) matchHeader() error {
 	for _, c := range t.columns {
 		index := -1
 		for _, name := range c.aliases {
+			name = decodeLegacySymbols(name)
 			isMatch := func(heading string) bool {
+				heading = decodeLegacySymbols(heading)
 				return matchesHeading(name, heading) && (c.isMoney || hasCurrencySymbol(name) || !hasCurrencySymbol(heading))
 			}
 			index = slices.IndexFunc(t.header, isMatch)
