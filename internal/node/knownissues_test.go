@@ -38,3 +38,19 @@ func TestFormerDiskWithFormerRunDirectoryIsUndetectedAsExpected(t *testing.T) {
 	}
 	t.Log("expected failure: the former disk counts as undamaged")
 }
+
+// A start without a run directory updates no mark that the disk does not name.
+func TestLatestDiskAfterStartWithoutRunDirectoryIsFlaggedAsExpected(t *testing.T) {
+	_, damageAfterCopy := returnToOutdatedRunDirectory(t, false)
+	dataDirectory, markDirectory := t.TempDir(), t.TempDir()
+	_, formerErr := startAndAppend(t, t.TempDir(), markDirectory, true)
+	_, emptyErr := startAndAppend(t, dataDirectory, "", true)
+	damageAfterReplacement, lastErr := startAndAppend(t, dataDirectory, markDirectory, true)
+	if err := errors.Join(formerErr, emptyErr, lastErr); err != nil {
+		t.Fatal(err)
+	}
+	if damageAfterCopy != raftlog.RolledBack || damageAfterReplacement != raftlog.RolledBack {
+		t.Fatalf("the latest disk has Damage %d after an old copy and %d after a replacement; update the known issue", damageAfterCopy, damageAfterReplacement)
+	}
+	t.Log("expected failure: the latest disk counts as rolled back")
+}

@@ -47,10 +47,15 @@ func (n *node) copyLatestMark(previous, markDirectory string) (isSuperseded bool
 	}
 	latest := chain[len(chain)-1]
 	isSuperseded = latest != previous && wal.HasServingMark(wal.NewOSFileSystem(latest)) && hasLaterStart(latest, previous)
-	if latest == markDirectory {
-		return isSuperseded, nil
+	if latest != markDirectory {
+		err = wal.CopyRevokedMark(wal.NewOSFileSystem(latest), wal.NewOSFileSystem(markDirectory))
 	}
-	return isSuperseded, wal.CopyRevokedMark(wal.NewOSFileSystem(latest), wal.NewOSFileSystem(markDirectory))
+	// The links miss a later start in previous if that directory was emptied before it.
+	if err == nil && !slices.Contains(chain, previous) && n.isOwnMarkDirectory(previous, markDirectory) &&
+		wal.HasServingMark(wal.NewOSFileSystem(previous)) && hasLaterStart(previous, latest) && !hasLaterStart(latest, previous) {
+		err = wal.CopyRevokedMark(wal.NewOSFileSystem(previous), wal.NewOSFileSystem(markDirectory))
+	}
+	return isSuperseded, err
 }
 
 // hasLaterStart reports whether the last start in directory followed that in other. A start on an empty disk links no

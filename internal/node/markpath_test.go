@@ -19,6 +19,12 @@ import (
 // startAndAppend opens the log as a node does, and appends an entry. Unless canSaveMarkPath, only the log is writable.
 func startAndAppend(t *testing.T, dataDirectory, markDirectory string, canSaveMarkPath bool) (damage raftlog.Damage, appendErr error) {
 	t.Helper()
+	return startLog(t, dataDirectory, markDirectory, canSaveMarkPath, true)
+}
+
+// startLog is startAndAppend with an optional append. An empty markDirectory means no run directory.
+func startLog(t *testing.T, dataDirectory, markDirectory string, canSaveMarkPath, shouldAppend bool) (damage raftlog.Damage, appendErr error) {
+	t.Helper()
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -35,6 +41,9 @@ func startAndAppend(t *testing.T, dataDirectory, markDirectory string, canSaveMa
 	}
 	n := &node{Options: Options{DataDirectory: dataDirectory, Logger: logger}, directory: directory, config: new(config.Config)}
 	options := wal.Options{Files: wal.NewOSFileSystem(directory.GetLogDirectory()), RunFiles: wal.NewOSFileSystem(markDirectory), Groups: []layout.GroupID{0}}
+	if markDirectory == "" {
+		options.RunFiles = nil
+	}
 	requireNoError(n.switchMarkDirectory(markDirectory, &options))
 	log, stored, err := wal.Open(options)
 	requireNoError(err)
@@ -42,7 +51,9 @@ func startAndAppend(t *testing.T, dataDirectory, markDirectory string, canSaveMa
 		t.Fatalf("finishMarkSwitch returned %v with canSaveMarkPath %t", err, canSaveMarkPath)
 	}
 	entry := raftlog.Entry{Term: 1, Index: uint64(len(stored[0].Entries)) + 1}
-	appendErr = log.Append([]raftlog.Record{{Entries: []raftlog.Entry{entry}, HardState: raftlog.HardState{Term: 1, IsVerified: true}}})
+	if shouldAppend {
+		appendErr = log.Append([]raftlog.Record{{Entries: []raftlog.Entry{entry}, HardState: raftlog.HardState{Term: 1, IsVerified: true}}})
+	}
 	requireNoError(errors.Join(log.Close(), directory.Close()))
 	return stored[0].HardState.Damage, appendErr
 }
@@ -188,4 +199,42 @@ func TestLatestDiskReturnsToFormerRunDirectoryUndamaged(t *testing.T) {
 	if err := errors.Join(firstErr, timeErr, secondErr, lastErr); damage != raftlog.Undamaged || err != nil {
 		t.Errorf("the latest disk has Damage %d and the error %v, expected neither", damage, err)
 	}
+}
+
+func TestOutdatedRunDirectoryYieldsToLaterMark(t *testing.T) {
+	if copyDamage, latestDamage := returnToOutdatedRunDirectory(t, true); copyDamage != raftlog.RolledBack || latestDamage != raftlog.Undamaged {
+		t.Errorf("the copy has Damage %d and the latest disk %d, expected %d and %d", copyDamage, latestDamage, raftlog.RolledBack, raftlog.Undamaged)
+	}
+}
+
+// returnToOutdatedRunDirectory starts an old copy with a second run directory. The latest disk then serves with the emptied
+// first directory, or with none. It returns the damage of a second copy, and then of the latest disk, in the second directory.
+func returnToOutdatedRunDirectory(t *testing.T, hasRunDirectory bool) (copyDamage, latestDamage raftlog.Damage) {
+	t.Helper()
+	dataDirectory, firstMarkDirectory, secondMarkDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	start := func(dataDirectory, markDirectory string, shouldAppend bool) raftlog.Damage {
+		damage, err := startLog(t, dataDirectory, markDirectory, true, shouldAppend)
+		requireNoError(err)
+		return damage
+	}
+	copyDirectories := []string{t.TempDir(), t.TempDir()}
+	for _, copyDirectory := range copyDirectories {
+		start(dataDirectory, firstMarkDirectory, true)
+		requireNoError(os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+	}
+	start(copyDirectories[0], secondMarkDirectory, false)
+	requireNoError(os.Chtimes(filepath.Join(secondMarkDirectory, markLinkFileName), time.Time{}, time.Now().Add(-time.Minute)))
+	if hasRunDirectory {
+		requireNoError(errors.Join(os.RemoveAll(firstMarkDirectory), os.Mkdir(firstMarkDirectory, 0o700)))
+	} else {
+		firstMarkDirectory = ""
+	}
+	start(dataDirectory, firstMarkDirectory, true)
+	return start(copyDirectories[1], secondMarkDirectory, false), start(dataDirectory, secondMarkDirectory, false)
 }
