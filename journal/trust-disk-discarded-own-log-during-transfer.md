@@ -9,6 +9,11 @@
 
 **Fix.** The replica remembers the consent. It discards the log only after it has asked every member, and 30 s after the last sign of a transfer. The consent ends when the checkpoint arrives. `status` names the transfer.
 
-**Cost.** The call takes effect no earlier than 2 s after the node's start. A source whose transfers keep failing must be stopped.
+**Cost.** The call takes effect no earlier than 2 s after the node's start. A member whose transfers keep failing must be repaired or stopped.
+
+**Wrong advice.** The runbook first said to stop the source of such a transfer. An independent tester of this fix (a model) followed that with a full holder, and the group lost its whole history, because the source had the only store.
+Stopping the holder lost only the last checkout.
+
+**Limits.** A source that still writes its checkpoint, or a restart of the holder, leaves no sign of a transfer. [Late replies](trust-disk-ignored-late-transfer-reply.md) did not either.
 
 **Test.** `TestTrustDiskKeepsLogDuringCheckpointTransfer`.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -90,8 +91,10 @@ func (g *raftGroup) tickDetachedLog() {
 			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
+		// trust-disk raises the term without an election. Only a later leader's entry shows that this log has given up writes.
+		logTerm := cmp.Or(g.getDetachedTail().last.term, g.log.hardState.Term)
 		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
-			d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase(), d.baseHistoryID))
+			d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm))
 	}
 }
 
@@ -134,7 +137,7 @@ func (g *raftGroup) hasAppliedLeadership(historyID, term uint64) bool {
 }
 
 func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
-	minIndex, term, nextTerm, baseHistoryID := reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	minIndex, term, nextTerm, baseHistoryID, logTerm := reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	if reader.Err() != nil {
 		return
 	}
@@ -142,7 +145,7 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
-	case g.replica.IsDiverged() || MayHaveLostWrites(last.term, term):
+	case g.replica.IsDiverged() || MayHaveLostWrites(last.term, logTerm):
 	case g.log.checkpoint.index >= minIndex:
 		p.isSendingSnapshot = true
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})
@@ -159,13 +162,18 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 	minIndex, isSending, isObsolete := reader.ReadUint(), reader.ReadBool(), reader.ReadBool()
 	d := g.detached
+	if reader.Err() != nil || d == nil || minIndex != d.minCheckpointIndex {
+		return
+	}
+	if isSending { // On a slow link, the reply arrives after the next member has been asked.
+		d.minDiscardTick = g.host.tickCount + maxReportWaitTicks
+	}
 	switch {
-	case reader.Err() != nil || d == nil || member != d.source || minIndex != d.minCheckpointIndex:
+	case member != d.source:
 	case isObsolete: // A leader lacks the first entry, so none of the entries is committed.
 		g.discardDetachedLog()
 	case isSending:
 		d.hasSourceAccepted, d.sourceExpiryTick = true, g.host.tickCount+snapshotRetryTicks/2
-		d.minDiscardTick = g.host.tickCount + maxReportWaitTicks
 	case !d.hasSourceAccepted: // Otherwise the Replica may be installing the checkpoint.
 		d.sourceExpiryTick = 0
 	}

@@ -384,3 +384,45 @@ func TestTrustDiskAwaitsCorruptLogOfRunningMember(t *testing.T) {
 		s.requireWaitingFor(paymentGroup, "or trust-disk there")
 	})
 }
+
+// Each reply arrives after the holder has turned to the next member.
+func TestTrustDiskKeepsLogDuringTransferWithLateReplies(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder, emptyMembers, _ := s.detachLongestPaymentLog()
+		s.network.snapshotDelay = 45 * time.Second
+		s.releaseMessages()
+		s.network.intercept = func(m message.Message) bool {
+			if !hasType(m, message.CheckpointReply) {
+				return false
+			}
+			s.schedule(800*time.Millisecond, (&packet{s.nodes[m.To.Node], m, s.now}).execute)
+			return true
+		}
+		s.runFor(5 * time.Second)
+		s.network.snapshotDelay = 0
+		s.repeatPaymentTrustDisk(50*time.Second, append([]*node{holder}, emptyMembers...)...)
+		s.releaseMessages()
+		s.requireSold(checkpointedSaleCount + 1)
+	})
+}
+
+func TestTrustedTermWithoutEntriesAllowsCheckpoint(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		members := s.commitAfterLastCheckpoint(paymentGroup)
+		holder := members[0]
+		s.stopAndSaveDisks(members, true)
+		for _, n := range members[1:4] {
+			n.damageDisk(emptied, emptied)
+		}
+		s.healFaults()
+		s.runFor(3 * time.Second)
+		trustPaymentDisks(holder)
+		s.runFor(3 * time.Second)
+		holder.stopProcess(true)
+		holder.damageDisk(intact, emptied)
+		holder.startProcess()
+		s.runFor(5 * time.Second)
+		s.repeatPaymentTrustDisk(10*time.Second, members...)
+		s.requireSold(checkpointedSaleCount + 1)
+	})
+}

@@ -1,0 +1,13 @@
+# A term raised by `trust-disk` kept a member from getting a checkpoint
+
+**Found by** two independent testers of recovery (both models): one by reading, the other on real processes.
+
+**Symptom.** The member with the longest log was trusted, no leader was elected, and it then lost its store. The member with the checkpoint sent nothing, so the operator had to give up that log, and a checkout with it.
+
+**Cause.** A member whose term is far below the requester's may have writes that the group gave up, and refuses. But the raised term had no entry, so the requester had given up nothing.
+
+**Fix.** The request also has the term of the log's last entry, and the source compares that. The tester's script then kept the checkout, in one run.
+
+**Cost.** One more field in the request. By reasoning, a member that has only voted after `trust-disk` can now copy from a returning member with lost writes, and must then be erased too.
+
+**Test.** `TestTrustedTermWithoutEntriesAllowsCheckpoint`.
