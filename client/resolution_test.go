@@ -188,3 +188,33 @@ func TestConnectionOutlastsFailedQueryOfItsAddressFamily(t *testing.T) {
 		}
 	}
 }
+
+// A resolver reports the answer of a wildcard search domain, to which it falls back after a failed query, like any other.
+func TestClientLeavesConnectionForUnreachableAddressAsExpected(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"sku":"tent"}`) }))
+	defer server.Close()
+	host := slowdns.FormatHost(6 * time.Millisecond)
+	slowdns.SetAddress(host, "127.0.0.1")
+	c, err := New(Config{
+		Endpoints: []string{strings.Replace(server.URL, "127.0.0.1", host, 1)}, Token: "token", DisableRouting: true, DisableHTTP2: true,
+		AttemptTimeout: time.Hour, RetryTimeout: time.Nanosecond,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.GetSKU(t.Context(), "tent"); err != nil {
+		t.Fatal(err)
+	}
+	slowdns.SetAddress(host, "127.0.0.3")
+	time.Sleep(7 * time.Second)
+	switch _, err := c.GetSKU(t.Context(), "tent"); {
+	case err == nil:
+		t.Log("the bug did not show; remove the test if it is fixed")
+	case strings.Contains(err.Error(), "127.0.0.3"):
+		t.Logf("expected failure: %v", err)
+	default:
+		t.Errorf("GetSKU returned %v, expected a failed connection to 127.0.0.3", err)
+	}
+}

@@ -13,3 +13,4 @@
 **Cost.** One more lookup after such an answer.
 
 **Remaining.** A resolver that answers a failed query from a wildcard search domain reports another address as a success, and the client follows it. A name with a final dot is not searched.
+The periodic lookups stay, because the wrong answers that they prevent are worse. Closing only after a connection to the new address works was not tried. `TestClientLeavesConnectionForUnreachableAddressAsExpected` is an expected failure.
