@@ -12,7 +12,7 @@ Dropping the whole record was rejected: it can also cover sales that the returni
 
 **Test.** `TestLossOfRestoreEndsDespiteLaterAttempt` (sim). It had a stock of 997 of 1,000.
 
-**Later fix.** The shortened record still covered the writes between the restore and the consistent copy, so their refunds added no stock.
-A record that [starts where the histories diverged](loss-omitted-abandoned-history.md) now supersedes it, within that fix's limit. `TestRefundOfSaleInAbandonedLossRestocks` (sim) shows it.
+**Open.** The shortened record still covers the writes between the restore and the consistent copy. Their refunds add no stock, and `audit` names their deposits.
+As for [the abandoned history](loss-omitted-abandoned-history.md), the opening does not show where the two histories diverged. `TestRefundOfSaleInAbandonedLossAddsNoStockAsExpected` (sim) shows it.
 
 **Cost.** One more log entry before that stream opens, and one more `accepted_loss`.

@@ -40,8 +40,6 @@ type Opening struct {
 	HasAdoptedBackupID bool
 	// Losses is its copy of the coordinator's records, which outlasts a rollback of the coordinator.
 	Losses []schema.AcceptedLoss
-	// Leaderships has the latest that it has followed, oldest first.
-	Leaderships []FollowedLeadership
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
@@ -51,7 +49,6 @@ func (o *Opening) Append(buffer []byte) []byte {
 	buffer = o.Provenance.Append(o.Consent.Append(o.Tally.Append(buffer)))
 	buffer = o.LastAttempt.Append(codec.AppendBool(o.OwnLeadership.Append(buffer), o.LacksLeadership))
 	buffer = schema.AppendAcceptedLosses(codec.AppendBool(buffer, o.HasAdoptedBackupID), o.Losses...)
-	buffer = AppendLeaderships(buffer, o.Leaderships)
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -63,7 +60,6 @@ func ReadOpening(reader *codec.Reader) Opening {
 	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Provenance: ReadProvenance(reader)}
 	o.OwnLeadership, o.LacksLeadership, o.LastAttempt = replication.ReadHistoryPoint(reader), reader.ReadBool(), schema.ReadAttemptID(reader)
 	o.HasAdoptedBackupID, o.Losses = reader.ReadBool(), schema.ReadAcceptedLosses(reader)
-	o.Leaderships = ReadLeaderships(reader)
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

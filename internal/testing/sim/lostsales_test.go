@@ -246,7 +246,7 @@ func TestRelearnedLossOfRestoreEndsWithRestoredDisks(t *testing.T) {
 
 // returnWithAbandonedLoss copies the cluster, and loses a sale and the restore by a return to empty. The cluster then serves from
 // the copy, before the order group returns with the record of that loss.
-func (s *scenario) returnWithAbandonedLoss(empty groupCopy, laterElectionCount int) (lost schema.Record) {
+func (s *scenario) returnWithAbandonedLoss(empty groupCopy) (lost schema.Record) {
 	consistent := s.copyCluster()
 	lost = s.awaitOutcome(s.send(s.newCheckout("lost", 2)), schema.OK)
 	s.returnAndAcceptLosses(empty)
@@ -259,10 +259,6 @@ func (s *scenario) returnWithAbandonedLoss(empty groupCopy, laterElectionCount i
 	s.healAndSettle()
 	onCopy := s.awaitOutcome(s.send(s.newCheckout("on copy", 1)), schema.OK)
 	s.awaitOutcome(s.send(s.newRestockingRefund("refund on copy", onCopy)), schema.OK)
-	for range laterElectionCount {
-		s.restartNodes(false, s.nodes...)
-		s.healAndSettle()
-	}
 	s.returnAndAcceptLosses(withRecord)
 	return lost
 }
@@ -271,7 +267,7 @@ func TestLossOfRestoreEndsDespiteLaterAttempt(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		var empty groupCopy
 		restored := s.restoreSale(func() { empty = s.copyGroup(inventoryGroup) })
-		lost := s.returnWithAbandonedLoss(empty, 0)
+		lost := s.returnWithAbandonedLoss(empty)
 		for i, order := range []schema.Record{restored, lost} {
 			s.awaitOutcome(s.send(s.newRestockingRefund(fmt.Sprint("refund ", i), order)), schema.OK)
 		}

@@ -19,19 +19,18 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 			return false
 		}
 	}
-	lastAttempt := l.findLastSharedAttempt(opening)
 	loss := schema.AcceptedLoss{
 		Coordinator: schema.NewGroupSpan(l.group), Participant: schema.NewGroupSpan(&l.layout.Groups[s.group]),
 		CoordinatorCount: l.tallies[s.group].Count, ParticipantCount: opening.Tally.Count,
-		From: schema.AttemptID{Term: lastAttempt.Term, Sequence: lastAttempt.Sequence + 1}, To: schema.AttemptID{Term: l.term},
+		From: schema.AttemptID{Term: opening.LastAttempt.Term, Sequence: opening.LastAttempt.Sequence + 1}, To: schema.AttemptID{Term: l.term},
 	}
 	switch {
 	case s.matched.lacksRestore:
 		loss.From = schema.AttemptID{}
-	case lastAttempt.Term <= l.maintainer.RestoredTerm: // The participant has the restored attempts, whose IDs can be higher.
+	case opening.LastAttempt.Term <= l.maintainer.RestoredTerm: // The participant has the restored attempts, whose IDs can be higher.
 		loss.From = schema.AttemptID{Term: l.maintainer.RestoredTerm + 1}
-	case lastAttempt.Sequence == commit.UnknownSequence:
-		loss.From = schema.AttemptID{Term: lastAttempt.Term + 1}
+	case opening.LastAttempt.Sequence == commit.UnknownSequence:
+		loss.From = schema.AttemptID{Term: opening.LastAttempt.Term + 1}
 	}
 	losses := s.listLosses()
 	// No attempt shows whether a participant has the rows of a restore, so only disks with those rows may supersede its loss.
@@ -45,7 +44,7 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 	}
 	// Other disks than those of the last record can have an equal tally, since each opening replaces it.
 	hasOtherDisks := len(losses) > 0 && loss.From != last.From &&
-		lastAttempt.Compare(last.To) < 0 && lastAttempt.Sequence != commit.UnknownSequence
+		opening.LastAttempt.Compare(last.To) < 0 && opening.LastAttempt.Sequence != commit.UnknownSequence
 	if opening.Tally == l.tallies[s.group] && !s.matched.lacksRestore && !hasOtherDisks {
 		return true
 	}
@@ -55,19 +54,6 @@ func (s *outgoingStream) recordLoss() (isRecorded bool) {
 		s.proposeLoss(loss)
 	}
 	return isRecorded
-}
-
-// findLastSharedAttempt ignores the attempts of the participant's latest leaderships that this group's history lacks.
-// A shared leadership without attempts does not end the search, or the next election would record another range.
-func (l *leader) findLastSharedAttempt(opening *commit.Opening) schema.AttemptID {
-	lastAttempt := opening.LastAttempt
-	for _, leadership := range slices.Backward(opening.Leaderships) {
-		if leadership.PrecedingAttempt != lastAttempt && l.terms.History.ContainsPoint(leadership.Start) {
-			break
-		}
-		lastAttempt = leadership.PrecedingAttempt
-	}
-	return lastAttempt
 }
 
 // recordReturnedRestore removes the restored attempts from a current loss if s.matched has them, and reports whether that is applied.

@@ -39,9 +39,8 @@ type source struct {
 	term, position uint64
 	tally          commit.Tally
 	barrier        schema.Barrier
-	lastAttempt    schema.AttemptID            // see commit.Opening
-	losses         []schema.AcceptedLoss       // see commit.Opening
-	leaderships    []commit.FollowedLeadership // see commit.Opening
+	lastAttempt    schema.AttemptID      // see commit.Opening
+	losses         []schema.AcceptedLoss // see commit.Opening
 	pending        pendingTable
 }
 

@@ -18,8 +18,6 @@ const (
 	metadataVersion = 3
 	// lossesTag replaces a group ID before the losses of the preceding stream, if it has any.
 	lossesTag = 1 << 16
-	// leadershipsTag does the same for its leaderships.
-	leadershipsTag = lossesTag + 1
 
 	typicalPrepareSize = 80
 )
@@ -43,9 +41,6 @@ func (p *Participant) EncodeMetadata() []byte {
 		buffer = s.lastAttempt.Append(buffer)
 		if len(s.losses) > 0 {
 			buffer = schema.AppendAcceptedLosses(codec.AppendUint(buffer, lossesTag), s.losses...)
-		}
-		if len(s.leaderships) > 0 {
-			buffer = commit.AppendLeaderships(codec.AppendUint(buffer, leadershipsTag), s.leaderships)
 		}
 	}
 	return buffer
@@ -87,10 +82,6 @@ func (p *Participant) Restore(metadata []byte) error {
 		if lookahead := reader; lookahead.ReadUint() == lossesTag {
 			reader.ReadUint()
 			s.losses = schema.ReadAcceptedLosses(&reader)
-		}
-		if lookahead := reader; lookahead.ReadUint() == leadershipsTag {
-			reader.ReadUint()
-			s.leaderships = commit.ReadLeaderships(&reader)
 		}
 	}
 	return reader.Err()

@@ -61,16 +61,11 @@ func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commi
 	return commit.Opening{
 		Tally: s.tally, LastAttempt: s.lastAttempt, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
 		OwnLeadership: leadership, LacksLeadership: !p.terms.History.ContainsPoint(p.leader.streams[coordinator].probedLeadership),
-		HasAdoptedBackupID: p.maintainer.BackupID != 0 && p.maintainer.RestoredTerm == 0, Losses: s.losses, Leaderships: s.leaderships,
+		HasAdoptedBackupID: p.maintainer.BackupID != 0 && p.maintainer.RestoredTerm == 0, Losses: s.losses,
 	}
 }
 
 func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.StreamStart) {
-	if !p.terms.History.GetPeerLeadership(coordinator).HasSameLeadership(start.Leadership) {
-		s := p.escrow.getSource(coordinator)
-		kept := s.leaderships[max(0, len(s.leaderships)+1-commit.MaxLeadershipCount):]
-		s.leaderships = append(kept, commit.FollowedLeadership{Start: start.Leadership, PrecedingAttempt: s.lastAttempt})
-	}
 	p.terms.History.SetPeerLeadership(coordinator, start.Leadership)
 	p.terms.History.SetAccused(coordinator, false)
 	p.maintainer.BackupID = cmp.Or(start.BackupID, p.maintainer.BackupID)
