@@ -25,3 +25,6 @@ A clock that is set back between two starts reverses their order, so a former di
 **Not examined.** One flagged disk in the tester's random sequences, also after a start without a run directory, was not minimized.
 
 **Tests.** `TestOutdatedRunDirectoryYieldsToLaterMark`, and the expected failure `TestLatestDiskAfterStartWithoutRunDirectoryIsFlaggedAsExpected` for forms 2 and 3.
+
+**Also open.** An independent tester of this fix (a model) hid an old copy, which then got the latest disk flagged, with two changes of the run directory between disk swaps in one boot. The fix ignores a revoked mark, and the links of the directory that the disk names.
+Following both chains was not tried, and this variant has no test of its own.

@@ -13,4 +13,5 @@
 **Cost.** One more lookup after such an answer.
 
 **Remaining.** A resolver that answers a failed query from a wildcard search domain reports another address as a success, and the client follows it. A name with a final dot is not searched.
+Another independent tester (a model) found that the cgo resolver reports a failed AAAA query like an absent record, so an IPv6 connection still closes.
 The periodic lookups stay, because the wrong answers that they prevent are worse. Closing only after a connection to the new address works was not tried. `TestClientLeavesConnectionForUnreachableAddressAsExpected` is an expected failure.
