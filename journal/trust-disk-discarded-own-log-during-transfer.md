@@ -12,7 +12,7 @@
 **Cost.** The call takes effect no earlier than 2 s after the node's start. A member whose transfers keep failing must be repaired or stopped.
 
 **Wrong advice.** The runbook first said to stop the source of such a transfer. An independent tester of this fix (a model) followed that with a full holder, and the group lost its whole history, because the source had the only store.
-Stopping the holder lost only the last checkout.
+Stopping the holder lost only the last checkout. The next advice, to stop the holder, let another tester (a model) lose a SKU in a second group of that node. The runbook now has the other groups recover first, which kept that SKU.
 
 **Limits.** A source that still writes its checkpoint, or a restart of the holder, leaves no sign of a transfer. [Late replies](trust-disk-ignored-late-transfer-reply.md) did not either.
 

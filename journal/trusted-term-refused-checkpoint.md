@@ -8,6 +8,7 @@
 
 **Fix.** The request also has the term of the log's last entry, and the source compares that. The tester's script then kept the checkout, in one run.
 
-**Cost.** One more field in the request. By reasoning, a member that has only voted after `trust-disk` can now copy from a returning member with lost writes, and must then be erased too.
+**Cost.** One more field in the request. A trusted member that has no entry of the new leader, and loses its store, can now copy from an unerased member that returns with lost writes, while both are cut off. It must then be erased too, as an untrusted one always had to be.
+An independent tester (a model) showed that in 3 of 3 runs, without a wrong answer or a lost write.
 
 **Test.** `TestTrustedTermWithoutEntriesAllowsCheckpoint`.
