@@ -1,4 +1,4 @@
-# `import` drops the letters of a heading that is not UTF-8 (open)
+# `import` dropped the letters of a heading that is not UTF-8
 
 **Found by** an independent tester of [the fix for currency signs](import-windows-1252-currency-heading.md) (a model), on real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The encoding is unknown, so the comparison drops invalid bytes, although they may be letters.
 
-**Not tried**, for lack of time: refusing the file if such a heading and another one match the same column.
+**Fix.** The file is refused, with a request for UTF-8, if such a heading is selected and another heading matches the same column.
 
-**Test.** `TestLegacyHeadingLosesItsLettersAsExpected`, an expected failure.
+**Cost.** A harmless byte, such as a no-break space after `Stock`, also causes that refusal beside a column `Qty`.
+
+**Open.** Without another candidate, the heading still matches. Refusing it would also refuse ordinary headings with a no-break space or a currency sign of another encoding.
+
+**Tests.** `TestLegacyHeadingBesideAnotherCandidateIsRefused`, and `TestOnlyLegacyHeadingLosesItsLettersAsExpected`, an expected failure.

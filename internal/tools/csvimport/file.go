@@ -171,6 +171,12 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if options.IsUpdate && !file.hasField(priceField) && !file.hasField(limitField) && !file.hasField(onSaleField) {
 		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
 	}
+	for _, c := range file.valueColumns {
+		heading := decodeLegacySymbols(t.header[t.indexes[c.field]])
+		if c.isMoney && options.Decimals != nil && *options.Decimals > 0 && strings.ContainsAny(heading, centSigns) {
+			return nil, fmt.Errorf("the column %q is in cents, but --decimals means major units", heading)
+		}
+	}
 	numbers := &numberParser{NumberFormat: options.NumberFormat}
 	file.checkTitleRows(t)
 	for t.readRecord() {

@@ -269,18 +269,35 @@ func TestWindows1252HeadingKeepsItsSymbols(t *testing.T) {
 	}
 }
 
-// In Windows-1252, 0xD8 is the sign for an average.
-func TestLegacyHeadingLosesItsLettersAsExpected(t *testing.T) {
-	file, err := Read(strings.NewReader("sku,Price,\xd8 Stock,Qty\r\nA,1,5,7\r\n"), Options{Kind: SKUs})
-	if err != nil {
-		t.Fatal(err)
+// In Windows-1252, 0xD8 is the sign for an average. In code page 850, 0x9C is the pound sign.
+func TestLegacyHeadingBesideAnotherCandidateIsRefused(t *testing.T) {
+	for _, header := range []string{"Price,\xd8 Stock,Qty", "Price,Stock \x9c,Qty", "\xd8 Price,Unit price,Qty"} {
+		if _, err := Read(strings.NewReader("sku,"+header+"\r\nA,1,5,7\r\n"), Options{Kind: SKUs}); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+			t.Errorf("%q gave the error %v, expected a request for UTF-8", header, err)
+		}
 	}
-	switch stock := file.rows[0].values[quantityField]; stock {
-	case 5:
+}
+
+func TestHeadingInCentsIsRefusedWithDecimals(t *testing.T) {
+	for _, heading := range []string{"Price ¢", "Price \xa2", "Price (￠)"} {
+		text := "sku," + heading + ",Stock\nA,150,7\n"
+		if _, err := Read(strings.NewReader(text), Options{Kind: SKUs, NumberFormat: NumberFormat{Decimals: new(2)}}); err == nil || !strings.Contains(err.Error(), "cents") {
+			t.Errorf("%q with --decimals 2 gave the error %v, expected one about cents", heading, err)
+		}
+		if file, err := Read(strings.NewReader(text), Options{Kind: SKUs}); err != nil || file.rows[0].values[priceField] != 150 {
+			t.Errorf("%q without --decimals did not give the price 150; the error is %v", heading, err)
+		}
+	}
+}
+
+func TestOnlyLegacyHeadingLosesItsLettersAsExpected(t *testing.T) {
+	file, err := Read(strings.NewReader("sku,Price,\xd8 Stock\r\nA,1,5\r\n"), Options{Kind: SKUs})
+	switch {
+	case err != nil:
+		t.Logf("the bug did not show; remove the test if it is fixed: %v", err)
+	case file.rows[0].values[quantityField] == 5:
 		t.Log("expected failure: the average stock was read as the stock")
-	case 7:
-		t.Log("the bug did not show; remove the test if it is fixed")
 	default:
-		t.Errorf("the stock is %d, expected 7", stock)
+		t.Errorf("the values are %v, expected a refusal", file.rows[0].values)
 	}
 }

@@ -20,7 +20,10 @@ type NumberFormat struct {
 	DecimalSeparator string
 }
 
-const maxDecimals = 6
+const (
+	maxDecimals = 6
+	centSigns   = "¢￠"
+)
 
 func (f NumberFormat) validate() error {
 	if f.Decimals != nil && (*f.Decimals < 0 || *f.Decimals > maxDecimals) {
@@ -65,7 +68,7 @@ func (p *numberParser) parseMoney(text string) (int64, error) {
 	}
 	if number != text {
 		symbol := strings.TrimSpace(strings.Replace(text, number, "", 1))
-		if strings.ContainsAny(symbol, "¢￠") {
+		if strings.ContainsAny(symbol, centSigns) {
 			return 0, errors.New("is in cents, but --decimals means major units")
 		}
 		if p.currencySymbol != "" && p.currencySymbol != symbol {

@@ -155,6 +155,21 @@ func getRatioDenominator(heading string) int {
 	return 1
 }
 
+func (c column) matchesAlias(name, heading string) bool {
+	name, heading = decodeLegacySymbols(name), decodeLegacySymbols(heading)
+	return matchesHeading(name, heading) && (c.isMoney || hasCurrencySymbol(name) || !hasCurrencySymbol(heading))
+}
+
+// countCandidates returns the number of headings that match any alias of c.
+func (t *table) countCandidates(c column) (count int) {
+	for _, heading := range t.header {
+		if slices.ContainsFunc(c.aliases, func(name string) bool { return c.matchesAlias(name, heading) }) {
+			count++
+		}
+	}
+	return count
+}
+
 func (t *table) matchHeader() error {
 	var ambiguity error
 	for i := range t.indexes {
@@ -164,11 +179,7 @@ func (t *table) matchHeader() error {
 	for _, c := range t.columns {
 		index := -1
 		for _, name := range c.aliases {
-			name = decodeLegacySymbols(name)
-			isMatch := func(heading string) bool {
-				heading = decodeLegacySymbols(heading)
-				return matchesHeading(name, heading) && (c.isMoney || hasCurrencySymbol(name) || !hasCurrencySymbol(heading))
-			}
+			isMatch := func(heading string) bool { return c.matchesAlias(name, heading) }
 			index = slices.IndexFunc(t.header, isMatch)
 			if index >= 0 {
 				if slices.ContainsFunc(t.header[index+1:], isMatch) {
@@ -176,6 +187,10 @@ func (t *table) matchHeader() error {
 				}
 				break
 			}
+		}
+		// The dropped bytes may be letters, with which another column would have been read.
+		if index >= 0 && !utf8.ValidString(decodeLegacySymbols(t.header[index])) && t.countCandidates(c) > 1 {
+			ambiguity = fmt.Errorf("the heading %q is not UTF-8, and another heading also matches %s; save the file as UTF-8", t.header[index], c.name)
 		}
 		if index >= 0 && slices.Contains(t.indexes[:], index) {
 			ambiguity = fmt.Errorf("the heading %q would be read as two columns; check --column", t.header[index])
