@@ -29,6 +29,17 @@ The same with a later commit, on another such machine, where both commits were s
 | Longest wait after a leader's kill, ms | 141, 114, 123 | 142, 103, 173 |
 | Longest wait after a leader's pause, ms | 353, 355, 297 | 333, 305, 304 |
 
+And with the last commit that changed the product, on a machine like the first. The steal time was at most 0.5%, except in the runs marked * (8.6 and 2.2%).
+
+| | 665f19a | db2389e |
+|---|---|---|
+| Nodes' cores at 15,000/s | 1.29, 1.20, 1.29 | 1.38, 1.23, 1.34 |
+| p99 at 15,000/s, ms | 20.2, 19.5, 19.7 | 20.2, 19.5, 20.2 |
+| Nodes' cores at 250,000/s | 11.0, 10.0, 10.8* | 11.3*, 10.7, 10.7 |
+| p99 at 250,000/s, ms | 44.5, 30.5, 97.3* | 36.9*, 31.2, 31.0 |
+| Longest wait after a leader's kill, ms | 87, 89, 90 | 96, 81, 90 |
+| Longest wait after a leader's pause, ms | 275, 251, 273 | 283, 256, 256 |
+
 These workloads have no declines, which now take [one more round trip](decline-after-disconnect.md).
 An earlier series, of d868bcf, had 9 to 39% steal time at 250,000/s, and neither commit held that rate.
 

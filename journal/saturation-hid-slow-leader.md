@@ -24,6 +24,7 @@ after 1 s with a core four times slower, and not within 5 s with one six times s
 | End [the longer allowance for silence](saturated-leader-silence.md) with the saturation, instead of letting it decay | In ten alternating pairs of `slow/cpu-payment`, 3 runs waited over 1 s instead of 6, but still up to 19 s. Sixteen simulated cases differed by at most 50 ms. An overload replaced a healthy leader in 3 of 48 seeds, against 1 in an earlier measurement. |
 
 That longer allowance may have made this fault more frequent. The host's load varied too much to show it: without it, four runs waited 0.4, 0.8, 14 and 20 s.
+On an idle machine with 32 vCPUs, `slow/cpu-payment` waited 123 to 135 ms with the second release and 129 to 141 ms with 000ae1d, in three alternating runs each.
 
 **Left to try.** Comparing the kernel's send queues and round trips, which a node's own load does not lengthen.
 
