@@ -11,7 +11,7 @@ import (
 )
 
 // Backoff alone does not bound the retries of a client with thousands of failed calls, and it makes the oldest wait
-// longest. A group's calls are therefore retried oldest first, at a rate that its answers set (journal/scaling.md).
+// longest. A group's calls are therefore retried oldest first, at a rate that its answers set (journal/experiments/performance/scaling.md).
 const (
 	// An answer to a first attempt allows a quarter of a retry. An answer to a retry allows a whole one, so that a backlog
 	// also drains without new calls.

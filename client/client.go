@@ -58,7 +58,7 @@ type Config struct {
 	MaxConnections int
 	// DisableRouting sends each request to a random one of Endpoints, not to the leader of the group that has its row.
 	DisableRouting bool
-	// DisableHTTP2 uses HTTP/1.1 even with a server that offers HTTP/2, at several times the CPU cost (journal/go-client.md).
+	// DisableHTTP2 uses HTTP/1.1 even with a server that offers HTTP/2, at several times the CPU cost (journal/decisions/client/go-client.md).
 	DisableHTTP2 bool
 }
 

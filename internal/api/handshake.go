@@ -142,7 +142,7 @@ func (s *Server) startHandshake(c *connection, config *tls.Config) {
 var missingTLS = &protocol.Refusal{Cause: protocol.Malformed, Detail: "this address requires TLS, except for HEAD /healthz and HEAD /readyz"}
 
 // plainCheckHandler serves only health checks, on a connection that has skipped TLS. A proxy opens a connection for each
-// check, and the handshakes would cost both ends several times as much as the rest (journal/haproxy.md).
+// check, and the handshakes would cost both ends several times as much as the rest (journal/decisions/api/haproxy.md).
 type plainCheckHandler struct{ *connection }
 
 // StartRequest implements protocol.Handler.

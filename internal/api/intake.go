@@ -9,7 +9,7 @@ import (
 )
 
 // Until a leader has told an overload from a stall, a flood of batches waits here undecoded, which costs almost nothing
-// to keep or to refuse (journal/admission.md).
+// to keep or to refuse (journal/decisions/overload/admission.md).
 
 // isOrdinaryBatch reports whether the request is expected to have the priority admission.Batch. Shoppers must not wait
 // behind larger ones.

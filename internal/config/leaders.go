@@ -8,7 +8,7 @@ import (
 )
 
 // rankLeaders gives all groups of a replica set one order of preference. One node then leads them all, also after a
-// failover, so that they share its messages and syncs (journal/leader-placement.md).
+// failover, so that they share its messages and syncs (journal/decisions/replication/leader-placement.md).
 //
 // A payment set ranks the zones as the order set of its first customers does. That keeps both leaders in one zone,
 // which saves a round trip between zones. Within a zone, the host with the fewest leaders comes first.

@@ -28,7 +28,7 @@ func findLargestZone(nodes []Node) (largest string) {
 // Each choice is the least selected node, so leaders stay spread after a failover too.
 //
 // First choices are limited to leaderZone if it has a member. That removes one of a checkout's four round trips between
-// zones, which is worth more than balance in the smallest cluster (journal/leader-placement.md).
+// zones, which is worth more than balance in the smallest cluster (journal/decisions/replication/leader-placement.md).
 //
 // The result must never change, because a stored vote is an index in Members. rankLeaders may change.
 func sortMembersByPreference(nodes []Node, groups []layout.Group, leaderZone string) {

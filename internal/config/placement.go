@@ -31,7 +31,7 @@ func getDefaultGroupCounts(orderSetCount, paymentSetCount, inventoryGroupCount i
 		}
 		return counts
 	}
-	// Each group runs on one core, and each payment group then hears from one coordinator (journal/group-counts.md).
+	// Each group runs on one core, and each payment group then hears from one coordinator (journal/decisions/topology/group-counts.md).
 	return GroupCounts{OrderGroups: 4, InventoryGroups: 1, PaymentGroups: 4}
 }
 
@@ -129,7 +129,7 @@ func buildReplicaSets(nodes []Node, role string) ([]replicaSet, error) {
 }
 
 // scatterSets exchanges nodes of one zone between sets. Otherwise the same five hosts would share all their sets, and the
-// leaderships of a lost or slow host could move only to those (journal/scaling.md).
+// leaderships of a lost or slow host could move only to those (journal/experiments/performance/scaling.md).
 func scatterSets(nodes []Node, sets []replicaSet) {
 	random := rand.New(rand.NewPCG(1, 1))
 	canJoin := func(set *replicaSet, id layout.NodeID) bool {

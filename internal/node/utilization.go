@@ -7,7 +7,7 @@ import (
 
 const (
 	// The kernel's networking takes about as much CPU time again, so queues grow from busyPercent on.
-	// idlePercent is less than what remains of that without client connections (journal/busy-leaders.md).
+	// idlePercent is less than what remains of that without client connections (journal/experiments/performance/busy-leaders.md).
 	busyPercent, idlePercent = 25, 10
 	minUtilizationWindow     = 250 * time.Millisecond
 )

@@ -13,7 +13,7 @@ import (
 
 // A write costs both ends far more than a request in it. A server that answers within unloadedLatency can afford that.
 // Any further latency comes from load or from a cluster's size, and 1/writesPerLatency of it is spent on combining
-// requests (journal/go-client.md).
+// requests (journal/decisions/client/go-client.md).
 const (
 	unloadedLatency  = 10 * time.Millisecond
 	writesPerLatency = 5

@@ -18,7 +18,7 @@ import (
 )
 
 // Decoder is a single-pass JSON scanner that does not allocate for valid input. It handles only the tokens that a
-// valid request has, and leaves escapes and the description of anything else to jsontext (journal/http-layer.md).
+// valid request has, and leaves escapes and the description of anything else to jsontext (journal/decisions/api/http-layer.md).
 //
 // The first error moves offset to the end of the input, which ends every loop, so callers check err once.
 type Decoder struct {

@@ -43,7 +43,7 @@ func buildHuffmanTable() *[1 << lookupBitCount]huffmanEntry {
 	return &table
 }
 
-// appendHuffmanDecoded decodes short codes by table (journal/http-server.md). It leaves any other string, and so every
+// appendHuffmanDecoded decodes short codes by table (journal/decisions/api/http-server.md). It leaves any other string, and so every
 // invalid one, to package hpack.
 func appendHuffmanDecoded(output, encoded []byte) (_ []byte, isValid bool) {
 	const minCodeBitCount = 5

@@ -2,7 +2,7 @@
 //
 // Only a group's leader sees all of its load, so it has the Queue that decides. A gateway's Credit follows those
 // decisions, which lets the HTTP layer refuse the excess before parsing it. Replication, votes and decisions never pass
-// through this package. journal/admission.md has the alternatives.
+// through this package. journal/decisions/overload/admission.md has the alternatives.
 package admission
 
 import (

@@ -5,7 +5,7 @@ import (
 )
 
 // When a zone returns, every leader has two followers to catch up at once, which would fill the hosts' networks and
-// delay its heartbeats (journal/scaling.md). Raft sends as fast as acknowledgements arrive, so a leader delays those of
+// delay its heartbeats (journal/experiments/performance/scaling.md). Raft sends as fast as acknowledgements arrive, so a leader delays those of
 // a follower that is far behind. That is safe because the network may delay them too.
 const (
 	// minPacedLagBytes is how far behind the commit index a follower must be.
@@ -33,7 +33,7 @@ type burstLimits struct {
 }
 
 // getBurstLimits returns lower limits for a scaled-out cluster, where a checkout waits for the bursts of several leaders.
-// They still allow a window per tick, or 20 MiB/s (journal/zone-return.md).
+// They still allow a window per tick, or 20 MiB/s (journal/experiments/replication/zone-return.md).
 func (g *raftGroup) getBurstLimits() burstLimits {
 	if g.host.Layout.IsScaledOut() {
 		return burstLimits{appendBytes: 64 << 10, inflightBytes: 512 << 10, lagBytes: 512 << 10}

@@ -11,7 +11,7 @@ import (
 )
 
 // minCompressedBytes is where compression starts to save whole blocks of the log. Only high rates make such entries,
-// and disk and network bandwidth limit those (journal/rounds.md).
+// and disk and network bandwidth limit those (journal/decisions/performance/rounds.md).
 const minCompressedBytes = 4 << 10
 
 // compressedPrefix precedes the S2 block of an entry in format 2. Format 1 is the commands themselves, and never starts

@@ -7,7 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// The failure detector treats dead and slow nodes alike (journal/failure-detector.md). The members of a replica set
+// The failure detector treats dead and slow nodes alike (journal/decisions/replication/failure-detector.md). The members of a replica set
 // exchange probes, from which each measures the others' latency. Silence is latency that grows.
 //
 // Every tick adds to the evidence against a member by how much its latency exceeds the allowed one. That is the sum of

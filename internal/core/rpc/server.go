@@ -11,7 +11,7 @@ import (
 )
 
 // A leader asks gateways to send through its followers once maxDirectCount messages have come from outside its group
-// within a fanInInterval. Reading and answering them takes a quarter of a small machine's core (journal/fan-in.md).
+// within a fanInInterval. Reading and answering them takes a quarter of a small machine's core (journal/experiments/performance/fan-in.md).
 const (
 	fanInInterval  = 100 * time.Millisecond
 	maxDirectCount = 300

@@ -17,7 +17,7 @@ const FullBatchBytes = 10 << 10
 //
 // A message or a sync costs far more than a checkout in it. A driver therefore starts a round, for all of its Batchers
 // together, only when the previous one has been answered. An idle node sends at once, and a slow one makes larger
-// batches, without measuring any rate (journal/rounds.md).
+// batches, without measuring any rate (journal/decisions/performance/rounds.md).
 type Batcher interface {
 	// StartRound sends what was held back, and reports whether there was anything. If so, Flush follows.
 	StartRound(now time.Time) bool

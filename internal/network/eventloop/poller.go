@@ -70,7 +70,7 @@ var hasPreciseWait = func() bool {
 	return errno == unix.EINVAL // The number of events is invalid.
 }()
 
-// wait keeps the goroutine's processor, because releasing it costs more than an iteration (journal/runtime.md).
+// wait keeps the goroutine's processor, because releasing it costs more than an iteration (journal/decisions/performance/runtime.md).
 // The runtime's preemption signal interrupts the call, so the garbage collector does not wait for it.
 // now must not be later than the call.
 func (p *poller) wait(now time.Time, timeout time.Duration) {

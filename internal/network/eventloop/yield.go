@@ -13,7 +13,7 @@ const yieldInterval = 3 * time.Millisecond
 //go:linkname goyield runtime.goyield
 func goyield()
 
-// yieldProcessor prevents a preemption, which costs a signal and can move the goroutine to another core (journal/runtime.md).
+// yieldProcessor prevents a preemption, which costs a signal and can move the goroutine to another core (journal/decisions/performance/runtime.md).
 func (t *thread) yieldProcessor() {
 	if t.now.After(t.yieldAt) {
 		goyield()

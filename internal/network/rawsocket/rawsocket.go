@@ -1,5 +1,5 @@
 // Package rawsocket reads and writes non-blocking sockets without the scheduler's system call bookkeeping, which wakes
-// the runtime's monitor thread and hands the processor to another thread whenever a call takes 20 µs (journal/cpu-cost.md).
+// the runtime's monitor thread and hands the processor to another thread whenever a call takes 20 µs (journal/experiments/performance/cpu-cost.md).
 package rawsocket
 
 import (

@@ -7,7 +7,7 @@ import (
 )
 
 // Replacing a node's machine raises the node's generation. Three rules keep the old machine out of every quorum that
-// could conflict with one of the new machine's, whichever nodes have been told (journal/node-replacement.md):
+// could conflict with one of the new machine's, whichever nodes have been told (journal/decisions/topology/node-replacement.md):
 //
 //   - A node neither sends to nor accepts from a generation below the highest that it knows. A peer's generation is that
 //     of its certificate.

@@ -23,7 +23,7 @@ const (
 	outageTimeout = 2 * time.Second
 	// idleTimeout closes an unused connection.
 	idleTimeout = 3 * time.Minute
-	// Congestion makes all links time out at once, and unlimited repairs would then sustain it (journal/scaling.md).
+	// Congestion makes all links time out at once, and unlimited repairs would then sustain it (journal/experiments/performance/scaling.md).
 	// The burst covers the first repairs of all links of a replica set.
 	repairInterval   = 10 * time.Millisecond
 	repairBurstCount = 16

@@ -3,7 +3,7 @@ package transport
 import "time"
 
 // A stream that filled a link's queues would delay the messages behind it, so it slows down when its round trips
-// lengthen (journal/snapshot-rounds.md). The rates are in bytes per second.
+// lengthen (journal/decisions/storage/snapshot-rounds.md). The rates are in bytes per second.
 const (
 	// minStreamRate is the lower limit in a stream's first minute, and is added again for each further one. A snapshot
 	// must outpace its store's writes in the end, also on a path that other traffic congests.

@@ -20,7 +20,7 @@ type kernelWriter interface {
 }
 
 // newKernelWriter prefers io_uring, which container runtimes often forbid. With AIO, the sockets of a killed process
-// stay open for about 100 ms, and delay its failover by as much (journal/failure-detector.md).
+// stay open for about 100 ms, and delay its failover by as much (journal/decisions/replication/failure-detector.md).
 func newKernelWriter(eventDescriptor int) (kernelWriter, error) {
 	if writer, err := newRingWriter(eventDescriptor); err == nil {
 		return writer, nil

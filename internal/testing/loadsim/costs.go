@@ -3,7 +3,7 @@ package loadsim
 import "time"
 
 // Costs describes a type of machine. Durations are CPU time unless their names say otherwise.
-// journal/simulator-costs.md has the calibration.
+// journal/experiments/testing/simulator-costs.md has the calibration.
 type Costs struct {
 	// WakeUp is paid by a thread that was idle, and Iteration by each pass of its loop.
 	WakeUp, Iteration time.Duration

@@ -246,7 +246,7 @@ func TestFailoverKeepsLatency(t *testing.T) {
 	}
 }
 
-// The seed once showed journal/late-resend-after-short-cut.md. A change of any message can give it another fault.
+// The seed once showed journal/bugs/overload/late-resend-after-short-cut.md. A change of any message can give it another fault.
 func TestFailoverPassesPreviouslyFailingSeed(t *testing.T) {
 	const seed = 2131
 	f := newFailover(seed, newDefaultPlacement(t))

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Generous CPU costs of the generator, from journal/load-generator.md.
+// Generous CPU costs of the generator, from journal/decisions/tools/load-generator.md.
 const (
 	http1RequestCost = 70 * time.Microsecond
 	http2RequestCost = 15 * time.Microsecond

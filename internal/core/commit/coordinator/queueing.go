@@ -17,7 +17,7 @@ import (
 //   - Any other queued attempt aborts. Its retry prepares in the participants' order. From exclusiveRetryCount on, its
 //     customer's other transactions also wait for it, without reservations.
 //
-// An account has no queue, so a cart that is also contended there can starve (journal/busy-customers-checkouts-starved.md).
+// An account has no queue, so a cart that is also contended there can starve (journal/bugs/commit/busy-customers-checkouts-starved.md).
 
 // exclusiveRetryCount lets a customer's batch retry concurrently first.
 const exclusiveRetryCount = 3

@@ -9,11 +9,11 @@ import (
 )
 
 // busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Rounds that end with their answers would
-// save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/rounds.md).
+// save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/decisions/performance/rounds.md).
 const busyAttemptCount = 12
 
 // minSelfClockedFanIn is the number of coordinators from which a batch per round from each can saturate an inventory leader.
-// With fewer, waiting for its replies only adds latency (journal/fan-in.md).
+// With fewer, waiting for its replies only adds latency (journal/experiments/performance/fan-in.md).
 const minSelfClockedFanIn = 24
 
 var _ replication.BatchingMachine = (*Coordinator)(nil)

@@ -134,7 +134,7 @@ func (s *outgoingStream) mayResend(now time.Time) bool {
 }
 
 // sendProbe resends only the newest unanswered batch, whose reply shows what was lost. Usually the participant is only slow,
-// and the whole backlog would slow it further (journal/overload.md).
+// and the whole backlog would slow it further (journal/decisions/overload/overload.md).
 func (s *outgoingStream) sendProbe(now time.Time) {
 	s.probedAt, s.resentAt = now, time.Time{}
 	end := len(s.unanswered)

@@ -1,0 +1,473 @@
+# Journal
+
+The reasons behind the design, with the options that failed. An entry describes the code at its time; the [manual](../README.md) describes today's.
+A paragraph that starts with "Superseded by" marks an entry whose mechanism has been replaced.
+
+| Directory | Contents |
+|---|---|
+| [decisions](#decisions) | A design choice, with the numbers of each option |
+| [experiments](#experiments) | Measurements and studies |
+| [bugs](#bugs) | A bug's cause, its fix and the fixes that failed |
+
+To regenerate this index, run `go test ./internal/testing/doccheck -update`.
+
+## Decisions
+
+### decisions/api
+
+- [Patches whose client has given up](decisions/api/abandoned-patches.md)
+- [An event loop for HTTP](decisions/api/event-loop.md)
+- [A proxy configuration that hides failures](decisions/api/haproxy.md)
+- [The HTTP layer](decisions/api/http-layer.md)
+- [HTTP/1.1 and HTTP/2 in the event loops](decisions/api/http-server.md)
+- [Readiness and the status page's verdict](decisions/api/readiness.md)
+
+### decisions/backup
+
+- [Backup and restore](decisions/backup/backup.md)
+
+### decisions/client
+
+- [The Go client: HTTP/2, routing and one retry loop](decisions/client/go-client.md)
+
+### decisions/commit
+
+- [Commit protocol](decisions/commit/commit-protocol.md)
+- [Followers that apply only commits](decisions/commit/follower-apply.md)
+- [Scope and lifetime of idempotency keys](decisions/commit/key-scope.md)
+- [Logging accounts with their commits](decisions/commit/logged-accounts.md)
+- [Explicit decision or parallel commit](decisions/commit/parallel-commit.md)
+- [Purchase limits for customers with many orders](decisions/commit/purchase-limits.md)
+- [Confirming reads](decisions/commit/reads.md)
+- [Reservations instead of locks](decisions/commit/reservations.md)
+
+### decisions/network
+
+- [Peer connections in the event loop](decisions/network/transport-event-loop.md)
+- [Peer transport](decisions/network/transport.md)
+- [Leaders that reached only their own database stopped all checkouts](decisions/network/two-relay-routes.md)
+
+### decisions/overload
+
+- [One admission mechanism](decisions/overload/admission.md)
+- [Load shedding](decisions/overload/overload.md)
+
+### decisions/performance
+
+- [Libraries](decisions/performance/libraries.md) (superseded)
+- [Batch intervals](decisions/performance/pacing.md)
+- [Rounds](decisions/performance/rounds.md)
+- [Event loops that share a thread](decisions/performance/runtime.md)
+
+### decisions/recovery
+
+- [Groups served on rolled-back disks](decisions/recovery/confirmation-before-service.md)
+- [A stale mark proved an old disk](decisions/recovery/disk-epochs.md)
+- [Empty, old and corrupt disks](decisions/recovery/disk-verification.md)
+- [trust-disk hid a rollback of the other database](decisions/recovery/explicit-consent.md)
+- [One abandoned disk overwrote four current ones](decisions/recovery/history-chain.md)
+- [Detecting a rollback of a whole group](decisions/recovery/rollback-detection.md)
+- [Two waits after a reboot that cannot be shortened](decisions/recovery/waits-after-reboot.md)
+
+### decisions/replication
+
+- [Failover](decisions/replication/failover.md)
+- [One failure detector and one leadership score](decisions/replication/failure-detector.md)
+- [Where leaders run](decisions/replication/leader-placement.md)
+
+### decisions/storage
+
+- [Storage format version 2](decisions/storage/format-2.md)
+- [Row cache](decisions/storage/row-cache.md)
+- [Snapshots of large stores](decisions/storage/snapshot-rounds.md)
+- [State store](decisions/storage/state-store.md)
+- [Repairing damaged stores](decisions/storage/store-repair.md)
+- [Write-ahead log](decisions/storage/write-ahead-log.md)
+
+### decisions/testing
+
+- [What random disk histories found](decisions/testing/random-disk-histories.md)
+- [Simulation](decisions/testing/simulation.md)
+- [Injecting slow machines](decisions/testing/slow-machine-faults.md)
+
+### decisions/tools
+
+- [Importing over existing rows](decisions/tools/import.md)
+- [The load generator and the audit](decisions/tools/load-generator.md)
+
+### decisions/topology
+
+- [One group per replica set or several](decisions/topology/group-counts.md)
+- [A replaced machine that still runs](decisions/topology/node-replacement.md)
+- [Nodes whose settings differ](decisions/topology/settings-check.md)
+
+## Experiments
+
+### experiments/performance
+
+- [CPU time of applying and storing](experiments/performance/apply-cost.md)
+- [Background work and the tail](experiments/performance/background-work.md)
+- [Busy leaders](experiments/performance/busy-leaders.md)
+- [What the fixes since the second release cost together](experiments/performance/cost-of-fixes.md)
+- [CPU per checkout](experiments/performance/cpu-cost.md)
+- [Fan-in at leaders](experiments/performance/fan-in.md)
+- [Scaling out](experiments/performance/scaling.md)
+
+### experiments/replication
+
+- [A returning zone delays healthy nodes on shared cores (open)](experiments/replication/zone-return-on-shared-cores.md)
+- [Waits at a zone's return](experiments/replication/zone-return.md)
+
+### experiments/testing
+
+- [An independent check of the promises](experiments/testing/independent-check.md)
+- [Intermittent test failures](experiments/testing/intermittent-tests.md)
+- [A simulator with costs](experiments/testing/simulator-costs.md)
+
+## Bugs
+
+### bugs/api
+
+- [A disconnect did not end a profile or trace](bugs/api/abandoned-profile.md)
+- [Concurrent batches timed out behind each other's responses](bugs/api/batch-timed-out-behind-other-responses.md)
+- [A closed standard error ended the node](bugs/api/closed-log-pipe.md)
+- [A patch applied after its client had closed behind a TCP proxy](bugs/api/closed-patch-applied-behind-tcp-proxy.md)
+- [A conditional patch never won beside a repricer](bugs/api/conditional-patch-starved.md)
+- [A distant client's patch lost every race](bugs/api/distant-patch-starved.md)
+- [A reset replaced the refusal of a large upload](bugs/api/early-refusal-lost-to-reset.md)
+- [The runbook allowed an edit that made clients refuse a node](bugs/api/edited-api-host-failed-tls.md)
+- [A failed reload kept a revoked token](bugs/api/failed-reload-kept-revoked-token.md)
+- [A half-closed client got 400 from HAProxy for a checkout that committed](bugs/api/half-close-got-400-at-node-failure.md)
+- [A half-closed client's patch gets 503](bugs/api/half-closed-patch-refused.md)
+- [The limit on held memory closed the wrong connections](bugs/api/held-memory-evicted-storefronts.md)
+- [curl and Java lost the refusal of an HTTP/2 upload](bugs/api/http2-reset-lost-refusal.md)
+- [A large abandoned patch overwrote a later one through HAProxy](bugs/api/large-patch-skipped-proxy-barrier.md)
+- [A node certificate expired without a warning, and prevented the next start](bugs/api/node-certificate-expiry.md)
+- [`net/http` got `ENHANCE_YOUR_CALM` for ordinary requests](bugs/api/ordinary-frames-counted-as-flood.md)
+- [A patch whose client's FIN was lost overwrote a later one](bugs/api/patch-after-lost-fin.md)
+- [`PatchSKU` took another writer's patch for its own](bugs/api/patch-confirmed-by-equal-values.md)
+- [An abandoned patch overwrote a later one](bugs/api/patch-passes-later-patch.md)
+- [A full queue of leases made conflicting patches fail](bugs/api/patch-refused-by-full-lease-queue.md)
+- [A patch that stalled in its second read overwrote a later one](bugs/api/patch-stalled-in-second-read.md)
+- [`PatchSKU` could not stop a sale while an order group was down](bugs/api/patch-waited-for-failed-group.md)
+- [Plain connections outlived a reload that enabled TLS](bugs/api/plain-connections-after-tls.md)
+- [The probe of delayed writes failed batches on a slow link](bugs/api/probe-failed-slow-uploads.md)
+- [HAProxy discarded a batch's partial answer](bugs/api/proxy-discarded-partial-batches.md)
+- [An HAProxy file that was written from a node's export accepted retired keys](bugs/api/proxy-file-from-export-accepted-retired-key.md)
+- [Through HAProxy, `Expect: 100-continue` turned a resend into a 500](bugs/api/proxy-forwarded-expect.md)
+- [HAProxy turned every `writes_stopped` into `unavailable`](bugs/api/proxy-hid-writes-stopped.md)
+- [HAProxy refused an operator's certificate for IP addresses](bugs/api/proxy-ip-certificate.md)
+- [One group's outage stopped all checkouts through HAProxy](bugs/api/proxy-kept-abandoned-requests.md)
+- [HAProxy did not resend a request with over 4 KiB of headers](bugs/api/proxy-large-head-not-resent.md)
+- [HAProxy lost the refusal of a large upload](bugs/api/proxy-lost-early-refusal.md)
+- [HAProxy does not cancel a request whose client closes while it is forwarded](bugs/api/proxy-missed-close.md)
+- [Through HAProxy, a checkout that committed got 421](bugs/api/proxy-passed-on-late-misdirection.md)
+- [A paused proxy forwarded an abandoned patch](bugs/api/proxy-passes-abandoned-patch.md)
+- [One failed order group made HAProxy take all nodes for unready](bugs/api/proxy-ready-check-timeout.md)
+- [HAProxy reported committed writes as refused](bugs/api/proxy-refuses-committed-writes.md)
+- [A reload crashed the old HAProxy process](bugs/api/proxy-reload-crash.md)
+- [A malformed header got 503 through HAProxy](bugs/api/proxy-resent-malformed-header.md)
+- [HAProxy retried a failed connection at the same leader](bugs/api/proxy-retried-refused-leader.md)
+- [One client that stopped reading blocked other clients' lists](bugs/api/proxy-stalled-reader.md)
+- [`--max-connections` also limited requests](bugs/api/proxy-stream-limit.md)
+- [One group's outage blocks a Go client's other checkouts through HAProxy (open)](bugs/api/proxy-streams-during-outage.md)
+- [`Upgrade: h2c` got 503 through HAProxy](bugs/api/proxy-upgrade-header.md)
+- [`/readyz` judged by three order groups](bugs/api/readiness-sample.md)
+- [A reload disabled TLS on the bound address](bugs/api/reload-disables-tls.md)
+- [A rotated node key still authenticated the API](bugs/api/rotated-key-authenticates-api.md)
+- [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md)
+- [The Go client never fell back to HTTP/1.1 behind a silent proxy](bugs/api/unanswered-http2-preface.md)
+- [Three requests got another status than documented](bugs/api/undocumented-statuses.md)
+
+### bugs/backup
+
+- [An abandoned `resume-writes` undid a later `stop-writes`](bugs/backup/abandoned-resume-writes.md)
+- [A write that was abandoned in a paused node's socket stored a decline](bugs/backup/abandoned-write-after-pause.md)
+- [One request could exhaust the backup epochs](bugs/backup/backup-epoch-overflow.md)
+- [`backup` failed if its path to every member was slow](bugs/backup/backup-failed-over-slow-paths.md)
+- [A scheduled backup made an interrupted restore impossible to continue](bugs/backup/backup-invalidated-interrupted-restore.md)
+- [A backup was not one point in time](bugs/backup/backup-not-one-point-in-time.md)
+- [A backup that overlapped a restore left holes in all later backups](bugs/backup/backup-overlapped-restore.md)
+- [`backup` overwrote the last copy of a lost deposit or patch](bugs/backup/backup-overwrote-lost-deposit.md)
+- [`backup` overwrote the last copy of a lost `PATCH`](bugs/backup/backup-overwrote-lost-patch.md)
+- [`backup` overwrote the last copy of lost rows](bugs/backup/backup-overwrote-lost-rows.md)
+- [A slow path to one node made `backup` hold all writes](bugs/backup/backup-pause-waited-for-slow-member.md)
+- [`backup` sent every retry to one silent node](bugs/backup/backup-retried-silent-node.md)
+- [During a move, both clusters can answer](bugs/backup/both-clusters-answer-during-move.md)
+- [`restore` reported a concurrent run as finished](bugs/backup/concurrent-restore-reported-finished.md)
+- [A distant `backup` made writes fail](bugs/backup/distant-backup-failed-writes.md)
+- [An interrupted `backup` held writes after it had exited](bugs/backup/interrupted-backup-held-writes.md)
+- [An interrupted backup ended its pause at a silent member](bugs/backup/interrupted-backup-left-working-member.md)
+- [Old feed cursors got 400 or 413 after a restore](bugs/backup/old-cursors-after-restore.md)
+- [The second release's `restore` started in a cluster that had data](bugs/backup/old-restore-started-in-live-cluster.md)
+- [A new refund has the `event_id` of a lost one](bugs/backup/refund-event-id-after-restore.md)
+- [A refused restore resumed the writes of an empty group](bugs/backup/refused-restore-resumed-empty-group.md)
+- [A relayed read lost the mark of stopped writes](bugs/backup/relay-dropped-stop-mark.md)
+- [`restore` congested slow links with copies of its batches](bugs/backup/restore-congested-slow-links.md)
+- [The loss of a restore stayed current beside disks with the restore and a later sale](bugs/backup/restore-loss-outlived-later-attempt.md)
+- [A restore changed the order of one customer's events](bugs/backup/restore-reordered-events.md)
+- [A restore still reordered the events of earlier releases](bugs/backup/restore-reordered-old-events.md)
+- [A participant voted while it was being restored](bugs/backup/restoring-participant-voted.md)
+- [`resume-writes` opened a half-restored cluster](bugs/backup/resume-writes-during-restore.md)
+- [The first backup after the upgrade invalidated an interrupted restore](bugs/backup/upgrade-invalidated-interrupted-restore.md)
+- [A stored write was answered `writes_stopped`](bugs/backup/writes-stopped-after-stored-copy.md)
+
+### bugs/client
+
+- [An applied patch matched `PreconditionFailed`](bugs/client/applied-patch-matched-412.md)
+- [The timeout of batched checkouts never grew](bugs/client/batch-timeout-never-grew.md)
+- [A batch outlived its calls, and stored a decline](bugs/client/cancelled-batch-stored-decline.md)
+- [The Go client stayed at a name's old address](bugs/client/client-kept-old-address-of-name.md)
+- [The Go client falls short of two statements of its manual](bugs/client/client-lacks-operator-calls.md)
+- [A call of an idle Go client could miss its timeout](bugs/client/client-monitor-missed-handover.md)
+- [The Go client read from the old cluster after a resize](bugs/client/client-read-old-cluster.md)
+- [Three results of the Go client broke its contract](bugs/client/client-results-contract.md)
+- [The Go client still used the old cluster after a move](bugs/client/client-stayed-on-old-cluster.md)
+- [The checkout example failed its retry after a price change](bugs/client/example-retry-after-price-change.md)
+- [An idle Go client stayed at a name's old address](bugs/client/idle-client-kept-old-address.md)
+- [A large batch never finished on a slow link](bugs/client/large-batch-on-slow-link.md)
+- [A loopback alias exposed the token](bugs/client/loopback-alias-exposes-token.md)
+- [A partial DNS failure closed the Go client's working connections](bugs/client/partial-dns-answer-closed-connection.md)
+- [The card procedure voided a used authorization after a 422](bugs/client/void-after-key-reuse.md)
+
+### bugs/commit
+
+- [Abandoned reads never expired](bugs/commit/abandoned-reads-never-expired.md)
+- [An adjustment's `out_of_stock` appeared after the restock that ended its cause](bugs/commit/adjustment-declined-after-restock.md)
+- [A customer's batch ran one round trip at a time](bugs/commit/alternating-stages-serialized-batch.md)
+- [Carts that spanned inventory groups livelocked at a sell-out](bugs/commit/bundle-livelock.md)
+- [After a burst, bundles behind a unit in doubt kept all stock of their other SKU](bugs/commit/burst-of-bundles-kept-other-sku.md)
+- [Checkouts of a few busy customers starve on scarce funds and stock](bugs/commit/busy-customers-checkouts-starved.md)
+- [After an accepted payment loss, a cancellation could block its customer and SKUs](bugs/commit/cancelled-count-blocked-customer.md)
+- [Card declines searched all of a customer's orders, one after another](bugs/commit/card-declines-searched-all-orders.md)
+- [Buyers of a unit in doubt got other checkouts shed](bugs/commit/contended-buyers-filled-window.md)
+- [`POST /v1/accounts` counted its own rows as existing after a step-down](bugs/commit/creation-counts-after-step-down.md)
+- [A bulk creation counted its own rows as existing](bugs/commit/creation-counts-own-rows.md)
+- [A decline's cause arose after its client had disconnected](bugs/commit/decline-after-disconnect.md)
+- [A decline whose cause arose after its request](bugs/commit/decline-after-request.md)
+- [Carts for a sold-out SKU reserved the same payment one after another](bugs/commit/declined-carts-took-payment-in-turn.md)
+- [Another decline hid `authorization_used`](bugs/commit/hidden-authorization-used.md)
+- [Reads of an adjustment's key never expired](bugs/commit/key-reads-never-expired.md)
+- [Silent groups took all leader queries](bugs/commit/leader-query-starvation.md)
+- [A purchase limit was reached after the declined cart's client had disconnected](bugs/commit/limit-decline-after-disconnect.md)
+- [A purchase-limit decline combined an old limit with a later order](bugs/commit/limit-decline-after-limit-cleared.md)
+- [A purchase-limit decline was confirmed before its cause had committed](bugs/commit/limit-decline-before-commit.md)
+- [A purchase-limit decline was stored after the refund that ended its cause](bugs/commit/limit-decline-followed-refund.md)
+- [A card cart with a contended authorization stored a false purchase-limit decline](bugs/commit/limit-decline-with-contended-authorization.md)
+- [A batch's purchase-limit declines blocked reads of its SKUs](bugs/commit/limit-declines-stalled-batch.md)
+- [Over-limit carts with one authorization were declined one at a time](bugs/commit/limit-declines-waited-for-authorization.md)
+- [Behind HAProxy, declines got 503 on slow links](bugs/commit/no-decline-behind-proxy.md)
+- [Small credits kept a decline from requests shorter than the votes](bugs/commit/no-decline-during-credits.md)
+- [Carts over a limit in one inventory group held another group's last unit](bugs/commit/other-groups-limit-held-last-unit.md)
+- [A request with another cart kept a key's expired checkout running](bugs/commit/other-request-extended-checkout.md)
+- [One customer's over-limit carts took the balance in turn](bugs/commit/over-limit-carts-held-balance.md)
+- [Over-limit carts kept the last unit reserved](bugs/commit/over-limit-carts-held-last-unit.md)
+- [One retried key kept all later parked transactions](bugs/commit/parked-transactions-never-expired.md)
+- [A slow purchase count made other shoppers' reads fail](bugs/commit/purchase-count-held-reservations.md)
+- [A patch between two checkouts broke a purchase limit](bugs/commit/purchase-limit-patch-race.md)
+- [A queued attempt was decided twice, and its request charged twice](bugs/commit/queued-attempt-decided-twice.md)
+- [The inventory queues delayed carts that could have been decided](bugs/commit/queues-delayed-unrelated-carts.md)
+- [Refunds from many order groups kept a SKU contended](bugs/commit/refunds-kept-sku-contended.md)
+- [Refunds of the limited SKU starved a purchase-limit decline](bugs/commit/refunds-of-limited-sku-starved-decline.md)
+- [A customer's refunds of another SKU starved a purchase-limit decline](bugs/commit/refunds-starved-limit-decline.md)
+- [Restocks kept a few customers' batches contended](bugs/commit/restocks-passed-yielded-carts.md)
+- [A sell-out collapsed a gateway with a slow link](bugs/commit/sell-out-collapsed-slow-gateway.md)
+- [`insufficient_funds` was stored after the deposit that ended its cause](bugs/commit/shortage-stored-after-deposit.md)
+- [A slow gateway kept stock reserved](bugs/commit/slow-gateway-held-reservations.md)
+- [On slow links, refunds kept a sold-out SKU contended](bugs/commit/slow-refunds-kept-sku-contended.md)
+- [No checkout committed when a vote took over 1 s](bugs/commit/slow-votes-never-committed.md)
+- [A stale charge from a leader that stepped down](bugs/commit/stale-charge-after-step-down.md)
+- [The hint of a stalled queue outlasted the stall](bugs/commit/stalled-hint-renewed-itself.md)
+- [A new inventory leader reserved the refused prepares of a failed coordinator](bugs/commit/takeover-reserved-refused-prepares.md)
+- [Declines of waiting card checkouts searched all of a customer's orders](bugs/commit/waiting-card-carts-searched-all-orders.md)
+- [Two bundles per customer behind a unit in doubt kept all stock of their other SKU](bugs/commit/yielding-bundles-kept-other-sku.md)
+
+### bugs/network
+
+- [The Go client had a data race at its dial timeout](bugs/network/dial-timeout-data-race.md)
+- [The Go client tried only a name's first address](bugs/network/first-address-of-name.md)
+- [Checkouts stopped if the last link between the databases ended at a leader](bugs/network/last-link-ended-at-leader.md)
+- [A link that refuses connections was never relayed](bugs/network/relay-after-refused-connection.md)
+- [Checkouts stopped if a leader had no direct link to the last link between the databases](bugs/network/route-needed-three-relays.md)
+- [A silent first name server stopped snapshots and new clients](bugs/network/slow-name-resolution.md)
+
+### bugs/overload
+
+- [66 elections after an overload (not reproduced)](bugs/overload/elections-after-overload.md)
+- [Sixteen shoppers got 429 on a starved host](bugs/overload/few-timeouts-shed-shoppers.md)
+- [A lost request waited for its timer after its leader had returned](bugs/overload/late-resend-after-short-cut.md)
+- [With a round trip over 1 s, every copy of a request expired](bugs/overload/long-round-trip-expired-every-copy.md)
+- [A gateway whose round trip exceeds its clients' timeout sheds most checkouts](bugs/overload/long-round-trip-sheds-checkouts.md)
+- [One long wait gave other customers' batch items 503](bugs/overload/long-wait-shortened-batches.md)
+- [One group's outage refused or delayed requests for the others](bugs/overload/outage-delayed-other-groups.md)
+- [A stall of 2 s shed checkouts](bugs/overload/short-stall-shed-checkouts.md)
+- [Batch items of a distant group got 503 long after its outage](bugs/overload/short-timeouts-outlived-outage.md)
+- [A stall of 2 s shed the reads of a popular SKU](bugs/overload/stall-shed-reads-of-popular-row.md)
+
+### bugs/recovery
+
+- [An accepted loss omitted deferred prepares](bugs/recovery/accepted-loss-omitted-deferred-prepares.md)
+- [An accepted loss omitted the restored writes](bugs/recovery/accepted-loss-omitted-restored-writes.md)
+- [One authorization paid for two orders after an accepted loss](bugs/recovery/authorization-reused-after-accepted-loss.md)
+- [A catalog write whose position was lost stayed without evidence](bugs/recovery/catalog-position-never-resent.md)
+- [A full disk could not start with another run directory](bugs/recovery/changed-run-directory-on-full-disk.md)
+- [A consistent copy made just after a rollback needed `trust-disk`](bugs/recovery/copy-kept-ended-accusation.md)
+- [A reboot of the peers passed for their return to a copy](bugs/recovery/copy-or-reboot-of-peers.md)
+- [A crash during the start from a copy needed trust-disk](bugs/recovery/crash-during-restored-start.md)
+- [Damage in a new sstable was never reported](bugs/recovery/damage-before-commit.md)
+- [A group waited for `trust-disk` although every committed entry was on a disk](bugs/recovery/detached-log-beyond-other-logs.md)
+- [Nodes that all lacked their volumes formed a new cluster](bugs/recovery/empty-nodes-formed-new-cluster.md)
+- [An order group that failed during `trust-disk` recorded no loss of restored writes](bugs/recovery/failed-order-group-omitted-restored-loss.md)
+- [A failover just after `trust-disk` lost the consent](bugs/recovery/failover-lost-consent.md)
+- [Five replicas with different bad blocks never repaired each other](bugs/recovery/five-blocked-replicas.md)
+- [Five logs that ended before their marks served](bugs/recovery/five-short-logs.md)
+- [The recovery floor ignored a detached log](bugs/recovery/floor-ignored-detached-log.md)
+- [Declined checkouts of the first release held their accounts](bugs/recovery/format-1-prepares-after-rollback.md)
+- [A full disk lost its mark at the second change of the run directory](bugs/recovery/full-disk-lost-previous-mark.md)
+- [A full disk loses its mark if its log header is written before `mark-path`](bugs/recovery/header-before-mark-path-lost-mark.md)
+- [The late member of a consistent copy stayed out](bugs/recovery/late-member-of-copy-stayed-out.md)
+- [A late `trust-disk` ignored slow members](bugs/recovery/late-trust-disk-ignored-slow-members.md)
+- [A latest disk joins the first election of a consistent copy](bugs/recovery/latest-disk-joined-first-election-of-copy.md)
+- [A latest disk joined an unconfirmed consistent copy between two leaders](bugs/recovery/latest-disk-joined-leaderless-copy.md)
+- [A latest disk joined an unconfirmed consistent copy](bugs/recovery/latest-disk-joined-unconfirmed-copy.md)
+- [The latest disks inherited a rollback](bugs/recovery/latest-disks-inherited-rollback.md)
+- [A leader that could not commit blocked recoveries](bugs/recovery/leader-that-blocks-recovery.md)
+- [A logged position was compared only at the order group's next election](bugs/recovery/logged-position-compared-late.md)
+- [A backup could carry a loss that `restore` refuses](bugs/recovery/loss-above-backup-term.md)
+- [A loss after a restore covered the restored sales](bugs/recovery/loss-covered-restored-sales.md)
+- [An accepted loss in a backup hid a later one](bugs/recovery/loss-in-backup-hid-later-loss.md)
+- [The record of a loss omits the writes of an abandoned history (open)](bugs/recovery/loss-omitted-abandoned-history.md)
+- [A rollback of the order group removed its record of a loss](bugs/recovery/loss-record-rolled-back.md)
+- [The retry of a lost refund restocks a second time (open)](bugs/recovery/lost-refund-restocked-twice.md)
+- [Three old disks served without a reboot](bugs/recovery/mark-of-another-lineage.md)
+- [A leader on old disks discarded a detached log](bugs/recovery/old-leader-discarded-detached-log.md)
+- [A run directory that missed a start flagged the latest disk](bugs/recovery/outdated-run-directory-flagged-latest-disk.md)
+- [A peer's restart hid five short logs](bugs/recovery/peer-restart-hid-short-logs.md)
+- [A power failure with one full btrfs volume stopped the cluster](bugs/recovery/power-failure-beside-full-btrfs.md)
+- [A power failure with one full disk stopped the cluster](bugs/recovery/power-failure-beside-full-disk.md)
+- [Old order disks aborted an acknowledged charge](bugs/recovery/prepare-of-lost-leadership.md)
+- [Four empty disks counted as intact](bugs/recovery/prepared-empty-disks.md)
+- [A disk that was set aside during a change of run directory returned undetected](bugs/recovery/previous-mark-hid-later-lineage.md)
+- [A reboot before a consistent copy was confirmed stopped the cluster](bugs/recovery/reboot-before-copy-was-confirmed.md)
+- [A rebooted majority waited while the other two members had full disks](bugs/recovery/reboot-beside-full-disks.md)
+- [A refund created money after an accepted loss](bugs/recovery/refund-created-money-after-accepted-loss.md)
+- [The refund of a lost sale added stock](bugs/recovery/refund-restocked-lost-sale.md)
+- [An order group learned a superseded loss of a restore again, and kept it](bugs/recovery/relearned-loss-of-restore.md)
+- [A repeated start forgot the previous run directory](bugs/recovery/repeated-start-forgot-previous-mark.md)
+- [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md)
+- [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
+- [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md)
+- [A refund restocked nothing for a sale that had returned](bugs/recovery/restock-withheld-after-newer-copy.md)
+- [A restore erased accepted losses](bugs/recovery/restore-erased-accepted-losses.md)
+- [A restore could not finish after another group's loss of it was accepted](bugs/recovery/restore-stuck-after-accepted-loss.md)
+- [The loss of a restore stayed in force after its disks had returned](bugs/recovery/returned-restore-stayed-lost.md)
+- [The advice of `rolled_back` named a call that did not end it](bugs/recovery/rollback-advice-named-one-group.md)
+- [Old disks served without a stock adjustment](bugs/recovery/rollback-of-adjustment.md)
+- [A rollback to before a restore was not detected](bugs/recovery/rollback-of-restored-backup.md)
+- [Old disks served without their declines, cancellations and catalog writes](bugs/recovery/rollback-of-unshared-writes.md)
+- [Old disks served if they returned together with another run directory](bugs/recovery/rollback-with-changed-run-directory.md)
+- [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md)
+- [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md)
+- [`trust-disk` waited for a checkpoint whose only source had died](bugs/recovery/trust-disk-awaited-dead-checkpoint-source.md)
+- [The runbook said that a restart ends the consent of `trust-disk`](bugs/recovery/trust-disk-consent-outlived-restart.md)
+- [`trust-disk` discarded a member's own log while its checkpoint was being transferred](bugs/recovery/trust-disk-discarded-own-log-during-transfer.md)
+- [`trust-disk` gave up a running member's log because a later frame was corrupt](bugs/recovery/trust-disk-dropped-corrupt-log-of-running-member.md)
+- [`trust-disk` gave up a running member after a TCP reset](bugs/recovery/trust-disk-dropped-holder-after-reset.md)
+- [`trust-disk` gives up a paused holder 2 s after a restart (open)](bugs/recovery/trust-disk-dropped-holder-silent-since-start.md)
+- [`trust-disk` gave up the longest log while its member copied a checkpoint](bugs/recovery/trust-disk-dropped-log-during-transfer.md)
+- [`trust-disk` gave up a running member's log while the source of its checkpoint was silent](bugs/recovery/trust-disk-dropped-log-of-silent-source.md)
+- [`trust-disk` gave up a member whose report was queued behind its appends](bugs/recovery/trust-disk-dropped-queued-report.md)
+- [Trusted members that restarted gave up a silent holder after 2 s](bugs/recovery/trust-disk-forgot-holders-at-restart.md)
+- [`trust-disk` discarded a log during a transfer over a slow link](bugs/recovery/trust-disk-ignored-late-transfer-reply.md)
+- [A repeated `trust-disk` discarded the writes of a running member](bugs/recovery/trust-disk-loop-dropped-slow-holder.md)
+- [A retry loop around `trust-disk` prevented the election](bugs/recovery/trust-disk-loop-prevented-election.md)
+- [trust-disk took effect after the leader of a copy had stopped](bugs/recovery/trust-disk-outlived-leader-of-copy.md)
+- [A term raised by `trust-disk` kept a member from getting a checkpoint](bugs/recovery/trusted-term-refused-checkpoint.md)
+- [After an upgrade during `rolled_back`, the latest disks counted as rolled back](bugs/recovery/upgrade-during-rollback.md)
+- [A new, empty cluster overwrote returning volumes](bugs/recovery/volumes-return-to-new-cluster.md)
+
+### bugs/replication
+
+- [A catch-up over slow links deposes its leader (open)](bugs/replication/catch-up-deposed-slow-leader.md)
+- [A disk stall under load delayed a later failover by 12 s](bugs/replication/disk-stall-delayed-later-failover.md)
+- [A leader that reached one follower kept leading, and stopped all checkouts](bugs/replication/relayed-leader-kept-leading.md)
+- [A saturated leader was replaced during one long iteration](bugs/replication/saturated-leader-silence.md)
+- [A saturated leader with a blocked log was replaced a second later](bugs/replication/saturation-excused-blocked-log.md)
+- [Saturation hides a slow leader (open)](bugs/replication/saturation-hid-slow-leader.md)
+- [A tick ended a campaign that had just started](bugs/replication/tick-ended-new-campaign.md)
+
+### bugs/storage
+
+- [A bad block behind an intact page cache was never repaired](bugs/storage/cached-bad-blocks.md)
+- [The page cache hid a bad manifest](bugs/storage/cached-bad-manifest.md)
+- [A replaced disk received three snapshots at once](bugs/storage/concurrent-snapshots.md)
+- [A corrupt last frame lost an acknowledged write](bugs/storage/corrupt-last-frame.md)
+- [A deleted store directory blocked its own repair](bugs/storage/deleted-store-directory.md)
+- [A new store reported damage after two interrupted starts](bugs/storage/first-manifests-false-damage.md)
+- [Client data that passed for a log frame](bugs/storage/forged-log-frames.md)
+- [A start on a full disk leaked descriptors](bugs/storage/full-disk-start-descriptor-leak.md)
+- [An idle group kept a restarted node from releasing its log](bugs/storage/idle-group-pins-log.md)
+- [The kernel killed a payment node in a container of 1 GiB](bugs/storage/killed-at-memory-limit.md)
+- [A leader that could not repair its store kept leading](bugs/storage/leader-without-repair.md)
+- [One block that no replica had prevented the repair of the others](bugs/storage/lost-block-prevented-repair.md)
+- [One request for a lost row stopped its whole group](bugs/storage/lost-row-stopped-group.md)
+- [A damaged format 1 manifest migrated as an empty store](bugs/storage/migration-damaged-manifest.md)
+- [The migration ran out of the documented free space](bugs/storage/migration-free-space.md)
+- [Replicas that lacked adjacent sstables could not repair each other](bugs/storage/overlapping-log-spans.md)
+- [Each restart stored another copy of a missing file's rows](bugs/storage/restarts-duplicated-repaired-rows.md)
+- [A partial repair served lookups, but no list](bugs/storage/scans-after-partial-repair.md)
+- [A pull from a slow member kept the leader's snapshots out](bugs/storage/slow-pull-excluded-leader-snapshot.md)
+- [Open sstables used up the descriptors](bugs/storage/sstable-descriptors.md)
+- [A follower that could not apply kept gigabytes of entries](bugs/storage/unapplied-log-memory.md)
+- [`status` blamed a missing manifest for a store that was not migrated](bugs/storage/unmigrated-store-message.md)
+- [A bad sector in the log prevented every start](bugs/storage/unreadable-log-blocks.md)
+- [A bad sector in `mark-path` or `settings` prevented every start](bugs/storage/unreadable-small-files.md)
+- [An unresponsive member delayed a partial repair by minutes](bugs/storage/unresponsive-member-delayed-repair.md)
+
+### bugs/testing
+
+- [The test of a patch's FIN missed its bug](bugs/testing/fin-test-missed-its-bug.md)
+- [Two overload tests passed only by their seed](bugs/testing/overload-tests-had-no-margin.md)
+- [A test of a leader that waits for CPU was removed without a replacement](bugs/testing/removed-cpu-wait-test.md)
+- [The test of `scenario retries` needed a fixed amount of CPU](bugs/testing/retries-test-needed-cpu.md)
+- [The simulator destroyed all five stores of a group](bugs/testing/simulator-destroyed-all-stores.md)
+
+### bugs/tools
+
+- [audit missed lost deposits, and cut its list short](bugs/tools/audit-after-accepted-loss.md)
+- [`audit` listed a deposit as lost after its disks had returned](bugs/tools/audit-listed-returned-writes.md)
+- [`audit` missed two orders of one key, and the reuse of a lost charge's authorization](bugs/tools/audit-missed-repeated-keys-and-authorizations.md)
+- [`audit` named no lost deposit after a return to the upgrade's copies](bugs/tools/audit-omitted-losses-of-upgrade-copy.md)
+- [`audit --shard` exited 0 after it had found a mismatch](bugs/tools/audit-shard-exit-status.md)
+- [`check` passed four more wrong responses](bugs/tools/check-missed-more-members.md)
+- [`check` passed wrong rows and a repeated feed](bugs/tools/check-missed-wrong-rows.md)
+- [Commands did not check which cluster answered](bugs/tools/commands-ignored-cluster-identity.md)
+- [A power failure undid a token's revocation](bugs/tools/configuration-lost-at-power-failure.md)
+- [`dev` never became ready after its data was removed](bugs/tools/dev-hung-after-data-removal.md)
+- [`import` read the stock's value as its count](bugs/tools/import-currency-heading-as-stock.md)
+- [`import` dropped the letters of a heading that is not UTF-8](bugs/tools/import-legacy-heading-lost-letters.md)
+- [`import` created look-alike names](bugs/tools/import-look-alike-names.md)
+- [`import` misread rows and succeeded](bugs/tools/import-misread-rows.md)
+- [`import` still misread six kinds of file](bugs/tools/import-misread-variants.md)
+- [A heading with another percent sign matched a price column's name](bugs/tools/import-ratio-sign-heading.md)
+- [`import --decimals 2` multiplied the prices under `Price ¢` by 100](bugs/tools/import-scaled-cents-heading.md)
+- [`import --update` stopped at a failover](bugs/tools/import-stopped-at-failover.md)
+- [A heading of symbols matched any other](bugs/tools/import-symbol-heading.md)
+- [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md)
+- [`init` overwrote tokens](bugs/tools/init-overwrote-tokens.md)
+- [The README's `bench` ran before `dev` listened](bugs/tools/readme-bench-before-dev-listened.md)
+- [One node with the previous admin token failed the operator's commands](bugs/tools/stale-token-failed-commands.md)
+- [`status --wait` passed while a gateway reached no peer](bugs/tools/status-missed-cut-off-gateway.md)
+- [`status` passed while a gateway could read no account](bugs/tools/status-missed-gateways-reads.md)
+- [The status page had no rates through HAProxy](bugs/tools/status-page-behind-proxy.md)
+- [The status page blamed the network for disks](bugs/tools/status-page-blamed-network.md)
+- [The status page stayed green while a reload failed](bugs/tools/status-page-during-failed-reload.md)
+- [The status page sent the admin token to a retired key](bugs/tools/status-page-trusted-retired-key.md)
+- [The status page's headline was wrong](bugs/tools/status-page-verdict.md)
+- [`status` passed while the next restart would stop a group](bugs/tools/status-trusted-own-views.md)
+
+### bugs/topology
+
+- [A restarted gateway accepted a replaced node's key](bugs/topology/gateway-forgot-generation.md)
+- [Gateways that shared a directory did not restart after a replacement](bugs/topology/gateway-shared-directory.md)
+- [Two members passed their groups back and forth after `replace-node`](bugs/topology/leaders-alternated-after-replacement.md)

@@ -1,0 +1,11 @@
+# A tick ended a campaign that had just started
+
+Found by `TestUniformlySlowGroupElectsLastingLeader`, after other changes had moved its timing: the term rose five times.
+
+**Cause.** A candidate's timeout is set with the next Ready. A tick in the same iteration saw the old one, and started another campaign.
+
+**Fix.** A tick skips a candidate whose timeout is not set yet.
+
+**Test.** `TestTickDoesNotEndCampaignThatStartedWithIt`.
+
+**Cost.** None beyond the [measured total](../../experiments/performance/cost-of-fixes.md).

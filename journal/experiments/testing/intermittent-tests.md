@@ -1,0 +1,39 @@
+# Intermittent test failures
+
+**Problem.** CI hung for ten minutes in `internal/storage/store`, on code that had passed many times. Its log kept only the end of the goroutine dump.
+
+A rerun proves nothing about a failure of 2%. The package was instead run 600 times, 32 at once, and the whole suite three to five times at once on 32 vCPUs.
+Eight of the first 35 runs of the suite failed. After the fixes below, none of 28 did.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestPowerLoss` | Pebble's `MemFS.Lock` acquires the clone lock twice, and deadlocks with `CrashClone`. An earlier wrapper covered only `Link`, and gave the wrong reason: the order of two locks. | One wrapper for `Link`, `Lock` and `ReuseForWrite` |
+| `TestUninformedRelayCarriesNothingFromReplacedProcess` | **A product bug**: see [node-replacement.md](../../decisions/topology/node-replacement.md). | The hello has the origin's generation |
+| `TestRandomFaultSchedule` | The supervisor sent deferred faults to a resumed process before it listened. | It waits, as for any other fault |
+| `TestShedCheckoutsAreRetriedOldestFirstWithinBudget` | The newest batch can end its random backoff first, when nothing older waits yet. | It is submitted later, and a unit test checks the order |
+| `TestDamagedDisksAfterLogTruncation` | An sstable was taken as proof of a truncated log. The replica then rightly needed no snapshot. | It waits for the `log_segments` gauge |
+| `TestScenarios/backlog` | An unplanned election resolved the held transactions. A forced one gave the same message. | The backlog is rebuilt, and the election counts as a miss |
+| `TestScenarios/overload` | The check of the loaded data had the 2 s timeout of shed checkouts. | Preparation has at least 30 s |
+
+On two cores `e2e` takes 9 minutes, and once exceeded the default of 10, so the test command sets a timeout of 30.
+
+An independent review planted bugs behind each changed test, and found that the first wait for the gauge failed on a node that did not listen yet.
+
+## With the failure detector
+
+A slow leader is now replaced, so a busy test machine has unplanned elections. These failures are from runs at load averages of 100 to 250 on 32 vCPUs.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestFaultCommands` | **A product bug.** A successor is not suspected until its latency has been normal for a second. One whose disk stalled in that second led forever. | A stalled disk or replica is not exempt; `TestSuccessorWithStalledDiskIsReplaced` |
+| `TestRebootedMajorityWaitsForAllMembersOrTrustDisk` | A cluster that was started by hand took the ports of a stopped node. | The tests' ports start at 29000 |
+| `TestNodeWithBlockedStandardErrorServesAndStops` | It waited only for the other nodes, so SIGTERM could arrive before `main`. It never checked that the node serves. | It waits for a read at that node |
+| `TestStatusPageInBrowser` | It expected the leader in zone a, from which an election had moved it. | It compares the page with the actual leader |
+| `TestHAProxyHidesFailuresFromShoppers` | **A product bug:** 429s from an isolated node ([haproxy.md](../../decisions/api/haproxy.md)), and from [a gateway with a few late calls](../../bugs/overload/few-timeouts-shed-shoppers.md). | An isolated node answers 503, and a gateway needs about 64 pending checkouts to shed |
+| `TestHAProxyRoutesToLeadersOverTLS` | One 503 from the proxy at a load average of several hundred. Its TLS health checks and fixed timeouts failed a slow host ([haproxy.md](../../decisions/api/haproxy.md)). | Plain checks, and retries with growing timeouts |
+| `TestBackupKeepsPatchThatTheClusterHasLost` | Its set-up's `PatchSKU` returned `ErrOutcomeUnknown`, as documented for a patch that applies while its leader steps down. | The tests repeat such a patch, and require a new term as its cause |
+| `TestErasedFollowerRecoversDespiteLeadersDamagedFiles` | The leadership moved, and the successor's snapshot replaced the one that the follower was fetching. A race with the old leader's retry was the wrong guess. | It accepts a successor's complete snapshot too, and still failed 4 of 4 runs without the fetch |
+| `TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned` | A leader that steps down answers its proposed SKU writes with 503 at once. | The test starts again after a write's 503, and requires a new term as its cause |
+
+The last one was first taken for 5 s without a leader, because the 503 named only the timeout and the status showed no leader. But that status was from the first
+term of the election. In 2,000 simulated starts with a stalled first leader, no group lacked a leader for more than a second.

@@ -1,48 +1,0 @@
-# One group per replica set or several
-
-**Problem.** A group's state machine runs on one core. Each further group adds its own entries, messages and syncs.
-
-Measured busy time per checkout under load: a coordinator 6 to 10 µs, a payment or inventory replica 2 to 3 µs,
-an order follower 0.4 µs. One coordinator therefore ends at 100,000 to 150,000/s.
-
-Ten nodes on 32 cores; order/inventory/payment groups. The host was shared, so the spread between runs is large.
-
-| Groups | Load | Result |
-|---|---|---|
-| 2/1/2 | 300,000/s batched, one run | 200,000/s committed; both coordinators were busy 96% of the time in a similar run |
-| 3/1/1 | the same | 288,000/s committed |
-| 4/1/2 | the same | 297,000/s committed |
-| 3/1/1 | 15,000/s, three runs | p50 12.0, 12.0, 12.3 ms; 11.6 cores |
-| 4/1/2 | the same | p50 12.4, 12.2, 12.8 ms; 12.4 cores |
-| 3/1/1 | 200,000/s batched, three runs | p99 180, 78, 1,262 ms |
-| 4/1/2 | the same | p99 71, 83, 92 ms |
-
-**First choice, wrong:** 3/1/1, as the cheapest at the customer's rate. On a quiet machine its payment leader was then
-busy 88% of the time at 280,000/s, and it was the first group to queue.
-
-**Chosen:** 3/1/3 for the smallest cluster. Each payment group hears from one coordinator, whose batches are already
-paced, so it proposes them at once: p50 at 15,000/s is 11.9 ms in spite of two more groups. Larger clusters use one group
-per set ([scaling.md](scaling.md)), because their machines are small and their fixed costs dominate.
-
-## One group of each kind, after the event loop
-
-Three alternating runs. The first pair met a busy host.
-
-| Load | 1/1/1 | 3/1/3 |
-|---|---|---|
-| 15,000/s: p50; nodes' cores | 13.8, 11.8, 11.6 ms; 9 | 11.8, 11.6, 11.6 ms; 12 |
-| 150,000/s single: p99 | 1,524, 87, 104 ms | 98, 55, 45 ms |
-| 300,000/s batched: committed | 173,000, 236,000, 242,000/s | 280,000, 300,000, 300,000/s |
-
-One group per kind saves a quarter of the CPU at the customer's rate, and holds neither peak rate.
-
-## Four of each, for a sustained 300,000/s
-
-| Groups | Coordinators busy | p99 over a minute, one run | 450,000/s batched, p99 | Cores at 15,000/s |
-|---|---|---|---|---|
-| 3/1/3 | 67% | 56 ms at best, with seconds of 688 ms | 195, 71, 90 ms | 1.52, 1.16, 1.07 |
-| 4/1/2 | 48% | 40 ms | 69, 67, 67 ms | 0.99, 1.16, 0.98 |
-| **4/1/4** | | | | 1.25, 1.31, 1.36, on another machine |
-
-4/1/2 is the fastest. But with it a payment leader limited to 20 Mbit/s only just fills its link, the failure detector leaves it in place, and p99 stays at 70 ms.
-4/1/4 passes that test, and probably costs the target of 1.2 cores. A detector that sees a full link would allow 4/1/2.

@@ -1,37 +1,0 @@
-# Saturation hides a slow leader (open)
-
-**Found by** two [slow-machine cases](slow-machine-faults.md#what-failed) on a busy host, which waited 10 and 12 s, and by one run in which a leader was limited to 2 MiB/s after a follower had lost its disk.
-A model reproduced both on six cores of a host whose load average was 47 to 270 on 32 vCPUs, with up to 20% steal time. No answer was wrong.
-
-| Fault | The second release | This release |
-|---|---|---|
-| The same follower and leader faults, at 16,000 checkouts/s and as many reads | 0.3 to 0.5 s in six runs, and 10 s in one | 0.4 s in four runs, and 2.4, 6.1, 8.9 and 12 s |
-| `scenario slow/bandwidth` and `degraded/bandwidth`, a leader | 1.4, 7.0, 9.2 and 10.5 s | 6.2, 6.2, 9.2 and 12 s |
-| `scenario slow/cpu-payment` | 0.4, 0.4 and 2.2 s | 8.2, 9.3 and 9.9 s; with less data, 0.2 to 19 s in 11 runs |
-
-The figures are the longest waits. Of the ten scenario runs with the full data that waited over 5 s, nine had no election. In the first row's traced runs, the leader was replaced after 0.3 s where the waits were short,
-and after 2.8 s, after 4.3 s or never where they were long. Two of those runs already had waits of 2 s or more before the fault.
-
-**Cause.** Inferred from the code and the simulator; the real nodes' allowances were not recorded. While a leader or its observer is [saturated](../docs/overload.md#saturated-nodes), the detector excuses the leader's latency, whatever causes it.
-On a shared host, waiting for a core counts as load. The retries then keep the nodes saturated. Simulated on separate machines, a leader with 2 MiB/s is replaced after 0.3 s with spare CPU,
-after 1 s with a core four times slower, and not within 5 s with one six times slower. The second release keeps that last leader too.
-
-**Failed attempts.**
-
-| Attempt | Result |
-|---|---|
-| Excuse a latency of at most 0.5, 1 or 2.5 times the member's load allowance | The simulated leader still stayed. |
-| End [the longer allowance for silence](saturated-leader-silence.md) with the saturation, instead of letting it decay | In ten alternating pairs of `slow/cpu-payment`, 3 runs waited over 1 s instead of 6, but still up to 19 s. Sixteen simulated cases differed by at most 50 ms. An overload replaced a healthy leader in 3 of 48 seeds, against 1 in an earlier measurement. |
-
-That longer allowance may have made this fault more frequent. The host's load varied too much to show it: without it, four runs waited 0.4, 0.8, 14 and 20 s.
-On an idle machine with 32 vCPUs, `slow/cpu-payment` waited 123 to 135 ms with the second release and 129 to 141 ms with 000ae1d, in three alternating runs each.
-
-**Left to try.** Comparing the kernel's send queues and round trips, which a node's own load does not lengthen.
-
-**Test.** `TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected`, an expected failure.
-
-## Other waits and drops
-
-- **Dropped messages in a connection storm.** Sixty nodes that started on one core dropped 575 peer messages with the second release, and 115 with this one. They were healthy after 9 and 8 s, then
-  committed all of 500 checkouts, and dropped no more. The transport [discards a message](failover.md) that has waited 1 s for a connection, and its sender repeats it.
-- **903 ms after a lost zone** was not tried again.
