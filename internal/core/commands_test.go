@@ -11,6 +11,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -40,7 +41,7 @@ func newFollower(t *testing.T, kind layout.Kind) *replication.Replica {
 // A later version may commit what this one cannot interpret. Skipping it would make the replicas differ.
 func TestUnknownContentOfCommittedEntryStopsReplica(t *testing.T) {
 	const unknown = 200
-	newEntry := func(command ...byte) []byte { return codec.AppendBytes(nil, command) }
+	newEntry := func(encoded ...byte) []byte { return codec.AppendBytes(nil, encoded) }
 	newBatch := func(items ...byte) []byte {
 		return newEntry(append(commit.Header{Term: 1, Number: commit.OpeningNumber}.NewPayload(message.StreamBatch, 0), items...)...)
 	}
@@ -51,13 +52,12 @@ func TestUnknownContentOfCommittedEntryStopsReplica(t *testing.T) {
 	}
 	newWrite := func(operation schema.Operation, suffix ...byte) []byte {
 		request := schema.Request{Operation: operation}
-		return newEntry(append(request.Append([]byte{byte(message.Requests)}), suffix...)...)
+		return newEntry(append(request.Append([]byte{command.UnversionedCatalogWrite}), suffix...)...)
 	}
 	newRecord := func(operation schema.Operation, code schema.Code) []byte {
-		const recordCommand = 1
 		request := schema.Request{Operation: operation, Owner: []byte("a"), Key: []byte("k")}
 		record := schema.Record{Code: code, Request: request.Append(nil)}
-		return newEntry(record.Append([]byte{recordCommand})...)
+		return newEntry(record.Append([]byte{command.Record})...)
 	}
 	for name, test := range map[string]struct {
 		kind          layout.Kind

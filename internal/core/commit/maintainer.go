@@ -9,14 +9,12 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
-
-// MaintenanceCommand starts the log command, of any group, that continues with a schema.Maintenance.
-const MaintenanceCommand = 161
 
 // maxEpochIncrease keeps requests from exhausting the epochs of backups.
 const maxEpochIncrease = 1 << 20
@@ -116,7 +114,7 @@ func (m *Maintainer) Propose(now time.Time, proposer *replication.Proposer, acti
 		}
 		m.proposedBatch = batch
 	}
-	proposer.Propose(action.Append([]byte{MaintenanceCommand}))
+	proposer.Propose(action.Append([]byte{command.Maintenance}))
 }
 
 // RespondWithState answers with the schema.GroupState after all proposed commands.
@@ -156,7 +154,7 @@ func isEmpty(reader state.Reader) bool {
 	return !hasRow
 }
 
-// Apply executes the rest of a MaintenanceCommand. It returns the action, whose effects on rows are left to the caller,
+// Apply executes the rest of a command.Maintenance. It returns the action, whose effects on rows are left to the caller,
 // or the zero value if its precondition failed.
 func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 	action, err := schema.DecodeMaintenance(encoded)

@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -38,17 +39,14 @@ func (t *ReconciliationTerms) HasShortLogs() bool {
 	return t.Confirmation.RestoredTerm > 0 && t.Reconciled <= t.Confirmation.RestoredTerm
 }
 
-// AccusationCommand starts the log command, of any group, that continues with the arguments of History.SetAccused.
-const AccusationCommand = 163
-
 // ProposeAccusation logs isAccused if that is a change.
 func (t *ReconciliationTerms) ProposeAccusation(proposer *replication.Proposer, peer layout.GroupID, isAccused bool) {
 	if t.History.IsAccused(peer) != isAccused {
-		proposer.Propose(codec.AppendBool(codec.AppendUint([]byte{AccusationCommand}, uint64(peer)), isAccused))
+		proposer.Propose(codec.AppendBool(codec.AppendUint([]byte{command.Accusation}, uint64(peer)), isAccused))
 	}
 }
 
-// ApplyAccusation executes the rest of an AccusationCommand.
+// ApplyAccusation executes the rest of a command.Accusation.
 func (t *ReconciliationTerms) ApplyAccusation(reader *codec.Reader) {
 	t.History.SetAccused(layout.GroupID(reader.ReadUint()), reader.ReadBool())
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -79,7 +80,7 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message, campaignID uint64) bool 
 		// Raft would count a late grant for the current term, and let a late rejection hide its sender's grant.
 		return m.GetTerm() > g.node.BasicStatus().GetTerm() && (m.GetReject() || g.election.yieldedToID == raft.None)
 	case pb.MsgVoteResp:
-		if !m.GetReject() && campaignID != g.getCampaignID(m.GetTerm()) {
+		if !m.GetReject() && campaignID != g.getCampaignID(m.GetTerm()) && failpoint.Active != failpoint.CountStaleVote {
 			return false
 		}
 	case pb.MsgTimeoutNow:

@@ -3,6 +3,7 @@ package replication
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
@@ -113,6 +114,12 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 	}
 	if mustWrite {
 		g.writeRecord(record)
+	}
+	if failpoint.Active == failpoint.AcknowledgeBeforeSync {
+		for _, response := range m.Responses {
+			g.routeRaftMessage(response)
+		}
+		return
 	}
 	if len(m.Responses) > 0 {
 		g.host.runAfterSync(g, m.Responses)

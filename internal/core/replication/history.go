@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -15,16 +16,13 @@ import (
 // history for its own. Each leader's first command therefore replaces a replicated random ID, and names the previous one.
 // Each fence repeats the current ID. A replica that has neither ID of a command has diverged, and stops before it can serve.
 
-// historyCommand is the first byte of that command, which continues with both IDs. No StateMachine may use the value.
-const historyCommand = 254
-
 const (
 	historyIDSize      = 8
 	historyCommandSize = 1 + 2*historyIDSize
 )
 
-// historyEntryPrefix starts the entry of a historyCommand, which has no other command.
-var historyEntryPrefix = []byte{historyCommandSize, historyCommand}
+// historyEntryPrefix starts the entry of a command.History, which has no other command.
+var historyEntryPrefix = []byte{historyCommandSize, command.History}
 
 var byteOrder = binary.LittleEndian
 
@@ -71,12 +69,12 @@ func (r *Replica) extendChain(point HistoryPoint) {
 	r.chain.Store(&chain)
 }
 
-// applyHistory executes the historyCommand of entry, and reports whether this replica has the leader's history.
-func (r *Replica) applyHistory(entry raftlog.Entry, command []byte) bool {
-	if len(command) != historyCommandSize {
-		panic(fmt.Sprintf("group %s: committed history command has %d bytes, expected %d", r.Group.Name, len(command), historyCommandSize))
+// applyHistory executes the command.History of entry, and reports whether this replica has the leader's history.
+func (r *Replica) applyHistory(entry raftlog.Entry, encoded []byte) bool {
+	if len(encoded) != historyCommandSize {
+		panic(fmt.Sprintf("group %s: committed history command has %d bytes, expected %d", r.Group.Name, len(encoded), historyCommandSize))
 	}
-	previousID, nextID := byteOrder.Uint64(command[1:]), byteOrder.Uint64(command[1+historyIDSize:])
+	previousID, nextID := byteOrder.Uint64(encoded[1:]), byteOrder.Uint64(encoded[1+historyIDSize:])
 	if r.getLastPoint().ID == previousID && previousID != nextID {
 		r.extendChain(HistoryPoint{entry.Index, nextID, entry.Term})
 	}

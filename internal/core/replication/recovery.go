@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
@@ -80,6 +81,8 @@ func (g *raftGroup) tickRecovery() {
 	r := g.recovery
 	switch {
 	case r == nil || r.isDiverged:
+	case failpoint.Active == failpoint.VoteFromWipedDisk && !r.hasFloor && g.log.getLast().index == 0 && g.host.tickCount > 8:
+		g.adoptFloor(1, position{})
 	case !r.hasFloor:
 		if g.host.tickCount == 1 { // The Host had no time before.
 			g.startDiskEpoch()
@@ -105,7 +108,7 @@ func (g *raftGroup) admitDuringRecovery(m *pb.Message) bool {
 	}
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
-		return !position{m.GetLogTerm(), m.GetIndex()}.isBefore(r.floor)
+		return !position{m.GetLogTerm(), m.GetIndex()}.isBefore(r.floor) || failpoint.Active == failpoint.VoteBelowFloor
 	case pb.MsgTimeoutNow:
 		return false
 	case pb.MsgApp:

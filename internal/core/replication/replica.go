@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -226,8 +227,8 @@ func (r *Replica) prefetchEntries(entries []raftlog.Entry) (count int) {
 			break
 		}
 		for reader := codec.NewReader(entries[count].Data); reader.HasMore(); {
-			if command := reader.ReadBytes(); len(command) > 0 {
-				r.commands = append(r.commands, command)
+			if encoded := reader.ReadBytes(); len(encoded) > 0 {
+				r.commands = append(r.commands, encoded)
 			}
 		}
 	}
@@ -247,15 +248,15 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		r.extendChain(HistoryPoint{entry.Index, r.getLastPoint().ID, entry.Term})
 	}
 	for reader := codec.NewReader(entry.Data); reader.HasMore(); {
-		command := reader.ReadBytes()
+		encoded := reader.ReadBytes()
 		if err := reader.Err(); err != nil {
 			panic(fmt.Sprintf("group %s: committed entry %d: %v", r.Group.Name, entry.Index, err))
 		}
 		switch {
-		case len(command) == 0:
-		case command[0] != historyCommand:
-			r.machine.Apply(now, command)
-		case !r.applyHistory(entry, command):
+		case len(encoded) == 0:
+		case encoded[0] != command.History:
+			r.machine.Apply(now, encoded)
+		case !r.applyHistory(entry, encoded):
 			r.isDiverged.Store(true)
 			r.unsavedBytes = 0
 			return

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -215,7 +216,7 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
 		return g.describeTrustedWait(s)
-	case s.silentMembers != nil:
+	case s.silentMembers != nil && (failpoint.Active != failpoint.FloorFromTwoReports || len(s.silentMembers) > 2):
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
 	case s.rolledBackMembers != nil && g.recovery.hasEndangeredLog():
 		return g.describeRollbackWait(s.rolledBackMembers)
@@ -281,7 +282,7 @@ func (g *raftGroup) adoptReports() {
 			state.TrustedTerm = term
 			g.adoptFloor(term, summary.floor)
 		}
-	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm:
+	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm || failpoint.Active == failpoint.FloorFromOneRound:
 		term := max(summary.term, bootstrappedTerm)
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
 			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, bootstrappedTerm), 0

@@ -10,7 +10,7 @@ import (
 // Type is the first byte of a payload. The values are part of the wire format.
 type Type uint8
 
-// Each group of types is encoded by the package that its comment names.
+// Each group of types is encoded by the package that its comment names. StreamBatch is also a log command, so it keeps its value.
 const (
 	// replication
 	Raft Type = iota + 1

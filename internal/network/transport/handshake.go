@@ -18,7 +18,7 @@ import (
 
 const (
 	// protocolVersion covers the hello, the frames and every message's payload. Nodes must have the same one.
-	protocolVersion uint16 = 6
+	protocolVersion uint16 = 7
 	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
 	handshakeTimeout = 15 * time.Second
 	// maxHelloSize exceeds the size with a generation for every possible node.

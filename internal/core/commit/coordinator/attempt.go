@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -116,6 +117,9 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 	a.voterSequence, t.lastSequence = a.sequence, a.sequence
 	t.attempt, l.attempts = a, append(l.attempts, a)
 	l.attemptCount++
+	if failpoint.Active == failpoint.RecoverByKey {
+		l.recordStartedTransaction(a)
+	}
 	return a
 }
 

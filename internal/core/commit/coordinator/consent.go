@@ -4,6 +4,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/command"
 )
 
 // acceptedMismatch is the replicated form of a commit.Consent, which only one leader knows. It lasts until the stream has
@@ -33,11 +34,11 @@ func (m acceptedMismatch) coversMismatch(current acceptedMismatch, isPeerCurrent
 func (s *outgoingStream) proposeMismatch(mismatch acceptedMismatch) {
 	if l := s.leader; l.acceptedMismatches[s.group] != mismatch || s.proposedMismatch != mismatch {
 		s.proposedMismatch = mismatch
-		l.proposer.Propose(mismatch.appendTo(codec.AppendUint([]byte{consentCommand}, uint64(s.group))))
+		l.proposer.Propose(mismatch.appendTo(codec.AppendUint([]byte{command.Consent}, uint64(s.group))))
 	}
 }
 
-// applyConsent executes the rest of a consentCommand.
+// applyConsent executes the rest of a command.Consent.
 func (m *metadata) applyConsent(reader *codec.Reader) {
 	participant := reader.ReadUint()
 	m.acceptedMismatches[participant] = readAcceptedMismatch(reader)

@@ -22,33 +22,12 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
-)
-
-// The first byte of a log command.
-const (
-	// A recordCommand continues with a schema.Record: a decline or, in format 1, any outcome.
-	recordCommand byte = iota + 1
-	// An abortCommand continues with the attempt's sequence. It stores no outcome, so the key stays usable.
-	abortCommand
-	// A commitCommand continues with the number of participants, their groups, and a schema.Record.
-	commitCommand
-	// A termCommand continues with the new metadata.termOffset.
-	termCommand
-	// A reconciledCommand continues with the Raft term in which all participants' tallies matched.
-	reconciledCommand
-	// A backupCommand continues with the ID of a restored backup whose loss an operator has accepted.
-	backupCommand
-	// A peerCommand continues with a participant's group and the replication.HistoryPoint of one of its leaderships.
-	peerCommand
-	// A lossCommand continues with a list of schema.AcceptedLoss.
-	lossCommand
-	// A consentCommand continues with a participant's group and an acceptedMismatch.
-	consentCommand
 )
 
 // Hold is the fault-injection event that stops decisions before they are proposed, or before they are delivered.
@@ -74,7 +53,7 @@ type Coordinator struct {
 	purchases purchaseCache
 	metadata
 	terms commit.ReconciliationTerms
-	// proposer is nil on a follower. leader is also nil while a termCommand is proposed.
+	// proposer is nil on a follower. leader is also nil while a command.TermOffset is proposed.
 	proposer *replication.Proposer
 	leader   *leader
 }
@@ -92,51 +71,51 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 }
 
 // Apply implements replication.StateMachine.
-func (c *Coordinator) Apply(now time.Time, command []byte) {
-	reader := codec.NewReader(command[1:])
-	switch command[0] {
-	case commitCommand:
+func (c *Coordinator) Apply(now time.Time, encoded []byte) {
+	reader := codec.NewReader(encoded[1:])
+	switch encoded[0] {
+	case command.Commit:
 		c.applyRecord(now, c.tallyCommit(reader))
-	case recordCommand:
+	case command.Record:
 		c.applyRecord(now, reader.PeekRest())
 		c.scheduleProgressReport()
-	case abortCommand:
+	case command.Abort:
 		if c.leader != nil {
 			c.leader.finishAttempt(now, nil)
 		}
-	case termCommand:
+	case command.TermOffset:
 		c.termOffset = max(c.termOffset, reader.ReadUint())
 		if c.proposer != nil {
 			c.leader = newLeader(now, c)
 		}
-	case commit.MaintenanceCommand:
+	case command.Maintenance:
 		c.applyMaintenance(now, reader.PeekRest())
-	case commit.AccusationCommand:
+	case command.Accusation:
 		c.terms.ApplyAccusation(&reader)
-	case reconciledCommand:
+	case command.CoordinatorReconciled:
 		c.terms.Reconciled = reader.ReadUint()
-	case peerCommand:
+	case command.PeerPoint:
 		c.applyPeerPoint(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
-	case lossCommand:
+	case command.AcceptedLoss:
 		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
-	case consentCommand:
+	case command.Consent:
 		c.applyConsent(&reader)
-	case backupCommand:
+	case command.RestoredBackup:
 		c.maintainer.BackupID = reader.ReadUint()
 	default:
-		panic(fmt.Sprintf("group %s: committed command of type %d: unknown command type", c.group.Name, command[0]))
+		panic(fmt.Sprintf("group %s: committed command of type %d: unknown command type", c.group.Name, encoded[0]))
 	}
 }
 
-// tallyCommit adds a commitCommand to its participants' tallies, and returns its record.
-func (c *Coordinator) tallyCommit(command codec.Reader) (record []byte) {
-	count := command.ReadCount()
-	participants := command
+// tallyCommit adds a command.Commit to its participants' tallies, and returns its record.
+func (c *Coordinator) tallyCommit(encoded codec.Reader) (record []byte) {
+	count := encoded.ReadCount()
+	participants := encoded
 	for range count {
-		command.ReadUint()
+		encoded.ReadUint()
 	}
-	record = command.PeekRest()
-	id := schema.ReadAttemptID(&command)
+	record = encoded.PeekRest()
+	id := schema.ReadAttemptID(&encoded)
 	hasPaymentLeg := false
 	for range count {
 		participant := participants.ReadUint()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -28,7 +30,7 @@ func (l *leader) advanceAttempts(first *attempt) {
 	l.ready = append(l.ready[:0], first)
 	for i := 0; i < len(l.ready); i++ {
 		a := l.ready[i]
-		if a.phase == concluded && (!a.dependsOnEarlierOrders() || a.predecessorCount == 0) {
+		if a.phase == concluded && (!a.dependsOnEarlierOrders() || a.predecessorCount == 0 || failpoint.Active == failpoint.IgnoreCustomerOrder) {
 			l.proposeDecision(a)
 		}
 		if a.phase >= proposed && a.predecessorCount == 0 && !a.isCleared {
@@ -89,14 +91,14 @@ func (l *leader) proposeDecision(a *attempt) {
 func (l *leader) appendDecisionCommand(buffer []byte, a *attempt) []byte {
 	switch a.code {
 	case abortAttempt:
-		return codec.AppendUint(append(buffer, abortCommand), a.sequence)
+		return codec.AppendUint(append(buffer, command.Abort), a.sequence)
 	case schema.OK:
-		buffer = codec.AppendUint(append(buffer, commitCommand), uint64(len(a.legs)))
+		buffer = codec.AppendUint(append(buffer, command.Commit), uint64(len(a.legs)))
 		for i := range a.legs {
 			buffer = codec.AppendUint(buffer, uint64(a.legs[i].stream.group))
 		}
 	default:
-		buffer = append(buffer, recordCommand)
+		buffer = append(buffer, command.Record)
 	}
 	record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.createdAt, SKU: a.sku, Request: a.transaction.request}
 	return record.Append(buffer)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -79,7 +80,7 @@ func (s *outgoingStream) recordReturnedRestore() (isRecorded bool) {
 func (s *outgoingStream) proposeLoss(loss schema.AcceptedLoss, later ...schema.AcceptedLoss) {
 	if s.proposedLoss != loss {
 		s.proposedLoss = loss
-		s.leader.proposer.Propose(schema.AppendAcceptedLosses([]byte{lossCommand}, append([]schema.AcceptedLoss{loss}, later...)...))
+		s.leader.proposer.Propose(schema.AppendAcceptedLosses([]byte{command.AcceptedLoss}, append([]schema.AcceptedLoss{loss}, later...)...))
 	}
 }
 

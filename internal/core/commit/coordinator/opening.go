@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -79,7 +81,7 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 		}
 	}
 	if l.lacksRestore(opening.Provenance) {
-		l.proposer.Propose(codec.AppendUint([]byte{backupCommand}, opening.BackupID))
+		l.proposer.Propose(codec.AppendUint([]byte{command.RestoredBackup}, opening.BackupID))
 	}
 	s.matched = &matchedOpening{Opening: opening, isCommitted: isCommitted, from: from, lacksRestore: lacksRestore}
 	s.recordComparison(commit.Comparison{})
@@ -142,7 +144,7 @@ func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint
 	s.addItem(now, commit.StreamStart{Leadership: leadership, BackupID: s.leader.getRestoredBackupID()}.Append([]byte{byte(commit.HistoryItem)}))
 	s.addBarrier(now)
 	for i, id := range opening.Unresolved {
-		s.addDecision(now, id, isCommitted[i])
+		s.addDecision(now, id, isCommitted[i] || failpoint.Active == failpoint.RecoverByKey && s.leader.isKeyCommitted(id))
 	}
 	if tally.Count == 0 || opening.Tally.Count == 0 { // A participant with a counted commit has had this item.
 		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
@@ -160,7 +162,7 @@ func (s *outgoingStream) logPeerLeadership(point replication.HistoryPoint) {
 	l := s.leader
 	l.terms.ProposeAccusation(l.proposer, s.group, false)
 	if known := l.terms.History.GetPeerLeadership(s.group); !known.HasSameLeadership(point) || known.Index < point.Index {
-		l.proposer.Propose(point.Append(codec.AppendUint([]byte{peerCommand}, uint64(s.group))))
+		l.proposer.Propose(point.Append(codec.AppendUint([]byte{command.PeerPoint}, uint64(s.group))))
 	}
 	s.proposeMismatch(acceptedMismatch{})
 }
@@ -174,7 +176,7 @@ func (s *outgoingStream) sendComparison(participant message.Address, comparison 
 func (s *outgoingStream) recordComparison(comparison commit.Comparison) {
 	l := s.leader
 	if l.reconciliation.Compare(s.group, comparison) {
-		l.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, l.proposer.GetTerm()))
+		l.proposer.Propose(codec.AppendUint([]byte{command.CoordinatorReconciled}, l.proposer.GetTerm()))
 	}
 }
 
@@ -204,6 +206,6 @@ func (s *outgoingStream) observeLostBatch(now time.Time) {
 
 // advanceTerm ends this term without an election. The next one starts when its command is applied.
 func (l *leader) advanceTerm(nextTerm uint64) {
-	l.proposer.Propose(codec.AppendUint([]byte{termCommand}, nextTerm-l.proposer.GetTerm()))
+	l.proposer.Propose(codec.AppendUint([]byte{command.TermOffset}, nextTerm-l.proposer.GetTerm()))
 	l.endTerm()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -60,6 +61,10 @@ func (l *leader) receiveRequest(now time.Time, w waiter) {
 	case operation == schema.Ping:
 		l.receivePing(now, caller)
 	case !operation.IsKeyed() && operation != schema.CreateAccounts:
+		if failpoint.Active == failpoint.UnconfirmedCoordinatorRead {
+			l.serveRead(caller, encoded)
+			return
+		}
 		l.confirmRead(caller, func() { l.serveRead(caller, encoded) })
 	case request.Decode(encoded) != nil:
 		l.responder.RespondCode(caller, schema.InvalidRequest)

@@ -6,19 +6,12 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
-	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // Creating or patching SKUs changes one group and no reserved quantity, so it is a single log command.
-
-// The first byte of a log command. A catalogCommand continues with the new schema.Version and the request. The first
-// release's unversionedCatalogCommand has only the request.
-const (
-	unversionedCatalogCommand              = message.Requests
-	catalogCommand            message.Type = 128
-)
 
 func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
 	return !p.isPayment && (operation == schema.CreateSKUs || operation == schema.PatchSKU)
@@ -29,8 +22,8 @@ func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
 		p.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again.
 		return
 	}
-	command := codec.AppendUint([]byte{byte(catalogCommand)}, uint64(schema.NewVersion(p.random)))
-	p.leader.proposer.Propose(append(command, request...))
+	encoded := codec.AppendUint([]byte{command.CatalogWrite}, uint64(schema.NewVersion(p.random)))
+	p.leader.proposer.Propose(append(encoded, request...))
 	p.leader.writers = append(p.leader.writers, caller)
 }
 
@@ -76,7 +69,7 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	return nil
 }
 
-// setVersion takes schema.NoVersion for an unversionedCatalogCommand.
+// setVersion takes schema.NoVersion for a command.UnversionedCatalogWrite.
 func setVersion(row *schema.Row, version schema.Version) {
 	if version == schema.NoVersion {
 		version = row.DeriveVersion()

@@ -4,16 +4,15 @@ import (
 	"errors"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // Among many accounts, reading one from the files costs more than the rest of a purchase. The leader has read it in order
 // to vote, so it logs the account with the commit. Neither its followers nor a replay after a restart read it again.
-
-// batchWithRowsCommand precedes a length-prefixed sequence of loggedRow, and a StreamBatch payload.
-const batchWithRowsCommand = 162
 
 // loggedRow is the account of a purchase that its batch commits.
 type loggedRow struct {
@@ -41,7 +40,7 @@ func (p *Participant) proposeBatch(s *source, payload []byte, items *codec.Reade
 		rows = p.appendLoggedRow(rows, s.pending.find(schema.ReadAttemptID(items)))
 	}
 	p.leader.loggedRows = rows
-	p.buffer = append(codec.AppendBytes(append(p.buffer[:0], batchWithRowsCommand), rows), payload...)
+	p.buffer = append(codec.AppendBytes(append(p.buffer[:0], command.BatchWithRows), rows), payload...)
 	p.leader.proposer.Propose(p.buffer)
 }
 
@@ -55,7 +54,7 @@ func (p *Participant) appendLoggedRow(rows []byte, pending *pendingPrepare) []by
 		}
 		row := loggedRow{attempt: pending.id, name: h.row.Name}
 		// Only a commit changes an account, and it follows a vote, so each proposed change already has a reservation here.
-		if h.row.reservationCount == 1 && h.row.exists {
+		if (h.row.reservationCount == 1 || failpoint.Active == failpoint.LogContendedAccount) && h.row.exists {
 			row.value = p.encodeValue(&h.row.Row)
 		}
 		rows = row.append(rows)
@@ -63,10 +62,10 @@ func (p *Participant) appendLoggedRow(rows []byte, pending *pendingPrepare) []by
 	return rows
 }
 
-// splitLoggedRows returns the rows of a batchWithRowsCommand, and advances command to the header of its batch.
-func splitLoggedRows(command *codec.Reader) (rows codec.Reader) {
-	rows = codec.NewReader(command.ReadBytes())
-	command.ReadUint8()
+// splitLoggedRows returns the rows of a command.BatchWithRows, and advances encoded to the header of its batch.
+func splitLoggedRows(encoded *codec.Reader) (rows codec.Reader) {
+	rows = codec.NewReader(encoded.ReadBytes())
+	encoded.ReadUint8()
 	return rows
 }
 
@@ -79,13 +78,13 @@ func (p *Participant) queueUnknownRows(rows codec.Reader) {
 	}
 }
 
-func (p *Participant) applyBatchWithRows(command *codec.Reader) error {
-	rows := splitLoggedRows(command)
+func (p *Participant) applyBatchWithRows(encoded *codec.Reader) error {
+	rows := splitLoggedRows(encoded)
 	if p.leader == nil {
-		batch := *command
+		batch := *encoded
 		p.cacheLoggedRows(p.escrow.peekSource(commit.ReadHeader(&batch).Group), &rows)
 	}
-	return errors.Join(rows.Err(), p.applyBatch(command))
+	return errors.Join(rows.Err(), p.applyBatch(encoded))
 }
 
 // cacheLoggedRows works in chunks, so that the cache misses overlap.

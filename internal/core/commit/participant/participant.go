@@ -20,6 +20,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -146,32 +147,32 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 }
 
 // Apply implements replication.StateMachine. A command starts with its type.
-func (p *Participant) Apply(now time.Time, command []byte) {
+func (p *Participant) Apply(now time.Time, encoded []byte) {
 	p.now = now
 	var err error
-	switch reader := codec.NewReader(command); message.Type(reader.ReadUint8()) {
-	case message.StreamBatch:
+	switch reader := codec.NewReader(encoded); reader.ReadUint8() {
+	case command.StreamBatch:
 		err = p.applyBatch(&reader)
-	case batchWithRowsCommand:
+	case command.BatchWithRows:
 		err = p.applyBatchWithRows(&reader)
-	case commit.MaintenanceCommand:
+	case command.Maintenance:
 		p.applyMaintenance(reader.PeekRest())
-	case commit.AccusationCommand:
+	case command.Accusation:
 		p.terms.ApplyAccusation(&reader)
-	case reconciledCommand:
+	case command.ParticipantReconciled:
 		p.terms.Reconciled = reader.ReadUint()
-	case refusalCommand:
+	case command.Refusals:
 		err = p.applyRefusals(&reader)
-	case catalogCommand:
+	case command.CatalogWrite:
 		version := schema.Version(reader.ReadUint())
 		err = p.applyCatalogWrite(version, reader.PeekRest())
-	case unversionedCatalogCommand:
+	case command.UnversionedCatalogWrite:
 		err = p.applyCatalogWrite(schema.NoVersion, reader.PeekRest())
 	default:
 		err = errors.New("unknown command type")
 	}
 	if err != nil {
-		panic(fmt.Sprintf("group %s: committed command of type %d: %v", p.group.Name, command[0], err))
+		panic(fmt.Sprintf("group %s: committed command of type %d: %v", p.group.Name, encoded[0], err))
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
-	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -16,12 +16,12 @@ func (p *Participant) PrefetchCommands(commands [][]byte) {
 		return
 	}
 	var creditedOrders []schema.OrderID
-	for _, command := range commands {
-		reader := codec.NewReader(command)
-		switch message.Type(reader.ReadUint8()) {
-		case message.StreamBatch:
+	for _, encoded := range commands {
+		reader := codec.NewReader(encoded)
+		switch reader.ReadUint8() {
+		case command.StreamBatch:
 			creditedOrders = p.queueBatch(&reader, true, creditedOrders)
-		case batchWithRowsCommand:
+		case command.BatchWithRows:
 			p.queueUnknownRows(splitLoggedRows(&reader))
 			creditedOrders = p.queueBatch(&reader, false, creditedOrders)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -100,9 +101,9 @@ func TestFollowerLoadsOnlyTheAccountsThatAreLoggedWithoutValue(t *testing.T) {
 	// The third batch repeats the commits, with a value that is out of date.
 	for i, batch := range []struct{ rows, items []byte }{{nil, prepares}, {rows, commits}, {rows, commits}} {
 		header := commit.Header{Term: 1, Number: uint64(i + 1)}.NewPayload(message.StreamBatch, 0)
-		command := slices.Concat(codec.AppendBytes([]byte{batchWithRowsCommand}, batch.rows), header, batch.items)
-		p.PrefetchCommands([][]byte{command})
-		p.Apply(time.Time{}, command)
+		encoded := slices.Concat(codec.AppendBytes([]byte{command.BatchWithRows}, batch.rows), header, batch.items)
+		p.PrefetchCommands([][]byte{encoded})
+		p.Apply(time.Time{}, encoded)
 	}
 	for _, name := range []string{"known", "unknown"} {
 		account := schema.Row{Name: []byte(name)}

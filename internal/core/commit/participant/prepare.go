@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -54,7 +55,7 @@ func compareBounds(amount, certain, possible int64, decline schema.Code) (commit
 	switch {
 	case amount <= certain:
 		return commit.Yes, schema.OK
-	case amount > possible:
+	case amount > possible || failpoint.Active == failpoint.DeclineOnContention:
 		return commit.No, decline
 	}
 	return commit.Contended, schema.OK

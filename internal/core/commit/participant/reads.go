@@ -3,6 +3,7 @@ package participant
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -34,6 +35,10 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 }
 
 func (p *Participant) confirmRead(caller rpc.Caller, request *schema.Request) {
+	if failpoint.Active == failpoint.UnconfirmedParticipantRead {
+		p.serveRead(caller, request)
+		return
+	}
 	p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
 		if isConfirmed {
 			p.serveRead(caller, request)
@@ -90,7 +95,7 @@ func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 // readRow passes done the row's current value with those of its current reservations that commit.
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
 func (p *Participant) readRow(name []byte, done func(schema.Response)) {
-	if reserved := p.findRow(name); reserved != nil {
+	if reserved := p.findRow(name); reserved != nil && failpoint.Active != failpoint.ReadSkipsReservations {
 		if reserved.isLost {
 			done(schema.Response{Code: schema.Unavailable})
 			return

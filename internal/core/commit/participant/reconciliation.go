@@ -7,17 +7,14 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const (
-	// A reconciledCommand continues with the Raft term in which all coordinators' tallies matched.
-	reconciledCommand = 160
-	positionInterval  = 100 * time.Millisecond
-)
+const positionInterval = 100 * time.Millisecond
 
 // sendPositions asks the coordinators that have not confirmed this leader's history; an idle one would not notice a
 // rollback. Their leaders are unknown here, so each round tries the next member, or all while requests wait.
@@ -83,7 +80,7 @@ func (p *Participant) receiveTallies(reader *codec.Reader) {
 		p.terms.ProposeAccusation(p.leader.proposer, header.Group, true)
 	}
 	if p.leader.reconciliation.Compare(header.Group, comparison) {
-		p.leader.proposer.Propose(codec.AppendUint([]byte{reconciledCommand}, p.leader.proposer.GetTerm()))
+		p.leader.proposer.Propose(codec.AppendUint([]byte{command.ParticipantReconciled}, p.leader.proposer.GetTerm()))
 	}
 }
 

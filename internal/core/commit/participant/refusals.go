@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -14,8 +16,6 @@ import (
 // and a later leader applies the command before its takeover or never, so none of them can get a Yes.
 
 const (
-	// A refusalCommand continues with pairs of a coordinator's group and a schema.AttemptID.
-	refusalCommand  = 170
 	maxRefusalBytes = 128 << 10
 	refusalInterval = time.Second
 )
@@ -26,22 +26,27 @@ func (p *Participant) proposeRefusals(now time.Time) (wakeAt time.Time) {
 	if l == nil || p.isPayment || p.escrow.all.heldSince.IsZero() || l.reconciliation.GetRefusal() != schema.OK {
 		return wakeAt
 	}
-	if wakeAt = message.GetLater(p.escrow.all.heldSince, l.refusalsProposedAt).Add(refusalInterval); now.Before(wakeAt) {
+	interval := refusalInterval
+	if failpoint.Active == failpoint.ReleaseOnTimer {
+		interval /= 5
+	}
+	if wakeAt = message.GetLater(p.escrow.all.heldSince, l.refusalsProposedAt).Add(interval); now.Before(wakeAt) {
 		return wakeAt
 	}
-	command := []byte{refusalCommand}
+	encoded := []byte{command.Refusals}
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
 		for pending := range p.escrow.peekSource(coordinator).pending.listAll() {
-			if pending.reservation == nil && pending.queued == nil && len(command) < maxRefusalBytes {
-				command = pending.id.Append(codec.AppendUint(command, uint64(coordinator)))
+			isRefused := pending.reservation == nil && pending.queued == nil
+			if (isRefused || failpoint.Active == failpoint.ReleaseOnTimer) && len(encoded) < maxRefusalBytes {
+				encoded = pending.id.Append(codec.AppendUint(encoded, uint64(coordinator)))
 			}
 		}
 	}
-	if len(command) > 1 {
-		l.proposer.Propose(command)
+	if len(encoded) > 1 {
+		l.proposer.Propose(encoded)
 	}
 	l.refusalsProposedAt = now
-	return now.Add(refusalInterval)
+	return now.Add(interval)
 }
 
 func (p *Participant) applyRefusals(reader *codec.Reader) error {

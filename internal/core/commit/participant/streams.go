@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -50,6 +51,9 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		return
 	}
 	if header.Term < view.term {
+		if failpoint.Active == failpoint.SkipStreamFencing {
+			p.leader.proposer.Propose(m.Payload)
+		}
 		return
 	}
 	if header.Term > view.term {
@@ -106,7 +110,7 @@ func (p *Participant) sendApplied(to message.Address, header commit.Header, s *s
 
 // prependBarrier marks votes that follow a barrier which s has yet to pass.
 func (p *Participant) prependBarrier(s *source, votes []byte) []byte {
-	if epoch := p.maintainer.Barrier.Epoch; s.barrier.Epoch < epoch {
+	if epoch := p.maintainer.Barrier.Epoch; s.barrier.Epoch < epoch && failpoint.Active != failpoint.VotePastBarrier {
 		marker := commit.Vote{Sequence: epoch, Verdict: commit.BarrierPassed}
 		return append(marker.Append(nil), votes...)
 	}
@@ -116,6 +120,10 @@ func (p *Participant) prependBarrier(s *source, votes []byte) []byte {
 func (p *Participant) applyBatch(items *codec.Reader) error {
 	header := commit.ReadHeader(items)
 	s := p.escrow.getSource(header.Group)
+	if failpoint.Active == failpoint.SkipStreamFencing && header.Term < s.term {
+		defer func(term, position uint64) { s.term, s.position = term, position }(s.term, s.position)
+		s.term, s.position = header.Term, header.Number-1
+	}
 	if header.Term > s.term && header.Number == commit.OpeningNumber {
 		s.term, s.position = header.Term, 0
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 )
 
@@ -44,7 +45,11 @@ func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
 		return
 	}
 	p.adjustHolds(r, -1)
-	p.vote(r, prepare)
+	if failpoint.Active == failpoint.AcceptAllOnTakeover {
+		r.isAccepted = true
+	} else {
+		p.vote(r, prepare)
+	}
 	p.adjustHolds(r, +1)
 	r.isLate = !p.isPayment
 }

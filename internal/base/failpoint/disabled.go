@@ -1,0 +1,6 @@
+//go:build !failpoints
+
+package failpoint
+
+// Active equals no planted bug.
+const Active Name = ""

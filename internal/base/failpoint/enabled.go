@@ -1,0 +1,8 @@
+//go:build failpoints
+
+package failpoint
+
+import "os"
+
+// Active is the planted bug of this process.
+var Active = Name(os.Getenv(Variable))

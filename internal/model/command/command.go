@@ -1,0 +1,57 @@
+// Package command is the registry of log commands. A command's first byte is its type, and each constant's comment
+// says what follows that byte.
+//
+// The types are part of the disk format. A type is never renumbered or reused within a kind of group. When no leader
+// proposes it any more it is retired, and its decoder stays for the logs that have it.
+package command
+
+import "heathmoor.example/checkoutdb/internal/model/message"
+
+// Commands of order groups.
+const (
+	// Record has a schema.Record: a decline or, in format 1, any outcome.
+	Record byte = 1
+	// Abort has the attempt's sequence. It stores no outcome, so the key stays usable.
+	Abort byte = 2
+	// Commit has the number of participants, their groups, and a schema.Record.
+	Commit byte = 3
+	// TermOffset has the new offset of attempt terms from Raft terms.
+	TermOffset byte = 4
+	// CoordinatorReconciled has the Raft term in which all participants' tallies matched.
+	CoordinatorReconciled byte = 5
+	// RestoredBackup has the ID of a restored backup whose loss an operator has accepted.
+	RestoredBackup byte = 6
+	// PeerPoint has a participant's group and the replication.HistoryPoint of one of its leaderships.
+	PeerPoint byte = 7
+	// AcceptedLoss has a list of schema.AcceptedLoss.
+	AcceptedLoss byte = 8
+	// Consent has a participant's group and the mismatch that an operator has accepted.
+	Consent byte = 9
+)
+
+// Commands of inventory and payment groups.
+const (
+	// StreamBatch is the payload of the message, which a leader logs without copying it.
+	StreamBatch = byte(message.StreamBatch)
+	// UnversionedCatalogWrite has a schema.Request.
+	UnversionedCatalogWrite byte = 7
+	// CatalogWrite has the new schema.Version and a schema.Request.
+	CatalogWrite byte = 128
+	// ParticipantReconciled has the Raft term in which all coordinators' tallies matched.
+	ParticipantReconciled byte = 160
+	// BatchWithRows has a length-prefixed sequence of logged rows, and a StreamBatch command.
+	BatchWithRows byte = 162
+	// Refusals has pairs of a coordinator's group and a schema.AttemptID.
+	Refusals byte = 170
+)
+
+// Commands of order, inventory and payment groups.
+const (
+	// Maintenance has a schema.Maintenance.
+	Maintenance byte = 161
+	// Accusation has the arguments of replication.History.SetAccused.
+	Accusation byte = 163
+)
+
+// History has the previous and the new history ID. The replica of any group applies it, and not its state machine.
+const History byte = 254

@@ -1,0 +1,59 @@
+package command
+
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
+)
+
+// Definition describes one log command.
+type Definition struct {
+	Type byte
+	// Name is that of the constant.
+	Name  string
+	Kinds []layout.Kind
+	// Since is the first cluster version in which a leader may propose the command.
+	Since     version.Version
+	IsRetired bool
+}
+
+var (
+	orderKinds       = []layout.Kind{layout.Order}
+	inventoryKinds   = []layout.Kind{layout.Inventory}
+	participantKinds = []layout.Kind{layout.Inventory, layout.Payment}
+	dataKinds        = []layout.Kind{layout.Order, layout.Inventory, layout.Payment}
+)
+
+var registry = []Definition{
+	{Type: Record, Name: "Record", Kinds: orderKinds, Since: version.Initial},
+	{Type: Abort, Name: "Abort", Kinds: orderKinds, Since: version.Initial},
+	{Type: Commit, Name: "Commit", Kinds: orderKinds, Since: version.Initial},
+	{Type: TermOffset, Name: "TermOffset", Kinds: orderKinds, Since: version.Initial},
+	{Type: CoordinatorReconciled, Name: "CoordinatorReconciled", Kinds: orderKinds, Since: version.Initial},
+	{Type: RestoredBackup, Name: "RestoredBackup", Kinds: orderKinds, Since: version.Initial},
+	{Type: PeerPoint, Name: "PeerPoint", Kinds: orderKinds, Since: version.Initial},
+	{Type: AcceptedLoss, Name: "AcceptedLoss", Kinds: orderKinds, Since: version.Initial},
+	{Type: Consent, Name: "Consent", Kinds: orderKinds, Since: version.Initial},
+
+	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
+	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},
+	{Type: CatalogWrite, Name: "CatalogWrite", Kinds: inventoryKinds, Since: version.Initial},
+	{Type: ParticipantReconciled, Name: "ParticipantReconciled", Kinds: participantKinds, Since: version.Initial},
+	{Type: BatchWithRows, Name: "BatchWithRows", Kinds: participantKinds, Since: version.Initial},
+	{Type: Refusals, Name: "Refusals", Kinds: inventoryKinds, Since: version.Initial},
+
+	{Type: Maintenance, Name: "Maintenance", Kinds: dataKinds, Since: version.Initial},
+	{Type: Accusation, Name: "Accusation", Kinds: dataKinds, Since: version.Initial},
+	{Type: History, Name: "History", Kinds: dataKinds, Since: version.Initial},
+}
+
+// Find returns the definition of a command type in a kind of group.
+func Find(kind layout.Kind, commandType byte) (definition Definition, exists bool) {
+	for _, d := range registry {
+		if d.Type == commandType && slices.Contains(d.Kinds, kind) {
+			return d, true
+		}
+	}
+	return Definition{}, false
+}

@@ -1,0 +1,56 @@
+package command
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestTypesAreUniqueWithinKind(t *testing.T) {
+	for _, d := range registry {
+		for _, kind := range d.Kinds {
+			if found, _ := Find(kind, d.Type); found.Name != d.Name {
+				t.Errorf("%s and %s both have type %d in %s groups", found.Name, d.Name, d.Type, kind)
+			}
+		}
+	}
+}
+
+func TestEveryConstantIsRegistered(t *testing.T) {
+	file, err := parser.ParseFile(token.NewFileSet(), "command.go", nil, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node := range ast.Preorder(file) {
+		if constant, isConstant := node.(*ast.ValueSpec); isConstant {
+			if name := constant.Names[0].Name; !slices.ContainsFunc(registry, func(d Definition) bool { return d.Name == name }) {
+				t.Errorf("the constant %s has no entry in registry", name)
+			}
+		}
+	}
+}
+
+// Existing logs have these numbers. Add a line for a new command, and change one only to rename or retire its command.
+func TestRegistryMatchesGoldenFile(t *testing.T) {
+	const path = "testdata/commands.txt"
+	var actual strings.Builder
+	for _, d := range registry {
+		fmt.Fprintf(&actual, "%d %s %v since %d", d.Type, d.Name, d.Kinds, d.Since)
+		if d.IsRetired {
+			actual.WriteString(" retired")
+		}
+		actual.WriteByte('\n')
+	}
+	expected, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual.String() != string(expected) {
+		t.Errorf("the registry differs from %s:\n%s", path, &actual)
+	}
+}
