@@ -1,10 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,8 +48,13 @@ func (n *node) checkStoredSettings() error {
 // saveSettings writes a missing or corrupt settings file. The stores must be open: data that has no settings file is
 // compared with the settings when it is migrated.
 func (n *node) saveSettings() error {
-	_, err := readChecksummedFile(filepath.Join(n.DataDirectory, settingsFileName))
-	if err == nil || len(n.stores) == 0 {
+	if len(n.stores) == 0 {
+		return nil
+	}
+	if err := n.copyClusterFile(); err != nil {
+		n.Logger.Warn("cannot copy the cluster file into the data directory, so dump may need --config", "error", err)
+	}
+	if _, err := readChecksummedFile(filepath.Join(n.DataDirectory, settingsFileName)); err == nil {
 		return nil
 	}
 	content, err := json.Marshal(n.config.ComputeDiskFingerprint(n.self))
@@ -55,4 +62,16 @@ func (n *node) saveSettings() error {
 		return err
 	}
 	return n.directory.ReplaceFile(settingsFileName, appendChecksum(content))
+}
+
+// copyClusterFile lets dump read the data directory by itself. The stores do not record their groups' IDs and slots.
+func (n *node) copyClusterFile() error {
+	content, err := os.ReadFile(filepath.Join(n.ConfigDirectory, config.FileName))
+	if err != nil {
+		return err
+	}
+	if stored, err := os.ReadFile(filepath.Join(n.DataDirectory, config.FileName)); err == nil && bytes.Equal(stored, content) {
+		return nil
+	}
+	return n.directory.ReplaceFile(config.FileName, content)
 }

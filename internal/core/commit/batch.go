@@ -99,6 +99,9 @@ const (
 	changeKindEnd
 )
 
+// requestTag takes the position of a ChangeKind before Prepare.Request, which ends the encoding.
+const requestTag = 255
+
 // Change is one row's part of a transaction. A Prepare names each row at most once.
 type Change struct {
 	Kind          ChangeKind
@@ -109,12 +112,15 @@ type Change struct {
 // Prepare asks a participant to reserve Changes for the attempt with a Sequence in the stream's term.
 type Prepare struct {
 	Sequence uint64
-	// CreatedAt completes the charge of a Purchase, and Order identifies the charge of a Return.
+	// CreatedAt completes the charge of a Purchase or the record of Request, and Order identifies the charge of a Return.
 	CreatedAt int64
 	Order     schema.AttemptID
 	Changes   []Change
 	// Authorization is that of a CardPurchase, which is then the only change.
 	Authorization []byte
+	// Request is the encoded schema.Request of a transfer, which the participant stores with the commit. It is empty for
+	// other operations, and in the logs of earlier releases.
+	Request []byte
 }
 
 // Append appends the encoding of p.
@@ -126,6 +132,9 @@ func (p *Prepare) Append(buffer []byte) []byte {
 			buffer = codec.AppendBytes(buffer, p.Authorization)
 		}
 	}
+	if len(p.Request) > 0 {
+		buffer = codec.AppendBytes(append(buffer, requestTag), p.Request)
+	}
 	return buffer
 }
 
@@ -135,6 +144,10 @@ func (p *Prepare) Decode(data []byte) error {
 	*p = Prepare{Sequence: reader.ReadUint(), CreatedAt: reader.ReadInt(), Order: schema.ReadAttemptID(&reader), Changes: p.Changes[:0]}
 	for reader.HasMore() {
 		kind := ChangeKind(reader.ReadUint8())
+		if kind == requestTag {
+			p.Request = reader.ReadBytes()
+			continue
+		}
 		if kind == 0 || kind >= changeKindEnd {
 			return fmt.Errorf("unknown change kind %d", kind)
 		}

@@ -19,7 +19,8 @@ const (
 	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
 	// overwrites. All values of one store have the same size.
 	Rows
-	Refunds // order key -> schema.RefundRow
+	Refunds   // order key -> schema.RefundRow
+	Transfers // 2-byte order group, attempt key, row name -> schema.Transfer
 
 	// TableCount is one more than the last table.
 	TableCount
@@ -45,6 +46,7 @@ var tableSpecs = [TableCount]struct {
 	Outcomes:      {kind: RecordKind},
 	Events:        {kind: RecordKind},
 	Charges:       {kind: RecordKind},
+	Transfers:     {kind: RecordKind},
 	KeyIndex:      {kind: IndexKind, isFiltered: true},
 	CustomerIndex: {kind: IndexKind},
 	RefundIndex:   {kind: IndexKind, isFiltered: true},

@@ -194,6 +194,9 @@ func (l *leader) sendPrepare(now time.Time, a *attempt, leg *leg) {
 	if leg.stream.isPayment {
 		l.prepare.CreatedAt, l.prepare.Order, l.prepare.Authorization = a.createdAt, t.refundedOrder.Attempt, t.authorization
 	}
+	if t.operation.IsTransfer() {
+		l.prepare.CreatedAt, l.prepare.Request = a.createdAt, t.request
+	}
 	l.buffer = l.prepare.Append(l.buffer[:0])
 	leg.stream.addPrepare(now, l.buffer)
 }

@@ -49,7 +49,7 @@ func (d *decodedPrepare) decode(encoded []byte) error {
 }
 
 func (d *decodedPrepare) getChargeFields() chargeFields {
-	return chargeFields{d.CreatedAt, d.Order, d.Authorization}
+	return chargeFields{d.CreatedAt, d.Order, d.Authorization, d.Request}
 }
 
 // leadItems applies a batch and appends its votes to p.votes.

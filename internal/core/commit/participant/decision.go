@@ -66,6 +66,7 @@ func (p *Participant) commitEffect(coordinator layout.GroupID, s *source, id sch
 		row.exists = true
 		p.storeRow(&row.Row, &row.hint)
 	}
+	p.recordTransfer(coordinator, s, id, fields, row.Name, e)
 	if p.isPayment {
 		p.recordCharge(coordinator, id, fields, row.Name, e)
 	}

@@ -42,6 +42,9 @@ type source struct {
 	lastAttempt    schema.AttemptID      // see commit.Opening
 	losses         []schema.AcceptedLoss // see commit.Opening
 	pending        pendingTable
+	// lastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a row in state.Transfers,
+	// as those of earlier releases did. It depends on the checkpoint at the upgrade, so replicas can differ in it.
+	lastUnrecordedTransfer schema.AttemptID
 }
 
 // pendingPrepare is a prepare without a decision, whatever its vote was.
@@ -73,11 +76,12 @@ type reservation struct {
 	firstHolds [3]hold
 }
 
-// chargeFields has the parts of a commit.Prepare that complete a charge or a refund.
+// chargeFields has the parts of a commit.Prepare that complete a charge, a refund or a transfer.
 type chargeFields struct {
 	createdAt     int64
 	order         schema.AttemptID
 	authorization []byte
+	request       []byte
 }
 
 // effect is what the commit of a change does to its row.

@@ -15,7 +15,7 @@ import (
 const (
 	// The metadata starts with versionBase plus its version. In format 1 it starts with a group ID, which is lower.
 	versionBase     = 1 << 16
-	metadataVersion = 3
+	metadataVersion = 4
 	// lossesTag replaces a group ID before the losses of the preceding stream, if it has any.
 	lossesTag = 1 << 16
 
@@ -38,7 +38,7 @@ func (p *Participant) EncodeMetadata() []byte {
 			cpucache.PrefetchBytes(prepares[min(i+prefetchDistance, len(prepares)-1)].encoded)
 			buffer = codec.AppendBytes(r.id.Append(buffer), r.encoded)
 		}
-		buffer = s.lastAttempt.Append(buffer)
+		buffer = s.lastUnrecordedTransfer.Append(s.lastAttempt.Append(buffer))
 		if len(s.losses) > 0 {
 			buffer = schema.AppendAcceptedLosses(codec.AppendUint(buffer, lossesTag), s.losses...)
 		}
@@ -78,6 +78,14 @@ func (p *Participant) Restore(metadata []byte) error {
 			s.lastAttempt = schema.ReadAttemptID(&reader)
 		} else if s.tally.Count > 0 {
 			s.lastAttempt = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
+		}
+		switch version {
+		case 1, 2:
+			s.lastUnrecordedTransfer = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
+		case 3:
+			s.lastUnrecordedTransfer = s.lastAttempt
+		default:
+			s.lastUnrecordedTransfer = schema.ReadAttemptID(&reader)
 		}
 		if lookahead := reader; lookahead.ReadUint() == lossesTag {
 			reader.ReadUint()

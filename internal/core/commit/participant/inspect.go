@@ -1,0 +1,43 @@
+package participant
+
+import (
+	"maps"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// StreamSummary is what a participant's replicated state says about the transfers of one coordinator.
+type StreamSummary struct {
+	Coordinator layout.GroupID `json:"coordinator"`
+	Term        uint64         `json:"term"`
+	// LastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a schema.Transfer.
+	LastUnrecordedTransfer schema.AttemptID `json:"last_unrecorded_transfer"`
+	// Undecided has the transfers that are prepared here. Those of earlier releases lack Request, and omit refunds.
+	Undecided []schema.Record `json:"undecided,omitempty"`
+	// Losses are those that an earlier release accepted.
+	Losses []schema.AcceptedLoss `json:"losses,omitempty"`
+}
+
+// Inspect describes the replicated state that is not in the store, for an offline export.
+func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []StreamSummary) {
+	for _, coordinator := range slices.Sorted(maps.Keys(p.escrow.sources)) {
+		s := p.escrow.sources[coordinator]
+		stream := StreamSummary{Coordinator: coordinator, Term: s.term, LastUnrecordedTransfer: s.lastUnrecordedTransfer, Losses: s.losses}
+		for _, pending := range s.listPending() {
+			if prepare := p.mustDecode(pending); len(prepare.Request) > 0 || len(prepare.Changes) > 0 && changesSupplied(prepare.Changes[0].Kind) {
+				stream.Undecided = append(stream.Undecided, schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request})
+			}
+		}
+		streams = append(streams, stream)
+	}
+	return p.maintainer.MaintenanceState, streams
+}
+
+// DecodeStoredRow decodes a key and a value of state.Rows.
+func DecodeStoredRow(name, value []byte) schema.Row {
+	row := schema.Row{Name: name}
+	decodeRow(&row, value)
+	return row
+}

@@ -1,0 +1,28 @@
+package participant
+
+import (
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// recordTransfer stores the record of a committed transfer with its row. Only salvage reads it: a row's Supplied is a sum,
+// which does not show whether it includes a write that an order group has lost, or has kept.
+func (p *Participant) recordTransfer(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *chargeFields, rowName []byte, e effect) {
+	if len(fields.request) == 0 {
+		if changesSupplied(e.kind) && id.Compare(s.lastUnrecordedTransfer) > 0 {
+			s.lastUnrecordedTransfer = id
+		}
+		return
+	}
+	transfer := schema.Transfer{RowName: rowName, Record: schema.Record{Attempt: id, CreatedAt: fields.createdAt, Request: fields.request}}
+	p.buffer = append(id.AppendKey(appendChargePrefix(p.buffer[:0], coordinator)), rowName...)
+	keySize := len(p.buffer)
+	p.buffer = transfer.Append(p.buffer)
+	p.store.Put(state.Transfers, p.buffer[:keySize], p.buffer[keySize:])
+}
+
+func changesSupplied(kind commit.ChangeKind) bool {
+	return kind == commit.Supply || kind == commit.Withdraw
+}

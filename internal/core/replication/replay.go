@@ -1,0 +1,71 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// ReplayedHistory is the position of a stopped replica whose whole log has been applied.
+type ReplayedHistory struct {
+	// Chain has the points from which each history ID and term holds.
+	Chain []HistoryPoint `json:"chain"`
+	// Last is the last entry, and Committed the last one that the replica knew to be committed.
+	Last      HistoryPoint `json:"last"`
+	Committed HistoryPoint `json:"committed"`
+}
+
+// Contradicts reports whether h has another entry at the index of point.
+func (h *ReplayedHistory) Contradicts(point HistoryPoint) bool {
+	return historyChain(h.Chain).contradicts(point, h.Last.Index)
+}
+
+// Contains reports whether h has the entry at point.
+func (h *ReplayedHistory) Contains(point HistoryPoint) bool {
+	return point.Index <= h.Last.Index && !h.Contradicts(point)
+}
+
+// FindPoint returns the point of the entry at index, with the ID and the term 0 if Chain starts after it.
+func (h *ReplayedHistory) FindPoint(index uint64) (point HistoryPoint) {
+	if count := historyChain(h.Chain).countUpTo(index); count > 0 {
+		point = h.Chain[count-1]
+	}
+	point.Index = index
+	return point
+}
+
+// ReplayLog applies to machine the entries of log that follow the checkpoint of store. It includes the uncommitted ones,
+// since a leader may have committed and acknowledged them. skipped says why it has left out entries, and is otherwise nil.
+func ReplayLog(group *layout.Group, store state.Store, machine StateMachine, log raftlog.GroupLog) (history ReplayedHistory, skipped, err error) {
+	r, err := NewReplica(ReplicaOptions{Group: group, Store: store, Random: rand.New(rand.NewPCG(0, 0)), CheckpointInterval: time.Hour}, machine)
+	if err != nil {
+		return history, nil, err
+	}
+	r.restoreMachine()
+	checkpoint, entries := r.applied, log.Entries
+	isOverwritten := func(entry raftlog.Entry) bool {
+		return entry.Index == checkpoint.index && entry.Term != checkpoint.term
+	}
+	if log.BaseIndex > checkpoint.index {
+		entries = nil
+		skipped = fmt.Errorf("the log ends at entry %d, but lacks entries %d to %d", log.BaseIndex+uint64(len(log.Entries)), checkpoint.index+1, log.BaseIndex)
+	} else if slices.ContainsFunc(entries, isOverwritten) { // The process ended between installing a snapshot and resetting its log.
+		entries = nil
+	}
+	for _, entry := range entries {
+		if r.applyEntry(time.Time{}, r.decodeEntry(entry)); r.isDiverged.Load() {
+			skipped = errors.Join(skipped, fmt.Errorf("the log has another history than the store from entry %d on", entry.Index))
+			break
+		}
+	}
+	history.Chain = r.getChain()
+	history.Last = HistoryPoint{Index: r.applied.index, ID: history.FindPoint(r.applied.index).ID, Term: r.applied.term}
+	history.Committed = history.FindPoint(min(max(log.HardState.Commit, checkpoint.index), r.applied.index))
+	return history, skipped, nil
+}
