@@ -14,7 +14,7 @@ func (c *checker) auditListings(final []*listing) {
 		switch l.Operation {
 		case schema.ListRows:
 			for _, encoded := range l.items {
-				c.checkConservation(c.layout.Groups[l.group].Kind, mustDecode(schema.DecodeRow(encoded)))
+				c.checkConservation(c.Layout.Groups[l.Group].Kind, MustDecode(schema.DecodeRow(encoded)))
 			}
 		case schema.ListEvents:
 			c.checkFeed(l)
@@ -33,7 +33,7 @@ func (c *checker) checkConservation(kind layout.Kind, row schema.Row) {
 		}
 	}
 	if row.Quantity < 0 || total&schema.MaxAmount != row.Supplied {
-		failf("not conserved: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)
+		Failf("not conserved: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)
 	}
 }
 
@@ -47,13 +47,13 @@ func (c *checker) checkFeed(feed *listing) {
 		}
 		customer := string(o.request.Owner)
 		if o.returnTime < lastCallTimes[customer] {
-			failf("wrong answer: the event of %v follows one that was requested after it had finished", o)
+			Failf("wrong answer: the event of %v follows one that was requested after it had finished", o)
 		}
 		lastCallTimes[customer] = max(lastCallTimes[customer], o.callTime)
 	}
-	for _, l := range c.history.listings {
-		if l.Operation == schema.ListEvents && l.group == feed.group && !slices.EqualFunc(l.items, feed.items[:min(len(l.items), len(feed.items))], bytes.Equal) {
-			failf("wrong answer: the events that a consumer of group %d had at %d are not a prefix of the final feed", l.group, l.returnTime)
+	for _, l := range c.History.listings {
+		if l.Operation == schema.ListEvents && l.Group == feed.Group && !slices.EqualFunc(l.items, feed.items[:min(len(l.items), len(feed.items))], bytes.Equal) {
+			Failf("wrong answer: the events that a consumer of group %d had at %d are not a prefix of the final feed", l.Group, l.returnTime)
 		}
 	}
 }

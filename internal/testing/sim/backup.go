@@ -10,21 +10,21 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// backup is a client that takes one backup. It starts the barrier in one order group at a time, so that transactions
+// Backup is a client that takes one backup. It starts the barrier in one order group at a time, so that transactions
 // run between them.
-type backup struct {
-	*simulation
+type Backup struct {
+	*Simulation
 	// callTime precedes the barrier.
 	callTime   int64
 	epoch      uint64
-	boundaries map[layout.GroupID]schema.AttemptID
-	items      map[backupPart][][]byte
-	isComplete bool
+	Boundaries map[layout.GroupID]schema.AttemptID
+	Items      map[BackupPart][][]byte
+	IsComplete bool
 }
 
-type backupPart struct {
-	kind    layout.Kind
-	section schema.Section
+type BackupPart struct {
+	Kind    layout.Kind
+	Section schema.Section
 }
 
 // backupStep calls next when it has finished.
@@ -34,46 +34,46 @@ func runSteps(steps []backupStep) {
 	steps[0](func() { runSteps(steps[1:]) })
 }
 
-func (b *backup) start() {
-	b.callTime, b.boundaries, b.items = b.history.advanceTime(), map[layout.GroupID]schema.AttemptID{}, map[backupPart][][]byte{}
+func (b *Backup) Start() {
+	b.callTime, b.Boundaries, b.Items = b.History.AdvanceTime(), map[layout.GroupID]schema.AttemptID{}, map[BackupPart][][]byte{}
 	b.epoch++
 	var steps []backupStep
-	for _, group := range b.layout.ListGroups(layout.Order) {
+	for _, group := range b.Layout.ListGroups(layout.Order) {
 		steps = append(steps, func(next func()) { b.startBarrier(group.ID, next) })
 	}
-	for _, group := range b.layout.Groups {
+	for _, group := range b.Layout.Groups {
 		for _, section := range schema.ListSections(group.Kind) {
 			coordinators := []layout.GroupID{group.ID}
 			if section == schema.ChargeSection {
-				coordinators = b.layout.ListPeers(group.ID)
+				coordinators = b.Layout.ListPeers(group.ID)
 			}
 			for _, coordinator := range coordinators {
 				steps = append(steps, func(next func()) { b.exportItems(&group, section, coordinator, nil, next) })
 			}
 		}
 	}
-	runSteps(append(steps, func(func()) { b.isComplete = true }))
+	runSteps(append(steps, func(func()) { b.IsComplete = true }))
 }
 
-func (b *backup) startBarrier(group layout.GroupID, next func()) {
+func (b *Backup) startBarrier(group layout.GroupID, next func()) {
 	action := schema.Maintenance{Action: schema.StartBackup, Number: b.epoch}
 	b.callGroup(group, schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)}, func(response schema.Response) {
-		b.boundaries[group] = mustDecode(schema.DecodeGroupState(response.Body)).Barrier.Boundary
-		b.schedule(b.drawDuration(20*b.getCommitTime()), next)
+		b.Boundaries[group] = MustDecode(schema.DecodeGroupState(response.Body)).Barrier.Boundary
+		b.Schedule(b.DrawDuration(20*b.GetCommitTime()), next)
 	})
 }
 
-func (b *backup) exportItems(group *layout.Group, section schema.Section, coordinator layout.GroupID, cursor []byte, next func()) {
-	action := schema.Maintenance{Action: schema.ExportItems, Section: section, Number: b.epoch, Coordinator: coordinator, To: b.boundaries[coordinator]}
-	request := schema.Request{Operation: schema.Export, Cursor: cursor, Limit: drawElement(b.random, 2, schema.MaxPageSize), Argument: action.Append(nil)}
+func (b *Backup) exportItems(group *layout.Group, section schema.Section, coordinator layout.GroupID, cursor []byte, next func()) {
+	action := schema.Maintenance{Action: schema.ExportItems, Section: section, Number: b.epoch, Coordinator: coordinator, To: b.Boundaries[coordinator]}
+	request := schema.Request{Operation: schema.Export, Cursor: cursor, Limit: DrawElement(b.Random, 2, schema.MaxPageSize), Argument: action.Append(nil)}
 	b.callGroup(group.ID, request, func(response schema.Response) {
 		if response.Code == schema.CursorInvalidated {
-			b.counters["restarted backups"]++
-			b.start()
+			b.Counters["restarted backups"]++
+			b.Start()
 			return
 		}
-		page, part := mustDecode(schema.DecodePage(response.Body)), backupPart{group.Kind, section}
-		b.items[part] = append(b.items[part], page.Items...)
+		page, part := MustDecode(schema.DecodePage(response.Body)), BackupPart{group.Kind, section}
+		b.Items[part] = append(b.Items[part], page.Items...)
 		if page.HasMore {
 			b.exportItems(group, section, coordinator, page.Cursor, next)
 		} else {
@@ -83,19 +83,19 @@ func (b *backup) exportItems(group *layout.Group, section schema.Section, coordi
 }
 
 // callGroup sends a request that is not part of the history, until it has a definite response.
-func (s *simulation) callGroup(group layout.GroupID, request schema.Request, onResponse func(schema.Response)) {
+func (s *Simulation) callGroup(group layout.GroupID, request schema.Request, onResponse func(schema.Response)) {
 	isFinished := false
-	submission := &gateway.Submission{Calls: []gateway.Call{{Group: group, Request: request.Append(nil)}}, Timeout: s.gatewayTimeout}
+	submission := &gateway.Submission{Calls: []gateway.Call{{Group: group, Request: request.Append(nil)}}, Timeout: s.GatewayTimeout}
 	submission.OnDone = func() {
 		if response := submission.Calls[0].Response; !isFinished && response.Code != schema.Unavailable && response.Code != schema.Overloaded {
 			isFinished = true
-			s.schedule(0, func() { onResponse(response) })
+			s.Schedule(0, func() { onResponse(response) })
 		}
 	}
-	if !s.history.isSuspended {
-		drawElement(s.random, s.history.gateways...).postEvent(message.GatewayPort, []*gateway.Submission{submission})
+	if !s.History.isSuspended {
+		DrawElement(s.Random, s.History.Gateways...).PostEvent(message.GatewayPort, []*gateway.Submission{submission})
 	}
-	s.schedule(clientTimeout, func() {
+	s.Schedule(ClientTimeout, func() {
 		if !isFinished {
 			isFinished = true
 			s.callGroup(group, request, onResponse)
@@ -104,28 +104,28 @@ func (s *simulation) callGroup(group layout.GroupID, request schema.Request, onR
 }
 
 // check verifies that the backup has every outcome that was acknowledged before it, and that its parts agree.
-func (b *backup) check() {
-	b.runUntil("a complete backup", func() bool { return b.isComplete })
-	records := b.items[backupPart{layout.Order, schema.RecordSection}]
-	for _, c := range b.history.calls {
-		isInBackup := slices.ContainsFunc(records, func(record []byte) bool { return bytes.Equal(record, c.response.Body) })
-		if !c.Operation.IsKeyed() || c.response.Code != schema.OK || isInBackup {
+func (b *Backup) check() {
+	b.RunUntil("a complete backup", func() bool { return b.IsComplete })
+	records := b.Items[BackupPart{layout.Order, schema.RecordSection}]
+	for _, c := range b.History.calls {
+		isInBackup := slices.ContainsFunc(records, func(record []byte) bool { return bytes.Equal(record, c.Response.Body) })
+		if !c.Operation.IsKeyed() || c.Response.Code != schema.OK || isInBackup {
 			continue
 		}
 		if c.returnTime < b.callTime {
-			failf("inconsistent backup: it lacks %v, which was acknowledged before it", c.request)
+			Failf("inconsistent backup: it lacks %v, which was acknowledged before it", c.ClientRequest)
 		}
-		b.counters["outcomes after a backup"]++
+		b.Counters["outcomes after a backup"]++
 	}
 	b.checkCharges(records)
 }
 
-func (b *backup) checkCharges(records [][]byte) {
+func (b *Backup) checkCharges(records [][]byte) {
 	unrefunded := map[schema.OrderID]*schema.Request{}
 	expected := map[schema.Section][][]byte{}
 	for _, encoded := range records {
-		record, request := mustDecode(schema.DecodeRecord(encoded)), new(schema.Request)
-		mustDecode(request, request.Decode(record.Request))
+		record, request := MustDecode(schema.DecodeRecord(encoded)), new(schema.Request)
+		MustDecode(request, request.Decode(record.Request))
 		switch {
 		case record.Code != schema.OK:
 		case request.Operation == schema.Checkout:
@@ -140,26 +140,26 @@ func (b *backup) checkCharges(records [][]byte) {
 		}
 	}
 	for _, section := range []schema.Section{schema.ChargeSection, schema.RefundSection} {
-		actual := b.items[backupPart{layout.Payment, section}]
+		actual := b.Items[BackupPart{layout.Payment, section}]
 		slices.SortFunc(actual, bytes.Compare)
 		slices.SortFunc(expected[section], bytes.Compare)
 		if !slices.EqualFunc(actual, expected[section], bytes.Equal) {
-			failf("inconsistent backup: section %d of the payment database is %x, expected %x", section, actual, expected[section])
+			Failf("inconsistent backup: section %d of the payment database is %x, expected %x", section, actual, expected[section])
 		}
 	}
 	b.checkRows(layout.Inventory, unrefunded)
 	b.checkRows(layout.Payment, unrefunded)
 }
 
-func (b *backup) checkRows(kind layout.Kind, unrefunded map[schema.OrderID]*schema.Request) {
-	for _, item := range b.items[backupPart{kind, schema.RowSection}] {
-		row := mustDecode(schema.DecodeRow(item))
+func (b *Backup) checkRows(kind layout.Kind, unrefunded map[schema.OrderID]*schema.Request) {
+	for _, item := range b.Items[BackupPart{kind, schema.RowSection}] {
+		row := MustDecode(schema.DecodeRow(item))
 		total := row.Quantity + row.WrittenOff
 		for _, order := range unrefunded {
 			total += sumDebits(kind, row.Name, order)
 		}
 		if row.Quantity < 0 || row.Quantity > schema.MaxAmount || total&schema.MaxAmount != row.Supplied {
-			failf("inconsistent backup: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)
+			Failf("inconsistent backup: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)
 		}
 	}
 }

@@ -11,62 +11,62 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const clientTimeout = 500 * time.Millisecond
+const ClientTimeout = 500 * time.Millisecond
 
 // history is what the clients sent and received. Its times are logical: each call and each return has its own.
 type history struct {
-	requests []*request
+	Requests []*ClientRequest
 	// calls has the calls with a definite response, in the order of their returns.
-	calls    []*call
+	calls    []*Call
 	listings []*listing
 	lastTime int64
-	// gateways are the nodes that clients use.
-	gateways []*node
+	// Gateways are the nodes that clients use.
+	Gateways []*Node
 	// isSuspended stops all calls, and areClientsStopped all new requests of the workload.
 	isSuspended, areClientsStopped bool
 }
 
-// request is one body, which can be sent in several calls.
-type request struct {
-	// expectedRefusal is a code that a scenario allows, although it is wrong within the fault model.
-	expectedRefusal schema.Code
+// ClientRequest is one body, which can be sent in several calls.
+type ClientRequest struct {
+	// ExpectedRefusal is a code that a scenario allows, although it is wrong within the fault model.
+	ExpectedRefusal schema.Code
 	schema.Request
-	group layout.GroupID
+	Group layout.GroupID
 	// firstCallTime is 0 until the request is sent. answer is the first call with a definite response.
-	firstCallTime, lastCallTime int64
-	answer                      *call
-	onAnswer                    func(*call) // may be nil
-	// isRequired means that the run ends only once the request has an answer.
-	isRequired bool
+	firstCallTime, LastCallTime int64
+	Answer                      *Call
+	OnAnswer                    func(*Call) // may be nil
+	// IsRequired means that the run ends only once the request has an answer.
+	IsRequired bool
 }
 
-type call struct {
-	*request
+type Call struct {
+	*ClientRequest
 	callTime, returnTime int64
-	response             schema.Response
+	Response             schema.Response
 }
 
 // listing is a list from its start to its end.
 type listing struct {
-	*request
+	*ClientRequest
 	items                [][]byte
 	callTime, returnTime int64
 	// isAtomic means that items is the state at one moment between the two times.
 	isAtomic bool
 }
 
-func (h *history) advanceTime() int64 {
+func (h *history) AdvanceTime() int64 {
 	h.lastTime++
 	return h.lastTime
 }
 
-func (h *history) isAnswered() bool {
-	return !slices.ContainsFunc(h.requests, func(r *request) bool { return r.isRequired && r.answer == nil })
+func (h *history) IsAnswered() bool {
+	return !slices.ContainsFunc(h.Requests, func(r *ClientRequest) bool { return r.IsRequired && r.Answer == nil })
 }
 
-func (r *request) isRead() bool { return r.Operation > schema.PatchSKU }
+func (r *ClientRequest) isRead() bool { return r.Operation > schema.PatchSKU }
 
-var operationNames = [...]string{
+var OperationNames = [...]string{
 	schema.Checkout: "Checkout", schema.Deposit: "Deposit", schema.Withdrawal: "Withdrawal", schema.Adjustment: "Adjustment",
 	schema.Refund: "Refund", schema.Cancel: "Cancel", schema.CreateAccounts: "CreateAccounts", schema.CreateSKUs: "CreateSKUs",
 	schema.PatchSKU: "PatchSKU", schema.GetOutcome: "GetOutcome", schema.GetOrder: "GetOrder", schema.GetCharge: "GetCharge",
@@ -74,8 +74,8 @@ var operationNames = [...]string{
 	schema.ListCharges: "ListCharges", schema.ListRows: "ListRows", schema.ListEvents: "ListEvents",
 }
 
-func (r *request) String() string {
-	text := fmt.Sprintf("g%d %s %s %s", r.group, operationNames[r.Operation], r.Owner, r.Key)
+func (r *ClientRequest) String() string {
+	text := fmt.Sprintf("g%d %s %s %s", r.Group, OperationNames[r.Operation], r.Owner, r.Key)
 	for _, line := range r.Cart.Lines {
 		text += fmt.Sprintf(" %s*%d@%d", line.SKU, line.Quantity, line.UnitPrice)
 	}
@@ -95,88 +95,88 @@ func (r *request) String() string {
 	return text
 }
 
-// newRequest adds a request, to the group of a kind that owns slot, to the history.
-func (s *simulation) newRequest(kind layout.Kind, slot layout.Slot, body schema.Request) *request {
-	r := &request{Request: body, group: s.layout.FindGroup(kind, slot)}
-	s.history.requests = append(s.history.requests, r)
+// NewRequest adds a request, to the group of a kind that owns slot, to the history.
+func (s *Simulation) NewRequest(kind layout.Kind, slot layout.Slot, body schema.Request) *ClientRequest {
+	r := &ClientRequest{Request: body, Group: s.Layout.FindGroup(kind, slot)}
+	s.History.Requests = append(s.History.Requests, r)
 	return r
 }
 
-// newOwnedRequest is newRequest for the slot of body.Owner.
-func (s *simulation) newOwnedRequest(kind layout.Kind, body schema.Request) *request {
-	return s.newRequest(kind, layout.HashSlot(body.Owner), body)
+// NewOwnedRequest is NewRequest for the slot of body.Owner.
+func (s *Simulation) NewOwnedRequest(kind layout.Kind, body schema.Request) *ClientRequest {
+	return s.NewRequest(kind, layout.HashSlot(body.Owner), body)
 }
 
-// sendCall submits one copy of r at a node's gateway. It returns nil while calls are suspended.
-func (s *simulation) sendCall(r *request, n *node) *gateway.Submission {
-	if s.history.isSuspended {
+// SendCall submits one copy of r at a node's gateway. It returns nil while calls are suspended.
+func (s *Simulation) SendCall(r *ClientRequest, n *Node) *gateway.Submission {
+	if s.History.isSuspended {
 		return nil
 	}
-	c := &call{request: r, callTime: s.history.advanceTime()}
-	r.lastCallTime = c.callTime
+	c := &Call{ClientRequest: r, callTime: s.History.AdvanceTime()}
+	r.LastCallTime = c.callTime
 	if r.firstCallTime == 0 {
 		r.firstCallTime = c.callTime
 	}
-	s.tracef("call %d at %v: %v", c.callTime, n, r)
+	s.Tracef("call %d at %v: %v", c.callTime, n, r)
 	body := r.Request
 	if body.Operation == schema.Refund {
 		body.Owner = nil // Only the coordinator knows the customer.
 	}
-	submission := &gateway.Submission{Calls: []gateway.Call{{Group: r.group, Request: body.Append(nil)}}, Timeout: s.gatewayTimeout}
+	submission := &gateway.Submission{Calls: []gateway.Call{{Group: r.Group, Request: body.Append(nil)}}, Timeout: s.GatewayTimeout}
 	submission.OnDone = func() { s.finishCall(c, submission.Calls[0].Response) }
-	n.postEvent(message.GatewayPort, []*gateway.Submission{submission})
+	n.PostEvent(message.GatewayPort, []*gateway.Submission{submission})
 	return submission
 }
 
-func (s *simulation) finishCall(c *call, response schema.Response) {
-	c.returnTime, c.response = s.history.advanceTime(), response
-	s.tracef("return %d of call %d: %v %v", c.returnTime, c.callTime, response.Code, response.Body)
+func (s *Simulation) finishCall(c *Call, response schema.Response) {
+	c.returnTime, c.Response = s.History.AdvanceTime(), response
+	s.Tracef("return %d of call %d: %v %v", c.returnTime, c.callTime, response.Code, response.Body)
 	switch {
 	case response.Code == schema.Unavailable || response.Code == schema.Overloaded:
 		return
-	case response.Code == c.expectedRefusal && response.Code != schema.OK:
+	case response.Code == c.ExpectedRefusal && response.Code != schema.OK:
 	case response.Code != schema.OK && response.Code != schema.NotFound && response.Code != schema.KeyReused:
-		failf("wrong answer: %v returned %v", c.request, response.Code)
-	case c.isRead() && c.callTime != c.lastCallTime:
+		Failf("wrong answer: %v returned %v", c.ClientRequest, response.Code)
+	case c.isRead() && c.callTime != c.LastCallTime:
 		return // Its client has timed out. Keeping such reads would make the linearizability search exponential.
 	}
-	s.history.calls = append(s.history.calls, c)
-	if c.answer == nil {
-		c.answer = c
-		if c.onAnswer != nil {
-			s.schedule(0, func() { c.onAnswer(c) })
+	s.History.calls = append(s.History.calls, c)
+	if c.Answer == nil {
+		c.Answer = c
+		if c.OnAnswer != nil {
+			s.Schedule(0, func() { c.OnAnswer(c) })
 		}
 	}
 }
 
-func (s *simulation) sendToRandomNode(r *request) {
-	s.sendCall(r, drawElement(s.random, s.history.gateways...))
+func (s *Simulation) sendToRandomNode(r *ClientRequest) {
+	s.SendCall(r, DrawElement(s.Random, s.History.Gateways...))
 }
 
-// sendUntilAnswered sends r again, at another node, after each clientTimeout.
-func (s *simulation) sendUntilAnswered(r *request) {
-	r.isRequired = true
-	if r.answer == nil {
+// SendUntilAnswered sends r again, at another node, after each ClientTimeout.
+func (s *Simulation) SendUntilAnswered(r *ClientRequest) {
+	r.IsRequired = true
+	if r.Answer == nil {
 		s.sendToRandomNode(r)
-		s.schedule(clientTimeout, func() { s.sendUntilAnswered(r) })
+		s.Schedule(ClientTimeout, func() { s.SendUntilAnswered(r) })
 	}
 }
 
 // retryUnanswered resolves every write with an unknown outcome, except a PatchSKU, which cannot be repeated.
-func (s *simulation) retryUnanswered() {
-	for _, r := range s.history.requests {
-		if r.answer == nil && (r.isRequired || (!r.isRead() && r.Operation != schema.PatchSKU)) {
-			s.sendUntilAnswered(r)
+func (s *Simulation) retryUnanswered() {
+	for _, r := range s.History.Requests {
+		if r.Answer == nil && (r.IsRequired || (!r.isRead() && r.Operation != schema.PatchSKU)) {
+			s.SendUntilAnswered(r)
 		}
 	}
 }
 
 // readList reads the pages from first.Cursor to the end. Each call of onDone gets the items and the last page.
-func (s *simulation) readList(first *request, items [][]byte, onDone func(items [][]byte, last *call, cursor []byte)) {
-	first.onAnswer = func(c *call) {
-		page := mustDecode(schema.DecodePage(c.response.Body))
+func (s *Simulation) readList(first *ClientRequest, items [][]byte, onDone func(items [][]byte, last *Call, cursor []byte)) {
+	first.OnAnswer = func(c *Call) {
+		page := MustDecode(schema.DecodePage(c.Response.Body))
 		if len(page.Items) > c.Limit {
-			failf("wrong answer: %v returned %d items for the limit %d", c.request, len(page.Items), c.Limit)
+			Failf("wrong answer: %v returned %d items for the limit %d", c.ClientRequest, len(page.Items), c.Limit)
 		}
 		items = append(slices.Clip(items), page.Items...)
 		if !page.HasMore {
@@ -185,35 +185,35 @@ func (s *simulation) readList(first *request, items [][]byte, onDone func(items 
 		}
 		body := first.Request
 		body.Cursor = page.Cursor
-		group := &s.layout.Groups[first.group]
-		s.readList(s.newRequest(group.Kind, group.FirstSlot, body), items, onDone)
+		group := &s.Layout.Groups[first.Group]
+		s.readList(s.NewRequest(group.Kind, group.FirstSlot, body), items, onDone)
 	}
-	s.sendUntilAnswered(first)
+	s.SendUntilAnswered(first)
 }
 
-// recordListing reads a whole list into the history.
-func (s *simulation) recordListing(first *request, onDone func()) {
-	s.readList(first, nil, func(items [][]byte, last *call, _ []byte) {
-		l := &listing{first, items, first.answer.callTime, last.returnTime, last.request == first}
-		s.history.listings = append(s.history.listings, l)
+// RecordListing reads a whole list into the history.
+func (s *Simulation) RecordListing(first *ClientRequest, onDone func()) {
+	s.readList(first, nil, func(items [][]byte, last *Call, _ []byte) {
+		l := &listing{first, items, first.Answer.callTime, last.returnTime, last.ClientRequest == first}
+		s.History.listings = append(s.History.listings, l)
 		onDone()
 	})
 }
 
-func (s *simulation) listAllGroups() {
+func (s *Simulation) listAllGroups() {
 	operations := [][]schema.Operation{
 		layout.Order: {schema.ListOrders, schema.ListEvents}, layout.Inventory: {schema.ListRows}, layout.Payment: {schema.ListRows, schema.ListCharges},
 	}
-	for _, group := range s.layout.Groups {
+	for _, group := range s.Layout.Groups {
 		for _, operation := range operations[group.Kind] {
-			s.recordListing(s.newRequest(group.Kind, group.FirstSlot, schema.Request{Operation: operation, Limit: schema.MaxPageSize}), func() {})
+			s.RecordListing(s.NewRequest(group.Kind, group.FirstSlot, schema.Request{Operation: operation, Limit: schema.MaxPageSize}), func() {})
 		}
 	}
 }
 
-func mustDecode[T any](value T, err error) T {
+func MustDecode[T any](value T, err error) T {
 	if err != nil {
-		failf("wrong answer: cannot decode a %T: %v", value, err)
+		Failf("wrong answer: cannot decode a %T: %v", value, err)
 	}
 	return value
 }

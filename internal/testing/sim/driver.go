@@ -26,36 +26,36 @@ func (d *driver) scheduleRun() {
 	if d.isScheduled {
 		return
 	}
-	s := d.process.simulation
-	delay := s.actorDelay
+	s := d.process.Simulation
+	delay := s.ActorDelay
 	if d.port == message.LogPort {
-		delay = s.syncDelay
+		delay = s.SyncDelay
 	}
 	d.isScheduled = true
-	s.queue.push(s.now+s.drawDuration(delay), d)
+	s.Queue.Push(s.Now+s.DrawDuration(delay), d)
 }
 
 func (d *driver) blockUntil(end time.Duration) {
-	s := d.process.simulation
+	s := d.process.Simulation
 	d.blockedUntil = end
-	s.schedule(end-s.now, func() {
+	s.Schedule(end-s.Now, func() {
 		if d.isWaiting {
 			d.isWaiting = false
-			d.execute()
+			d.Execute()
 		}
 	})
 }
 
-func (d *driver) execute() {
+func (d *driver) Execute() {
 	p := d.process
-	d.isWaiting = p.now < d.blockedUntil
+	d.isWaiting = p.Now < d.blockedUntil
 	if d.isWaiting || !p.isRunning() {
 		return
 	}
 	d.isScheduled = false
-	if delay, isSet := d.runActor(); isSet && (d.timerAt == 0 || p.now+delay < d.timerAt) {
-		d.timerAt = p.now + delay
-		p.queue.push(d.timerAt, (*driverTimer)(d))
+	if delay, isSet := d.runActor(); isSet && (d.timerAt == 0 || p.Now+delay < d.timerAt) {
+		d.timerAt = p.Now + delay
+		p.Queue.Push(d.timerAt, (*driverTimer)(d))
 	}
 	for _, m := range d.outgoing {
 		p.sendMessage(m)
@@ -88,8 +88,8 @@ func (d *driver) runActor() (delay time.Duration, isSet bool) {
 
 type driverTimer driver
 
-func (t *driverTimer) execute() {
-	if t.timerAt == t.process.now {
+func (t *driverTimer) Execute() {
+	if t.timerAt == t.process.Now {
 		t.timerAt = 0
 		(*driver)(t).scheduleRun()
 	}

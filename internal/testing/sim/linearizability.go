@@ -35,25 +35,25 @@ func (c *checker) getObject(kind layout.Kind, name []byte) *object {
 
 func (c *checker) checkHistory() {
 	c.checkKeyedResponses()
-	for _, r := range c.history.requests {
+	for _, r := range c.History.Requests {
 		c.addUnkeyedWrite(r)
 	}
-	for _, call := range c.history.calls {
+	for _, call := range c.History.calls {
 		c.addPointRead(call)
 	}
-	for _, l := range c.history.listings {
+	for _, l := range c.History.listings {
 		c.addListing(l)
 	}
 	// The reads have now lowered the return times, which makes an effect seen in one object binding for all others.
 	for _, o := range c.outcomes {
 		c.addKeyedWrite(o)
 	}
-	for _, l := range c.history.listings {
+	for _, l := range c.History.listings {
 		c.checkListingIsComplete(l)
 	}
 	for _, o := range c.objects {
 		if err := o.Check(); err != nil {
-			failf("%v\nThis is the history of %s, in logical time.", err, o.name)
+			Failf("%v\nThis is the history of %s, in logical time.", err, o.name)
 		}
 	}
 }

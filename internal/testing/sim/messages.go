@@ -32,8 +32,8 @@ func parseRaftHeader(m message.Message) (header raftHeader, isRaft bool) {
 	return raftHeader{layout.GroupID(r.ReadUint()), pb.MessageType(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint(), r.ReadUint()}, true
 }
 
-// splitTrailer takes a payload between two members of a group.
-func splitTrailer(payload []byte) (body, trailer []byte) {
+// SplitTrailer takes a payload between two members of a group.
+func SplitTrailer(payload []byte) (body, trailer []byte) {
 	start := len(payload) - 1 - int(payload[len(payload)-1])
 	return payload[:start], payload[start:]
 }
@@ -44,8 +44,8 @@ type batchItem struct {
 	attempt  schema.AttemptID
 }
 
-// parseBatch returns no items for other messages than a message.StreamBatch.
-func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
+// ParseBatch returns no items for other messages than a message.StreamBatch.
+func ParseBatch(m message.Message) (header commit.Header, items []batchItem) {
 	messageType, reader := m.Open()
 	if messageType != message.StreamBatch {
 		return header, nil
@@ -76,8 +76,8 @@ func parseBatch(m message.Message) (header commit.Header, items []batchItem) {
 	return header, items
 }
 
-// parseVotes returns nil for other messages than a message.StreamReply.
-func parseVotes(m message.Message) (votes []commit.Vote) {
+// ParseVotes returns nil for other messages than a message.StreamReply.
+func ParseVotes(m message.Message) (votes []commit.Vote) {
 	messageType, reader := m.Open()
 	if messageType != message.StreamReply || commit.ReadHeader(&reader).Number == commit.OpeningNumber || commit.Status(reader.ReadUint8()) != commit.Applied {
 		return nil
@@ -88,36 +88,36 @@ func parseVotes(m message.Message) (votes []commit.Vote) {
 	return votes
 }
 
-func isRelayedRequest(m message.Message) bool {
+func IsRelayedRequest(m message.Message) bool {
 	messageType, _ := m.Open()
 	return messageType == message.Requests && m.To.Port == message.GatewayPort
 }
 
 // observeMessage sees every payload when it is sent.
-func (s *simulation) observeMessage(m message.Message) {
+func (s *Simulation) observeMessage(m message.Message) {
 	route := uint64(m.From.Node)<<48 | uint64(m.To.Node)<<32 | uint64(m.To.Port)
-	s.traceHash = xxh3.HashSeed(m.Payload, s.traceHash^route+uint64(s.now))
+	s.traceHash = xxh3.HashSeed(m.Payload, s.traceHash^route+uint64(s.Now))
 	if header, isRaft := parseRaftHeader(m); isRaft {
 		if header.messageType == pb.MsgApp || header.messageType == pb.MsgHeartbeat {
 			s.observeLeader(header.group, header.term, m.From.Node)
-			_, s.groups[header.group].leaderTrailer = splitTrailer(m.Payload)
+			_, s.Groups[header.group].LeaderTrailer = SplitTrailer(m.Payload)
 		}
 		return
 	}
-	if isRelayedRequest(m) {
-		s.counters["relayed requests"]++
+	if IsRelayedRequest(m) {
+		s.Counters["relayed requests"]++
 	}
-	header, items := parseBatch(m)
+	header, items := ParseBatch(m)
 	for _, item := range items {
 		if item.attempt.Term < header.Term && item.itemType == commit.CommitItem {
-			s.counters["recovered commits"]++
+			s.Counters["recovered commits"]++
 		} else if item.attempt.Term < header.Term && item.itemType == commit.AbortItem {
-			s.counters["recovered aborts"]++
+			s.Counters["recovered aborts"]++
 		}
 	}
-	for _, vote := range parseVotes(m) {
+	for _, vote := range ParseVotes(m) {
 		if vote.Verdict == commit.Contended && len(vote.Detail) > 0 {
-			s.counters["contended votes"]++
+			s.Counters["contended votes"]++
 		}
 	}
 }
@@ -133,10 +133,10 @@ func canDuplicate(m message.Message) bool {
 			}
 		}
 	}
-	return !containsOperation(m, schema.PatchSKU)
+	return !ContainsOperation(m, schema.PatchSKU)
 }
 
-func containsOperation(m message.Message, operation schema.Operation) bool {
+func ContainsOperation(m message.Message, operation schema.Operation) bool {
 	if messageType, reader := m.Open(); messageType == message.Requests {
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {
 			if schema.PeekOperation(request.Body) == operation {
@@ -154,12 +154,12 @@ func describeMessage(m message.Message) string {
 		h, _ := parseRaftHeader(m)
 		return fmt.Sprintf("%s g%d %v term %d position %d/%d commit %d size %d", route, h.group, h.messageType, h.term, h.logTerm, h.index, h.commit, len(m.Payload))
 	case message.StreamBatch:
-		header, items := parseBatch(m)
+		header, items := ParseBatch(m)
 		return fmt.Sprintf("%s batch for g%d %+v %v", route, m.To.Port-message.GetGroupPort(0), header, items)
 	case message.StreamReply:
-		return fmt.Sprintf("%s reply %+v status %d %v", route, commit.ReadHeader(&r), r.ReadUint8(), parseVotes(m))
+		return fmt.Sprintf("%s reply %+v status %d %v", route, commit.ReadHeader(&r), r.ReadUint8(), ParseVotes(m))
 	case message.Requests:
-		if isRelayedRequest(m) {
+		if IsRelayedRequest(m) {
 			return route + " requests for a relay"
 		}
 		return fmt.Sprintf("%s requests for g%d", route, m.To.Port-message.GetGroupPort(0))
@@ -184,4 +184,4 @@ func describeMessage(m message.Message) string {
 	}
 }
 
-func (n *node) String() string { return fmt.Sprintf("n%d", n.id) }
+func (n *Node) String() string { return fmt.Sprintf("n%d", n.ID) }

@@ -9,56 +9,56 @@ import (
 
 // checkMajorityProgress heals all faults but a lasting one on two nodes of each set, and requires an answer to every
 // request. It does nothing if a set has fewer than three verified nodes, because such a set may wait by design.
-func (s *simulation) checkMajorityProgress(w *workload) {
-	s.healFaults()
-	var failed []*node
-	for _, group := range s.layout.Groups {
-		members := s.listMembers(group.ID)
-		if slices.ContainsFunc(members, func(n *node) bool { return slices.Contains(failed, n) }) {
+func (s *Simulation) checkMajorityProgress(w *workload) {
+	s.HealFaults()
+	var failed []*Node
+	for _, group := range s.Layout.Groups {
+		members := s.ListMembers(group.ID)
+		if slices.ContainsFunc(members, func(n *Node) bool { return slices.Contains(failed, n) }) {
 			continue
 		}
-		verified := slices.DeleteFunc(slices.Clone(members), (*node).isRecovering)
-		if len(verified) < quorumSize {
+		verified := slices.DeleteFunc(slices.Clone(members), (*Node).IsRecovering)
+		if len(verified) < QuorumSize {
 			return
 		}
-		survivors := verified[len(verified)-quorumSize:]
-		failed = append(failed, slices.DeleteFunc(members, func(n *node) bool { return slices.Contains(survivors, n) })...)
+		survivors := verified[len(verified)-QuorumSize:]
+		failed = append(failed, slices.DeleteFunc(members, func(n *Node) bool { return slices.Contains(survivors, n) })...)
 	}
-	s.counters["runs with a lasting minority failure"]++
-	s.history.gateways = s.listOtherNodes(failed)
+	s.Counters["runs with a lasting minority failure"]++
+	s.History.Gateways = s.ListOtherNodes(failed)
 	w.startRound()
-	s.runFor(s.drawDuration(s.getCommitTime()))
+	s.RunFor(s.DrawDuration(s.GetCommitTime()))
 	for _, n := range failed {
 		n.failIndefinitely()
 	}
 	w.startRound()
-	s.runFor(2 * s.getCommitTime())
-	s.runUntil("answers from the majority", s.history.isAnswered)
+	s.RunFor(2 * s.GetCommitTime())
+	s.RunUntil("answers from the majority", s.History.IsAnswered)
 }
 
-func (n *node) isRecovering() bool {
-	return slices.ContainsFunc(n.hosted, func(group *layout.Group) bool { return n.getStatus(group.ID).State == "recovering" })
+func (n *Node) IsRecovering() bool {
+	return slices.ContainsFunc(n.Hosted, func(group *layout.Group) bool { return n.GetStatus(group.ID).State == "recovering" })
 }
 
-func (n *node) failIndefinitely() {
-	switch self := []*node{n}; n.random.IntN(8) {
+func (n *Node) failIndefinitely() {
+	switch self := []*Node{n}; n.Random.IntN(8) {
 	case 0:
-		n.stopProcess(n.drawChance(50))
+		n.StopProcess(n.DrawChance(50))
 	case 1:
-		n.blockActors(forever)
+		n.BlockActors(Forever)
 	case 2:
-		n.splitNetwork(self, n.nodes, forever)
+		n.SplitNetwork(self, n.Nodes, Forever)
 	case 3:
-		n.cutLinks(self, n.nodes, forever)
+		n.CutLinks(self, n.Nodes, Forever)
 	case 4:
-		n.cutLinks(n.nodes, self, forever)
+		n.CutLinks(n.Nodes, self, Forever)
 	case 5:
-		n.blockActors(forever, message.LogPort)
+		n.BlockActors(Forever, message.LogPort)
 	case 6:
-		n.fillDisk(forever)
+		n.FillDisk(Forever)
 	default: // A state store that blocks stops the replica, while the node's heartbeats continue.
-		for _, group := range n.hosted {
-			n.blockActors(forever, message.GetGroupPort(group.ID))
+		for _, group := range n.Hosted {
+			n.BlockActors(Forever, message.GetGroupPort(group.ID))
 		}
 	}
 }

@@ -11,56 +11,56 @@ import (
 
 // This file translates reads into operations of the sequential specification.
 
-func decodeRowState(response schema.Response) linearizability.Row {
+func DecodeRowState(response schema.Response) linearizability.Row {
 	if response.Code == schema.NotFound {
 		return linearizability.Row{}
 	}
-	return newRowState(mustDecode(schema.DecodeRow(response.Body)))
+	return newRowState(MustDecode(schema.DecodeRow(response.Body)))
 }
 
-func (c *checker) addPointRead(call *call) {
-	isFound, body := call.response.Code == schema.OK, call.response.Body
+func (c *checker) addPointRead(call *Call) {
+	isFound, body := call.Response.Code == schema.OK, call.Response.Body
 	switch call.Operation {
 	case schema.GetRow:
-		c.addRowRead(call.request, call.Owner, decodeRowState(call.response), call.callTime, call.returnTime)
+		c.addRowRead(call.ClientRequest, call.Owner, DecodeRowState(call.Response), call.callTime, call.returnTime)
 	case schema.GetAvailability:
 		var a schema.Availability
 		if isFound {
-			a = mustDecode(schema.DecodeAvailability(body))
+			a = MustDecode(schema.DecodeAvailability(body))
 		}
 		c.getObject(layout.Inventory, call.Owner).AddOperation(call.callTime, call.returnTime, func(s *linearizability.State) bool {
 			return s.Exists == isFound && s.Price == a.Row.Price && s.OnSale == a.Row.OnSale && a.MinStock <= s.Quantity && s.Quantity <= a.MaxStock &&
 				a.MinStock >= 0 && a.MaxStock <= schema.MaxAmount
-		}, call.request, a)
+		}, call.ClientRequest, a)
 	case schema.GetOutcome:
 		o := c.byKey[getScopedKey(&call.Request)]
 		if isFound && (o == nil || !bytes.Equal(body, o.encoded)) {
-			failf("changed outcome: %v returned %x, and its key has %v", call.request, body, o)
+			Failf("changed outcome: %v returned %x, and its key has %v", call.ClientRequest, body, o)
 		}
 		if isFound {
 			o.observeAt(call.returnTime)
 		}
 		if o != nil {
 			c.getObject(layout.Payment, call.Owner).AddOperation(call.callTime, call.returnTime,
-				linearizability.NewOutcomeRead(&o.write, isFound), call.request, isFound)
+				linearizability.NewOutcomeRead(&o.write, isFound), call.ClientRequest, isFound)
 		}
 	case schema.GetOrder, schema.GetCharge:
 		order, seen := c.orders[call.Order], orderItem{}
 		if isFound {
-			seen = c.observeItem(call.request, body, call.returnTime)
+			seen = c.observeItem(call.ClientRequest, body, call.returnTime)
 			if seen.order != order {
-				failf("wrong answer: %v returned %v", call.request, seen.order)
+				Failf("wrong answer: %v returned %v", call.ClientRequest, seen.order)
 			}
 		}
 		if order != nil {
 			c.getObject(layout.Payment, order.request.Owner).AddOperation(call.callTime, call.returnTime,
-				linearizability.NewOrderRead(&order.write, isFound, seen.isRefunded), call.request, isFound, seen.isRefunded)
+				linearizability.NewOrderRead(&order.write, isFound, seen.isRefunded), call.ClientRequest, isFound, seen.isRefunded)
 		}
 	}
 }
 
-func (c *checker) addRowRead(r *request, name []byte, row linearizability.Row, callTime, returnTime int64) {
-	c.getObject(c.layout.Groups[r.group].Kind, name).AddOperation(callTime, returnTime, func(s *linearizability.State) bool { return s.Row == row }, r, row)
+func (c *checker) addRowRead(r *ClientRequest, name []byte, row linearizability.Row, callTime, returnTime int64) {
+	c.getObject(c.Layout.Groups[r.Group].Kind, name).AddOperation(callTime, returnTime, func(s *linearizability.State) bool { return s.Row == row }, r, row)
 	if string(name) == markerSKU && row.Exists {
 		for _, o := range c.outcomes {
 			if o.Code == schema.OK && o.request.Operation == schema.Checkout && o.sumQuantity(name)&^row.Quantity != 0 {
@@ -77,27 +77,27 @@ type orderItem struct {
 }
 
 // observeItem checks that an item belongs to a committed order, and records that a client has seen it.
-func (c *checker) observeItem(r *request, encoded []byte, returnTime int64) orderItem {
+func (c *checker) observeItem(r *ClientRequest, encoded []byte, returnTime int64) orderItem {
 	var item orderItem
 	var refundedAt int64
 	if r.Operation == schema.GetCharge || r.Operation == schema.ListCharges {
-		charge := mustDecode(schema.DecodeCharge(encoded))
+		charge := MustDecode(schema.DecodeCharge(encoded))
 		item, refundedAt = orderItem{c.orders[charge.GetOrderID()], charge.IsRefunded}, charge.RefundedAt
 		if o := item.order; o == nil || charge.Amount != o.request.Cart.GetTotal() || charge.CreatedAt != o.CreatedAt || !bytes.Equal(charge.Customer, o.request.Owner) ||
 			!bytes.Equal(charge.Authorization, o.request.Cart.Payment.Authorization) {
-			failf("charge without an order: %v returned %+v, and the order is %v", r, charge, o)
+			Failf("charge without an order: %v returned %+v, and the order is %v", r, charge, o)
 		}
 	} else {
-		view := mustDecode(schema.DecodeOrderView(encoded))
+		view := MustDecode(schema.DecodeOrderView(encoded))
 		item, refundedAt = orderItem{c.orders[view.Record.GetOrderID()], view.IsRefunded}, view.RefundedAt
 		if item.order == nil || !bytes.Equal(view.Record.Append(nil), item.order.encoded) {
-			failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
+			Failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
 		}
 	}
 	item.order.observeAt(returnTime)
 	if item.isRefunded {
 		if item.order.refund == nil || item.order.refund.CreatedAt != refundedAt {
-			failf("wrong answer: %v shows %v as refunded at %d, and it has no such refund", r, item.order, refundedAt)
+			Failf("wrong answer: %v shows %v as refunded at %d, and it has no such refund", r, item.order, refundedAt)
 		}
 		item.order.refund.observeAt(returnTime)
 	}
@@ -106,12 +106,12 @@ func (c *checker) observeItem(r *request, encoded []byte, returnTime int64) orde
 
 // isInScope reports whether a list covers a customer or a SKU.
 func (c *checker) isInScope(l *listing, name []byte) bool {
-	return c.layout.FindGroup(c.layout.Groups[l.group].Kind, layout.HashSlot(name)) == l.group && (len(l.Owner) == 0 || bytes.Equal(l.Owner, name))
+	return c.Layout.FindGroup(c.Layout.Groups[l.Group].Kind, layout.HashSlot(name)) == l.Group && (len(l.Owner) == 0 || bytes.Equal(l.Owner, name))
 }
 
 func (c *checker) decodeItems(l *listing) (items []orderItem) {
 	for _, encoded := range l.items {
-		items = append(items, c.observeItem(l.request, encoded, l.returnTime))
+		items = append(items, c.observeItem(l.ClientRequest, encoded, l.returnTime))
 	}
 	return items
 }
@@ -136,7 +136,7 @@ func (c *checker) addListing(l *listing) {
 			listed.AddOrder(&item.order.write, item.isRefunded)
 			attempts = append(attempts, item.order.Attempt, item.isRefunded)
 		}
-		customer.AddOperation(l.callTime, l.returnTime, listed.IsCurrent, l.request, attempts)
+		customer.AddOperation(l.callTime, l.returnTime, listed.IsCurrent, l.ClientRequest, attempts)
 	}
 }
 
@@ -144,16 +144,16 @@ func (c *checker) addListing(l *listing) {
 func (c *checker) addRowListing(l *listing) {
 	var names []string
 	for _, encoded := range l.items {
-		row := mustDecode(schema.DecodeRow(encoded))
+		row := MustDecode(schema.DecodeRow(encoded))
 		if slices.Contains(names, string(row.Name)) || !c.isInScope(l, row.Name) {
-			failf("wrong answer: %v returned the repeated or foreign row %s", l.request, row.Name)
+			Failf("wrong answer: %v returned the repeated or foreign row %s", l.ClientRequest, row.Name)
 		}
 		names = append(names, string(row.Name))
-		c.addRowRead(l.request, row.Name, newRowState(row), l.callTime, l.returnTime)
+		c.addRowRead(l.ClientRequest, row.Name, newRowState(row), l.callTime, l.returnTime)
 	}
 	for _, o := range c.objects {
-		if name := []byte(o.name); o.kind == c.layout.Groups[l.group].Kind && c.isInScope(l, name) && !slices.Contains(names, o.name) {
-			c.addRowRead(l.request, name, linearizability.Row{}, l.callTime, l.returnTime)
+		if name := []byte(o.name); o.kind == c.Layout.Groups[l.Group].Kind && c.isInScope(l, name) && !slices.Contains(names, o.name) {
+			c.addRowRead(l.ClientRequest, name, linearizability.Row{}, l.callTime, l.returnTime)
 		}
 	}
 }
@@ -167,7 +167,7 @@ func (c *checker) checkListingIsComplete(l *listing) {
 	for _, item := range c.decodeItems(l) {
 		isRefundEvent := item.isRefunded && l.Operation == schema.ListEvents
 		if isListed[item.order] != isRefundEvent || (isRefundEvent && isListed[item.order.refund]) || !c.isInScope(l, item.order.request.Owner) {
-			failf("wrong answer: %v returned %v twice, out of order or out of its scope", l.request, item.order)
+			Failf("wrong answer: %v returned %v twice, out of order or out of its scope", l.ClientRequest, item.order)
 		}
 		isListed[item.order] = true
 		if item.isRefunded {
@@ -177,7 +177,7 @@ func (c *checker) checkListingIsComplete(l *listing) {
 	for _, o := range c.outcomes {
 		isItem := o.Code == schema.OK && (o.request.Operation == schema.Checkout || o.request.Operation == schema.Refund)
 		if isItem && o.returnTime < l.callTime && c.isInScope(l, o.request.Owner) && !isListed[o] {
-			failf("missing effect: %v, called at %d, lacks %v, which was seen at %d", l.request, l.callTime, o, o.returnTime)
+			Failf("missing effect: %v, called at %d, lacks %v, which was seen at %d", l.ClientRequest, l.callTime, o, o.returnTime)
 		}
 	}
 }

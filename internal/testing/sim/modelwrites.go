@@ -13,15 +13,15 @@ import (
 
 // This file translates writes into operations of the sequential specification.
 
-func (r *request) getReturnTime() int64 {
-	if r.answer == nil {
+func (r *ClientRequest) getReturnTime() int64 {
+	if r.Answer == nil {
 		return never
 	}
-	return r.answer.returnTime
+	return r.Answer.returnTime
 }
 
 // addUnkeyedWrite adds a creation or a patch. One without an answer can take effect at any later time.
-func (c *checker) addUnkeyedWrite(r *request) {
+func (c *checker) addUnkeyedWrite(r *ClientRequest) {
 	if r.firstCallTime == 0 {
 		return
 	}
@@ -34,7 +34,7 @@ func (c *checker) addUnkeyedWrite(r *request) {
 	}
 	for _, row := range r.Rows {
 		// A repeated creation counts its own rows as existing, so only a full count says something about each row.
-		reader := codec.NewReader(r.answer.response.Body)
+		reader := codec.NewReader(r.Answer.Response.Body)
 		mustBeAbsent := reader.ReadUint() == uint64(len(r.Rows))
 		row.Supplied = row.Quantity
 		c.getObject(kind, row.Name).AddOperation(r.firstCallTime, r.getReturnTime(), func(s *linearizability.State) bool {
@@ -47,10 +47,10 @@ func (c *checker) addUnkeyedWrite(r *request) {
 	}
 }
 
-func newPatchTransition(r *request) linearizability.Transition {
+func newPatchTransition(r *ClientRequest) linearizability.Transition {
 	var expected linearizability.Row
-	if r.answer != nil {
-		expected = decodeRowState(r.answer.response)
+	if r.Answer != nil {
+		expected = DecodeRowState(r.Answer.Response)
 	}
 	return func(s *linearizability.State) bool {
 		if s.Exists && r.Patch.HasPrice {
@@ -62,13 +62,13 @@ func newPatchTransition(r *request) linearizability.Transition {
 		if s.Exists && r.Patch.HasOnSale {
 			s.OnSale = r.Patch.OnSale
 		}
-		return r.answer == nil || s.Row == expected
+		return r.Answer == nil || s.Row == expected
 	}
 }
 
 func (c *checker) addKeyedWrite(o *outcome) {
 	if o.callTime >= o.returnTime {
-		failf("wrong answer: %v was visible before any client sent that request", o)
+		Failf("wrong answer: %v was visible before any client sent that request", o)
 	}
 	if o.request.Operation != schema.Adjustment {
 		customer := c.getObject(layout.Payment, o.request.Owner)
@@ -84,7 +84,7 @@ func (c *checker) addKeyedWrite(o *outcome) {
 		}
 	}
 	if !isExplained {
-		failf("false decline: %v does not name one of its SKUs", o)
+		Failf("false decline: %v does not name one of its SKUs", o)
 	}
 }
 
@@ -123,15 +123,15 @@ func (c *checker) findLimits(o *outcome) map[string]linearizability.LimitRange {
 
 // findLimitRange returns the extremes of the limits that were set before o returned and not surely replaced before its call.
 func (c *checker) findLimitRange(sku []byte, o *outcome) (lowest, highest int64) {
-	isLimitPatch := func(r *request) bool { return r.Patch.HasPurchaseLimit && bytes.Equal(r.Owner, sku) }
+	isLimitPatch := func(r *ClientRequest) bool { return r.Patch.HasPurchaseLimit && bytes.Equal(r.Owner, sku) }
 	var replacedBefore int64
-	for _, r := range c.history.requests {
-		if isLimitPatch(r) && r.getReturnTime() < o.callTime && r.answer.response.Code == schema.OK {
+	for _, r := range c.History.Requests {
+		if isLimitPatch(r) && r.getReturnTime() < o.callTime && r.Answer.Response.Code == schema.OK {
 			replacedBefore = max(replacedBefore, r.firstCallTime)
 		}
 	}
 	lowest = math.MaxInt64
-	for _, r := range c.history.requests {
+	for _, r := range c.History.Requests {
 		limit := r.Patch.PurchaseLimit
 		isCreation := r.Operation == schema.CreateSKUs && bytes.Equal(r.Rows[0].Name, sku)
 		if isCreation {

@@ -22,13 +22,13 @@ type network struct {
 	// The percentages apply to every link until degradedUntil.
 	lossPercent, duplicatePercent, longDelayPercent int
 	degradedUntil                                   time.Duration
-	// intercept, if set, sees each payload first, also within a node. It returns true to keep it from being sent.
-	intercept func(m message.Message) bool
-	// snapshotDelay lengthens each snapshot transfer.
-	snapshotDelay time.Duration
+	// Intercept, if set, sees each payload first, also within a node. It returns true to keep it from being sent.
+	Intercept func(m message.Message) bool
+	// SnapshotDelay lengthens each snapshot transfer.
+	SnapshotDelay time.Duration
 }
 
-func newNetwork(nodeCount int) network {
+func NewNetwork(nodeCount int) network {
 	n := network{links: make([][]link, nodeCount)}
 	for i := range n.links {
 		n.links[i] = make([]link, nodeCount)
@@ -36,31 +36,36 @@ func newNetwork(nodeCount int) network {
 	return n
 }
 
-// packet is a message in transit.
-type packet struct {
-	receiver *node
-	message  message.Message
-	sentAt   time.Duration
+// Packet is a message in transit.
+type Packet struct {
+	Receiver *Node
+	Message  message.Message
+	SentAt   time.Duration
 }
 
-func (p *packet) execute() {
-	n := p.receiver
-	if n.process == nil || (p.sentAt < n.process.startedAt && n.now > n.process.startedAt+maxDelayAfterRestart) {
+// NewPacket returns a packet that delivers m whatever the state of the links.
+func (s *Simulation) NewPacket(m message.Message) *Packet {
+	return &Packet{s.Nodes[m.To.Node], m, s.Now}
+}
+
+func (p *Packet) Execute() {
+	n := p.Receiver
+	if n.Process == nil || (p.SentAt < n.Process.startedAt && n.Now > n.Process.startedAt+maxDelayAfterRestart) {
 		return
 	}
-	if n.trace != nil {
-		n.tracef("%s, sent at %.6f", describeMessage(p.message), p.sentAt.Seconds())
+	if n.Trace != nil {
+		n.Tracef("%s, sent at %.6f", describeMessage(p.Message), p.SentAt.Seconds())
 	}
-	if message.Type(p.message.Payload[0]) == message.RecoveryFence {
-		_, reader := p.message.Open()
-		n.process.logs[reader.ReadUint()].hasReceivedFence = true
+	if message.Type(p.Message.Payload[0]) == message.RecoveryFence {
+		_, reader := p.Message.Open()
+		n.Process.Logs[reader.ReadUint()].hasReceivedFence = true
 	}
-	n.process.deliver(p.message)
+	n.Process.Deliver(p.Message)
 }
 
 func (p *process) sendMessage(m message.Message) {
 	if m.Event != nil {
-		p.deliver(m)
+		p.Deliver(m)
 		return
 	}
 	if p.needsRelays && message.Type(m.Payload[0]) == message.Responses {
@@ -68,55 +73,55 @@ func (p *process) sendMessage(m message.Message) {
 	}
 	p.observeMessage(m)
 	switch {
-	case p.network.intercept != nil && p.network.intercept(m):
-	case m.To.Node == p.id:
-		(&packet{p.node, m, p.now}).execute()
+	case p.Network.Intercept != nil && p.Network.Intercept(m):
+	case m.To.Node == p.ID:
+		(&Packet{p.Node, m, p.Now}).Execute()
 	default:
-		p.transmit(m)
-		if p.now < p.network.degradedUntil && p.drawChance(p.network.duplicatePercent) && canDuplicate(m) {
-			p.transmit(m)
+		p.Transmit(m)
+		if p.Now < p.Network.degradedUntil && p.DrawChance(p.Network.duplicatePercent) && canDuplicate(m) {
+			p.Transmit(m)
 		}
 	}
 }
 
-func (s *simulation) transmit(m message.Message) {
-	l, isDegraded := &s.network.links[m.From.Node][m.To.Node], s.now < s.network.degradedUntil
-	if s.now < l.cutUntil || (isDegraded && s.drawChance(s.network.lossPercent)) {
+func (s *Simulation) Transmit(m message.Message) {
+	l, isDegraded := &s.Network.links[m.From.Node][m.To.Node], s.Now < s.Network.degradedUntil
+	if s.Now < l.cutUntil || (isDegraded && s.DrawChance(s.Network.lossPercent)) {
 		return
 	}
-	arrival := max(s.now, l.delayedUntil) + s.linkDelay/4 + s.drawDuration(s.linkDelay)
-	if isDegraded && s.drawChance(s.network.longDelayPercent) {
-		arrival += s.drawDuration(drawElement(s.random, 30*time.Millisecond, 300*time.Millisecond, 3*time.Second))
-	} else if !s.isReordering && s.now >= l.delayedUntil {
+	arrival := max(s.Now, l.delayedUntil) + s.LinkDelay/4 + s.DrawDuration(s.LinkDelay)
+	if isDegraded && s.DrawChance(s.Network.longDelayPercent) {
+		arrival += s.DrawDuration(DrawElement(s.Random, 30*time.Millisecond, 300*time.Millisecond, 3*time.Second))
+	} else if !s.isReordering && s.Now >= l.delayedUntil {
 		arrival = max(arrival, l.lastArrival)
 		l.lastArrival = arrival
 	}
-	s.queue.push(arrival, &packet{s.nodes[m.To.Node], m, s.now})
+	s.Queue.Push(arrival, &Packet{s.Nodes[m.To.Node], m, s.Now})
 }
 
-// cutLinks loses the messages from senders to receivers for a duration.
-func (s *simulation) cutLinks(senders, receivers []*node, duration time.Duration) {
-	s.updateLinks("cut", senders, receivers, duration, func(l *link) { l.cutUntil = s.now + duration })
+// CutLinks loses the messages from senders to receivers for a duration.
+func (s *Simulation) CutLinks(senders, receivers []*Node, duration time.Duration) {
+	s.updateLinks("cut", senders, receivers, duration, func(l *link) { l.cutUntil = s.Now + duration })
 }
 
 // delayLinks makes the messages from senders to receivers arrive together after a duration.
-func (s *simulation) delayLinks(senders, receivers []*node, duration time.Duration) {
-	s.updateLinks("delay", senders, receivers, duration, func(l *link) { l.delayedUntil = s.now + duration })
+func (s *Simulation) delayLinks(senders, receivers []*Node, duration time.Duration) {
+	s.updateLinks("delay", senders, receivers, duration, func(l *link) { l.delayedUntil = s.Now + duration })
 }
 
-func (s *simulation) updateLinks(verb string, senders, receivers []*node, duration time.Duration, update func(*link)) {
-	s.tracef("%s %v -> %v for %v", verb, senders, receivers, duration)
+func (s *Simulation) updateLinks(verb string, senders, receivers []*Node, duration time.Duration, update func(*link)) {
+	s.Tracef("%s %v -> %v for %v", verb, senders, receivers, duration)
 	for _, sender := range senders {
 		for _, receiver := range receivers {
-			update(&s.network.links[sender.id][receiver.id])
+			update(&s.Network.links[sender.ID][receiver.ID])
 		}
 	}
 }
 
-// splitNetwork cuts two sets of nodes from each other in both directions.
-func (s *simulation) splitNetwork(a, b []*node, duration time.Duration) {
-	s.cutLinks(a, b, duration)
-	s.cutLinks(b, a, duration)
+// SplitNetwork cuts two sets of nodes from each other in both directions.
+func (s *Simulation) SplitNetwork(a, b []*Node, duration time.Duration) {
+	s.CutLinks(a, b, duration)
+	s.CutLinks(b, a, duration)
 }
 
 // snapshotSender is the actor at message.SnapshotPort. A transfer needs both processes until its data has arrived.
@@ -124,17 +129,17 @@ type snapshotSender struct{ *process }
 
 func (p snapshotSender) Receive(_ time.Time, m message.Message) {
 	request := m.Event.(replication.SendSnapshot)
-	snapshot, receiver := p.stores[request.Group].CreateSnapshot(), p.nodes[request.To].process
-	p.schedule(p.network.snapshotDelay+p.drawDuration(drawElement(p.random, 5*time.Millisecond, 50*time.Millisecond, 400*time.Millisecond)), func() {
-		isDelivered := receiver != nil && receiver.isRunning() && p.now >= p.network.links[p.id][request.To].cutUntil
-		p.tracef("n%d>n%d snapshot of g%d at index %d, isDelivered %t", p.id, request.To, request.Group, snapshot.GetIndex(), isDelivered)
+	snapshot, receiver := p.Stores[request.Group].CreateSnapshot(), p.Nodes[request.To].Process
+	p.Schedule(p.Network.SnapshotDelay+p.DrawDuration(DrawElement(p.Random, 5*time.Millisecond, 50*time.Millisecond, 400*time.Millisecond)), func() {
+		isDelivered := receiver != nil && receiver.isRunning() && p.Now >= p.Network.links[p.ID][request.To].cutUntil
+		p.Tracef("n%d>n%d snapshot of g%d at index %d, isDelivered %t", p.ID, request.To, request.Group, snapshot.GetIndex(), isDelivered)
 		if isDelivered {
-			receiver.postEvent(message.GetGroupPort(request.Group), replication.SnapshotReceived{From: p.id, LeaderTerm: request.LeaderTerm, Snapshot: snapshot})
+			receiver.PostEvent(message.GetGroupPort(request.Group), replication.SnapshotReceived{From: p.ID, LeaderTerm: request.LeaderTerm, Snapshot: snapshot})
 		}
-		p.schedule(p.drawDuration(2*p.linkDelay), func() {
+		p.Schedule(p.DrawDuration(2*p.LinkDelay), func() {
 			if p.isRunning() {
-				isConfirmed := isDelivered && p.now >= p.network.links[request.To][p.id].cutUntil
-				p.postEvent(message.ReplicationPort, replication.SnapshotSent{SendSnapshot: request, IsDelivered: isConfirmed})
+				isConfirmed := isDelivered && p.Now >= p.Network.links[request.To][p.ID].cutUntil
+				p.PostEvent(message.ReplicationPort, replication.SnapshotSent{SendSnapshot: request, IsDelivered: isConfirmed})
 			}
 		})
 	})

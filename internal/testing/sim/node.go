@@ -18,66 +18,66 @@ import (
 
 var clockEpoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// node is a machine: it keeps its disk and its clock from one process to the next.
-type node struct {
-	*simulation
-	id          layout.NodeID
-	hosted      []*layout.Group
-	disk        disk
+// Node is a machine: it keeps its disk and its clock from one process to the next.
+type Node struct {
+	*Simulation
+	ID          layout.NodeID
+	Hosted      []*layout.Group
+	Disk        disk
 	clockOffset time.Duration
-	process     *process // nil while the node is down
-	// hasOtherHistory exempts the node's replicas from the comparison with the others.
-	hasOtherHistory bool
+	Process     *process // nil while the node is down
+	// HasOtherHistory exempts the node's replicas from the comparison with the others.
+	HasOtherHistory bool
 }
 
 // process is one execution of an engine.
 type process struct {
-	*node
+	*Node
 	startedAt time.Duration
 	// drivers is indexed by port, and the other slices by group. They have zero values for groups that are hosted elsewhere.
 	drivers  []*driver
 	replicas []*replication.Replica
-	stores   []*observedStore
-	logs     []logView
+	Stores   []*observedStore
+	Logs     []logView
 }
 
-func newNode(s *simulation, id layout.NodeID) *node {
-	n := &node{simulation: s, id: id, hosted: s.layout.ListHostedGroups(id), clockOffset: s.drawDuration(time.Hour)}
-	n.disk = newDisk(n.hosted)
+func NewNode(s *Simulation, id layout.NodeID) *Node {
+	n := &Node{Simulation: s, ID: id, Hosted: s.Layout.ListHostedGroups(id), clockOffset: s.DrawDuration(time.Hour)}
+	n.Disk = NewDisk(n.Hosted)
 	return n
 }
 
-func (n *node) readClock() time.Time { return clockEpoch.Add(n.now + n.clockOffset) }
+func (n *Node) readClock() time.Time { return clockEpoch.Add(n.Now + n.clockOffset) }
 
-// startProcess does nothing if the node is running.
-func (n *node) startProcess() {
-	if n.process != nil {
+// StartProcess does nothing if the node is running.
+func (n *Node) StartProcess() {
+	if n.Process != nil {
 		return
 	}
-	n.tracef("start n%d", n.id)
-	groupCount := len(n.layout.Groups)
+	n.Tracef("start n%d", n.ID)
+	groupCount := len(n.Layout.Groups)
 	p := &process{
-		node: n, startedAt: n.now, drivers: make([]*driver, message.GetGroupPort(layout.GroupID(groupCount))),
-		replicas: make([]*replication.Replica, groupCount), stores: make([]*observedStore, groupCount),
-		logs: make([]logView, groupCount),
+		Node: n, startedAt: n.Now, drivers: make([]*driver, message.GetGroupPort(layout.GroupID(groupCount))),
+		replicas: make([]*replication.Replica, groupCount), Stores: make([]*observedStore, groupCount),
+		Logs: make([]logView, groupCount),
 	}
 	options := core.Options{
-		Layout: n.layout, Node: n.id, Stores: map[layout.GroupID]state.Store{}, Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		Layout: n.Layout, Node: n.ID, Stores: map[layout.GroupID]state.Store{}, Random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)),
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Logger:    n.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },
-		RetainedLogBytes: n.retainedLogBytes, CheckpointLogBytes: n.checkpointLogBytes, CheckpointInterval: n.checkpointInterval,
+		RetainedLogBytes: n.RetainedLogBytes, CheckpointLogBytes: n.CheckpointLogBytes, CheckpointInterval: n.CheckpointInterval,
 	}
 	if err := p.openDisk(&options); errors.Is(err, syscall.ENOSPC) {
-		n.scheduleRepair(100*time.Millisecond, n.startProcess)
+		n.scheduleRepair(100*time.Millisecond, n.StartProcess)
 		return
 	} else if err != nil {
-		failf("node %d cannot open its disk: %v", n.id, err)
+		Failf("node %d cannot open its disk: %v", n.ID, err)
 	}
 	e, err := core.New(options)
 	if err != nil {
-		failf("node %d cannot start: %v", n.id, err)
+		Failf("node %d cannot start: %v", n.ID, err)
 	}
-	n.process = p
+	n.Process = p
 	for _, replica := range e.Replicas {
 		p.replicas[replica.Group.ID], p.getDriver(message.GetGroupPort(replica.Group.ID)).replica = replica, replica
 		p.checkReplicaState(replica)
@@ -89,72 +89,72 @@ func (n *node) startProcess() {
 	}
 }
 
-func (n *node) newLogger() *slog.Logger {
-	if n.trace == nil {
+func (n *Node) newLogger() *slog.Logger {
+	if n.Trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
 	useSimulatedTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
-			return slog.Duration(slog.TimeKey, n.now)
+			return slog.Duration(slog.TimeKey, n.Now)
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(n.trace, &slog.HandlerOptions{ReplaceAttr: useSimulatedTime})).With("node", n.id)
+	return slog.New(slog.NewTextHandler(n.Trace, &slog.HandlerOptions{ReplaceAttr: useSimulatedTime})).With("node", n.ID)
 }
 
-// stopProcess ends the process, possibly within a log write. A reboot also loses unsynced writes and the run directory.
-func (n *node) stopProcess(isReboot bool) {
-	n.tracef("stop n%d, isReboot %t", n.id, isReboot)
-	if p := n.process; p != nil && len(n.hosted) > 0 {
+// StopProcess ends the process, possibly within a log write. A reboot also loses unsynced writes and the run directory.
+func (n *Node) StopProcess(isReboot bool) {
+	n.Tracef("stop n%d, isReboot %t", n.ID, isReboot)
+	if p := n.Process; p != nil && len(n.Hosted) > 0 {
 		p.interruptWrites(isReboot)
-		for _, peer := range n.nodes {
-			if peer != n && n.drawChance(70) && (!isReboot || n.drawChance(20)) {
-				n.schedule(n.drawDuration(4*n.linkDelay), func() { peer.postEvent(message.ReplicationPort, message.PeerDown{Node: n.id}) })
+		for _, peer := range n.Nodes {
+			if peer != n && n.DrawChance(70) && (!isReboot || n.DrawChance(20)) {
+				n.Schedule(n.DrawDuration(4*n.LinkDelay), func() { peer.PostEvent(message.ReplicationPort, message.PeerDown{Node: n.ID}) })
 			}
 		}
 	}
-	n.process = nil
+	n.Process = nil
 	if isReboot {
-		n.disk.reboot(n.random)
+		n.Disk.reboot(n.Random)
 	}
 }
 
-// postEvent does nothing if the node has no actor at port.
-func (n *node) postEvent(port message.Port, event any) {
-	if n.process != nil {
-		n.process.deliver(message.Message{To: message.Address{Node: n.id, Port: port}, Event: event})
+// PostEvent does nothing if the node has no actor at port.
+func (n *Node) PostEvent(port message.Port, event any) {
+	if n.Process != nil {
+		n.Process.Deliver(message.Message{To: message.Address{Node: n.ID, Port: port}, Event: event})
 	}
 }
 
-// blockActors keeps the actors at ports, or all actors if there are none, from running for a duration.
-func (n *node) blockActors(duration time.Duration, ports ...message.Port) {
-	if n.process == nil {
+// BlockActors keeps the actors at ports, or all actors if there are none, from running for a duration.
+func (n *Node) BlockActors(duration time.Duration, ports ...message.Port) {
+	if n.Process == nil {
 		return
 	}
-	n.tracef("block n%d, ports %v, for %v", n.id, ports, duration)
-	drivers := n.process.drivers
+	n.Tracef("block n%d, ports %v, for %v", n.ID, ports, duration)
+	drivers := n.Process.drivers
 	if len(ports) > 0 {
 		drivers = nil
 		for _, port := range ports {
-			drivers = append(drivers, n.process.drivers[port])
+			drivers = append(drivers, n.Process.drivers[port])
 		}
 	}
 	for _, d := range drivers {
 		if d != nil {
-			d.blockUntil(n.now + duration)
+			d.blockUntil(n.Now + duration)
 		}
 	}
 }
 
-// getStatus returns the zero value while the node is down.
-func (n *node) getStatus(group layout.GroupID) control.GroupStatus {
-	if n.process == nil {
+// GetStatus returns the zero value while the node is down.
+func (n *Node) GetStatus(group layout.GroupID) control.GroupStatus {
+	if n.Process == nil {
 		return control.GroupStatus{}
 	}
-	return n.process.replicas[group].GetStatus(n.readClock())
+	return n.Process.replicas[group].GetStatus(n.readClock())
 }
 
-func (p *process) isRunning() bool { return p.process == p }
+func (p *process) isRunning() bool { return p.Process == p }
 
 func (p *process) getDriver(port message.Port) *driver {
 	if p.drivers[port] == nil {
@@ -163,7 +163,7 @@ func (p *process) getDriver(port message.Port) *driver {
 	return p.drivers[port]
 }
 
-func (p *process) deliver(m message.Message) {
+func (p *process) Deliver(m message.Message) {
 	if d := p.drivers[m.To.Port]; d != nil {
 		d.mailbox = append(d.mailbox, m)
 		d.scheduleRun()

@@ -20,7 +20,7 @@ const never = math.MaxInt64
 type outcome struct {
 	schema.Record
 	encoded              []byte
-	request              *request
+	request              *ClientRequest
 	callTime, returnTime int64
 	write                linearizability.Write
 	// order is set for a refund, and refund for a refunded order.
@@ -34,7 +34,7 @@ type scopedKey struct {
 
 // checker compares the history with the outcomes that the order groups have at the end.
 type checker struct {
-	*simulation
+	*Simulation
 	outcomes []*outcome
 	byKey    map[scopedKey]*outcome
 	orders   map[schema.OrderID]*outcome
@@ -64,10 +64,10 @@ func (o *outcome) String() string {
 
 func (o *outcome) observeAt(returnTime int64) { o.returnTime = min(o.returnTime, returnTime) }
 
-func newChecker(s *simulation) *checker {
-	c := &checker{simulation: s, byKey: map[scopedKey]*outcome{}, orders: map[schema.OrderID]*outcome{}, objectsByName: map[objectName]*object{}}
-	for _, group := range s.layout.ListGroups(layout.Order) {
-		s.getLeader(group.ID).process.stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(_, encoded []byte) bool {
+func newChecker(s *Simulation) *checker {
+	c := &checker{Simulation: s, byKey: map[scopedKey]*outcome{}, orders: map[schema.OrderID]*outcome{}, objectsByName: map[objectName]*object{}}
+	for _, group := range s.Layout.ListGroups(layout.Order) {
+		s.GetLeader(group.ID).Process.Stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(_, encoded []byte) bool {
 			c.addOutcome(group.ID, encoded)
 			return true
 		})
@@ -78,7 +78,7 @@ func newChecker(s *simulation) *checker {
 		}
 		o.order = c.orders[o.request.Order]
 		if o.order == nil || (o.Code == schema.OK && o.order.refund != nil) {
-			failf("repeated effect: %v refunds an absent or refunded order", o)
+			Failf("repeated effect: %v refunds an absent or refunded order", o)
 		}
 		o.write.Order = &o.order.write
 		if o.Code == schema.OK {
@@ -89,16 +89,16 @@ func newChecker(s *simulation) *checker {
 }
 
 func (c *checker) addOutcome(group layout.GroupID, encoded []byte) {
-	o := &outcome{Record: mustDecode(schema.DecodeRecord(encoded)), encoded: encoded, request: &request{group: group}, callTime: never, returnTime: never}
+	o := &outcome{Record: MustDecode(schema.DecodeRecord(encoded)), encoded: encoded, request: &ClientRequest{Group: group}, callTime: never, returnTime: never}
 	if err := o.request.Decode(o.Request); err != nil || !o.request.Operation.IsKeyed() {
 		return
 	}
 	key := getScopedKey(&o.request.Request)
 	if c.byKey[key] != nil {
-		failf("repeated effect: one key has the outcomes %v and %v", c.byKey[key], o)
+		Failf("repeated effect: one key has the outcomes %v and %v", c.byKey[key], o)
 	}
 	c.outcomes, c.byKey[key] = append(c.outcomes, o), o
-	c.counters["outcome "+o.Code.String()]++
+	c.Counters["outcome "+o.Code.String()]++
 	if o.request.Operation == schema.Checkout && o.Code == schema.OK {
 		c.orders[o.GetOrderID()] = o
 		c.countTopologyCoverage(o)
@@ -111,46 +111,46 @@ func (c *checker) addOutcome(group layout.GroupID, encoded []byte) {
 
 func (c *checker) countTopologyCoverage(order *outcome) {
 	findInventory := func(line schema.Line) layout.GroupID {
-		return c.layout.FindGroup(layout.Inventory, layout.HashSlot(line.SKU))
+		return c.Layout.FindGroup(layout.Inventory, layout.HashSlot(line.SKU))
 	}
 	lines := order.request.Cart.Lines
 	if slices.ContainsFunc(lines, func(line schema.Line) bool { return findInventory(line) != findInventory(lines[0]) }) {
-		c.counters["orders across inventory groups"]++
+		c.Counters["orders across inventory groups"]++
 	}
-	if len(c.layout.ListParticipants(order.request.group)) > 1+c.groupCounts[layout.Inventory] {
-		c.counters["orders in groups that span payment groups"]++
+	if len(c.Layout.ListParticipants(order.request.Group)) > 1+c.GroupCounts[layout.Inventory] {
+		c.Counters["orders in groups that span payment groups"]++
 	}
 }
 
 // checkKeyedResponses checks that every response agrees with its key's outcome, and sets the outcomes' call times.
 func (c *checker) checkKeyedResponses() {
-	isOriginal := map[*request]bool{}
-	for _, r := range c.history.requests {
+	isOriginal := map[*ClientRequest]bool{}
+	for _, r := range c.History.Requests {
 		if o := c.byKey[getScopedKey(&r.Request)]; o != nil && r.firstCallTime != 0 && r.Operation == o.request.Operation &&
 			encodeCanonical(r.Request) == encodeCanonical(o.request.Request) {
 			isOriginal[r], o.callTime = true, min(o.callTime, r.firstCallTime)
 		}
 	}
 	hasFirstResponse := map[*outcome]bool{}
-	for _, call := range c.history.calls {
+	for _, call := range c.History.calls {
 		if !call.Operation.IsKeyed() {
 			continue
 		}
-		o, response := c.byKey[getScopedKey(&call.Request)], call.response
+		o, response := c.byKey[getScopedKey(&call.Request)], call.Response
 		if o == nil {
-			failf("lost outcome: %v returned %v, and its key has no outcome", call.request, response.Code)
+			Failf("lost outcome: %v returned %v, and its key has no outcome", call.ClientRequest, response.Code)
 		}
 		o.observeAt(call.returnTime)
 		expected := schema.Response{Code: schema.KeyReused}
-		if isOriginal[call.request] || call.Operation == schema.Cancel || (call.Operation == schema.Checkout && o.request.Operation == schema.Cancel) {
+		if isOriginal[call.ClientRequest] || call.Operation == schema.Cancel || (call.Operation == schema.Checkout && o.request.Operation == schema.Cancel) {
 			expected = schema.Response{Body: o.encoded}
 		}
 		if response.Code != expected.Code || !bytes.Equal(response.Body, expected.Body) {
-			failf("changed outcome: %v returned %v %x, and its key has %v", call.request, response.Code, response.Body, o)
+			Failf("changed outcome: %v returned %v %x, and its key has %v", call.ClientRequest, response.Code, response.Body, o)
 		}
 		if response.Code == schema.OK && !response.IsReplayed {
-			if hasFirstResponse[o] || !isOriginal[call.request] {
-				failf("repeated effect: %v was not marked as replayed", call.request)
+			if hasFirstResponse[o] || !isOriginal[call.ClientRequest] {
+				Failf("repeated effect: %v was not marked as replayed", call.ClientRequest)
 			}
 			hasFirstResponse[o] = true
 		}

@@ -2,11 +2,11 @@ package sim
 
 import "time"
 
-type action interface{ execute() }
+type action interface{ Execute() }
 
 type actionFunc func()
 
-func (f actionFunc) execute() { f() }
+func (f actionFunc) Execute() { f() }
 
 type event struct {
 	at       time.Duration
@@ -24,7 +24,7 @@ type eventQueue struct {
 	pushCount int
 }
 
-func (q *eventQueue) push(at time.Duration, a action) {
+func (q *eventQueue) Push(at time.Duration, a action) {
 	q.pushCount++
 	e := event{at, q.pushCount, a}
 	index := len(q.events)

@@ -15,47 +15,47 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
-const quorumSize = layout.ReplicaCount/2 + 1
+const QuorumSize = layout.ReplicaCount/2 + 1
 
 // groupHistory is what the replicas of a group must agree on, across all their processes.
 type groupHistory struct {
-	// committed[i] is the entry at index i+1, and stateHashes[i] the state after it.
-	committed   []raftlog.Entry
-	stateHashes []uint64
+	// Committed[i] is the entry at index i+1, and StateHashes[i] the state after it.
+	Committed   []raftlog.Entry
+	StateHashes []uint64
 	// holders has, by term and index, a bit for each node that has ever had the entry on its disk.
 	holders map[[2]uint64]uint32
-	leaders map[uint64]layout.NodeID
-	// term is the highest key of leaders.
-	term uint64
-	// leaderTrailer ends the last append or heartbeat.
-	leaderTrailer []byte
+	Leaders map[uint64]layout.NodeID
+	// Term is the highest key of leaders.
+	Term uint64
+	// LeaderTrailer ends the last append or heartbeat.
+	LeaderTrailer []byte
 }
 
-func newGroupHistory() groupHistory {
-	return groupHistory{holders: map[[2]uint64]uint32{}, leaders: map[uint64]layout.NodeID{}}
+func NewGroupHistory() groupHistory {
+	return groupHistory{holders: map[[2]uint64]uint32{}, Leaders: map[uint64]layout.NodeID{}}
 }
 
-func (s *simulation) observeLeader(group layout.GroupID, term uint64, leader layout.NodeID) {
-	h := &s.groups[group]
-	if previous, isKnown := h.leaders[term]; !isKnown {
-		h.leaders[term], h.term = leader, max(h.term, term)
-		s.counters["elections"]++
-	} else if previous != leader && !s.hasSeveralHistories {
-		failf("two leaders: nodes %d and %d both lead group %d in term %d", previous, leader, group, term)
+func (s *Simulation) observeLeader(group layout.GroupID, term uint64, leader layout.NodeID) {
+	h := &s.Groups[group]
+	if previous, isKnown := h.Leaders[term]; !isKnown {
+		h.Leaders[term], h.Term = leader, max(h.Term, term)
+		s.Counters["elections"]++
+	} else if previous != leader && !s.HasSeveralHistories {
+		Failf("two leaders: nodes %d and %d both lead group %d in term %d", previous, leader, group, term)
 	}
 }
 
-// getLeader returns the node that leads, or last led, a group. Before the first election it returns the preferred leader.
-func (s *simulation) getLeader(group layout.GroupID) *node {
-	if leader, isKnown := s.groups[group].leaders[s.groups[group].term]; isKnown {
-		return s.nodes[leader]
+// GetLeader returns the node that leads, or last led, a group. Before the first election it returns the preferred leader.
+func (s *Simulation) GetLeader(group layout.GroupID) *Node {
+	if leader, isKnown := s.Groups[group].Leaders[s.Groups[group].Term]; isKnown {
+		return s.Nodes[leader]
 	}
-	return s.nodes[s.layout.Groups[group].GetPreferredLeader()]
+	return s.Nodes[s.Layout.Groups[group].GetPreferredLeader()]
 }
 
 func (p *process) observeDurableEntries(group layout.GroupID, entries []raftlog.Entry) {
 	for _, entry := range entries {
-		p.groups[group].holders[[2]uint64{entry.Term, entry.Index}] |= 1 << p.id
+		p.Groups[group].holders[[2]uint64{entry.Term, entry.Index}] |= 1 << p.ID
 	}
 }
 
@@ -79,71 +79,71 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 }
 
 func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry) {
-	if p.hasOtherHistory || p.hasSeveralHistories {
+	if p.HasOtherHistory || p.HasSeveralHistories {
 		return
 	}
-	h := &p.groups[group]
-	if entry.Index <= uint64(len(h.committed)) {
-		if first := h.committed[entry.Index-1]; first.Term != entry.Term || !bytes.Equal(first.Data, entry.Data) {
-			failf("lost commit: node %d applies an entry of term %d at index %d of group %d, where one of term %d was committed",
-				p.id, entry.Term, entry.Index, group, first.Term)
+	h := &p.Groups[group]
+	if entry.Index <= uint64(len(h.Committed)) {
+		if first := h.Committed[entry.Index-1]; first.Term != entry.Term || !bytes.Equal(first.Data, entry.Data) {
+			Failf("lost commit: node %d applies an entry of term %d at index %d of group %d, where one of term %d was committed",
+				p.ID, entry.Term, entry.Index, group, first.Term)
 		}
 		return
 	}
-	if count := bits.OnesCount32(h.holders[[2]uint64{entry.Term, entry.Index}]); count < quorumSize {
-		failf("commit without a durable quorum: entry %d of term %d in group %d has been on %d disks", entry.Index, entry.Term, group, count)
+	if count := bits.OnesCount32(h.holders[[2]uint64{entry.Term, entry.Index}]); count < QuorumSize {
+		Failf("commit without a durable quorum: entry %d of term %d in group %d has been on %d disks", entry.Index, entry.Term, group, count)
 	}
-	h.committed = append(h.committed, entry)
+	h.Committed = append(h.Committed, entry)
 }
 
 func (p *process) checkReplicaState(replica *replication.Replica) {
-	if p.hasOtherHistory || p.hasSeveralHistories {
+	if p.HasOtherHistory || p.HasSeveralHistories {
 		return
 	}
 	group, index := replica.Group.ID, replica.GetAppliedIndex()
-	h, hash := &p.groups[group], xxh3.HashSeed(replica.EncodeMetadata(), p.stores[group].hash)
-	for index > uint64(len(h.stateHashes)) {
-		h.stateHashes = append(h.stateHashes, 0)
+	h, hash := &p.Groups[group], xxh3.HashSeed(replica.EncodeMetadata(), p.Stores[group].Hash)
+	for index > uint64(len(h.StateHashes)) {
+		h.StateHashes = append(h.StateHashes, 0)
 	}
-	if index > 0 && h.stateHashes[index-1] == 0 { // A replica that has waited for its store applies several entries in one step.
-		h.stateHashes[index-1] = hash
+	if index > 0 && h.StateHashes[index-1] == 0 { // A replica that has waited for its store applies several entries in one step.
+		h.StateHashes[index-1] = hash
 	}
-	if index > 0 && h.stateHashes[index-1] != hash {
-		failf("diverged replica: the state of group %d on node %d at index %d differs from that of the first replica there", group, p.id, index)
+	if index > 0 && h.StateHashes[index-1] != hash {
+		Failf("diverged replica: the state of group %d on node %d at index %d differs from that of the first replica there", group, p.ID, index)
 	}
 }
 
-// isSettled reports whether every group has a leader, and every replica is verified, current and has nothing in doubt.
-func (s *simulation) isSettled() bool {
-	for _, group := range s.layout.Groups {
-		h := &s.groups[group.ID]
+// IsSettled reports whether every group has a leader, and every replica is verified, current and has nothing in doubt.
+func (s *Simulation) IsSettled() bool {
+	for _, group := range s.Layout.Groups {
+		h := &s.Groups[group.ID]
 		for _, member := range group.Members {
 			expectedState := "follower"
-			if s.getLeader(group.ID).id == member {
+			if s.GetLeader(group.ID).ID == member {
 				expectedState = "leader"
 			}
-			status := s.nodes[member].getStatus(group.ID)
-			if status.State != expectedState || status.Term != h.term || status.InDoubt > 0 ||
-				status.AppliedIndex != uint64(len(h.committed)) || status.CommitIndex != status.AppliedIndex {
+			status := s.Nodes[member].GetStatus(group.ID)
+			if status.State != expectedState || status.Term != h.Term || status.InDoubt > 0 ||
+				status.AppliedIndex != uint64(len(h.Committed)) || status.CommitIndex != status.AppliedIndex {
 				return false
 			}
 		}
-		if len(h.committed) == 0 || h.committed[len(h.committed)-1].Term != h.term {
+		if len(h.Committed) == 0 || h.Committed[len(h.Committed)-1].Term != h.Term {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *simulation) describeCluster() string {
+func (s *Simulation) describeCluster() string {
 	var text strings.Builder
-	for _, group := range s.layout.Groups {
+	for _, group := range s.Layout.Groups {
 		for _, member := range group.Members {
-			fmt.Fprintf(&text, "n%d g%d %+v\n", member, group.ID, s.nodes[member].getStatus(group.ID))
+			fmt.Fprintf(&text, "n%d g%d %+v\n", member, group.ID, s.Nodes[member].GetStatus(group.ID))
 		}
 	}
-	for _, r := range s.history.requests {
-		if r.answer == nil && r.isRequired {
+	for _, r := range s.History.Requests {
+		if r.Answer == nil && r.IsRequired {
 			fmt.Fprintf(&text, "unanswered: %v\n", r)
 		}
 	}

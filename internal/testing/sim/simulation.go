@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// progressTimeout is the simulated time in which a cluster without faults must finish each phase.
-	progressTimeout = 20 * time.Second
+	// ProgressTimeout is the simulated time in which a cluster without faults must finish each phase.
+	ProgressTimeout = 20 * time.Second
 	// maxEventCount ends a run whose actors keep each other busy without end.
 	maxEventCount = 2_000_000
-	forever       = 1000 * time.Hour
+	Forever       = 1000 * time.Hour
 )
 
 // Result describes one run.
@@ -32,27 +32,27 @@ type Result struct {
 	Counters  Counters
 }
 
-type simulation struct {
-	config
-	random *rand.Rand
-	now    time.Duration
-	queue  eventQueue
+type Simulation struct {
+	Config
+	Random *rand.Rand
+	Now    time.Duration
+	Queue  eventQueue
 
-	layout  *layout.Layout
-	nodes   []*node
-	network network
-	groups  []groupHistory
-	history history
-	// hasSeveralHistories ends the checks of replicas against groups, which describes one history.
-	hasSeveralHistories bool
+	Layout  *layout.Layout
+	Nodes   []*Node
+	Network network
+	Groups  []groupHistory
+	History history
+	// HasSeveralHistories ends the checks of replicas against groups, which describes one history.
+	HasSeveralHistories bool
 	// destroyedGroups has the groups for which isDestroyed was true directly after an injected damage.
 	destroyedGroups []*layout.Group
 
-	counters Counters
+	Counters Counters
 	// healCount cancels the scheduled ends of earlier faults.
 	healCount int
 	traceHash uint64
-	trace     io.Writer // may be nil
+	Trace     io.Writer // may be nil
 }
 
 // violation is the panic value of a failed check.
@@ -61,122 +61,122 @@ type violation struct{ error }
 // Run simulates the topology, workload and faults of a seed. If trace is not nil, it receives one line for each step.
 func Run(seed uint64, trace io.Writer) Result {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := newSimulation(random, drawConfig(random), trace)
-	return s.runProtected(func() {
+	s := NewSimulation(random, DrawConfig(random), trace)
+	return s.RunProtected(func() {
 		w := newWorkload(s)
 		w.createRows()
-		if !s.drawChance(10) { // Otherwise the faults also disturb the bootstrap of the groups.
-			s.runUntil("the initial rows", s.history.isAnswered)
+		if !s.DrawChance(10) { // Otherwise the faults also disturb the bootstrap of the groups.
+			s.RunUntil("the initial rows", s.History.IsAnswered)
 		}
-		b, backupRound := &backup{simulation: s}, s.random.IntN(s.roundCount)
+		b, backupRound := &Backup{Simulation: s}, s.Random.IntN(s.roundCount)
 		for round := range s.roundCount {
 			if round == backupRound {
-				b.start()
+				b.Start()
 			}
 			w.startRound()
 			s.injectRound(w)
 		}
-		if s.drawChance(25) {
+		if s.DrawChance(25) {
 			s.checkMajorityProgress(w)
 		}
-		s.healAndSettle()
+		s.ClearFaultsAndWaitForRecovery()
 		b.check()
 		w.startProbes()
-		s.checkGuarantees()
+		s.CheckGuarantees()
 	})
 }
 
-func newSimulation(random *rand.Rand, c config, trace io.Writer) *simulation {
-	s := &simulation{config: c, random: random, trace: trace, counters: Counters{}}
+func NewSimulation(random *rand.Rand, c Config, trace io.Writer) *Simulation {
+	s := &Simulation{Config: c, Random: random, Trace: trace, Counters: Counters{}}
 	s.createTopology()
 	return s
 }
 
-// runProtected starts the nodes and runs script, and converts a violation or any other panic into the result.
-func (s *simulation) runProtected(script func()) (result Result) {
+// RunProtected starts the nodes and runs script, and converts a violation or any other panic into the result.
+func (s *Simulation) RunProtected(script func()) (result Result) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case expectedWait:
-			s.counters["runs with a destroyed group"]++
+			s.Counters["runs with a destroyed group"]++
 		case violation:
-			result.Err = fmt.Errorf("at %v: %w", s.now, cause.error)
+			result.Err = fmt.Errorf("at %v: %w", s.Now, cause.error)
 		default:
-			result.Err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
+			result.Err = fmt.Errorf("at %v: panic: %v\n%s", s.Now, cause, debug.Stack())
 		}
-		s.counters["simulated milliseconds"] = int(s.now.Milliseconds())
-		result.TraceHash, result.Counters = s.traceHash, s.counters
+		s.Counters["simulated milliseconds"] = int(s.Now.Milliseconds())
+		result.TraceHash, result.Counters = s.traceHash, s.Counters
 	}()
-	s.tracef("%+v\n%+v", s.config, s.layout.Groups)
-	for _, n := range s.nodes {
-		n.startProcess()
+	s.Tracef("%+v\n%+v", s.Config, s.Layout.Groups)
+	for _, n := range s.Nodes {
+		n.StartProcess()
 	}
 	script()
 	return result
 }
 
-// healAndSettle ends all faults, and waits without client requests until the cluster has recovered.
-func (s *simulation) healAndSettle() {
-	s.healFaults()
-	s.history.gateways = s.nodes
-	s.history.isSuspended, s.history.areClientsStopped = true, true
-	s.runUntil("recovery without client traffic", s.isSettled)
-	s.history.isSuspended = false
+// ClearFaultsAndWaitForRecovery ends all faults, and waits without client requests until the cluster has recovered.
+func (s *Simulation) ClearFaultsAndWaitForRecovery() {
+	s.HealFaults()
+	s.History.Gateways = s.Nodes
+	s.History.isSuspended, s.History.areClientsStopped = true, true
+	s.RunUntil("recovery without client traffic", s.IsSettled)
+	s.History.isSuspended = false
 }
 
-// checkGuarantees resolves every unanswered request, reads the whole database, and checks the history.
-func (s *simulation) checkGuarantees() {
+// CheckGuarantees resolves every unanswered request, reads the whole database, and checks the history.
+func (s *Simulation) CheckGuarantees() {
 	s.retryUnanswered()
-	s.runUntil("an answer to every request", s.history.isAnswered)
-	firstFinalListing := len(s.history.listings)
+	s.RunUntil("an answer to every request", s.History.IsAnswered)
+	firstFinalListing := len(s.History.listings)
 	s.listAllGroups()
-	s.runUntil("the final lists", s.history.isAnswered)
-	s.runUntil("equal replicas", s.isSettled)
+	s.RunUntil("the final lists", s.History.IsAnswered)
+	s.RunUntil("equal replicas", s.IsSettled)
 	c := newChecker(s)
 	c.checkHistory()
-	c.auditListings(s.history.listings[firstFinalListing:])
+	c.auditListings(s.History.listings[firstFinalListing:])
 }
 
-func failf(format string, arguments ...any) { panic(violation{fmt.Errorf(format, arguments...)}) }
+func Failf(format string, arguments ...any) { panic(violation{fmt.Errorf(format, arguments...)}) }
 
-func (s *simulation) tracef(format string, arguments ...any) {
-	if s.trace != nil {
-		_, _ = fmt.Fprintf(s.trace, "%10.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+func (s *Simulation) Tracef(format string, arguments ...any) {
+	if s.Trace != nil {
+		_, _ = fmt.Fprintf(s.Trace, "%10.6f %s\n", s.Now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (s *simulation) schedule(delay time.Duration, callback func()) {
-	s.queue.push(s.now+delay, actionFunc(callback))
+func (s *Simulation) Schedule(delay time.Duration, callback func()) {
+	s.Queue.Push(s.Now+delay, actionFunc(callback))
 }
 
-func (s *simulation) runFor(duration time.Duration) {
-	end := s.now + duration
-	for len(s.queue.events) > 0 && s.queue.events[0].at <= end {
-		if s.queue.pushCount > maxEventCount {
-			failf("no progress: the run exceeded %d events", maxEventCount)
+func (s *Simulation) RunFor(duration time.Duration) {
+	end := s.Now + duration
+	for len(s.Queue.events) > 0 && s.Queue.events[0].at <= end {
+		if s.Queue.pushCount > maxEventCount {
+			Failf("no progress: the run exceeded %d events", maxEventCount)
 		}
-		e := s.queue.pop()
-		s.now = e.at
-		e.action.execute()
+		e := s.Queue.pop()
+		s.Now = e.at
+		e.action.Execute()
 	}
-	s.now = end
+	s.Now = end
 }
 
-func (s *simulation) runUntil(goal string, isReached func() bool) {
-	for deadline := s.now + progressTimeout; !isReached(); s.runFor(5 * time.Millisecond) {
-		if s.now > deadline {
+func (s *Simulation) RunUntil(goal string, isReached func() bool) {
+	for deadline := s.Now + ProgressTimeout; !isReached(); s.RunFor(5 * time.Millisecond) {
+		if s.Now > deadline {
 			if slices.ContainsFunc(s.destroyedGroups, s.isDestroyed) {
 				panic(expectedWait{})
 			}
-			failf("no progress: %v passed without %s\n%s", progressTimeout, goal, s.describeCluster())
+			Failf("no progress: %v passed without %s\n%s", ProgressTimeout, goal, s.describeCluster())
 		}
 	}
 }
 
-func (s *simulation) drawChance(percent int) bool { return s.random.IntN(100) < percent }
+func (s *Simulation) DrawChance(percent int) bool { return s.Random.IntN(100) < percent }
 
-func (s *simulation) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(s.random.Int64N(int64(limit) + 1))
+func (s *Simulation) DrawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.Random.Int64N(int64(limit) + 1))
 }
 
-func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+func DrawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

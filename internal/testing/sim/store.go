@@ -17,7 +17,7 @@ type observedStore struct {
 	*state.MemoryStore
 	process    *process
 	group      layout.GroupID
-	hash       uint64
+	Hash       uint64
 	saveCount  int
 	result     []byte
 	isScanning bool
@@ -38,10 +38,10 @@ func hashRow(table state.Table, key, value []byte) uint64 {
 }
 
 func (s *observedStore) computeHash() {
-	s.hash = 0
+	s.Hash = 0
 	for table := state.Outcomes; table < state.TableCount; table++ {
 		s.MemoryStore.Scan(table, nil, func(key, value []byte) bool {
-			s.hash += hashRow(table, key, value)
+			s.Hash += hashRow(table, key, value)
 			return true
 		})
 	}
@@ -50,7 +50,7 @@ func (s *observedStore) computeHash() {
 // replaceResult invalidates the previous result and returns a copy of key and value as the new one.
 func (s *observedStore) replaceResult(key, value []byte) []byte {
 	if s.isScanning {
-		failf("group %d: a visit function called the store", s.group)
+		Failf("group %d: a visit function called the store", s.group)
 	}
 	for i := range s.result {
 		s.result[i] = 0xff
@@ -70,16 +70,16 @@ func (s *observedStore) Get(table state.Table, key []byte) ([]byte, bool) {
 
 func (s *observedStore) Put(table state.Table, key, value []byte) {
 	if previous, isFound := s.MemoryStore.Get(table, key); isFound {
-		s.hash -= hashRow(table, key, previous)
+		s.Hash -= hashRow(table, key, previous)
 	}
-	s.hash += hashRow(table, key, value)
+	s.Hash += hashRow(table, key, value)
 	s.MemoryStore.Put(table, key, value)
 	s.replaceResult(nil, nil)
 }
 
 func requireHint(key []byte, hint *state.RowHint) {
 	if hint.Hash != state.NewRowHint(key).Hash {
-		failf("row %q was accessed with the hint of another key", key)
+		Failf("row %q was accessed with the hint of another key", key)
 	}
 }
 
@@ -121,10 +121,10 @@ func (s *observedStore) SaveCheckpoint(checkpoint state.Checkpoint) {
 
 func (s *observedStore) scheduleCompletion(saveCount int) {
 	p := s.process
-	p.schedule(p.drawDuration(drawElement(p.random, 5*time.Millisecond, 100*time.Millisecond)), func() {
+	p.Schedule(p.DrawDuration(DrawElement(p.Random, 5*time.Millisecond, 100*time.Millisecond)), func() {
 		switch {
 		case !p.isRunning() || saveCount != s.saveCount:
-		case p.disk.isFull:
+		case p.Disk.isFull:
 			s.scheduleCompletion(saveCount)
 		default:
 			s.finishSaving()
@@ -135,14 +135,14 @@ func (s *observedStore) scheduleCompletion(saveCount int) {
 func (s *observedStore) finishSaving() {
 	if s.IsSaving() {
 		s.CompleteCheckpoint()
-		s.process.postEvent(message.GetGroupPort(s.group), replication.StoreProgressed{})
+		s.process.PostEvent(message.GetGroupPort(s.group), replication.StoreProgressed{})
 	}
 }
 
 func (s *observedStore) InstallSnapshot(snapshot state.Snapshot) {
-	s.process.tracef("n%d g%d installs the snapshot at index %d", s.process.id, s.group, snapshot.GetIndex())
+	s.process.Tracef("n%d g%d installs the snapshot at index %d", s.process.ID, s.group, snapshot.GetIndex())
 	s.finishSaving()
 	s.MemoryStore.InstallSnapshot(snapshot)
 	s.computeHash()
-	s.process.counters["installed snapshots"]++
+	s.process.Counters["installed snapshots"]++
 }

@@ -21,7 +21,7 @@ const (
 
 // workload generates requests on few rows with little stock and money, so that nearly all of them conflict.
 type workload struct {
-	*simulation
+	*Simulation
 	customers [][]byte
 	// skus has the initial rows, with the prices of the latest patches.
 	skus []schema.Row
@@ -34,7 +34,7 @@ type workload struct {
 	// isReadHeavy adds readers, and aims them at the first customer, to expose the order of that customer's commits.
 	isReadHeavy bool
 
-	keyed  []*request
+	keyed  []*ClientRequest
 	orders []knownOrder
 	feeds  []feed // by order group
 
@@ -53,27 +53,27 @@ type feed struct {
 	isBusy bool
 }
 
-func newWorkload(s *simulation) *workload {
+func newWorkload(s *Simulation) *workload {
 	w := &workload{
-		simulation: s, idleWriterCount: 2 + s.random.IntN(5), idleReaderCount: 1 + s.random.IntN(3),
-		cardPercent:    drawElement(s.random, 0, 30, 90),
-		extremePercent: drawElement(s.random, 0, 0, 0, 30), feeds: make([]feed, s.groupCounts[layout.Order]),
+		Simulation: s, idleWriterCount: 2 + s.Random.IntN(5), idleReaderCount: 1 + s.Random.IntN(3),
+		cardPercent:    DrawElement(s.Random, 0, 30, 90),
+		extremePercent: DrawElement(s.Random, 0, 0, 0, 30), feeds: make([]feed, s.GroupCounts[layout.Order]),
 	}
-	w.isReadHeavy = s.drawChance(20)
+	w.isReadHeavy = s.DrawChance(20)
 	if w.isReadHeavy {
 		w.idleReaderCount += 3
 	}
-	for count := drawElement(s.random, 1, 2, 3, 5); len(w.customers) < count; {
+	for count := DrawElement(s.Random, 1, 2, 3, 5); len(w.customers) < count; {
 		// Distinct slots let an order ID identify its customer.
-		name := fmt.Appendf(nil, "customer-%d", s.random.IntN(1000))
+		name := fmt.Appendf(nil, "customer-%d", s.Random.IntN(1000))
 		if !slices.ContainsFunc(w.customers, func(other []byte) bool { return layout.HashSlot(other) == layout.HashSlot(name) }) {
 			w.customers = append(w.customers, name)
 		}
 	}
-	for i := range 1 + s.random.IntN(4) {
+	for i := range 1 + s.Random.IntN(4) {
 		w.skus = append(w.skus, schema.Row{
-			Name: fmt.Appendf(nil, "sku-%d-%d", i, s.random.IntN(1000)), Quantity: w.drawAmount(drawElement[int64](s.random, 3, 10, 30, 200)),
-			Price: s.random.Int64N(3), PurchaseLimit: drawElement[int64](s.random, schema.NoPurchaseLimit, schema.NoPurchaseLimit, 2, 5), OnSale: true,
+			Name: fmt.Appendf(nil, "sku-%d-%d", i, s.Random.IntN(1000)), Quantity: w.drawAmount(DrawElement[int64](s.Random, 3, 10, 30, 200)),
+			Price: s.Random.Int64N(3), PurchaseLimit: DrawElement[int64](s.Random, schema.NoPurchaseLimit, schema.NoPurchaseLimit, 2, 5), OnSale: true,
 		})
 	}
 	return w
@@ -81,51 +81,51 @@ func newWorkload(s *simulation) *workload {
 
 // drawAmount returns an amount from 1 to limit or, in some runs, one near the maximum.
 func (w *workload) drawAmount(limit int64) int64 {
-	if w.drawChance(w.extremePercent) {
-		return schema.MaxAmount - w.random.Int64N(limit)
+	if w.DrawChance(w.extremePercent) {
+		return schema.MaxAmount - w.Random.Int64N(limit)
 	}
-	return 1 + w.random.Int64N(limit)
+	return 1 + w.Random.Int64N(limit)
 }
 
 // drawCustomer and drawSKU prefer the first rows.
 func (w *workload) drawCustomer() []byte {
-	return w.customers[w.random.IntN(1+w.random.IntN(len(w.customers)))]
+	return w.customers[w.Random.IntN(1+w.Random.IntN(len(w.customers)))]
 }
 
-func (w *workload) drawSKU() *schema.Row { return &w.skus[w.random.IntN(1+w.random.IntN(len(w.skus)))] }
+func (w *workload) drawSKU() *schema.Row { return &w.skus[w.Random.IntN(1+w.Random.IntN(len(w.skus)))] }
 
 // createRows leaves some rows absent, for later creations and deposits.
 func (w *workload) createRows() {
-	w.sendUntilAnswered(w.newSKUCreation(schema.Row{Name: []byte(markerSKU), Quantity: schema.MaxAmount, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
+	w.SendUntilAnswered(w.NewSKUCreation(schema.Row{Name: []byte(markerSKU), Quantity: schema.MaxAmount, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
 	for _, sku := range w.skus {
-		if w.drawChance(95) {
-			w.sendUntilAnswered(w.newSKUCreation(sku))
+		if w.DrawChance(95) {
+			w.SendUntilAnswered(w.NewSKUCreation(sku))
 		}
 	}
 	for _, customer := range w.customers {
-		if w.drawChance(85) {
-			w.sendUntilAnswered(w.newAccountCreation(customer))
+		if w.DrawChance(85) {
+			w.SendUntilAnswered(w.newAccountCreation(customer))
 		}
 	}
 }
 
-func (s *simulation) newSKUCreation(row schema.Row) *request {
-	return s.newRequest(layout.Inventory, layout.HashSlot(row.Name), schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{row}})
+func (s *Simulation) NewSKUCreation(row schema.Row) *ClientRequest {
+	return s.NewRequest(layout.Inventory, layout.HashSlot(row.Name), schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{row}})
 }
 
 // newAccountCreation creates the account of first, and some others of the same groups.
-func (w *workload) newAccountCreation(first []byte) *request {
+func (w *workload) newAccountCreation(first []byte) *ClientRequest {
 	body, firstSlot := schema.Request{Operation: schema.CreateAccounts}, layout.HashSlot(first)
 	for _, customer := range w.customers {
 		slot := layout.HashSlot(customer)
 		isInSameGroup := func(kind layout.Kind) bool {
-			return w.layout.FindGroup(kind, slot) == w.layout.FindGroup(kind, firstSlot)
+			return w.Layout.FindGroup(kind, slot) == w.Layout.FindGroup(kind, firstSlot)
 		}
-		if slot == firstSlot || (isInSameGroup(layout.Order) && isInSameGroup(layout.Payment) && w.drawChance(25)) {
-			body.Rows = append(body.Rows, schema.Row{Name: customer, Quantity: w.drawAmount(drawElement[int64](w.random, 6, 20, 60, 400))})
+		if slot == firstSlot || (isInSameGroup(layout.Order) && isInSameGroup(layout.Payment) && w.DrawChance(25)) {
+			body.Rows = append(body.Rows, schema.Row{Name: customer, Quantity: w.drawAmount(DrawElement[int64](w.Random, 6, 20, 60, 400))})
 		}
 	}
-	return w.newRequest(layout.Order, firstSlot, body)
+	return w.NewRequest(layout.Order, firstSlot, body)
 }
 
 // startRound makes each idle client send a few requests, one after the other.
@@ -144,13 +144,13 @@ func (w *workload) startRound() {
 
 func (w *workload) runClient(idleCount *int, start func(onDone func()), continuePercent int) {
 	*idleCount--
-	w.schedule(w.drawDuration(2*w.getCommitTime()), func() {
-		if w.history.areClientsStopped {
+	w.Schedule(w.DrawDuration(2*w.GetCommitTime()), func() {
+		if w.History.areClientsStopped {
 			return
 		}
 		start(func() {
 			*idleCount++
-			if w.drawChance(continuePercent) {
+			if w.DrawChance(continuePercent) {
 				w.runClient(idleCount, start, continuePercent)
 			}
 		})
@@ -164,28 +164,28 @@ func (w *workload) startProbes() {
 		for _, sku := range w.skus {
 			body.Cart.Lines = append(body.Cart.Lines, schema.Line{SKU: sku.Name, Quantity: 1, UnitPrice: sku.Price})
 		}
-		w.newOwnedRequest(layout.Order, body)
+		w.NewOwnedRequest(layout.Order, body)
 	}
 }
 
 func (w *workload) startWrite(onDone func()) {
-	switch percentile := w.random.IntN(100); {
+	switch percentile := w.Random.IntN(100); {
 	case percentile < 3:
 		w.sendWrite(w.newAccountCreation(w.drawCustomer()), onDone)
 	case percentile < 5:
-		w.sendWrite(w.newSKUCreation(*w.drawSKU()), onDone)
+		w.sendWrite(w.NewSKUCreation(*w.drawSKU()), onDone)
 	case percentile < 11 && w.patchCount < maxPatchCount:
 		w.patchCount++
 		w.sendOnce(w.newPatch(), onDone)
 	case len(w.keyed) >= maxKeyCount || (percentile < 17 && len(w.keyed) > 0):
-		w.sendWrite(w.newVariant(drawElement(w.random, w.keyed...)), onDone)
+		w.sendWrite(w.newVariant(DrawElement(w.Random, w.keyed...)), onDone)
 	default:
 		r := w.newKeyedRequest()
 		w.keyed = append(w.keyed, r)
 		w.sendWrite(r, onDone)
-		if w.drawChance(25) {
-			w.schedule(w.drawDuration(w.getCommitTime()), func() {
-				if !w.history.areClientsStopped {
+		if w.DrawChance(25) {
+			w.Schedule(w.DrawDuration(w.GetCommitTime()), func() {
+				if !w.History.areClientsStopped {
 					w.sendToRandomNode(w.newVariant(r))
 				}
 			})
@@ -193,74 +193,74 @@ func (w *workload) startWrite(onDone func()) {
 	}
 }
 
-func (w *workload) sendWrite(r *request, onDone func()) {
-	if w.abandonedCount < maxAbandonedCount && w.drawChance(5) {
+func (w *workload) sendWrite(r *ClientRequest, onDone func()) {
+	if w.abandonedCount < maxAbandonedCount && w.DrawChance(5) {
 		w.abandonedCount++
 		w.sendOnce(r, onDone)
 		return
 	}
-	r.onAnswer = func(c *call) {
-		if c.Operation == schema.Checkout && c.response.Code == schema.OK {
-			if record := mustDecode(schema.DecodeRecord(c.response.Body)); record.Code == schema.OK {
+	r.OnAnswer = func(c *Call) {
+		if c.Operation == schema.Checkout && c.Response.Code == schema.OK {
+			if record := MustDecode(schema.DecodeRecord(c.Response.Body)); record.Code == schema.OK {
 				w.orders = append(w.orders, knownOrder{c.Owner, record.GetOrderID()})
 			}
 		}
 		onDone()
 	}
-	w.sendUntilAnswered(r)
+	w.SendUntilAnswered(r)
 }
 
-// sendOnce continues after the answer or after clientTimeout.
-func (w *workload) sendOnce(r *request, onDone func()) {
+// sendOnce continues after the answer or after ClientTimeout.
+func (w *workload) sendOnce(r *ClientRequest, onDone func()) {
 	isDone := false
 	finish := func() {
 		if !isDone {
-			isDone, r.lastCallTime = true, 0
+			isDone, r.LastCallTime = true, 0
 			onDone()
 		}
 	}
-	r.onAnswer = func(*call) { finish() }
+	r.OnAnswer = func(*Call) { finish() }
 	w.sendToRandomNode(r)
-	w.schedule(clientTimeout, finish)
+	w.Schedule(ClientTimeout, finish)
 }
 
-func (w *workload) newKeyedRequest() *request {
+func (w *workload) newKeyedRequest() *ClientRequest {
 	body := schema.Request{Owner: w.drawCustomer(), Key: fmt.Appendf(nil, "key-%d", len(w.keyed))}
-	switch percentile := w.random.IntN(100); {
+	switch percentile := w.Random.IntN(100); {
 	case percentile < 12:
 		body.Operation, body.Amount = schema.Deposit, w.drawAmount(10)
 	case percentile < 19:
 		body.Operation, body.Amount = schema.Withdrawal, w.drawAmount(10)
 	case percentile < 30:
-		body.Operation, body.Owner, body.Amount = schema.Adjustment, w.drawSKU().Name, w.drawAmount(5)*drawElement[int64](w.random, 1, 1, -1)
+		body.Operation, body.Owner, body.Amount = schema.Adjustment, w.drawSKU().Name, w.drawAmount(5)*DrawElement[int64](w.Random, 1, 1, -1)
 	case percentile < 45 && len(w.orders) > 0:
-		order := w.orders[max(0, len(w.orders)-1-w.random.IntN(3))]
-		body.Operation, body.Owner, body.Order, body.Restock = schema.Refund, order.customer, order.id, w.drawChance(70)
+		order := w.orders[max(0, len(w.orders)-1-w.Random.IntN(3))]
+		body.Operation, body.Owner, body.Order, body.Restock = schema.Refund, order.customer, order.id, w.DrawChance(70)
 	default:
 		body.Operation, body.Cart = schema.Checkout, w.drawCart()
-		if w.drawChance(w.cardPercent) {
+		if w.DrawChance(w.cardPercent) {
 			// Consecutive keys share an authorization, so that they compete for it.
 			body.Cart.Payment = schema.Payment{Authorization: fmt.Appendf(nil, "card-%d", len(w.keyed)/4), Amount: body.Cart.GetTotal()}
 		}
 	}
-	return w.newOwnedRequest(layout.Order, body)
+	return w.NewOwnedRequest(layout.Order, body)
 }
 
 // drawCart can repeat a SKU and can have a wrong price. Its sums stay within the limits that the API enforces.
 func (w *workload) drawCart() schema.Cart {
-	if sku := w.drawSKU(); sku.Price <= 1 && w.drawChance(w.extremePercent) {
+	if sku := w.drawSKU(); sku.Price <= 1 && w.DrawChance(w.extremePercent) {
 		return schema.Cart{Lines: []schema.Line{{SKU: sku.Name, Quantity: w.drawAmount(5), UnitPrice: sku.Price}}}
 	}
-	cart := schema.Cart{Tax: w.random.Int64N(2)}
-	for range drawElement(w.random, 1, 1, 2, 3) {
+	cart := schema.Cart{Tax: w.Random.Int64N(2)}
+	for range DrawElement(w.Random, 1, 1, 2, 3) {
 		sku := w.drawSKU()
-		line := schema.Line{SKU: sku.Name, Quantity: drawElement[int64](w.random, 1, 1, 2), UnitPrice: sku.Price}
-		if w.drawChance(3) {
+		line := schema.Line{SKU: sku.Name, Quantity: DrawElement[int64](w.Random, 1, 1, 2), UnitPrice: sku.Price}
+		if w.DrawChance(3) {
 			line.UnitPrice++
 		}
 		cart.Lines = append(cart.Lines, line)
 	}
-	if w.markerCount < markerBitCount && w.drawChance(50) {
+	if w.markerCount < markerBitCount && w.DrawChance(50) {
 		cart.Lines = append(cart.Lines, schema.Line{SKU: []byte(markerSKU), Quantity: 1 << w.markerCount})
 		w.markerCount++
 	}
@@ -268,9 +268,9 @@ func (w *workload) drawCart() schema.Cart {
 }
 
 // newVariant uses the key of original again: for a duplicate, a cancel or another body.
-func (w *workload) newVariant(original *request) *request {
+func (w *workload) newVariant(original *ClientRequest) *ClientRequest {
 	body := original.Request
-	switch percentile := w.random.IntN(100); {
+	switch percentile := w.Random.IntN(100); {
 	case percentile < 55:
 		body.Cart.Lines = slices.Clone(body.Cart.Lines)
 		slices.Reverse(body.Cart.Lines)
@@ -283,17 +283,17 @@ func (w *workload) newVariant(original *request) *request {
 	default:
 		body = schema.Request{Operation: schema.Checkout, Owner: body.Owner, Key: body.Key, Cart: w.drawCart()}
 	}
-	return w.newOwnedRequest(layout.Order, body)
+	return w.NewOwnedRequest(layout.Order, body)
 }
 
-func (w *workload) newPatch() *request {
+func (w *workload) newPatch() *ClientRequest {
 	sku := w.drawSKU()
 	patch := schema.Patch{
-		HasPrice: w.drawChance(50), Price: w.random.Int64N(3), HasOnSale: w.drawChance(50), OnSale: w.drawChance(70),
-		HasPurchaseLimit: w.drawChance(50), PurchaseLimit: drawElement[int64](w.random, schema.NoPurchaseLimit, 1, 3, 6),
+		HasPrice: w.DrawChance(50), Price: w.Random.Int64N(3), HasOnSale: w.DrawChance(50), OnSale: w.DrawChance(70),
+		HasPurchaseLimit: w.DrawChance(50), PurchaseLimit: DrawElement[int64](w.Random, schema.NoPurchaseLimit, 1, 3, 6),
 	}
 	if patch.HasPrice {
 		sku.Price = patch.Price
 	}
-	return w.newOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: sku.Name, Patch: patch})
+	return w.NewOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: sku.Name, Patch: patch})
 }

@@ -1,0 +1,429 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/sim"
+)
+
+const checkpointedSaleCount = 20
+
+// commitAfterLastCheckpoint is CommitOnQuorum on truncated logs. Each member has a backup from before that checkout.
+func commitAfterLastCheckpoint(s *sim.Scenario, group layout.GroupID) []*sim.Node {
+	s.ExecuteCheckouts("truncated", checkpointedSaleCount)
+	s.ClearFaultsAndWaitForRecovery()
+	s.CheckpointLogBytes, s.CheckpointInterval = 1<<20, time.Hour
+	s.RestartNodes(false, s.ListMembers(group)...)
+	s.ClearFaultsAndWaitForRecovery()
+	for _, n := range s.ListMembers(group) {
+		n.Disk.TakeBackup()
+	}
+	return s.CommitOnQuorum(group, "key")
+}
+
+func holdMessagesOfType(s *sim.Scenario, heldType message.Type) {
+	s.HoldMessages(func(m message.Message) bool {
+		messageType, _ := m.Open()
+		return messageType == heldType
+	})
+}
+
+// Of the three holders of an entry, one has an undetectably old disk, one an empty disk, and one has lost only its store.
+func TestFloorCoversDetachedLog(t *testing.T) {
+	for name, c := range map[string]struct {
+		isTrusted        bool
+		transferDuration time.Duration
+	}{
+		"automatic recovery":              {false, 3 * time.Second},
+		"trust-disk on the other members": {true, 3 * time.Second},
+		"trust-disk and a long transfer":  {true, 45 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, group := range sim.ScenarioGroups {
+				sim.RunScenario(t, func(s *sim.Scenario) {
+					members := commitAfterLastCheckpoint(s, group)
+					s.StopAndSaveDisks(members, true)
+					members[0].DamageDisk(sim.Intact, sim.Emptied)
+					members[1].DamageDisk(sim.RolledBack, sim.RolledBack)
+					members[2].DamageDisk(sim.Emptied, sim.Emptied)
+					s.HealFaults()
+					holdMessagesOfType(s, message.CheckpointRequest)
+					for _, n := range members[1:] {
+						if c.isTrusted {
+							n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: group})
+						}
+					}
+					s.RunFor(c.transferDuration)
+					s.ReleaseMessages()
+					s.RequireSold(checkpointedSaleCount + 1)
+				})
+			}
+		})
+	}
+}
+
+func TestLeaderOnOldDisksKeepsDetachedLog(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		restoreOldDisks := s.StopAndSaveDisks(s.ListMembers(sim.PaymentGroup), true)
+		oldImages := map[*sim.Node]sim.DiskImage{}
+		for _, n := range s.ListMembers(sim.PaymentGroup) {
+			oldImages[n] = n.Disk.Clone()
+		}
+		restoreOldDisks()
+		members := commitAfterLastCheckpoint(s, sim.PaymentGroup)
+		s.ClearFaultsAndWaitForRecovery()
+		s.HasSeveralHistories = true
+		holder := members[0]
+		s.StopAndSaveDisks(members, true)
+		latestImage := holder.Disk.Clone()
+		for _, n := range members {
+			n.Disk.DiskImage = oldImages[n]
+			n.StartProcess()
+		}
+		s.RunFor(time.Second)
+		for range 3 { // The old disks reach the terms of the latest ones.
+			s.RestartNodes(false, members...)
+			s.RunFor(time.Second)
+		}
+		holder.StopProcess(true)
+		holder.Disk.DiskImage = latestImage
+		holder.DamageDisk(sim.Intact, sim.Emptied)
+		holder.StartProcess()
+		lastIndex := holder.Process.Logs[sim.PaymentGroup].LastIndex
+		s.RunFor(5 * time.Second)
+		sim.RequireEqual("the last index of the detached log", holder.Process.Logs[sim.PaymentGroup].LastIndex, lastIndex)
+	})
+}
+
+func TestLateTrustDiskAwaitsReportsOfSlowMembers(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		s.ExecuteCheckouts("before", 3)
+		s.ClearFaultsAndWaitForRecovery()
+		emptyMembers := s.ListMembers(sim.PaymentGroup)[:sim.QuorumSize]
+		s.HoldMessages(func(m message.Message) bool {
+			messageType, _ := m.Open()
+			return messageType == message.RecoveryReport && !slices.Contains(emptyMembers, s.Nodes[m.From.Node])
+		})
+		for _, n := range emptyMembers {
+			n.StopProcess(true)
+			n.DamageDisk(sim.Emptied, sim.Emptied)
+			n.StartProcess()
+		}
+		s.RunFor(35 * time.Second)
+		for _, n := range emptyMembers {
+			n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: sim.PaymentGroup})
+		}
+		s.RunFor(5 * time.Second)
+		s.Held = nil
+		s.ReleaseMessages()
+		s.RequireSold(3)
+	})
+}
+
+// Only the leader knows that the entries before its log's start are committed, and only it has the last entry.
+func TestDetachedLogProvesCommitOfItsStart(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		members := commitWithoutInformingFollowers(s)
+		s.Send(s.NewKeyed(schema.Cancel, "uncommitted"))
+		detachLogOfLeader(s, members)
+	})
+}
+
+// commitWithoutInformingFollowers returns the order group's members, the leader first. Its outgoing links to the others stay cut.
+func commitWithoutInformingFollowers(s *sim.Scenario) []*sim.Node {
+	s.SegmentBytes, s.CheckpointLogBytes = 1, 1
+	s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
+	s.ClearFaultsAndWaitForRecovery()
+	members := s.ListMembers(sim.OrderGroup)
+	leader := members[0]
+	commitIndex := leader.GetStatus(sim.OrderGroup).CommitIndex
+	s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgAppResp) })
+	cancellation := s.Send(s.NewKeyed(schema.Cancel, "committed"))
+	s.RunUntil("the entry on all disks", func() bool {
+		return !slices.ContainsFunc(members, func(n *sim.Node) bool { return n.Process.Logs[sim.OrderGroup].LastIndex <= commitIndex })
+	})
+	s.RunFor(2 * s.LinkDelay)
+	s.CutLinks(members[:1], members[1:], sim.Forever)
+	s.ReleaseMessages()
+	s.AwaitOutcome(cancellation, schema.Cancelled)
+	s.RunFor(15 * time.Millisecond)
+	return members
+}
+
+// detachLogOfLeader stops all members, the first after it has truncated its log, and erases that member's store.
+func detachLogOfLeader(s *sim.Scenario, members []*sim.Node) {
+	leader := members[0]
+	s.RunFor(60 * time.Millisecond)
+	s.StopAndSaveDisks(members[1:], true)
+	leader.PostEvent(message.GetGroupPort(sim.OrderGroup), replication.CheckpointRequested{})
+	s.RunFor(2 * time.Second)
+	leader.StopProcess(false)
+	leader.DamageDisk(sim.Intact, sim.Emptied)
+}
+
+// truncateOrderLog makes the log of n start at its applied index, which it returns. It needs disablePeriodicCheckpoints.
+func truncateOrderLog(s *sim.Scenario, n *sim.Node) (baseIndex uint64) {
+	n.PostEvent(message.GetGroupPort(sim.OrderGroup), replication.CheckpointRequested{})
+	s.RunFor(2 * time.Second)
+	return n.GetStatus(sim.OrderGroup).AppliedIndex
+}
+
+// disablePeriodicCheckpoints also gives each write its own segment, so that a checkpoint releases all earlier entries.
+func disablePeriodicCheckpoints(s *sim.Scenario) {
+	s.SegmentBytes, s.CheckpointLogBytes, s.CheckpointInterval = 1, 1<<20, time.Hour
+	s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
+	s.RunFor(2 * time.Second) // The leadership moves to the preferred member.
+	s.ClearFaultsAndWaitForRecovery()
+}
+
+// Two lagging logs end at the start of the detached one, without its commit. No other disk has the later committed entries.
+func TestDetachedLogBeyondAllOthersProvesCommitOfItsStart(t *testing.T) {
+	for name, hasLaterLeadership := range map[string]bool{"one leadership": false, "two leaderships": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunScenario(t, func(s *sim.Scenario) {
+				disablePeriodicCheckpoints(s)
+				members := s.ListMembers(sim.OrderGroup)
+				leader, quorum, lagging := members[0], members[:sim.QuorumSize], members[sim.QuorumSize:]
+				commitIndex := leader.GetStatus(sim.OrderGroup).CommitIndex
+				s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgAppResp) })
+				first := s.Send(s.NewKeyed(schema.Cancel, "first"))
+				s.RunUntil("the entry on all disks", func() bool {
+					return !slices.ContainsFunc(members, func(n *sim.Node) bool { return n.Process.Logs[sim.OrderGroup].LastIndex <= commitIndex })
+				})
+				s.SplitNetwork(quorum, lagging, sim.Forever)
+				s.ReleaseMessages()
+				s.AwaitOutcome(first, schema.Cancelled)
+				baseIndex := truncateOrderLog(s, leader)
+				s.AwaitOutcome(s.Send(s.NewKeyed(schema.Cancel, "second")), schema.Cancelled)
+				if hasLaterLeadership {
+					s.RestartNodes(false, quorum...)
+					s.AwaitOutcome(s.Send(s.NewKeyed(schema.Cancel, "third")), schema.Cancelled)
+				}
+				s.RunFor(time.Second)
+				s.StopAndSaveDisks(quorum, false)
+				sim.RequireEqual("the base index of the leader's log", leader.ReadStoredLog(sim.OrderGroup).BaseIndex, baseIndex)
+				sim.RequireEqual("the last index of a lagging log", lagging[0].Process.Logs[sim.OrderGroup].LastIndex, baseIndex)
+				sim.RequireEqual("the commit index of a lagging log", lagging[0].GetStatus(sim.OrderGroup).CommitIndex, baseIndex-1)
+				leader.DamageDisk(sim.Intact, sim.Emptied)
+				for _, n := range quorum[1:] {
+					n.DamageDisk(sim.Emptied, sim.Emptied)
+				}
+				s.ClearFaultsAndWaitForRecovery()
+				s.AwaitOutcome(s.Send(s.NewCheckout("second", 1)), schema.Cancelled)
+			})
+		})
+	}
+}
+
+func executeCancellations(s *sim.Scenario, count int) {
+	for range count {
+		s.AwaitOutcome(s.Send(s.NewKeyed(schema.Cancel, fmt.Sprint(len(s.History.Requests)))), schema.Cancelled)
+	}
+}
+
+// Both histories have an entry of the same term at the start of the detached log, but only the abandoned one has committed it.
+func TestDetachedLogOfAnotherHistoryProvesNoCommit(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		disablePeriodicCheckpoints(s)
+		copies := s.CopyCluster()
+		s.RestartNodes(true, s.ListMembers(sim.OrderGroup)...)
+		s.ClearFaultsAndWaitForRecovery()
+		returning := s.ListFollowers(sim.OrderGroup)[0]
+		executeCancellations(s, 8)
+		s.RunFor(time.Second)
+		baseIndex := truncateOrderLog(s, returning)
+		executeCancellations(s, 3)
+		s.RunFor(time.Second)
+		abandoned := s.CopyGroup(sim.OrderGroup)
+
+		s.RestoreGroups(copies...)
+		s.ClearFaultsAndWaitForRecovery()
+		members := s.ListMembers(sim.OrderGroup)
+		holder := members[0]
+		sim.RequireEqual("the term of the second history", s.Groups[sim.OrderGroup].Term, abandoned.History.Term)
+		for s.RunFor(time.Second); holder.GetStatus(sim.OrderGroup).CommitIndex < baseIndex-1; s.RunFor(time.Second) {
+			executeCancellations(s, 1)
+		}
+		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgApp) })
+		s.Send(s.NewKeyed(schema.Cancel, "uncommitted"))
+		s.RunFor(50 * time.Millisecond)
+		s.StopAndSaveDisks(members, false)
+		s.Held, s.Network.Intercept = nil, nil
+		returning.Disk.DiskImage, returning.HasOtherHistory = abandoned.Images[returning], true
+		returning.DamageDisk(sim.Intact, sim.Emptied)
+		holder.StartProcess()
+		returning.StartProcess()
+		sim.RequireEqual("the base index of the detached log", returning.ReadStoredLog(sim.OrderGroup).BaseIndex, baseIndex)
+		sim.RequireEqual("the last index of the other log", holder.Process.Logs[sim.OrderGroup].LastIndex, baseIndex)
+		s.RunFor(5 * time.Second)
+		sim.RequireEqual("the commit index of the other log", holder.GetStatus(sim.OrderGroup).CommitIndex, baseIndex-1)
+	})
+}
+
+// In these seeds, only detached logs have the last committed entries. A change of any message can move it to other seeds.
+func TestMixedDamageOfMajorityRecovers(t *testing.T) {
+	for _, seed := range []uint64{40064002, 40082495} {
+		if err := sim.Run(seed, nil).Err; err != nil {
+			t.Errorf("seed %d failed %v", seed, err)
+		}
+	}
+}
+
+// detachLongestPaymentLog leaves one member with only its log, three empty ones, and a source that has reported its checkpoint.
+func detachLongestPaymentLog(s *sim.Scenario) (holder *sim.Node, emptyMembers []*sim.Node, source *sim.Node) {
+	members := commitAfterLastCheckpoint(s, sim.PaymentGroup)
+	holder, emptyMembers, source = members[0], members[1:4], members[4]
+	s.StopAndSaveDisks(members, true)
+	holder.DamageDisk(sim.Intact, sim.Emptied)
+	for _, n := range emptyMembers {
+		n.DamageDisk(sim.Emptied, sim.Emptied)
+	}
+	s.HealFaults()
+	holdMessagesOfType(s, message.CheckpointRequest)
+	s.RunFor(3 * time.Second)
+	return holder, emptyMembers, source
+}
+
+func repeatPaymentTrustDisk(s *sim.Scenario, duration time.Duration, nodes ...*sim.Node) {
+	for range duration / time.Second {
+		trustPaymentDisks(nodes...)
+		s.RunFor(time.Second)
+	}
+}
+
+func TestTrustDiskGivesUpDetachedLogThatHasStopped(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		holder, emptyMembers, _ := detachLongestPaymentLog(s)
+		s.HasSeveralHistories = true
+		holder.StopProcess(true)
+		repeatPaymentTrustDisk(s, 25*time.Second, emptyMembers...)
+		s.RequireWaitingFor(sim.PaymentGroup, "a checkpoint for")
+		repeatPaymentTrustDisk(s, 20*time.Second, emptyMembers...)
+		sim.RequireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*sim.Node).IsRecovering), false)
+		sim.RequireEqual("whether a leader was elected after trust-disk", s.Groups[sim.PaymentGroup].Term >= 1<<12, true)
+	})
+}
+
+func TestTrustDiskOnHolderGivesUpLogWhoseSourceHasStopped(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		holder, emptyMembers, source := detachLongestPaymentLog(s)
+		s.HasSeveralHistories = true
+		source.StopProcess(true)
+		repeatPaymentTrustDisk(s, 45*time.Second, emptyMembers...)
+		s.RequireWaitingFor(sim.PaymentGroup, "or trust-disk there")
+		repeatPaymentTrustDisk(s, 20*time.Second, append([]*sim.Node{holder}, emptyMembers...)...)
+		sim.RequireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*sim.Node).IsRecovering), false)
+		sim.RequireEqual("whether a leader was elected after trust-disk", s.Groups[sim.PaymentGroup].Term >= 1<<12, true)
+	})
+}
+
+func TestTrustDiskAwaitsCheckpointOfSourceThatRestarts(t *testing.T) {
+	for name, restartsEmptyMembers := range map[string]bool{"a source that has reported": false, "a source that never reported": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunScenario(t, func(s *sim.Scenario) {
+				_, emptyMembers, source := detachLongestPaymentLog(s)
+				repeatPaymentTrustDisk(s, 35*time.Second, emptyMembers...)
+				source.StopProcess(true)
+				if restartsEmptyMembers {
+					s.RunFor(time.Second)
+					s.RestartNodes(false, emptyMembers...)
+				}
+				repeatPaymentTrustDisk(s, 70*time.Second, emptyMembers...)
+				source.StartProcess()
+				repeatPaymentTrustDisk(s, 10*time.Second, emptyMembers...)
+				s.ReleaseMessages()
+				s.RequireSold(checkpointedSaleCount + 1)
+			})
+		})
+	}
+}
+
+// The runbook asks for trust-disk on every waiting member, which includes the holder.
+func TestTrustDiskKeepsLogDuringCheckpointTransfer(t *testing.T) {
+	for name, restartsHolder := range map[string]bool{"during the transfer": false, "before the first request": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunScenario(t, func(s *sim.Scenario) {
+				holder, emptyMembers, _ := detachLongestPaymentLog(s)
+				s.Network.SnapshotDelay = 45 * time.Second
+				s.ReleaseMessages()
+				s.RunFor(3 * time.Second)
+				s.Network.SnapshotDelay = 0
+				if restartsHolder {
+					s.RestartNodes(false, holder)
+				}
+				repeatPaymentTrustDisk(s, 50*time.Second, append([]*sim.Node{holder}, emptyMembers...)...)
+				s.RequireSold(checkpointedSaleCount + 1)
+			})
+		})
+	}
+}
+
+// No member that has reported can write the checkpoint, and the log is not intact.
+func TestTrustDiskAwaitsCorruptLogOfRunningMember(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		holder, emptyMembers, source := detachLongestPaymentLog(s)
+		s.HasSeveralHistories = true
+		s.StopAndSaveDisks([]*sim.Node{holder, source}, false)
+		image := holder.Disk.Clone()
+		for stored := holder.ReadStoredLog(sim.PaymentGroup); stored.HardState.Damage != raftlog.Corrupt || len(stored.Entries) == 0; stored = holder.ReadStoredLog(sim.PaymentGroup) {
+			holder.Disk.DiskImage = image.Clone()
+			holder.Disk.LogFiles.CorruptByte(s.Random)
+		}
+		holder.StartProcess()
+		s.RestartNodes(false, emptyMembers...)
+		repeatPaymentTrustDisk(s, 45*time.Second, emptyMembers...)
+		s.RequireWaitingFor(sim.PaymentGroup, "or trust-disk there")
+	})
+}
+
+// Each reply arrives after the holder has turned to the next member.
+func TestTrustDiskKeepsLogDuringTransferWithLateReplies(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		holder, emptyMembers, _ := detachLongestPaymentLog(s)
+		s.Network.SnapshotDelay = 45 * time.Second
+		s.ReleaseMessages()
+		s.Network.Intercept = func(m message.Message) bool {
+			if !sim.HasType(m, message.CheckpointReply) {
+				return false
+			}
+			s.Schedule(800*time.Millisecond, s.NewPacket(m).Execute)
+			return true
+		}
+		s.RunFor(5 * time.Second)
+		s.Network.SnapshotDelay = 0
+		repeatPaymentTrustDisk(s, 50*time.Second, append([]*sim.Node{holder}, emptyMembers...)...)
+		s.ReleaseMessages()
+		s.RequireSold(checkpointedSaleCount + 1)
+	})
+}
+
+func TestTrustedTermWithoutEntriesAllowsCheckpoint(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		members := commitAfterLastCheckpoint(s, sim.PaymentGroup)
+		holder := members[0]
+		s.StopAndSaveDisks(members, true)
+		for _, n := range members[1:4] {
+			n.DamageDisk(sim.Emptied, sim.Emptied)
+		}
+		s.HealFaults()
+		s.RunFor(3 * time.Second)
+		trustPaymentDisks(holder)
+		s.RunFor(3 * time.Second)
+		holder.StopProcess(true)
+		holder.DamageDisk(sim.Intact, sim.Emptied)
+		holder.StartProcess()
+		s.RunFor(5 * time.Second)
+		repeatPaymentTrustDisk(s, 10*time.Second, members...)
+		s.RequireSold(checkpointedSaleCount + 1)
+	})
+}
