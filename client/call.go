@@ -30,8 +30,6 @@ type request struct {
 	// group has the row. It is nil for a request that any node serves equally well.
 	group  *replicaGroup
 	isBulk bool
-	// isSentOnce marks a write that is not idempotent.
-	isSentOnce bool
 }
 
 // call is a request with its attempts. Every request of the API, single or in a batch, goes through one loop:
@@ -44,7 +42,7 @@ type call struct {
 	receiver interface {
 		receive(response httpclient.Response, err error)
 	}
-	isBulk, isSentOnce, isBatchItem bool
+	isBulk, isBatchItem bool
 	// isExplicitBatch marks an item of CheckoutBatch, which can send more than the link carries in one timeout.
 	isExplicitBatch bool
 
@@ -65,7 +63,7 @@ type call struct {
 // initialize prepares a new or finished call.
 func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 	*c = call{
-		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk, isSentOnce: r.isSentOnce,
+		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk,
 		deadline: httpclient.Now() + client.config.RetryTimeout, lastBody: c.lastBody[:0],
 	}
 	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
@@ -113,7 +111,7 @@ func (c *call) HandleStall(isSilent bool) error {
 	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-c.exchange.StartedAt >= electionTimeout)
 	isSuspect := isSilent || isDeposed || c.node.getHealth() != healthy || c.isForwarderStalled()
 	switch {
-	case !isSuspect, c.isSentOnce, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
+	case !isSuspect, c.attemptCount >= maxFailoverCount, httpclient.Now() > c.deadline:
 		return nil
 	case !isDeposed && c.group.selectFollower(c.node) == nil && selectNode(c.client.endpoints, c.node, healthy) == nil:
 		return nil
@@ -159,7 +157,7 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 	}
 	c.group.refreshes.request()
 	now := httpclient.Now()
-	if now > c.deadline || c.isSentOnce && c.mayHaveExecuted {
+	if now > c.deadline {
 		c.fail(nil)
 		return
 	}
@@ -184,7 +182,7 @@ func (c *call) retryAtEndpoint(response httpclient.Response) {
 	}
 	c.node.trackName() // The next cluster may have the same names.
 	c.recordFailure(response, nil)
-	if c.isSentOnce || httpclient.Now() > c.deadline {
+	if httpclient.Now() > c.deadline {
 		c.fail(nil)
 		return
 	}

@@ -40,6 +40,8 @@ const (
 	Misdirected Code = "misdirected"
 	// PreconditionFailed means that the SKU no longer has the ETag in SKUPatch.IfMatch.
 	PreconditionFailed Code = "precondition_failed"
+	// PreconditionRequired means that SKUPatch.IfMatch is "*", or that a proxy has removed the ETag or If-Match header.
+	PreconditionRequired Code = "precondition_required"
 	// CursorInvalidated means that the history behind an event cursor was rolled back. Read the feed again from its start.
 	CursorInvalidated Code = "cursor_invalidated"
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -21,20 +22,31 @@ type SKUPatch struct {
 	IfMatch string
 }
 
-// PatchSKU changes a SKU's attributes. Every request is conditional on the SKU's ETag, which PatchSKU reads first unless
-// patch.IfMatch is set. After ErrOutcomeUnknown the patch can still apply, but never after a later patch has.
-func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
+// SKUAttributes is a SKU without its stock, which can depend on transactions in doubt.
+type SKUAttributes struct {
+	SKU           string `json:"sku"`
+	Price         int64  `json:"price"`
+	PurchaseLimit *int64 `json:"purchase_limit"`
+	OnSale        bool   `json:"on_sale"`
+	ETag          string `json:"-"`
+}
+
+// PatchSKU changes a SKU's attributes, and waits for no transaction in doubt. Every request is conditional on the SKU's ETag.
+// Unless patch.IfMatch is set, PatchSKU reads it first, and starts again if another patch intervenes.
+// After ErrOutcomeUnknown the patch can still apply, but never after a later patch has.
+func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKUAttributes, error) {
 	if patch.IfMatch != "" {
 		return c.sendPatch(ctx, sku, patch)
 	}
 	for deadline := time.Now().Add(c.config.RetryTimeout); ; {
-		current, err := c.readETag(ctx, sku)
+		current, err := c.GetAvailability(ctx, sku)
 		if _, isRefusal := errors.AsType[*APIError](err); isRefusal {
 			return nil, err
 		} else if err != nil {
 			return nil, wrapFailure(http.MethodPatch, err)
 		}
-		patch.IfMatch = current.ETag
+		// A compressing proxy marks the ETag as weak, although it still names the version.
+		patch.IfMatch = strings.TrimPrefix(current.ETag, "W/")
 		patched, err := c.sendPatch(ctx, sku, patch)
 		if !errors.Is(err, PreconditionFailed) || time.Now().After(deadline) {
 			return patched, err
@@ -42,28 +54,17 @@ func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU
 	}
 }
 
-// readETag returns a SKU with at least its ETag. It prefers the availability, which waits for no transaction in doubt.
-func (c *Client) readETag(ctx context.Context, sku string) (*SKU, error) {
-	r := newGetRequest(c.findGroup(inventoryKind, hashName(sku)), buildPath("skus", sku, "availability"))
-	current, err := fetch[SKU](ctx, c, r, validateName("sku", sku))
-	if err == nil && current.ETag == "" { // The node has an earlier release.
-		return c.GetSKU(ctx, sku)
-	}
-	return current, err
-}
-
-func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
+func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SKUAttributes, error) {
 	if !isPrintableASCII(patch.IfMatch) {
 		return nil, newInvalidRequestError("IfMatch %.200q must be printable ASCII", patch.IfMatch)
 	}
 	body, err := patch.encode()
 	r := &request{
-		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch},
+		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch, PrefersMinimal: true},
 		group:   c.findGroup(inventoryKind, hashName(sku)), isBulk: true,
-		isSentOnce: patch.IfMatch == "" || patch.IfMatch == "*", // The first release has no ETag.
 	}
 	// A 412 after an unanswered attempt stays unknown. Reading the SKU cannot tell whose patch set its values.
-	return fetch[SKU](ctx, c, r, validateName("sku", sku), err)
+	return fetch[SKUAttributes](ctx, c, r, validateName("sku", sku), err)
 }
 
 func (p *SKUPatch) encode() ([]byte, error) {

@@ -76,28 +76,6 @@ func TestPatchAppliesAtMostOnce(t *testing.T) {
 	}
 }
 
-func TestPatchIsNotResentWithoutETag(t *testing.T) {
-	for _, ifMatch := range []string{"", "*"} {
-		requirePatchIsSentOnce(t, ifMatch)
-	}
-}
-
-func requirePatchIsSentOnce(t *testing.T, ifMatch string) {
-	t.Helper()
-	patches := make(chan struct{}, 1000)
-	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPatch {
-			patches <- struct{}{}
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		_, _ = fmt.Fprint(w, "{}")
-	})
-	_, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{Price: new(int64(1)), IfMatch: ifMatch})
-	if !errors.Is(err, client.ErrOutcomeUnknown) || len(patches) != 1 {
-		t.Fatalf("got %v after %d requests, expected an unknown outcome after 1", err, len(patches))
-	}
-}
-
 func TestPatchIsNotConfirmedByAnotherWritersEqualValues(t *testing.T) {
 	var patchCount atomic.Int64
 	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
@@ -120,7 +98,7 @@ func TestPatchIsNotConfirmedByAnotherWritersEqualValues(t *testing.T) {
 func TestPatchDoesNotWaitForTransactionsInDoubt(t *testing.T) {
 	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		isAvailability := strings.HasSuffix(r.URL.Path, "/availability")
-		if !isAvailability && r.Header.Get("If-Match") != `"1"` {
+		if !isAvailability && (r.Header.Get("If-Match") != `"1"` || r.Header.Get("Prefer") != "return=minimal") {
 			http.Error(w, formatProblem("unavailable"), http.StatusServiceUnavailable)
 			return
 		}
@@ -132,15 +110,13 @@ func TestPatchDoesNotWaitForTransactionsInDoubt(t *testing.T) {
 	}
 }
 
-// The second release has no ETag in a SKU's availability.
-func TestPatchReadsSKUIfAvailabilityHasNoETag(t *testing.T) {
+func TestPatchSucceedsThroughProxyThatWeakensETags(t *testing.T) {
 	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPatch && r.Header.Get("If-Match") != `"1"` {
-			t.Errorf("If-Match is %q, expected the SKU's ETag", r.Header.Get("If-Match"))
+			http.Error(w, formatProblem("precondition_failed"), http.StatusPreconditionFailed)
+			return
 		}
-		if !strings.HasSuffix(r.URL.Path, "/availability") {
-			w.Header().Set("ETag", `"1"`)
-		}
+		w.Header().Set("ETag", `W/"1"`)
 		_, _ = fmt.Fprint(w, "{}")
 	})
 	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{OnSale: new(false)}); err != nil {

@@ -115,7 +115,7 @@ type SKU struct {
 	// both modulo 2^53. Only lists set them.
 	Supplied   int64 `json:"supplied,omitzero"`
 	WrittenOff int64 `json:"written_off,omitzero"`
-	// ETag changes with every patch. Only GetSKU and PatchSKU set it.
+	// ETag changes with every patch. Only GetSKU sets it.
 	ETag string `json:"-"`
 }
 
@@ -142,6 +142,8 @@ type Availability struct {
 	OnSale   bool   `json:"on_sale"`
 	MinStock int64  `json:"min_stock"`
 	MaxStock int64  `json:"max_stock"`
+	// ETag is that of the SKU.
+	ETag string `json:"-"`
 }
 
 // The values of Event.Type.

@@ -5,6 +5,7 @@ info:
   description: >-
     Every node serves the whole API. Money is an integer in minor units. Requests with unknown or duplicate fields are
     refused; responses may gain fields. After 429, 5xx or a timeout, retry with the same idempotency key.
+    A write gets 400 if it has a Content-Encoding, or a precondition header other than the If-Match of a PATCH.
     api.md describes the conventions.
 tags:
   - {name: storefront, description: Needs the storefront token or the admin token.}
@@ -124,12 +125,31 @@ paths:
       operationId: patchSKU
       tags: [admin]
       summary: Change a SKU's price, purchase limit or sale status
+      description: >-
+        Read the SKU or its availability, and send that ETag. After 412, read it again. After 503 or a timeout the patch may
+        have applied, and can still apply until another one does. A retry with the same If-Match never applies it twice.
       parameters:
-        - {name: If-Match, in: header, description: "The patch applies only if the SKU still has one of these ETags.", schema: {type: string}}
+        - name: If-Match
+          in: header
+          required: true
+          description: The patch applies only if the SKU still has one of these ETags. A weak ETag never matches, and * is refused.
+          schema: {type: string}
+        - name: Prefer
+          in: header
+          description: With return=minimal the response omits the stock, and therefore waits for no transaction in doubt.
+          schema: {type: string, examples: [return=minimal]}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SKUPatch"}}}}
       responses:
-        "412": {$ref: "#/components/responses/Error"}
-        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/SKU"}}}}
+        "200":
+          description: The SKU, or its attributes if the request prefers return=minimal
+          headers: {ETag: {$ref: "#/components/headers/ETag"}, Preference-Applied: {schema: {const: return=minimal}}}
+          content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/SKU"}, {$ref: "#/components/schemas/SKUAttributes"}]}}}
+        "412":
+          description: precondition_failed; this request has changed nothing
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "428":
+          description: precondition_required; If-Match is missing or *
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
   /v1/skus/{sku}/availability:
@@ -432,7 +452,7 @@ components:
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
 
   headers:
-    ETag: {description: "The version of the price, purchase limit and sale status. It does not cover the stock.", schema: {type: string}}
+    ETag: {description: "The version of the price, purchase limit and sale status. Every PATCH changes it, and it never repeats. It does not cover the stock.", schema: {type: string}}
     Replayed: {description: Present if an earlier request stored this outcome, schema: {const: "true"}}
     RetryAfter: {description: Seconds; present with 429 and 503, schema: {type: integer}}
 
@@ -600,6 +620,14 @@ components:
         stock: {$ref: "#/components/schemas/Amount"}
         purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
         on_sale: {type: boolean}
+    SKUAttributes:
+      type: object
+      required: [sku, price, purchase_limit, on_sale]
+      properties:
+        sku: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Amount"}
+        purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
+        on_sale: {type: boolean}
     SKUPatch:
       type: object
       additionalProperties: false
@@ -689,7 +717,7 @@ components:
               price: {$ref: "#/components/schemas/Amount"}
               stock: {$ref: "#/components/schemas/Amount"}
               purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
-              on_sale: {type: boolean, default: true}
+              on_sale: {type: boolean, description: True if omitted}
     NewAccounts:
       type: object
       additionalProperties: false
@@ -861,7 +889,8 @@ components:
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
         cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
         cursor_invalidated, writes_stopped, overloaded,
-        unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected, internal_error]
+        unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected,
+        precondition_required, internal_error]
     Problem:
       type: object
       description: RFC 9457

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ import (
 )
 
 // sendAPIRequest returns the response, whose body is closed, and its content. An empty key sends no Idempotency-Key.
-func sendAPIRequest(t *testing.T, method, requestURL, token, key, body string) (http.Response, string) {
+func sendAPIRequest(t *testing.T, method, requestURL, token, key, body string, headers ...string) (http.Response, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, requestURL, strings.NewReader(body))
 	if err != nil {
@@ -29,6 +30,9 @@ func sendAPIRequest(t *testing.T, method, requestURL, token, key, body string) (
 	request.Header.Set("Authorization", "Bearer "+token)
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
+	}
+	for header := range slices.Chunk(headers, 2) {
+		request.Header.Set(header[0], header[1])
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -93,7 +97,7 @@ func (c *openAPIChecker) validateContent(pointer, mediaType, body string) any {
 }
 
 // check sends "METHOD TEMPLATE" with the least privileged token that the file allows, and returns the JSON response.
-func (c *openAPIChecker) check(expectedStatus int, target, key, body string) map[string]any {
+func (c *openAPIChecker) check(expectedStatus int, target, key, body string, headers ...string) map[string]any {
 	c.t.Helper()
 	method, path, _ := strings.Cut(target, " ")
 	template, _, _ := strings.Cut(path, "?")
@@ -114,7 +118,7 @@ func (c *openAPIChecker) check(expectedStatus int, target, key, body string) map
 	var response http.Response
 	var content string
 	clustertest.WaitUntil(c.t, target+" has an outcome", func() error {
-		response, content = sendAPIRequest(c.t, method, c.cluster.ListAPIURLs()[0]+path, token, key, body)
+		response, content = sendAPIRequest(c.t, method, c.cluster.ListAPIURLs()[0]+path, token, key, body, headers...)
 		if response.Header.Get("Retry-After") != "" {
 			return errors.New(content)
 		}
@@ -173,7 +177,12 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	c.check(409, "POST /v1/skus/{sku}/adjustments", "a2", `{"delta":-30}`)
 	c.check(201, "POST /v1/orders/{order_id}/refunds", "refund", `{"restock":true}`)
 	c.check(409, "POST /v1/orders/{order_id}/refunds", "second refund", `{"restock":false}`)
-	c.check(200, "PATCH /v1/skus/{sku}", "", `{"price":120,"purchase_limit":null,"on_sale":false}`)
+	c.check(428, "PATCH /v1/skus/{sku}", "", `{"price":120}`)
+	c.check(412, "PATCH /v1/skus/{sku}", "", `{"price":120}`, "If-Match", `"stale"`)
+	for _, preference := range []string{"return=minimal", "return=representation"} {
+		etag := sendSKURequest(t.Context(), c.cluster, 0, "GET /v1/skus/TENT%202P", "", "").etag
+		c.check(200, "PATCH /v1/skus/{sku}", "", `{"price":120,"purchase_limit":null,"on_sale":false}`, "If-Match", etag, "Prefer", preference)
+	}
 	for _, c.parameters["{key}"] = range []string{"deposit", "withdrawal", "refund"} {
 		c.check(422, "POST "+customer+"/checkouts/{key}/cancel", "", "")
 		c.check(200, "GET "+customer+"/keys/{key}", "", "")

@@ -1,18 +1,20 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
@@ -41,12 +43,18 @@ func sendSKURequest(ctx context.Context, c *clustertest.Cluster, nodeIndex int, 
 	return skuResponse{response.StatusCode, response.Header.Get("ETag"), string(content)}
 }
 
-// requireCatalogWrite repeats an unconditional creation or patch after the 503 of a leader change.
+// requireCatalogWrite repeats a creation, or a patch of the current version, after the 503 of a leader change.
 func requireCatalogWrite(t *testing.T, c *clustertest.Cluster, target, body string) {
 	t.Helper()
 	clustertest.WaitUntil(t, target+" has an outcome", func() error {
-		response := sendSKURequest(t.Context(), c, 0, target, "", body)
-		if response.statusCode == http.StatusServiceUnavailable {
+		var current skuResponse
+		if path, isPatch := strings.CutPrefix(target, "PATCH "); isPatch {
+			if current = sendSKURequest(t.Context(), c, 0, "GET "+path+"/availability", "", ""); current.etag == "" {
+				return errors.New(current.body)
+			}
+		}
+		response := sendSKURequest(t.Context(), c, 0, target, current.etag, body)
+		if response.statusCode == http.StatusServiceUnavailable || response.statusCode == http.StatusPreconditionFailed {
 			return errors.New(response.body)
 		}
 		if response.statusCode != http.StatusOK {
@@ -83,102 +91,119 @@ func checkPatchConditions(t *testing.T, c *clustertest.Cluster) (last skuRespons
 	require(http.StatusPreconditionFailed, patchTent, "W/"+second, `{"price":1}`)
 	require(http.StatusBadRequest, patchTent, strings.Trim(second, `"`), `{"price":1}`)
 	require(http.StatusNotFound, "PATCH /v1/skus/absent", second, `{"price":1}`)
+	require(http.StatusPreconditionRequired, patchTent, "", `{"price":1}`)
+	require(http.StatusPreconditionRequired, patchTent, "*", `{"price":1}`)
 	require(http.StatusOK, patchTent, second, `{"price":12900}`)
-	require(http.StatusOK, patchTent, "*", `{"price":12900}`)
 	return last
 }
 
-func TestPatchHonorsIfMatchAndIsDroppedWhenAbandoned(t *testing.T) {
+func TestPatchHonorsIfMatch(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
-	var expected skuResponse
+	c := clustertest.Start(t, clustertest.Options{})
 	clustertest.WaitUntil(t, "no leader change interrupts the writes", func() error {
 		term := getInventoryTerm(t, c)
-		expected = checkPatchConditions(t, c)
-		if expected.statusCode == http.StatusOK {
+		last := checkPatchConditions(t, c)
+		if last.statusCode == http.StatusOK {
 			return nil
 		}
 		clustertest.WaitUntil(t, "an election explains the 503", func() error {
 			if getInventoryTerm(t, c) <= term {
-				return fmt.Errorf("the term is still %d after the response %+v", term, expected)
+				return fmt.Errorf("the term is still %d after the response %+v", term, last)
 			}
 			return nil
 		})
 		c.RequireReady()
-		return errors.New(expected.body)
+		return errors.New(last.body)
 	})
+}
 
+// The connection stays open, as that of a proxy does whose client has left unnoticed.
+func TestDelayedPatchDoesNotOverwriteLaterOne(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
+	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":100,"stock":5}]}`)
 	gatewayIndex := len(c.ListNodes()) - 1
-	gatewayName := c.ListNodes()[gatewayIndex]
-	for _, test := range []struct {
-		clientTimeout, pause time.Duration
-		expectedStatusCode   int
-	}{
-		{100 * time.Millisecond, 2 * time.Second, 0},
-		{time.Minute, gateway.DefaultTimeout + 2*time.Second, http.StatusServiceUnavailable},
-	} {
-		c.RequireNoError(c.Pause(gatewayName))
-		resumed := make(chan error)
-		time.AfterFunc(test.pause, func() { resumed <- c.Resume(gatewayName) })
-		ctx, cancel := context.WithTimeout(t.Context(), test.clientTimeout)
-		abandoned := sendSKURequest(ctx, c, gatewayIndex, patchTent, "", `{"price":1}`)
-		cancel()
-		c.RequireNoError(<-resumed)
-		// A patch takes two round trips, and so do two reads at the same gateway.
-		for range 2 {
-			clustertest.WaitUntil(t, "the resumed gateway serves a read", func() error {
-				if read := sendSKURequest(t.Context(), c, gatewayIndex, readTent, "", ""); read.statusCode != http.StatusOK {
-					return fmt.Errorf("the read returned %+v, expected the status 200", read)
-				}
-				return nil
-			})
+	gatewayName, etag := c.ListNodes()[gatewayIndex], sendSKURequest(t.Context(), c, 0, readTent, "", "").etag
+	c.RequireNoError(c.Pause(gatewayName))
+	delayed := make(chan skuResponse)
+	for _, ifMatch := range []string{etag, "*", ""} {
+		go func() { delayed <- sendSKURequest(t.Context(), c, gatewayIndex, patchTent, ifMatch, `{"price":1}`) }()
+	}
+	requireCatalogWrite(t, c, patchTent, `{"price":2}`)
+	c.RequireNoError(c.Resume(gatewayName))
+	for range 3 {
+		response := <-delayed
+		if !slices.Contains([]int{http.StatusPreconditionFailed, http.StatusPreconditionRequired, http.StatusServiceUnavailable}, response.statusCode) {
+			t.Errorf("a delayed patch returned %+v, expected the status 412, 428 or 503", response)
 		}
-		if actual := sendSKURequest(t.Context(), c, 0, readTent, "", ""); actual != expected || abandoned.statusCode != test.expectedStatusCode {
-			t.Errorf("with %+v the patch returned %+v and the SKU is %+v, expected %+v", test, abandoned, actual, expected)
+	}
+	if sku, err := openGoClient(t, getAdminConfig(c)).GetSKU(t.Context(), "tent"); err != nil || sku.Price != 2 {
+		t.Errorf("got the SKU %+v and the error %v, expected the later patch's price 2", sku, err)
+	}
+}
+
+func TestHalfClosedPatchApplies(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":100,"stock":5}]}`)
+	for price := range 10 {
+		etag := sendSKURequest(t.Context(), c, 0, readTent, "", "").etag
+		conn, err := net.Dial("tcp", strings.TrimPrefix(c.ListAPIURLs()[price], "http://"))
+		c.RequireNoError(err)
+		t.Cleanup(func() { _ = conn.Close() })
+		term := getInventoryTerm(t, c)
+		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: 11\r\n\r\n{\"price\":%d}",
+			patchTent, c.Tokens.Admin[0], etag, price)
+		c.RequireNoError(errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		c.RequireNoError(err)
+		c.RequireNoError(response.Body.Close())
+		if response.StatusCode != http.StatusOK && getInventoryTerm(t, c) == term {
+			t.Errorf("the patch at node %d returned %d without a leader change, expected 200", price, response.StatusCode)
 		}
 	}
 }
 
-// delayedConn makes a client distant.
-type delayedConn struct{ net.Conn }
-
-func (c delayedConn) Write(data []byte) (int, error) {
-	time.Sleep(300 * time.Millisecond)
-	return c.Conn.Write(data)
-}
-
-func TestDistantPatchSucceedsBesideFrequentPatches(t *testing.T) {
+func TestConcurrentPatchesOfOneSKUAllApply(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
-	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
-	ctx, cancel := context.WithCancel(t.Context())
-	var repricers sync.WaitGroup
-	defer repricers.Wait()
-	defer cancel()
-	for nodeIndex := range 2 {
-		repricers.Go(func() {
-			for ctx.Err() == nil {
-				sendSKURequest(t.Context(), c, nodeIndex, patchTent, "", `{"price":2}`)
+	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":100,"stock":5}]}`)
+	config := getAdminConfig(c)
+	config.RetryTimeout = 2 * time.Minute
+	store, term := openGoClient(t, config), getInventoryTerm(t, c)
+	var writers sync.WaitGroup
+	var etags sync.Map
+	for price := range int64(250) {
+		writers.Go(func() {
+			patched, err := store.PatchSKU(t.Context(), "tent", client.SKUPatch{Price: &price})
+			if errors.Is(err, client.ErrOutcomeUnknown) && getInventoryTerm(t, c) > term {
+				return
+			}
+			if err != nil || patched.Price != price {
+				t.Errorf("the patch to the price %d returned %+v and %v", price, patched, err)
+			} else if _, isRepeated := etags.LoadOrStore(patched.ETag, true); isRepeated {
+				t.Errorf("two patches returned the ETag %s", patched.ETag)
 			}
 		})
 	}
-	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		return delayedConn{conn}, err
-	}}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	defer transport.CloseIdleConnections()
-	const attemptCount = 5 // An election on a busy machine also gives 503.
-	for range attemptCount {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPatch, c.ListAPIURLs()[2]+"/v1/skus/tent", strings.NewReader(`{"on_sale":false}`))
-		c.RequireNoError(err)
-		request.Header.Set("Authorization", "Bearer "+c.Tokens.Admin[0])
-		response, err := transport.RoundTrip(request)
-		c.RequireNoError(err)
-		c.RequireNoError(response.Body.Close())
-		if response.StatusCode == http.StatusOK {
-			return
-		}
+	writers.Wait()
+}
+
+func TestGoClientStopsSaleWhileCheckoutIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
+	store := openGoClient(t, getAdminConfig(c))
+	c.RequireNoError(c.HoldDelivery(t.Context()))
+	_, err := store.Checkout(t.Context(), client.CheckoutRequest{
+		CustomerID: "ann", IdempotencyKey: "cart-1", Lines: []client.Line{{SKU: "tent", Quantity: 1, UnitPrice: 1}}, Payment: client.Payment{Authorization: "a", Amount: 1},
+	})
+	c.RequireNoError(err)
+	patched, err := patchTentUntilAnswered(t, c, store, client.SKUPatch{OnSale: new(false)})
+	c.RequireNoError(err)
+	availability, err := store.GetAvailability(t.Context(), "tent")
+	c.RequireNoError(err)
+	if patched.OnSale || availability.OnSale || availability.ETag != patched.ETag || availability.MinStock == availability.MaxStock {
+		t.Errorf("the patch returned %+v and the availability is %+v, expected one version that is off sale, and a unit in doubt", patched, availability)
 	}
-	t.Fatalf("none of %d patches got 200", attemptCount)
 }

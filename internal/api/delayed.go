@@ -13,8 +13,12 @@ import (
 // A write that has waited in a socket precedes the news of its client's departure, which may also be lost. If it started
 // at once, it could store a decline whose cause arose after that departure.
 
-// maxUnprobedAge exceeds the error of an arrivalLog and the backlog of a busy connection.
-const maxUnprobedAge = 500 * time.Millisecond
+const (
+	// maxUnprobedAge exceeds the error of an arrivalLog and the backlog of a busy connection.
+	maxUnprobedAge = 500 * time.Millisecond
+	// acknowledgmentPollInterval is needed because a TCP acknowledgment causes no event.
+	acknowledgmentPollInterval = time.Millisecond
+)
 
 // delayedWrite has a complete body, and starts once its client has proved to wait.
 type delayedWrite struct {

@@ -12,7 +12,7 @@ import (
 )
 
 // sendDuringPause returns once the Loops have had time to read the input.
-func (f *patchFixture) sendDuringPause(sendInput func()) {
+func (f *divertedFixture) sendDuringPause(sendInput func()) {
 	f.backend.setResponder(respondWithCommit)
 	resumeLoops := f.pauseLoops()
 	sendInput()
@@ -21,7 +21,7 @@ func (f *patchFixture) sendDuringPause(sendInput func()) {
 	time.Sleep(200 * time.Millisecond)
 }
 
-func (f *patchFixture) requireNoSubmission() {
+func (f *divertedFixture) requireNoSubmission() {
 	f.t.Helper()
 	if count := len(f.submissions); count > 0 {
 		for range count {
@@ -35,7 +35,7 @@ func TestDelayedHTTP1WriteStartsOnlyForWaitingClient(t *testing.T) {
 	bodies := map[string]string{checkoutTarget: testCart, "POST /v1/checkouts/batch": formatBatch("c"), "POST /v1/customers/c/withdrawals": `{"amount":1}`}
 	for target, body := range bodies {
 		t.Run("closed "+target, func(t *testing.T) {
-			f := newPatchFixture(t)
+			f := newDivertedFixture(t)
 			conn := f.dial()
 			f.sendDuringPause(func() {
 				f.sendHTTP1Request(conn, target, body)
@@ -45,7 +45,7 @@ func TestDelayedHTTP1WriteStartsOnlyForWaitingClient(t *testing.T) {
 			f.requireNoSubmission()
 		})
 		t.Run("half-closed "+target, func(t *testing.T) {
-			f := newPatchFixture(t)
+			f := newDivertedFixture(t)
 			conn := f.dial()
 			f.sendDuringPause(func() {
 				f.sendHTTP1Request(conn, target, body)
@@ -65,7 +65,7 @@ func TestDelayedHTTP1WriteStartsOnlyForWaitingClient(t *testing.T) {
 
 func TestDelayedHTTP2WritesStartAfterOnePingUnlessReset(t *testing.T) {
 	const requestCount = 20
-	f := newPatchFixture(t)
+	f := newDivertedFixture(t)
 	conn := f.dial()
 	requireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	var framer *http2.Framer
@@ -84,7 +84,7 @@ func TestDelayedHTTP2WritesStartAfterOnePingUnlessReset(t *testing.T) {
 // A slow link would delay the answer to a PING by all the uploads behind this one.
 func TestUploadIsProbedOnlyAfterStall(t *testing.T) {
 	const interval = 10 * time.Millisecond
-	f := newPatchFixture(t)
+	f := newDivertedFixture(t)
 	f.backend.setResponder(respondWithCommit)
 	// isProbed uploads for 2*maxUnprobedAge, with gap in the middle. A busy machine can add a stall.
 	isProbed := func(gap time.Duration) bool {

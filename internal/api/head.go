@@ -37,12 +37,31 @@ func (e *exchange) acceptHead(head *protocol.Head) bool {
 		e.worker.metrics.ArrivalCount++
 	}
 	e.keyHeader, e.keyHeaderCount = e.copyText(head.IdempotencyKey.Value), int32(head.IdempotencyKey.Count)
-	e.resends503 = head.Resends503
-	if head.IfMatch.Count > 0 {
-		e.ifMatch = e.copyText(head.IfMatch.Value)
+	e.resends503, e.prefersMinimal = head.Resends503, head.PrefersMinimal
+	if e.route.method != http.MethodGet && !e.acceptWriteFields(head) {
+		return false
 	}
 	e.setHeldBytes(len(e.text) + len(head.Query))
 	return e.acceptLength(head.ContentLength) && e.bindQuery(head.Query) && e.bindParameters(segments) && !e.shedIfOverloaded(e.worker.unstartedWork)
+}
+
+// acceptWriteFields refuses the header fields on which a client may rely, and that the write would ignore.
+func (e *exchange) acceptWriteFields(head *protocol.Head) bool {
+	switch {
+	case head.ContentEncoding != nil && head.ContentLength != 0:
+		e.addField("Accept-Encoding", "identity")
+		e.failInvalid("Content-Encoding " + decode.Quote(head.ContentEncoding) + " is not supported; send the body uncompressed")
+	case head.OtherPrecondition != protocol.OtherField:
+		e.failInvalid("header " + head.OtherPrecondition.GetPreconditionName() + " is not supported; the only precondition is If-Match on PATCH /v1/skus/{sku}")
+	case head.IfMatch.Count == 0:
+		return true
+	case e.route.method != http.MethodPatch:
+		e.failInvalid("header If-Match is supported only on PATCH /v1/skus/{sku}, got " + decode.Quote(head.IfMatch.Value) + " on " + e.route.method + " " + e.route.path)
+	default:
+		e.ifMatch = e.copyText(head.IfMatch.Value)
+		return true
+	}
+	return false
 }
 
 func (e *exchange) authorize(header protocol.FieldValue) bool {

@@ -1,25 +1,57 @@
 package api
 
 import (
-	"slices"
-	"time"
+	"bytes"
+	"fmt"
+	"regexp"
+	"strconv"
 
 	"heathmoor.example/checkoutdb/internal/api/decode"
-	"heathmoor.example/checkoutdb/internal/api/protocol"
 	"heathmoor.example/checkoutdb/internal/api/render"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 )
 
-// acknowledgmentPollInterval is needed because a TCP acknowledgment causes no event.
-const acknowledgmentPollInterval = time.Millisecond
+// A PATCH names the version that it replaces. However long it is delayed or often it is repeated, it therefore applies at
+// most once, and never over a later PATCH.
 
-// pendingPatch is a PATCH, which has no key to order it against others. It may write only over a version that was read
-// while its client still waited. A patch that follows the client's departure then makes that write's condition fail.
-type pendingPatch struct {
-	*pendingRequest
-	expiresAt time.Time
+// entityTagPattern matches the first element of a list of entity tags (RFC 9110 8.8.3), with the separators after it.
+var entityTagPattern = regexp.MustCompile(`^((W/)?"([^"\x00-\x20\x7f]*)")[ \t]*(?:,[ \t,]*|$)`)
+
+func formatETag(version schema.Version) string { return fmt.Sprintf(`"%016x"`, uint64(version)) }
+
+// ifMatch is a parsed If-Match header. It has no versions if the header is absent or "*".
+type ifMatch struct {
+	// versions has schema.NoVersion for a tag that is weak, or that formatETag cannot have produced.
+	versions []schema.Version
+	// unusableTagDetail describes the last such tag, because reading the SKU again may not help its client.
+	unusableTagDetail string
+}
+
+func parseIfMatch(header []byte) (parsed ifMatch, err error) {
+	rest := bytes.Trim(header, " \t,")
+	if header == nil || string(rest) == "*" {
+		return parsed, nil
+	}
+	for len(rest) > 0 || len(parsed.versions) == 0 {
+		match := entityTagPattern.FindSubmatch(rest)
+		if match == nil {
+			return parsed, fmt.Errorf("header If-Match must be a list of ETags with their double quotes, got %s", decode.Quote(header))
+		}
+		tag, isWeak := match[1], len(match[2]) > 0
+		number, err := strconv.ParseUint(string(match[3]), 16, 64)
+		version := schema.Version(number)
+		switch {
+		case isWeak:
+			version = schema.NoVersion
+			parsed.unusableTagDetail = "If-Match has the weak ETag " + decode.Quote(tag) + ", which never matches; a compressing proxy may have added W/, so remove that prefix"
+		case err != nil || formatETag(version) != string(tag):
+			version = schema.NoVersion
+			parsed.unusableTagDetail = "If-Match has " + decode.Quote(tag) + ", which is not an ETag of this API; send the ETag header of a SKU read unchanged"
+		}
+		parsed.versions, rest = append(parsed.versions, version), rest[len(match[0]):]
+	}
+	return parsed, nil
 }
 
 // startPatch is exempt from shedding, so that an operator can take a SKU off sale during the overload that it causes.
@@ -28,62 +60,29 @@ func (e *exchange) startPatch() {
 	if !e.decodeBody((*decode.Decoder).DecodePatch) {
 		return
 	}
-	versions, err := parseIfMatch(e.ifMatch)
-	if err != nil {
+	switch condition, err := parseIfMatch(e.ifMatch); {
+	case err != nil:
 		e.failInvalid(err.Error())
-		return
+	case len(condition.versions) == 0:
+		e.fail(render.PreconditionRequired, "")
+	default:
+		e.request.Patch.ExpectedVersions, e.request.Patch.OmitsStock = condition.versions, e.prefersMinimal
+		e.addSlotCall(schema.PatchSKU, layout.Inventory)
 	}
-	// The request may have waited in the socket of a paused process, or behind pipelined requests.
-	c := e.connection
-	patch := pendingPatch{e.pendingRequest, c.arrivals.getEarliest(c.session.GetState().QueuedBytes).Add(e.Timeout)}
-	if _, isAbandoned := patch.inspectSocket(); isAbandoned {
-		e.fail(render.Outcome(schema.Unavailable), "the patch was dropped, because its connection closed or its deadline passed before it started")
-		return
+}
+
+func (e *exchange) finishPatch() {
+	switch code := e.Calls[0].Response.Code; {
+	case code == schema.PreconditionFailed:
+		condition, _ := parseIfMatch(e.ifMatch) // startPatch has checked it.
+		e.fail(render.Outcome(code), condition.unusableTagDetail)
+	case render.ConvertCode(code) == render.Outcome(schema.Unavailable):
+		e.fail(render.Outcome(schema.Unavailable), "the patch may have applied: no quorum answered in time, or the stock in the response depends on "+
+			"a transaction in doubt, which Prefer: return=minimal avoids; read the SKU's availability, or retry with the same If-Match")
+	case code == schema.OK && e.prefersMinimal:
+		e.addField("Preference-Applied", "return=minimal")
+		e.finishRow((*render.Renderer).AppendSKUAttributes)
+	default:
+		e.finishRow((*render.Renderer).AppendSKU)
 	}
-	e.Timeout = time.Until(patch.expiresAt)
-	e.OnVersionRead = func() { c.worker.loop.Post(patch.probeClient) }
-	e.request.Patch.ExpectedVersions = versions
-	e.addSlotCall(schema.PatchSKU, layout.Inventory)
-}
-
-func (e *exchange) finishPatch() { e.finishRow((*render.Renderer).AppendSKU) }
-
-// inspectSocket takes a half-close for a departure too, since the FIN is the same. It does not use the Loop's time or
-// events, which can predate a pause.
-func (p pendingPatch) inspectSocket() (state rawsocket.TCPState, isAbandoned bool) {
-	if p.hasEnded(time.Now()) {
-		return state, true
-	}
-	state, err := rawsocket.GetTCPState(p.connection.conn.GetDescriptor())
-	return state, err != nil || state.IsClosed
-}
-
-func (p pendingPatch) hasEnded(now time.Time) bool {
-	return p.IsCancelled.Load() || p.connection.isClosed || p.connection.hasEnded || !now.Before(p.expiresAt)
-}
-
-func (p pendingPatch) probeClient() {
-	p.stream.StartProbe()
-	p.worker.probedPatches = append(p.worker.probedPatches, p)
-}
-
-// resumePatches returns patches to the gateway once their clients have proved to wait, or have left. It returns when it
-// must run again, or zero if input and the worker's sweeps suffice.
-func (w *worker) resumePatches(now time.Time) (pollAt time.Time) {
-	w.probedPatches = slices.DeleteFunc(w.probedPatches, func(p pendingPatch) bool {
-		probe := p.stream.GetProbeState()
-		if probe == protocol.ProbeAwaitsInput && !p.hasEnded(now) {
-			return false
-		}
-		switch state, isAbandoned := p.inspectSocket(); {
-		case isAbandoned:
-			p.Cancel()
-		case probe == protocol.ProbeAwaitsDelivery && (p.connection.conn.CountUnsentBytes() > 0 || !state.IsOutputAcknowledged):
-			pollAt = now.Add(acknowledgmentPollInterval)
-			return false
-		}
-		w.submissions = append(w.submissions, &p.Submission)
-		return true
-	})
-	return pollAt
 }

@@ -37,8 +37,8 @@ type requestState struct {
 	path, keyHeader, ifMatch []byte
 	// isRouted means that the client took this node's address from cached routes.
 	isRouted bool
-	// resends503 is protocol.Head.Resends503.
-	resends503 bool
+	// resends503 and prefersMinimal are those of the protocol.Head.
+	resends503, prefersMinimal bool
 	// hasStoppedGroup and hasStoppedWrite are set by recordStoppedGroups.
 	hasStoppedGroup, hasStoppedWrite bool
 	query                            url.Values
@@ -75,7 +75,7 @@ func (r *pendingRequest) release() {
 	if r.IsCancelled.Load() {
 		r.IsCancelled.Store(false)
 	}
-	r.requestState, r.Calls, r.callArray, r.IsUrgent, r.OnVersionRead = requestState{}, nil, [1]gateway.Call{}, false, nil
+	r.requestState, r.Calls, r.callArray, r.IsUrgent = requestState{}, nil, [1]gateway.Call{}, false
 	r.worker.freeRequests.Put(r)
 }
 

@@ -133,7 +133,7 @@ func testOverloadShedsWritesOnly(t *testing.T) {
 	response := f.send(checkoutTarget, "not parsed").expectResponse(429, `"code":"overloaded"`)
 	expectEqual(t, "Retry-After and connection close", "1 false", fmt.Sprint(response.Header.Get("Retry-After"), " ", response.Close))
 	f.send("GET /v1/skus/s", "").expectResponse(404)
-	f.send("PATCH /v1/skus/s", `{"on_sale":false}`).expectResponse(404)
+	f.send("PATCH /v1/skus/s", `{"on_sale":false}`, "If-Match", formatETag(1)).expectResponse(404)
 
 	f.backend.isOverloaded.Store(false)
 	f.server.bufferedBytes.Add(maxBufferedBytes)

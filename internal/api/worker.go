@@ -44,9 +44,7 @@ type worker struct {
 	unsubmitted  unsubmittedWork
 	// waitingBatches are not yet decoded.
 	waitingBatches []*pendingRequest
-	// probedPatches have read a version, and await proof that their clients still wait.
-	probedPatches []pendingPatch
-	delayedWrites []delayedWrite
+	delayedWrites  []delayedWrite
 	// unstartedWork estimates the batches that are being decoded, or wait in the gateway's mailbox.
 	unstartedWork admission.Work
 	// shedCount requests have got shedResponse since the last flush.
@@ -102,7 +100,7 @@ func (w *worker) addCompleted(r *pendingRequest) {
 
 // flush is the Loop's flusher.
 func (w *worker) flush(now time.Time) time.Time {
-	pollAt := message.GetEarlier(w.runDelayedWrites(now), w.resumePatches(now))
+	pollAt := w.runDelayedWrites(now)
 	w.runWaitingBatches(now)
 	if len(w.submissions) > 0 {
 		w.server.backend.Submit(w.index, w.submissions...)
@@ -125,7 +123,7 @@ func (w *worker) flush(now time.Time) time.Time {
 		w.deferredCount++
 		w.loop.Defer(w.updateFunction)
 	}
-	if len(w.connections) == 0 && len(w.probedPatches) == 0 && len(w.delayedWrites) == 0 {
+	if len(w.connections) == 0 && len(w.delayedWrites) == 0 {
 		return time.Time{}
 	}
 	return message.GetEarlier(w.sweepAt, message.GetEarlier(resumeAt, pollAt))

@@ -37,6 +37,8 @@ type Request struct {
 	IdempotencyKey, IfMatch string
 	// Cluster is the value of Checkoutdb-Cluster.
 	Cluster string
+	// PrefersMinimal sends Prefer: return=minimal.
+	PrefersMinimal bool
 }
 
 // Response has the parts of an HTTP response that the client reads. Body is valid only until HandleResponse returns.

@@ -17,6 +17,7 @@ const (
 	pathName           = "\x04"
 	contentLengthName  = "\x0f\x0d"
 	ifMatchName        = "\x0f\x18"
+	preferName         = "\x00\x06prefer"
 	clusterName        = "\x00\x12checkoutdb-cluster"
 	idempotencyKeyName = "\x00\x0fidempotency-key"
 )
@@ -78,6 +79,9 @@ func (e *headerEncoder) encode(r *Request) []byte {
 	}
 	if r.IfMatch != "" {
 		block = appendLiteral(block, ifMatchName, r.IfMatch)
+	}
+	if r.PrefersMinimal {
+		block = appendLiteral(block, preferName, "return=minimal")
 	}
 	if len(r.Body) > 0 {
 		var digits [20]byte

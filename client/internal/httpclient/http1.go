@@ -81,6 +81,9 @@ func (c *http1Connection) encodeRequest(e *Exchange) *bytes.Buffer {
 	if e.IfMatch != "" {
 		writeText("\r\nIf-Match: ", e.IfMatch)
 	}
+	if e.PrefersMinimal {
+		writeText("\r\nPrefer: return=minimal")
+	}
 	if e.Method != http.MethodGet {
 		writeText("\r\nContent-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(e.Body)))
 	}

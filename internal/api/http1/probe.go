@@ -2,16 +2,12 @@ package http1
 
 import "heathmoor.example/checkoutdb/internal/api/protocol"
 
-// StartProbe implements protocol.Stream with one more byte of the response, which a closed socket answers with a reset.
+// StartProbe implements protocol.Stream with the first byte of the response, which a closed socket answers with a reset.
 // The absence of a FIN proves nothing: it can be lost, or wait behind pipelined requests.
 func (s *Session) StartProbe() {
-	switch {
-	case s.phase == finished:
-	case s.earlySize == len(responseVersion): // No further byte is known, and some clients refuse an interim response.
-		s.receiver.Cancel()
-	default:
-		s.output.SetOutput(append(s.output.GetOutput(), responseVersion[s.earlySize]))
-		s.earlySize++
+	if s.phase != finished && s.earlySize == 0 {
+		s.output.SetOutput(append(s.output.GetOutput(), responseVersion[0]))
+		s.earlySize = 1
 	}
 }
 

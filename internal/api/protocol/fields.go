@@ -15,6 +15,12 @@ const (
 	Authorization
 	IdempotencyKey
 	IfMatch
+	IfNoneMatch
+	IfModifiedSince
+	IfUnmodifiedSince
+	IfRange
+	Prefer
+	ContentEncoding
 	Cluster
 	Resends503
 	Host
@@ -35,6 +41,18 @@ func ClassifyField(name []byte) FieldKind {
 		return IdempotencyKey
 	case "if-match":
 		return IfMatch
+	case "if-none-match":
+		return IfNoneMatch
+	case "if-modified-since":
+		return IfModifiedSince
+	case "if-unmodified-since":
+		return IfUnmodifiedSince
+	case "if-range":
+		return IfRange
+	case "prefer":
+		return Prefer
+	case "content-encoding":
+		return ContentEncoding
 	case "checkoutdb-cluster":
 		return Cluster
 	case "checkoutdb-resends-503":
@@ -52,6 +70,13 @@ func ClassifyField(name []byte) FieldKind {
 	}
 	return OtherField
 }
+
+var preconditionNames = [FieldKindCount]string{
+	IfNoneMatch: "If-None-Match", IfModifiedSince: "If-Modified-Since", IfUnmodifiedSince: "If-Unmodified-Since", IfRange: "If-Range",
+}
+
+// GetPreconditionName returns the field name of a Head.OtherPrecondition.
+func (k FieldKind) GetPreconditionName() string { return preconditionNames[k] }
 
 const (
 	tokenClass uint8 = 1 << iota

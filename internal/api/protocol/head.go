@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -12,6 +13,12 @@ type Head struct {
 	Method, Path, Query                             []byte
 	Authorization, IdempotencyKey, IfMatch, Cluster FieldValue
 	ContentLength                                   int64
+	// ContentEncoding is nil unless it names a coding other than identity.
+	ContentEncoding []byte
+	// OtherPrecondition is the last of the preconditions in RFC 9110 13.1 other than If-Match, or OtherField.
+	OtherPrecondition FieldKind
+	// PrefersMinimal means that Prefer has return=minimal (RFC 7240).
+	PrefersMinimal bool
 	// Resends503 means that the sender is a proxy that repeats a request after every 503.
 	Resends503 bool
 	// Refusal, if set, is the only valid member, and the Handler must respond with it during StartRequest.
@@ -30,6 +37,8 @@ func (f *FieldValue) Add(value []byte) {
 	f.Count++
 }
 
+var minimalPreferencePattern = regexp.MustCompile(`(?i)(^|,)\s*return\s*=\s*"?minimal"?\s*($|[,;])`)
+
 // AddField records a header field if the API interprets it.
 func (h *Head) AddField(kind FieldKind, value []byte) {
 	switch kind {
@@ -46,6 +55,14 @@ func (h *Head) AddField(kind FieldKind, value []byte) {
 			value = slices.Concat(h.IfMatch.Value, []byte(","), value)
 		}
 		h.IfMatch.Add(value)
+	case IfNoneMatch, IfModifiedSince, IfUnmodifiedSince, IfRange:
+		h.OtherPrecondition = kind
+	case Prefer:
+		h.PrefersMinimal = h.PrefersMinimal || minimalPreferencePattern.Match(value)
+	case ContentEncoding:
+		if len(value) > 0 && !bytes.EqualFold(value, []byte("identity")) {
+			h.ContentEncoding = value
+		}
 	}
 }
 

@@ -68,13 +68,13 @@ type Stream interface {
 	Respond(response *Response)
 	// Prefetch starts to load what Respond needs into the CPU cache.
 	Prefetch()
-	// StartProbe tests whether the client still waits for the response to a complete request. If it has left by now, then
-	// by the end of the probe the request is cancelled or the socket has the client's FIN or reset.
+	// StartProbe tests, once per Stream, whether the client still waits for the response to a complete request. If it has left
+	// by now, then by the end of the probe the request is cancelled or the socket has the client's FIN or reset.
 	StartProbe()
 	GetProbeState() ProbeState
 }
 
-// ProbeState is the progress of a Stream's last probe.
+// ProbeState is the progress of a Stream's probe.
 type ProbeState uint8
 
 const (

@@ -18,6 +18,7 @@ const (
 	RequestTooLarge
 	Conflict
 	Misdirected
+	PreconditionRequired
 	InternalError
 	// OutcomeCount is the exclusive upper bound of Outcome.
 	OutcomeCount
@@ -55,6 +56,7 @@ var problems = [OutcomeCount]struct {
 	RequestTooLarge:              {http.StatusRequestEntityTooLarge, "request_too_large", "the request is too large"},
 	Conflict:                     {http.StatusConflict, "conflict", "the request conflicts with the node's state"},
 	Misdirected:                  {http.StatusMisdirectedRequest, "misdirected", "the request is for another cluster"},
+	PreconditionRequired:         {http.StatusPreconditionRequired, "precondition_required", "header If-Match must have the ETag of a read of the SKU or its availability; it is missing or *"},
 	InternalError:                {http.StatusInternalServerError, "internal_error", "the outcome is unknown; the node's log has the cause"},
 }
 

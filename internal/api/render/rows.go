@@ -173,10 +173,20 @@ func (*Renderer) AppendAccount(buffer, item []byte) ([]byte, error) {
 func (*Renderer) AppendSKU(buffer, item []byte) ([]byte, error) {
 	row, err := schema.DecodeRow(item)
 	buffer = AppendInteger(appendCatalogMembers(buffer, &row), `,"stock":`, row.Quantity)
+	return append(appendPurchaseLimit(buffer, &row), '}'), err
+}
+
+// AppendSKUAttributes is AppendSKU without the stock.
+func (*Renderer) AppendSKUAttributes(buffer, item []byte) ([]byte, error) {
+	row, err := schema.DecodeRow(item)
+	return append(appendPurchaseLimit(appendCatalogMembers(buffer, &row), &row), '}'), err
+}
+
+func appendPurchaseLimit(buffer []byte, row *schema.Row) []byte {
 	if row.PurchaseLimit == schema.NoPurchaseLimit {
-		return append(buffer, `,"purchase_limit":null}`...), err
+		return append(buffer, `,"purchase_limit":null`...)
 	}
-	return append(AppendInteger(buffer, `,"purchase_limit":`, row.PurchaseLimit), '}'), err
+	return AppendInteger(buffer, `,"purchase_limit":`, row.PurchaseLimit)
 }
 
 // AppendListedAccount is AppendAccount with the counter that audits need.

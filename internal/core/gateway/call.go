@@ -31,27 +31,20 @@ type Submission struct {
 	OnStart func()
 	// OnDone runs in the gateway when every call has its Response.
 	OnDone func()
-	// OnVersionRead, if set, runs in the gateway each time that an unconditional patch has read its SKU's version. The caller must then
-	// submit the Submission again: once it knows that its client has waited beyond this call, or with IsCancelled set.
-	OnVersionRead func()
 	// IsUrgent exempts the calls from queueing and shedding. Otherwise their priority follows from their operation and size.
 	IsUrgent bool
 	// IsCancelled may be set by any goroutine once nobody waits for the responses. Calls that are unanswered are not
 	// sent again, and complete as Unavailable.
 	IsCancelled atomic.Bool
 	// origin is the sender of a call that this node relays, or nil.
-	origin *rpc.Caller
-	// suspendedPatch is set from OnVersionRead until the Submission returns.
-	suspendedPatch *patchOperation
-	// parent is the patch of which this is a step, or nil.
-	parent         *Submission
+	origin         *rpc.Caller
 	remainingCount int
 	deadline       instant
 }
 
 // isAbandoned reports whether the client has stopped waiting.
 func (s *Submission) isAbandoned(now instant) bool {
-	return now > s.deadline || s.IsCancelled.Load() || s.parent != nil && s.parent.IsCancelled.Load()
+	return now > s.deadline || s.IsCancelled.Load()
 }
 
 func (s *Submission) getPriority() admission.Priority {

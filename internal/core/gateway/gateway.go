@@ -119,11 +119,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case []*Submission:
 		for _, submission := range event {
-			if len(submission.Calls) == 1 && schema.PeekOperation(submission.Calls[0].Request) == schema.PatchSKU {
-				g.startPatch(submission)
-			} else {
-				g.startCalls(submission, submission.getPriority())
-			}
+			g.startCalls(submission, submission.getPriority())
 		}
 	case message.IsolationChanged:
 		g.isIsolated = event.IsIsolated
@@ -268,8 +264,8 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 		g.receiveRefusal(p, response.Code)
 		return
 	}
-	if response.Code == schema.WritesStopped && p.unrefusedCount > 1 && p.getOperation() != schema.Ping {
-		// That code means that nothing is stored, which must hold for every copy.
+	if p.unrefusedCount > 1 && (response.Code == schema.PreconditionFailed || response.Code == schema.WritesStopped && p.getOperation() != schema.Ping) {
+		// These codes mean that nothing is stored, which must hold for every copy. A patch's first copy fails the condition of its second.
 		p.unrefusedCount--
 		if p.copyCount > 0 {
 			return

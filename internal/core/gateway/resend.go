@@ -96,8 +96,6 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 		return false
 	}
 	switch p.getOperation() {
-	case schema.PatchSKU: // A second copy would fail its condition, although the first has applied.
-		return false
 	case schema.Maintain: // A restore repeats a batch itself, once it knows that the first copy is lost.
 		return len(p.call.Request) <= maxResentMaintenanceBytes
 	case schema.CreateAccounts, schema.CreateSKUs: // The count of a second copy is uncertain.
@@ -178,7 +176,7 @@ func (g *Gateway) findLastAnswerTime(leader layout.NodeID) (answeredAt instant) 
 func (g *Gateway) sendToNewLeader(group layout.GroupID) {
 	for i := range g.pending {
 		p := &g.pending[i]
-		if p.call != nil && p.call.Group == group && (p.isRefused || p.getOperation() != schema.PatchSKU) {
+		if p.call != nil && p.call.Group == group {
 			p.isResent, p.copyCount = false, 0
 			g.sendCall(i)
 		}

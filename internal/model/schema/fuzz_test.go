@@ -61,7 +61,7 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeResponseBody(f *testing.F) {
 	record := (&Record{Attempt: AttemptID{2, 300}, Code: OutOfStock, CreatedAt: 1 << 40, SKU: []byte("a"), Request: []byte{1, 0, 0}}).Append(nil)
 	addWithTruncations(f, record)
-	addWithTruncations(f, (&Availability{exampleRow, 1, 2, 0}).Append(nil))
+	addWithTruncations(f, (&Availability{exampleRow, 1, 2}).Append(nil))
 	f.Add(AppendOrderView(nil, RefundStatus{IsRefunded: true, RefundedAt: 1}, record))
 	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, []byte("auth_81"), RefundStatus{true, 1}}).Append(nil))
 	encodePage := func(page *Page, _ []byte) []byte {

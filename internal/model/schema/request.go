@@ -29,7 +29,7 @@ const (
 	// Rows must have distinct names. The Body is a varint, the number of rows created.
 	CreateAccounts // order group: Rows, all of which belong to that order group and to one payment group
 	CreateSKUs     // inventory group: Rows
-	PatchSKU       // inventory group: Owner, Patch; Row. It is never sent twice.
+	PatchSKU       // inventory group: Owner, Patch; Row
 
 	GetOutcome      // order group: Owner (customer), Key; Record of any operation
 	GetOrder        // order group: Order; OrderView
@@ -49,9 +49,6 @@ const (
 	Export   // any group: Argument, Cursor, Limit; Page
 
 	GetAdjustment // order group: Owner (SKU), Key; Record
-	// LeaseSKU is a GetAvailability that delays the next LeaseSKU until a PatchSKU with the same Key, or for Amount nanoseconds.
-	// Amount is 0 if the patch's client has named the version. It then preempts a lease of MinLeaseDuration.
-	LeaseSKU // inventory group: Owner, Key, Amount; Availability
 	operationEnd
 )
 
@@ -122,8 +119,11 @@ type Patch struct {
 	HasPrice, HasPurchaseLimit, HasOnSale bool
 	Price, PurchaseLimit                  int64
 	OnSale                                bool
-	// ExpectedVersions, unless it is empty, must contain the row's Version. Otherwise the code is PreconditionFailed.
+	// ExpectedVersions must contain the row's Version, or the code is PreconditionFailed. Only the first release's log
+	// commands have none, and they apply to any version.
 	ExpectedVersions []Version
+	// OmitsStock makes the response wait for no transaction in doubt. Its Row then has only the attributes and the Version.
+	OmitsStock bool
 }
 
 // PeekOperation returns the operation of an encoded request, or 0.
@@ -163,7 +163,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	switch r.Operation {
 	case Checkout:
 		buffer = r.Cart.append(buffer)
-	case Deposit, Withdrawal, Adjustment, LeaseSKU:
+	case Deposit, Withdrawal, Adjustment:
 		buffer = codec.AppendInt(buffer, r.Amount)
 	case Refund, GetOrder, GetCharge:
 		buffer = codec.AppendBool(r.Order.append(buffer), r.Restock)
@@ -177,12 +177,11 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = codec.AppendInt(codec.AppendBool(buffer, p.HasPrice), p.Price)
 		buffer = codec.AppendInt(codec.AppendBool(buffer, p.HasPurchaseLimit), p.PurchaseLimit)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, p.HasOnSale), p.OnSale)
-		if len(p.ExpectedVersions) > 0 { // The first release's commands end before the count.
-			buffer = codec.AppendUint(buffer, uint64(len(p.ExpectedVersions)))
-		}
+		buffer = codec.AppendUint(buffer, uint64(len(p.ExpectedVersions)))
 		for _, version := range p.ExpectedVersions {
 			buffer = codec.AppendUint(buffer, uint64(version))
 		}
+		buffer = codec.AppendBool(buffer, p.OmitsStock)
 	case ListOrders, ListCharges, ListRows, ListEvents, Export:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
 		for _, name := range r.Names {
@@ -208,7 +207,7 @@ func (r *Request) Decode(data []byte) error {
 	switch r.Operation {
 	case Checkout:
 		r.Cart.read(&reader)
-	case Deposit, Withdrawal, Adjustment, LeaseSKU:
+	case Deposit, Withdrawal, Adjustment:
 		r.Amount = reader.ReadInt()
 	case Refund, GetOrder, GetCharge:
 		r.Order, r.Restock = readOrderID(&reader), reader.ReadBool()
@@ -222,11 +221,12 @@ func (r *Request) Decode(data []byte) error {
 			HasPurchaseLimit: reader.ReadBool(), PurchaseLimit: reader.ReadInt(),
 			HasOnSale: reader.ReadBool(), OnSale: reader.ReadBool(),
 		}
-		if reader.HasMore() {
+		if reader.HasMore() { // Earlier releases' log commands end before this field or the next.
 			for range reader.ReadCount() {
 				r.Patch.ExpectedVersions = append(r.Patch.ExpectedVersions, Version(reader.ReadUint()))
 			}
 		}
+		r.Patch.OmitsStock = reader.HasMore() && reader.ReadBool()
 	case ListOrders, ListCharges, ListRows, ListEvents, Export:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
 		for r.Operation == ListRows && reader.HasMore() && len(r.Names) < r.Limit {

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"slices"
-	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
@@ -198,26 +197,17 @@ func DecodeRow(data []byte) (Row, error) {
 type Availability struct {
 	Row                Row
 	MinStock, MaxStock int64
-	// QueueTime is how long a LeaseSKU has waited for other leases. It is encoded only if it is not 0.
-	QueueTime time.Duration
 }
 
 // Append appends the encoding of a.
 func (a *Availability) Append(buffer []byte) []byte {
-	buffer = codec.AppendInt(codec.AppendInt(a.Row.Append(buffer), a.MinStock), a.MaxStock)
-	if a.QueueTime != 0 {
-		buffer = codec.AppendInt(buffer, int64(a.QueueTime))
-	}
-	return buffer
+	return codec.AppendInt(codec.AppendInt(a.Row.Append(buffer), a.MinStock), a.MaxStock)
 }
 
 // DecodeAvailability decodes the output of Availability.Append.
 func DecodeAvailability(data []byte) (Availability, error) {
 	reader := codec.NewReader(data)
 	availability := Availability{Row: readRow(&reader), MinStock: reader.ReadInt(), MaxStock: reader.ReadInt()}
-	if reader.HasMore() {
-		availability.QueueTime = time.Duration(reader.ReadInt())
-	}
 	return availability, reader.Err()
 }
 

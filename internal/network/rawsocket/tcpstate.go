@@ -12,8 +12,6 @@ import (
 type TCPState struct {
 	// SendIdleTime is the time since data was last sent or, if none was, since the connection was established.
 	SendIdleTime time.Duration
-	// IsClosed means that the peer has closed or reset the connection, possibly behind unread input.
-	IsClosed bool
 	// IsReset means that the connection has ended in both directions, which also discards unacknowledged output.
 	IsReset bool
 	// IsOutputAcknowledged means that the peer's kernel has accepted everything that was written.
@@ -27,7 +25,7 @@ func GetTCPState(descriptor int) (TCPState, error) {
 		return TCPState{}, os.NewSyscallError("getsockopt", err)
 	}
 	return TCPState{
-		SendIdleTime: time.Duration(info.Last_data_sent) * time.Millisecond, IsClosed: info.State != unix.BPF_TCP_ESTABLISHED,
+		SendIdleTime:         time.Duration(info.Last_data_sent) * time.Millisecond,
 		IsOutputAcknowledged: info.Unacked == 0 && info.Notsent_bytes == 0, IsReset: info.State == unix.BPF_TCP_CLOSE,
 	}, nil
 }

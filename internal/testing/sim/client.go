@@ -7,7 +7,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -122,10 +121,10 @@ func (s *Simulation) SendCall(r *ClientRequest, n *Node) *gateway.Submission {
 	if body.Operation == schema.Refund {
 		body.Owner = nil // Only the coordinator knows the customer.
 	}
-	submission := &gateway.Submission{Calls: []gateway.Call{{Group: r.Group, Request: body.Append(nil)}}, Timeout: s.GatewayTimeout}
-	submission.OnDone = func() { s.finishCall(c, submission.Calls[0].Response) }
-	n.PostEvent(message.GatewayPort, []*gateway.Submission{submission})
-	return submission
+	if body.Operation == schema.PatchSKU && len(body.Patch.ExpectedVersions) == 0 {
+		return s.sendPatch(c, n)
+	}
+	return s.submitRequest(n, c, &body, func(response schema.Response) { s.finishCall(c, response) })
 }
 
 func (s *Simulation) finishCall(c *Call, response schema.Response) {

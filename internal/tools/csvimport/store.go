@@ -18,7 +18,7 @@ type Store interface {
 	ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error]
 	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
 	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
-	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKU, error)
+	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKUAttributes, error)
 }
 
 // storedRow is a SKU or an account in the cluster.

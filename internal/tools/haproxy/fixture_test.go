@@ -136,5 +136,4 @@ func expectStatus(t *testing.T, conn net.Conn, expected int) {
 
 const checkoutTarget, patchTarget, keyHeader = "POST /v1/customers/ann/checkouts", "PATCH /v1/skus/tent", "Idempotency-Key: k"
 
-// conditionHeader exempts a patch from the refusal that follows a stall of the proxy.
 const conditionHeader = `If-Match: "1"`

@@ -33,7 +33,7 @@ type Options struct {
 	AllowPlainHTTP     bool
 	MaxConnectionCount int
 	// IsSingleHop saves a third of the proxy's CPU time. It is off because the requests in flight to a node that dies then
-	// fail; turn it on if every client retries (journal/haproxy.md).
+	// fail; turn it on if every client retries (journal/decisions/api/haproxy.md).
 	IsSingleHop bool
 }
 
@@ -146,7 +146,7 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 	maxRequestCount := max(options.MaxConnectionCount, minRequestLimit)
 	var output strings.Builder
 	err := parsed.Execute(&output, map[string]any{
-		"ClusterID": clusterConfig.ClusterID, "Nodes": nodes, "Groups": groups, "ErrorStatusCodes": []int{425, 502, 503, 504},
+		"ClusterID": clusterConfig.ClusterID, "Nodes": nodes, "Groups": groups, "ErrorStatusCodes": []int{502, 503, 504},
 		"BindAddress": options.BindAddress, "CertificateFile": options.CertificateFile,
 		"MaxConnectionCount": options.MaxConnectionCount, "TotalConnectionCount": options.MaxConnectionCount + maxRequestCount,
 		"MaxRequestCount": maxRequestCount, "MaxIdleCount": maxRequestCount / 4,

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"regexp"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -193,59 +191,6 @@ func TestStoppedWriteIsUnknownOnlyAfterResend(t *testing.T) {
 	}
 }
 
-func TestUnconditionalPatchIsRefusedAfterPauseOfProxy(t *testing.T) {
-	p := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) {})
-	conn := p.dial()
-	sendRequest(t, conn, patchTarget, conditionHeader)
-	expectStatus(t, conn, http.StatusOK)
-	time.Sleep(200 * time.Millisecond) // The first health check runs.
-	p.SendSignal(syscall.SIGSTOP)
-	time.Sleep(time.Second)
-	sendRequest(t, conn, patchTarget, keyHeader)
-	p.SendSignal(syscall.SIGCONT)
-	expectStatus(t, conn, http.StatusServiceUnavailable)
-	time.Sleep(200 * time.Millisecond)
-	sendRequest(t, conn, patchTarget, "If-Match: *")
-	expectStatus(t, conn, http.StatusServiceUnavailable)
-	sendRequest(t, conn, patchTarget, conditionHeader)
-	expectStatus(t, conn, http.StatusOK)
-	clustertest.WaitUntil(t, "the proxy accepts patches again", func() error {
-		conn := p.dial()
-		defer conn.Close()
-		sendRequest(t, conn, patchTarget, keyHeader)
-		return checkStatus(conn, http.StatusOK)
-	})
-}
-
-func TestPatchThatWasClosedInAcceptQueueIsNotForwarded(t *testing.T) {
-	var count atomic.Int64
-	p := startProxy(t, Options{MaxConnectionCount: 20}, func(_ http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPatch {
-			count.Add(1)
-		}
-	})
-	var idle [20]net.Conn
-	for i := range idle {
-		idle[i] = p.dial()
-		sendRequest(t, idle[i], "GET /v1/orders", keyHeader)
-		expectStatus(t, idle[i], http.StatusOK)
-	}
-	for range 15 {
-		conn := p.dial()
-		sendRequest(t, conn, patchTarget, conditionHeader)
-		requireNoError(t, conn.Close())
-	}
-	last := p.dial()
-	sendRequest(t, last, patchTarget, conditionHeader)
-	for _, conn := range idle {
-		requireNoError(t, conn.Close())
-	}
-	expectStatus(t, last, http.StatusOK)
-	if count.Load() != 1 {
-		t.Fatalf("the node got %d patches, expected only the last", count.Load())
-	}
-}
-
 // net/http would send the patch again after REFUSED_STREAM.
 func TestPatchToFailingNodeIsSentOnceWithSingleHop(t *testing.T) {
 	var count atomic.Int64
@@ -294,24 +239,5 @@ func TestEarlyRefusalOfUploadReachesClient(t *testing.T) {
 			_, _ = fmt.Fprintf(conn, "POST /v1/skus HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%[2]*[1]d", 1_000_000, 1_000_000)
 		}()
 		expectStatus(t, conn, http.StatusUnauthorized)
-	}
-}
-
-// Such a patch cannot pass the barrier, so only an ETag can keep it from overwriting a later one.
-func TestLargeUnconditionalPatchIsRefused(t *testing.T) {
-	var count atomic.Int64
-	p := startProxy(t, Options{}, func(http.ResponseWriter, *http.Request) { count.Add(1) })
-	for _, size := range []int{8193, 40_000} {
-		for _, header := range []string{keyHeader, "If-Match: *"} {
-			for _, format := range []string{"Content-Length: %d\r\n\r\n%[1]*s", "Transfer-Encoding: chunked\r\n\r\n%x\r\n%[1]*s\r\n0\r\n\r\n"} {
-				conn := p.dial()
-				_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\n%s\r\n%s", patchTarget, header, fmt.Sprintf(format, size, "{}"))
-				requireNoError(t, err)
-				expectStatus(t, conn, http.StatusRequestEntityTooLarge)
-			}
-		}
-	}
-	if count.Load() != 0 {
-		t.Fatalf("the node got %d patches, expected 0", count.Load())
 	}
 }

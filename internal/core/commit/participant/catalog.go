@@ -35,12 +35,13 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	if !p.isCatalogWrite(request.Operation) {
 		return fmt.Errorf("operation %d is not a write of this group", request.Operation)
 	}
+	var patched schema.Row
 	createdCount, code := uint64(0), schema.OK
 	switch {
 	case p.maintainer.Mode != schema.Serving:
 		code = schema.WritesStopped
 	case request.Operation == schema.PatchSKU:
-		code = p.patchSKU(request.Owner, &request.Patch, version)
+		patched, code = p.patchSKU(request.Owner, &request.Patch, version)
 	default:
 		createdCount = p.createSKUs(request.Rows, version)
 	}
@@ -50,12 +51,13 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	if p.leader == nil {
 		return nil
 	}
-	p.leader.leases.releaseLease(p.now, &request)
 	caller := p.leader.writers[0]
 	p.leader.writers = p.leader.writers[1:]
 	switch {
 	case code != schema.OK:
 		p.responder.RespondCode(caller, code)
+	case request.Operation == schema.PatchSKU && request.Patch.OmitsStock:
+		p.responder.Respond(caller, schema.Response{Body: patched.Append(nil)})
 	case request.Operation == schema.PatchSKU:
 		p.readRow(request.Owner, func(response schema.Response) {
 			if response.Code == schema.NotLeader { // The gateway would take that to mean that the patch was not applied.
@@ -96,15 +98,16 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 	return createdCount
 }
 
-func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) schema.Code {
+// patchSKU returns the SKU without its quantities, which transactions in doubt may have changed.
+func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) (patched schema.Row, code schema.Code) {
 	row := p.openRow(sku, state.NewRowHint(sku))
 	defer p.closeRow(row)
 	p.requireValue(row)
 	if !row.exists {
-		return schema.NotFound
+		return patched, schema.NotFound
 	}
 	if len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version) {
-		return schema.PreconditionFailed
+		return patched, schema.PreconditionFailed
 	}
 	p.saveRow(&row.Row, true)
 	if patch.HasPrice {
@@ -121,7 +124,7 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	p.storeRow(&row.Row, &row.hint)
 	// Later reads must not share the result of a read point that precedes the patch.
 	p.escrow.serial++
-	return schema.OK
+	return schema.Row{Name: sku, Price: row.Price, PurchaseLimit: row.PurchaseLimit, OnSale: row.OnSale, Version: row.Version}, schema.OK
 }
 
 // abandonWrites reports the proposed writes as unknown: the next leader may still commit them.

@@ -75,7 +75,7 @@ func TestCreationOfReservedSKUKeepsLeaderAndFollowerEqual(t *testing.T) {
 			t.Fatalf("the SKU is reserved: %t, expected %t", isReserved, hasReservation)
 		}
 		p.createSKUs([]schema.Row{{Name: sku, Quantity: 5, Price: 1}}, 1)
-		code := p.patchSKU(sku, &schema.Patch{HasPrice: true, Price: 2}, 2)
+		_, code := p.patchSKU(sku, &schema.Patch{HasPrice: true, Price: 2}, 2)
 		stored := schema.Row{Name: sku}
 		p.loadRow(&stored, new(state.NewRowHint(sku)))
 		if code != schema.OK || stored.Quantity != 5 || stored.Price != 2 {

@@ -74,7 +74,6 @@ type leadership struct {
 	progress      commit.ProgressTimer
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
-	leases  leaseTable
 	// loggedRows is the scratch space of proposeBatch.
 	loggedRows []byte
 	// queues has the values of queuesBySKU, in a deterministic order.
@@ -103,7 +102,6 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
 		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
 		reconciliation: commit.NewReconciliation(p.layout, p.group, &p.terms.Confirmation),
-		leases:         leaseTable{serveRead: p.confirmRead, refuse: p.responder.RespondCode, bySKU: map[string]*skuLease{}},
 	}
 	p.escrow.causeVersions.base = p.random.Uint64()
 	p.reservePending()
@@ -113,7 +111,6 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 func (p *Participant) StopLeading() {
 	p.leader.server.Close()
 	p.abandonWrites()
-	p.leader.leases.refuseWaiters()
 	p.leader, p.hasCardPayments = nil, false
 	p.dropReservations()
 	p.reads.EndTerm()
@@ -189,7 +186,6 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	p.now = now
 	if p.leader != nil {
 		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
-		wakeAt = message.GetEarlier(wakeAt, p.leader.leases.advance(now))
 		wakeAt = message.GetEarlier(wakeAt, p.advanceProgress(now))
 	}
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))

@@ -18,7 +18,7 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 	switch {
 	case p.leader.reconciliation.GetRefusal() != schema.OK:
 		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
-	case request.Decode(encoded) != nil:
+	case request.Decode(encoded) != nil, request.Operation == schema.PatchSKU && len(request.Patch.ExpectedVersions) == 0:
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case request.Operation.IsMaintenance():
 		p.receiveMaintenance(caller, request)
@@ -26,9 +26,6 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.Unavailable)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeIfReadable(caller, request, encoded)
-	case request.Operation == schema.LeaseSKU:
-		request.Operation = schema.GetAvailability
-		p.leader.leases.addRequest(p.now, caller, request)
 	default:
 		p.confirmRead(caller, request)
 	}
@@ -65,7 +62,7 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 		caller.Suspend() // A popular SKU waits for every coordinator, which must not delay the reads of other rows.
 		p.respondWithRow(caller, request.Owner)
 	case schema.GetAvailability:
-		p.respondWithAvailability(caller, request.Owner, time.Duration(request.Amount))
+		p.respondWithAvailability(caller, request.Owner)
 	case schema.GetCharge:
 		p.respondWithCharge(caller, request.Order)
 	case schema.ListCharges:
@@ -133,10 +130,10 @@ func (p *Participant) readStoredRow(name []byte, encode rowEncoder, done func(sc
 	}, done)
 }
 
-func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte, queueTime time.Duration) {
+func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
 	var debit, credit int64
 	encode := func(row *schema.Row, buffer []byte) []byte {
-		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit, QueueTime: queueTime}
+		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit}
 		return availability.Append(buffer)
 	}
 	switch row := p.findRow(sku); {

@@ -84,36 +84,27 @@ func submitPatch(s *sim.Scenario, patch schema.Patch) *gateway.Submission {
 	return submission
 }
 
-func TestAbandonedPatchIsDropped(t *testing.T) {
-	for name, test := range map[string]struct {
-		heldOperation              schema.Operation
-		isCancelled, hasLaterPatch bool
-	}{
-		"deadline passes before the gateway sends it": {heldOperation: schema.GetAvailability},
-		"client leaves before the gateway sends it":   {heldOperation: schema.GetAvailability, isCancelled: true},
-		"deadline passes in the leader's socket":      {heldOperation: schema.PatchSKU},
-		"client leaves and a later patch overtakes":   {heldOperation: schema.PatchSKU, isCancelled: true, hasLaterPatch: true},
-	} {
+func TestDelayedPatchHasNoEffect(t *testing.T) {
+	for name, hasLaterPatch := range map[string]bool{"deadline passes in the leader's socket": false, "client leaves and a later patch overtakes": true} {
 		t.Run(name, func(t *testing.T) {
 			sim.RunScenario(t, func(s *sim.Scenario) {
-				expectedPrice := readSKU(s).Price
+				initial := readSKU(s)
+				expectedPrice := initial.Price
 				s.Network.Intercept = func(m message.Message) bool {
-					isHeld := sim.ContainsOperation(m, test.heldOperation) && expectedPrice == sim.UnitPrice
+					isHeld := sim.ContainsOperation(m, schema.PatchSKU) && expectedPrice == initial.Price
 					if isHeld {
 						s.Held = append(s.Held, m)
 					}
 					return isHeld
 				}
-				abandoned := submitPatch(s, schema.Patch{HasPrice: true, Price: sim.UnitPrice + 1})
+				abandoned := submitPatch(s, schema.Patch{HasPrice: true, Price: sim.UnitPrice + 1, ExpectedVersions: []schema.Version{initial.Version}})
 				sim.RequireEqual("whether a request is held", len(s.Held) > 0, true)
-				if test.isCancelled {
+				if hasLaterPatch {
 					abandoned.IsCancelled.Store(true)
-				} else {
-					s.RunFor(gateway.DefaultTimeout)
-				}
-				if test.hasLaterPatch {
 					expectedPrice = sim.UnitPrice + 2
 					s.Execute(newPricePatch(s, expectedPrice))
+				} else {
+					s.RunFor(gateway.DefaultTimeout)
 				}
 				s.ReleaseMessages()
 				s.RunFor(sim.ClientTimeout)
@@ -122,6 +113,14 @@ func TestAbandonedPatchIsDropped(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPatchWithoutVersionIsRefused(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		refused := submitPatch(s, schema.Patch{HasPrice: true, Price: sim.UnitPrice + 1})
+		sim.RequireEqual("the code", refused.Calls[0].Response.Code, schema.InvalidRequest)
+		sim.RequireEqual("the price", readSKU(s).Price, sim.UnitPrice)
+	})
 }
 
 func TestConditionalPatchNeedsCurrentVersion(t *testing.T) {
@@ -138,7 +137,7 @@ func TestConditionalPatchNeedsCurrentVersion(t *testing.T) {
 	})
 }
 
-func TestConcurrentUnconditionalPatchesAllApply(t *testing.T) {
+func TestConcurrentPatchesAllApplyAfterRereading(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		var patches []*sim.ClientRequest
 		for i := range int64(5) {
