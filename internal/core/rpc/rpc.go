@@ -54,14 +54,25 @@ func (c Caller) Discard() { c.ticket.Cancel() }
 // Suspend makes room for other requests while this one waits for a row or an unavailable group.
 func (c *Caller) Suspend() { c.ticket.Suspend() }
 
-// Timestamp is a reading of one node's clock, in milliseconds.
+// Timestamp is a reading of one process's monotonic clock, in milliseconds.
 type Timestamp uint64
 
 // NoDeadline is the deadline of a request whose sender does not know the receiver's clock yet.
 const NoDeadline Timestamp = 0
 
+// clockOrigin is the Unix epoch with a monotonic reading. A Timestamp therefore starts at the wall clock, so that it
+// continues across a restart, and ignores every later step of that clock.
+var clockOrigin = func() time.Time {
+	start := time.Now()
+	return start.Add(-time.Duration(start.UnixNano()))
+}()
+
 // NewTimestamp converts a time of the local clock.
-func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.UnixMilli()) }
+func NewTimestamp(t time.Time) Timestamp { return Timestamp(t.Sub(clockOrigin).Milliseconds()) }
+
+// maxRemainingTime exceeds the lifetime of every copy of a request. A later deadline is in the clock of an earlier process,
+// whose wall clock was set back. It counts as passed, and the response gives the sender the new clock.
+const maxRemainingTime = 10 * time.Second
 
 // resentFlag is Caller.IsResent, in the byte of the priority.
 const resentFlag = 1 << 7
@@ -81,7 +92,10 @@ func (r *Request) GetRemainingTime(now time.Time) time.Duration {
 	if r.Deadline == NoDeadline {
 		return math.MaxInt64
 	}
-	return time.Duration(r.Deadline-NewTimestamp(now)) * time.Millisecond
+	if remaining := time.Duration(r.Deadline-NewTimestamp(now)) * time.Millisecond; remaining <= maxRemainingTime {
+		return remaining
+	}
+	return -time.Millisecond
 }
 
 // batcher accumulates one message for each destination.

@@ -27,6 +27,8 @@ const (
 	AcceptedLoss byte = 8
 	// Consent has a participant's group and the mismatch that an operator has accepted.
 	Consent byte = 9
+	// GroupTime has Unix milliseconds that no later timestamp of the group precedes.
+	GroupTime byte = 10
 )
 
 // Commands of inventory and payment groups.

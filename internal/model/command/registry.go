@@ -35,6 +35,7 @@ var registry = []Definition{
 	{Type: PeerPoint, Name: "PeerPoint", Kinds: orderKinds, Since: version.Initial},
 	{Type: AcceptedLoss, Name: "AcceptedLoss", Kinds: orderKinds, Since: version.Initial},
 	{Type: Consent, Name: "Consent", Kinds: orderKinds, Since: version.Initial},
+	{Type: GroupTime, Name: "GroupTime", Kinds: orderKinds, Since: version.Initial},
 
 	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
 	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},

@@ -38,6 +38,8 @@ const (
 	// rpc
 	WaitQueries
 	WaitReplies
+	// grouptime
+	ClockReading
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -165,6 +165,8 @@ func describeMessage(m message.Message) string {
 		return fmt.Sprintf("%s requests for g%d", route, m.To.Port-message.GetGroupPort(0))
 	case message.Responses:
 		return route + " responses"
+	case message.ClockReading:
+		return route + " clock reading"
 	case message.WaitQueries:
 		return route + " wait queries"
 	case message.WaitReplies:

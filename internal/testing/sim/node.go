@@ -49,6 +49,16 @@ func NewNode(s *Simulation, id layout.NodeID) *Node {
 
 func (n *Node) readClock() time.Time { return clockEpoch.Add(n.Now + n.clockOffset) }
 
+// SetClock makes the node's clock differ from the true time by offset. An actor's time is monotonic, so the process restarts.
+func (n *Node) SetClock(offset time.Duration) {
+	n.StopProcess(false)
+	n.clockOffset = offset
+	n.StartProcess()
+}
+
+// GetTrueTime returns the reading of a clock without an offset.
+func (s *Simulation) GetTrueTime() time.Time { return clockEpoch.Add(s.Now) }
+
 // StartProcess does nothing if the node is running.
 func (n *Node) StartProcess() {
 	if n.Process != nil {

@@ -67,7 +67,14 @@ func (o *outcome) observeAt(returnTime int64) { o.returnTime = min(o.returnTime,
 func newChecker(s *Simulation) *checker {
 	c := &checker{Simulation: s, byKey: map[scopedKey]*outcome{}, orders: map[schema.OrderID]*outcome{}, objectsByName: map[objectName]*object{}}
 	for _, group := range s.Layout.ListGroups(layout.Order) {
-		s.GetLeader(group.ID).Process.Stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(_, encoded []byte) bool {
+		var previous schema.Record
+		s.GetLeader(group.ID).Process.Stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(key, encoded []byte) bool {
+			if record := MustDecode(schema.DecodeRecord(encoded)); len(key) == schema.AttemptKeySize { // A restored key is longer.
+				if record.CreatedAt < previous.CreatedAt {
+					Failf("decreasing time: attempt %v has %d, and attempt %v has %d", previous.Attempt, previous.CreatedAt, record.Attempt, record.CreatedAt)
+				}
+				previous = record
+			}
 			c.addOutcome(group.ID, encoded)
 			return true
 		})

@@ -113,7 +113,7 @@ func (l *leader) newAttempt(now time.Time, t *transaction) *attempt {
 	if a.transaction != nil {
 		a = new(attempt)
 	}
-	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.getNextSequence(), now.UnixMilli(), now
+	a.transaction, a.sequence, a.createdAt, a.startedAt = t, l.getNextSequence(), max(l.timestamps.IssueTimestamp(now), t.minCreatedAt), now
 	a.voterSequence, t.lastSequence = a.sequence, a.sequence
 	t.attempt, l.attempts = a, append(l.attempts, a)
 	l.attemptCount++

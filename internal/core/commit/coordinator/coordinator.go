@@ -19,6 +19,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -47,6 +48,7 @@ type Coordinator struct {
 	responder  *rpc.Responder
 	tracker    *leaders.Tracker
 	random     *rand.Rand
+	clock      *grouptime.MajorityClock
 	hold       Hold
 	// now is the time of the last input, for the callbacks of reads.
 	now       time.Time
@@ -67,6 +69,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	return &Coordinator{
 		layout: l, group: group, store: store, table: orders.NewTable(store.Put, l.HashSeed), outbox: outbox,
 		responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), tracker: tracker, random: random,
+		clock: grouptime.NewMajorityClock(group, outbox),
 	}
 }
 
@@ -83,6 +86,8 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 		if c.leader != nil {
 			c.leader.finishAttempt(now, nil)
 		}
+	case command.GroupTime:
+		c.groupTime.Logged = max(c.groupTime.Logged, reader.ReadInt())
 	case command.TermOffset:
 		c.termOffset = max(c.termOffset, reader.ReadUint())
 		if c.proposer != nil {
@@ -180,7 +185,7 @@ func (c *Coordinator) SetHistory(history replication.History) { c.terms.History 
 
 // getRefusal returns the answer to every request, or schema.OK if this replica serves.
 func (c *Coordinator) getRefusal() schema.Code {
-	if c.leader == nil {
+	if c.leader == nil || !c.clock.IsKnown() {
 		return schema.NotLeader
 	}
 	return c.leader.reconciliation.GetRefusal()
@@ -217,6 +222,8 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {
 			c.responder.RespondCode(request.Caller, c.getRefusal())
 		}
+	case messageType == message.ClockReading:
+		c.clock.ReceiveReading(now, m.From.Node, &reader)
 	case messageType == message.WaitReplies && c.leader != nil:
 		c.leader.receiveWaitReplies(now, &reader)
 	case messageType == message.LeaderHint:
@@ -232,8 +239,9 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 // Flush implements message.Actor.
 func (c *Coordinator) Flush(now time.Time) (wakeAt time.Time) {
 	c.now = now
+	wakeAt = c.clock.Flush(now)
 	if c.leader != nil {
-		wakeAt = c.leader.flush(now)
+		wakeAt = message.GetEarlier(wakeAt, c.leader.flush(now))
 	}
 	c.responder.Flush(now)
 	return wakeAt

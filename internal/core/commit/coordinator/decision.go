@@ -75,6 +75,9 @@ func (l *leader) proposeDecision(a *attempt) {
 	if a.code == schema.OK && a.isDelivered { // releaseReservations has aborted it at the participants.
 		a.code = abortAttempt
 	}
+	if a.code != abortAttempt {
+		l.proposeTime(a.createdAt)
+	}
 	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
 	t.isDecided = t.isDecided || a.code != abortAttempt
 	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {

@@ -8,6 +8,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -22,6 +23,7 @@ type leader struct {
 	reconciliation *commit.Reconciliation
 	term           uint64
 	electedAt      time.Time
+	timestamps     grouptime.Source
 
 	// transactions has the keyed transactions by the hash of their key.
 	transactions     hashmap.Map[transaction]
@@ -80,7 +82,7 @@ type leader struct {
 
 func newLeader(now time.Time, c *Coordinator) *leader {
 	l := &leader{
-		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, electedAt: now,
+		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, electedAt: now, timestamps: c.newTimestampSource(),
 		firstSequence:  schema.MinSequence + c.random.Uint64N(schema.MaxFirstSequence-schema.MinSequence),
 		reconciliation: commit.NewReconciliation(c.layout, c.group, &c.terms.Confirmation),
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},

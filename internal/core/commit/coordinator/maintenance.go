@@ -124,7 +124,7 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
 	case action.Action == schema.ImportItems:
 		for reader := codec.NewReader(action.Items); reader.HasMore(); {
-			c.table.RestoreRecord(reader.ReadBytes())
+			c.groupTime.Inherited = max(c.groupTime.Inherited, c.table.RestoreRecord(reader.ReadBytes()))
 		}
 	}
 }

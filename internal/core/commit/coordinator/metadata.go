@@ -6,16 +6,18 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// metadataVersion starts the metadata. In format 1 the metadata is empty, and version 2 has no losses.
-const metadataVersion = 3
+// metadataVersion starts the metadata. In format 1 the metadata is empty, version 2 has no losses, and version 3 no time.
+const metadataVersion = 4
 
 // metadata is the replicated state that is not in the store.
 type metadata struct {
 	// termOffset plus the Raft term is the term of attempts and streams.
 	termOffset uint64
+	groupTime  grouptime.State
 	// tallies and acceptedMismatches are indexed by the participant's layout.GroupID.
 	tallies            []commit.Tally
 	acceptedMismatches []acceptedMismatch
@@ -25,6 +27,7 @@ type metadata struct {
 // EncodeMetadata implements replication.StateMachine.
 func (c *Coordinator) EncodeMetadata() []byte {
 	buffer := codec.AppendUint(codec.AppendUint([]byte{metadataVersion}, c.termOffset), c.terms.Reconciled)
+	buffer = c.groupTime.Append(buffer)
 	for _, participant := range c.layout.ListPeers(c.group.ID) {
 		buffer = c.tallies[participant].Append(buffer)
 	}
@@ -50,6 +53,9 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	}
 	reader := codec.NewReader(encoded[1:])
 	c.termOffset, c.terms.Reconciled = reader.ReadUint(), reader.ReadUint()
+	if encoded[0] > 3 {
+		c.groupTime = grouptime.ReadState(&reader)
+	}
 	for _, participant := range c.layout.ListPeers(c.group.ID) {
 		c.tallies[participant] = commit.ReadTally(&reader)
 	}

@@ -41,7 +41,7 @@ func (l *leader) planChanges(t *transaction, request *schema.Request, order *sch
 	case schema.Refund:
 		var checkout schema.Request
 		_ = checkout.Decode(order.Record.Request) // It was decoded before it was stored.
-		t.refundedOrder = request.Order
+		t.refundedOrder, t.minCreatedAt = request.Order, order.Record.CreatedAt
 		inventoryKind := commit.WriteOff
 		if request.Restock {
 			inventoryKind = commit.Return

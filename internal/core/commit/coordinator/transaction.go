@@ -43,6 +43,8 @@ type transaction struct {
 	// changes has each participant's changes together, payment first.
 	changes       []plannedChange
 	refundedOrder schema.OrderID
+	// minCreatedAt is the time of the refunded order, which the group's time can precede if that is inherited.
+	minCreatedAt  int64
 	authorization []byte
 	attempt       *attempt
 	// isLookingUp is set until the store has shown that the key has no outcome.

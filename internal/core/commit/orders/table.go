@@ -45,7 +45,10 @@ func mustDecodeRequest(encoded []byte) (request schema.Request) {
 func (t *Table) AddRecord(encoded []byte) { t.addRecord(encoded, false) }
 
 // RestoreRecord is AddRecord for a record of another cluster.
-func (t *Table) RestoreRecord(encoded []byte) { t.addRecord(encoded, true) }
+func (t *Table) RestoreRecord(encoded []byte) (createdAt int64) {
+	t.addRecord(encoded, true)
+	return mustDecodeRecord(encoded).CreatedAt
+}
 
 func (t *Table) addRecord(encoded []byte, isRestored bool) {
 	cpucache.PrefetchAhead(encoded)

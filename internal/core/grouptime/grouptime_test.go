@@ -1,0 +1,144 @@
+package grouptime
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/testing/steppedclock"
+)
+
+const year = 365 * 24 * time.Hour
+
+// testGroup is five clocks that share one monotonic clock, and whose messages arrive at once.
+type testGroup struct {
+	now        time.Time
+	clocks     [layout.ReplicaCount]*MajorityClock
+	wallErrors [layout.ReplicaCount]time.Duration
+	isDown     [layout.ReplicaCount]bool
+}
+
+func newTestGroup() *testGroup {
+	g := &testGroup{now: time.Now()}
+	group := &layout.Group{Members: [layout.ReplicaCount]layout.NodeID{0, 1, 2, 3, 4}}
+	for _, node := range group.Members {
+		g.clocks[node] = NewMajorityClock(group, message.Outbox{Self: message.Address{Node: node}, Sender: g})
+	}
+	return g
+}
+
+func (g *testGroup) readClock(node layout.NodeID) time.Time {
+	return steppedclock.StepWallClock(g.now, g.wallErrors[node])
+}
+
+func (g *testGroup) Send(m message.Message) {
+	if _, reader := m.Open(); !g.isDown[m.To.Node] {
+		g.clocks[m.To.Node].ReceiveReading(g.readClock(m.To.Node), m.From.Node, &reader)
+	}
+}
+
+func (g *testGroup) runFor(duration time.Duration) {
+	for end := g.now.Add(duration); g.now.Before(end); g.now = g.now.Add(queryInterval) {
+		for node := range layout.NodeID(len(g.clocks)) {
+			if !g.isDown[node] {
+				g.clocks[node].Flush(g.readClock(node))
+			}
+		}
+	}
+}
+
+func (g *testGroup) requireError(t *testing.T, timestamp int64, expected time.Duration) {
+	t.Helper()
+	if actual := time.UnixMilli(timestamp).Sub(g.now.Round(0)); (actual - expected).Abs() > 2*time.Millisecond {
+		t.Fatalf("the timestamp differs from the true time by %v, expected %v", actual, expected)
+	}
+}
+
+func TestMinorityOfWrongClocksHasNoEffect(t *testing.T) {
+	for name, test := range map[string]struct {
+		wallErrors [layout.ReplicaCount]time.Duration
+		isDown     [layout.ReplicaCount]bool
+	}{
+		"own clock ahead":        {wallErrors: [...]time.Duration{50 * year, 0, 0, 0, 0}},
+		"two ahead":              {wallErrors: [...]time.Duration{50 * year, 0, year, 0, 0}},
+		"two behind":             {wallErrors: [...]time.Duration{-time.Hour, -year, 0, 0, 0}},
+		"one ahead, one behind":  {wallErrors: [...]time.Duration{-time.Hour, time.Hour, 0, 0, 0}},
+		"two ahead and two down": {[...]time.Duration{year, year, 0, 0, 0}, [...]bool{3: true, 4: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup()
+			g.wallErrors, g.isDown = test.wallErrors, test.isDown
+			g.runFor(5 * time.Second)
+			g.requireError(t, g.clocks[0].GetTime(g.readClock(0)), 0)
+		})
+	}
+}
+
+func TestClockIsUnknownWithoutMajority(t *testing.T) {
+	g := newTestGroup()
+	g.isDown = [...]bool{2: true, 3: true, 4: true}
+	if g.runFor(time.Minute); g.clocks[0].IsKnown() {
+		t.Fatal("the clock is known from two readings")
+	}
+	g.isDown[2] = false
+	if g.runFor(queryInterval); !g.clocks[0].IsKnown() || !g.clocks[2].IsKnown() {
+		t.Fatal("the clock is unknown after the first query of a third member")
+	}
+}
+
+func TestTimestampsStandStillWhileAllClocksAreSetBack(t *testing.T) {
+	g := newTestGroup()
+	g.runFor(time.Second)
+	source := NewSource(g.clocks[0], &State{}, 0)
+	previous := source.IssueTimestamp(g.readClock(0))
+	for node := range g.wallErrors {
+		g.wallErrors[node] = -120 * time.Second
+	}
+	for range 200 {
+		g.runFor(time.Second)
+		timestamp := source.IssueTimestamp(g.readClock(0))
+		if timestamp < previous {
+			t.Fatalf("the timestamp %d follows %d", timestamp, previous)
+		}
+		previous = timestamp
+	}
+	g.requireError(t, previous, -120*time.Second)
+}
+
+func TestFirstTimestampFollowsReplicatedState(t *testing.T) {
+	g := newTestGroup()
+	g.runFor(time.Second)
+	after := func(lead time.Duration) int64 { return g.now.Add(lead).UnixMilli() }
+	for name, test := range map[string]struct {
+		state        State
+		expectedLead time.Duration
+	}{
+		"logged in the past":            {State{Logged: after(-time.Hour)}, 0},
+		"logged in the future":          {State{Logged: after(year)}, year},
+		"inherited within the lead":     {State{Inherited: after(14 * time.Hour)}, 14 * time.Hour},
+		"inherited beyond the lead":     {State{Inherited: after(year)}, 0},
+		"inherited and already ignored": {State{Logged: after(-time.Second), Inherited: after(time.Hour)}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := NewSource(g.clocks[0], &test.state, 0)
+			g.requireError(t, source.IssueTimestamp(g.now), test.expectedLead)
+		})
+	}
+}
+
+func TestLogAdvancesOnlyToIssuedTimestamps(t *testing.T) {
+	g := newTestGroup()
+	g.runFor(time.Second)
+	source := NewSource(g.clocks[0], &State{}, 0)
+	first := source.IssueTimestamp(g.now)
+	second := source.IssueTimestamp(g.now.Add(time.Second))
+	if logged, isNeeded := source.AdvanceLog(first); !isNeeded || logged != second {
+		t.Errorf("AdvanceLog(%d) returned %d and %t, expected %d", first, logged, isNeeded, second)
+	}
+	for _, timestamp := range []int64{first, second, second + year.Milliseconds()} {
+		if logged, isNeeded := source.AdvanceLog(timestamp); isNeeded {
+			t.Errorf("AdvanceLog(%d) returned %d, although %d is proposed", timestamp, logged, second)
+		}
+	}
+}

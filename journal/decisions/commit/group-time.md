@@ -1,0 +1,31 @@
+# A group's timestamps come from a majority of its clocks, and never decrease
+
+**Problem.** `created_at` was the leader's wall clock. After that clock was set back by 120 s, `refunded_at` preceded the order's
+`created_at`, and so did the customer's next order. A failover to a machine with an earlier clock did the same. Request deadlines
+were wall-clock milliseconds too: after the same step, a request that was 1 s late had 119 s left.
+
+| Option | Result |
+|---|---|
+| `max(wall clock, last stored timestamp)` | Never decreases, but one leader whose clock says 2099 stops the group's time until 2099, and would open every timed sale. |
+| The same, ignoring a stored time that is far ahead | Gives up the order exactly when clocks are set back far. The two cases look the same from one machine. |
+| Wall clocks in the Raft trailer or the probes | A new leader always has a majority's readings, but each Raft message grows, and replication would own a concern of order groups. |
+| The leader asks its followers | One more round trip in each failover, behind the followers' apply backlog. |
+| **Each replica sends its clock to the others once a second** | Chosen. 20 messages per second and order group. A successor has its estimate before it is elected. |
+
+**Design.** The group's clock is the third highest of five: the latest time that a majority has reached. Two clocks that are ahead cannot
+advance it, even while two other members are down. Delay only makes a reading look older, so each member counts with the highest of its
+last three. A leader logs a `GroupTime` command ahead of a record that is later than the logged time, and no leader issues less.
+Timestamps therefore never decrease in the order of attempts. They stand still while the majority is behind.
+
+The first draft took the lower bound from the records themselves. That fails for a refund, which must not precede its order even if an
+earlier release stamped that order in 2099: the refund would then have moved the whole group to 2099. A separate command also spares
+followers the decoding, and is the logged time that an expiry needs.
+
+**Inherited records** came from one clock, so they are trusted only up to 24 h ahead, and only for the group's first timestamp. A restore
+tracks their maximum. After an upgrade the leader finds the last record by a binary search, since a scan could take minutes.
+
+**Limits.** If three clocks of a set run ahead and are corrected, the time stands still until they reach it. Beyond 24 h, a backup and a restore
+end that. While two members have been down since a replica started, one slow clock among the other three slows its estimate.
+
+**Deadlines** are now monotonic: the wall clock at the start of the process plus the time since. A gateway can still hold the offset of
+an earlier process, so a deadline more than 10 s ahead counts as passed, and the refusal carries the new clock.
