@@ -28,12 +28,12 @@ var plantedBugs = []struct {
 	{failpoint.VoteFromWipedDisk, randomSeeds, `early verification|lost commit|two leaders`},
 	{failpoint.VoteBelowFloor, randomSeeds, `lost commit|two leaders`},
 	{failpoint.FloorFromTwoReports, randomSeeds, `early verification`},
-	{failpoint.FloorFromOneRound, detector{".", "TestReportsFromDifferentTimesGiveNoFloor"}, `early verification`},
-	{failpoint.CountStaleVote, detector{".", "TestVoteForForgottenCampaignIsNotCounted"}, `the term of the last leader`},
+	{failpoint.FloorFromOneRound, detector{"./recovery", "TestReportsFromDifferentTimesGiveNoFloor"}, `early verification`},
+	{failpoint.CountStaleVote, detector{"./recovery", "TestVoteForForgottenCampaignIsNotCounted"}, `the term of the last leader`},
 
-	{failpoint.RecoverByKey, detector{".", "TestRecoveryLooksUpTheAttemptAndNotItsKey"}, wrongResult},
+	{failpoint.RecoverByKey, detector{"./commit", "TestRecoveryLooksUpTheAttemptAndNotItsKey"}, wrongResult},
 	{failpoint.UnconfirmedCoordinatorRead, randomSeeds, wrongResult},
-	{failpoint.IgnoreCustomerOrder, detector{".", "TestCustomerCommitsInPrepareOrder"}, `not linearizable`},
+	{failpoint.IgnoreCustomerOrder, detector{"./commit", "TestCustomerCommitsInPrepareOrder"}, `not linearizable`},
 
 	{failpoint.SkipStreamFencing, randomSeeds, `recovery without client traffic|answers from the majority`},
 	{failpoint.ReleaseOnTimer, randomSeeds, wrongResult},
