@@ -382,6 +382,25 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/bootstrap:
+    post:
+      operationId: bootstrap
+      tags: [admin]
+      summary: Start the creation of this node's empty groups; only for the commands bootstrap and restore, which record the disks first
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [disk_id]
+              properties:
+                disk_id: {type: string, description: "That of the node's status; 409 otherwise"}
+                for_restore: {type: boolean, description: The groups serve nothing until a restore has finished}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/faults:
     get:
       operationId: getFaults
@@ -827,6 +846,7 @@ components:
         version: {type: string}
         generation: {type: integer, description: That of the node's peer certificate}
         storage_error: {type: string}
+        disk_id: {type: string, description: Identifies a data directory that had an empty replica at the node's start}
         disk:
           type: object
           description: The file system of the data directory
@@ -849,6 +869,7 @@ components:
               in_doubt: {type: integer}
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}
+              empty: {type: boolean, description: The replica has neither stored the creation of its group nor joined it}
               waiting_for: {type: string}
               silent_members: {type: array, items: {type: string}, description: The members from which a leader receives nothing}
               problems: {$ref: "#/components/schemas/NodeProblems"}

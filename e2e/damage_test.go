@@ -19,7 +19,7 @@ func TestDatabaseWithoutItsVolumesWaitsForThem(t *testing.T) {
 		c.RequireNoError(os.Rename(c.GetDataDirectory(name), c.GetDataDirectory(name)+".unmounted"))
 	}
 	c.restartNodes(nodes...)
-	c.waitForStatusText("the cluster is not new", nodes...)
+	c.waitForStatusText("no member has data", nodes...)
 	c.RequireNoError(c.Kill(nodes...))
 	for _, name := range nodes {
 		c.RequireNoError(os.RemoveAll(c.GetDataDirectory(name)))

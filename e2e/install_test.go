@@ -126,7 +126,7 @@ func TestDevDemoSurvivesSupervisorKill(t *testing.T) {
 	if err := os.RemoveAll(filepath.Join(directory, "shop's data", "data")); err != nil {
 		t.Fatal(err)
 	}
-	if header, _ := runPrintedCheckout(clustertest.StartProgram(t, directory, binary, arguments...)); strings.Contains(header, "Idempotent-Replayed") {
-		t.Errorf("after the removal of the data directory, the response is:\n%s\nexpected a new order", header)
+	if _, err := clustertest.RunProgram(t.Context(), directory, binary, arguments...); err == nil || !strings.Contains(err.Error(), "already bootstrapped, but has no data") {
+		t.Errorf("after the removal of the data directory, dev returned %v; expected a refusal", err)
 	}
 }

@@ -25,7 +25,6 @@ var knownIssueSymptoms = map[string]string{
 	"storefront_accepts_retired_key.py": `^BUG: the client accepted the retired key$`,
 	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until .* or replies from o4, `,
 	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until .*'unconfirmed'`,
-	"empty_disks_form_new_cluster.py":   `^BUG: the retry of a committed key got 40[29]$`,
 	"undetected_rollback_of_decline.py": `^BUG: the cancelled key got 201$`,
 	"accepted_change_of_lost_row.py":    `^BUG: an intact account's checkout did not commit$`,
 	"adjacent_lost_tables.py":           `^BUG: the accounts are refused$`,

@@ -198,6 +198,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		c.check(200, "GET "+customer+"/keys/{key}", "", "")
 	}
 	c.check(404, "POST /v1/groups/{group}/maintenance", "", "")
+	c.check(409, "POST /v1/bootstrap", "", `{"disk_id": "other"}`)
 	c.check(409, "POST /v1/groups/{group}/trust-disk", "", "")
 	c.check(200, "PUT /v1/faults", "", `{"drop_to":[]}`)
 	if c.check(200, "GET /v1/orders?limit=1", "", "")["next_cursor"] == nil {

@@ -34,6 +34,7 @@ var shellSafePattern = regexp.MustCompile(`^[A-Za-z0-9_./-]+$`)
 type devCommand struct {
 	Dir             string        `placeholder:"DIR" help:"Keep the cluster in this directory, and restart from it if it exists. The default is a temporary directory that is removed on exit."`
 	Demo            bool          `help:"Load a small catalog and an account, and print a curl command that buys an item."`
+	NoBootstrap     bool          `help:"Leave a new cluster waiting for bootstrap or restore."`
 	BasePort        int           `default:"7100" help:"First loopback port. Each node uses two."`
 	OrderNodes      int           `default:"5" help:"Nodes of the order database, a multiple of 5."`
 	PaymentNodes    int           `default:"5" help:"Nodes of the payment database, a multiple of 5."`
@@ -74,7 +75,15 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	if local.IsRestarted {
 		fmt.Println("The directory holds an existing cluster, so its nodes, groups and ports apply instead of the flags.")
 	}
-	if err = waitWithProgress(ctx, local); err == nil && c.Demo {
+	if c.NoBootstrap {
+		fmt.Printf("A new cluster answers 503 until bootstrap or restore runs with --config %s.\n", quoteForShell(local.GetConfigDirectory()))
+	} else {
+		err = local.Bootstrap(ctx, printWaitCause)
+	}
+	if err == nil {
+		err = waitWithProgress(ctx, local)
+	}
+	if err == nil && c.Demo {
 		err = loadDemoData(ctx, local.GetOperator())
 	}
 	if err != nil && ctx.Err() == nil {

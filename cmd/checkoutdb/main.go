@@ -20,9 +20,10 @@ var version string
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Init initCommand `cmd:"" group:"Run a cluster" help:"Check a topology file and write a new cluster's configuration, certificates and tokens."`
-	Dev  devCommand  `cmd:"" group:"Run a cluster" help:"Run a whole cluster on this machine, one process per node."`
-	Node nodeCommand `cmd:"" group:"Run a cluster" help:"Run one node."`
+	Init      initCommand      `cmd:"" group:"Run a cluster" help:"Check a topology file and write a new cluster's configuration, certificates and tokens."`
+	Dev       devCommand       `cmd:"" group:"Run a cluster" help:"Run a whole cluster on this machine, one process per node."`
+	Node      nodeCommand      `cmd:"" group:"Run a cluster" help:"Run one node."`
+	Bootstrap bootstrapCommand `cmd:"" group:"Run a cluster" help:"Create the groups of a new cluster on its running, empty nodes."`
 
 	Status      statusCommand      `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
 	HAProxy     haproxyCommand     `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`

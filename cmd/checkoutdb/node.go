@@ -19,7 +19,6 @@ type nodeCommand struct {
 	Name                 string        `required:"" help:"This node's name in cluster.toml."`
 	Data                 string        `required:"" placeholder:"DIR" help:"Data directory. It is created if it is missing."`
 	RunDir               string        `env:"RUNTIME_DIRECTORY" placeholder:"DIR" help:"Memory-backed directory that a reboot clears. Without it, every restart counts as a reboot."`
-	MarkerDir            string        `env:"CACHE_DIRECTORY" placeholder:"DIR" help:"Persistent directory outside the data volume. A file in it keeps nodes without their volumes from forming a new cluster after a reboot."`
 	LogLevel             slog.Level    `default:"info" help:"Minimum level of log records: debug, info, warn or error."`
 	LogFormat            string        `default:"text" enum:"text,json" help:"Format of log records: text or json."`
 	ZoneRTT              time.Duration `name:"zone-rtt" default:"0ms" help:"For tests: delay messages to other zones by half this time."`
@@ -28,6 +27,7 @@ type nodeCommand struct {
 
 func (*nodeCommand) Help() string {
 	return "The same command serves the first start, a restart, and a restart with an empty or old data directory. " +
+		"The nodes of a new cluster answer 503 until bootstrap or restore. " +
 		"SIGHUP reloads tokens, certificates and addresses. SIGTERM transfers leadership and stops the node."
 }
 
@@ -56,7 +56,6 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Name:                 c.Name,
 		DataDirectory:        c.Data,
 		RunDirectory:         c.RunDir,
-		MarkerDirectory:      c.MarkerDir,
 		ZoneRoundTrip:        c.ZoneRTT,
 		EnableFaultInjection: c.EnableFaultInjection,
 		Version:              getVersion(),

@@ -92,6 +92,15 @@ func (e *exchange) handleTrustDisk() {
 	e.reportResult(e.server.backend.TrustDisk(string(e.name)), render.Conflict)
 }
 
+func (e *exchange) handleBootstrap() {
+	var request control.Bootstrap
+	if err := json.Unmarshal(e.content, &request, json.RejectUnknownMembers(true)); err != nil {
+		e.failInvalid(err.Error())
+		return
+	}
+	e.reportResult(e.server.backend.CreateGroups(request), render.Conflict)
+}
+
 func (e *exchange) reportResult(err error, failure render.Outcome) {
 	if err != nil {
 		e.fail(failure, err.Error())

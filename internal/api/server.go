@@ -49,6 +49,8 @@ type Backend interface {
 	ProbeReadiness() control.Readiness
 	GetFaults() control.Faults
 	SetFaults(control.Faults) error
+	// CreateGroups starts the creation of the node's empty groups, which ends when their status is no longer empty.
+	CreateGroups(control.Bootstrap) error
 	// TrustDisk ends a replica's wait for disk verification.
 	TrustDisk(groupName string) error
 	// WriteMetrics writes Prometheus text, which follows this package's own.

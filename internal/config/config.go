@@ -61,13 +61,16 @@ func Create(directory string, topology Topology) (*Config, error) {
 			return nil, err
 		}
 	}
+	if err := config.SaveBootstrapRecord(BootstrapRecord{State: BootstrapNew}); err != nil {
+		return nil, err
+	}
 	// The cluster file is last, so its presence means that the directory is complete.
 	return config, config.writeClusterFile(directory)
 }
 
 // listCreatedPaths returns the files that Create writes.
 func (c *Config) listCreatedPaths() []string {
-	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile))
+	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile), c.GetBootstrapPath())
 	for _, role := range tokenRoles {
 		paths = append(paths, c.getTokenPath(role))
 	}

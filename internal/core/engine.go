@@ -37,7 +37,6 @@ type Options struct {
 	CountSegments                        replication.SegmentCounter
 	IsUnreachable, IsRelayed             func(peer layout.NodeID) bool
 	ReadCPUTime, ReadRunQueueTime        func() time.Duration
-	BootstrapMarkers                     []string
 	SaveDiskEpochs                       replication.DiskEpochSaver
 	CheckpointInterval                   time.Duration
 }
@@ -73,7 +72,7 @@ func New(o Options) (*Engine, error) {
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
 		CountSegments: o.CountSegments, IsUnreachable: o.IsUnreachable, IsRelayed: o.IsRelayed, ReadCPUTime: o.ReadCPUTime, ReadRunQueueTime: o.ReadRunQueueTime,
-		BootstrapMarkers: o.BootstrapMarkers, SaveDiskEpochs: o.SaveDiskEpochs,
+		SaveDiskEpochs: o.SaveDiskEpochs,
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
 	for _, group := range groups {

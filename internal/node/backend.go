@@ -45,7 +45,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 }
 
 func (n *node) GetStatus() control.Status {
-	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Generation: &n.self.Generation, Disk: n.readDiskSpace(), Groups: []control.GroupStatus{}}
+	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Generation: &n.self.Generation, Disk: n.readDiskSpace(), DiskID: n.diskID, Groups: []control.GroupStatus{}}
 	status.Problems = append(n.problems.List(), n.listPeerProblems()...)
 	for _, replica := range n.engine.Replicas {
 		status.AddGroup(replica.GetStatus(time.Now()))

@@ -67,10 +67,16 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 		}
 		n.stores[group.ID], options.Stores[group.ID], logOptions.Groups = n.newHostedStore(group, groupStore), groupStore, append(logOptions.Groups, group.ID)
 	}
+	if err := n.renewDiskID(); err != nil {
+		return err
+	}
 	if options.StoredLogs, err = n.log.open(n, logOptions); err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
 	options.Log, options.SaveDiskEpochs = &n.log, n.log.saveDiskEpochs
+	if err := n.loadDiskID(options.StoredLogs); err != nil {
+		return err
+	}
 	return n.finishMarkSwitch()
 }
 

@@ -40,9 +40,7 @@ const (
 type Options struct {
 	ConfigDirectory, Name, DataDirectory string
 	// RunDirectory is memory-backed. Without it, every restart counts as a reboot.
-	RunDirectory string
-	// MarkerDirectory, unless it is empty, outlasts a reboot and is not on the volume of DataDirectory.
-	MarkerDirectory      string
+	RunDirectory         string
 	ZoneRoundTrip        time.Duration
 	EnableFaultInjection bool
 	Version              string
@@ -73,6 +71,7 @@ type node struct {
 	markPathMutex   sync.Mutex
 
 	directory  *store.Directory
+	diskID     string
 	stores     map[layout.GroupID]*hostedStore
 	log        monitoredLog
 	storeError atomic.Pointer[error]
@@ -126,7 +125,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.router.start()
 	n.goroutines.Go(func() { n.verifyLog(actorContext) })
-	n.goroutines.Go(func() { n.createBootstrapMarkers(actorContext) })
 	n.startStoreMonitors(actorContext)
 	n.goroutines.Go(func() { n.logProblems(actorContext) })
 	n.goroutines.Go(func() {
@@ -166,7 +164,6 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 		CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
 		IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },
 		IsRelayed:        func(peer layout.NodeID) bool { return n.router.transport.IsRelayed(peer) },
-		BootstrapMarkers: n.listBootstrapMarkers(),
 		ReadCPUTime:      readCPUTime,
 		ReadRunQueueTime: n.selectRunQueueClock(),
 		Layout:           n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

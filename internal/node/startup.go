@@ -154,9 +154,10 @@ func (*startup) IsFlooded(int, admission.Work) bool { return false }
 func (*startup) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return false
 }
-func (*startup) GetFaults() control.Faults      { return control.Faults{} }
-func (*startup) SetFaults(control.Faults) error { return errStarting }
-func (*startup) TrustDisk(string) error         { return errStarting }
-func (*startup) WriteMetrics(*bytes.Buffer)     {}
+func (*startup) GetFaults() control.Faults            { return control.Faults{} }
+func (*startup) SetFaults(control.Faults) error       { return errStarting }
+func (*startup) CreateGroups(control.Bootstrap) error { return errStarting }
+func (*startup) TrustDisk(string) error               { return errStarting }
+func (*startup) WriteMetrics(*bytes.Buffer)           {}
 
 func (s *startup) IsBusy() bool { return false }

@@ -3,8 +3,9 @@
 #
 # Usage: host.sh CLUSTER_DIRECTORY HOST STEP [ARGUMENT...]
 #   start                       Start this host's nodes that are not running.
+#   bootstrap                   On the first host of the cluster: create the groups, once all hosts have started.
 #   stop | kill [PERCENT]       Send SIGTERM or SIGKILL to its nodes, or to each with this probability, and wait.
-#   erase                       Kill its nodes and delete their data.
+#   erase                       Kill its nodes and delete their data. The next cluster needs a new create.sh.
 #   load BENCH_FLAG...          Create its shards of the SKUs and accounts.
 #   run NAME TIME BENCH_FLAG... Send its shards of the load from Unix time TIME, into NAME.SHARD.json for bench-merge.
 #   audit                       Scan its shards of an idle cluster, into audit.SHARD.json for audit-merge.
@@ -100,6 +101,7 @@ sleep_until() { sleep "$(awk -v time="$1" -v now="$(date +%s.%N)" 'BEGIN {print 
 
 case $step in
 start) start_nodes ;;
+bootstrap) [[ $host != "$(awk '{print $1; exit}' "$directory/nodes")" ]] || "$binary" bootstrap --config "$config" ;;
 stop) signal_nodes TERM "$@" ;;
 kill) signal_nodes KILL "$@" ;;
 erase)
@@ -119,7 +121,7 @@ sample)
   } >"$output_directory/${1:?NAME is missing}.$host.usage"
   ;;
 *)
-  echo "step \"$step\" is not start, stop, kill, erase, load, run, audit or sample" >&2
+  echo "step \"$step\" is not start, bootstrap, stop, kill, erase, load, run, audit or sample" >&2
   exit 2
   ;;
 esac

@@ -169,7 +169,7 @@ func (g *raftGroup) yieldCampaign(candidateID uint64) {
 
 func (g *raftGroup) campaign() {
 	isDiskStalled := time.Duration(g.host.countStalledTicks())*TickInterval >= leaderTimeoutTicks*g.set.clock.interval
-	if g.recovery != nil || g.host.isDraining || isDiskStalled || g.isBootstrapPending() {
+	if g.recovery != nil || g.host.isDraining || isDiskStalled {
 		return
 	}
 	delay := g.getVoteTimeoutTicks()
@@ -258,8 +258,6 @@ func (g *raftGroup) tickElection() {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.replaceLeader(status.Lead)
 		}
-	case g.isBootstrapPending(): // The members learn of its end at different times.
-		e.campaignTick = g.set.clock.tickCount + 2*bootstrapQueryTicks*g.GetRank(g.self)
 	case status.RaftState == raft.StateCandidate && status.GetTerm() != g.leaderTerm: // updateRole has yet to set its timeout.
 	case g.set.clock.tickCount >= e.campaignTick:
 		g.campaign()

@@ -55,7 +55,8 @@ type raftGroup struct {
 	applyProgress          applyProgress
 	recovery               *recovery // nil once the disk is verified
 	detached               *detachedLog
-	bootstrap              bootstrap
+	peerGroups             []peerGroup
+	creationSequence       uint64 // the write with the group's creation, or 0
 	confirmation           confirmation
 	lastAppend             appendKey
 	lastAppendPayload      []byte
@@ -95,8 +96,8 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	g := &raftGroup{
 		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
 		announcer: leaders.NewAnnouncer(h.Layout, replica.Group, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
-		log:       memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
-		bootstrap: bootstrap{witnesses: listWitnesses(h.Layout, replica.Group)}, confirmation: confirmation{hasReachedMark: stored.HasReachedMark},
+		log:        memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
+		peerGroups: listPeerGroups(h.Layout, replica.Group), confirmation: confirmation{hasReachedMark: stored.HasReachedMark},
 	}
 	g.set = h.joinReplicaSet(g)
 	if stored.HardState.Term == 0 {
@@ -262,7 +263,7 @@ func (g *raftGroup) tick() {
 	}
 	g.postCommitted()
 	g.tickDetachedLog()
-	g.tickBootstrap()
+	g.tickPeerGroups()
 	g.tickConfirmation()
 	g.tickConflicts()
 	g.tickFences()

@@ -37,8 +37,6 @@ type HostOptions struct {
 	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the
 	// node shares its cores with other nodes: a wait for unrelated processes is a reason to replace a leader.
 	ReadRunQueueTime func() time.Duration
-	// BootstrapMarkers has the paths of the files, outside the data directory, which show that the cluster is not new.
-	BootstrapMarkers []string
 	// SaveDiskEpochs can be nil.
 	SaveDiskEpochs DiskEpochSaver
 }
@@ -116,6 +114,8 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		h.findGroup(event.Group).finishSnapshot(event)
 	case TrustDisk:
 		h.findGroup(event.Group).trustDisk()
+	case CreateGroup:
+		h.findGroup(event.Group).createGroup(event.FirstCommand)
 	case RewriteLog:
 		for _, g := range h.groups {
 			g.rewriteLog()
@@ -142,9 +142,9 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	case messageType == message.LeaderQuery:
 		g.announcer.AnswerQuery(now, m.From)
 	case messageType == message.BootstrapQuery:
-		g.answerBootstrapQuery(m.From, &reader)
+		g.answerPeerQuery(m.From, &reader)
 	case messageType == message.BootstrapReply:
-		g.receiveBootstrapReply(m.From.Node, &reader)
+		g.receivePeerReply(m.From.Node, &reader)
 	case member < 0 || member == g.self:
 	case messageType == message.Probe:
 		g.set.receiveProbe(now, m.From.Node, &reader)

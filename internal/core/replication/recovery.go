@@ -28,6 +28,7 @@ const (
 	// recoveryRestartTicks is the time without progress after which the floor is requested again.
 	recoveryRestartTicks = 80
 	maxDamagedDiskCount  = 2
+	quorumSize           = layout.ReplicaCount/2 + 1
 	// trustedReportTicks gives every reachable member time to report before a trusted replica takes its floor.
 	trustedReportTicks = 8
 	// trustedTermGap skips the terms that only missing disks knew. Participants have fenced them, and order IDs contain them.
@@ -202,7 +203,7 @@ func (g *raftGroup) adoptFloor(term uint64, floor position) {
 	if hardState := &g.log.hardState; term >= hardState.Term {
 		hardState.Term, hardState.Vote = term, getRaftID(g.self)
 	}
-	g.writeTerm()
+	g.writeRecord(raftlog.Record{})
 	g.scheduleRaftStart()
 }
 

@@ -191,8 +191,8 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		case report == nil:
 		case ignored.contains(member):
 			s.damageCounts[raftlog.Corrupt]++
-		case report.damage == raftlog.Empty && report.term >= preparedTerm && max(s.floor.index, s.commit) == 0:
-			s.damageCounts[raftlog.Undamaged]++ // Neither the witnesses nor the members know of anything that it could have lost.
+		case report.damage == raftlog.Empty && report.term >= createdTerm && s.floor.term <= createdTerm && s.commit == 0:
+			s.damageCounts[raftlog.Undamaged]++ // It has created or joined the group, which has had no leader as far as any member knows.
 		default:
 			s.damageCounts[report.damage]++
 		}
@@ -216,6 +216,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
 		return g.describeTrustedWait(s)
+	case s.term == 0:
+		return emptyGroupWait
 	case s.silentMembers != nil && (failpoint.Active != failpoint.FloorFromTwoReports || len(s.silentMembers) > 2):
 		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", g.host.FormatNodes(s.silentMembers))
 	case s.rolledBackMembers != nil && g.recovery.hasEndangeredLog():
@@ -224,10 +226,8 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("the latest disks, or trust-disk: the disks of %s have committed different histories", g.host.FormatNodes(s.contestedMembers))
 	case s.pendingEpochCount > layout.ReplicaCount-1-quorumSize:
 		return "three other members to write to their disks"
-	case s.term == 0:
-		return g.describeBootstrapWait(0)
-	case emptyCount > maxDamagedDiskCount && s.term == preparedTerm && s.floor.index == 0:
-		return "the other members to learn from the other database that the cluster is new"
+	case emptyCount > maxDamagedDiskCount && s.term == createdTerm:
+		return "bootstrap or restore to create the group on three members"
 	case emptyCount > maxDamagedDiskCount:
 		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
 	case damagedCount > maxDamagedDiskCount && !g.isRestoredCopy(s):
@@ -241,8 +241,6 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
 	case s.detachedMembers != nil:
 		return fmt.Sprintf("a checkpoint for %s, or trust-disk: no other log has the last entries", g.host.FormatNodes(s.detachedMembers))
-	case s.floor.index == 0:
-		return g.describeBootstrapWait(preparedTerm)
 	}
 	return ""
 }
@@ -283,9 +281,9 @@ func (g *raftGroup) adoptReports() {
 			g.adoptFloor(term, summary.floor)
 		}
 	case r.incarnations == r.previousIncarnations && summary.floor.term == r.previousFloorTerm || failpoint.Active == failpoint.FloorFromOneRound:
-		term := max(summary.term, bootstrappedTerm)
+		term := max(summary.term, firstRecoveredTerm)
 		if summary.verifiedCount < quorumSize { // A verified quorum has every write, or the recovery term of its own members.
-			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, bootstrappedTerm), 0
+			summary.recoveryTerm, state.TrustedTerm = max(summary.recoveryTerm, summary.floor.term, firstRecoveredTerm), 0
 		}
 		state.ConfirmedTerm = min(state.ConfirmedTerm, summary.floor.term)
 		state.RaiseRecoveryTerm(summary.recoveryTerm)

@@ -10,7 +10,7 @@ import (
 
 // isRestoredCopy reports whether an operator has restored all disks, which must have the same result with and without a
 // reboot. One member may lack the evidence, having rebooted or been down since the copy. That equals four old disks and a
-// lagging one, so a witness must show that the other database has returned to a copy too.
+// lagging one, so a peerGroup must show that the other database has returned to a copy too.
 func (g *raftGroup) isRestoredCopy(s *reportSummary) bool {
 	const minCount = layout.ReplicaCount - 1
 	if s.damageCounts[raftlog.Corrupt] > 0 {
@@ -18,7 +18,7 @@ func (g *raftGroup) isRestoredCopy(s *reportSummary) bool {
 	}
 	count := g.recovery.countRestoredDisks()
 	return count == layout.ReplicaCount || count == minCount &&
-		slices.ContainsFunc(g.bootstrap.witnesses, func(w witness) bool { return bits.OnesCount8(uint8(w.restored)) >= minCount })
+		slices.ContainsFunc(g.peerGroups, func(peer peerGroup) bool { return bits.OnesCount8(uint8(peer.restored)) >= minCount })
 }
 
 // continuesRestoredCopy reports whether the floor's log already records every known return to a copy. A higher

@@ -19,8 +19,6 @@ func (g *raftGroup) publishStatus() {
 		state, waitingFor = "recovering", g.detached.describeWait()
 	case g.recovery != nil:
 		state, waitingFor = "recovering", g.describeRecovery()
-	case g.isBootstrapPending():
-		state, waitingFor = "recovering", g.describeBootstrapWait(bootstrappedTerm)
 	case g.role == raft.StateLeader:
 		state = "leader"
 	case g.role != raft.StateFollower:
@@ -34,6 +32,7 @@ func (g *raftGroup) publishStatus() {
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.SilentMembers = state, leader, waitingFor, silentMembers
+	r.status.IsEmpty = g.isEmpty()
 	r.committedPoint = g.getCommittedPoint()
 	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
 }

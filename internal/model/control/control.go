@@ -14,6 +14,8 @@ type Status struct {
 	StorageError string `json:"storage_error,omitempty"`
 	// Disk is nil on a gateway node.
 	Disk *DiskSpace `json:"disk,omitempty"`
+	// DiskID identifies a data directory that had an empty replica at the node's start.
+	DiskID string `json:"disk_id,omitempty"`
 	// Problems holds all problems of the node, including those in Groups.
 	Problems []Problem `json:"problems,omitempty"`
 }
@@ -41,12 +43,22 @@ type GroupStatus struct {
 	OldestInDoubtMilliseconds int64 `json:"oldest_in_doubt_ms"`
 	// SnapshotCount is the number of snapshots that the replica has installed since the process started.
 	SnapshotCount int `json:"snapshot_count"`
+	// IsEmpty means that the replica has neither stored the creation of its group nor joined it.
+	IsEmpty bool `json:"empty,omitzero"`
 	// WaitingFor says what a recovering replica needs.
 	WaitingFor string `json:"waiting_for,omitempty"`
 	// SilentMembers names the members from which a leader receives nothing.
 	SilentMembers []string `json:"silent_members,omitempty"`
 	// Problems holds the problems of this replica.
 	Problems []Problem `json:"problems,omitempty"`
+}
+
+// Bootstrap is the body of POST /v1/bootstrap, which creates a node's empty groups.
+type Bootstrap struct {
+	// DiskID must equal Status.DiskID.
+	DiskID string `json:"disk_id"`
+	// IsForRestore makes the groups serve nothing until a restore has finished.
+	IsForRestore bool `json:"for_restore"`
 }
 
 // Faults is the body of GET and PUT /v1/faults. PUT replaces all faults of the node.

@@ -30,9 +30,20 @@ type Cluster struct {
 	t      testing.TB
 }
 
-// Start starts a cluster and waits until it is ready. When the test ends, the cluster is removed. The test fails if a
-// node exited by itself, and a failed test prints the end of every node's log. Call t.Parallel first, if at all.
+// Start starts and bootstraps a cluster, and waits until it is ready. When the test ends, the cluster is removed. The test
+// fails if a node exited by itself, and a failed test prints the end of every node's log. Call t.Parallel first, if at all.
 func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := StartWithoutBootstrap(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	c.RequireNoError(c.Bootstrap(ctx, nil))
+	c.RequireReady()
+	return c
+}
+
+// StartWithoutBootstrap is Start for nodes that wait for bootstrap or restore.
+func StartWithoutBootstrap(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.Binary = BuildBinary(t)
 	ReserveCapacity(t)
@@ -46,7 +57,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(c.cleanUp)
 	c.Tokens, err = c.GetConfig().LoadTokens()
 	c.RequireNoError(err)
-	c.RequireReady()
+	c.RequireNoError(c.WaitForListeners(t.Context(), c.ListNodes()...))
 	return c
 }
 

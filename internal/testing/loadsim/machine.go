@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -88,6 +89,11 @@ func (m *machine) startProcess() {
 			l = p.addLoop()
 		}
 		p.getDriver(binding.Port).start(binding.Actor, l)
+	}
+	for _, replica := range engine.Replicas {
+		if m.logs[replica.Group.ID].HardState.Term == 0 { // No disk is ever lost, so this is the bootstrap.
+			p.deliver(message.Message{To: message.Address{Node: m.ID, Port: message.ReplicationPort}, Event: replication.CreateGroup{Group: replica.Group.ID}})
+		}
 	}
 	for range max(1, m.cluster.CoreCount/4) {
 		p.servers = append(p.servers, newServer(p))

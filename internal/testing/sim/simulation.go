@@ -111,6 +111,7 @@ func (s *Simulation) RunProtected(script func()) (result Result) {
 	for _, n := range s.Nodes {
 		n.StartProcess()
 	}
+	s.StartBootstrap()
 	script()
 	return result
 }

@@ -21,6 +21,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/tools/bootstrap"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -54,6 +55,7 @@ type Cluster struct {
 
 	options      Options
 	cores        *coreReservation // nil without Options.CoreCount
+	hadData      bool             // whether any data directory had files at Start
 	runDirectory string
 	lockFile     *os.File
 	server       *http.Server
@@ -96,7 +98,8 @@ func BuildTopology(options Options) (config.Topology, error) {
 // FormatLoopbackAddress returns the IPv4 loopback address with a port.
 func FormatLoopbackAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// Start creates or reopens a cluster and starts its nodes, without waiting for them. The caller must call Close.
+// Start creates or reopens a cluster and starts its nodes, without waiting for them. A new cluster then needs Bootstrap.
+// The caller must call Close.
 func Start(options Options) (*Cluster, error) {
 	c := &Cluster{options: options, nodes: map[string]*supervisedNode{}}
 	c.failure, c.recordFailure = context.WithCancelCause(context.Background())
@@ -128,12 +131,11 @@ func (c *Cluster) startAll() (err error) {
 	}
 	c.supervisor = c
 	names := c.ListNodes()
-	// Removing the data asks for an empty cluster, which the bootstrap markers in the run directory would prevent.
-	hasData := slices.ContainsFunc(names, func(name string) bool {
+	c.hadData = slices.ContainsFunc(names, func(name string) bool {
 		entries, err := os.ReadDir(c.GetDataDirectory(name))
 		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 	})
-	if c.runDirectory, err = prepareRunDirectory(c.GetConfigDirectory(), c.IsRestarted && hasData); err != nil {
+	if c.runDirectory, err = prepareRunDirectory(c.GetConfigDirectory(), c.IsRestarted); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -223,6 +225,23 @@ func (c *Cluster) splitNodes(nodes []config.Node) (running []config.Node, stoppe
 func (c *Cluster) CollectStatus(ctx context.Context) *operator.Report {
 	running, _ := c.splitNodes(c.GetConfig().Nodes)
 	return c.GetOperator().CollectStatusFrom(ctx, running)
+}
+
+// Bootstrap calls bootstrap.Run, unless the cluster is known to exist and has data: it may then be waiting for a repair.
+// It fails at once if a node has exited by itself. onWait may be nil.
+func (c *Cluster) Bootstrap(ctx context.Context, onWait func(cause error)) error {
+	record, err := c.GetConfig().LoadBootstrapRecord()
+	if err != nil || c.hadData && !record.IsPending() {
+		return err
+	}
+	if !record.IsPending() {
+		return fmt.Errorf("the cluster in %[1]s was already bootstrapped, but has no data; put its data directories back, or remove %[1]s to start a new cluster", c.Directory)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.failure, cancel)()
+	err = bootstrap.Run(ctx, c.GetOperator(), bootstrap.Options{OnWait: onWait})
+	return cmp.Or(c.CheckNoUnexpectedExit(), err)
 }
 
 // WaitUntilReady waits until every node that is neither stopped nor paused is ready, and all its replicas vote.

@@ -92,6 +92,9 @@ func runDefinition(ctx context.Context, options *Options, d definition) (err err
 	}
 	// Kill is quicker than the graceful stop in Close.
 	defer func() { err = errors.Join(err, r.Kill(r.ListNodes()...), r.Close()) }()
+	if err := r.Bootstrap(ctx, nil); err != nil {
+		return err
+	}
 	if err := r.loadDataset(); err != nil {
 		return err
 	}

@@ -104,10 +104,10 @@ func TestGroupWithEmptyDisksDoesNotBootstrapAgain(t *testing.T) {
 				n.StartProcess()
 			}
 			s.RunFor(2 * time.Second)
-			s.RequireWaitingFor(groups[0], "to confirm that the cluster is new")
+			s.RequireWaitingFor(groups[0], "no member has data")
 			s.RestartNodes(true, s.Nodes...)
 			s.RunFor(2 * time.Second)
-			s.RequireWaitingFor(groups[0], "the cluster is not new")
+			s.RequireWaitingFor(groups[0], "no member has data")
 			for _, n := range emptyNodes {
 				sim.RequireEqual("whether a node with an empty disk waits", n.IsRecovering(), true)
 			}

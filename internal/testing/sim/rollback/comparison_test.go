@@ -130,8 +130,8 @@ func restoreBackup(s *sim.Scenario) {
 	sim.RequireEqual("the mode after the restore", s.Maintain(sim.OrderGroup, schema.Maintenance{Action: schema.FinishRestore, BackupID: backupID}).Mode, schema.Serving)
 }
 
-// copyEmptyDisks returns copies of every group without any data.
-func copyEmptyDisks(s *sim.Scenario) []sim.GroupCopy {
+// startNewCluster replaces every disk by an empty one, and bootstraps those.
+func startNewCluster(s *sim.Scenario) {
 	empty := s.CopyCluster()
 	for i := range empty {
 		empty[i].History = sim.NewGroupHistory()
@@ -139,12 +139,13 @@ func copyEmptyDisks(s *sim.Scenario) []sim.GroupCopy {
 			empty[i].Images[n] = sim.NewDisk(n.Hosted).DiskImage
 		}
 	}
-	return empty
+	s.RestoreGroups(empty...)
+	s.StartBootstrap()
 }
 
 func TestRollbackOfRestoredBackupIsDetected(t *testing.T) {
 	runForEachGroup(t, func(s *sim.Scenario, group layout.GroupID) {
-		s.RestoreGroups(copyEmptyDisks(s)...)
+		startNewCluster(s)
 		s.ClearFaultsAndWaitForRecovery()
 		s.RunFor(time.Second)
 		old := s.CopyGroup(group)

@@ -144,6 +144,7 @@ func (d *diskFaults) bootstrapAgain() {
 	}
 	d.writes, d.bootstrapID = make([][]*sim.ClientRequest, len(d.Groups)), len(d.copies)
 	d.Counters["new clusters"]++
+	d.StartBootstrap()
 	d.startInTurn(nodes)
 	d.createRows()
 }

@@ -51,7 +51,7 @@ func TestVolumesThatReturnToNewClusterKeepTheirData(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		s.ExecuteCheckouts("key", 2)
 		volumes := s.CopyCluster()
-		s.RestoreGroups(copyEmptyDisks(s)...)
+		startNewCluster(s)
 		extendHistory(s)
 		for _, volume := range volumes {
 			for _, n := range s.ListMembers(volume.Group) {

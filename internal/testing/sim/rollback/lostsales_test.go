@@ -127,7 +127,7 @@ func restoreSale(s *sim.Scenario, beforeRestore func(), losses ...schema.Accepte
 	const backupID = 7
 	order := s.AwaitOutcome(s.Send(s.NewCheckout("restored", restoredSaleQuantity)), schema.OK)
 	order.Attempt.Term = backupMaxTerm
-	s.RestoreGroups(copyEmptyDisks(s)...)
+	startNewCluster(s)
 	s.ClearFaultsAndWaitForRecovery()
 	beforeRestore()
 	sku := schema.Row{Name: sim.SKUName, Quantity: sim.InitialStock - restoredSaleQuantity, Price: sim.UnitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}

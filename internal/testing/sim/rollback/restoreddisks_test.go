@@ -34,6 +34,7 @@ func (d *diskFaults) rollBackRestore() {
 	for _, n := range nodes {
 		swapDisk(n, sim.NewDisk(n.Hosted).DiskImage, true)
 	}
+	d.StartBootstrap()
 	d.startInTurn(nodes)
 	d.RunUntil("a healthy cluster", d.isHealthy)
 	d.RunFor(time.Second)

@@ -18,7 +18,7 @@ const backupMaxTerm = 50
 // rollBackRestoredPayments restores a backup with losses, and returns the payment group to its disks from before that.
 func rollBackRestoredPayments(s *sim.Scenario, losses ...schema.AcceptedLoss) (payment layout.GroupID) {
 	const backupID = 7
-	s.RestoreGroups(copyEmptyDisks(s)...)
+	startNewCluster(s)
 	s.ClearFaultsAndWaitForRecovery()
 	s.RunFor(time.Second)
 	payment = s.Layout.ListGroups(layout.Payment)[0].ID

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"heathmoor.example/checkoutdb/internal/tools/bootstrap"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+type bootstrapCommand struct {
+	configFlag
+	JSON bool `help:"Print the result as JSON."`
+}
+
+func (*bootstrapCommand) Help() string {
+	return "It waits for the nodes, records the IDs of their empty disks in bootstrap.toml in the output of init, and returns when " +
+		"the cluster serves. A repeat on the same disks changes nothing, or finishes an interrupted run. On other empty disks it " +
+		"fails, because the original ones may have data. To start from a backup, run restore instead."
+}
+
+func (c *bootstrapCommand) Run(ctx context.Context) error {
+	client, err := operator.NewClient(c.Config)
+	if err != nil {
+		return err
+	}
+	isCreated := false
+	if err := bootstrap.Run(ctx, client, bootstrap.Options{OnWait: printWaitCause, OnCreation: func() { isCreated = true }}); err != nil {
+		return err
+	}
+	switch {
+	case c.JSON:
+		return printJSON(map[string]bool{"created": isCreated})
+	case isCreated:
+		fmt.Printf("Created %d groups. Keep %s, and update every copy of that directory.\n", len(client.Config.Layout.Groups), client.Config.GetBootstrapPath())
+	default:
+		fmt.Println("The cluster is already bootstrapped; its nodes are unchanged.")
+	}
+	return nil
+}
+
+func printWaitCause(cause error) { fmt.Fprintf(os.Stderr, "Waiting:\n%v\n", cause) }

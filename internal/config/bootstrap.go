@@ -1,0 +1,79 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/BurntSushi/toml"
+)
+
+const (
+	bootstrapFileName   = "bootstrap.toml"
+	bootstrapFileHeader = "# Written by init, bootstrap and restore. Do not edit it, or replace it by an earlier copy:\n" +
+		"# it keeps them from forming a second, empty cluster when the nodes start without their disks.\n"
+)
+
+// BootstrapState says on which disks the groups may be created.
+type BootstrapState string
+
+// The states follow each other in this order.
+const (
+	// BootstrapNew allows any disks, if all are empty.
+	BootstrapNew BootstrapState = "new"
+	// BootstrapStarted allows the disks in BootstrapRecord.DiskIDs.
+	BootstrapStarted BootstrapState = "started"
+	// BootstrapFinished allows none.
+	BootstrapFinished BootstrapState = "finished"
+	// BootstrapUnrecorded allows none. It stands for a missing file, as in a node's export or an earlier release's directory.
+	BootstrapUnrecorded BootstrapState = ""
+)
+
+// BootstrapRecord is the content of the file with which Create authorizes one bootstrap.
+type BootstrapRecord struct {
+	ClusterID string         `toml:"cluster_id"`
+	State     BootstrapState `toml:"state"`
+	// IsForRestore means that the groups serve nothing until a restore has finished.
+	IsForRestore bool `toml:"for_restore"`
+	// DiskIDs has the node names as keys.
+	DiskIDs map[string]string `toml:"disk_ids"`
+}
+
+// IsPending reports whether the record allows the creation of groups.
+func (r BootstrapRecord) IsPending() bool {
+	return r.State == BootstrapNew || r.State == BootstrapStarted
+}
+
+// GetBootstrapPath returns the path of the file with the BootstrapRecord.
+func (c *Config) GetBootstrapPath() string { return filepath.Join(c.Directory, bootstrapFileName) }
+
+// LoadBootstrapRecord reads and validates the record.
+func (c *Config) LoadBootstrapRecord() (record BootstrapRecord, err error) {
+	path := c.GetBootstrapPath()
+	switch err := decodeFile(path, &record); {
+	case errors.Is(err, fs.ErrNotExist):
+		return BootstrapRecord{State: BootstrapUnrecorded}, nil
+	case err != nil:
+		return record, err
+	case record.ClusterID != c.ClusterID:
+		return record, fmt.Errorf("%s: cluster_id is %q; expected %q", path, record.ClusterID, c.ClusterID)
+	case !slices.Contains([]BootstrapState{BootstrapNew, BootstrapStarted, BootstrapFinished}, record.State):
+		return record, fmt.Errorf("%s: state %q must be new, started or finished", path, record.State)
+	}
+	return record, nil
+}
+
+// SaveBootstrapRecord replaces the record atomically and durably.
+func (c *Config) SaveBootstrapRecord(record BootstrapRecord) error {
+	record.ClusterID = c.ClusterID
+	content := bytes.NewBufferString(bootstrapFileHeader)
+	encoder := toml.NewEncoder(content)
+	encoder.Indent = ""
+	if err := encoder.Encode(record); err != nil {
+		return err
+	}
+	return writeFile(c.GetBootstrapPath(), content.Bytes(), publicFileMode)
+}

@@ -1,0 +1,165 @@
+// Package bootstrap creates the groups of a new cluster, at most once per configuration directory.
+//
+// It records the IDs of the empty disks before it creates anything, and nodes refuse a request for another disk. So it
+// can be interrupted and repeated at any step, and never takes the replacements of lost disks for a new cluster.
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"syscall"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+const progressInterval = 5 * time.Second
+
+// Options configures Run.
+type Options struct {
+	// IsForRestore creates groups that serve nothing until a restore has finished.
+	IsForRestore bool
+	// OnWait, unless it is nil, receives the cause of a long wait every few seconds.
+	OnWait func(cause error)
+	// OnCreation, unless it is nil, is called once if Run has groups to create, or an interrupted bootstrap to finish.
+	OnCreation func()
+}
+
+// refusal is an error that waiting does not end.
+type refusal struct{ error }
+
+type runner struct {
+	Options
+	client *operator.Client
+	record config.BootstrapRecord
+}
+
+// Run returns nil once the cluster's groups exist, which changes nothing if they did before. It waits for nodes until ctx ends.
+func Run(ctx context.Context, client *operator.Client, options Options) error {
+	r := &runner{Options: options, client: client}
+	directory, err := os.Open(client.Config.Directory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := r.waitUntil(ctx, func(context.Context) error { return lockDirectory(directory) }); err != nil {
+		return err
+	}
+	if r.record, err = client.Config.LoadBootstrapRecord(); err != nil {
+		return err
+	}
+	if r.record.State == config.BootstrapNew {
+		if err := r.waitUntil(ctx, r.recordDisks); err != nil {
+			return err
+		}
+	}
+	if r.record.State != config.BootstrapStarted {
+		return r.waitUntil(ctx, r.checkGroupsExist)
+	}
+	if r.OnCreation != nil {
+		r.OnCreation()
+	}
+	if err := r.waitUntil(ctx, r.createGroups); err != nil {
+		return err
+	}
+	return r.waitUntil(ctx, r.checkServing)
+}
+
+// lockDirectory serializes concurrent calls of Run, until directory is closed.
+func lockDirectory(directory *os.File) error {
+	switch err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+	case errors.Is(err, syscall.EWOULDBLOCK):
+		return fmt.Errorf("another bootstrap or restore uses %s", directory.Name())
+	case err != nil:
+		return refusal{fmt.Errorf("lock %s: %w", directory.Name(), err)}
+	}
+	return nil
+}
+
+// waitUntil repeats step until it returns nil or a refusal.
+func (r *runner) waitUntil(ctx context.Context, step func(context.Context) error) error {
+	var refused refusal
+	reportedAt := time.Now()
+	err := operator.WaitUntil(ctx, func() error {
+		err := step(ctx)
+		if err == nil || errors.As(err, &refused) {
+			return nil
+		}
+		if r.OnWait != nil && ctx.Err() == nil && time.Since(reportedAt) >= progressInterval {
+			reportedAt = time.Now()
+			r.OnWait(err)
+		}
+		return err
+	})
+	return errors.Join(err, refused.error)
+}
+
+func (r *runner) saveState(state config.BootstrapState) error {
+	r.record.State = state
+	if err := r.client.Config.SaveBootstrapRecord(r.record); err != nil {
+		return refusal{fmt.Errorf("record the bootstrap: %w", err)}
+	}
+	return nil
+}
+
+// recordDisks needs every node with replicas, because any one may hold the only evidence that the cluster is not new.
+func (r *runner) recordDisks(ctx context.Context) error {
+	disks := collectDisks(ctx, r.client)
+	if disks.hasCreatedGroup() { // Another copy of the directory has bootstrapped the cluster.
+		return r.saveState(config.BootstrapFinished)
+	}
+	if disks.unreachableErr != nil {
+		return disks.unreachableErr
+	}
+	r.record.IsForRestore, r.record.DiskIDs = r.IsForRestore, map[string]string{}
+	for _, node := range disks.listEmptyNodes() {
+		r.record.DiskIDs[node.Name] = disks.statuses[node.ID].DiskID
+	}
+	return r.saveState(config.BootstrapStarted)
+}
+
+// createGroups finishes once no replica is empty. A disk that has replaced a recorded one joins its groups by itself.
+func (r *runner) createGroups(ctx context.Context) error {
+	disks := collectDisks(ctx, r.client)
+	if err := disks.checkLostGroups(r.record); err != nil {
+		return refusal{err}
+	}
+	emptyNodes := disks.listEmptyNodes()
+	if len(emptyNodes) == 0 && disks.unreachableErr == nil {
+		return r.saveState(config.BootstrapFinished)
+	}
+	return errors.Join(disks.unreachableErr, operator.RunInParallel(emptyNodes, func(node config.Node) error {
+		if disks.isRecorded(node.ID, r.record) {
+			request := control.Bootstrap{DiskID: r.record.DiskIDs[node.Name], IsForRestore: r.record.IsForRestore}
+			if err := r.client.Call(ctx, node, http.MethodPost, "/v1/bootstrap", request, nil); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("node %s has not stored its groups yet", node.Name)
+	}))
+}
+
+// checkGroupsExist needs only a majority of each group, so that a repeat does not wait for a dead machine.
+func (r *runner) checkGroupsExist(ctx context.Context) error {
+	disks := collectDisks(ctx, r.client)
+	if err := disks.checkLostGroups(r.record); err != nil {
+		return refusal{err}
+	}
+	if disks.hasCreatedMajorities() {
+		return nil
+	}
+	return disks.unreachableErr
+}
+
+func (r *runner) checkServing(ctx context.Context) error {
+	report := r.client.CollectStatus(ctx)
+	if err := report.CheckLeaders(); err != nil || r.record.IsForRestore {
+		return err
+	}
+	return r.client.CheckPaths(ctx, report)
+}

@@ -1,0 +1,115 @@
+package bootstrap
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+const quorumSize = layout.ReplicaCount/2 + 1
+
+// clusterDisks is what the nodes with replicas have reported in one round.
+type clusterDisks struct {
+	config *config.Config
+	// statuses is indexed by node ID. A node in unreachableErr has no groups there.
+	statuses       []control.Status
+	unreachableErr error
+}
+
+func collectDisks(ctx context.Context, client *operator.Client) *clusterDisks {
+	d := &clusterDisks{config: client.Config, statuses: make([]control.Status, len(client.Config.Nodes))}
+	d.unreachableErr = operator.RunInParallel(d.config.Nodes, func(node config.Node) error {
+		if len(d.config.Layout.ListHostedGroups(node.ID)) == 0 {
+			return nil
+		}
+		status, err := client.GetStatus(ctx, node)
+		if err != nil {
+			return fmt.Errorf("node %s is unreachable: %w", node.Name, err)
+		}
+		if len(status.Groups) == 0 {
+			return fmt.Errorf("node %s has not opened its data directory yet", node.Name)
+		}
+		d.statuses[node.ID] = status
+		return nil
+	})
+	return d
+}
+
+// listMembers returns the reachable members of group, by the state of their replicas.
+func (d *clusterDisks) listMembers(group *layout.Group) (created, empty []layout.NodeID) {
+	for _, member := range group.Members {
+		for _, replica := range d.statuses[member].Groups {
+			switch {
+			case replica.Group != group.Name:
+			case replica.IsEmpty:
+				empty = append(empty, member)
+			default:
+				created = append(created, member)
+			}
+		}
+	}
+	return created, empty
+}
+
+// listEmptyNodes returns the nodes that have an empty replica.
+func (d *clusterDisks) listEmptyNodes() []config.Node {
+	return slices.DeleteFunc(slices.Clone(d.config.Nodes), func(node config.Node) bool {
+		return !slices.ContainsFunc(d.statuses[node.ID].Groups, func(replica control.GroupStatus) bool { return replica.IsEmpty })
+	})
+}
+
+func (d *clusterDisks) hasCreatedGroup() bool {
+	return slices.ContainsFunc(d.config.Layout.Groups, func(group layout.Group) bool {
+		created, _ := d.listMembers(&group)
+		return len(created) > 0
+	})
+}
+
+func (d *clusterDisks) hasCreatedMajorities() bool {
+	return !slices.ContainsFunc(d.config.Layout.Groups, func(group layout.Group) bool {
+		created, _ := d.listMembers(&group)
+		return len(created) < quorumSize
+	})
+}
+
+// isRecorded reports whether record allows the creation of groups on the present disk of node.
+func (d *clusterDisks) isRecorded(node layout.NodeID, record config.BootstrapRecord) bool {
+	id := d.statuses[node].DiskID
+	return record.State == config.BootstrapStarted && id != "" && id == record.DiskIDs[d.config.Nodes[node].Name]
+}
+
+// checkLostGroups returns an error if a majority of a group has empty disks that record does not allow.
+func (d *clusterDisks) checkLostGroups(record config.BootstrapRecord) error {
+	for i := range d.config.Layout.Groups {
+		group := &d.config.Layout.Groups[i]
+		_, empty := d.listMembers(group)
+		var names []string
+		for _, member := range empty {
+			if !d.isRecorded(member, record) {
+				names = append(names, d.config.Nodes[member].Name)
+			}
+		}
+		if len(names) >= quorumSize {
+			return fmt.Errorf("refusing to create group %s on the empty disks of %s: %s. Start the nodes on their original disks, "+
+				"or run init for a new cluster and restore a backup into it", group.Name, strings.Join(names, ", "), d.describeRecord(record))
+		}
+	}
+	return nil
+}
+
+func (d *clusterDisks) describeRecord(record config.BootstrapRecord) string {
+	path := d.config.GetBootstrapPath()
+	switch record.State {
+	case config.BootstrapUnrecorded:
+		return path + " is missing, as in a node's export or an earlier release's directory, so the cluster may have been bootstrapped on other disks"
+	case config.BootstrapStarted:
+		return "the bootstrap has started on other disks, according to " + path
+	}
+	return "the cluster was already bootstrapped on other disks, according to " + path
+}
