@@ -17,6 +17,7 @@ type importCommand struct {
 	Column           map[string]string `placeholder:"NAME=HEADING" mapsep:"none" help:"Read a column from another heading, such as price=\"Sale price\". Repeatable."`
 	Decimals         *int              `placeholder:"N" help:"Money is in major units of a currency with N decimals: with 2, 12.90 is 1290 and 13 is 1300. Default: whole minor units."`
 	DecimalSeparator string            `placeholder:"CHAR" help:"\".\" or \",\". Needed only for numbers such as 1,234, which have two readings."`
+	Encoding         string            `placeholder:"NAME" help:"The file's encoding, such as windows-1252 for Excel's plain CSV. Default: UTF-8, or what a byte order mark says."`
 	DryRun           bool              `help:"Check the file against the stored rows and show what would change, but write nothing."`
 }
 
@@ -58,7 +59,7 @@ func (c *importCommand) readFile() (*csvimport.File, error) {
 	}
 	defer func() { _ = input.Close() }()
 	return csvimport.Read(input, csvimport.Options{
-		Kind: c.Kind, Headings: c.Column, IsUpdate: c.Update,
+		Kind: c.Kind, Headings: c.Column, IsUpdate: c.Update, Encoding: c.Encoding,
 		NumberFormat: csvimport.NumberFormat{Decimals: c.Decimals, DecimalSeparator: c.DecimalSeparator},
 	})
 }

@@ -31,9 +31,11 @@ var defaultValues = values{limitField: schema.NoPurchaseLimit, onSaleField: 1}
 
 // column describes how a file holds a field.
 type column struct {
-	field      field
-	name       string
-	aliases    []string
+	field   field
+	name    string
+	aliases []string
+	// keywords occur in the normalized headings that could also mean the field. A column from --column has none.
+	keywords   []string
 	isOptional bool
 	isMoney    bool
 	parse      func(*numberParser, string) (int64, error)
@@ -53,14 +55,20 @@ func (k Kind) listColumns() []column {
 	if k == Accounts {
 		return []column{
 			{field: nameField, name: "customer_id", aliases: []string{"customer"}},
-			{field: quantityField, name: "balance", isMoney: true, parse: (*numberParser).parseMoney},
+			{field: quantityField, name: "balance", keywords: []string{"balance"}, isMoney: true, parse: (*numberParser).parseMoney},
 		}
 	}
 	return []column{
-		{field: nameField, name: "sku", aliases: []string{"variant_sku"}},
-		{field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"}, isMoney: true, parse: (*numberParser).parseMoney},
-		{field: quantityField, name: "stock", aliases: []string{"quantity", "qty", "variant_inventory_qty", "inventory_quantity"}, parse: (*numberParser).parseCount},
-		{field: limitField, name: "purchase_limit", aliases: []string{"limit"}, isOptional: true, parse: parseLimit},
+		{field: nameField, name: "sku", aliases: []string{"variant_sku"}, keywords: []string{"variantsku"}},
+		{
+			field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"},
+			keywords: []string{"price"}, isMoney: true, parse: (*numberParser).parseMoney,
+		},
+		{
+			field: quantityField, name: "stock", aliases: []string{"quantity", "qty", "variant_inventory_qty", "inventory_quantity"},
+			keywords: []string{"stock", "quantity", "qty", "inventory", "onhand"}, parse: (*numberParser).parseCount,
+		},
+		{field: limitField, name: "purchase_limit", aliases: []string{"limit"}, keywords: []string{"limit"}, isOptional: true, parse: parseLimit},
 		{field: onSaleField, name: "on_sale", isOptional: true, parse: parseOnSale},
 	}
 }
@@ -97,6 +105,8 @@ func (c column) formatValue(value int64) string {
 type Options struct {
 	Kind Kind
 	NumberFormat
+	// Encoding is a label of the WHATWG Encoding Standard. The default is UTF-8.
+	Encoding string
 	// Headings maps a column's name to its heading in the file, in place of the default headings.
 	Headings map[string]string
 	// IsUpdate changes the price, purchase limit and sale state of existing SKUs. The file then needs only one of them.
@@ -116,7 +126,7 @@ func (o Options) listColumns() ([]column, error) {
 			if strings.TrimSpace(heading) == "" {
 				return nil, fmt.Errorf("--column %s has an empty heading; give that column a heading in the file", c.name)
 			}
-			c.aliases, c.isOptional = []string{heading}, false
+			c.aliases, c.keywords, c.isOptional = []string{heading}, nil, false
 		} else {
 			c.aliases = append([]string{c.name}, c.aliases...)
 			c.isOptional = c.isOptional || o.IsUpdate && c.field != nameField
@@ -138,6 +148,8 @@ type row struct {
 	values     values
 	// lacksLimitCell is set if the row ends before that column. Unlike an empty cell, this clears no stored limit.
 	lacksLimitCell bool
+	// stockError describes an unusable stock cell of an update, which matters only if the row creates its SKU.
+	stockError string
 }
 
 // File is a completely checked input file.
@@ -149,6 +161,7 @@ type File struct {
 	rows         []row
 	// rowIndexes maps normalizeName of each row's name to its index in rows.
 	rowIndexes      map[string]int
+	headings        map[string]string
 	ignoredColumns  []string
 	titleRows       []string
 	skippedRowCount int
@@ -162,17 +175,17 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if err := errors.Join(err, options.validate()); err != nil {
 		return nil, err
 	}
-	t, err := openTable(input, columns)
+	t, err := openTable(input, options.Encoding, columns)
 	if err != nil {
 		return nil, err
 	}
-	file := &File{options: options, nameColumn: columns[0], rowIndexes: map[string]int{}, ignoredColumns: t.listIgnoredColumns()}
+	file := &File{options: options, nameColumn: columns[0], rowIndexes: map[string]int{}, headings: t.mapHeadings(), ignoredColumns: t.listIgnoredColumns()}
 	file.valueColumns = slices.DeleteFunc(slices.Clone(columns[1:]), func(c column) bool { return t.indexes[c.field] < 0 })
 	if options.IsUpdate && !file.hasField(priceField) && !file.hasField(limitField) && !file.hasField(onSaleField) {
 		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
 	}
 	for _, c := range file.valueColumns {
-		heading := decodeLegacySymbols(t.header[t.indexes[c.field]])
+		heading := t.getHeading(c)
 		if c.isMoney && options.Decimals != nil && *options.Decimals > 0 && strings.ContainsAny(heading, centSigns) {
 			return nil, fmt.Errorf("the column %q is in cents, but --decimals means major units", heading)
 		}
@@ -185,7 +198,9 @@ func Read(input io.Reader, options Options) (*File, error) {
 			file.skippedRowCount++
 		} else {
 			file.checkTruncation(t)
-			file.addRow(t, numbers)
+			if err := file.addRow(t, numbers); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(file.rows) == 0 && t.errors.count == 0 {
@@ -202,7 +217,13 @@ func (f *File) hasField(field field) bool {
 	return slices.ContainsFunc(f.valueColumns, func(c column) bool { return c.field == field })
 }
 
-func (f *File) addRow(t *table, numbers *numberParser) {
+// isOnlyForCreation reports whether the import uses c only in the rows that it creates.
+func (f *File) isOnlyForCreation(c column) bool {
+	return f.options.IsUpdate && c.field == quantityField
+}
+
+// addRow records the errors of cells in t, and returns an error of the whole file.
+func (f *File) addRow(t *table, numbers *numberParser) error {
 	// The clone releases the rest of the record, which can hold long descriptions.
 	cell := strings.Clone(t.getRawCell(t.indexes[nameField]))
 	r := row{number: t.rowNumber, name: cleanName(cell), cell: cell, values: defaultValues, lacksLimitCell: t.indexes[limitField] >= len(t.record)}
@@ -216,10 +237,20 @@ func (f *File) addRow(t *table, numbers *numberParser) {
 	}
 	for _, c := range f.valueColumns {
 		value, err := c.parse(numbers, t.getCell(c))
-		t.checkCell(c, err)
 		r.values[c.field] = value
+		switch rivalError := t.checkRivals(c, numbers.NumberFormat); {
+		case !f.isOnlyForCreation(c) && rivalError != nil:
+			return rivalError
+		case !f.isOnlyForCreation(c):
+			t.checkCell(c, err)
+		case rivalError != nil:
+			r.stockError = rivalError.Error()
+		case err != nil:
+			r.stockError = t.describeCellError(c, err)
+		}
 	}
 	f.rows = append(f.rows, r)
+	return t.checkRivals(f.nameColumn, numbers.NumberFormat)
 }
 
 func (f *File) checkTotalsRow(errs *errorList) {
@@ -235,7 +266,9 @@ func (f *File) checkTotalsRow(errs *errorList) {
 func (f *File) describeRow(r row) string {
 	var parts []string
 	for _, c := range f.valueColumns {
-		parts = append(parts, c.name+" "+c.formatValue(r.values[c.field]))
+		if c.field != quantityField || r.stockError == "" {
+			parts = append(parts, c.name+" "+c.formatValue(r.values[c.field]))
+		}
 	}
 	return fmt.Sprintf("%q: %s", r.name, strings.Join(parts, ", "))
 }

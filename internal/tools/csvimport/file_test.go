@@ -45,7 +45,7 @@ func TestOversizedUTF16FileIsRefusedInsteadOfTruncated(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, maxBytes := range []int{len(input), len(input) - 1, len(input) - 8} {
-		if text, err := readText(strings.NewReader(input), int64(maxBytes)); (err == nil) != (maxBytes == len(input)) {
+		if text, err := readText(strings.NewReader(input), "", int64(maxBytes)); (err == nil) != (maxBytes == len(input)) {
 			t.Errorf("%d bytes with a limit of %d gave %q and the error %v", len(input), maxBytes, text, err)
 		}
 	}

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -23,11 +24,13 @@ type Result struct {
 	RowCount int `json:"rows"`
 	// Existing counts the rows that were neither created nor updated.
 	client.CreateCounts
-	UpdatedCount      int      `json:"updated"`
-	IgnoredStockCount int      `json:"ignored_stock,omitempty"`
-	SkippedRowCount   int      `json:"skipped_rows,omitempty"`
-	IgnoredColumns    []string `json:"ignored_columns,omitempty"`
-	TitleRows         []string `json:"title_rows,omitempty"`
+	UpdatedCount      int `json:"updated"`
+	IgnoredStockCount int `json:"ignored_stock,omitempty"`
+	SkippedRowCount   int `json:"skipped_rows,omitempty"`
+	// Headings maps each column that was read to its heading in the file.
+	Headings       map[string]string `json:"headings"`
+	IgnoredColumns []string          `json:"ignored_columns,omitempty"`
+	TitleRows      []string          `json:"title_rows,omitempty"`
 	// Preview shows how the first rows were understood.
 	Preview []string `json:"preview"`
 	// Updates has the old and new values of every updated SKU.
@@ -39,6 +42,11 @@ type Result struct {
 func (r *Result) FormatText() string {
 	output := new(strings.Builder)
 	fmt.Fprintf(output, "First rows, with money in minor units:\n  %s\n", strings.Join(r.Preview, "\n  "))
+	for _, name := range slices.Sorted(maps.Keys(r.Headings)) {
+		if heading := r.Headings[name]; !strings.EqualFold(heading, name) {
+			fmt.Fprintf(output, "Read %s from the column %q\n", name, heading)
+		}
+	}
 	if len(r.IgnoredColumns) > 0 {
 		fmt.Fprintf(output, "Ignored columns: %q\n", r.IgnoredColumns)
 	}
@@ -110,7 +118,7 @@ func (f *File) describePlan(p *plan) *Result {
 	result := &Result{
 		RowCount: len(f.rows), UpdatedCount: len(p.updates), IgnoredStockCount: p.ignoredStockCount,
 		CreateCounts:    client.CreateCounts{Created: len(p.creations), Existing: len(f.rows) - len(p.creations) - len(p.updates)},
-		SkippedRowCount: f.skippedRowCount, IgnoredColumns: f.ignoredColumns, TitleRows: f.titleRows,
+		SkippedRowCount: f.skippedRowCount, Headings: f.headings, IgnoredColumns: f.ignoredColumns, TitleRows: f.titleRows,
 	}
 	for _, r := range f.rows[:min(len(f.rows), previewRowCount)] {
 		result.Preview = append(result.Preview, f.describeRow(r))

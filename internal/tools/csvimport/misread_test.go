@@ -223,7 +223,7 @@ func TestHeadingWithCurrencyIsNoCount(t *testing.T) {
 		// expectedStock is 5 for the first column of header, 7 for the second, and 0 if the file is refused.
 		expectedStock int64
 	}{
-		{"Stock $,Qty", "", 7}, {"Stock (€),Stock", "", 7}, {"Stock $,Notes", "", 0}, {"Stock #,Qty", "", 5},
+		{"Stock $,Qty", "", 7}, {"Stock (€),Stock", "", 7}, {"Stock $,Notes", "", 0}, {"Stock #,Notes", "", 5},
 		{"On hand £,On hand", "On hand", 7}, {"Stock $,Qty", "Stock $", 5}, {"Limit $,Qty", "", 7},
 	} {
 		options := Options{Kind: SKUs}
@@ -249,9 +249,9 @@ func TestHeadingWithCurrencyIsNoCount(t *testing.T) {
 func TestWindows1252HeadingKeepsItsSymbols(t *testing.T) {
 	// The first column of each header must be ignored, and the second one read.
 	for _, header := range []string{"Stock \xa3,Qty", "Stock (\x80),Qty", "Stock \xa5,Qty", "Stock \x89,Qty", "Limit \xa3,Qty", "Price \x89,Qty",
-		"Stock \xdb,Qty", "Gr\xf6\xdfe,Stock\xa0", "Notes,Qty \x96"} {
-		for _, priceHeading := range []string{"Price \xa3", "Price (\x80)", "Price \xdb"} {
-			file, err := Read(strings.NewReader("sku,"+priceHeading+","+header+"\r\nA,1,5,7\r\n"), Options{Kind: SKUs})
+		"Gr\xf6\xdfe,Stock\xa0", "Notes,Qty \x96"} {
+		for _, priceHeading := range []string{"Price \xa3", "Price (\x80)"} {
+			file, err := Read(strings.NewReader("sku,"+priceHeading+","+header+"\r\nA,1,5,7\r\n"), Options{Kind: SKUs, Encoding: "windows-1252"})
 			expected := defaultValues
 			expected[priceField], expected[quantityField] = 1, 7
 			if err != nil {
@@ -261,10 +261,11 @@ func TestWindows1252HeadingKeepsItsSymbols(t *testing.T) {
 			}
 		}
 	}
-	for _, name := range []string{"Stock £", "Stock \xa3"} {
-		file, err := Read(strings.NewReader("sku,Price,Stock \xa3,Qty\r\nA,1,5,7\r\n"), Options{Kind: SKUs, Headings: map[string]string{"stock": name}})
+	for encoding, heading := range map[string]string{"windows-1252": "Stock \x80", "macintosh": "Stock \xdb"} {
+		options := Options{Kind: SKUs, Encoding: encoding, Headings: map[string]string{"stock": "Stock €"}}
+		file, err := Read(strings.NewReader("sku,Price,"+heading+",Qty\r\nA,1,5,7\r\n"), options)
 		if err != nil || file.rows[0].values[quantityField] != 5 {
-			t.Errorf("the name %q did not select its column; the error is %v", name, err)
+			t.Errorf("--column did not select %q in %s; the error is %v", heading, encoding, err)
 		}
 	}
 }
@@ -279,25 +280,13 @@ func TestLegacyHeadingBesideAnotherCandidateIsRefused(t *testing.T) {
 }
 
 func TestHeadingInCentsIsRefusedWithDecimals(t *testing.T) {
-	for _, heading := range []string{"Price ¢", "Price \xa2", "Price (￠)"} {
+	for heading, encoding := range map[string]string{"Price ¢": "", "Price \xa2": "windows-1252", "Price (￠)": ""} {
 		text := "sku," + heading + ",Stock\nA,150,7\n"
-		if _, err := Read(strings.NewReader(text), Options{Kind: SKUs, NumberFormat: NumberFormat{Decimals: new(2)}}); err == nil || !strings.Contains(err.Error(), "cents") {
+		if _, err := Read(strings.NewReader(text), Options{Kind: SKUs, Encoding: encoding, NumberFormat: NumberFormat{Decimals: new(2)}}); err == nil || !strings.Contains(err.Error(), "cents") {
 			t.Errorf("%q with --decimals 2 gave the error %v, expected one about cents", heading, err)
 		}
-		if file, err := Read(strings.NewReader(text), Options{Kind: SKUs}); err != nil || file.rows[0].values[priceField] != 150 {
+		if file, err := Read(strings.NewReader(text), Options{Kind: SKUs, Encoding: encoding}); err != nil || file.rows[0].values[priceField] != 150 {
 			t.Errorf("%q without --decimals did not give the price 150; the error is %v", heading, err)
 		}
-	}
-}
-
-func TestOnlyLegacyHeadingLosesItsLettersAsExpected(t *testing.T) {
-	file, err := Read(strings.NewReader("sku,Price,\xd8 Stock\r\nA,1,5\r\n"), Options{Kind: SKUs})
-	switch {
-	case err != nil:
-		t.Logf("the bug did not show; remove the test if it is fixed: %v", err)
-	case file.rows[0].values[quantityField] == 5:
-		t.Log("expected failure: the average stock was read as the stock")
-	default:
-		t.Errorf("the values are %v, expected a refusal", file.rows[0].values)
 	}
 }

@@ -64,8 +64,8 @@ func validateName(name string) error {
 	switch {
 	case name == "":
 		return errors.New("is empty")
-	case !utf8.ValidString(name):
-		return errors.New("is not UTF-8; " + encodingAdvice)
+	case hasUndecodableByte(name):
+		return errors.New("has an undecodable byte; " + encodingAdvice)
 	case len(name) > maxNameBytes:
 		return fmt.Errorf("is longer than %d bytes", maxNameBytes)
 	case name == "." || name == "..":

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -52,26 +51,22 @@ type numberParser struct {
 }
 
 func (p *numberParser) parseMoney(text string) (int64, error) {
-	number := text
-	if !isDigits(text) {
-		number = strings.TrimFunc(text, func(character rune) bool { return unicode.Is(unicode.Sc, character) || unicode.IsSpace(character) })
-	}
+	number, symbol := splitCurrency(text)
 	whole, fraction, err := p.splitNumber(number)
 	if err != nil {
 		return 0, err
 	}
 	if p.Decimals == nil {
-		if fraction != "" || number != text {
+		if fraction != "" || symbol != "" {
 			return 0, errMajorUnits
 		}
 		return scaleNumber(whole, "", 0)
 	}
-	if number != text {
-		symbol := strings.TrimSpace(strings.Replace(text, number, "", 1))
+	if symbol != "" {
 		if strings.ContainsAny(symbol, centSigns) {
 			return 0, errors.New("is in cents, but --decimals means major units")
 		}
-		if p.currencySymbol != "" && p.currencySymbol != symbol {
+		if p.currencySymbol != "" && !strings.EqualFold(p.currencySymbol, symbol) {
 			return 0, fmt.Errorf("is not in the currency of earlier rows, %s", p.currencySymbol)
 		}
 		p.currencySymbol = symbol

@@ -115,6 +115,8 @@ func (f *File) buildPlan(ctx context.Context, store Store) (*plan, error) {
 			p.conflicts.add("row %d, %+q: the cluster has %+q, which looks the same; write the name exactly so, in quotes", r.number, r.name, m.similarName)
 		case hasInvisibleCharacter(r.name):
 			p.conflicts.add("row %d, %+q: the new name contains an invisible character; type it again", r.number, r.name)
+		case canCreate && r.stockError != "":
+			p.conflicts.add("%s; the SKU %q does not exist, and creating it needs its stock", r.stockError, r.name)
 		case canCreate:
 			p.creations = append(p.creations, r)
 		default:
@@ -129,6 +131,8 @@ func (f *File) compareRow(r *row, stored storedRow, p *plan) {
 	for _, c := range f.valueColumns {
 		value := r.values[c.field]
 		switch {
+		case c.field == quantityField && r.stockError != "":
+			p.ignoredStockCount++
 		case value == stored.values[c.field]:
 		case c.field == limitField && r.lacksLimitCell:
 			p.conflicts.add("row %d, %q: the row has no purchase_limit cell, and the stored limit is %d; repeat it, or add an empty cell to remove it with --update",

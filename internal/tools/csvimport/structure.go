@@ -34,7 +34,9 @@ func (t *table) withRecord(record []string) *table {
 func (f *File) hasValues(t *table, countsEmptyCell bool) bool {
 	numbers, hasValue := &numberParser{NumberFormat: f.options.NumberFormat}, false
 	for _, c := range f.valueColumns {
-		if _, err := c.parse(numbers, t.getCell(c)); err != nil {
+		if _, err := c.parse(numbers, t.getCell(c)); err != nil && f.isOnlyForCreation(c) {
+			continue
+		} else if err != nil {
 			return false
 		}
 		hasValue = hasValue || t.getCell(c) != "" || countsEmptyCell && t.indexes[c.field] < len(t.record)

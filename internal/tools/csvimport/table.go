@@ -3,6 +3,7 @@ package csvimport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -10,9 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
+	"golang.org/x/text/encoding/htmlindex"
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -20,7 +20,7 @@ import (
 const (
 	maxFileBytes     = 2 << 30
 	maxTitleRows     = 50
-	encodingAdvice   = `save the file as "CSV UTF-8"`
+	encodingAdvice   = `save the file as "CSV UTF-8", or name its encoding, such as --encoding windows-1252`
 	separatorChoices = ",;\t|"
 )
 
@@ -34,16 +34,23 @@ type table struct {
 	// indexes maps each field to its index in a record, or -1. typeIndex is that of a shop's product type.
 	indexes   [nameField + 1]int
 	typeIndex int
-	record    []string
+	// rivalIndexes has, for each field, the other columns whose headings could mean it.
+	rivalIndexes [nameField + 1][]int
+	record       []string
 	// rowNumber is that of record in a spreadsheet, which does not count the line breaks within cells.
 	rowNumber, cellLineBreakCount int
 	errors                        errorList
 }
 
 // readText returns input without its byte order mark, as UTF-8 with line endings that package csv accepts.
-func readText(input io.Reader, maxBytes int64) ([]byte, error) {
+// A byte order mark overrides encodingName, whose default is UTF-8.
+func readText(input io.Reader, encodingName string, maxBytes int64) ([]byte, error) {
+	textEncoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
+	if err != nil {
+		return nil, fmt.Errorf("--encoding is %q, expected a name such as utf-8, windows-1252, iso-8859-2, macintosh or shift_jis", encodingName)
+	}
 	limited := &io.LimitedReader{R: input, N: maxBytes + 1}
-	data, err := io.ReadAll(transform.NewReader(limited, textunicode.BOMOverride(transform.Nop)))
+	data, err := io.ReadAll(transform.NewReader(limited, textunicode.BOMOverride(textEncoding.NewDecoder())))
 	if limited.N == 0 {
 		return nil, fmt.Errorf("the file is larger than %d MiB; split it", maxBytes>>20)
 	}
@@ -63,8 +70,8 @@ func trimAroundQuotes(data []byte, separator rune) []byte {
 	return quotedCell.ReplaceAll(data, []byte("$1$2"))
 }
 
-func openTable(input io.Reader, columns []column) (*table, error) {
-	data, err := readText(input, maxFileBytes)
+func openTable(input io.Reader, encodingName string, columns []column) (*table, error) {
+	data, err := readText(input, encodingName, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -98,127 +105,11 @@ func openTable(input io.Reader, columns []column) (*table, error) {
 		return nil, errors.New("the file is a workbook or is not UTF-8 text; " + encodingAdvice)
 	case closest == nil:
 		return nil, errors.New("the file has no CSV rows")
+	case slices.ContainsFunc(closest.header, hasUndecodableByte):
+		return nil, fmt.Errorf("the header %.100q has undecodable bytes; %s", strings.Join(closest.header, ","), encodingAdvice)
 	}
 	return nil, fmt.Errorf("no header row: the closest, %.100q, lacks the columns %s; name other headings with --column",
 		strings.Join(closest.header, ","), strings.Join(closest.listMissingColumns(), ", "))
-}
-
-// normalizeHeading makes "Customer ID", "customer-id" and "customerId" equal.
-func normalizeHeading(heading string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsLetter(character) || unicode.IsDigit(character) {
-			return unicode.ToLower(character)
-		}
-		return -1
-	}, heading)
-}
-
-// legacySymbolReplacer has the currency and ratio symbols of Windows-1252, and 0xDB, the euro sign of Mac OS Roman.
-var legacySymbolReplacer = strings.NewReplacer("\x80", "€", "\x89", "‰", "\xa2", "¢", "\xa3", "£", "\xa4", "¤", "\xa5", "¥", "\xdb", "€")
-
-// decodeLegacySymbols converts those symbols in a heading that is not UTF-8, as in Excel's plain CSV.
-// The encoding is unknown, so other bytes stay invalid, and normalizeHeading drops them.
-func decodeLegacySymbols(heading string) string {
-	if utf8.ValidString(heading) {
-		return heading
-	}
-	return legacySymbolReplacer.Replace(heading)
-}
-
-// matchesHeading requires the symbols of name, and all of a name that has nothing else. A percentage is another quantity.
-func matchesHeading(name, heading string) bool {
-	if normalizeHeading(name) == "" {
-		return strings.TrimSpace(heading) == strings.TrimSpace(name)
-	}
-	isMissing := func(character rune) bool {
-		return unicode.IsSymbol(character) && !strings.ContainsRune(heading, character)
-	}
-	return normalizeHeading(heading) == normalizeHeading(name) && !strings.ContainsFunc(name, isMissing) &&
-		getRatioDenominator(heading) == getRatioDenominator(name)
-}
-
-// hasCurrencySymbol reports whether heading is that of an amount of money: "Stock $" is the stock's value, not its count.
-func hasCurrencySymbol(heading string) bool {
-	return strings.ContainsFunc(heading, func(character rune) bool { return unicode.Is(unicode.Sc, character) })
-}
-
-// getRatioDenominator returns 100 if heading has a percent sign of any script or width, likewise for smaller ratios, or else 1.
-func getRatioDenominator(heading string) int {
-	switch {
-	case strings.ContainsAny(heading, "%\uff05\ufe6a\u066a"):
-		return 100
-	case strings.ContainsAny(heading, "\u2030\u0609"):
-		return 1000
-	case strings.ContainsAny(heading, "\u2031\u060a"):
-		return 10000
-	}
-	return 1
-}
-
-func (c column) matchesAlias(name, heading string) bool {
-	name, heading = decodeLegacySymbols(name), decodeLegacySymbols(heading)
-	return matchesHeading(name, heading) && (c.isMoney || hasCurrencySymbol(name) || !hasCurrencySymbol(heading))
-}
-
-// countCandidates returns the number of headings that match any alias of c.
-func (t *table) countCandidates(c column) (count int) {
-	for _, heading := range t.header {
-		if slices.ContainsFunc(c.aliases, func(name string) bool { return c.matchesAlias(name, heading) }) {
-			count++
-		}
-	}
-	return count
-}
-
-func (t *table) matchHeader() error {
-	var ambiguity error
-	for i := range t.indexes {
-		t.indexes[i] = -1
-	}
-	t.typeIndex = slices.IndexFunc(t.header, func(heading string) bool { return normalizeHeading(heading) == "type" })
-	for _, c := range t.columns {
-		index := -1
-		for _, name := range c.aliases {
-			isMatch := func(heading string) bool { return c.matchesAlias(name, heading) }
-			index = slices.IndexFunc(t.header, isMatch)
-			if index >= 0 {
-				if slices.ContainsFunc(t.header[index+1:], isMatch) {
-					ambiguity = fmt.Errorf("the header has two columns named %q", name)
-				}
-				break
-			}
-		}
-		// The dropped bytes may be letters, with which another column would have been read.
-		if index >= 0 && !utf8.ValidString(decodeLegacySymbols(t.header[index])) && t.countCandidates(c) > 1 {
-			ambiguity = fmt.Errorf("the heading %q is not UTF-8, and another heading also matches %s; save the file as UTF-8", t.header[index], c.name)
-		}
-		if index >= 0 && slices.Contains(t.indexes[:], index) {
-			ambiguity = fmt.Errorf("the heading %q would be read as two columns; check --column", t.header[index])
-		}
-		t.indexes[c.field] = index
-	}
-	if len(t.listMissingColumns()) > 0 {
-		return nil
-	}
-	return ambiguity
-}
-
-func (t *table) listMissingColumns() (names []string) {
-	for _, c := range t.columns {
-		if t.indexes[c.field] < 0 && !c.isOptional {
-			names = append(names, c.name)
-		}
-	}
-	return names
-}
-
-func (t *table) listIgnoredColumns() (headings []string) {
-	for index, heading := range t.header {
-		if !slices.Contains(t.indexes[:], index) && strings.TrimSpace(heading) != "" {
-			headings = append(headings, heading)
-		}
-	}
-	return headings
 }
 
 func (t *table) getRawCell(index int) string {
@@ -233,8 +124,12 @@ func (t *table) getCell(c column) string { return strings.TrimSpace(t.getRawCell
 // checkCell records err, if it is not nil, as an error of a cell in the current record.
 func (t *table) checkCell(c column, err error) {
 	if err != nil {
-		t.errors.add("row %d, column %s: %.150q %v", t.rowNumber, c.name, t.getCell(c), err)
+		t.errors.add("%s", t.describeCellError(c, err))
 	}
+}
+
+func (t *table) describeCellError(c column, err error) string {
+	return fmt.Sprintf("row %d, column %s: %.150q %v", t.rowNumber, t.describeColumn(c), t.getCell(c), err)
 }
 
 // readRecord advances to the next well-formed record that is not empty, and returns false at the end of the file.

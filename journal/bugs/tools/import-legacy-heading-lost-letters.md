@@ -1,5 +1,7 @@
 # `import` dropped the letters of a heading that is not UTF-8
 
+Superseded by [an import without guessing](../../decisions/tools/import-without-guessing.md).
+
 **Found by** an independent tester of [the fix for currency signs](import-windows-1252-currency-heading.md) (a model), on real processes.
 
 **Symptom.** With `Ø Stock` in Windows-1252, or `Stock £` in code page 850, before a column `Qty`, a SKU got the stock 840 instead of 7. The same files in UTF-8 are read correctly.

@@ -1,5 +1,7 @@
 # `import` read `Stock £` as the stock in a Windows-1252 file
 
+Superseded by [an import without guessing](../../decisions/tools/import-without-guessing.md).
+
 **Found by** an independent tester of the storage fixes (a model), on real processes.
 
 **Symptom.** Excel's plain CSV with the headings `Stock £` and `Qty` created a SKU with the stock 840 instead of 7. `Limit £` became the purchase limit.
