@@ -23,6 +23,7 @@ const (
 var (
 	batchPath          = []byte("/v1/checkouts/batch")
 	batchPool          = sync.Pool{New: func() any { return new(batch) }}
+	errItemCancelled   = errors.New("the context of a checkout in the batch has ended")
 	errMalformedResult = errors.New("the batch response does not have one result per checkout")
 )
 
@@ -31,19 +32,50 @@ type batch struct {
 	exchange httpclient.Exchange
 	items    []*call
 	replies  []httpclient.Response
+	// doneChannels has each contextDone of the items that is not nil.
+	doneChannels []<-chan struct{}
 }
 
-// batchContext ends with the contexts of all items. A node could otherwise store a decline whose cause arose after their calls.
+// batchContext ends with the context of any item. A node stores a decline only while its request is open, and could
+// otherwise store one whose cause arose after the item's call.
 type batchContext struct{ *batch }
 
 // Err implements httpclient.Exchange.Context.
-func (c batchContext) Err() (err error) {
-	for _, item := range c.items {
-		if err = item.exchange.Context.Err(); err == nil {
-			break
+func (c batchContext) Err() error {
+	for _, done := range c.doneChannels {
+		select {
+		case <-done:
+			return errItemCancelled
+		default:
 		}
 	}
-	return err
+	return nil
+}
+
+func takeBatch() *batch { return batchPool.Get().(*batch) } //nolint:errcheck // The pool holds one type.
+
+func (b *batch) addItem(item *call) {
+	separator := ","
+	if len(b.items) == 0 {
+		separator = `{"checkouts":[`
+	}
+	b.items = append(b.items, item)
+	b.exchange.Body = append(append(b.exchange.Body, separator...), item.exchange.Body...)
+	// A new item must not cut short the retries beside it, whose timeouts have grown.
+	b.exchange.Timeout = max(b.exchange.Timeout, item.exchange.Timeout)
+	b.exchange.IsTransfer = b.exchange.IsTransfer || item.exchange.IsTransfer
+	if count := len(b.doneChannels); item.contextDone != nil && (count == 0 || b.doneChannels[count-1] != item.contextDone) {
+		b.doneChannels = append(b.doneChannels, item.contextDone)
+	}
+}
+
+func (b *batch) release() {
+	clear(b.items)
+	clear(b.replies)
+	clear(b.doneChannels)
+	b.items, b.doneChannels = b.items[:0], b.doneChannels[:0]
+	b.exchange = httpclient.Exchange{Request: httpclient.Request{Body: b.exchange.Body[:0]}}
+	batchPool.Put(b)
 }
 
 // batchQueue collects the checkouts for one node, whichever of its groups they belong to.
@@ -57,21 +89,16 @@ type batchQueue struct {
 func (n *node) addBatchItem(item *call) {
 	q, config := &n.batch, &n.client.config
 	q.mutex.Lock()
-	b, separator := q.open, ","
+	b := q.open
 	if b == nil {
-		b, separator = batchPool.Get().(*batch), `{"checkouts":[` //nolint:errcheck // The pool holds one type.
-		b.exchange.Timeout = item.exchange.Timeout
+		b = takeBatch()
 		q.open = b
 		if q.timer == nil {
 			q.timer = time.AfterFunc(config.BatchDelay, n.flushBatch)
 		}
 		q.timer.Reset(config.BatchDelay)
 	}
-	b.items = append(b.items, item)
-	b.exchange.Body = append(append(b.exchange.Body, separator...), item.exchange.Body...)
-	// A new item must not cut short the retries beside it, whose timeouts have grown.
-	b.exchange.Timeout = max(b.exchange.Timeout, item.exchange.Timeout)
-	b.exchange.IsTransfer = b.exchange.IsTransfer || item.exchange.IsTransfer
+	b.addItem(item)
 	isFull := len(b.items) == n.client.getBatchLimit() || len(b.exchange.Body) >= maxBatchBytes
 	if isFull {
 		q.open = nil
@@ -115,6 +142,11 @@ func (b *batch) HandleStall(isSilent bool) error {
 
 // HandleResponse passes each item its result, or the failure of the whole request.
 func (b *batch) HandleResponse(response httpclient.Response, err error) {
+	defer b.release()
+	if errors.Is(err, errItemCancelled) {
+		b.resendWaitingItems(err)
+		return
+	}
 	hasResults := err == nil && response.StatusCode == http.StatusOK
 	if hasResults {
 		b.replies = appendBatchReplies(b.replies[:0], response.Body)
@@ -137,10 +169,27 @@ func (b *batch) HandleResponse(response httpclient.Response, err error) {
 			item.HandleResponse(response, err)
 		}
 	}
-	clear(b.items)
-	clear(b.replies)
-	b.items, b.exchange = b.items[:0], httpclient.Exchange{Request: httpclient.Request{Body: b.exchange.Body[:0]}}
-	batchPool.Put(b)
+}
+
+// resendWaitingItems gives the items of each context a batch of their own. In shared batches, each further cancellation
+// would restart them again (journal/decisions/client/batch-cancellation.md).
+func (b *batch) resendWaitingItems(err error) {
+	target, now, batchesByContext := b.items[0].node, httpclient.Now(), map[<-chan struct{}]*batch{}
+	for _, item := range b.items {
+		item.recordFailure(httpclient.Response{}, err)
+		if cancellation := item.checkCancellation(); cancellation != nil || now > item.deadline {
+			item.attemptCount++
+			item.fail(cancellation)
+			continue
+		}
+		if batchesByContext[item.contextDone] == nil {
+			batchesByContext[item.contextDone] = takeBatch()
+		}
+		batchesByContext[item.contextDone].addItem(item)
+	}
+	for _, own := range batchesByContext {
+		target.sendBatch(own)
+	}
 }
 
 // appendBatchReplies stops at the first malformed result.

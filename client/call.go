@@ -45,6 +45,8 @@ type call struct {
 	isBulk, isBatchItem bool
 	// isExplicitBatch marks an item of CheckoutBatch, which can send more than the link carries in one timeout.
 	isExplicitBatch bool
+	// contextDone is the Done channel of a batch item's context. It is nil if that cannot end.
+	contextDone <-chan struct{}
 
 	// deadline is the end of Config.RetryTimeout.
 	deadline     time.Duration

@@ -155,7 +155,9 @@ func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBa
 	}
 	s.call.initialize(ctx, c, &r)
 	s.call.receiver, s.call.isBatchItem, s.firstEndpoint = s, isBatchItem, target.url
-	s.call.isExplicitBatch = endpoint != nil
+	if isBatchItem {
+		s.call.isExplicitBatch, s.call.contextDone = endpoint != nil, ctx.Done()
+	}
 	s.call.startAttempt(target)
 	return target
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // The proxy delays a batch of two checkouts until one call has ended, and the SKU is off sale. It passes on a cancellation.
-func TestCancelledItemOfOpenBatchIsDeclinedAsExpected(t *testing.T) {
+func TestCancelledItemOfBatchStoresNoLaterDecline(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
@@ -62,6 +62,10 @@ func TestCancelledItemOfOpenBatchIsDeclinedAsExpected(t *testing.T) {
 	if _, err := batching.Checkout(ctx, newCheckout("cancelled")); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("the cancelled call returned %v, expected ErrOutcomeUnknown", err)
 	}
+	select { // The client notices a cancellation at its next sweep, as for a single request.
+	case <-answered:
+	case <-time.After(10 * time.Second):
+	}
 	requireCatalogWrite(t, c, patchTent, `{"on_sale":false}`)
 	close(released)
 	<-answered
@@ -70,12 +74,7 @@ func TestCancelledItemOfOpenBatchIsDeclinedAsExpected(t *testing.T) {
 	direct, err := client.New(client.Config{Endpoints: c.ListAPIURLs(), Token: c.Tokens.Admin[0]})
 	c.RequireNoError(err)
 	defer direct.Close()
-	switch _, err := direct.Checkout(t.Context(), newCheckout("cancelled")); {
-	case errors.Is(err, client.NotOnSale):
-		t.Log("expected failure: the retry got not_on_sale, although the SKU was on sale during both calls")
-	case err == nil:
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	default:
-		t.Error(err)
+	if _, err := direct.Checkout(t.Context(), newCheckout("cancelled")); err != nil {
+		t.Errorf("the retry returned %v, although the SKU was on sale during both calls", err)
 	}
 }
