@@ -53,7 +53,8 @@ var ErrOutcomeUnknown = errors.New("outcome unknown")
 // ErrClosed is the cause of errors after Close.
 var ErrClosed = errors.New("client is closed")
 
-// DeclineError is a stored, final outcome: every retry with the same key returns it again.
+// DeclineError is a stored, final outcome: every retry with the same key returns it again. Another attempt at the
+// same cart needs a new key (see CheckoutRequest).
 type DeclineError struct {
 	StatusCode int
 	Code       Code

@@ -464,7 +464,10 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: Bare or as a quoted string. It belongs to the request's customer or SKU, and never expires.
+      description: >-
+        Bare or as a quoted string. It belongs to the request's customer or SKU, and never expires. A decline is replayed as a
+        success is, so build a checkout's key from the cart's ID and an attempt number, such as cart-81/1. Increase the number
+        only after a decline (402 or 409), never after 429, 5xx or a timeout, and keep the customer_id for the life of the cart.
       schema: {$ref: "#/components/schemas/Key"}
     group_filter: {name: group, in: query, description: List only the rows of this group, schema: {type: string}}
     cursor: {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}

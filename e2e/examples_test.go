@@ -62,25 +62,28 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	}
 	parseOrderID := func(output string) string { return strings.TrimSuffix(strings.Fields(output)[1], ",") }
 
-	firstID := parseOrderID(buyTent("guest", "cart-1", "auth_1"))
-	requireOutput(buyTent("guest", "cart-1", "auth_1"), "order "+firstID+", total 100, replayed true\n")
-	setPrice := func(price int64) {
-		_, err := patchTentUntilAnswered(t, c, store, client.SKUPatch{Price: &price})
-		c.RequireNoError(err)
+	// A press of Buy before the sale opens does not end the cart.
+	const nextAttempt = "to try again, use -attempt 2\n"
+	requireCatalogWrite(t, c, patchTent, `{"on_sale":false}`)
+	requireOutput(buyTent("guest", "cart-1", "auth_0"), "declined: not_on_sale\nvoid auth_0\n"+nextAttempt)
+	requireCatalogWrite(t, c, patchTent, `{"on_sale":true}`)
+	requireOutput(buyTent("guest", "cart-1", "auth_0"), "declined: not_on_sale\nvoid auth_0\n"+nextAttempt)
+	requireOutput(buyTent("guest", "cart-1", "auth_1"), "declined for another request: not_on_sale\n"+nextAttempt)
+	firstID := parseOrderID(buyTent("guest", "cart-1", "auth_1", "-attempt", "2"))
+	for _, patch := range []string{`{"price":120}`, `{"price":100}`} {
+		requireCatalogWrite(t, c, patchTent, patch)
+		requireOutput(buyTent("guest", "cart-1", "auth_1", "-attempt", "2"), "order "+firstID+", total 100, replayed true\n")
 	}
-	setPrice(120)
-	requireOutput(buyTent("guest", "cart-1", "auth_1"), "order "+firstID+", total 100, replayed true\n")
-	setPrice(100)
-	requireOutput(buyTent("guest", "cart-2", "auth_1"), "declined: authorization_used\n")
+	requireOutput(buyTent("guest", "cart-2", "auth_1"), "declined: authorization_used\n"+nextAttempt)
 	requireSettlements("capture 100 on auth_1 for order " + firstID)
 
-	requireOutput(buyTent("alice", "cart-3", "auth_3", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\nvoid auth_3\n")
-	requireOutput(buyTent("guest", "cart-3", "auth_1", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\n")
+	requireOutput(buyTent("alice", "cart-3", "auth_3", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\nvoid auth_3\n"+nextAttempt)
+	requireOutput(buyTent("guest", "cart-3", "auth_1", "-endpoints", startLossyProxy(t, c, false)), "declined: cancelled\n"+nextAttempt)
 	output := buyTent("alice", "cart-4", "auth_4", "-endpoints", startLossyProxy(t, c, true))
 	secondID := parseOrderID(output)
 	requireOutput(output, "order "+secondID+", found by its key\n")
 	balanceOrderID := parseOrderID(buyTent("alice", "cart-5", ""))
-	requireOutput(buyTent("guest", "cart-6", "auth_6"), "declined: out_of_stock\nvoid auth_6\n")
+	requireOutput(buyTent("guest", "cart-6", "auth_6"), "declined: out_of_stock\nvoid auth_6\n"+nextAttempt)
 
 	for _, orderID := range []string{secondID, balanceOrderID} {
 		_, err := store.RefundOrder(t.Context(), orderID, "refund-"+orderID, false)

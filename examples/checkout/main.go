@@ -1,5 +1,8 @@
-// Command checkout buys one unit of a SKU, the way a storefront would. Run it twice with the same -cart:
-// the second run returns the same order and charges nothing.
+// Command checkout buys one unit of a SKU, the way a storefront would.
+//
+// Its idempotency key is the cart's ID and an attempt number, which a storefront stores with the cart. A second run with
+// the same -cart and -attempt, like a second press of Buy, returns the same outcome and charges nothing. That includes
+// a decline, so the number increases after one, and only then.
 //
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/storefront.token)
 //	go run ./examples/checkout -endpoints URL,URL -customer alice -sku TENT-2P -cart cart-1 -authorization auth_81
@@ -22,16 +25,23 @@ func main() {
 	endpoints := flag.String("endpoints", "", "comma-separated base URLs of some nodes")
 	customerID := flag.String("customer", "", "customer ID")
 	skuName := flag.String("sku", "", "SKU to buy")
-	cartID := flag.String("cart", "cart-1", "cart ID, which is the idempotency key")
+	cartID := flag.String("cart", "cart-1", "cart ID")
+	attemptNumber := flag.Uint("attempt", 1, "1 plus the number of the cart's declined attempts")
 	authorization := flag.String("authorization", "", "the card processor's authorization of the price; default: pay from the stored balance")
 	flag.Parse()
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("CHECKOUTDB_TOKEN")}
-	if err := buySKU(config, *customerID, *skuName, *cartID, *authorization); err != nil {
+	err := buySKU(config, *customerID, *skuName, fmt.Sprintf("%s/%d", *cartID, *attemptNumber), *authorization)
+	if errors.Is(err, errDeclined) {
+		fmt.Printf("to try again, use -attempt %d\n", *attemptNumber+1)
+	} else if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func buySKU(config client.Config, customerID, skuName, cartID, authorization string) error {
+// errDeclined means that the key can never commit, so the cart's next attempt cannot cause a second order.
+var errDeclined = errors.New("the attempt was declined")
+
+func buySKU(config client.Config, customerID, skuName, key, authorization string) error {
 	store, err := client.New(config)
 	if err != nil {
 		return err
@@ -45,9 +55,8 @@ func buySKU(config client.Config, customerID, skuName, cartID, authorization str
 		return err
 	}
 	checkout := client.CheckoutRequest{
-		CustomerID: customerID,
-		// The key comes from the cart, not from a random source, so a second press of Buy is a retry.
-		IdempotencyKey: cartID,
+		CustomerID:     customerID,
+		IdempotencyKey: key,
 		Lines:          []client.Line{{SKU: skuName, Quantity: 1, UnitPrice: sku.Price}},
 	}
 	if authorization != "" {
@@ -80,7 +89,9 @@ func retryAtOriginalPrice(ctx context.Context, store *client.Client, checkout cl
 		return nil, err
 	}
 	if outcome.Status != client.StatusCommitted {
-		return nil, fmt.Errorf("cart %q was declined with %w for another request; use a new cart ID", checkout.IdempotencyKey, outcome.Code)
+		// The authorization is not voided, because the declined request may have had another.
+		fmt.Printf("declined for another request: %s\n", outcome.Code)
+		return nil, errDeclined
 	}
 	order, err := store.GetOrder(ctx, outcome.OrderID)
 	if err != nil {
@@ -90,25 +101,25 @@ func retryAtOriginalPrice(ctx context.Context, store *client.Client, checkout cl
 	return store.Checkout(ctx, checkout)
 }
 
-// handleDecline ends a cart. Another try needs a new cart ID and a new authorization.
+// handleDecline ends an attempt, and returns errDeclined. The next attempt needs a new authorization.
 func handleDecline(store *client.Client, checkout client.CheckoutRequest, code client.Code) error {
 	fmt.Printf("declined: %s\n", code)
 	// An authorization that is already used pays for another order, which still has to be captured.
 	if checkout.Payment.Authorization == "" || code == client.AuthorizationUsed {
-		return nil
+		return errDeclined
 	}
 	if code == client.Cancelled { // The key may have been cancelled before the store saw the authorization.
 		for order, err := range store.ListCustomerOrders(context.Background(), checkout.CustomerID, client.ListOptions{}) {
 			if err != nil {
-				return fmt.Errorf("keep the authorization, and retry with the same cart ID: %w", err)
+				return fmt.Errorf("keep the authorization, and retry with the same -cart and -attempt: %w", err)
 			}
 			if order.Payment.Authorization == checkout.Payment.Authorization {
-				return nil
+				return errDeclined
 			}
 		}
 	}
 	fmt.Printf("void %s\n", checkout.Payment.Authorization) // This stands in for the call to the card processor.
-	return nil
+	return errDeclined
 }
 
 // resolveOutcome gives up on a checkout without an answer. Cancelling its key either finds the order or prevents it.
@@ -116,7 +127,7 @@ func resolveOutcome(store *client.Client, checkout client.CheckoutRequest) error
 	outcome, err := store.CancelCheckout(context.Background(), checkout.CustomerID, checkout.IdempotencyKey)
 	switch {
 	case err != nil:
-		return fmt.Errorf("the order may have been placed; keep the authorization, and retry with the same cart ID: %w", err)
+		return fmt.Errorf("the order may have been placed; keep the authorization, and retry with the same -cart and -attempt: %w", err)
 	case outcome.Status == client.StatusCommitted:
 		fmt.Printf("order %s, found by its key\n", outcome.OrderID)
 	default:
