@@ -30,8 +30,6 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 	switch result := any(result).(type) {
 	case *SKU:
 		result.ETag = finished.response.ETag
-	case *SKUAttributes:
-		result.ETag = finished.response.ETag
 	case *Availability:
 		result.ETag = finished.response.ETag
 	case *Receipt:

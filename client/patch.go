@@ -20,21 +20,15 @@ type SKUPatch struct {
 	ClearPurchaseLimit bool
 	// IfMatch, if set, is the ETag of an earlier read. The result is PreconditionFailed if the SKU was patched since.
 	IfMatch string
+	// OmitStock leaves the result's Stock unset. Otherwise the result waits, as GetSKU does, for the transactions in doubt,
+	// and is ErrOutcomeUnknown while an order group that has one is down.
+	OmitStock bool
 }
 
-// SKUAttributes is a SKU without its stock, which can depend on transactions in doubt.
-type SKUAttributes struct {
-	SKU           string `json:"sku"`
-	Price         int64  `json:"price"`
-	PurchaseLimit *int64 `json:"purchase_limit"`
-	OnSale        bool   `json:"on_sale"`
-	ETag          string `json:"-"`
-}
-
-// PatchSKU changes a SKU's attributes, and waits for no transaction in doubt. Every request is conditional on the SKU's ETag.
+// PatchSKU changes a SKU's attributes. Every request is conditional on the SKU's ETag.
 // Unless patch.IfMatch is set, PatchSKU reads it first, and starts again if another patch intervenes.
 // After ErrOutcomeUnknown the patch can still apply, but never after a later patch has.
-func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKUAttributes, error) {
+func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
 	if patch.IfMatch != "" {
 		return c.sendPatch(ctx, sku, patch)
 	}
@@ -54,17 +48,17 @@ func (c *Client) PatchSKU(ctx context.Context, sku string, patch SKUPatch) (*SKU
 	}
 }
 
-func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SKUAttributes, error) {
+func (c *Client) sendPatch(ctx context.Context, sku string, patch SKUPatch) (*SKU, error) {
 	if !isPrintableASCII(patch.IfMatch) {
 		return nil, newInvalidRequestError("IfMatch %.200q must be printable ASCII", patch.IfMatch)
 	}
 	body, err := patch.encode()
 	r := &request{
-		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch, PrefersMinimal: true},
+		Request: httpclient.Request{Method: http.MethodPatch, Path: buildPath("skus", sku), Body: body, IfMatch: patch.IfMatch, PrefersMinimal: patch.OmitStock},
 		group:   c.findGroup(inventoryKind, hashName(sku)), isBulk: true,
 	}
 	// A 412 after an unanswered attempt stays unknown. Reading the SKU cannot tell whose patch set its values.
-	return fetch[SKUAttributes](ctx, c, r, validateName("sku", sku), err)
+	return fetch[SKU](ctx, c, r, validateName("sku", sku), err)
 }
 
 func (p *SKUPatch) encode() ([]byte, error) {

@@ -105,7 +105,7 @@ func TestPatchDoesNotWaitForTransactionsInDoubt(t *testing.T) {
 		w.Header().Set("ETag", `"1"`)
 		_, _ = fmt.Fprint(w, `{"sku":"tent","price":1,"on_sale":true,"min_stock":1,"max_stock":2}`)
 	})
-	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{OnSale: new(false)}); err != nil {
+	if _, err := newClient(t, client.Config{Endpoints: []string{url}}).PatchSKU(t.Context(), "tent", client.SKUPatch{OnSale: new(false), OmitStock: true}); err != nil {
 		t.Fatal(err)
 	}
 }

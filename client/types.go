@@ -9,8 +9,11 @@ type Line struct {
 	UnitPrice int64  `json:"unit_price"`
 }
 
-// CheckoutRequest is a purchase. IdempotencyKey is scoped to CustomerID; derive it from the cart, so that
-// a second press of Buy reuses it.
+// CheckoutRequest is a purchase. IdempotencyKey is scoped to CustomerID, so keep that ID for the life of a cart, also across a login.
+//
+// Build the key from the cart's ID and an attempt number that is stored with the cart, as in "cart-81/1". A second press of
+// Buy then repeats the key, and cannot buy twice. Increase the number only once the key has a stored decline, which it would
+// replay forever. After ErrOutcomeUnknown keep the number, or call CancelCheckout first.
 type CheckoutRequest struct {
 	CustomerID     string            `json:"customer_id"`
 	IdempotencyKey string            `json:"idempotency_key"`
@@ -115,7 +118,7 @@ type SKU struct {
 	// both modulo 2^53. Only lists set them.
 	Supplied   int64 `json:"supplied,omitzero"`
 	WrittenOff int64 `json:"written_off,omitzero"`
-	// ETag changes with every patch. Only GetSKU sets it.
+	// ETag changes with every patch. Only GetSKU and PatchSKU set it.
 	ETag string `json:"-"`
 }
 

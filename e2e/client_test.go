@@ -92,7 +92,7 @@ func TestGoClient(t *testing.T) {
 	account, err := store.GetAccount(ctx, "alice")
 	expect(account, err, func() bool { return account.Balance == 99_000 })
 	sku, err := patchTentUntilAnswered(t, c, store, client.SKUPatch{PurchaseLimit: new(int64(3))})
-	expect(sku, err, func() bool { return sku.ETag != "" && *sku.PurchaseLimit == 3 })
+	expect(sku, err, func() bool { return sku.Stock == 1009 && *sku.PurchaseLimit == 3 })
 	sku, err = patchTentUntilAnswered(t, c, store, client.SKUPatch{ClearPurchaseLimit: true})
 	expect(sku, err, func() bool { return sku.PurchaseLimit == nil })
 	availability, err := store.GetAvailability(ctx, "tent")
@@ -161,7 +161,7 @@ func TestGoClientBatchesThroughLeaderFailures(t *testing.T) {
 }
 
 // patchTentUntilAnswered repeats a patch whose outcome is unknown. Only a change of leader may cause that.
-func patchTentUntilAnswered(t *testing.T, c *clustertest.Cluster, store *client.Client, patch client.SKUPatch) (*client.SKUAttributes, error) {
+func patchTentUntilAnswered(t *testing.T, c *clustertest.Cluster, store *client.Client, patch client.SKUPatch) (*client.SKU, error) {
 	for {
 		term := getInventoryTerm(t, c)
 		sku, err := store.PatchSKU(t.Context(), "tent", patch)

@@ -69,9 +69,9 @@ func (s *fakeStore) CreateAccounts(_ context.Context, accounts []client.NewAccou
 	return client.CreateCounts{Created: len(accounts)}, nil
 }
 
-func (s *fakeStore) PatchSKU(_ context.Context, name string, _ client.SKUPatch) (*client.SKUAttributes, error) {
+func (s *fakeStore) PatchSKU(_ context.Context, name string, _ client.SKUPatch) (*client.SKU, error) {
 	s.writtenNames = append(s.writtenNames, name)
-	return &client.SKUAttributes{SKU: name}, nil
+	return new(newFakeSKU(name)), nil
 }
 
 // importCase expects either an error that contains expectedError and no write, or writes of expectedNames.

@@ -18,7 +18,7 @@ type Store interface {
 	ListAccounts(context.Context, client.ListOptions) iter.Seq2[client.Account, error]
 	CreateSKUs(context.Context, []client.NewSKU) (client.CreateCounts, error)
 	CreateAccounts(context.Context, []client.NewAccount) (client.CreateCounts, error)
-	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKUAttributes, error)
+	PatchSKU(context.Context, string, client.SKUPatch) (*client.SKU, error)
 }
 
 // storedRow is a SKU or an account in the cluster.
@@ -104,7 +104,7 @@ func createRows(ctx context.Context, store Store, kind Kind, rows []*row) (clien
 
 // updateRow relies on PatchSKU's If-Match, so that a request that was given up cannot overwrite a later change.
 func updateRow(ctx context.Context, store Store, update change) error {
-	var patch client.SKUPatch
+	patch := client.SKUPatch{OmitStock: true}
 	values := &update.row.values
 	for _, c := range update.columns {
 		switch c.field {

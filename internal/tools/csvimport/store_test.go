@@ -21,7 +21,7 @@ func (s *lossyStore) FindSKUs(context.Context, []string) ([]client.SKU, error) {
 	return []client.SKU{s.sku}, nil
 }
 
-func (s *lossyStore) PatchSKU(_ context.Context, _ string, patch client.SKUPatch) (*client.SKUAttributes, error) {
+func (s *lossyStore) PatchSKU(_ context.Context, _ string, patch client.SKUPatch) (*client.SKU, error) {
 	if s.appliesPatch {
 		s.sku.Price = *patch.Price
 	}
