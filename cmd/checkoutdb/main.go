@@ -60,6 +60,18 @@ func getVersion() string {
 	return "unknown"
 }
 
+func newParser(ctx context.Context) (*kong.Kong, error) {
+	return kong.New(&commandLine{},
+		kong.Name("checkoutdb"),
+		kong.Description("A replicated store that commits each checkout to an order database and a payment database exactly once.\n\n"+
+			"Try it with: checkoutdb dev --demo"),
+		kong.Vars{"version": "checkoutdb " + getVersion()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.PostBuild(refuseURLsAsPaths),
+	)
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process at once.
@@ -67,14 +79,12 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&commandLine{},
-		kong.Name("checkoutdb"),
-		kong.Description("A replicated store that commits each checkout to an order database and a payment database exactly once.\n\n"+
-			"Try it with: checkoutdb dev --demo"),
-		kong.Vars{"version": "checkoutdb " + getVersion()},
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
+	parser, err := newParser(ctx)
+	if err != nil {
+		panic(err) // Only an invalid tag of commandLine causes it.
+	}
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
 	if command.Command() != "node" {
 		sighup.RestoreDefault()
 	}
