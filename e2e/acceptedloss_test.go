@@ -24,20 +24,15 @@ const lostOrderCount = 120
 
 func TestAuditListsEveryCommitOfAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	directory, createDirectory := t.TempDir(), t.TempDir
+	directory := t.TempDir()
 	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
 		acceptLossOfPayments(t, c)
 		requireListedLoss(t, c)
 		takeBackup(c, directory)
 	})
-	for name, groupCounts := range restoreTargets {
-		runStep(t, name, clustertest.Options{GroupCounts: groupCounts}, func(t *testing.T, c *clustertest.Cluster) {
-			c.RequireCommand("restore", "--from", directory)
-			requireListedLoss(t, c)
-			directory = createDirectory()
-			takeBackup(c, directory)
-		})
-	}
+	runStep(t, "target", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+		requireCommandError(t, c, "checkoutdb salvage --from", "restore", "--from", directory)
+	})
 }
 
 func acceptLossOfPayments(t *testing.T, c *clustertest.Cluster) {
@@ -158,7 +153,8 @@ func TestBackupKeepsDepositThatThePaymentGroupHasLost(t *testing.T) {
 	c.RequireNoError(err)
 	takeBackup(c, directory)
 	trustSavedPaymentDisks(t, c)
-	requireCommandError(t, c, "has lost", "backup", "--out", directory)
+	takeBackup(c, directory)
+	requirePointStates(t, c, directory, "divergent", "divergent")
 }
 
 func TestAcceptedLossIncludesRestoredWrites(t *testing.T) {

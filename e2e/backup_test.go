@@ -18,6 +18,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 	"heathmoor.example/checkoutdb/internal/tools/history"
 )
@@ -194,9 +195,6 @@ func TestBackupIsIncrementalAndRestoreRefusesDamage(t *testing.T) {
 	}
 	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
 		store := createShop(t, c, 10, 1000)
-		c.RequireNoError(c.Kill(c.ListNodes()...))
-		c.RequireNoError(c.SaveDisk(c.ListNodes()...))
-		c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
 		_, err := store.Checkout(t.Context(), newTentCheckout("first", 1))
 		c.RequireNoError(err)
 		takeBackup(c, directory)
@@ -207,16 +205,18 @@ func TestBackupIsIncrementalAndRestoreRefusesDamage(t *testing.T) {
 		if summary := takeBackup(c, directory); summary.CopiedBytes == 0 || summary.CopiedBytes == summary.TotalBytes || summary.OutcomeCount != 2 {
 			t.Errorf("one more deposit gave %+v, expected 2 outcomes and a partial copy", summary)
 		}
-		for _, path := range listFiles("*.zst") {
+		for _, path := range listFiles("chunks/*") {
 			flipMiddleBit(c, path)
 		}
 		if summary := takeBackup(c, directory); summary.CopiedBytes != summary.TotalBytes || summary.OutcomeCount != 2 {
 			t.Errorf("damaged files gave %+v, expected 2 outcomes and a full copy", summary)
 		}
-		completeFiles = listFiles("*")
-		c.RequireNoError(c.Kill(c.ListNodes()...))
-		c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
-		requireCommandError(t, c, "has lost", "backup", "--out", directory)
+		points := listPoints(t, c, directory)
+		for _, point := range points { // The repair applies to the records of the earlier points too.
+			readSection(c, directory, point.ID, schema.RecordSection)
+		}
+		runOfflineCommand(t, c, "prune-backups", "--from", directory, points[0].ID, points[1].ID, points[2].ID)
+		completeFiles = listFiles("*/*")
 	})
 	runStep(t, "cluster with a decline", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
 		sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/bob/checkouts/key/cancel", c.Tokens.Admin[0], "", "")
@@ -250,17 +250,13 @@ func TestBackupIsIncrementalAndRestoreRefusesDamage(t *testing.T) {
 
 // startRestoreOnly leaves the cluster as a restore does that is interrupted before its first batch.
 func startRestoreOnly(t *testing.T, c *clustertest.Cluster, directory string) {
-	var file struct {
-		Manifest struct {
-			ID      uint64 `json:"id,string"`
-			MaxTerm uint64 `json:"max_term"`
-		} `json:"manifest"`
-	}
-	content, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
+	d, err := backupfile.Open(directory)
 	c.RequireNoError(err)
-	c.RequireNoError(json.Unmarshal(content, &file))
+	defer d.Close()
+	manifest, err := d.SelectPoint("")
+	c.RequireNoError(err)
 	c.RequireCommand("stop-writes")
-	action := schema.Maintenance{Action: schema.StartRestore, BackupID: file.Manifest.ID, Number: file.Manifest.MaxTerm}
+	action := schema.Maintenance{Action: schema.StartRestore, BackupID: manifest.ComputeContentID(), Number: manifest.MaxTerm}
 	request := schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)}
 	for _, group := range c.GetConfig().Layout.Groups {
 		sendAPIRequest(t, http.MethodPost, fmt.Sprint(c.ListAPIURLs()[0], "/v1/groups/", group.Name, "/maintenance"), c.Tokens.Admin[0], "", string(request.Append(nil)))

@@ -23,11 +23,14 @@ import (
 )
 
 // A fixture is an archive of a killed cluster's data/, its cluster file and its clients' writes. It has no credentials.
+// Later fixtures also have a backup, with the writes up to it.
 const (
-	fixtureDirectory = "testdata/releases"
-	fixtureSuffix    = ".tar.zst"
-	historyFileName  = "history.json"
-	maxFixtureBytes  = 1 << 20
+	fixtureDirectory      = "testdata/releases"
+	fixtureSuffix         = ".tar.zst"
+	historyFileName       = "history.json"
+	backupDirectoryName   = "backup"
+	backupHistoryFileName = "backup-history.json"
+	maxFixtureBytes       = 1 << 20
 )
 
 var fixtureName = flag.String("fixture", "", "name of the fixture that TestWriteReleaseFixture writes into "+fixtureDirectory)
@@ -92,6 +95,9 @@ func TestWriteReleaseFixture(t *testing.T) {
 	c.startWorkload()
 	c.waitForProgress()
 	c.workload.Stop()
+	staging := t.TempDir()
+	takeBackup(c.Cluster, filepath.Join(staging, backupDirectoryName))
+	c.saveWrites(filepath.Join(staging, backupHistoryFileName))
 	c.prepareProbeCheckouts(true)
 	c.waitForCheckpoints()
 	// The next checkpoints are at least ten seconds away, so what follows is only in the log.
@@ -107,12 +113,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 	c.prepareProbeCheckouts(false)
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 
-	recorded := c.GetHistory()
-	recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return call.Request.Key == "" })
-	encoded, err := json.Marshal(recorded)
-	c.RequireNoError(err)
-	staging := t.TempDir()
-	c.RequireNoError(os.WriteFile(filepath.Join(staging, historyFileName), encoded, 0o644))
+	c.saveWrites(filepath.Join(staging, historyFileName))
 	c.RequireNoError(os.Link(filepath.Join(c.GetConfigDirectory(), config.FileName), filepath.Join(staging, config.FileName)))
 	c.RequireNoError(os.Rename(filepath.Join(c.Directory, "data"), filepath.Join(staging, "data")))
 	archive, err := createArchive(staging)
@@ -122,6 +123,13 @@ func TestWriteReleaseFixture(t *testing.T) {
 	}
 	c.RequireNoError(os.MkdirAll(fixtureDirectory, 0o755))
 	c.RequireNoError(os.WriteFile(filepath.Join(fixtureDirectory, *fixtureName+fixtureSuffix), archive, 0o644))
+}
+
+func (c *checkedCluster) saveWrites(path string) {
+	recorded := c.GetHistory()
+	recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return call.Request.Key == "" })
+	encoded, err := json.Marshal(recorded)
+	c.RequireNoError(errors.Join(err, os.WriteFile(path, encoded, 0o644)))
 }
 
 func createArchive(directory string) ([]byte, error) {

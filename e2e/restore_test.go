@@ -3,10 +3,6 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -15,18 +11,15 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
-	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
 // copyCommandConfig returns a directory with the files that commands need, after the replacements.
@@ -74,7 +67,7 @@ func openFilteredCluster(t *testing.T, c *clustertest.Cluster, filter maintenanc
 }
 
 func restoreThroughProxy(ctx context.Context, t *testing.T, c *clustertest.Cluster, directory string, filter maintenanceFilter) error {
-	_, err := openFilteredCluster(t, c, filter).Restore(ctx, directory, new(backup.Progress))
+	_, err := openFilteredCluster(t, c, filter).Restore(ctx, backup.RestoreOptions{Path: directory}, new(backup.Progress))
 	return err
 }
 
@@ -87,6 +80,8 @@ func TestInterruptedRestores(t *testing.T) {
 		takeBackup(c, directory)
 		c.RequireNoError(os.CopyFS(repeated, os.DirFS(directory)))
 		takeBackup(c, repeated)
+		requireDepositResult(t, c, "other", "created_at")
+		c.RequireNoError(os.CopyFS(other, os.DirFS(directory)))
 		takeBackup(c, other)
 	})
 	run := func(name string, test func(t *testing.T, c *clustertest.Cluster)) {
@@ -109,6 +104,12 @@ func TestInterruptedRestores(t *testing.T) {
 		requireDepositResult(t, c, "early", "unavailable")
 		c.RequireCommand("restore", "--from", directory)
 	})
+	run("names the point that continues it", func(t *testing.T, c *clustertest.Cluster) {
+		interruptRestore(t, c, schema.FinishRestore)
+		pointID := listPoints(t, c, directory)[0].ID
+		requireCommandError(t, c, "--point "+pointID, "restore", "--from", other)
+		c.RequireCommand("restore", "--from", other, "--point", pointID)
+	})
 	run("continues after a backup of unchanged data", func(t *testing.T, c *clustertest.Cluster) {
 		interruptRestore(t, c, schema.ImportItems)
 		c.RequireCommand("restore", "--from", repeated)
@@ -116,7 +117,7 @@ func TestInterruptedRestores(t *testing.T) {
 	})
 	run("ignores the delayed start of an abandoned restore", func(t *testing.T, c *clustertest.Cluster) {
 		deliver := abandonCommand(t, c, schema.StartRestore, func(cluster *backup.Cluster, ctx context.Context) error {
-			_, err := cluster.Restore(ctx, other, new(backup.Progress))
+			_, err := cluster.Restore(ctx, backup.RestoreOptions{Path: other}, new(backup.Progress))
 			return err
 		})
 		deliverOnce := sync.OnceFunc(deliver)
@@ -164,46 +165,6 @@ func TestInterruptedRestores(t *testing.T) {
 	})
 }
 
-func TestBackupKeepsRowsThatTheClusterHasLost(t *testing.T) {
-	t.Parallel()
-	c, directory := clustertest.Start(t, clustertest.Options{GroupCounts: restoreTargets["fewer groups"]}), t.TempDir()
-	createSKU := func(name string) {
-		c.RequireReady()
-		_, err := openGoClient(t, getAdminConfig(c)).CreateSKUs(t.Context(), []client.NewSKU{{SKU: name, Price: 1, Stock: 1}})
-		c.RequireNoError(err)
-	}
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	c.RequireNoError(c.SaveDisk(c.ListNodes()...))
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
-	createSKU("lost")
-	takeBackup(c, directory)
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
-	createSKU("later") // The number of rows is the same again.
-	requireCommandError(t, c, "has lost", "backup", "--out", directory)
-	takeBackup(c, t.TempDir()) // Only the rows can still show the loss.
-	requireCommandError(t, c, "has writes that group", "backup", "--out", directory)
-}
-
-func TestBackupKeepsPatchThatTheClusterHasLost(t *testing.T) {
-	t.Parallel()
-	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
-	createShop(t, c, 10, 1000)
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	c.RequireNoError(c.SaveDisk(c.ListNodes()...))
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
-	c.RequireReady()
-	_, err := patchTentUntilAnswered(t, c, openGoClient(t, getAdminConfig(c)), client.SKUPatch{Price: new(int64(99))})
-	c.RequireNoError(err)
-	takeBackup(c, directory)
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
-	for range 2 { // Neither a refused run nor a backup into another directory may erase the evidence.
-		requireCommandError(t, c, "has lost", "backup", "--out", directory)
-		takeBackup(c, t.TempDir())
-	}
-}
-
 func TestBackupWorksAfterRequestWithHighestEpoch(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
@@ -211,28 +172,5 @@ func TestBackupWorksAfterRequestWithHighestEpoch(t *testing.T) {
 	requireDepositResult(t, c, "key", "created_at")
 	if summary := takeBackup(c, t.TempDir()); summary.OutcomeCount != 1 || summary.AccountCount != 1 {
 		t.Errorf("the backup is %+v, expected 1 outcome and 1 account", summary)
-	}
-}
-
-func TestUpgradeKeepsIdentityOfUnchangedBackup(t *testing.T) {
-	t.Parallel()
-	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
-	for _, key := range []string{"first", "second"} { // Each run adds a chunk.
-		requireDepositResult(t, c, key, "created_at")
-		takeBackup(c, directory)
-	}
-	path := filepath.Join(directory, "manifest.json")
-	readManifest := func() (file struct{ Manifest map[string]json.RawMessage }) {
-		content, err := os.ReadFile(path)
-		c.RequireNoError(errors.Join(err, json.Unmarshal(content, &file)))
-		return file
-	}
-	earlier := readManifest().Manifest
-	earlier["parts"] = regexp.MustCompile(`,\s*"history_point": "[^"]*"`).ReplaceAll(earlier["parts"], nil)
-	compact, err := json.Marshal(earlier)
-	c.RequireNoError(errors.Join(err, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"sha256":"%x","manifest":%s}`, sha256.Sum256(compact), compact), 0o600)))
-	takeBackup(c, directory)
-	if id := readManifest().Manifest["id"]; len(id) == 0 || !bytes.Equal(id, earlier["id"]) {
-		t.Errorf("the backup has the ID %s, expected %s", id, earlier["id"])
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/tools/backup"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 )
 
 type maintenanceFlags struct {
@@ -18,21 +19,63 @@ type maintenanceFlags struct {
 
 type backupCommand struct {
 	maintenanceFlags
-	Out string `required:"" placeholder:"BACKUP" help:"Directory of the backup. If it has an earlier one, only what is new is copied."`
+	Out string `required:"" placeholder:"BACKUP" help:"Directory of the backup. Each run adds a point, and copies only what its earlier points lack."`
 }
 
 func (*backupCommand) Help() string {
-	return "The backup has every write that was acknowledged before it began. An interrupted run leaves the directory's " +
-		"previous backup whole. It contains customers' data but no keys or tokens."
+	return "The point has every write that was acknowledged before it began. No run changes or removes an earlier point; " +
+		"prune-backups does. A backup contains customers' data but no keys or tokens."
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	return c.runCopy(ctx, (*backup.Cluster).Backup, c.Out)
+	return c.runCopy(func(cluster *backup.Cluster, progress *backup.Progress) (*backup.Summary, error) {
+		return cluster.Backup(ctx, c.Out, progress)
+	})
+}
+
+type backupDirectoryFlag struct {
+	From string `required:"" type:"existingdir" placeholder:"BACKUP" help:"Directory of the backup."`
+}
+
+type listBackupsCommand struct {
+	backupDirectoryFlag
+	JSON bool `name:"json" help:"Print the result as JSON."`
+}
+
+func (c *listBackupsCommand) Run() error {
+	listing, err := backup.ListPoints(c.From)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(listing)
+	}
+	_, err = fmt.Print(listing.FormatText())
+	return err
+}
+
+type pruneBackupsCommand struct {
+	backupDirectoryFlag
+	IDs  []string `arg:"" name:"point" help:"The points to remove, as list-backups names them."`
+	JSON bool     `name:"json" help:"Print the result as JSON."`
+}
+
+func (c *pruneBackupsCommand) Run() error {
+	freedBytes, err := backupfile.Prune(c.From, c.IDs)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(map[string]any{"removed_points": c.IDs, "freed_bytes": freedBytes})
+	}
+	_, err = fmt.Printf("Removed %s, which freed %.1f MB.\n", strings.Join(c.IDs, ", "), float64(freedBytes)/1e6)
+	return err
 }
 
 type restoreCommand struct {
 	maintenanceFlags
-	From string `required:"" type:"existingdir" placeholder:"BACKUP" help:"Directory of the backup."`
+	backupDirectoryFlag
+	Point string `placeholder:"ID" help:"The point to restore, as list-backups names it. Default: the one that has the writes of all others."`
 }
 
 func (*restoreCommand) Help() string {
@@ -41,7 +84,10 @@ func (*restoreCommand) Help() string {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	return c.runCopy(ctx, (*backup.Cluster).Restore, c.From)
+	options := backup.RestoreOptions{Path: c.From, PointID: c.Point}
+	return c.runCopy(func(cluster *backup.Cluster, progress *backup.Progress) (*backup.Summary, error) {
+		return cluster.Restore(ctx, options, progress)
+	})
 }
 
 type stopWritesCommand struct{ maintenanceFlags }
@@ -71,9 +117,7 @@ func (f *maintenanceFlags) runSwitch(ctx context.Context, run func(*backup.Clust
 	return err
 }
 
-type copyFunc func(*backup.Cluster, context.Context, string, *backup.Progress) (*backup.Summary, error)
-
-func (f *maintenanceFlags) runCopy(ctx context.Context, run copyFunc, directory string) error {
+func (f *maintenanceFlags) runCopy(run func(*backup.Cluster, *backup.Progress) (*backup.Summary, error)) error {
 	cluster, err := backup.OpenCluster(f.Config)
 	if err != nil {
 		return err
@@ -82,7 +126,7 @@ func (f *maintenanceFlags) runCopy(ctx context.Context, run copyFunc, directory 
 	var printer sync.WaitGroup
 	done := make(chan struct{})
 	printer.Go(func() { printProgress(&progress, done) })
-	summary, err := run(cluster, ctx, directory, &progress)
+	summary, err := run(cluster, &progress)
 	close(done)
 	printer.Wait()
 	if err != nil {

@@ -34,6 +34,8 @@ type commandLine struct {
 
 	Backup       backupCommand       `cmd:"" group:"Back up and resize" help:"Copy one consistent point of both databases into a directory, while the cluster serves."`
 	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`
+	ListBackups  listBackupsCommand  `cmd:"" group:"Back up and resize" help:"List the points in a backup's directory."`
+	PruneBackups pruneBackupsCommand `cmd:"" group:"Back up and resize" help:"Remove points from a backup's directory, with the files that only they use."`
 	StopWrites   stopWritesCommand   `cmd:"" group:"Back up and resize" help:"Refuse new writes, also after restarts, and wait until no transaction is in doubt."`
 	ResumeWrites resumeWritesCommand `cmd:"" group:"Back up and resize" help:"Accept writes again after stop-writes."`
 

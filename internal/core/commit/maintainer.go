@@ -3,7 +3,6 @@ package commit
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -50,50 +49,30 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 	if err != nil || (action.Action == schema.ExportItems) != (request.Operation == schema.Export) {
 		return action, false
 	}
-	hasSection := slices.Contains(schema.ListSections(m.group.Kind), action.Section)
+	table, tableErr := state.FindTable(m.group.Kind, action.Section)
 	switch action.Action {
 	case schema.StartBackup:
 		action.Number = min(action.Number, m.Barrier.Epoch+maxEpochIncrease)
 		return action, m.group.Kind == layout.Order
 	case schema.ExportItems:
-		return action, hasSection || action.Section == schema.EventSection && m.group.Kind == layout.Order
+		return action, tableErr == nil
 	case schema.ImportItems:
-		return action, hasSection && m.hasValidItems(&action)
+		return action, tableErr == nil && areValidItems(m.group, table, action.Items, m.RestoredTerm)
+	case schema.ImportItemsWithEvents:
+		return action, false
 	case schema.FinishRestore:
-		reader := codec.NewReader(action.Items)
-		isAfterBackup := func(loss schema.AcceptedLoss) bool { return loss.To.Term > m.RestoredTerm }
-		return action, !reader.HasMore() || !slices.ContainsFunc(schema.ReadAcceptedLosses(&reader), isAfterBackup) && reader.Err() == nil
+		return action, len(action.Items) == 0
 	}
 	return action, true
 }
 
-func (m *Maintainer) hasValidItems(action *schema.Maintenance) bool {
-	var scratch schema.Request
-	for reader := codec.NewReader(action.Items); reader.HasMore(); {
-		item := reader.ReadBytes()
-		id, err := action.Section.LocateItem(item)
-		if err != nil || id.Slot < m.group.FirstSlot || id.Slot >= m.group.EndSlot || id.Attempt.Term > m.RestoredTerm {
-			return false
-		}
-		if !isValidItem(action.Section, item, &scratch) {
-			return false
-		}
+// GetTable returns the table of an export or import that Decode has accepted.
+func (m *Maintainer) GetTable(action *schema.Maintenance) state.Table {
+	table, err := state.FindTable(m.group.Kind, action.Section)
+	if err != nil {
+		panic(fmt.Sprintf("group %s: accepted maintenance action %d: %v", m.group.Name, action.Action, err))
 	}
-	return true
-}
-
-// isValidItem requires that item can be decoded.
-func isValidItem(section schema.Section, item []byte, scratch *schema.Request) bool {
-	const maxRowNameSize = 255
-	switch section {
-	case schema.RecordSection:
-		record, _ := schema.DecodeRecord(item)
-		return record.Code.IsOutcome() && scratch.Decode(record.Request) == nil && scratch.Operation.IsKeyed()
-	case schema.RowSection:
-		row, _ := schema.DecodeRow(item)
-		return len(row.Name) > 0 && len(row.Name) <= maxRowNameSize && row.Quantity >= 0 && row.Quantity <= schema.MaxAmount
-	}
-	return true
+	return table
 }
 
 // Propose executes an action. It omits copies of a batch, which would congest the links that made the original slow.
@@ -131,27 +110,16 @@ func (m *Maintainer) RespondWithState(
 			return
 		}
 		point, _ := history.GetAppliedPoint() // A confirmed read follows the leadership's first command.
-		result := schema.GroupState{MaintenanceState: m.MaintenanceState, HistoryPoint: point.Append(nil), LacksPoint: !history.ContainsPoint(earlier)}
+		result := schema.GroupState{MaintenanceState: m.MaintenanceState, HistoryPoint: point.Append(nil), AppliedIndex: point.Index, HasPoint: history.ProvesPoint(earlier)}
 		if m.pause.term == proposer.GetTerm() { // Otherwise another leader may have served during the pause.
 			result.CompletedPauseID = m.pause.completedID
 		}
 		setCounts(&result)
 		m.reads.Serve(caller, 0, func(reader state.Reader) schema.Response {
-			result.IsEmpty = isEmpty(reader)
+			result.IsEmpty = isEmpty(reader, m.group.Kind)
 			return schema.Response{Body: result.Append(nil)}
 		})
 	})
-}
-
-func isEmpty(reader state.Reader) bool {
-	hasRow := false
-	for _, table := range []state.Table{state.Outcomes, state.Charges, state.Rows} {
-		reader.Scan(table, nil, func(_, _ []byte) bool {
-			hasRow = true
-			return false
-		})
-	}
-	return !hasRow
 }
 
 // Apply executes the rest of a command.Maintenance. It returns the action, whose effects on rows are left to the caller,
@@ -173,10 +141,10 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 		m.setMode(schema.Reserved)
 	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && action.Number == m.ModeVersion:
 		m.setMode(schema.ReadOnly)
-	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && cmp.Or(action.ModeVersion, m.ModeVersion) == m.ModeVersion && isEmpty(m.reads.store):
+	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && cmp.Or(action.ModeVersion, m.ModeVersion) == m.ModeVersion && isEmpty(m.reads.store, m.group.Kind):
 		m.setMode(schema.Restoring)
 		m.BackupID, m.RestoredTerm, m.ImportCount = action.BackupID, action.Number, 0
-	case action.Action == schema.ImportItems && m.isNextRestoreStep(&action):
+	case (action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents) && m.isNextRestoreStep(&action):
 		m.ImportCount++
 	case action.Action == schema.FinishRestore && m.isNextRestoreStep(&action):
 		m.setMode(schema.Serving)
@@ -201,26 +169,4 @@ func (m *Maintainer) AppendProblems(problems []control.Problem) []control.Proble
 		return append(problems, control.Problem{Kind: restoreIncomplete, Group: m.group.Name, Detail: "a restore has not finished; if it was interrupted, run it again with the same backup"})
 	}
 	return problems
-}
-
-// ExportRange returns a page of the values of table, for which isListed is true, with keys from start to before end.
-func ExportRange(reader state.Reader, table state.Table, start, end []byte, request *schema.Request, isListed func([]byte) bool) schema.Response {
-	if len(request.Cursor) > 0 {
-		start = request.Cursor
-	}
-	page := schema.PageBuilder{Limit: request.Limit}
-	var next []byte
-	reader.Scan(table, start, func(key, value []byte) bool {
-		switch {
-		case end != nil && string(key) >= string(end):
-			return false
-		case page.IsFull():
-			next = slices.Clone(key)
-			return false
-		case isListed == nil || isListed(value):
-			page.Add(value)
-		}
-		return true
-	})
-	return schema.Response{Body: page.Finish(next, next != nil)}
 }

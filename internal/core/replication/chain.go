@@ -47,6 +47,12 @@ func (c historyChain) findID(index uint64) (id uint64, isKnown bool) {
 	return 0, false
 }
 
+// ProvesPoint is ContainsPoint, but false for a point that is older than the chain.
+func (h History) ProvesPoint(point HistoryPoint) bool {
+	_, isKnown := h.replica.getChain().findID(point.Index)
+	return isKnown && h.ContainsPoint(point)
+}
+
 // contradicts reports whether the chain, which is complete up to lastIndex, has another ID or term at point.
 func (c historyChain) contradicts(point HistoryPoint, lastIndex uint64) bool {
 	count := c.countUpTo(point.Index)

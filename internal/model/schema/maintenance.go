@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -31,34 +30,38 @@ type Action uint8
 
 // Each comment gives the Maintenance fields that are used. The values are stored in logs.
 const (
-	GetState      Action = iota + 1 // Items: empty, or an earlier GroupState.HistoryPoint
-	StopWrites                      // Number: the expected ModeVersion
-	ResumeWrites                    // the same
-	StartBackup                     // order group; Number: the new epoch. The leader sets To, the boundary.
-	FinishBackup                    // participant; Number: the epoch
-	StartRestore                    // BackupID, ModeVersion; Number: the highest term in the backup
-	ImportItems                     // BackupID, Section, Items; Number: the expected ImportCount
-	FinishRestore                   // BackupID; Number: the expected ImportCount; Items: empty, or a list of AcceptedLoss
-	// ExportItems is the action of the operation Export: Section; Number: the epoch. Records and charges are those from
-	// From to before To, charges also of one Coordinator.
+	GetState     Action = iota + 1 // Items: empty, or an earlier GroupState.HistoryPoint
+	StopWrites                     // Number: the expected ModeVersion
+	ResumeWrites                   // the same
+	StartBackup                    // order group; Number: the new epoch. The leader sets To, the boundary.
+	FinishBackup                   // participant; Number: the epoch
+	StartRestore                   // BackupID, ModeVersion; Number: the highest term in the backup
+	// ImportItemsWithEvents is only in the logs of earlier releases. It is an ImportItems whose records also make their events.
+	ImportItemsWithEvents
+	FinishRestore // BackupID; Number: the expected ImportCount; Items: empty, or in earlier releases a list of AcceptedLoss
+	// ExportItems is the action of the operation Export: Section; Number: the epoch. The items of an append-only table are
+	// those of one Coordinator, from From to before To.
 	ExportItems
 	ReserveRestore // Number: the expected ModeVersion
 	CancelRestore  // the same; it leads from Reserved to ReadOnly
 	// StartPause and EndPause enclose a barrier, and are not logged. BackupID identifies the pause; Number: the epoch; Timeout.
 	StartPause
 	EndPause
+	ImportItems // BackupID, Section, Items; Number: the expected ImportCount
+	actionEnd
 )
 
-// Section is one type of item in a backup.
+// Section is the number of a table in exports and backups; see state.TableSpec.
 type Section uint8
 
 // The values are stored in logs and backups.
 const (
-	RecordSection Section = iota + 1 // Record, of an order group
-	ChargeSection                    // Charge, without its RefundStatus
-	RefundSection                    // RefundRow, of a payment group
-	RowSection                       // Row
-	EventSection                     // EventSource, in the order of the feed. It is only exported, to order the records.
+	RecordSection   Section = iota + 1 // Record, of an order group
+	ChargeSection                      // Charge, without its RefundStatus
+	RefundSection                      // RefundRow, of a payment group
+	RowSection                         // Row
+	EventSection                       // FeedEntry, in the order of the feed
+	TransferSection                    // Transfer
 )
 
 // Maintenance is the Argument of the operations Maintain and Export.
@@ -103,8 +106,8 @@ func DecodeMaintenance(data []byte) (Maintenance, error) {
 		m.Timeout = time.Duration(reader.ReadUint())
 	}
 	m.Items = reader.PeekRest()
-	if m.Action < GetState || m.Action > EndPause || m.Section > EventSection {
-		return m, fmt.Errorf("unknown maintenance action %d or section %d", m.Action, m.Section)
+	if m.Action < GetState || m.Action >= actionEnd {
+		return m, fmt.Errorf("unknown maintenance action %d", m.Action)
 	}
 	return m, reader.Err()
 }
@@ -163,16 +166,18 @@ type GroupState struct {
 	// CompletedPauseID is that of the last pause that has lasted from before its barrier until its EndPause, or 0.
 	CompletedPauseID uint64
 	Losses           []AcceptedLoss
-	// HistoryPoint identifies the last applied entry. LacksPoint means that the group has lost that of a GetState.
+	// HistoryPoint identifies the last applied entry, whose index is AppliedIndex.
 	HistoryPoint []byte
-	LacksPoint   bool
+	AppliedIndex uint64
+	// HasPoint means that the group's history is known to have the HistoryPoint in the Items of a GetState.
+	HasPoint bool
 }
 
 // Append appends the encoding of s.
 func (s *GroupState) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
 	buffer = codec.AppendBool(buffer, s.IsEmpty) // New fields go last: an earlier release's restore must not take a group for empty.
-	buffer = codec.AppendBool(codec.AppendBytes(buffer, s.HistoryPoint), s.LacksPoint)
+	buffer = codec.AppendBool(codec.AppendUint(codec.AppendBytes(buffer, s.HistoryPoint), s.AppliedIndex), s.HasPoint)
 	return AppendAcceptedLosses(codec.AppendUint(buffer, s.CompletedPauseID), s.Losses...)
 }
 
@@ -180,51 +185,7 @@ func (s *GroupState) Append(buffer []byte) []byte {
 func DecodeGroupState(data []byte) (GroupState, error) {
 	reader := codec.NewReader(data)
 	s := GroupState{MaintenanceState: ReadMaintenanceState(&reader), PendingCount: reader.ReadUint(), CommitCount: reader.ReadUint()}
-	s.IsEmpty, s.HistoryPoint, s.LacksPoint = reader.ReadBool(), reader.ReadBytes(), reader.ReadBool()
+	s.IsEmpty, s.HistoryPoint, s.AppliedIndex, s.HasPoint = reader.ReadBool(), reader.ReadBytes(), reader.ReadUint(), reader.ReadBool()
 	s.CompletedPauseID, s.Losses = reader.ReadUint(), ReadAcceptedLosses(&reader)
 	return s, reader.Err()
-}
-
-// EventSource names the record that made an event.
-type EventSource struct {
-	Attempt  AttemptID
-	Customer []byte
-}
-
-// Append appends the encoding of s.
-func (s EventSource) Append(buffer []byte) []byte {
-	return append(s.Attempt.Append(buffer), s.Customer...)
-}
-
-// DecodeEventSource decodes the output of EventSource.Append.
-func DecodeEventSource(data []byte) (EventSource, error) {
-	reader := codec.NewReader(data)
-	s := EventSource{Attempt: ReadAttemptID(&reader), Customer: reader.PeekRest()}
-	return s, reader.Err()
-}
-
-// LocateItem returns the slot of a backup's item, with its attempt unless it is a row.
-func (s Section) LocateItem(item []byte) (OrderID, error) {
-	switch s {
-	case RecordSection:
-		record, err := DecodeRecord(item)
-		return record.GetOrderID(), err
-	case ChargeSection:
-		charge, err := DecodeCharge(item)
-		return charge.GetOrderID(), err
-	case RefundSection:
-		refund, err := DecodeRefundRow(item)
-		return OrderID{Slot: refund.Order.Slot, Attempt: refund.Attempt}, err
-	case RowSection:
-		row, err := DecodeRow(item)
-		return OrderID{Slot: layout.HashSlot(row.Name)}, err
-	}
-	return OrderID{}, errors.New("the item has no section")
-}
-
-// ListSections returns the sections that groups of a kind have.
-func ListSections(kind layout.Kind) []Section {
-	return [...][]Section{
-		layout.Order: {RecordSection}, layout.Inventory: {RowSection}, layout.Payment: {RowSection, RefundSection, ChargeSection},
-	}[kind]
 }

@@ -5,61 +5,6 @@ package state
 
 import "hash/maphash"
 
-// Table is a separate key space. The values are stored on disk.
-type Table uint8
-
-// The tables.
-const (
-	Outcomes      Table = iota + 1 // attempt key -> schema.Record
-	Events                         // 8-byte log index -> the entry's events
-	Charges                        // 2-byte order group, attempt key -> schema.Charge
-	KeyIndex                       // idempotency keys, or card authorizations
-	CustomerIndex                  // one hash can have millions of keys
-	RefundIndex                    // only in format 1
-	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
-	// overwrites. All values of one store have the same size.
-	Rows
-	Refunds   // order key -> schema.RefundRow
-	Transfers // 2-byte order group, attempt key, row name -> schema.Transfer
-
-	// TableCount is one more than the last table.
-	TableCount
-)
-
-// Kind is a table's access pattern, for which an implementation can specialize.
-type Kind uint8
-
-const (
-	// RecordKind is for keys that are written once, in a few nearly ascending sequences, and read by Get and Scan.
-	RecordKind Kind = iota + 1
-	// IndexKind is for keys without values that are read by ScanHash. A key is a hash of HashSize bytes and a suffix of
-	// at least 4 bytes. A table's suffixes have one size, and few of them differ before their last 4 bytes.
-	IndexKind
-	// MutableKind is for values that are overwritten, and read by Get and Scan.
-	MutableKind
-)
-
-var tableSpecs = [TableCount]struct {
-	kind       Kind
-	isFiltered bool
-}{
-	Outcomes:      {kind: RecordKind},
-	Events:        {kind: RecordKind},
-	Charges:       {kind: RecordKind},
-	Transfers:     {kind: RecordKind},
-	KeyIndex:      {kind: IndexKind, isFiltered: true},
-	CustomerIndex: {kind: IndexKind},
-	RefundIndex:   {kind: IndexKind, isFiltered: true},
-	Refunds:       {kind: MutableKind, isFiltered: true},
-	Rows:          {kind: MutableKind, isFiltered: true},
-}
-
-// GetKind returns the table's access pattern.
-func (t Table) GetKind() Kind { return tableSpecs[t].kind }
-
-// IsFiltered reports whether lookups of absent keys are frequent enough to pay for a filter in memory.
-func (t Table) IsFiltered() bool { return tableSpecs[t].isFiltered }
-
 // HashSize is the length of the hash that starts each key of an index table.
 const HashSize = 8
 

@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // Backup is a client that takes one backup. It starts the barrier in one order group at a time, so that transactions
@@ -42,12 +43,9 @@ func (b *Backup) Start() {
 		steps = append(steps, func(next func()) { b.startBarrier(group.ID, next) })
 	}
 	for _, group := range b.Layout.Groups {
-		for _, section := range schema.ListSections(group.Kind) {
-			coordinators := []layout.GroupID{group.ID}
-			if section == schema.ChargeSection {
-				coordinators = b.Layout.ListPeers(group.ID)
-			}
-			for _, coordinator := range coordinators {
+		for _, table := range state.ListExportedTables(group.Kind) {
+			section := table.GetSpec().Section
+			for _, coordinator := range table.ListCoordinators(b.Layout, &group) {
 				steps = append(steps, func(next func()) { b.exportItems(&group, section, coordinator, nil, next) })
 			}
 		}

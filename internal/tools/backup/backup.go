@@ -1,114 +1,80 @@
 package backup
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math"
-	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"sync/atomic"
-	"syscall"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 )
 
-const (
-	maxChunkBytes = 8 << 20
-	// meanChunkRowCount is the distance between chunk boundaries of rows. They depend only on the names, so a new row
-	// changes one chunk.
-	meanChunkRowCount = 1 << 14
-	// maxBarrierCount bounds the restarts after a barrier was lost to a node's restart or to another backup.
-	maxBarrierCount = 10
-)
+// maxBarrierCount bounds the restarts after a barrier was lost to a node's restart or to another backup.
+const maxBarrierCount = 10
 
 // backupRun is one call of Backup.
 type backupRun struct {
 	*Cluster
-	directory *directory
+	directory *backupfile.Directory
 	progress  *Progress
-	// previous is the directory's backup, or empty.
-	manifest, previous *manifest
-	copiedBytes        atomic.Int64
+	manifest  *backupfile.Manifest
+	// points are the directory's earlier ones. base, unless it is nil, is the one whose append-only parts this run continues.
+	points      []backupfile.Point
+	base        *backupfile.Manifest
+	copiedBytes atomic.Int64
 	// epoch is that of the current barrier. By group ID, initialStates precede it, and an order group's states follow it.
 	epoch                 uint64
 	initialStates, states []schema.GroupState
 }
 
-// Backup replaces the backup in the directory at path, if any, by a current one that reuses its files.
+// Backup adds a point to the directory at path. It changes no earlier point, and shares their chunks.
 func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (*Summary, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	d, err := openDirectory(path, syscall.LOCK_EX)
+	d, err := backupfile.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	defer d.close()
-	b := &backupRun{Cluster: c, directory: d, progress: progress}
-	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.checkRows, b.checkHistories, b.copyAppendOnlyParts, b.checkNoLaterRestore} {
+	defer d.Close()
+	b := &backupRun{Cluster: c, directory: d, progress: progress, manifest: &backupfile.Manifest{ClusterID: fmt.Sprint(c.config.ClusterID)}}
+	for _, step := range []func(context.Context) error{b.planParts, b.copyMutableParts, b.findIncludedPoints, b.copyAppendOnlyParts, b.recordPositions} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
 	}
-	b.manifest.Losses = encodeLosses(b.listLosses(b.states))
-	if slices.EqualFunc(b.manifest.Parts, b.previous.Parts, (*part).hasSameChunks) {
-		b.manifest.ID = b.previous.ID // An interrupted restore of the previous backup can continue with this one.
+	divergentIDs := b.listDivergentIDs()
+	if err := d.AddPoint(b.manifest); err != nil {
+		return nil, err
 	}
-	summary := b.manifest.summarize()
-	summary.CopiedBytes = b.copiedBytes.Load()
-	return summary, d.commitManifest(b.manifest)
+	summary := Summarize(b.manifest)
+	summary.CopiedBytes, summary.DivergentIDs = b.copiedBytes.Load(), divergentIDs
+	return summary, nil
 }
 
-// planParts starts each append-only part from that of the previous backup.
-func (b *backupRun) planParts(context.Context) error {
-	b.manifest = &manifest{ID: 1 + rand.Uint64N(math.MaxUint64), ClusterID: fmt.Sprint(b.config.ClusterID)}
-	previous, err := b.directory.readManifest()
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		previous = &manifest{}
-	case err != nil:
-		return fmt.Errorf("%w; use another directory", err)
-	case previous.ClusterID != b.manifest.ClusterID:
-		return fmt.Errorf("the directory has a backup of cluster_id %s, not %s; use another directory", previous.ClusterID, b.manifest.ClusterID)
+func (b *backupRun) planParts(context.Context) (err error) {
+	if b.points, err = b.directory.ListPoints(); err != nil {
+		return err
 	}
-	b.previous = previous
-	for _, key := range b.listPartKeys() {
-		p := &part{partKey: key}
-		if old := previous.findPart(key); old != nil && key.isAppendOnly() {
-			p.Chunks, p.LastItem = slices.Clone(old.Chunks), old.LastItem
+	for _, point := range b.points {
+		if point.Err == nil && point.Manifest.ClusterID != b.manifest.ClusterID {
+			return fmt.Errorf("the directory has a backup of cluster_id %s, not %s; use another directory", point.Manifest.ClusterID, b.manifest.ClusterID)
 		}
-		b.manifest.Parts = append(b.manifest.Parts, p)
-		if key.isAppendOnly() {
-			b.progress.update(key, 0, 0)
-		}
+	}
+	for _, key := range backupfile.ListPartKeys(b.layout) {
+		b.manifest.Parts = append(b.manifest.Parts, &backupfile.Part{PartKey: key})
+	}
+	for _, p := range b.listParts(true) {
+		b.progress.update(p.PartKey, 0, 0)
 	}
 	return nil
 }
 
-func (c *Cluster) listPartKeys() (keys []partKey) {
-	for _, group := range c.listAllGroups() {
-		for _, section := range schema.ListSections(group.Kind) {
-			coordinators := []layout.GroupID{group.ID}
-			if section == schema.ChargeSection {
-				coordinators = c.layout.ListPeers(group.ID)
-			}
-			for _, coordinator := range coordinators {
-				keys = append(keys, partKey{group.ID, group.Kind, group.FirstSlot, group.EndSlot, section, coordinator})
-			}
-		}
-	}
-	return keys
-}
-
-func (b *backupRun) listParts(isAppendOnly bool) []*part {
-	return slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p *part) bool { return p.isAppendOnly() != isAppendOnly })
+func (b *backupRun) listParts(isAppendOnly bool) []*backupfile.Part {
+	return slices.DeleteFunc(slices.Clone(b.manifest.Parts), func(p *backupfile.Part) bool { return p.GetTable().GetSpec().Scope.IsAppendOnly() != isAppendOnly })
 }
 
 // copyMutableParts comes first, because the participants keep old rows in memory until it ends.
@@ -125,149 +91,102 @@ func (b *backupRun) copyMutableParts(ctx context.Context) (err error) {
 	return fmt.Errorf("the backup's point was lost %d times, to restarting nodes, another backup, or too many changed accounts", maxBarrierCount)
 }
 
-// checkNoLaterRestore refuses a backup that overlaps a restore, which inserts items before those that were already copied.
-func (b *backupRun) checkNoLaterRestore(ctx context.Context) error {
-	states, err := b.getStates(ctx)
-	if err == nil && !slices.EqualFunc(states, b.initialStates, func(s, initial schema.GroupState) bool { return s.BackupID == initial.BackupID }) {
-		return errors.New("a restore has started during the backup; run backup again when it has finished")
-	}
-	return err
-}
-
-func (b *backupRun) copyMutablePart(ctx context.Context, p *part) error {
+func (b *backupRun) copyMutablePart(ctx context.Context, p *backupfile.Part) error {
 	p.Chunks = nil
-	writer := chunkWriter{run: b, part: p}
-	err := b.exportPages(ctx, p, schema.Maintenance{}, func(items [][]byte) error {
-		for _, item := range items {
-			if err := writer.add(item, hashIdentity(p.Section, item)%meanChunkRowCount == 0); err != nil {
-				return err
-			}
-		}
-		b.progress.addItems(len(items))
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if p.Section == schema.RowSection {
+	err := b.copyItems(ctx, p, nil, schema.Maintenance{}, nil, b.progress.addItems)
+	if err == nil && p.GetTable().GetSpec().Scope == state.RowScope {
 		_, err = b.maintain(ctx, &b.layout.Groups[p.Group], schema.Maintenance{Action: schema.FinishBackup, Number: b.epoch})
 	}
-	return errors.Join(err, writer.flush())
+	return err
 }
 
 func (b *backupRun) copyAppendOnlyParts(ctx context.Context) error {
-	return runConcurrently(ctx, b.listParts(true), b.extendPart)
+	return runConcurrently(ctx, b.listParts(true), b.copyAppendOnlyPart)
 }
 
-// extendPart appends the items after p.LastItem, or copies all of them again if one of the part's files is damaged or outdated.
-func (b *backupRun) extendPart(ctx context.Context, p *part) error {
+// copyAppendOnlyPart continues the base's part, or copies all items if there is none or it has a damaged file.
+func (b *backupRun) copyAppendOnlyPart(ctx context.Context, p *backupfile.Part) error {
 	coordinator := &b.states[p.Coordinator]
-	from, err := b.findContinuation(ctx, p)
-	if err != nil {
-		return err
-	}
-	var itemCount int64
-	var replaced []chunk
-	for _, c := range p.Chunks {
-		if _, err := b.directory.readChunkFile(c); err != nil || b.previous.version < formatVersion {
-			replaced, p.Chunks, from, itemCount = p.Chunks, nil, schema.AttemptID{}, 0
-			break
+	action := schema.Maintenance{To: coordinator.Barrier.Boundary}
+	var cursor []byte
+	var template []backupfile.Chunk
+	// An empty part's boundary may precede a restore, which inserts items with earlier attempts.
+	if old := findPart(b.base, p.PartKey); old != nil && len(old.Chunks) > 0 && b.directory.CanReuse(old) {
+		position := b.base.Groups[p.Coordinator]
+		p.Chunks, p.FeedChecksum, action.From = slices.Clone(old.Chunks), old.FeedChecksum, position.Boundary
+		if p.GetTable().GetSpec().Scope == state.FeedScope {
+			cursor = binary.BigEndian.AppendUint64(nil, position.FeedIndex)
 		}
-		itemCount += c.ItemCount
-	}
-	var order feedOrder
-	if p.Section == schema.RecordSection && len(p.Chunks) == 0 {
-		if order, err = b.readFeedOrder(ctx, p, coordinator.Barrier.Boundary); err != nil {
-			return err
+	} else if len(b.points) > 0 {
+		if latest := findPart(b.points[len(b.points)-1].Manifest, p.PartKey); latest != nil {
+			template = latest.Chunks
 		}
 	}
-	writer := chunkWriter{run: b, part: p}
-	write := func(item []byte) error { return writer.add(item, false) }
-	err = b.exportPages(ctx, p, schema.Maintenance{From: from, To: coordinator.Barrier.Boundary}, func(items [][]byte) error {
+	itemCount := p.CountItems()
+	err := b.copyItems(ctx, p, template, action, cursor, func(count int) {
+		itemCount += int64(count)
+		b.progress.update(p.PartKey, count, float64(itemCount)/float64(max(int64(coordinator.CommitCount), itemCount)+1))
+	})
+	b.progress.update(p.PartKey, 0, 1)
+	return err
+}
+
+func findPart(m *backupfile.Manifest, key backupfile.PartKey) *backupfile.Part {
+	if m == nil {
+		return nil
+	}
+	return m.FindPart(key)
+}
+
+// copyItems appends an export to p, and passes onPage the size of each page. Only From and To of action need to be set.
+func (b *backupRun) copyItems(
+	ctx context.Context, p *backupfile.Part, template []backupfile.Chunk, action schema.Maintenance, cursor []byte, onPage func(itemCount int),
+) error {
+	writer := b.directory.NewPartWriter(p)
+	writer.Template = template
+	action.Section, action.Coordinator, action.Number = p.Section, p.Coordinator, b.epoch
+	err := b.exportItems(ctx, &b.layout.Groups[p.Group], action, cursor, func(items [][]byte) error {
 		for _, item := range items {
-			p.LastItem = item
-			if err := order.addRecord(item, write); err != nil {
+			if err := writer.Add(item); err != nil {
 				return err
 			}
 		}
-		itemCount += int64(len(items))
-		b.progress.update(p.partKey, len(items), float64(itemCount)/float64(max(int64(coordinator.CommitCount), itemCount)+1))
+		onPage(len(items))
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = writer.Flush()
 	}
-	if len(order.byKey) > 0 {
-		return fmt.Errorf("the feed of group %s has events without records", b.layout.Groups[p.Group].Name)
-	}
-	b.progress.update(p.partKey, 0, 1)
-	if err := writer.flush(); err != nil {
-		return err
-	}
-	// Other chunk boundaries would give other batches, with which an interrupted restore cannot continue.
-	if replaced != nil && b.directory.haveSameItems(replaced, p.Chunks) {
-		p.Chunks = replaced
-	}
-	return nil
-}
-
-// findContinuation returns the attempt after p.LastItem. A group that lacks that item was rolled back, and the previous
-// backup may be the last copy of what it lost.
-func (b *backupRun) findContinuation(ctx context.Context, p *part) (next schema.AttemptID, err error) {
-	if p.LastItem == nil {
-		return next, nil
-	}
-	last, err := p.Section.LocateItem(p.LastItem)
-	if err != nil {
-		return next, err
-	}
-	next = schema.AttemptID{Term: last.Attempt.Term, Sequence: last.Attempt.Sequence + 1}
-	isFound := false
-	if next.Compare(b.states[p.Coordinator].Barrier.Boundary) <= 0 {
-		err = b.exportPages(ctx, p, schema.Maintenance{From: last.Attempt, To: next}, func(items [][]byte) error {
-			isFound = isFound || slices.ContainsFunc(items, func(item []byte) bool { return bytes.Equal(item, p.LastItem) })
-			return nil
-		})
-	}
-	if err == nil && !isFound {
-		err = b.newLostWritesError(p)
-	}
-	return next, err
-}
-
-// exportPages passes visit each page of a part. Only From and To of action need to be set.
-func (b *backupRun) exportPages(ctx context.Context, p *part, action schema.Maintenance, visit func(items [][]byte) error) error {
-	action.Section, action.Coordinator, action.Number = p.Section, p.Coordinator, b.epoch
-	return b.exportItems(ctx, &b.layout.Groups[p.Group], action, visit)
-}
-
-// chunkWriter appends chunks to a part.
-type chunkWriter struct {
-	run       *backupRun
-	part      *part
-	items     []byte
-	itemCount int64
-}
-
-func (w *chunkWriter) add(item []byte, isBoundary bool) error {
-	if err := w.part.checkItem(item); err != nil {
-		return err
-	}
-	w.items, w.itemCount = codec.AppendBytes(w.items, item), w.itemCount+1
-	if isBoundary || len(w.items) >= maxChunkBytes {
-		return w.flush()
-	}
-	return nil
-}
-
-func (w *chunkWriter) flush() error {
-	if w.itemCount == 0 {
-		return nil
-	}
-	c, isNew, err := w.run.directory.writeChunk(w.items, w.itemCount)
-	if isNew {
-		w.run.copiedBytes.Add(c.Size)
-	}
-	w.part.Chunks, w.items, w.itemCount = append(w.part.Chunks, c), w.items[:0], 0
+	b.copiedBytes.Add(writer.WrittenBytes)
 	return err
+}
+
+// recordPositions also refuses a run whose parts may be from different histories.
+func (b *backupRun) recordPositions(ctx context.Context) error {
+	final, err := b.getStatesAt(ctx, func(id layout.GroupID) []byte { return b.states[id].HistoryPoint })
+	if err != nil {
+		return err
+	}
+	b.manifest.Epoch = b.epoch
+	for id, groupState := range final {
+		initial := &b.initialStates[id]
+		if groupState.BackupID != initial.BackupID { // It inserts items before those that were already copied.
+			return errors.New("a restore has started during the backup; run backup again when it has finished")
+		}
+		if !groupState.HasPoint {
+			return fmt.Errorf("group %s was rolled back during the backup; run backup again", b.layout.Groups[id].Name)
+		}
+		position := backupfile.GroupPosition{HistoryPoint: groupState.HistoryPoint}
+		if b.layout.Groups[id].Kind == layout.Order {
+			position.Boundary, position.FeedIndex = b.states[id].Barrier.Boundary, initial.AppliedIndex
+		}
+		if initial.Mode == schema.ReadOnly && initial.PendingCount == 0 {
+			position.StoppedVersion = initial.ModeVersion
+		}
+		b.manifest.Groups = append(b.manifest.Groups, position)
+	}
+	if losses := b.listLosses(final); len(losses) > 0 {
+		b.manifest.AcceptedLosses = schema.AppendAcceptedLosses(nil, losses...)
+	}
+	return nil
 }

@@ -95,9 +95,6 @@ func (b *backupRun) passBarrier(ctx context.Context, timeout time.Duration, isDe
 	}
 	for _, state := range b.states {
 		b.manifest.MaxTerm = max(b.manifest.MaxTerm, state.Barrier.Boundary.Term)
-		for _, loss := range state.Losses { // The state is later than the barrier, and a restore refuses a loss above MaxTerm.
-			b.manifest.MaxTerm = max(b.manifest.MaxTerm, loss.To.Term)
-		}
 	}
 	return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return b.states[group.ID].CompletedPauseID != pause.BackupID }), nodeDuration, nil
 }

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -89,7 +90,7 @@ func measurePause(ctx context.Context, group *slowMemberGroup, ports string) (ti
 	}
 	transport := new(http.Transport)
 	transport.RegisterProtocol("http", group)
-	b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: &Cluster{
+	b := &backupRun{manifest: new(backupfile.Manifest), Cluster: &Cluster{
 		config: access.Config, client: access.NewClient(transport, time.Minute), failureCounts: make([]atomic.Uint32, 1),
 		layout: layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount, Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0),
 	}}
@@ -173,19 +174,6 @@ func TestInterruptedBackupEndsPauseBesideSilentMember(t *testing.T) {
 		}}
 		if duration, _ := measurePause(ctx, group, "12345"); group.endCount == 0 || duration >= group.pauseTimeout {
 			t.Errorf("got %d EndPause requests after %v, expected one before the timeout of %v", group.endCount, duration, group.pauseTimeout)
-		}
-	})
-}
-
-// FinishRestore refuses a loss above the manifest's term, so such a backup could not be restored.
-func TestMaxTermCoversLossAcceptedAfterBarrier(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const lossTerm = 4
-		order := new(slowMemberGroup)
-		order.state.Barrier.Boundary.Term, order.state.Losses = lossTerm-1, []schema.AcceptedLoss{{To: schema.AttemptID{Term: lossTerm}}}
-		b := &backupRun{manifest: new(manifest), previous: new(manifest), Cluster: newRestoreRun(order, new(slowMemberGroup)).Cluster}
-		if err := b.startBarrier(t.Context()); err != nil || b.manifest.MaxTerm != lossTerm {
-			t.Errorf("got the error %v and MaxTerm %d, expected none and %d", err, b.manifest.MaxTerm, lossTerm)
 		}
 	})
 }

@@ -181,10 +181,10 @@ func (c *Cluster) maintain(ctx context.Context, group *layout.Group, action sche
 	return schema.DecodeGroupState(body)
 }
 
-// exportItems passes visit each page of the action ExportItems.
-func (c *Cluster) exportItems(ctx context.Context, group *layout.Group, action schema.Maintenance, visit func(items [][]byte) error) error {
+// exportItems passes visit each page of the action ExportItems, from cursor on.
+func (c *Cluster) exportItems(ctx context.Context, group *layout.Group, action schema.Maintenance, cursor []byte, visit func(items [][]byte) error) error {
 	action.Action = schema.ExportItems
-	request := schema.Request{Operation: schema.Export, Limit: schema.MaxPageSize, Argument: action.Append(nil)}
+	request := schema.Request{Operation: schema.Export, Cursor: cursor, Limit: schema.MaxPageSize, Argument: action.Append(nil)}
 	for {
 		body, err := c.call(ctx, group, &request)
 		if err != nil {
@@ -218,9 +218,14 @@ func (c *Cluster) listAllGroups() []*layout.Group {
 
 // getStates returns the state of each group, by its ID.
 func (c *Cluster) getStates(ctx context.Context) ([]schema.GroupState, error) {
+	return c.getStatesAt(ctx, func(layout.GroupID) []byte { return nil })
+}
+
+// getStatesAt is getStates, with each HasPoint referring to the result of getHistoryPoint.
+func (c *Cluster) getStatesAt(ctx context.Context, getHistoryPoint func(layout.GroupID) []byte) ([]schema.GroupState, error) {
 	states := make([]schema.GroupState, len(c.layout.Groups))
 	return states, runConcurrently(ctx, c.listAllGroups(), func(ctx context.Context, group *layout.Group) (err error) {
-		states[group.ID], err = c.maintain(ctx, group, schema.Maintenance{Action: schema.GetState})
+		states[group.ID], err = c.maintain(ctx, group, schema.Maintenance{Action: schema.GetState, Items: getHistoryPoint(group.ID)})
 		return err
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -64,22 +63,9 @@ func hasRecordsOfLoss(group *layout.Group, loss schema.AcceptedLoss) bool {
 	return group.Kind == layout.Order && group.FirstSlot < loss.Coordinator.EndSlot && loss.Coordinator.FirstSlot < group.EndSlot
 }
 
-func encodeLosses(losses []schema.AcceptedLoss) []byte {
-	if len(losses) == 0 {
-		return nil
-	}
-	return schema.AppendAcceptedLosses(nil, losses...)
-}
-
-// selectLosses returns the part of m.Losses that a restore gives to group.
-func (m *manifest) selectLosses(group *layout.Group) []byte {
-	reader := codec.NewReader(m.Losses)
-	return encodeLosses(slices.DeleteFunc(schema.ReadAcceptedLosses(&reader), func(loss schema.AcceptedLoss) bool { return !hasRecordsOfLoss(group, loss) }))
-}
-
 func (c *Cluster) visitLostWrites(ctx context.Context, group *layout.Group, loss schema.AcceptedLoss, visit func(description string)) error {
 	var request schema.Request
-	return c.exportItems(ctx, group, schema.Maintenance{Section: schema.RecordSection, From: loss.From, To: loss.To}, func(items [][]byte) error {
+	return c.exportItems(ctx, group, schema.Maintenance{Section: schema.RecordSection, From: loss.From, To: loss.To}, nil, func(items [][]byte) error {
 		for _, item := range items {
 			record, err := schema.DecodeRecord(item)
 			if err == nil {

@@ -1,17 +1,17 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
@@ -29,7 +29,7 @@ func newRestoreRun(order, payment *slowMemberGroup) *restoreRun {
 	access := operator.AdminAccess{Config: &config.Config{Nodes: []config.Node{{APIAddress: "localhost:1"}, {APIAddress: "localhost:2"}}}}
 	transport := new(http.Transport)
 	transport.RegisterProtocol("http", groupsByPort{order, payment})
-	return &restoreRun{manifest: &manifest{ID: backupID, MaxTerm: backupMaxTerm}, progress: new(Progress), batchCounts: make([]uint64, 2), Cluster: &Cluster{
+	return &restoreRun{manifest: &backupfile.Manifest{MaxTerm: backupMaxTerm}, backupID: backupID, progress: new(Progress), batchCounts: make([]uint64, 2), Cluster: &Cluster{
 		config: access.Config, client: access.NewClient(transport, 0), failureCounts: make([]atomic.Uint32, 2),
 		layout: layout.New([]layout.Group{
 			{Kind: layout.Order, EndSlot: layout.SlotCount},
@@ -38,19 +38,23 @@ func newRestoreRun(order, payment *slowMemberGroup) *restoreRun {
 	}}
 }
 
-// addRowParts gives each group of r one batch.
-func addRowParts(t *testing.T, r *restoreRun) {
+// addItemParts gives each group of r one batch.
+func addItemParts(t *testing.T, r *restoreRun) {
 	var err error
-	if r.directory, err = openDirectory(t.TempDir(), syscall.LOCK_EX); err != nil {
+	if r.directory, err = backupfile.Create(t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(r.directory.close)
-	c, _, err := r.directory.writeChunk(codec.AppendBytes(nil, (&schema.Row{Name: []byte("row")}).Append(nil)), 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, group := range r.layout.Groups {
-		r.manifest.Parts = append(r.manifest.Parts, &part{partKey: partKey{Kind: group.Kind, EndSlot: layout.SlotCount, Section: schema.RowSection}, Chunks: []chunk{c}})
+	t.Cleanup(r.directory.Close)
+	for key, item := range map[backupfile.PartKey][]byte{
+		{Kind: layout.Order, EndSlot: layout.SlotCount, Section: schema.EventSection}: schema.FeedEntry{}.Append(nil),
+		{Kind: layout.Payment, EndSlot: layout.SlotCount, Section: schema.RowSection}: (&schema.Row{Name: []byte("row")}).Append(nil),
+	} {
+		p := &backupfile.Part{PartKey: key}
+		writer := r.directory.NewPartWriter(p)
+		if err := errors.Join(writer.Add(item), writer.Flush()); err != nil {
+			t.Fatal(err)
+		}
+		r.manifest.Parts = append(r.manifest.Parts, p)
 	}
 }
 
@@ -76,7 +80,7 @@ func restoreRolledBackGroups(t *testing.T, lostGroup int, states ...schema.Maint
 		groups[i] = group
 	}
 	r := newRestoreRun(groups[0], groups[1])
-	addRowParts(t, r)
+	addItemParts(t, r)
 	var expected error
 	if lostGroup != noLostGroup {
 		expected = newLostRestoreError(&r.layout.Groups[lostGroup])
@@ -90,7 +94,6 @@ func restoreRolledBackGroups(t *testing.T, lostGroup int, states ...schema.Maint
 var (
 	restoredState  = schema.MaintenanceState{BackupID: backupID, RestoredTerm: backupMaxTerm}
 	restoringState = schema.MaintenanceState{Mode: schema.Restoring, BackupID: backupID, RestoredTerm: backupMaxTerm}
-	adoptedState   = schema.MaintenanceState{BackupID: backupID}
 )
 
 func TestRefusedRestoreResumesNoRolledBackGroup(t *testing.T) {
@@ -102,34 +105,12 @@ func TestRefusedRestoreResumesNoRolledBackGroup(t *testing.T) {
 	}
 }
 
-func TestRestoreFinishesBesideAcceptedLoss(t *testing.T) {
-	if modes := restoreRolledBackGroups(t, 0, adoptedState, restoringState); modes != [2]schema.Mode{schema.Serving, schema.Serving} {
-		t.Errorf("got the modes %v, expected both groups to serve", modes)
-	}
-}
-
 // A repeated backup of unchanged data keeps its ID, but has the terms of later elections.
 func TestRestoreContinuesFromBackupWithHigherTerm(t *testing.T) {
 	started := restoringState
 	started.RestoredTerm--
 	if modes := restoreRolledBackGroups(t, noLostGroup, started, started); modes != [2]schema.Mode{schema.Serving, schema.Serving} {
 		t.Errorf("got the modes %v, expected both groups to serve", modes)
-	}
-}
-
-// The record of its loss would still cover the loaded rows.
-func TestRestoreLoadsNoStoppedGroupWithAcceptedLoss(t *testing.T) {
-	stopped := adoptedState
-	stopped.Mode = schema.ReadOnly
-	if modes := restoreRolledBackGroups(t, 0, stopped, restoringState); modes != [2]schema.Mode{schema.ReadOnly, schema.Serving} {
-		t.Errorf("got the modes %v, expected the stopped group to stay as it is", modes)
-	}
-}
-
-// A fix must also make the order group record the participant's loss.
-func TestRestoreOfOrderGroupBesideAcceptedLossFailsAsExpected(t *testing.T) {
-	if modes := restoreRolledBackGroups(t, 1, restoringState, adoptedState); modes[0] != schema.Restoring {
-		t.Errorf("the order group has the mode %v; if it records the loss, remove this known issue from the README", modes[0])
 	}
 }
 

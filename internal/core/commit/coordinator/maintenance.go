@@ -18,7 +18,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 		return
 	case action.Action == schema.ExportItems:
-		l.exportRecords(caller, *request, &action)
+		l.exportItems(caller, *request, &action)
 		return
 	case action.Action == schema.StartBackup:
 		l.startBarrier(action.Number)
@@ -88,20 +88,17 @@ func (s *outgoingStream) addBarrier(now time.Time) {
 	}
 }
 
-func (l *leader) exportRecords(caller rpc.Caller, request schema.Request, action *schema.Maintenance) {
+func (l *leader) exportItems(caller rpc.Caller, request schema.Request, action *schema.Maintenance) {
 	if firstUndecided := (schema.AttemptID{Term: l.term, Sequence: l.firstSequence}); firstUndecided.Compare(action.To) < 0 {
 		l.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again, and this leader may be deposed.
 		return
 	}
-	isKeyed := func(encoded []byte) bool {
-		record, _ := schema.DecodeRecord(encoded) // It was decoded before it was stored.
-		return schema.PeekOperation(record.Request).IsKeyed()
-	}
+	table := l.maintainer.GetTable(action)
 	l.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
-		if action.Section == schema.EventSection {
-			return l.table.NewView(reader).ExportEvents(&request, action.To)
+		if table.GetSpec().Scope == state.FeedScope {
+			return l.table.NewView(reader).ExportEvents(&request, action.From, action.To)
 		}
-		return commit.ExportRange(reader, state.Outcomes, action.From.AppendKey(nil), action.To.AppendKey(nil), &request, isKeyed)
+		return commit.ExportAttempts(reader, table, nil, action, &request)
 	})
 }
 
@@ -122,9 +119,20 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 	case action.Action == schema.FinishRestore:
 		reader := codec.NewReader(action.Items)
 		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
-	case action.Action == schema.ImportItems:
+	case action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents:
 		for reader := codec.NewReader(action.Items); reader.HasMore(); {
-			c.groupTime.Inherited = max(c.groupTime.Inherited, c.table.RestoreRecord(reader.ReadBytes()))
+			c.importItem(&action, reader.ReadBytes())
 		}
+	}
+}
+
+func (c *Coordinator) importItem(action *schema.Maintenance, item []byte) {
+	switch {
+	case action.Section == schema.EventSection:
+		c.table.ImportEvent(item)
+	case action.Action == schema.ImportItemsWithEvents:
+		c.groupTime.Inherited = max(c.groupTime.Inherited, c.table.RestoreRecord(item))
+	default:
+		c.groupTime.Inherited = max(c.groupTime.Inherited, c.table.ImportRecord(item))
 	}
 }

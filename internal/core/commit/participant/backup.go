@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -102,39 +103,39 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 		p.maintainer.RespondWithState(p.leader.proposer, p.terms.History, caller, &action, func(result *schema.GroupState) {
 			result.PendingCount = uint64(p.escrow.all.reservationCount)
 		})
-	case action.Section == schema.ChargeSection:
-		p.exportCharges(caller, request, &action)
+	case p.maintainer.GetTable(&action).GetSpec().Scope == state.AttemptScope:
+		p.exportAttempts(caller, request, &action)
 	default:
 		p.exportState(caller, request, &action)
 	}
 }
 
-// exportCharges and exportState answer NotLeader until they have all decisions: the gateway asks again, and this
+// exportAttempts and exportState answer NotLeader until they have all decisions: the gateway asks again, and this
 // leader may be deposed.
-func (p *Participant) exportCharges(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
+func (p *Participant) exportAttempts(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
 	if !p.escrow.peekSource(action.Coordinator).isResolvedBefore(action.Number, action.To) {
 		p.responder.RespondCode(caller, schema.NotLeader)
 		return
 	}
-	start, end := action.From.AppendKey(appendChargePrefix(nil, action.Coordinator)), action.To.AppendKey(appendChargePrefix(nil, action.Coordinator))
+	table := p.maintainer.GetTable(action)
 	p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
-		return commit.ExportRange(reader, state.Charges, start, end, request, nil)
+		return commit.ExportAttempts(reader, table, index.AppendCoordinatorPrefix(nil, action.Coordinator), action, request)
 	})
 }
 
 func (p *Participant) exportState(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
+	table := p.maintainer.GetTable(action)
 	switch boundaries := p.listBoundaries(action.Number); {
 	case action.Number < p.maintainer.Barrier.Epoch:
 		p.responder.RespondCode(caller, schema.CursorInvalidated)
 	case boundaries == nil:
 		p.responder.RespondCode(caller, schema.NotLeader)
-	case action.Section == schema.RefundSection:
-		isInBackup := func(value []byte) bool {
-			refund, _ := schema.DecodeRefundRow(value) // A checksum has covered it since it was encoded.
-			return refund.Attempt.Compare(boundaries[p.layout.FindGroup(layout.Order, refund.Order.Slot)]) < 0
+	case table.GetSpec().Scope == state.ScanScope:
+		isInBackup := func(origin schema.OrderID) bool {
+			return origin.Attempt.Compare(boundaries[p.layout.FindGroup(layout.Order, origin.Slot)]) < 0
 		}
 		p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
-			return commit.ExportRange(reader, state.Refunds, nil, nil, request, isInBackup)
+			return commit.ExportScan(reader, table, request, isInBackup)
 		})
 	default:
 		request.Limit = min(request.Limit, maxExportedRowCount)
@@ -173,23 +174,29 @@ func (p *Participant) applyMaintenance(encoded []byte) {
 	switch action := p.maintainer.Apply(encoded); action.Action {
 	case schema.FinishBackup:
 		p.saved = savedRows{}
-	case schema.ImportItems:
+	case schema.ImportItems, schema.ImportItemsWithEvents:
+		table := p.maintainer.GetTable(&action)
 		for reader := codec.NewReader(action.Items); reader.HasMore(); {
-			p.importItem(action.Section, reader.ReadBytes())
+			p.importItem(table, reader.ReadBytes())
 		}
 	}
 }
 
-// importItem requires that the leader has decoded item.
-func (p *Participant) importItem(section schema.Section, item []byte) {
-	switch section {
-	case schema.ChargeSection:
+// importItem requires that the leader has decoded item. A table in state.AttemptScope needs a case only for its indexes.
+func (p *Participant) importItem(table state.Table, item []byte) {
+	if spec := table.GetSpec(); spec.Scope == state.AttemptScope {
+		location, _ := spec.Locate(item)
+		p.buffer = index.AppendItemKey(p.buffer[:0], p.layout.FindGroup(layout.Order, location.Origin.Slot), location, true)
+		p.store.Put(table, p.buffer, item)
+	}
+	switch table {
+	case state.Charges:
 		charge, _ := schema.DecodeCharge(item)
-		p.storeCharge(p.layout.FindGroup(layout.Order, charge.GetOrderID().Slot), &charge, true)
-	case schema.RefundSection:
+		p.indexCharge(&charge)
+	case state.Refunds:
 		refund, _ := schema.DecodeRefundRow(item)
 		p.index.AddRefund(refund)
-	case schema.RowSection:
+	case state.Rows:
 		row, _ := schema.DecodeRow(item)
 		p.storeRow(&row, new(state.NewRowHint(row.Name)))
 	}

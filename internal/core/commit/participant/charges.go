@@ -2,7 +2,6 @@ package participant
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
@@ -12,19 +11,14 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// A charge's key starts with its order group, so that each coordinator's charges ascend.
-const chargePrefixSize = 2
-
-func appendChargePrefix(buffer []byte, coordinator layout.GroupID) []byte {
-	return binary.BigEndian.AppendUint16(buffer, uint16(coordinator))
-}
+const chargePrefixSize = 2 // that of index.AppendCoordinatorPrefix
 
 // recordCharge writes what a committed effect means for the charges.
 func (p *Participant) recordCharge(coordinator layout.GroupID, id schema.AttemptID, fields *chargeFields, customer []byte, e effect) {
 	switch e.kind {
 	case commit.Purchase, commit.CardPurchase:
 		charge := schema.Charge{Attempt: id, Customer: customer, Amount: e.amount, CreatedAt: fields.createdAt, Authorization: fields.authorization}
-		p.storeCharge(coordinator, &charge, false)
+		p.storeCharge(coordinator, &charge)
 	case commit.Return, commit.CardReturn:
 		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.order)}
 		if !id.IsFromFormat1() { // Otherwise another replica may have applied it in format 1, which stored neither.
@@ -35,11 +29,15 @@ func (p *Participant) recordCharge(coordinator layout.GroupID, id schema.Attempt
 	}
 }
 
-func (p *Participant) storeCharge(coordinator layout.GroupID, charge *schema.Charge, isRestored bool) {
-	p.buffer = index.AppendRowKey(appendChargePrefix(p.buffer[:0], coordinator), charge.Customer, charge.Attempt, isRestored)
+func (p *Participant) storeCharge(coordinator layout.GroupID, charge *schema.Charge) {
+	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: charge.Attempt}}, false)
 	keySize := len(p.buffer)
 	p.buffer = charge.Append(p.buffer)
 	p.store.Put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
+	p.indexCharge(charge)
+}
+
+func (p *Participant) indexCharge(charge *schema.Charge) {
 	customerHash := p.index.HashName(charge.Customer)
 	p.index.Add(state.CustomerIndex, customerHash, charge.Attempt)
 	if len(charge.Authorization) > 0 {
@@ -69,7 +67,7 @@ func (v chargeView) decodeCharge(stored []byte) schema.Charge {
 }
 
 func (v chargeView) findCharge(id schema.OrderID) (charge schema.Charge, isFound bool) {
-	key := appendChargePrefix(make([]byte, 0, chargePrefixSize+schema.OrderKeySize), v.layout.FindGroup(layout.Order, id.Slot))
+	key := index.AppendCoordinatorPrefix(make([]byte, 0, chargePrefixSize+schema.OrderKeySize), v.layout.FindGroup(layout.Order, id.Slot))
 	stored := index.GetRow(v.Reader, state.Charges, id.AppendKey(key))
 	if stored == nil {
 		return charge, false
@@ -81,7 +79,7 @@ func (v chargeView) findCharge(id schema.OrderID) (charge schema.Charge, isFound
 func (v chargeView) listCharges(request *schema.Request) schema.Response {
 	var item []byte
 	if len(request.Owner) > 0 {
-		prefix := appendChargePrefix(nil, v.layout.FindGroup(layout.Order, layout.HashSlot(request.Owner)))
+		prefix := index.AppendCoordinatorPrefix(nil, v.layout.FindGroup(layout.Order, layout.HashSlot(request.Owner)))
 		return v.ListCustomerPage(v.Reader, request, index.RowSource{Table: state.Charges, KeyPrefix: prefix}, func(id schema.OrderID) []byte {
 			charge, isFound := v.findCharge(id)
 			if !isFound || !bytes.Equal(charge.Customer, request.Owner) {

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -17,7 +18,7 @@ func (p *Participant) recordTransfer(coordinator layout.GroupID, s *source, id s
 		return
 	}
 	transfer := schema.Transfer{RowName: rowName, Record: schema.Record{Attempt: id, CreatedAt: fields.createdAt, Request: fields.request}}
-	p.buffer = append(id.AppendKey(appendChargePrefix(p.buffer[:0], coordinator)), rowName...)
+	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: id}, KeySuffix: rowName}, false)
 	keySize := len(p.buffer)
 	p.buffer = transfer.Append(p.buffer)
 	p.store.Put(state.Transfers, p.buffer[:keySize], p.buffer[keySize:])

@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -70,9 +71,10 @@ func (d *diskFaults) importBackup(b *sim.Backup) {
 	}
 	importCounts := map[layout.GroupID]uint64{}
 	for _, group := range d.Layout.Groups {
-		for _, section := range schema.ListSections(group.Kind) {
+		for _, table := range state.ListExportedTables(group.Kind) {
+			section := table.GetSpec().Section
 			for _, item := range b.Items[sim.BackupPart{Kind: group.Kind, Section: section}] {
-				if d.Layout.FindGroup(group.Kind, sim.MustDecode(section.LocateItem(item)).Slot) == group.ID {
+				if d.Layout.FindGroup(group.Kind, sim.MustDecode(table.GetSpec().Locate(item)).Slot) == group.ID {
 					d.Maintain(group.ID, schema.Maintenance{
 						Action: schema.ImportItems, BackupID: backupID, Number: importCounts[group.ID], Section: section, Items: codec.AppendBytes(nil, item),
 					})

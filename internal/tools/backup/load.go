@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
+)
+
+// These limits decide the numbers of the batches, by which an interrupted restore continues. Changing one needs another
+// Manifest.ComputeContentID.
+const (
+	maxBatchBytes = 1 << 20
+	// maxFeedBatchItemCount bounds the events of one log entry, all of which a page of the feed decodes.
+	maxFeedBatchItemCount = 8192
+)
+
+const queuedBatchCount = 8
+
+// importBatch is one log command of a restore, with the share of its group's source items that was read up to it.
+type importBatch struct {
+	section   schema.Section
+	items     []byte
+	itemCount int
+	fraction  float64
+}
+
+func (r *restoreRun) loadGroups(ctx context.Context) error {
+	return runConcurrently(ctx, r.listAllGroups(), r.loadGroup)
+}
+
+// loadGroup sends the batches that group does not have, while the next ones are read.
+func (r *restoreRun) loadGroup(ctx context.Context, group *layout.Group) error {
+	groupState, err := r.maintain(ctx, group, schema.Maintenance{Action: schema.GetState})
+	if err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	batches := make(chan importBatch, queuedBatchCount)
+	tasks.Go(func() error {
+		defer close(batches)
+		return r.readBatches(ctx, group, batches)
+	})
+	tasks.Go(func() (err error) {
+		number := uint64(0)
+		for batch := range batches {
+			if number == groupState.ImportCount {
+				action := schema.Maintenance{Action: schema.ImportItems, BackupID: r.backupID, Number: number, Section: batch.section, Items: batch.items}
+				groupState, err = r.sendBatch(ctx, group, action)
+			}
+			number++
+			if err != nil {
+				return err
+			} else if groupState.ImportCount < number {
+				return newMissingBatchError(group, groupState, number)
+			}
+			r.progress.update(group.ID, batch.itemCount, batch.fraction)
+		}
+		r.progress.update(group.ID, 0, 1)
+		r.batchCounts[group.ID] = number
+		return nil
+	})
+	return tasks.Wait()
+}
+
+// readBatches sends the items in the slots of group. The same point and group always give the same batches.
+func (r *restoreRun) readBatches(ctx context.Context, group *layout.Group, batches chan<- importBatch) error {
+	parts := slices.DeleteFunc(slices.Clone(r.manifest.Parts), func(p *backupfile.Part) bool {
+		return p.Kind != group.Kind || p.EndSlot <= group.FirstSlot || group.EndSlot <= p.FirstSlot
+	})
+	var readCount, totalCount int64
+	for _, p := range parts {
+		totalCount += p.CountItems()
+	}
+	for _, p := range parts {
+		spec, batch := p.GetTable().GetSpec(), importBatch{section: p.Section}
+		sendBatch := func() error {
+			batch.fraction = float64(readCount) / float64(max(totalCount, readCount))
+			select {
+			case batches <- batch:
+				batch = importBatch{section: p.Section}
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		err := r.directory.VisitItems(p, func(item []byte) error {
+			readCount++
+			location, err := spec.Locate(item)
+			if err != nil || location.Slot < group.FirstSlot || group.EndSlot <= location.Slot {
+				return err
+			}
+			batch.items, batch.itemCount = codec.AppendBytes(batch.items, item), batch.itemCount+1
+			if len(batch.items) >= maxBatchBytes || spec.Scope == state.FeedScope && batch.itemCount == maxFeedBatchItemCount {
+				return sendBatch()
+			}
+			return nil
+		})
+		if err == nil && batch.itemCount > 0 {
+			err = sendBatch()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
