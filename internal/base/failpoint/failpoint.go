@@ -20,6 +20,9 @@ const (
 	CountStaleVote        Name = "CountStaleVote"
 )
 
+// RevealBeforeWitness is a bug in coordinators and participants.
+const RevealBeforeWitness Name = "RevealBeforeWitness"
+
 // Bugs in coordinators.
 const (
 	RecoverByKey               Name = "RecoverByKey"

@@ -49,13 +49,17 @@ const (
 	BarrierItem
 	// An AbortFormat1Item ends the remaining prepares of format 1, which sent no decision after a refusal.
 	AbortFormat1Item
-	// A HistoryItem starts the second batch, and is repeated by a ProgressTimer. It continues with a StreamStart.
+	// A HistoryItem starts the second batch. It continues with a StreamStart.
 	HistoryItem
-	// A ProbeItem is all of the opening batch. It continues with the participant's last leadership that the coordinator knows.
-	// In a later batch it acknowledges a Progress.
+	// A ProbeItem is all of the opening batch. It continues with the participant's last position that the coordinator has logged.
+	// Earlier releases also put it in later batches, where it has no effect.
 	ProbeItem
 	// A LossItem continues with a list of schema.AcceptedLoss, which the participant adds to its Opening.Losses.
 	LossItem
+	// A PositionItem continues with the coordinator's applied index, in the leadership of the stream's HistoryItem.
+	PositionItem
+	// A WitnessedItem continues with a replication.HistoryPoint of the participant that a group on other disks has stored.
+	WitnessedItem
 )
 
 // StreamStart is what a participant remembers of the coordinator that has last used its stream.
@@ -177,7 +181,9 @@ func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 			ReadTally(items)
 		case HistoryItem:
 			ReadStreamStart(items)
-		case ProbeItem:
+		case PositionItem:
+			items.ReadUint()
+		case ProbeItem, WitnessedItem:
 			replication.ReadHistoryPoint(items)
 		case LossItem:
 			schema.ReadAcceptedLosses(items)

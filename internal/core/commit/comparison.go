@@ -14,17 +14,19 @@ type Provenance struct {
 	// BackupID is that of the restore that it has started, or 0.
 	BackupID    uint64
 	IsRestoring bool
+	// LacksPosition means that its log lacks a position that the coordinator knows.
+	LacksPosition bool
 }
 
 // Append appends the encoding of p.
 func (p Provenance) Append(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(p.Leadership.Append(buffer), p.IsCurrent), p.HasShortLogs)
-	return codec.AppendBool(codec.AppendUint(buffer, p.BackupID), p.IsRestoring)
+	return codec.AppendBool(codec.AppendBool(codec.AppendUint(buffer, p.BackupID), p.IsRestoring), p.LacksPosition)
 }
 
 // ReadProvenance reads a value written by Provenance.Append.
 func ReadProvenance(reader *codec.Reader) Provenance {
-	return Provenance{replication.ReadHistoryPoint(reader), reader.ReadBool(), reader.ReadBool(), reader.ReadUint(), reader.ReadBool()}
+	return Provenance{replication.ReadHistoryPoint(reader), reader.ReadBool(), reader.ReadBool(), reader.ReadUint(), reader.ReadBool(), reader.ReadBool()}
 }
 
 // Loss is evidence of a rollback that the tallies do not show.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -49,7 +50,7 @@ func TestSlowCreationReportsCountOfItsFirstCopyOnly(t *testing.T) {
 		if isFirstCopy {
 			caller = m.started[0].caller
 		}
-		m.responder.RespondWithCreatedCount(caller, 0)
+		m.responder.Respond(caller, rpc.EncodeCreatedCount(caller, 0))
 		m.run(time.Millisecond, 0, 0)
 		if code := submission.Calls[0].Response.Code; code != expected || submission.remainingCount != 0 {
 			t.Errorf("with isFirstCopy=%v the code is %v, expected %v", isFirstCopy, code, expected)

@@ -52,6 +52,12 @@ func (h History) GetAppliedPoint() (point HistoryPoint, isApplied bool) {
 	return point, isApplied
 }
 
+// GetPosition returns the last applied entry.
+func (h History) GetPosition() HistoryPoint {
+	point, _ := h.GetAppliedPoint()
+	return point
+}
+
 // ContainsPoint reports whether the applied history has point.
 func (h History) ContainsPoint(point HistoryPoint) bool {
 	lastIndex := h.replica.applied.index

@@ -217,9 +217,9 @@ func (r *Responder) Respond(caller Caller, response schema.Response) {
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
 }
 
-// RespondWithCreatedCount answers a bulk creation. IsReplayed tells the gateway that an earlier copy may have created rows too.
-func (r *Responder) RespondWithCreatedCount(caller Caller, count uint64) {
-	r.Respond(caller, schema.Response{IsReplayed: caller.IsResent, Body: codec.AppendUint(nil, count)})
+// EncodeCreatedCount returns the response to a bulk creation. IsReplayed tells the gateway that an earlier copy may have created rows too.
+func EncodeCreatedCount(caller Caller, count uint64) schema.Response {
+	return schema.Response{IsReplayed: caller.IsResent, Body: codec.AppendUint(nil, count)}
 }
 
 // RespondCode queues a response without a body.

@@ -21,7 +21,7 @@ const (
 	CoordinatorReconciled byte = 5
 	// RestoredBackup has the ID of a restored backup whose loss an operator has accepted.
 	RestoredBackup byte = 6
-	// PeerPoint has a participant's group and the replication.HistoryPoint of one of its leaderships.
+	// PeerPoint has a participant's group and the replication.HistoryPoint of an entry of its log.
 	PeerPoint byte = 7
 	// AcceptedLoss has a list of schema.AcceptedLoss.
 	AcceptedLoss byte = 8
@@ -29,6 +29,8 @@ const (
 	Consent byte = 9
 	// GroupTime has Unix milliseconds that no later timestamp of the group precedes.
 	GroupTime byte = 10
+	// Heartbeat has the highest index of this log that a payment group is known to have stored.
+	Heartbeat byte = 20
 )
 
 // Commands of inventory and payment groups.

@@ -36,6 +36,7 @@ var registry = []Definition{
 	{Type: AcceptedLoss, Name: "AcceptedLoss", Kinds: orderKinds, Since: version.Initial},
 	{Type: Consent, Name: "Consent", Kinds: orderKinds, Since: version.Initial},
 	{Type: GroupTime, Name: "GroupTime", Kinds: orderKinds, Since: version.Initial},
+	{Type: Heartbeat, Name: "Heartbeat", Kinds: orderKinds, Since: version.Initial},
 
 	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
 	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},

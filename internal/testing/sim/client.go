@@ -70,7 +70,7 @@ var OperationNames = [...]string{
 	schema.Refund: "Refund", schema.Cancel: "Cancel", schema.CreateAccounts: "CreateAccounts", schema.CreateSKUs: "CreateSKUs",
 	schema.PatchSKU: "PatchSKU", schema.GetOutcome: "GetOutcome", schema.GetOrder: "GetOrder", schema.GetCharge: "GetCharge",
 	schema.GetRow: "GetRow", schema.GetAvailability: "GetAvailability", schema.ListOrders: "ListOrders",
-	schema.ListCharges: "ListCharges", schema.ListRows: "ListRows", schema.ListEvents: "ListEvents",
+	schema.ListCharges: "ListCharges", schema.ListRows: "ListRows", schema.ListEvents: "ListEvents", schema.GetAdjustment: "GetAdjustment",
 }
 
 func (r *ClientRequest) String() string {

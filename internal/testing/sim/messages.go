@@ -61,7 +61,9 @@ func ParseBatch(m message.Message) (header commit.Header, items []batchItem) {
 			commit.ReadTally(&reader)
 		case commit.HistoryItem:
 			commit.ReadStreamStart(&reader)
-		case commit.ProbeItem:
+		case commit.PositionItem:
+			reader.ReadUint()
+		case commit.ProbeItem, commit.WitnessedItem:
 			replication.ReadHistoryPoint(&reader)
 		case commit.LossItem:
 			schema.ReadAcceptedLosses(&reader)
@@ -82,7 +84,7 @@ func ParseVotes(m message.Message) (votes []commit.Vote) {
 	if messageType != message.StreamReply || commit.ReadHeader(&reader).Number == commit.OpeningNumber || commit.Status(reader.ReadUint8()) != commit.Applied {
 		return nil
 	}
-	for reader.HasMore() {
+	for commit.ReadPositions(&reader); reader.HasMore(); {
 		votes = append(votes, commit.ReadVote(&reader))
 	}
 	return votes

@@ -34,6 +34,7 @@ var plantedBugs = []struct {
 	{failpoint.RecoverByKey, detector{"./commit", "TestRecoveryLooksUpTheAttemptAndNotItsKey"}, wrongResult},
 	{failpoint.UnconfirmedCoordinatorRead, randomSeeds, wrongResult},
 	{failpoint.IgnoreCustomerOrder, detector{"./commit", "TestCustomerCommitsInPrepareOrder"}, `not linearizable`},
+	{failpoint.RevealBeforeWitness, detector{"./rollback", "TestUnsharedWriteIsUnansweredOrSurvives"}, `revealed before it was witnessed`},
 
 	{failpoint.SkipStreamFencing, randomSeeds, `recovery without client traffic|answers from the majority`},
 	{failpoint.ReleaseOnTimer, randomSeeds, wrongResult},

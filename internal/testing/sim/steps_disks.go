@@ -81,8 +81,9 @@ func (s *Scenario) CopyRunningGroup(group layout.GroupID) GroupCopy {
 }
 
 func (s *Scenario) CopyCluster() (copies []GroupCopy) {
+	s.ClearFaultsAndWaitForRecovery()
 	for _, group := range s.Layout.Groups {
-		copies = append(copies, s.CopyGroup(group.ID))
+		copies = append(copies, s.CopyRunningGroup(group.ID))
 	}
 	return copies
 }

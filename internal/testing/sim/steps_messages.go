@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -27,6 +28,23 @@ func HasType(m message.Message, expected message.Type) bool {
 
 func IsInventoryVote(m message.Message) bool {
 	return IsVote(m) && m.From.Port == message.GetGroupPort(InventoryGroup)
+}
+
+func IsBatchFor(m message.Message, group layout.GroupID) bool {
+	return HasType(m, message.StreamBatch) && m.To.Port == message.GetGroupPort(group)
+}
+
+// RunUntilBetweenHeartbeats leaves over 200 ms until an idle order group's next log entry, and no batch unanswered.
+func (s *Scenario) RunUntilBetweenHeartbeats() {
+	s.RunFor(time.Second)
+	hasHeartbeat := false
+	s.Network.Intercept = func(m message.Message) bool {
+		hasHeartbeat = hasHeartbeat || HasType(m, message.StreamBatch)
+		return false
+	}
+	s.RunUntil("a heartbeat", func() bool { return hasHeartbeat })
+	s.Network.Intercept = nil
+	s.RunFor(100 * time.Millisecond)
 }
 
 // FindRelay returns the follower that the client uses once the leader has asked for one.

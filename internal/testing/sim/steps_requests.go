@@ -24,6 +24,14 @@ func (s *Scenario) ExecuteCheckouts(keyPrefix string, count int) {
 	}
 }
 
+// SendAndAwaitApply returns once the leader has stored r, whose answer can wait for a witness.
+func (s *Scenario) SendAndAwaitApply(r *ClientRequest) *gateway.Submission {
+	store := s.GetLeader(r.Group).Process.Stores[r.Group]
+	previousHash, submission := store.Hash, s.SendCall(r, s.Client)
+	s.RunUntil("the effect of "+r.String(), func() bool { return store.Hash != previousHash })
+	return submission
+}
+
 // SendAndDisconnect ends a request before its votes reach the coordinator.
 func (s *Scenario) SendAndDisconnect(r *ClientRequest) {
 	s.HoldMessages(IsVote)

@@ -147,6 +147,12 @@ func (l *leader) startAttempt(now time.Time, t *transaction) {
 			return
 		}
 	}
+	if t.operation == schema.Adjustment { // Its reservation lasts until it is witnessed.
+		if s := l.findUnreachableWitness(now); s != nil {
+			l.parkTransaction(now, s, t)
+			return
+		}
+	}
 	a := l.newAttempt(now, t)
 	a.legs = a.firstLegs[:0]
 	for start, end := 0, 1; start < len(t.changes); end++ {

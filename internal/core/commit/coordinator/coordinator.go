@@ -19,6 +19,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/replication"
@@ -55,6 +56,7 @@ type Coordinator struct {
 	purchases purchaseCache
 	metadata
 	terms commit.ReconciliationTerms
+	gate  reconcile.Gate
 	// proposer is nil on a follower. leader is also nil while a command.TermOffset is proposed.
 	proposer *replication.Proposer
 	leader   *leader
@@ -70,6 +72,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 		layout: l, group: group, store: store, table: orders.NewTable(store.Put, l.HashSeed), outbox: outbox,
 		responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), tracker: tracker, random: random,
 		clock: grouptime.NewMajorityClock(group, outbox),
+		gate:  reconcile.Gate{Responder: responder},
 	}
 }
 
@@ -80,8 +83,8 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 	case command.Commit:
 		c.applyRecord(now, c.tallyCommit(reader))
 	case command.Record:
+		c.addUnsharedWrite(reader.PeekRest())
 		c.applyRecord(now, reader.PeekRest())
-		c.scheduleProgressReport()
 	case command.Abort:
 		if c.leader != nil {
 			c.leader.finishAttempt(now, nil)
@@ -100,7 +103,9 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 	case command.CoordinatorReconciled:
 		c.terms.Reconciled = reader.ReadUint()
 	case command.PeerPoint:
-		c.applyPeerPoint(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+		c.terms.History.SetPeerLeadership(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+	case command.Heartbeat:
+		c.applyHeartbeat(now, &reader)
 	case command.AcceptedLoss:
 		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
 	case command.Consent:
@@ -128,7 +133,7 @@ func (c *Coordinator) tallyCommit(encoded codec.Reader) (record []byte) {
 		hasPaymentLeg = hasPaymentLeg || c.layout.Groups[participant].Kind == layout.Payment
 	}
 	if !hasPaymentLeg { // An inventory group's tally can be on this group's disks.
-		c.scheduleProgressReport()
+		c.addUnsharedWrite(record)
 	}
 	return record
 }
@@ -141,7 +146,10 @@ func (c *Coordinator) applyRecord(now time.Time, record []byte) {
 }
 
 // FinishEntry implements replication.StateMachine.
-func (c *Coordinator) FinishEntry(index uint64) { c.table.FinishEntry(index) }
+func (c *Coordinator) FinishEntry(index uint64) {
+	c.table.FinishEntry(index)
+	c.gate.FinishEntry(index)
+}
 
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
@@ -159,6 +167,7 @@ func (c *Coordinator) StopLeading() {
 
 func (c *Coordinator) endTerm() {
 	c.leader.refuseWaiters()
+	c.gate.StopLeading()
 	c.leader = nil
 	c.reads.EndTerm()
 	c.purchases = purchaseCache{}

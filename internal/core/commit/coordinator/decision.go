@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -137,7 +138,7 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	case a.code == abortAttempt:
 		l.scheduleRetry(now, t)
 	case t.operation == schema.CreateAccounts:
-		l.responder.RespondWithCreatedCount(t.waiters[0].caller, a.createdCount)
+		l.responder.Respond(t.waiters[0].caller, rpc.EncodeCreatedCount(t.waiters[0].caller, a.createdCount))
 		l.removeTransaction(t)
 	default:
 		l.answerWaiters(t, record)
@@ -151,8 +152,12 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 // deliverDecision tells each participant that got a prepare. Its followers do not know whether it was refused.
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
 	for _, leg := range a.legs {
-		if leg.isSent && !a.isDelivered {
-			leg.stream.addDecision(now, l.getAttemptID(a), a.code == schema.OK && a.phase == applied)
+		switch isCommit := a.code == schema.OK && a.phase == applied; {
+		case !leg.isSent || a.isDelivered:
+		case isCommit && a.transaction.operation == schema.Adjustment:
+			leg.stream.deliverAdjustment(now, l.getAttemptID(a))
+		default:
+			leg.stream.addDecision(now, l.getAttemptID(a), isCommit)
 		}
 	}
 	a.isDelivered = true

@@ -68,7 +68,8 @@ type leader struct {
 	hints          stockHints
 	sweepAt        time.Time
 	// probe is the latest probe, or nil.
-	probe *pathProbe
+	probe     *pathProbe
+	heartbeat heartbeat
 
 	// proposedEpoch is that of the last barrier proposed in this term.
 	proposedEpoch uint64
@@ -88,6 +89,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 		streamsByGroup: map[layout.GroupID]*outgoingStream{}, hints: stockHints{},
 	}
 	l.confirmer = confirmer{sender: rpc.NewWaitSender(c.outbox), roundTrips: map[layout.NodeID]time.Duration{}}
+	c.gate.StartLeading()
 	l.server = rpc.NewServer(c.group, c.responder, l.addToChunk)
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {
 		s := newOutgoingStream(now, l, participant)
@@ -102,7 +104,7 @@ func (l *leader) findStream(kind layout.Kind, name []byte) *outgoingStream {
 
 func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.openStreams(now)
-	wakeAt = message.GetEarlier(l.server.Flush(now), l.reportProgress(now))
+	wakeAt = message.GetEarlier(l.server.Flush(now), l.gate.ExpireResponses(now))
 	l.startChunk(now)
 	l.serveDeferredKeyReads(now)
 	l.proposeHeldDecisions()
@@ -129,6 +131,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	}
 	l.yieldToSuccessors(now)
 	l.confirmer.sender.Flush()
+	wakeAt = message.GetEarlier(wakeAt, l.flushPositions(now))
 	for _, s := range l.streams {
 		if now.Before(s.flushAt) {
 			wakeAt = message.GetEarlier(wakeAt, s.flushAt)

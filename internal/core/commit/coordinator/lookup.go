@@ -35,7 +35,14 @@ func (l *leader) serveRead(caller rpc.Caller, encoded []byte) {
 }
 
 func (l *leader) serveFromStore(caller rpc.Caller, request *schema.Request) {
-	l.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response { return l.table.NewView(reader).Read(request) })
+	read := func(reader state.Reader) schema.Response { return l.table.NewView(reader).Read(request) }
+	l.reads.Start(request.Limit, read, func(response schema.Response) {
+		if response.Code == schema.OK && (request.Operation == schema.GetOutcome || request.Operation == schema.GetAdjustment) {
+			l.respondWithOutcome(caller, response.Body, response)
+		} else {
+			l.responder.Respond(caller, response)
+		}
+	})
 }
 
 // startRefund reads the order, which has the refund's customer and cart.
@@ -76,7 +83,7 @@ func (l *leader) lookUpOutcome(t *transaction, order *schema.OrderView) {
 			l.startAfterLookup(t, order)
 		case outcome.Code == schema.OK:
 			for _, w := range t.waiters {
-				l.responder.Respond(w.caller, orders.Replay(w.request, outcome.Body))
+				l.respondWithOutcome(w.caller, outcome.Body, orders.Replay(w.request, outcome.Body))
 			}
 			l.removeTransaction(t)
 		default:

@@ -10,7 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// metadataVersion starts the metadata. In format 1 the metadata is empty, version 2 has no losses, and version 3 no time.
+// metadataVersion starts the metadata. In format 1 the metadata is empty, version 2 has no losses, and version 3 no time or gate.
 const metadataVersion = 4
 
 // metadata is the replicated state that is not in the store.
@@ -32,6 +32,7 @@ func (c *Coordinator) EncodeMetadata() []byte {
 		buffer = c.tallies[participant].Append(buffer)
 	}
 	buffer = schema.AppendAcceptedLosses(c.maintainer.Append(buffer), c.losses...)
+	buffer = c.gate.AppendState(buffer)
 	if slices.ContainsFunc(c.acceptedMismatches, func(m acceptedMismatch) bool { return m != acceptedMismatch{} }) {
 		for _, participant := range c.layout.ListPeers(c.group.ID) {
 			buffer = c.acceptedMismatches[participant].appendTo(buffer)
@@ -62,6 +63,9 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	c.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
 	if encoded[0] > 2 {
 		c.losses = schema.ReadAcceptedLosses(&reader)
+	}
+	if encoded[0] > 3 {
+		c.gate.ReadState(&reader)
 	}
 	if len(reader.PeekRest()) > 0 {
 		for _, participant := range c.layout.ListPeers(c.group.ID) {

@@ -25,16 +25,16 @@ func (s *outgoingStream) receiveOpening(from message.Address, reply *codec.Reade
 		return
 	}
 	s.isResolving = true
-	isCommitted := make([]bool, len(opening.Unresolved))
+	commits := make([]schema.Operation, len(opening.Unresolved))
 	l.store.StartRead(func(reader state.Reader) {
 		for i, id := range opening.Unresolved {
 			// The attempt's key may have committed in a later attempt, so a lookup by key would charge it twice.
-			isCommitted[i] = l.table.NewView(reader).IsCommitted(id)
+			commits[i] = l.table.NewView(reader).FindCommittedOperation(id)
 		}
 	}, func(isComplete bool) {
 		s.isResolving = false
 		if isComplete && l.leader == l && !s.isOpen {
-			s.compareHistories(from, &opening, isCommitted)
+			s.compareHistories(from, &opening, commits)
 		}
 	})
 }
@@ -42,19 +42,20 @@ func (s *outgoingStream) receiveOpening(from message.Address, reply *codec.Reade
 // matchedOpening is an opening that showed no loss, or an accepted one. Its Tally includes its unresolved commits.
 type matchedOpening struct {
 	*commit.Opening
-	isCommitted []bool
-	from        message.Address
-	isReported  bool
+	// commits has the operation of each unresolved attempt that has committed, and otherwise 0.
+	commits    []schema.Operation
+	from       message.Address
+	isReported bool
 	// lacksRestore means that the participant has lost the restored writes, which no tally counts.
 	lacksRestore bool
 }
 
 // compareHistories changes nothing at the participant, so that the latest disks can still return after a rollback.
 // It leaves the opening batch unanswered, so that probes repeat it.
-func (s *outgoingStream) compareHistories(from message.Address, opening *commit.Opening, isCommitted []bool) {
+func (s *outgoingStream) compareHistories(from message.Address, opening *commit.Opening, commits []schema.Operation) {
 	l := s.leader
 	for i, id := range opening.Unresolved {
-		if isCommitted[i] {
+		if commits[i] != 0 {
 			opening.Tally.Add(id)
 		}
 	}
@@ -62,10 +63,7 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 	comparison.Coordinator, comparison.Participant = l.tallies[s.group], opening.Tally
 	// Another coordinator's stream may have ended the mismatch before this group logged its loss.
 	lacksRestore := l.maintainer.RestoredTerm != 0 && l.getRestoredBackupID() != 0 &&
-		(comparison.ParticipantLoss == commit.MissingRestore || opening.HasAdoptedBackupID && !s.hasRecordedMissingRestore())
-	if opening.LacksLeadership {
-		comparison.ParticipantLoss = commit.MissingLeadership
-	}
+		(l.getRestoredBackupID() != opening.BackupID || opening.HasAdoptedBackupID && !s.hasRecordedMissingRestore())
 	mismatch := acceptedMismatch{comparison, l.terms.Confirmation.RecoveryTerm, opening.OwnLeadership}
 	if !comparison.IsMatch() && !l.acceptedMismatches[s.group].coversMismatch(mismatch, opening.IsCurrent) {
 		if s.matched = nil; !comparison.IsAccepted(l.reconciliation.GetConsent(s.group), opening.Consent) {
@@ -80,10 +78,13 @@ func (s *outgoingStream) compareHistories(from message.Address, opening *commit.
 			return // Only this leader knows the consent, until a later probe finds it applied.
 		}
 	}
+	if !comparison.IsMatch() {
+		s.positions = streamPositions{} // They are from the history whose loss is accepted.
+	}
 	if l.lacksRestore(opening.Provenance) {
 		l.proposer.Propose(codec.AppendUint([]byte{command.RestoredBackup}, opening.BackupID))
 	}
-	s.matched = &matchedOpening{Opening: opening, isCommitted: isCommitted, from: from, lacksRestore: lacksRestore}
+	s.matched = &matchedOpening{Opening: opening, commits: commits, from: from, lacksRestore: lacksRestore}
 	s.recordComparison(commit.Comparison{})
 }
 
@@ -99,6 +100,8 @@ func (l *leader) compareProvenance(group layout.GroupID, participant commit.Prov
 		c.CoordinatorLoss = commit.ShortLogs
 	}
 	switch backupID := l.getRestoredBackupID(); {
+	case participant.LacksPosition:
+		c.ParticipantLoss = commit.MissingLeadership
 	case backupID != 0 && backupID != participant.BackupID: // Every group starts a restore before any finishes it.
 		c.ParticipantLoss = commit.MissingRestore
 	case participant.HasShortLogs && (l.terms.Confirmation.RecoveryTerm < participant.Leadership.Term || l.terms.DeniesCopy(group)):
@@ -131,20 +134,25 @@ func (l *leader) openStreams(now time.Time) {
 			s.matched.isReported = true
 			s.sendComparison(s.matched.from, commit.Comparison{})
 		}
-		if leadership, isApplied := l.terms.History.GetLeadership(); isApplied && !isPending && s.recordLoss() && s.recordReturnedRestore() {
-			s.open(now, leadership)
+		if position, isApplied := l.terms.History.GetAppliedPoint(); isApplied && !isPending && s.recordLoss() && s.recordReturnedRestore() {
+			s.open(now, position)
 		}
 	}
 }
 
 // open resolves the attempts of earlier terms.
-func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint) {
-	opening, isCommitted, tally := s.matched.Opening, s.matched.isCommitted, s.leader.tallies[s.group]
+func (s *outgoingStream) open(now time.Time, position replication.HistoryPoint) {
+	opening, commits, tally := s.matched.Opening, s.matched.commits, s.leader.tallies[s.group]
 	s.markAnswered(now, 0)
-	s.addItem(now, commit.StreamStart{Leadership: leadership, BackupID: s.leader.getRestoredBackupID()}.Append([]byte{byte(commit.HistoryItem)}))
+	s.addItem(now, commit.StreamStart{Leadership: position, BackupID: s.leader.getRestoredBackupID()}.Append([]byte{byte(commit.HistoryItem)}))
 	s.addBarrier(now)
 	for i, id := range opening.Unresolved {
-		s.addDecision(now, id, isCommitted[i] || failpoint.Active == failpoint.RecoverByKey && s.leader.isKeyCommitted(id))
+		// The AbortFormat1Item and the TallyItem must follow the decisions that they cover.
+		if commits[i] == schema.Adjustment && !id.IsFromFormat1() && opening.Tally == tally {
+			s.deliverAdjustment(now, id)
+		} else {
+			s.addDecision(now, id, commits[i] != 0 || failpoint.Active == failpoint.RecoverByKey && s.leader.isKeyCommitted(id))
+		}
 	}
 	if tally.Count == 0 || opening.Tally.Count == 0 { // A participant with a counted commit has had this item.
 		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
@@ -153,24 +161,19 @@ func (s *outgoingStream) open(now time.Time, leadership replication.HistoryPoint
 	if opening.Tally != tally {
 		s.addItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
 	}
-	s.isOpen, s.matched, s.peerLeadership = true, nil, opening.OwnLeadership
+	s.isOpen, s.matched = true, nil
 }
 
-// logPeerLeadership follows the answer to the second batch or a commit.Progress, which only a confirmed participant sends. The leadership
-// of one on old disks would make its latest disks look rolled back.
-func (s *outgoingStream) logPeerLeadership(point replication.HistoryPoint) {
-	l := s.leader
-	l.terms.ProposeAccusation(l.proposer, s.group, false)
-	if known := l.terms.History.GetPeerLeadership(s.group); !known.HasSameLeadership(point) || known.Index < point.Index {
-		l.proposer.Propose(point.Append(codec.AppendUint([]byte{command.PeerPoint}, uint64(s.group))))
-	}
+// endMismatch follows the answer to the second batch, which only a confirmed participant sends.
+func (s *outgoingStream) endMismatch() {
+	s.leader.terms.ProposeAccusation(s.leader.proposer, s.group, false)
 	s.proposeMismatch(acceptedMismatch{})
 }
 
 func (s *outgoingStream) sendComparison(participant message.Address, comparison commit.Comparison) {
 	l := s.leader
 	payload := commit.Header{Group: l.group.ID, Term: l.term}.NewPayload(message.StreamTallies, 0)
-	l.outbox.Send(participant, comparison.Append(payload))
+	l.outbox.Send(participant, s.positions.latest.Append(comparison.Append(payload)))
 }
 
 func (s *outgoingStream) recordComparison(comparison commit.Comparison) {

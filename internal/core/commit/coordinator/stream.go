@@ -6,7 +6,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/rtt"
 	"heathmoor.example/checkoutdb/internal/core/commit"
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -30,14 +29,10 @@ type outgoingStream struct {
 	// isResolving is set while those decisions are read.
 	isResolving bool
 	// matched is set from the comparison until the stream opens.
-	matched *matchedOpening
-	// peerLeadership is that of the participant when the stream opened.
-	peerLeadership   replication.HistoryPoint
-	progress         commit.ProgressTimer
+	matched          *matchedOpening
+	positions        streamPositions
 	proposedLoss     schema.AcceptedLoss
 	proposedMismatch acceptedMismatch
-	// reportedIndex is the highest one of a commit.Progress. The batch acknowledgementNumber, unless that is 0, acknowledges it.
-	reportedIndex, acknowledgementNumber uint64
 
 	// items will form the next batch, at flushAt.
 	items           []byte
@@ -65,7 +60,8 @@ type outgoingStream struct {
 func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
 	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
 	s.deferred = map[uint64][]deferredPrepare{}
-	s.items = l.terms.History.GetPeerLeadership(group).Append([]byte{byte(commit.ProbeItem)})
+	s.positions = newStreamPositions(l.terms.History, group)
+	s.items = s.positions.logged.Append([]byte{byte(commit.ProbeItem)})
 	s.sendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
 	l.tracker.Query(now, group)
@@ -100,6 +96,7 @@ func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
 
 func (s *outgoingStream) sendBatch(now time.Time) {
 	l := s.leader
+	s.appendPosition()
 	header := commit.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
 	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
 	if s.timedNumber == 0 {
@@ -174,9 +171,6 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		return
 	}
 	switch index := header.Number - s.firstNumber; {
-	// Without that batch, the participant may lack reportedIndex too. Only an opening compares it.
-	case status == commit.Position && header.Number <= s.acknowledgementNumber:
-		s.observeLostBatch(now)
 	case status == commit.Position:
 		s.receivePosition(now, from, header, commit.ReadProvenance(reader))
 	case header.Term != l.term:
@@ -194,17 +188,13 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		if header.Number < s.firstNumber && len(s.unanswered) > 0 {
 			s.observeLostBatch(now)
 		}
-	case status == commit.Progress:
-		if point := replication.ReadHistoryPoint(reader); reader.Err() == nil {
-			s.receiveProgress(now, point)
-		}
-	case status == commit.Dequeued:
+	case status == commit.Dequeued || status == commit.WitnessRequest:
 		s.receiveVotes(now, reader)
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
 	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
-		if header.Number == commit.OpeningNumber+1 && s.reportedIndex == 0 { // A reported point is later.
-			s.logPeerLeadership(s.peerLeadership)
+		if header.Number == commit.OpeningNumber+1 {
+			s.endMismatch()
 		}
 		s.markAnswered(now, index)
 		s.receiveVotes(now, reader)
@@ -212,6 +202,11 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 }
 
 func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader) {
+	positions := commit.ReadPositions(reader)
+	if reader.Err() != nil || !s.isOpen {
+		return
+	}
+	s.receivePositions(now, positions)
 	for reader.HasMore() {
 		if vote := commit.ReadVote(reader); reader.Err() == nil {
 			s.leader.dropCreditOfLostCharge(&vote)

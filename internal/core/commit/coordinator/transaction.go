@@ -130,7 +130,7 @@ func (l *leader) startRetries(now time.Time) {
 // Otherwise they stay in the admission queue, where they expire or are shed.
 func (l *leader) parkTransaction(now time.Time, unreachable *outgoingStream, t *transaction) {
 	unreachable.parked = append(unreachable.parked, t)
-	if slices.ContainsFunc(l.streams, func(s *outgoingStream) bool { return s.isPayment && s.isReachable(now) }) {
+	if l.findUnreachableWitness(now) == nil {
 		t.waiters[0].caller.Suspend()
 	}
 }
@@ -139,9 +139,9 @@ func (l *leader) parkTransaction(now time.Time, unreachable *outgoingStream, t *
 func (l *leader) answerWaiters(t *transaction, record []byte) {
 	for i, w := range t.waiters {
 		if i == 0 && schema.PeekOperation(w.request) == t.operation {
-			l.responder.Respond(w.caller, schema.Response{Body: record})
+			l.respondWithOutcome(w.caller, record, schema.Response{Body: record})
 		} else {
-			l.responder.Respond(w.caller, orders.Replay(w.request, record))
+			l.respondWithOutcome(w.caller, record, orders.Replay(w.request, record))
 		}
 	}
 	l.removeTransaction(t)

@@ -23,10 +23,13 @@ func (v View) getRecord(id schema.OrderID) []byte {
 	return index.GetRow(v.Reader, state.Outcomes, id.AppendKey(make([]byte, 0, schema.OrderKeySize)))
 }
 
-// IsCommitted reports whether a stored commit names exactly this attempt, which this cluster made.
-func (v View) IsCommitted(id schema.AttemptID) bool {
+// FindCommittedOperation returns 0 unless a stored commit names exactly this attempt, which this cluster made.
+func (v View) FindCommittedOperation(id schema.AttemptID) schema.Operation {
 	encoded, isFound := v.Get(state.Outcomes, id.AppendKey(make([]byte, 0, schema.AttemptKeySize)))
-	return isFound && mustDecodeRecord(encoded).Code == schema.OK
+	if !isFound || mustDecodeRecord(encoded).Code != schema.OK {
+		return 0
+	}
+	return schema.PeekOperation(mustDecodeRecord(encoded).Request)
 }
 
 func isOrder(encoded []byte) bool {

@@ -45,9 +45,6 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	default:
 		createdCount = p.createSKUs(request.Rows, version)
 	}
-	if code == schema.OK && (request.Operation == schema.PatchSKU || createdCount > 0) {
-		p.catalogProgress.hasNewWrite = true
-	}
 	if p.leader == nil {
 		return nil
 	}
@@ -55,18 +52,18 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	p.leader.writers = p.leader.writers[1:]
 	switch {
 	case code != schema.OK:
-		p.responder.RespondCode(caller, code)
+		p.respondToCatalogWrite(caller, &request, schema.Response{Code: code})
 	case request.Operation == schema.PatchSKU && request.Patch.OmitsStock:
-		p.responder.Respond(caller, schema.Response{Body: patched.Append(nil)})
+		p.respondToCatalogWrite(caller, &request, schema.Response{Body: patched.Append(nil)})
 	case request.Operation == schema.PatchSKU:
 		p.readRow(request.Owner, func(response schema.Response) {
 			if response.Code == schema.NotLeader { // The gateway would take that to mean that the patch was not applied.
 				response.Code = schema.Unavailable
 			}
-			p.responder.Respond(caller, response)
+			p.respondToCatalogWrite(caller, &request, response)
 		})
 	default:
-		p.responder.RespondWithCreatedCount(caller, createdCount)
+		p.respondToCatalogWrite(caller, &request, rpc.EncodeCreatedCount(caller, createdCount))
 	}
 	return nil
 }
@@ -91,6 +88,7 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 			row.Row, row.exists = created, true
 			p.storeRow(&row.Row, &row.hint)
 			p.escrow.serial++ // As in patchSKU.
+			p.addUnsharedWrite(row.Name)
 			createdCount++
 		}
 		p.closeRow(row)
@@ -122,6 +120,7 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	p.escrow.causeVersions.patchCounts[getCounterIndex(row)]++
 	setVersion(&row.Row, version)
 	p.storeRow(&row.Row, &row.hint)
+	p.addUnsharedWrite(sku)
 	// Later reads must not share the result of a read point that precedes the patch.
 	p.escrow.serial++
 	return schema.Row{Name: sku, Price: row.Price, PurchaseLimit: row.PurchaseLimit, OnSale: row.OnSale, Version: row.Version}, schema.OK

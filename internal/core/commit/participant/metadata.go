@@ -26,7 +26,7 @@ const (
 func (p *Participant) EncodeMetadata() []byte {
 	buffer := make([]byte, 0, typicalPrepareSize*p.escrow.all.reservationCount)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, versionBase+metadataVersion), p.terms.Reconciled)
-	buffer = p.maintainer.Append(buffer)
+	buffer = p.gate.AppendState(p.maintainer.Append(buffer))
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
 		for _, field := range []uint64{uint64(group), s.term, s.position} {
@@ -50,8 +50,6 @@ func (p *Participant) EncodeMetadata() []byte {
 func (p *Participant) Restore(metadata []byte) error {
 	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
 	p.refundCount++ // A snapshot can contain refunds.
-	// The metadata does not say whether the last catalog write was acknowledged.
-	p.catalogProgress.hasNewWrite = !p.isPayment && len(metadata) > 0
 	reader := codec.NewReader(slices.Clone(metadata))
 	version := uint64(1)
 	p.terms.Reconciled, p.maintainer.MaintenanceState, p.saved = 0, schema.MaintenanceState{}, savedRows{}
@@ -61,6 +59,9 @@ func (p *Participant) Restore(metadata []byte) error {
 	}
 	if version > metadataVersion {
 		return fmt.Errorf("unknown metadata version %d", version)
+	}
+	if version > 3 {
+		p.gate.ReadState(&reader)
 	}
 	for reader.HasMore() {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))

@@ -18,6 +18,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
@@ -43,14 +44,15 @@ type Participant struct {
 	escrow     escrow
 	chunk      chunk
 	terms      commit.ReconciliationTerms
+	gate       reconcile.Gate
 	leader     *leadership // nil on a follower
 	// fallibleStore and laterRowStore are store or nil.
 	fallibleStore state.FallibleReader
 	laterRowStore state.LaterRowStore
 	// now is the time of the last input.
 	now, readSweepAt time.Time
-	// buffer is scratch space for keys and values, and votes for the reply to the batch being applied.
-	buffer, votes []byte
+	// buffer is scratch space for keys and values, votes for the reply to the batch being applied, and replyBody for encodeVotes.
+	buffer, votes, replyBody []byte
 	// rowNames and prefetched are scratch space for the rows to load.
 	rowNames   [][]byte
 	prefetched commit.Prepare
@@ -59,7 +61,6 @@ type Participant struct {
 	// hasCardPayments is set by a leader's first one, from which on PrefetchCommands collects authorizationLookups.
 	hasCardPayments      bool
 	authorizationLookups []authorizationLookup
-	catalogProgress      catalogProgress
 }
 
 // leadership is the state of one term as leader.
@@ -69,9 +70,9 @@ type leadership struct {
 	streams        map[layout.GroupID]*streamView
 	reconciliation *commit.Reconciliation
 	// positionsAt is when sendPositions starts the round positionRound.
-	positionsAt   time.Time
-	positionRound int
-	progress      commit.ProgressTimer
+	positionsAt     time.Time
+	positionRound   int
+	witnessRequests witnessRequests
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
 	// loggedRows is the scratch space of proposeBatch.
@@ -93,6 +94,7 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 		fallibleStore: fallibleStore, laterRowStore: laterRowStore,
 		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.NewWriter(store.Put, l.HashSeed),
 		outbox: outbox, responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), random: random,
+		gate: reconcile.Gate{Responder: responder},
 	}
 }
 
@@ -104,6 +106,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 		reconciliation: commit.NewReconciliation(p.layout, p.group, &p.terms.Confirmation),
 	}
 	p.escrow.causeVersions.base = p.random.Uint64()
+	p.gate.StartLeading()
 	p.reservePending()
 }
 
@@ -114,6 +117,7 @@ func (p *Participant) StopLeading() {
 	p.leader, p.hasCardPayments = nil, false
 	p.dropReservations()
 	p.reads.EndTerm()
+	p.gate.StopLeading()
 }
 
 // Receive implements message.Actor.
@@ -175,7 +179,7 @@ func (p *Participant) Apply(now time.Time, encoded []byte) {
 
 // FinishEntry implements replication.StateMachine.
 func (p *Participant) FinishEntry(index uint64) {
-	p.catalogProgress.finishEntry(index)
+	p.gate.FinishEntry(index)
 	if p.saved.values != nil && p.laterRowStore != nil && index <= p.laterRowStore.GetLaterRowIndex() {
 		p.saved = savedRows{} // It may have a later row's value.
 	}
@@ -186,7 +190,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	p.now = now
 	if p.leader != nil {
 		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
-		wakeAt = message.GetEarlier(wakeAt, p.advanceProgress(now))
+		wakeAt = message.GetEarlier(wakeAt, message.GetEarlier(p.requestWitness(now), p.gate.ExpireResponses(now)))
 	}
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)

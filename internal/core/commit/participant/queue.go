@@ -133,7 +133,7 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
 		if view := l.streams[coordinator]; view != nil && len(view.dequeuedVotes) > 0 {
 			s := p.escrow.peekSource(coordinator)
-			p.sendReply(view.coordinator, s.term, 0, commit.Dequeued, p.prependBarrier(s, view.dequeuedVotes))
+			p.sendReply(view.coordinator, s.term, 0, commit.Dequeued, p.encodeVotes(coordinator, s, view.dequeuedVotes))
 			view.dequeuedVotes = nil
 		}
 	}

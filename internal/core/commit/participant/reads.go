@@ -86,7 +86,7 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 }
 
 func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
-	p.readRow(name, func(response schema.Response) { p.responder.Respond(caller, response) })
+	p.readRow(name, func(response schema.Response) { p.respondWhenWitnessed(caller, name, response) })
 }
 
 // readRow passes done the row's current value with those of its current reservations that commit.
@@ -138,13 +138,13 @@ func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
 	}
 	switch row := p.findRow(sku); {
 	case row == nil:
-		p.readStoredRow(sku, encode, func(response schema.Response) { p.responder.Respond(caller, response) })
+		p.readStoredRow(sku, encode, func(response schema.Response) { p.respondWhenWitnessed(caller, sku, response) })
 	case row.isLost:
 		p.responder.RespondCode(caller, schema.Unavailable)
 	default:
 		lowest, highest := row.getBounds()
 		debit, credit = row.Quantity-lowest, highest-row.Quantity
-		p.responder.Respond(caller, encodeRow(&row.Row, row.exists, encode))
+		p.respondWhenWitnessed(caller, sku, encodeRow(&row.Row, row.exists, encode))
 	}
 }
 
@@ -222,11 +222,11 @@ func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
 
 // rereadSKUs replaces each item of page by the result of readRow, and then responds with it.
 func (p *Participant) rereadSKUs(caller rpc.Caller, page *schema.Page) {
-	remainingCount, code := len(page.Items)+1, schema.OK
+	remainingCount, code, unwitnessedIndex := len(page.Items)+1, schema.OK, uint64(0)
 	finishRow := func() {
 		remainingCount--
 		if remainingCount == 0 && code == schema.OK {
-			p.responder.Respond(caller, schema.Response{Body: page.Encode()})
+			p.gate.Respond(p.now, unwitnessedIndex, caller, schema.Response{Body: page.Encode()}, schema.NotLeader)
 		} else if remainingCount == 0 {
 			p.responder.RespondCode(caller, code)
 		}
@@ -235,6 +235,7 @@ func (p *Participant) rereadSKUs(caller rpc.Caller, page *schema.Page) {
 		row, _ := schema.DecodeRow(item) // listRows has just encoded it.
 		p.readRow(row.Name, func(response schema.Response) {
 			page.Items[i], code = response.Body, max(code, response.Code)
+			unwitnessedIndex = max(unwitnessedIndex, p.findUnwitnessedIndex(row.Name))
 			finishRow()
 		})
 	}

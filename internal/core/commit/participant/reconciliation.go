@@ -49,6 +49,7 @@ func (p *Participant) getProvenance(coordinator layout.GroupID) commit.Provenanc
 		Leadership: leadership, IsCurrent: !p.terms.Confirmation.IsPending || p.terms.DeniesCopy(coordinator),
 		HasShortLogs: p.terms.HasShortLogs() && hasUntalliedWrites,
 		BackupID:     p.maintainer.BackupID, IsRestoring: p.maintainer.Mode == schema.Restoring,
+		LacksPosition: !p.terms.History.ContainsPoint(p.getStreamView(coordinator).knownPosition),
 	}
 }
 
@@ -57,7 +58,7 @@ func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commi
 	leadership, _ := p.terms.History.GetLeadership() // Any applied point serves.
 	return commit.Opening{
 		Tally: s.tally, LastAttempt: s.lastAttempt, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
-		OwnLeadership: leadership, LacksLeadership: !p.terms.History.ContainsPoint(p.leader.streams[coordinator].probedLeadership),
+		OwnLeadership:      leadership,
 		HasAdoptedBackupID: p.maintainer.BackupID != 0 && p.maintainer.RestoredTerm == 0, Losses: s.losses,
 	}
 }
@@ -72,9 +73,15 @@ func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.
 }
 
 func (p *Participant) receiveTallies(reader *codec.Reader) {
-	header, comparison := commit.ReadHeader(reader), commit.ReadComparison(reader)
+	header, comparison, position := commit.ReadHeader(reader), commit.ReadComparison(reader), replication.ReadHistoryPoint(reader)
 	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
 		return
+	}
+	if view := p.getStreamView(header.Group); view.knownPosition.Index < position.Index {
+		view.knownPosition = position
+	}
+	if comparison.IsMatch() && !p.terms.History.ContainsPoint(position) {
+		return // This leader may only be deposed. Its next commit.Position makes the coordinator open a new stream.
 	}
 	if comparison.CoordinatorLoss == commit.ShortLogs {
 		p.terms.ProposeAccusation(p.leader.proposer, header.Group, true)

@@ -18,8 +18,18 @@ type streamView struct {
 	coordinator    message.Address
 	// dequeuedVotes is the body of the next commit.Dequeued reply.
 	dequeuedVotes []byte
-	// probedLeadership is from the last opening batch.
-	probedLeadership replication.HistoryPoint
+	// knownPosition is this group's last position that the coordinator has named, in or after its last opening batch.
+	knownPosition replication.HistoryPoint
+}
+
+func (p *Participant) getStreamView(coordinator layout.GroupID) *streamView {
+	view := p.leader.streams[coordinator]
+	if view == nil {
+		applied := p.escrow.peekSource(coordinator)
+		view = &streamView{term: applied.term, position: applied.position}
+		p.leader.streams[coordinator] = view
+	}
+	return view
 }
 
 func (p *Participant) sendReply(to message.Address, term, number uint64, status commit.Status, body []byte) {
@@ -37,11 +47,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		return
 	}
 	applied := p.escrow.peekSource(header.Group)
-	view := p.leader.streams[header.Group]
-	if view == nil {
-		view = &streamView{term: applied.term, position: applied.position}
-		p.leader.streams[header.Group] = view
-	}
+	view := p.getStreamView(header.Group)
 	isOpening := header.Number == commit.OpeningNumber
 	if isOpening && (header.Term < view.term || header.Term == view.term && view.position > commit.OpeningNumber) {
 		p.sendReply(m.From, header.Term, header.Number, commit.Superseded, codec.AppendUint(nil, view.term))
@@ -61,7 +67,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 	}
 	view.coordinator = m.From
 	if items := *reader; isOpening && commit.SkipToItem(&items, commit.ProbeItem) {
-		view.probedLeadership = replication.ReadHistoryPoint(&items)
+		view.knownPosition = replication.ReadHistoryPoint(&items)
 	}
 	switch {
 	case header.Term == applied.term && header.Number <= applied.position:
@@ -103,18 +109,20 @@ func (p *Participant) sendApplied(to message.Address, header commit.Header, s *s
 		}
 		body = opening.Append(nil)
 	} else {
-		body = p.prependBarrier(s, votes)
+		body = p.encodeVotes(header.Group, s, votes)
 	}
 	p.sendReply(to, header.Term, header.Number, commit.Applied, body)
 }
 
-// prependBarrier marks votes that follow a barrier which s has yet to pass.
-func (p *Participant) prependBarrier(s *source, votes []byte) []byte {
+// encodeVotes returns the body of a reply. It marks votes that follow a barrier which s has yet to pass.
+func (p *Participant) encodeVotes(coordinator layout.GroupID, s *source, votes []byte) []byte {
+	p.replyBody = p.getPositions(coordinator).Append(p.replyBody[:0])
 	if epoch := p.maintainer.Barrier.Epoch; s.barrier.Epoch < epoch && failpoint.Active != failpoint.VotePastBarrier {
 		marker := commit.Vote{Sequence: epoch, Verdict: commit.BarrierPassed}
-		return append(marker.Append(nil), votes...)
+		p.replyBody = marker.Append(p.replyBody)
 	}
-	return votes
+	p.replyBody = append(p.replyBody, votes...)
+	return p.replyBody
 }
 
 func (p *Participant) applyBatch(items *codec.Reader) error {
@@ -152,7 +160,11 @@ func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, it
 	case commit.HistoryItem:
 		p.applyStreamStart(coordinator, commit.ReadStreamStart(items))
 	case commit.ProbeItem:
-		p.applyProbe(coordinator, replication.ReadHistoryPoint(items))
+		replication.ReadHistoryPoint(items)
+	case commit.PositionItem:
+		p.applyPosition(coordinator, items.ReadUint())
+	case commit.WitnessedItem:
+		p.applyWitnessed(replication.ReadHistoryPoint(items))
 	case commit.BarrierItem:
 		p.applyBarrier(s, schema.ReadBarrier(items))
 	case commit.AbortFormat1Item:

@@ -49,7 +49,10 @@ func TestCancelReportsUsedAuthorizationWithoutPaymentGroup(t *testing.T) {
 				second.Cart.Payment.Authorization = []byte(authorization)
 				s.Send(second)
 				s.RunFor(delay)
-				s.AwaitOutcome(s.Send(s.NewKeyed(schema.Cancel, "second")), expected)
+				cancellation := s.NewKeyed(schema.Cancel, "second")
+				s.SendAndAwaitApply(cancellation)
+				s.HealFaults()
+				s.AwaitOutcome(cancellation, expected)
 				s.AwaitOutcome(second, expected)
 			})
 		}

@@ -120,9 +120,9 @@ func TestPrepareAfterAbortAndSnapshotReservesNothing(t *testing.T) {
 		s.HoldMessages(func(m message.Message) bool { return sim.HasItem(m, commit.PrepareItem) })
 		checkout := s.Send(s.NewCheckout("key", 1))
 		s.RunUntil("both prepares", func() bool { return len(s.Held) >= 2 })
-		s.Execute(s.NewKeyed(schema.Cancel, "key"))
-		s.AwaitOutcome(checkout, schema.Cancelled)
+		s.SendAndAwaitApply(s.NewKeyed(schema.Cancel, "key"))
 		s.Network.Intercept = nil
+		s.AwaitOutcome(checkout, schema.Cancelled)
 		const laterCount = 10
 		s.ExecuteCheckouts("later", laterCount)
 		for _, group := range []layout.GroupID{sim.InventoryGroup, sim.PaymentGroup} {
@@ -221,8 +221,8 @@ func TestAbortBeforeItsPrepareReservesNothing(t *testing.T) {
 		})
 		checkout := s.Send(s.NewCheckout("key", 1))
 		s.RunUntil("both prepares", func() bool { return len(s.Held) >= 2 })
-		s.Execute(s.NewKeyed(schema.Cancel, "key"))
-		s.RunFor(10 * time.Millisecond)
+		s.SendAndAwaitApply(s.NewKeyed(schema.Cancel, "key"))
+		s.RunFor(2 * message.RoundTimeout)
 		aborts := slices.DeleteFunc(slices.Clone(s.Held), func(m message.Message) bool { return !sim.HasItem(m, commit.AbortItem) })
 		sim.RequireEqual("the number of aborts", len(aborts), 2)
 		s.Held = slices.Concat(aborts, aborts, s.Held[:2])

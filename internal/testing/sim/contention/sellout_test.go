@@ -278,6 +278,8 @@ func TestCustomersCardCartsRunConcurrentlyAfterContention(t *testing.T) {
 				return false
 			}
 			s.ReleaseMessages()
+			// A copy that crosses its answer looks up the stored outcome, which would count as a search.
+			s.Network.Intercept = func(m message.Message) bool { return sim.HasType(m, message.Requests) }
 			s.RequireAnswers(600 * time.Millisecond)
 			sim.RequireEqual("the number of searches of the customer's orders", readCount, 0)
 		})
@@ -429,7 +431,7 @@ func TestUnfundedCartsLeaveQueueAfterItsStall(t *testing.T) {
 			return cart
 		}
 		s.HoldMessages(func(m message.Message) bool {
-			return m.From.Port == message.GetGroupPort(0) && sim.HasItem(m, commit.AbortItem)
+			return m.From.Port == message.GetGroupPort(0) && sim.HasItem(m, commit.AbortItem) && !sim.IsBatchFor(m, s.Layout.ListGroups(layout.Payment)[0].ID)
 		})
 		s.Await(s.Send(newUnfundedCart(0, 0)))
 		waiting := s.Send(s.NewCart(s.FindName("waiting", 1), hot))

@@ -25,10 +25,10 @@ func TestParkedCheckoutStoresNoDeclineAfterItsRequest(t *testing.T) {
 		cutPaymentFromCoordinator(s)
 		checkout := s.Send(s.NewCheckout("key", 1))
 		s.RunFor(gateway.DefaultTimeout + 100*time.Millisecond)
-		s.AdjustStock(sim.SKUName, "remove", -sim.InitialStock)
+		s.SendAndAwaitApply(newSalePatch(s, false))
 		s.HealFaults()
 		s.RunFor(time.Second)
-		s.AdjustStock(sim.SKUName, "restock", sim.InitialStock)
+		setOnSale(s, true)
 		s.AwaitOutcome(s.Send(checkout), schema.OK)
 	})
 }
@@ -46,8 +46,10 @@ func TestDifferentRequestDoesNotExtendExpiredCheckout(t *testing.T) {
 	})
 }
 
-func setOnSale(s *sim.Scenario, isOnSale bool) {
-	s.Execute(s.NewOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: sim.SKUName, Patch: schema.Patch{HasOnSale: true, OnSale: isOnSale}}))
+func setOnSale(s *sim.Scenario, isOnSale bool) { s.Execute(newSalePatch(s, isOnSale)) }
+
+func newSalePatch(s *sim.Scenario, isOnSale bool) *sim.ClientRequest {
+	return s.NewOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: sim.SKUName, Patch: schema.Patch{HasOnSale: true, OnSale: isOnSale}})
 }
 
 func TestDelayedPrepareStoresNoDeclineAfterItsRequest(t *testing.T) {
@@ -56,7 +58,7 @@ func TestDelayedPrepareStoresNoDeclineAfterItsRequest(t *testing.T) {
 		s.HoldMessages(func(m message.Message) bool { return sim.HasItem(m, commit.PrepareItem) })
 		checkout := s.Send(s.NewCheckout("key", 1))
 		s.RunFor(300 * time.Millisecond)
-		setOnSale(s, false)
+		s.SendAndAwaitApply(newSalePatch(s, false))
 		s.ReleaseMessages()
 		s.RunFor(50 * time.Millisecond)
 		setOnSale(s, true)
@@ -77,9 +79,9 @@ func TestVoteAfterDisconnectStoresNoDecline(t *testing.T) {
 				submission := s.SendCall(checkout, s.Client)
 				s.RunFor(20 * time.Millisecond)
 				submission.IsCancelled.Store(true)
-				setOnSale(s, false)
+				s.SendAndAwaitApply(newSalePatch(s, false))
 				s.ReleaseMessages()
-				s.HoldMessages(func(m message.Message) bool { return options.isRetryBeforeReply && sim.HasType(m, message.StreamReply) })
+				s.HoldMessages(func(m message.Message) bool { return options.isRetryBeforeReply && sim.IsVote(m) })
 				s.RunFor(30 * time.Millisecond)
 				setOnSale(s, true)
 				s.Send(checkout)
@@ -151,7 +153,7 @@ func TestRetriedKeyKeepsNoAbandonedRequests(t *testing.T) {
 				s.Send(s.NewCheckout("0", 1))
 				s.RunFor(400 * time.Millisecond)
 			}
-			s.AwaitOutcome(s.Send(s.NewKeyed(schema.Cancel, "other")), schema.Cancelled)
+			s.SendAndAwaitApply(s.NewKeyed(schema.Cancel, "other"))
 		})
 	}
 }

@@ -173,9 +173,10 @@ func detachLogOfLeader(s *sim.Scenario, members []*sim.Node) {
 
 // truncateOrderLog makes the log of n start at its applied index, which it returns. It needs disablePeriodicCheckpoints.
 func truncateOrderLog(s *sim.Scenario, n *sim.Node) (baseIndex uint64) {
+	baseIndex = n.GetStatus(sim.OrderGroup).AppliedIndex
 	n.PostEvent(message.GetGroupPort(sim.OrderGroup), replication.CheckpointRequested{})
 	s.RunFor(2 * time.Second)
-	return n.GetStatus(sim.OrderGroup).AppliedIndex
+	return baseIndex
 }
 
 // disablePeriodicCheckpoints also gives each write its own segment, so that a checkpoint releases all earlier entries.
@@ -192,6 +193,7 @@ func TestDetachedLogBeyondAllOthersProvesCommitOfItsStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.RunScenario(t, func(s *sim.Scenario) {
 				disablePeriodicCheckpoints(s)
+				s.RunUntilBetweenHeartbeats()
 				members := s.ListMembers(sim.OrderGroup)
 				leader, quorum, lagging := members[0], members[:sim.QuorumSize], members[sim.QuorumSize:]
 				commitIndex := leader.GetStatus(sim.OrderGroup).CommitIndex
@@ -240,7 +242,7 @@ func TestDetachedLogOfAnotherHistoryProvesNoCommit(t *testing.T) {
 		s.ClearFaultsAndWaitForRecovery()
 		returning := s.ListFollowers(sim.OrderGroup)[0]
 		executeCancellations(s, 8)
-		s.RunFor(time.Second)
+		s.RunUntilBetweenHeartbeats()
 		baseIndex := truncateOrderLog(s, returning)
 		executeCancellations(s, 3)
 		s.RunFor(time.Second)
@@ -251,9 +253,8 @@ func TestDetachedLogOfAnotherHistoryProvesNoCommit(t *testing.T) {
 		members := s.ListMembers(sim.OrderGroup)
 		holder := members[0]
 		sim.RequireEqual("the term of the second history", s.Groups[sim.OrderGroup].Term, abandoned.History.Term)
-		for s.RunFor(time.Second); holder.GetStatus(sim.OrderGroup).CommitIndex < baseIndex-1; s.RunFor(time.Second) {
-			executeCancellations(s, 1)
-		}
+		s.RunUntil("the heartbeats up to the start of the detached log", func() bool { return holder.GetStatus(sim.OrderGroup).CommitIndex >= baseIndex-1 })
+		s.RunFor(100 * time.Millisecond)
 		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgApp) })
 		s.Send(s.NewKeyed(schema.Cancel, "uncommitted"))
 		s.RunFor(50 * time.Millisecond)

@@ -13,7 +13,7 @@ import (
 func matchLatestDisks(s *sim.Scenario) (old sim.GroupCopy) {
 	old = s.CopyGroup(sim.OrderGroup)
 	s.SplitNetwork(s.ListMembers(sim.OrderGroup), append(s.ListMembers(sim.PaymentGroup), s.ListMembers(sim.InventoryGroup)...), sim.Forever)
-	executeUnsharedWrite(s, sim.OrderGroup)
+	applyUnwitnessedWrite(s, sim.OrderGroup)
 	s.RunFor(time.Second)
 	latest := s.CopyRunningGroup(sim.OrderGroup)
 	restoreWithoutReboot(s, old)

@@ -23,14 +23,26 @@ func acceptLoss(s *sim.Scenario, group layout.GroupID) {
 	s.RunUntil("the end of the problem", func() bool { return describeRollback(s, sim.OrderGroup) == "" })
 }
 
-// executeUnsharedWrite makes a write that no tally of group covers, and returns a read of it.
-func executeUnsharedWrite(s *sim.Scenario, group layout.GroupID) (read *sim.ClientRequest) {
+// newUnsharedWrite returns a write that no tally of group covers, and a read of it.
+func newUnsharedWrite(s *sim.Scenario, group layout.GroupID) (write, read *sim.ClientRequest) {
 	if group == sim.OrderGroup {
-		s.AwaitOutcome(s.Send(s.NewKeyed(schema.Cancel, "cart")), schema.Cancelled)
-		return s.NewKeyed(schema.GetOutcome, "cart")
+		return s.NewKeyed(schema.Cancel, "cart"), s.NewKeyed(schema.GetOutcome, "cart")
 	}
-	s.Execute(s.NewSKUCreation(schema.Row{Name: []byte("other"), PurchaseLimit: schema.NoPurchaseLimit}))
-	return s.NewOwnedRequest(layout.Inventory, schema.Request{Operation: schema.GetRow, Owner: []byte("other")})
+	write = s.NewSKUCreation(schema.Row{Name: []byte("other"), PurchaseLimit: schema.NoPurchaseLimit})
+	return write, s.NewOwnedRequest(layout.Inventory, schema.Request{Operation: schema.GetRow, Owner: []byte("other")})
+}
+
+func executeUnsharedWrite(s *sim.Scenario, group layout.GroupID) (read *sim.ClientRequest) {
+	write, read := newUnsharedWrite(s, group)
+	sim.RequireEqual("the code of "+write.String(), s.Execute(write).Code, schema.OK)
+	return read
+}
+
+// applyUnwitnessedWrite is executeUnsharedWrite for a group whose witnesses are unreachable, so the write gets no answer.
+func applyUnwitnessedWrite(s *sim.Scenario, group layout.GroupID) (read *sim.ClientRequest) {
+	write, read := newUnsharedWrite(s, group)
+	s.SendAndAwaitApply(write).IsCancelled.Store(true)
+	return read
 }
 
 func TestFiveShortLogsRefuseWithoutLostCommit(t *testing.T) {
@@ -287,7 +299,7 @@ func TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers(t *testing.T) {
 			n.StopProcess(false)
 			sim.RequireEqual("the error of RevokeMark", wal.RevokeMark(n.Disk.RunFiles), nil)
 		}
-		read := executeUnsharedWrite(s, sim.OrderGroup)
+		read := applyUnwitnessedWrite(s, sim.OrderGroup)
 		s.StopAndSaveDisks(s.ListMembers(sim.OrderGroup), false)
 		for range 2 {
 			s.RestartNodes(false, peers...)

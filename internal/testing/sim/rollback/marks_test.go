@@ -20,7 +20,7 @@ func TestShortLogsAreRefusedAfterUnconfirmedPeersRebootInTurn(t *testing.T) {
 				n.StopProcess(false)
 				sim.RequireEqual("the error of RevokeMark", wal.RevokeMark(n.Disk.RunFiles), nil)
 			}
-			read := executeUnsharedWrite(s, group)
+			read := applyUnwitnessedWrite(s, group)
 			s.StopAndSaveDisks(members, false)
 			s.RestartNodes(false, peers...)
 			s.RunFor(time.Second)

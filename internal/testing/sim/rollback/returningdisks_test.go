@@ -22,7 +22,7 @@ func TestLatestDisksReturnBeforeRollbackIsProven(t *testing.T) {
 					n.StopProcess(false)
 				}
 				s.HasSeveralHistories = true
-				read := executeUnsharedWrite(s, sim.OrderGroup)
+				read := applyUnwitnessedWrite(s, sim.OrderGroup)
 				s.RunFor(time.Second)
 				members, latest := s.ListMembers(sim.OrderGroup), map[*sim.Node]sim.DiskImage{}
 				for _, n := range members {

@@ -81,12 +81,14 @@ func TestTrustDiskBesideLeaderOfCopyHasNoLaterEffect(t *testing.T) {
 			n.StopProcess(false)
 		}
 		s.HasSeveralHistories = true
-		read := executeUnsharedWrite(s, sim.OrderGroup)
+		s.Network.Intercept = func(m message.Message) bool { return sim.IsBatchFor(m, sim.InventoryGroup) }
+		read := applyUnwitnessedWrite(s, sim.OrderGroup)
 		s.RunFor(time.Second)
 		members, latest := s.ListMembers(sim.OrderGroup), map[*sim.Node]sim.DiskImage{}
 		for _, n := range members {
 			latest[n] = swapDisk(n, copies[sim.OrderGroup].Images[n], false)
 		}
+		s.Network.Intercept = nil
 		s.RestartNodes(false, members...)
 		for i, n := range members {
 			s.RunFor(2 * time.Second)

@@ -1,0 +1,205 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+const (
+	// maxResponseDelay exceeds a request's timeout. A gateway whose client still waits sends the request again.
+	maxResponseDelay = 6 * time.Second
+	// These limits bound the memory that an outage of the witnesses takes.
+	maxSubjectCount = 1 << 16
+	maxHeldCount    = 1 << 17
+)
+
+// Gate withholds the effects of a group's unshared writes until their log entries are witnessed, which means that a group
+// on other disks has durably stored a position at or beyond them. A write is unshared if no payment group has voted for it.
+//
+// Each write names a subject, the hash of a key or of a SKU, so that an outage of the witnesses delays no other subject.
+// The zero value with a Responder is the Gate of a follower.
+type Gate struct {
+	Responder Responder
+	// lastWriteIndex is replicated: the entry of the last unshared write, or 0 once the log says that it is witnessed.
+	lastWriteIndex uint64
+	// hasNewWrite is set until the end of the entry being applied, which follows appliedIndex.
+	hasNewWrite  bool
+	appliedIndex uint64
+	leadership
+}
+
+// Responder is the part of an rpc.Responder that a Gate uses.
+type Responder interface {
+	Respond(rpc.Caller, schema.Response)
+}
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	witnessedIndex, requiredIndex uint64
+	// commonIndex applies to every subject. It covers the writes of earlier leaders, whose subjects are unknown.
+	commonIndex uint64
+	// indexesBySubject is nil on a follower. writes has its unwitnessed elements in log order.
+	indexesBySubject map[uint64]uint64
+	writes           []write
+	// responses is in the order of their expiry.
+	responses []heldResponse
+	actions   []heldAction
+}
+
+type write struct{ subject, index uint64 }
+
+type heldResponse struct {
+	index       uint64
+	expiresAt   time.Time
+	caller      rpc.Caller
+	response    schema.Response
+	failureCode schema.Code
+}
+
+type heldAction struct {
+	index uint64
+	run   func(now time.Time)
+}
+
+// AddWrite records an unshared write of the entry being applied.
+func (g *Gate) AddWrite(subject uint64) {
+	g.hasNewWrite = true
+	if g.indexesBySubject == nil {
+		return
+	}
+	index := g.appliedIndex + 1
+	g.requiredIndex = index
+	if len(g.writes) == maxSubjectCount {
+		g.commonIndex, g.writes = index, nil
+		clear(g.indexesBySubject)
+	}
+	g.indexesBySubject[subject], g.writes = index, append(g.writes, write{subject, index})
+}
+
+// FinishEntry follows the commands of each entry.
+func (g *Gate) FinishEntry(index uint64) {
+	if g.hasNewWrite {
+		g.lastWriteIndex = index
+	}
+	g.appliedIndex, g.hasNewWrite = index, false
+}
+
+// ApplyWitnessed executes a logged statement that the entries up to index are witnessed. Later leaders then need no
+// witness for them.
+func (g *Gate) ApplyWitnessed(now time.Time, index uint64) {
+	if g.lastWriteIndex <= index {
+		g.lastWriteIndex = 0
+	}
+	g.ObserveWitnessed(now, index)
+}
+
+// AppendState appends the replicated state.
+func (g *Gate) AppendState(buffer []byte) []byte { return codec.AppendUint(buffer, g.lastWriteIndex) }
+
+// ReadState reads a value written by AppendState.
+func (g *Gate) ReadState(reader *codec.Reader) { g.lastWriteIndex = reader.ReadUint() }
+
+// StartLeading must follow a FinishEntry.
+func (g *Gate) StartLeading() {
+	index := g.lastWriteIndex
+	if g.hasNewWrite {
+		index = g.appliedIndex + 1
+	}
+	g.leadership = leadership{requiredIndex: index, commonIndex: index, indexesBySubject: map[uint64]uint64{}}
+}
+
+// StopLeading refuses the held responses, and drops the held actions.
+func (g *Gate) StopLeading() {
+	g.refuseResponses(len(g.responses))
+	g.leadership = leadership{}
+}
+
+// GetWitnessedIndex returns the highest index that this leader knows to be witnessed.
+func (g *Gate) GetWitnessedIndex() uint64 { return g.witnessedIndex }
+
+// GetRequiredIndex returns the index for which this leader needs a witness, or 0.
+func (g *Gate) GetRequiredIndex() uint64 { return g.omitWitnessed(g.requiredIndex) }
+
+// FindWrite returns the index that must be witnessed before subject is revealed, or 0. Without unwitnessed writes it
+// returns 0 for every subject, so a caller that has to compute subject can test GetRequiredIndex first.
+func (g *Gate) FindWrite(subject uint64) uint64 {
+	return g.omitWitnessed(max(g.commonIndex, g.indexesBySubject[subject]))
+}
+
+func (g *Gate) omitWitnessed(index uint64) uint64 {
+	if index <= g.witnessedIndex {
+		return 0
+	}
+	return index
+}
+
+// Respond sends response once index is witnessed. It sends failureCode instead if that takes too long, or if the
+// leadership ends. The Body of response must stay unchanged.
+func (g *Gate) Respond(now time.Time, index uint64, caller rpc.Caller, response schema.Response, failureCode schema.Code) {
+	if index <= g.witnessedIndex || failpoint.Active == failpoint.RevealBeforeWitness {
+		g.Responder.Respond(caller, response)
+		return
+	}
+	if len(g.responses) == maxHeldCount {
+		g.refuseResponses(1)
+	}
+	caller.Suspend() // It needs no more work.
+	g.responses = append(g.responses, heldResponse{index, now.Add(maxResponseDelay), caller, response, failureCode})
+}
+
+// RunWhenWitnessed calls action once index, a committed entry, is witnessed during this leadership.
+func (g *Gate) RunWhenWitnessed(now time.Time, index uint64, action func(now time.Time)) {
+	if index <= g.witnessedIndex {
+		action(now)
+		return
+	}
+	g.requiredIndex, g.actions = max(g.requiredIndex, index), append(g.actions, heldAction{index, action})
+}
+
+// ObserveWitnessed releases what waits for the entries up to index. It has no effect on a follower.
+func (g *Gate) ObserveWitnessed(now time.Time, index uint64) {
+	if index <= g.witnessedIndex || g.indexesBySubject == nil {
+		return
+	}
+	g.witnessedIndex = index
+	for ; len(g.writes) > 0 && g.writes[0].index <= index; g.writes = g.writes[1:] {
+		if subject := g.writes[0].subject; g.indexesBySubject[subject] <= index {
+			delete(g.indexesBySubject, subject)
+		}
+	}
+	g.responses = slices.DeleteFunc(g.responses, func(held heldResponse) bool {
+		if held.index <= index {
+			g.Responder.Respond(held.caller, held.response)
+		}
+		return held.index <= index
+	})
+	actions := g.actions
+	g.actions = nil
+	for _, held := range actions {
+		g.RunWhenWitnessed(now, held.index, held.run)
+	}
+}
+
+// ExpireResponses refuses the responses that have been held for too long. Its result is as for message.Actor's Flush.
+func (g *Gate) ExpireResponses(now time.Time) (wakeAt time.Time) {
+	for len(g.responses) > 0 {
+		if expiresAt := g.responses[0].expiresAt; now.Before(expiresAt) {
+			return expiresAt
+		}
+		g.refuseResponses(1)
+	}
+	return time.Time{}
+}
+
+func (g *Gate) refuseResponses(count int) {
+	for _, held := range g.responses[:count] {
+		g.Responder.Respond(held.caller, schema.Response{Code: held.failureCode})
+	}
+	clear(g.responses[:count])
+	g.responses = g.responses[count:]
+}

@@ -1,0 +1,176 @@
+package reconcile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+var startTime = time.Unix(1000, 0)
+
+// testGate records each response as "ID:code".
+type testGate struct {
+	Gate
+	t    *testing.T
+	sent []string
+}
+
+type recordingResponder struct{ gate *testGate }
+
+func (r recordingResponder) Respond(caller rpc.Caller, response schema.Response) {
+	r.gate.sent = append(r.gate.sent, fmt.Sprint(caller.ID, ":", response.Code))
+}
+
+func newFollowerGate(t *testing.T) *testGate {
+	g := &testGate{t: t}
+	g.Responder = recordingResponder{g}
+	g.FinishEntry(10)
+	return g
+}
+
+func newLeaderGate(t *testing.T) *testGate {
+	g := newFollowerGate(t)
+	g.StartLeading()
+	return g
+}
+
+func (g *testGate) applyEntry(subjects ...uint64) {
+	for _, subject := range subjects {
+		g.AddWrite(subject)
+	}
+	g.FinishEntry(g.appliedIndex + 1)
+}
+
+// readSubject uses subject as the request's ID.
+func (g *testGate) readSubject(subject uint64) {
+	g.Respond(startTime, g.FindWrite(subject), rpc.Caller{ID: subject}, schema.Response{}, schema.NotLeader)
+}
+
+// requireSent checks the responses since its last call.
+func (g *testGate) requireSent(expected string) {
+	g.t.Helper()
+	if actual := strings.Join(g.sent, " "); actual != expected {
+		g.t.Fatalf("the responses are %q, expected %q", actual, expected)
+	}
+	g.sent = nil
+}
+
+func (g *testGate) requireRequiredIndex(expected uint64) {
+	g.t.Helper()
+	if actual := g.GetRequiredIndex(); actual != expected {
+		g.t.Fatalf("the required index is %d, expected %d", actual, expected)
+	}
+}
+
+func TestResponseWaitsOnlyForTheLastWriteOfItsSubject(t *testing.T) {
+	g := newLeaderGate(t)
+	g.applyEntry(1, 2)
+	g.applyEntry(2)
+	g.requireRequiredIndex(12)
+	for subject := range uint64(3) {
+		g.readSubject(3 - subject)
+	}
+	g.requireSent("3:ok")
+	g.ObserveWitnessed(startTime, 10)
+	g.requireSent("")
+	g.ObserveWitnessed(startTime, 11)
+	g.readSubject(2)
+	g.requireSent("1:ok")
+	g.ObserveWitnessed(startTime, 12)
+	g.requireSent("2:ok 2:ok")
+	g.requireRequiredIndex(0)
+	if len(g.indexesBySubject)+len(g.writes)+len(g.responses) > 0 {
+		t.Fatalf("the state after the last witness is %+v, expected no elements", g.leadership)
+	}
+}
+
+func TestLaterWritesDoNotDelayHeldResponse(t *testing.T) {
+	g := newLeaderGate(t)
+	g.applyEntry(1)
+	g.readSubject(1)
+	g.applyEntry(1)
+	g.ObserveWitnessed(startTime, 11)
+	g.requireSent("1:ok")
+}
+
+func TestNewLeaderHoldsEverySubjectUntilEarlierWritesAreWitnessed(t *testing.T) {
+	follower := newFollowerGate(t)
+	follower.applyEntry(1)
+	follower.ObserveWitnessed(startTime, 11) // Only a logged statement counts on a follower.
+	restored := newFollowerGate(t)
+	reader := codec.NewReader(follower.AppendState(nil))
+	restored.ReadState(&reader)
+	restored.FinishEntry(12)
+	for _, g := range []*testGate{follower, restored} {
+		g.StartLeading()
+		g.requireRequiredIndex(11)
+		g.readSubject(2)
+		g.requireSent("")
+		g.ObserveWitnessed(startTime, 11)
+		g.requireSent("2:ok")
+	}
+}
+
+func TestLeadershipThatStartsWithinAnEntryHoldsItsWrites(t *testing.T) {
+	g := newFollowerGate(t)
+	g.AddWrite(1)
+	g.StartLeading()
+	g.requireRequiredIndex(11)
+}
+
+func TestLoggedWitnessCoversOnlyTheWritesUpToItsIndex(t *testing.T) {
+	for witnessedIndex, expectedIndex := range map[uint64]uint64{11: 12, 12: 0} {
+		g := newFollowerGate(t)
+		g.applyEntry(1)
+		g.applyEntry(1)
+		g.ApplyWitnessed(startTime, witnessedIndex)
+		g.applyEntry()
+		g.StartLeading()
+		g.requireRequiredIndex(expectedIndex)
+	}
+}
+
+func TestActionRunsOnceAndOnlyWithinItsLeadership(t *testing.T) {
+	g, runCount := newLeaderGate(t), 0
+	g.RunWhenWitnessed(startTime, 9, func(time.Time) { runCount++ })
+	g.RunWhenWitnessed(startTime, 10, func(time.Time) { runCount += 10 })
+	g.requireRequiredIndex(10)
+	g.ExpireResponses(startTime.Add(time.Hour))
+	g.ObserveWitnessed(startTime, 9)
+	g.StopLeading()
+	g.StartLeading()
+	g.ObserveWitnessed(startTime, 10)
+	if runCount != 1 {
+		t.Fatalf("the run count is %d, expected 1", runCount)
+	}
+}
+
+func TestHeldResponseFailsAfterTimeoutOrStepDown(t *testing.T) {
+	g := newLeaderGate(t)
+	g.applyEntry(1)
+	g.readSubject(1)
+	g.Respond(startTime.Add(time.Second), 11, rpc.Caller{ID: 2}, schema.Response{}, schema.Unavailable)
+	expiresAt := g.ExpireResponses(startTime)
+	g.requireSent("")
+	g.ExpireResponses(expiresAt)
+	g.requireSent("1:not_leader")
+	g.StopLeading()
+	g.requireSent("2:unavailable")
+}
+
+func TestOutageOfWitnessesTakesBoundedMemoryAndRevealsNothing(t *testing.T) {
+	g := newLeaderGate(t)
+	for subject := range uint64(maxHeldCount + 1) {
+		g.applyEntry(subject)
+		g.readSubject(subject / 2)
+	}
+	g.requireSent("0:not_leader")
+	if len(g.indexesBySubject) > maxSubjectCount || len(g.writes) > maxSubjectCount {
+		t.Fatalf("the gate has %d subjects and %d writes, expected at most %d", len(g.indexesBySubject), len(g.writes), maxSubjectCount)
+	}
+}
