@@ -83,14 +83,17 @@ type KeyRecord struct {
 
 // Receipt is a committed deposit, withdrawal, stock adjustment or refund. Fields of other operations are zero.
 type Receipt struct {
-	CustomerID string    `json:"customer_id,omitempty"`
-	SKU        string    `json:"sku,omitempty"`
-	OrderID    string    `json:"order_id,omitempty"`
-	Amount     int64     `json:"amount,omitzero"`
-	Delta      int64     `json:"delta,omitzero"`
-	Restock    bool      `json:"restock,omitzero"`
-	CreatedAt  time.Time `json:"created_at"`
-	IsReplayed bool      `json:"-"`
+	CustomerID string `json:"customer_id,omitempty"`
+	SKU        string `json:"sku,omitempty"`
+	OrderID    string `json:"order_id,omitempty"`
+	Amount     int64  `json:"amount,omitzero"`
+	Delta      int64  `json:"delta,omitzero"`
+	Restock    bool   `json:"restock,omitzero"`
+	// RefundID, Amount and Lines are those of a refund's event. The replay of a refund from an earlier release has none.
+	RefundID   string       `json:"refund_id,omitempty"`
+	Lines      []RefundLine `json:"lines,omitempty"`
+	CreatedAt  time.Time    `json:"created_at"`
+	IsReplayed bool         `json:"-"`
 }
 
 // Account is what a customer may spend.
@@ -155,12 +158,30 @@ const (
 	EventOrderRefunded  = "order.refunded"
 )
 
-// Event is an entry of the feed. EventID is stable, so a consumer can deduplicate by it.
+// Refund is what one refund returned.
+type Refund struct {
+	// RefundID names this occurrence. It is kept by a backup, and never repeats, even after a restore.
+	RefundID string       `json:"refund_id"`
+	Amount   int64        `json:"amount"`
+	Lines    []RefundLine `json:"lines"`
+	Restock  bool         `json:"restock"`
+}
+
+// RefundLine is the refunded quantity of one line of an order.
+type RefundLine struct {
+	SKU      string `json:"sku"`
+	Quantity int64  `json:"quantity"`
+}
+
+// Event is an entry of the feed. EventID names the movement of money, and is the idempotency key for a card processor.
+// If a restore loses a refund, its repetition has the same EventID and a new RefundID, so deduplicate records by both.
 type Event struct {
 	EventID string `json:"event_id"`
 	Type    string `json:"type"`
 	OrderID string `json:"order_id"`
 	Order   Order  `json:"order"`
+	// Refund is nil for EventOrderCommitted.
+	Refund *Refund `json:"refund,omitzero"`
 }
 
 // Routing is the slot map. A customer's slot is crc32.ChecksumIEEE(customer_id) % SlotCount.

@@ -700,10 +700,23 @@ components:
       required: [restock]
       properties:
         restock: {type: boolean}
+    RefundID: {type: string, description: "Opaque. It names one occurrence of a refund, is kept by a backup, and never repeats, even after a restore."}
+    RefundLines:
+      type: array
+      items:
+        type: object
+        required: [sku, quantity]
+        properties:
+          sku: {$ref: "#/components/schemas/Name"}
+          quantity: {$ref: "#/components/schemas/PositiveAmount"}
     Refund:
       type: object
+      description: Only the replay of a refund that an earlier release stored lacks refund_id, amount and lines. Its event has them.
       required: [order_id, customer_id, restock, idempotency_key, created_at]
       properties:
+        refund_id: {$ref: "#/components/schemas/RefundID"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        lines: {$ref: "#/components/schemas/RefundLines"}
         order_id: {$ref: "#/components/schemas/OrderID"}
         customer_id: {$ref: "#/components/schemas/Name"}
         restock: {type: boolean}
@@ -812,10 +825,23 @@ components:
             type: object
             required: [event_id, type, order_id, order]
             properties:
-              event_id: {type: string}
+              event_id:
+                type: string
+                description: >-
+                  It names the movement of money, and is the idempotency key for a card processor. If a restore loses a
+                  refund, its repetition has the same event_id and a new refund_id.
               type: {type: string, enum: [order.committed, order.refunded]}
               order_id: {$ref: "#/components/schemas/OrderID"}
               order: {$ref: "#/components/schemas/Order"}
+              refund:
+                type: object
+                description: Present in the event of a refund
+                required: [refund_id, amount, lines, restock]
+                properties:
+                  refund_id: {$ref: "#/components/schemas/RefundID"}
+                  amount: {$ref: "#/components/schemas/Amount"}
+                  lines: {$ref: "#/components/schemas/RefundLines"}
+                  restock: {type: boolean}
         next_cursor: {type: string}
     Routing:
       type: object

@@ -85,11 +85,13 @@ func TestExamplesBuyAndCapture(t *testing.T) {
 	balanceOrderID := parseOrderID(buyTent("alice", "cart-5", ""))
 	requireOutput(buyTent("guest", "cart-6", "auth_6"), "declined: out_of_stock\nvoid auth_6\n"+nextAttempt)
 
+	expected := []string{"capture 100 on auth_4 for order " + secondID, "refund 100 on auth_4 for order " + secondID}
 	for _, orderID := range []string{secondID, balanceOrderID} {
-		_, err := store.RefundOrder(t.Context(), orderID, "refund-"+orderID, false)
+		receipt, err := store.RefundOrder(t.Context(), orderID, "refund-"+orderID, false)
 		c.RequireNoError(err)
+		expected = append(expected, "record "+receipt.RefundID+" for order "+orderID+": 100, restock false")
 	}
-	requireSettlements("capture 100 on auth_4 for order "+secondID, "refund 100 on auth_4 for order "+secondID)
+	requireSettlements(expected...)
 	requireSettlements()
 	// Each refund went either to the card or to the balance.
 	if account, err := store.GetAccount(t.Context(), "alice"); err != nil || account.Balance != 100 {

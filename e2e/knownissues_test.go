@@ -19,9 +19,7 @@ import (
 // knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
 // promise is broken, with 0 if it holds, and with 3 if its set-up fails.
 var knownIssueSymptoms = map[string]string{
-	"backup_replaces_lost_patch.py":     `^BUG: the backup into the usual directory exits with 0$`,
 	"both_clusters_answer_move.py":      `^BUG: restore refused the new cluster: True; the new order got 404$`,
-	"refund_repeats_event_id.py":        `^BUG: the new refund has the event_id of the lost one`,
 	"storefront_accepts_retired_key.py": `^BUG: the client accepted the retired key$`,
 	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until .* or replies from o4, `,
 	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until .*'unconfirmed'`,
@@ -30,9 +28,7 @@ var knownIssueSymptoms = map[string]string{
 	"adjacent_lost_tables.py":           `^BUG: the accounts are refused$`,
 	"decline_after_disconnect.py":       `^BUG: the retry got not_on_sale, `,
 	"no_decline_during_credits.py":      `^BUG: the unpayable cart got no outcome in 10 s of retries$`,
-	"restore_reorders_old_backup.py":    `^BUG: the feed has order.committed, order.committed, order.refunded$`,
 	"route_needs_three_relays.py":       `^BUG: the checkout committed only after the links returned, `,
-	"old_loss_frees_authorization.py":   `^BUG: the used authorization got 201$`,
 	"proxy_crashes_at_exit.py":          `^BUG: reload \d+ ended the old process with SIGSEGV$`,
 	"proxy_misses_close.py":             `^BUG: a key has stored not_on_sale, `,
 	"audit_counts_lost_deposit.py":      `^BUG: audit lists \['accepted_loss'\]$`,

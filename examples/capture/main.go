@@ -3,6 +3,9 @@
 // checkoutdb calls no card network. The storefront authorizes the card and names that authorization in its checkout
 // (see examples/checkout), and a consumer like this one settles with the processor afterwards.
 //
+// An event has two identifiers. EventID names the movement of money, and Refund.RefundID the occurrence. They differ
+// after a restore has lost a refund that is then repeated: the card must not be refunded again, but the books need the new refund.
+//
 //	export CHECKOUTDB_TOKEN=$(cat CONFIG/admin.token)
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
 package main
@@ -54,7 +57,7 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 			return err
 		}
 		for _, event := range page.Data {
-			if err := settlePayment(event); err != nil {
+			if err := errors.Join(settlePayment(event), recordRefund(event)); err != nil {
 				return err
 			}
 		}
@@ -79,12 +82,22 @@ func settlePayment(event client.Event) error {
 	if order.Payment.Authorization == "" {
 		return nil // The order was paid from a stored balance, which also gets its refund.
 	}
-	action := "capture"
-	if event.Type == client.EventOrderRefunded {
-		action = "refund"
+	action, amount := "capture", order.Total // The total can be less than the authorized amount.
+	if event.Refund != nil {
+		action, amount = "refund", event.Refund.Amount
 	}
-	// The total can be less than the authorized amount.
-	_, err := fmt.Printf("%s %d on %s for order %s (key %s)\n", action, order.Total, order.Payment.Authorization, order.OrderID, event.EventID)
+	_, err := fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, order.Payment.Authorization, order.OrderID, event.EventID)
+	return err
+}
+
+// recordRefund stands in for the books. Store one row per EventID, and replace it if its RefundID differs: the database has
+// lost the former refund, whose time and restock may have been different.
+func recordRefund(event client.Event) error {
+	refund := event.Refund
+	if refund == nil {
+		return nil
+	}
+	_, err := fmt.Printf("record %s for order %s: %d, restock %t (row %s)\n", refund.RefundID, event.OrderID, refund.Amount, refund.Restock, event.EventID)
 	return err
 }
 

@@ -23,7 +23,11 @@ func newListFixture(t *testing.T, rowCounts ...int) *fixture {
 		position, builder := int(reader.ReadUint()), schema.PageBuilder{Limit: min(request.Limit, 3)}
 		for ; position < rowCounts[index] && !builder.IsFull(); position++ {
 			record := newRecord(schema.OK, &schema.Request{Operation: schema.Checkout, Key: fmt.Append(nil, index, "-", position)})
-			builder.Add(schema.AppendOrderView(nil, schema.RefundStatus{}, record.Append(nil)))
+			if request.Operation == schema.ListEvents {
+				builder.Add(schema.AppendEvent(nil, record.Append(nil), nil))
+			} else {
+				builder.Add(schema.AppendOrderView(nil, schema.RefundStatus{}, record.Append(nil)))
+			}
 		}
 		return schema.Response{Body: builder.Finish(codec.AppendUint(nil, uint64(position)), position < rowCounts[index])}
 	})

@@ -45,7 +45,7 @@ var problems = [OutcomeCount]struct {
 	schema.KeyReused:             {http.StatusUnprocessableEntity, "", "the idempotency key has a stored outcome for a different request"},
 	schema.InvalidRequest:        {http.StatusBadRequest, "", "the request is invalid"},
 	schema.WritesStopped:         {http.StatusServiceUnavailable, "", "an operator has stopped writes; retry later with the same idempotency key"},
-	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from another cluster, or from a history that was rolled back; read the feed from its start and skip the event_id values already processed"},
+	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from another cluster, or from a history that was rolled back; read the feed from its start and skip the events already processed, which are identified by event_id and refund_id"},
 	schema.PreconditionFailed:    {http.StatusPreconditionFailed, "", "If-Match does not have the SKU's current ETag; read the SKU again"},
 	schema.Overloaded:            {http.StatusTooManyRequests, "", "the request was shed under overload; retry it with the same idempotency key"},
 	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout or a leader change, so the outcome is unknown; retry with the same idempotency key"},

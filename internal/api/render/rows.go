@@ -41,12 +41,27 @@ func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, e
 		buffer = AppendInteger(appendString(buffer, `{"sku":`, request.Owner), `,"delta":`, request.Amount)
 	case schema.Refund:
 		buffer = appendString(appendOrderID(buffer, `{"order_id":`, request.Order), `,"customer_id":`, request.Owner)
+		if request.Refunded != nil { // The first response of an earlier release had none of these members.
+			buffer = appendRefundMembers(append(buffer, ','), record.GetRefundID(), request.Refunded)
+		}
 		buffer = AppendBool(buffer, `,"restock":`, request.Restock)
 	default:
 		return buffer, fmt.Errorf("committed record has operation %d", request.Operation)
 	}
 	buffer = appendString(buffer, `,"idempotency_key":`, request.Key)
 	return append(appendTimestamp(buffer, `,"created_at":`, record.CreatedAt), '}'), nil
+}
+
+func appendRefundMembers(buffer []byte, id schema.RefundID, part *schema.RefundedPart) []byte {
+	buffer, _ = id.AppendText(append(buffer, `"refund_id":"`...)) // AppendText never fails.
+	buffer = append(AppendInteger(buffer, `","amount":`, part.Amount), `,"lines":[`...)
+	for i, line := range part.Lines {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = append(AppendInteger(appendString(buffer, `{"sku":`, line.SKU), `,"quantity":`, line.Quantity), '}')
+	}
+	return append(buffer, ']')
 }
 
 func appendDecline(buffer []byte, record *schema.Record) []byte {
@@ -134,22 +149,39 @@ func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status sche
 	return append(appendStatus(buffer, status), '}'), nil
 }
 
-// AppendEvent appends an encoded Event. Its order has the status that the event gave it.
+// AppendEvent appends an encoded Event. Its order has the status that the event gave it. Its event_id depends only on the
+// order, so that a card processor refunds once even if a restore loses the refund and it is repeated.
 func (r *Renderer) AppendEvent(buffer, item []byte) ([]byte, error) {
-	event, err := schema.DecodeOrderView(item)
+	event, err := schema.DecodeEvent(item)
 	if err != nil {
 		return buffer, err
 	}
-	id := event.Record.GetOrderID()
+	id := event.Order.GetOrderID()
 	buffer, _ = id.AppendText(append(buffer, `{"event_id":"`...)) // AppendText never fails.
-	if event.IsRefunded {
+	if event.Refund != nil {
 		buffer = append(buffer, `-refunded","type":"order.refunded"`...)
 	} else {
 		buffer = append(buffer, `-committed","type":"order.committed"`...)
 	}
 	buffer = append(appendOrderID(buffer, `,"order_id":`, id), `,"order":`...)
-	buffer, err = r.appendOrder(buffer, &event.Record, event.RefundStatus)
+	buffer, err = r.appendOrder(buffer, &event.Order, event.GetStatus())
+	if err == nil && event.Refund != nil {
+		buffer, err = r.appendEventRefund(buffer, &event)
+	}
 	return append(buffer, '}'), err
+}
+
+func (r *Renderer) appendEventRefund(buffer []byte, event *schema.Event) ([]byte, error) {
+	refund := &r.request
+	err := refund.Decode(event.Refund.Request)
+	if err == nil && refund.Refunded == nil { // An earlier release stored it.
+		err = refund.ResolveRefund(&event.Order)
+	}
+	if err != nil {
+		return buffer, err
+	}
+	buffer = appendRefundMembers(append(buffer, `,"refund":{`...), event.Refund.GetRefundID(), refund.Refunded)
+	return append(AppendBool(buffer, `,"restock":`, refund.Restock), '}'), nil
 }
 
 // AppendCharge appends an encoded Charge.

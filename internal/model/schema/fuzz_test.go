@@ -2,7 +2,7 @@ package schema
 
 import (
 	"bytes"
-	"fmt"
+	"reflect"
 	"testing"
 )
 
@@ -14,7 +14,7 @@ func checkRoundTrip[T any](t *testing.T, data []byte, decode func([]byte) (T, er
 		return
 	}
 	again, err := decode(encode(&value, nil))
-	if err != nil || fmt.Sprint(again) != fmt.Sprint(value) {
+	if err != nil || !reflect.DeepEqual(again, value) {
 		t.Fatalf("%x decodes to %+v, whose encoding decodes to %+v with the error %v", data, value, again, err)
 	}
 }
@@ -40,6 +40,9 @@ func FuzzDecodeRequest(f *testing.F) {
 		f.Add(newExampleRequest(operation).Append(nil))
 	}
 	addWithTruncations(f, newExampleRequest(Checkout).Append(nil))
+	refund := newExampleRequest(Refund)
+	refund.Refunded = NewWholeRefund(&refund.Cart)
+	addWithTruncations(f, refund.Append(nil))
 	f.Add([]byte{byte(CreateSKUs), 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkRoundTrip(t, data, func(data []byte) (r Request, err error) {
@@ -63,6 +66,7 @@ func FuzzDecodeResponseBody(f *testing.F) {
 	addWithTruncations(f, record)
 	addWithTruncations(f, (&Availability{exampleRow, 1, 2}).Append(nil))
 	f.Add(AppendOrderView(nil, RefundStatus{IsRefunded: true, RefundedAt: 1}, record))
+	addWithTruncations(f, AppendEvent(nil, record, record))
 	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, []byte("auth_81"), RefundStatus{true, 1}}).Append(nil))
 	encodePage := func(page *Page, _ []byte) []byte {
 		var builder PageBuilder
@@ -77,6 +81,12 @@ func FuzzDecodeResponseBody(f *testing.F) {
 		checkRoundTrip(t, data, DecodeCharge, (*Charge).Append)
 		checkRoundTrip(t, data, DecodeRow, (*Row).Append)
 		checkRoundTrip(t, data, DecodeAvailability, (*Availability).Append)
+		checkRoundTrip(t, data, DecodeEvent, func(event *Event, buffer []byte) []byte {
+			if event.Refund == nil {
+				return AppendEvent(buffer, event.Order.Append(nil), nil)
+			}
+			return AppendEvent(buffer, event.Order.Append(nil), event.Refund.Append(nil))
+		})
 		checkRoundTrip(t, data, DecodePage, encodePage)
 		checkRoundTrip(t, data, DecodeOrderView, func(view *OrderView, buffer []byte) []byte {
 			return AppendOrderView(buffer, view.RefundStatus, view.Record.Append(nil))

@@ -23,7 +23,7 @@ const (
 	Deposit                         // Owner (customer), Key, Amount
 	Withdrawal                      // Owner (customer), Key, Amount
 	Adjustment                      // Owner (SKU), Key, Amount (signed)
-	Refund                          // Order, Key, Restock; the coordinator sets Owner
+	Refund                          // Order, Key, Restock; the coordinator sets Owner and Refunded
 	Cancel                          // Owner (customer), Key; the Record is that of whichever request used the key
 
 	// Rows must have distinct names. The Body is a varint, the number of rows created.
@@ -67,8 +67,10 @@ type Request struct {
 	Amount    int64
 	Order     OrderID
 	Restock   bool
-	Rows      []Row
-	Patch     Patch
+	// Refunded is nil in a client's refund, and in the record of one that an earlier release stored.
+	Refunded *RefundedPart
+	Rows     []Row
+	Patch    Patch
 	// Cursor is empty for the first page, and otherwise a Page.Cursor from the same group.
 	Cursor []byte
 	Limit  int
@@ -167,6 +169,9 @@ func (r *Request) Append(buffer []byte) []byte {
 		buffer = codec.AppendInt(buffer, r.Amount)
 	case Refund, GetOrder, GetCharge:
 		buffer = codec.AppendBool(r.Order.append(buffer), r.Restock)
+		if r.Refunded != nil {
+			buffer = r.Refunded.append(buffer)
+		}
 	case CreateAccounts, CreateSKUs:
 		buffer = codec.AppendUint(buffer, uint64(len(r.Rows)))
 		for i := range r.Rows {
@@ -211,6 +216,9 @@ func (r *Request) Decode(data []byte) error {
 		r.Amount = reader.ReadInt()
 	case Refund, GetOrder, GetCharge:
 		r.Order, r.Restock = readOrderID(&reader), reader.ReadBool()
+		if r.Operation == Refund && reader.HasMore() {
+			r.Refunded = readRefundedPart(&reader)
+		}
 	case CreateAccounts, CreateSKUs:
 		for range reader.ReadCount() {
 			r.Rows = append(r.Rows, readRowAttributes(&reader))

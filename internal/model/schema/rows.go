@@ -85,10 +85,6 @@ func DecodeRefundRow(data []byte) (RefundRow, error) {
 	return refund, reader.Err()
 }
 
-// Event is an entry of the feed: a commit, or a refund if IsRefunded is set. An order has at most one of each,
-// so the order ID and IsRefunded identify it.
-type Event = OrderView
-
 // Charge is the payment database's row for an order.
 type Charge struct {
 	Attempt           AttemptID

@@ -88,7 +88,7 @@ func (c *checker) observeItem(r *ClientRequest, encoded []byte, returnTime int64
 			Failf("charge without an order: %v returned %+v, and the order is %v", r, charge, o)
 		}
 	} else {
-		view := MustDecode(schema.DecodeOrderView(encoded))
+		view := c.decodeOrderView(r, encoded)
 		item, refundedAt = orderItem{c.orders[view.Record.GetOrderID()], view.IsRefunded}, view.RefundedAt
 		if item.order == nil || !bytes.Equal(view.Record.Append(nil), item.order.encoded) {
 			Failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
@@ -102,6 +102,18 @@ func (c *checker) observeItem(r *ClientRequest, encoded []byte, returnTime int64
 		item.order.refund.observeAt(returnTime)
 	}
 	return item
+}
+
+// decodeOrderView also checks the refund of an event.
+func (c *checker) decodeOrderView(r *ClientRequest, encoded []byte) schema.OrderView {
+	if r.Operation != schema.ListEvents {
+		return MustDecode(schema.DecodeOrderView(encoded))
+	}
+	event := MustDecode(schema.DecodeEvent(encoded))
+	if o := c.orders[event.Order.GetOrderID()]; event.Refund != nil && (o == nil || o.refund == nil || !bytes.Equal(event.Refund.Append(nil), o.refund.encoded)) {
+		Failf("wrong answer: %v returned the refund %v, which is not that of %v", r, event.Refund.Attempt, o)
+	}
+	return schema.OrderView{RefundStatus: event.GetStatus(), Record: event.Order}
 }
 
 // isInScope reports whether a list covers a customer or a SKU.

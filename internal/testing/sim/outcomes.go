@@ -54,7 +54,7 @@ func encodeCanonical(r schema.Request) string {
 		lines[i] = fmt.Sprint(line)
 	}
 	slices.Sort(lines)
-	r.Cart.Lines = nil
+	r.Cart.Lines, r.Refunded = nil, nil
 	return fmt.Sprintf("%x %v", r.Append(nil), lines)
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"heathmoor.example/checkoutdb/client"
@@ -32,7 +33,7 @@ func (d details) formatCanonical() string {
 	return string(text)
 }
 
-// decodeDetails sets the Details and EventIDs of a successful call.
+// decodeDetails sets the Details, EventIDs and Refunds of a successful call.
 func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) error {
 	var response struct {
 		details
@@ -40,6 +41,7 @@ func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) err
 			details
 			Order   details
 			EventID string `json:"event_id"`
+			Refund  client.Refund
 		}
 	}
 	err := json.Unmarshal(body, &response)
@@ -53,8 +55,14 @@ func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) err
 		for _, event := range response.Data {
 			if isOwnCustomer(event.Order.CustomerID) {
 				call.Details, call.EventIDs = append(call.Details, event.Order.formatCanonical()), append(call.EventIDs, event.EventID)
+				call.Refunds = append(call.Refunds, event.Refund)
 			}
 		}
+	case Refund:
+		call.Refunds = make([]client.Refund, 1)
+		err = errors.Join(err, json.Unmarshal(body, &call.Refunds[0]))
+		response.Amount, response.Lines = 0, nil // They come from the order.
+		fallthrough
 	default:
 		call.Details = []string{response.formatCanonical()}
 	}
@@ -87,6 +95,7 @@ func (c *checker) getExpectedDetails(call *Call, index int) details {
 }
 
 func (c *checker) checkDetails() {
+	c.checkRefunds()
 	eventsByID := map[string]string{}
 	for _, call := range c.history.Calls {
 		for i, actual := range call.Details {

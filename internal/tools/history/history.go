@@ -136,6 +136,8 @@ type Call struct {
 	Response Response `json:",omitzero"`
 	// Details has the canonical details of each row of the response, and EventIDs the event_id of each of its Items.
 	Details, EventIDs []string `json:",omitzero"`
+	// Refunds has the refund in a response, or that of each of its Items.
+	Refunds []client.Refund `json:",omitzero"`
 	// IsPaged marks a customer's list that took several exchanges, and so is not a snapshot.
 	IsPaged bool `json:",omitzero"`
 	// IsEmptyPage marks a page of the event feed that has no event of any customer.

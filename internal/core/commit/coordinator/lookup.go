@@ -60,7 +60,7 @@ func (l *leader) startRefund(w waiter, refund schema.Request, isConfirmed bool) 
 			l.responder.Respond(w.caller, order)
 		default:
 			view, _ := schema.DecodeOrderView(order.Body) // The read has just encoded it.
-			_, refund.Owner, _ = schema.PeekKey(view.Record.Request)
+			_ = refund.ResolveRefund(&view.Record)        // Its request was decoded before it was stored.
 			w.request = refund.Append(nil)
 			l.startKeyed(l.now, w, &refund, &view)
 		}

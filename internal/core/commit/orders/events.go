@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -83,6 +84,15 @@ func (v View) getOrderID(e event) schema.OrderID {
 	return record.GetOrderID()
 }
 
+// findRefundRecord returns a copy of the encoded record of a refund's event, and nil for a commit.
+func (v View) findRefundRecord(e event) []byte {
+	if !e.isRefund {
+		return nil
+	}
+	refund, _ := index.FindRefund(v.Reader, v.getOrderID(e)) // An event of format 1 lacks the attempt.
+	return bytes.Clone(v.getRecord(schema.OrderID{Slot: refund.Order.Slot, Attempt: refund.Attempt}))
+}
+
 // FinishEntry stores the events of the records that were added since the last call.
 func (t *Table) FinishEntry(logIndex uint64) {
 	if len(t.events) > 0 {
@@ -156,11 +166,8 @@ func (v View) listEvents(request *schema.Request) schema.Response {
 				if page.IsFull() {
 					return finishPage(true)
 				}
-				var status schema.RefundStatus
-				if e.isRefund {
-					status = index.GetRefundStatus(v.Reader, v.getOrderID(e))
-				}
-				item = schema.AppendOrderView(item[:0], status, v.getRecord(e.order))
+				refund := v.findRefundRecord(e)
+				item = schema.AppendEvent(item[:0], v.getRecord(e.order), refund)
 				page.Add(item)
 				cursor.returnedCount++
 			}

@@ -43,16 +43,17 @@ func Replay(request, encoded []byte) schema.Response {
 	return schema.Response{Code: schema.KeyReused}
 }
 
-// IsSameRequest ignores the order of a cart's lines, the only freedom that the encoding leaves.
+// IsSameRequest ignores the order of a cart's lines, and the Refunded of a refund, which older records lack.
 func IsSameRequest(a, b []byte) bool {
-	return bytes.Equal(a, b) || (len(a) == len(b) && bytes.Equal(sortLines(a), sortLines(b)))
+	return bytes.Equal(a, b) || (len(a) == len(b) || schema.PeekOperation(a) == schema.Refund) && bytes.Equal(normalizeRequest(a), normalizeRequest(b))
 }
 
-func sortLines(encoded []byte) []byte {
+func normalizeRequest(encoded []byte) []byte {
 	var request schema.Request
 	if request.Decode(encoded) != nil {
 		return encoded
 	}
+	request.Refunded = nil
 	slices.SortFunc(request.Cart.Lines, func(a, b schema.Line) int {
 		return cmp.Or(bytes.Compare(a.SKU, b.SKU), cmp.Compare(a.Quantity, b.Quantity), cmp.Compare(a.UnitPrice, b.UnitPrice))
 	})

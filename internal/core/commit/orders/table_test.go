@@ -167,8 +167,8 @@ func TestEventCursorResumesWithinAndAfterAnEntry(t *testing.T) {
 		page, err := schema.DecodePage(table.view.Read(&request).Body)
 		var actual []string
 		for _, item := range page.Items {
-			event, _ := schema.DecodeOrderView(item)
-			actual = append(actual, fmt.Sprintf("%d refunded=%t", event.Record.Attempt.Sequence, event.IsRefunded))
+			event, _ := schema.DecodeEvent(item)
+			actual = append(actual, fmt.Sprintf("%d refunded=%t", event.Order.Attempt.Sequence, event.Refund != nil))
 		}
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("expected the events %q, got %q and error %v", expected, actual, err)
@@ -200,5 +200,18 @@ func TestFormat1EventCursorIsValidOnlyAtFormat1Entries(t *testing.T) {
 		if actual := table.view.Read(&request).Code; actual != expected {
 			t.Errorf("the cursor at index %d returned %v, expected %v", logIndex, actual, expected)
 		}
+	}
+}
+
+func TestRefundStoredByEarlierReleaseIsReplayed(t *testing.T) {
+	refund := schema.Request{Operation: schema.Refund, Owner: []byte("ann"), Key: []byte("k"), Restock: true}
+	stored := (&schema.Record{Request: refund.Append(nil)}).Append(nil)
+	refund.Refunded = &schema.RefundedPart{Amount: 5, Lines: []schema.Line{{SKU: []byte("a"), Quantity: 1}}}
+	if response := Replay(refund.Append(nil), stored); !response.IsReplayed {
+		t.Errorf("the retry got the code %v, expected a replay", response.Code)
+	}
+	refund.Restock = false
+	if response := Replay(refund.Append(nil), stored); response.Code != schema.KeyReused {
+		t.Errorf("a refund with another restock got the code %v, expected %v", response.Code, schema.KeyReused)
 	}
 }
