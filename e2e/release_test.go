@@ -78,7 +78,9 @@ func createFixtureConfig(t *testing.T, directory string) error {
 		return err
 	}
 	stored.Directory = filepath.Join(directory, "config")
-	_, err = config.Create(stored.Directory, topology)
+	if _, err = config.Create(stored.Directory, topology); err == nil {
+		err = os.Remove(stored.GetBootstrapPath()) // It belongs to the new cluster ID, and earlier releases have none.
+	}
 	for _, node := range topology.Nodes {
 		if err == nil {
 			stored, err = stored.ReplaceNode(node.Name, node.PeerAddress, node.APIAddress)
