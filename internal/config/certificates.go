@@ -230,7 +230,9 @@ func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.Cert
 	}
 	known := c.Nodes[index].Generation
 	if listGenerations != nil {
-		known = max(known, listGenerations()[index])
+		if generations := listGenerations(); index < len(generations) {
+			known = max(known, generations[index])
+		}
 	}
 	generation, _ := strconv.ParseUint(leaf.Subject.SerialNumber, 10, 32)
 	if generation >= uint64(known) {

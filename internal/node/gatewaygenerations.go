@@ -6,8 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // A gateway stores only the generations. It uses its data directory from the first replacement on, and can do without
@@ -21,7 +22,7 @@ func (n *node) loadGatewayGenerations() error {
 	}
 	if err := n.openDirectory(0); err != nil {
 		// Another gateway may own the directory. It replaces the file atomically, so reading needs no lock.
-		if stored, readError := readGenerations(path, len(n.generations)); readError == nil && isCoveredBy(stored, n.generations) {
+		if stored, readError := readGenerations(path); readError == nil && n.generations.Covers(stored) {
 			return nil
 		}
 		return fmt.Errorf("%w; give this gateway the newest cluster file, or a directory of its own", err)
@@ -29,7 +30,7 @@ func (n *node) loadGatewayGenerations() error {
 	return n.mergeStoredGenerations("")
 }
 
-func (n *node) saveGatewayGenerations(generations []uint32) (err error) {
+func (n *node) saveGatewayGenerations(generations layout.Generations) (err error) {
 	if n.directory == nil {
 		err = n.openDirectory(0)
 	}
@@ -39,13 +40,8 @@ func (n *node) saveGatewayGenerations(generations []uint32) (err error) {
 	if err == nil {
 		return nil
 	}
-	if loaded, loadError := n.loadClusterFile(); loadError == nil && isCoveredBy(generations, listGenerations(loaded)) {
+	if loaded, loadError := n.loadClusterFile(); loadError == nil && listGenerations(loaded).Covers(generations) {
 		return nil
 	}
 	return err
-}
-
-// isCoveredBy reports whether no generation in known exceeds that in configured.
-func isCoveredBy(known, configured []uint32) bool {
-	return slices.EqualFunc(known, configured, func(a, b uint32) bool { return a <= b })
 }

@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
 func TestGatewayStartsWithSharedDirectoryOnlyIfItsClusterFileIsUpToDate(t *testing.T) {
 	directory := t.TempDir()
-	createGateway := func(name string, generation uint32) *node {
-		n := &node{config: &config.Config{ClusterID: "cluster"}, generations: []uint32{0, generation}}
+	createGateway := func(name string, generation layout.Generation) *node {
+		n := &node{config: &config.Config{ClusterID: "cluster"}, generations: layout.Generations{0, generation}}
 		n.Name, n.DataDirectory, n.Logger = name, directory, slog.New(slog.DiscardHandler)
 		return n
 	}

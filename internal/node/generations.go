@@ -9,17 +9,22 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
-// generationsFileName is in the data directory. The file has the highest known generation of each node, which may exceed
-// that in the cluster file, and then a CRC-32, all as little-endian 32-bit numbers. Without it, all generations are 0.
+// generationsFileName is a checksummed file in the data directory, with the highest known generation of each node, which
+// may exceed that in the cluster file. Without it, all generations are 0.
 const generationsFileName = "generations"
 
-func listGenerations(config *config.Config) []uint32 {
-	generations := make([]uint32, len(config.Nodes))
+// wideGenerationsFormat is the first byte of the file, before little-endian 64-bit numbers. Earlier releases wrote only
+// 32-bit numbers, so their size is even.
+const wideGenerationsFormat = 2
+
+func listGenerations(config *config.Config) layout.Generations {
+	generations := make(layout.Generations, len(config.Nodes))
 	for id, peer := range config.Nodes {
-		generations[id] = peer.Generation
+		generations[id] = layout.Generation(peer.Generation)
 	}
 	return generations
 }
@@ -28,25 +33,23 @@ func listGenerations(config *config.Config) []uint32 {
 // file it first revokes the mark in markDirectory, if any, because the verification of the disk restores the lost generations.
 func (n *node) mergeStoredGenerations(markDirectory string) error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
-	stored, err := readGenerations(path, len(n.generations))
+	stored, err := readGenerations(path)
 	isCorrupt := errors.Is(err, errCorruptFile)
 	if isCorrupt {
 		n.Logger.Error("replacing a corrupt file", "path", path, "error", err)
 	} else if err != nil {
 		return err
 	}
-	if generation := stored[n.self.ID]; generation > n.self.Generation {
-		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", n.self.Generation, n.Name, generation, path)
+	if own, generation := n.generations[n.self.ID], stored.Get(n.self.ID); generation > own {
+		return fmt.Errorf("generation %v of node %s was replaced by generation %v, according to %s", own, n.Name, generation, path)
 	}
 	if markDirectory != "" && isCorrupt {
 		if err := wal.RevokeMark(wal.NewOSFileSystem(markDirectory)); err != nil {
 			return err
 		}
 	}
-	for id, generation := range stored {
-		n.generations[id] = max(n.generations[id], generation)
-	}
-	if !isCorrupt && slices.Equal(stored, n.generations) {
+	n.generations = n.generations.Merge(stored)
+	if !isCorrupt && stored.Covers(n.generations) {
 		return nil
 	}
 	return n.saveGenerations(n.generations)
@@ -54,37 +57,40 @@ func (n *node) mergeStoredGenerations(markDirectory string) error {
 
 // listStoredGenerations serves a node that has no transport yet. mergeStoredGenerations reports a bad file.
 func (n *node) listStoredGenerations() []uint32 {
-	generations, _ := readGenerations(filepath.Join(n.DataDirectory, generationsFileName), len(n.config.Nodes))
-	return generations
+	generations, _ := readGenerations(filepath.Join(n.DataDirectory, generationsFileName))
+	return generations.ListValidCertificates()
 }
 
-// readGenerations returns nodeCount values, which are 0 after an error.
-func readGenerations(path string, nodeCount int) ([]uint32, error) {
-	generations := make([]uint32, nodeCount)
+// readGenerations accepts any number of nodes, because nodes can be added.
+func readGenerations(path string) (generations layout.Generations, err error) {
 	content, err := readChecksummedFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return generations, nil
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+	case len(content)%4 == 0:
+		for encoded := range slices.Chunk(content, 4) {
+			generations = append(generations, layout.Generation(binary.LittleEndian.Uint32(encoded)))
+		}
+	case len(content)%8 == 1 && content[0] == wideGenerationsFormat:
+		generations = make(layout.Generations, len(content)/8)
+		_, err = binary.Decode(content[1:], binary.LittleEndian, generations)
+	default:
+		err = errCorruptFile
 	}
-	if err != nil {
-		return generations, err
-	}
-	if len(content) != binary.Size(generations) {
-		return generations, errCorruptFile
-	}
-	_, err = binary.Decode(content, binary.LittleEndian, generations)
 	return generations, err
 }
 
 // saveGenerations replaces the file atomically and durably.
-func (n *node) saveGenerations(generations []uint32) error {
+func (n *node) saveGenerations(generations layout.Generations) error {
 	if n.self.Role == config.RoleGateway {
 		return n.saveGatewayGenerations(generations)
 	}
 	return n.writeGenerations(generations)
 }
 
-func (n *node) writeGenerations(generations []uint32) error {
-	content, err := binary.Append(nil, binary.LittleEndian, generations)
+func (n *node) writeGenerations(generations layout.Generations) error {
+	content, err := binary.Append([]byte{wideGenerationsFormat}, binary.LittleEndian, generations)
 	if err != nil {
 		return err
 	}

@@ -9,27 +9,29 @@ import (
 	"strings"
 	"testing"
 
-	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
 func TestMergeStoredGenerations(t *testing.T) {
 	for _, test := range []struct {
 		name                         string
-		stored, configured, expected []uint32
+		stored, configured, expected layout.Generations
 		isCorrupt, isMarkKept        bool
 		expectedError                string
 	}{
-		{name: "no file", configured: []uint32{0, 5}, expected: []uint32{0, 5}, isMarkKept: true},
-		{name: "old cluster file", stored: []uint32{3, 5}, configured: []uint32{3, 0}, expected: []uint32{3, 5}, isMarkKept: true},
-		{name: "disk of an earlier generation", stored: []uint32{3, 5}, configured: []uint32{4, 0}, expected: []uint32{4, 5}, isMarkKept: true},
-		{name: "corrupt file", stored: []uint32{0, 5}, isCorrupt: true, configured: []uint32{0, 0}, expected: []uint32{0, 0}},
-		{name: "replaced", stored: []uint32{4, 0}, configured: []uint32{3, 0}, expectedError: "generation 3 of node order-1 was replaced by generation 4"},
+		{name: "no file", configured: layout.Generations{0, 5}, expected: layout.Generations{0, 5}, isMarkKept: true},
+		{name: "old cluster file", stored: layout.Generations{3, 5}, configured: layout.Generations{3, 0}, expected: layout.Generations{3, 5}, isMarkKept: true},
+		{name: "disk of an earlier generation", stored: layout.Generations{3, 5}, configured: layout.Generations{4, 0}, expected: layout.Generations{4, 5}, isMarkKept: true},
+		{name: "corrupt file", stored: layout.Generations{0, 5}, isCorrupt: true, configured: layout.Generations{0, 0}, expected: layout.Generations{0, 0}},
+		{name: "added node", stored: layout.Generations{3}, configured: layout.Generations{3, 5}, expected: layout.Generations{3, 5}, isMarkKept: true},
+		{name: "bound spare", stored: layout.Generations{0, 1<<48 | 2<<32}, configured: layout.Generations{0, 0}, expected: layout.Generations{0, 1<<48 | 2<<32}, isMarkKept: true},
+		{name: "replaced", stored: layout.Generations{4, 0}, configured: layout.Generations{3, 0}, expectedError: "generation 3 of node order-1 was replaced by generation 4"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			n := &node{
-				Options: Options{Name: "order-1", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
-				self:    config.Node{Generation: test.configured[0]}, generations: test.configured,
+				Options:     Options{Name: "order-1", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
+				generations: test.configured,
 			}
 			path, markDirectory := filepath.Join(n.DataDirectory, generationsFileName), t.TempDir()
 			var err error
@@ -57,16 +59,26 @@ func TestMergeStoredGenerations(t *testing.T) {
 				}
 				return
 			}
-			saved, readErr := readGenerations(path, len(test.expected))
+			saved, readErr := readGenerations(path)
 			if err := errors.Join(err, readErr); err != nil {
 				t.Fatal(err)
 			}
-			if !slices.Equal(n.generations, test.expected) || !slices.Equal(saved, test.expected) {
+			if !slices.Equal(n.generations, test.expected) || !saved.Covers(test.expected) || !test.expected.Covers(saved) {
 				t.Errorf("merged %v and saved %v; expected %v", n.generations, saved, test.expected)
 			}
 			if _, err := os.Stat(markPath); (err == nil) != test.isMarkKept {
 				t.Errorf("stat of the mark returned %v; expected it to exist: %t", err, test.isMarkKept)
 			}
 		})
+	}
+}
+
+func TestGenerationsOfEarlierReleasesAreRead(t *testing.T) {
+	path := filepath.Join(t.TempDir(), generationsFileName)
+	if err := os.WriteFile(path, appendChecksum([]byte{2, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0, 0}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if generations, err := readGenerations(path); err != nil || !slices.Equal(generations, layout.Generations{2, 0, 257}) {
+		t.Errorf("read %v with the error %v; expected [2 0 257]", generations, err)
 	}
 }

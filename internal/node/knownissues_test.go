@@ -6,13 +6,14 @@ import (
 	"os"
 	"testing"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 )
 
 // A removed directory refuses a new file, as a full disk does.
 func TestUnsavedGenerationPreventsStartAsExpected(t *testing.T) {
-	n := &node{Options: Options{DataDirectory: t.TempDir()}, generations: []uint32{0, 1}}
+	n := &node{Options: Options{DataDirectory: t.TempDir()}, generations: layout.Generations{0, 1}}
 	var err error
 	if n.directory, err = store.OpenDirectory(store.Options{Directory: n.DataDirectory}); err != nil {
 		t.Fatal(err)

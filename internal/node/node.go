@@ -57,7 +57,7 @@ type node struct {
 	coreCount   int
 	utilization utilizationMeter
 	// generations holds the highest generation of each node that was known at the start.
-	generations []uint32
+	generations layout.Generations
 
 	engine     *core.Engine
 	router     *router
@@ -140,7 +140,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	server, err := api.Listen(api.Options{
 		Loops:  n.router.clientLoops,
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
-		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.router.transport.ListGenerations,
+		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.listValidCertificates,
 	})
 	if err != nil {
 		return err

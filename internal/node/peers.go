@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -38,10 +39,11 @@ func (n *node) listPeerProblems() (problems []control.Problem) {
 	return problems
 }
 
-func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
-	peers := make([]transport.Peer, len(n.config.Nodes))
-	for i, peer := range n.config.Nodes {
-		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, Generation: n.generations[i], AddressGeneration: peer.Generation}
+// listPeers takes the machines of clusterConfig and the generations that were known at the start.
+func (n *node) listPeers(clusterConfig *config.Config) []transport.Peer {
+	peers := make([]transport.Peer, len(clusterConfig.Nodes))
+	for i, peer := range clusterConfig.Nodes {
+		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, AddressGeneration: peer.Generation, Generation: n.generations.Get(peer.ID)}
 	}
 	for _, group := range n.layout.Groups {
 		for _, member := range group.Members {
@@ -52,14 +54,23 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 			}
 		}
 	}
+	return peers
+}
+
+// listValidCertificates implements api.Options.ListGenerations.
+func (n *node) listValidCertificates() []uint32 {
+	return n.router.transport.ListGenerations().ListValidCertificates()
+}
+
+func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
 	n.router.transport, err = transport.Listen(transport.Options{
-		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, Peers: peers, Certificate: certificate, Authority: authority,
+		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, Peers: n.listPeers(n.config), Certificate: certificate, Authority: authority,
 		Loop: n.router.scheduler.GetPrimaryLoop(), ZoneRoundTrip: n.ZoneRoundTrip, Logger: n.Logger,
 		Deliver: n.router.deliver, SaveGenerations: n.saveRaisedGenerations, OnReplaced: onReplaced,
 		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
 		HandleStream: func(from layout.NodeID, stream io.ReadWriteCloser) {
 			if err := errors.Join(n.serveStream(from, stream), stream.Close()); err != nil {
-				n.Logger.Warn("a snapshot or repair stream failed", "from", peers[from].Name, "error", err)
+				n.Logger.Warn("a snapshot or repair stream failed", "from", n.formatNodes([]layout.NodeID{from}), "error", err)
 			}
 		},
 	})
@@ -67,7 +78,7 @@ func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertP
 }
 
 // saveRaisedGenerations reports a failure as a problem, because the transport then closes its links to informed peers.
-func (n *node) saveRaisedGenerations(generations []uint32) error {
+func (n *node) saveRaisedGenerations(generations layout.Generations) error {
 	err := n.saveGenerations(generations)
 	if err == nil {
 		n.problems.Clear(unsavedGenerationProblem, "")

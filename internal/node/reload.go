@@ -101,10 +101,6 @@ func (n *node) reloadPeers() error {
 	if err := n.router.transport.RaiseGenerations(listGenerations(clusterConfig)); err != nil {
 		return err
 	}
-	addresses := make([]string, len(clusterConfig.Nodes))
-	for i, peer := range clusterConfig.Nodes {
-		addresses[i] = peer.PeerAddress
-	}
-	n.router.transport.UpdateAddresses(addresses, listGenerations(clusterConfig))
+	n.router.transport.UpdatePeers(n.listPeers(clusterConfig))
 	return nil
 }

@@ -40,7 +40,7 @@ func TestUnreadableChecksummedFilesCountAsCorrupt(t *testing.T) {
 	}
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	makeUnreadable(t, path)
-	if _, err := readGenerations(path, 1); !errors.Is(err, errCorruptFile) {
+	if _, err := readGenerations(path); !errors.Is(err, errCorruptFile) {
 		t.Errorf("readGenerations returned %v, expected %v", err, errCorruptFile)
 	}
 }

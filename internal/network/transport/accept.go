@@ -23,7 +23,7 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		s := t.registerSocket(conn.(*net.TCPConn))
-		t.unauthenticated.addSocket(s, spareHandshakeCount+len(t.options.Peers))
+		t.unauthenticated.addSocket(s, spareHandshakeCount+len(t.getDirectory()))
 		t.goroutines.Go(func() { t.serveSocket(s) })
 	}
 }

@@ -7,14 +7,16 @@ import (
 	"syscall"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
 // connection is an authenticated message connection in the Loop. It implements eventloop.Handler.
 type connection struct {
-	peer   *peer
-	conn   *eventloop.Conn
-	remote machine
+	peer         *peer
+	conn         *eventloop.Conn
+	remote       machine
+	versionOffer version.Offer
 	// peerIncarnation, sequence and isDialedByLowerID rank the connections of one pair of nodes.
 	peerIncarnation, sequence uint64
 	isDialedByLowerID         bool
@@ -45,6 +47,11 @@ func (t *Transport) adoptSession(s *session, sequence uint64, isDialed bool) err
 		_ = s.socket.Close()
 		return net.ErrClosed
 	}
+	// ActivateVersion may have run since the handshake.
+	if err := t.getVersionOffer().CheckPeer(s.received.Versions); err != nil {
+		_ = s.socket.Close()
+		return err
+	}
 	now := t.readClock()
 	c := &connection{
 		peer:              t.peers[s.remote.Node],
@@ -52,7 +59,7 @@ func (t *Transport) adoptSession(s *session, sequence uint64, isDialed bool) err
 		peerIncarnation:   s.received.Incarnation,
 		sequence:          sequence,
 		isDialedByLowerID: isDialed == (t.self.Node < s.remote.Node),
-		parser:            frameParser{nodeCount: len(t.peers)},
+		versionOffer:      s.received.Versions,
 		lastReadTime:      now,
 		isConfirmed:       isDialed,
 		announced:         s.announced,

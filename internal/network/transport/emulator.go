@@ -41,15 +41,15 @@ func (f *Faults) getTransferTime(size int) time.Duration {
 // network would not. The first zone, where the leaders prefer to be and one wake-up serves many peers, therefore delays by
 // the whole round trip, and nothing is delayed on its way there. This equals half a round trip on every hop with that zone's
 // clocks shifted: each chain of messages that returns to its zone, as a request's does, takes the same time.
-func computeZoneDelay(options *Options, to layout.NodeID) time.Duration {
-	firstZone, source, destination := options.Peers[0].Zone, options.Peers[options.Self].Zone, options.Peers[to].Zone
+func (d directory) computeZoneDelay(from, to layout.NodeID, zoneRoundTrip time.Duration) time.Duration {
+	firstZone, source, destination := d[0].Zone, d[from].Zone, d[to].Zone
 	switch {
 	case destination == source || destination == firstZone:
 		return 0
 	case source == firstZone:
-		return options.ZoneRoundTrip
+		return zoneRoundTrip
 	default:
-		return options.ZoneRoundTrip / 2
+		return zoneRoundTrip / 2
 	}
 }
 

@@ -14,7 +14,7 @@ func TestEveryCycleTakesHalfARoundTripPerZoneCrossing(t *testing.T) {
 		var actual, expected time.Duration
 		for hop := range 4 {
 			from, to := layout.NodeID(cycle>>(2*hop)%4), layout.NodeID(cycle>>(2*((hop+1)%4))%4)
-			actual += computeZoneDelay(&Options{Peers: peers, Self: from, ZoneRoundTrip: roundTrip}, to)
+			actual += directory(peers).computeZoneDelay(from, to, roundTrip)
 			if peers[from].Zone != peers[to].Zone {
 				expected += roundTrip / 2
 			}

@@ -12,8 +12,8 @@ import (
 const MaxPayloadSize = 32 << 20
 
 // A frame header is little-endian: payload size (4 bytes), kind (1), then origin, From.Node, From.Port, To.Node
-// and To.Port (2 each), then the origin's generation and the timestamp (4 each), and otherRelay (2).
-const frameHeaderSize = 25
+// and To.Port (2 each), then the origin's generation (8), the timestamp (4) and otherRelay (2).
+const frameHeaderSize = 29
 
 type frameKind uint8
 
@@ -61,7 +61,7 @@ func appendFrameHeader(buffer []byte, f *frame) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.From.Port))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Node))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.To.Port))
-	buffer = binary.LittleEndian.AppendUint32(buffer, f.origin.Generation)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.origin.Generation))
 	buffer = binary.LittleEndian.AppendUint32(buffer, f.timestamp)
 	return binary.LittleEndian.AppendUint16(buffer, uint16(f.otherRelay))
 }
@@ -69,7 +69,6 @@ func appendFrameHeader(buffer []byte, f *frame) []byte {
 // frameParser decodes a byte stream that is split at arbitrary offsets. Each payload gets its own allocation,
 // so a retained payload pins no other memory.
 type frameParser struct {
-	nodeCount    int
 	header       [frameHeaderSize]byte
 	headerLength int
 	current      frame
@@ -113,9 +112,9 @@ func (p *frameParser) decodeHeader() error {
 	f.From.Port = message.Port(binary.LittleEndian.Uint16(p.header[9:]))
 	f.To.Node = layout.NodeID(binary.LittleEndian.Uint16(p.header[11:]))
 	f.To.Port = message.Port(binary.LittleEndian.Uint16(p.header[13:]))
-	f.origin.Generation = binary.LittleEndian.Uint32(p.header[15:])
-	f.timestamp = binary.LittleEndian.Uint32(p.header[19:])
-	f.otherRelay = optionalNode(binary.LittleEndian.Uint16(p.header[23:]))
+	f.origin.Generation = layout.Generation(binary.LittleEndian.Uint64(p.header[15:]))
+	f.timestamp = binary.LittleEndian.Uint32(p.header[23:])
+	f.otherRelay = optionalNode(binary.LittleEndian.Uint16(p.header[27:]))
 	maxSize := uint32(MaxPayloadSize)
 	if f.kind == tunnelFrame {
 		maxSize += frameHeaderSize
@@ -125,12 +124,6 @@ func (p *frameParser) decodeHeader() error {
 	}
 	if f.kind >= frameKindCount {
 		return fmt.Errorf("frame kind %d is unknown", f.kind)
-	}
-	if node := max(f.origin.Node, f.From.Node, f.To.Node); int(node) >= p.nodeCount {
-		return fmt.Errorf("frame names node %d, but the cluster has %d nodes", node, p.nodeCount)
-	}
-	if relay, exists := f.otherRelay.getNode(); exists && int(relay) >= p.nodeCount {
-		return fmt.Errorf("frame names relay %d, but the cluster has %d nodes", relay, p.nodeCount)
 	}
 	p.payloadSize = int(size)
 	return nil

@@ -21,11 +21,8 @@ func TestParserRejectsInvalidHeaders(t *testing.T) {
 	for expected, data := range map[string][]byte{
 		"size 33554433": append([]byte{1, 0, 0, 2}, make([]byte, frameHeaderSize-4)...),
 		"kind 99":       encodeFrames(frame{kind: 99}),
-		"node 4":        encodeFrames(frame{origin: machine{Node: 4}}),
-		"node 5":        encodeFrames(frame{Message: message.Message{From: message.Address{Node: 5}}}),
-		"node 6":        encodeFrames(frame{Message: message.Message{To: message.Address{Node: 6}}}),
 	} {
-		parser := frameParser{nodeCount: 4}
+		var parser frameParser
 		if _, err := parser.parseFrames(nil, data); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)
 		}
@@ -43,7 +40,7 @@ func FuzzParseFrames(f *testing.F) {
 	f.Add(valid[:2*frameHeaderSize+3], uint8(4))
 	f.Add(slices.Concat(valid, bytes.Repeat([]byte{0xff}, frameHeaderSize)), uint8(200))
 	f.Fuzz(func(t *testing.T, data []byte, chunkSize uint8) {
-		whole, split := frameParser{nodeCount: 1000}, frameParser{nodeCount: 1000}
+		var whole, split frameParser
 		expected, expectedErr := whole.parseFrames(nil, data)
 		if !bytes.HasPrefix(data, encodeFrames(expected...)) {
 			t.Fatal("the parsed frames do not encode to a prefix of the input")

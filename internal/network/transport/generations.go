@@ -4,68 +4,73 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // Replacing a node's machine raises the node's generation. Three rules keep the old machine out of every quorum that
 // could conflict with one of the new machine's, whichever nodes have been told (journal/decisions/topology/node-replacement.md):
 //
 //   - A node neither sends to nor accepts from a generation below the highest that it knows. A peer's generation is that
-//     of its certificate.
+//     of its certificate and, for a spare that has replaced a member, of its binding.
 //   - It announces its table on each connection ahead of all data that was produced after a change. Relays do the same.
 //   - It saves an announced table before it processes the data that follows.
 
-// generationEntrySize is that of a node ID (2 bytes) and its generation (4), both little-endian.
-const generationEntrySize = 6
+// generationEntrySize is that of a node ID (2 bytes) and its generation (8), both little-endian.
+const generationEntrySize = 10
 
 // generationTable holds the highest known generation of each node. It is immutable, so its address identifies it.
 type generationTable struct {
-	byNode []uint32
+	byNode layout.Generations
 	// encoded omits the nodes of generation 0.
 	encoded []byte
 }
 
-func newGenerationTable(byNode []uint32) *generationTable {
+func newGenerationTable(byNode layout.Generations) *generationTable {
 	table := &generationTable{byNode: byNode}
 	for id, generation := range byNode {
 		if generation > 0 {
 			table.encoded = binary.LittleEndian.AppendUint16(table.encoded, uint16(id))
-			table.encoded = binary.LittleEndian.AppendUint32(table.encoded, generation)
+			table.encoded = binary.LittleEndian.AppendUint64(table.encoded, uint64(generation))
 		}
 	}
 	return table
 }
 
-func decodeGenerations(encoded []byte, nodeCount int) ([]uint32, error) {
+// decodeGenerations keeps the nodes that this one does not know yet, so that it fences their earlier machines once it does.
+func decodeGenerations(encoded []byte) (byNode layout.Generations, err error) {
 	if len(encoded)%generationEntrySize != 0 {
 		return nil, fmt.Errorf("generation table size %d is not a multiple of %d", len(encoded), generationEntrySize)
 	}
-	byNode := make([]uint32, nodeCount)
 	for entry := range slices.Chunk(encoded, generationEntrySize) {
 		id := int(binary.LittleEndian.Uint16(entry))
-		if id >= nodeCount {
-			return nil, fmt.Errorf("generation table names node %d, but the cluster has %d nodes", id, nodeCount)
+		if id < len(byNode) {
+			return nil, fmt.Errorf("generation table names node %d after node %d", id, len(byNode)-1)
 		}
-		byNode[id] = binary.LittleEndian.Uint32(entry[2:])
+		byNode = append(byNode, make(layout.Generations, id-len(byNode))...)
+		byNode = append(byNode, layout.Generation(binary.LittleEndian.Uint64(entry[2:])))
 	}
 	return byNode, nil
 }
 
 // ListGenerations returns the highest known generation of each node. Any goroutine may call it.
-func (t *Transport) ListGenerations() []uint32 { return slices.Clone(t.generations.Load().byNode) }
+func (t *Transport) ListGenerations() layout.Generations {
+	return slices.Clone(t.generations.Load().byNode)
+}
 
-// RaiseGenerations adopts each of generations, indexed by NodeID, that exceeds the known one. It adopts none if
-// SaveGenerations fails.
-func (t *Transport) RaiseGenerations(generations []uint32) error {
+// RaiseGenerations adopts each of generations that exceeds the known one. It adopts none if SaveGenerations fails.
+func (t *Transport) RaiseGenerations(generations layout.Generations) error {
+	// Known generations must not wait for a stalled save of others.
+	if t.generations.Load().byNode.Covers(generations) {
+		return nil
+	}
 	t.generationMutex.Lock()
 	defer t.generationMutex.Unlock()
 	known := t.generations.Load().byNode
-	raised := slices.Clone(known)
-	for id, generation := range generations[:min(len(generations), len(raised))] {
-		raised[id] = max(raised[id], generation)
-	}
-	if slices.Equal(raised, known) {
+	if known.Covers(generations) {
 		return nil
 	}
+	raised := known.Merge(generations)
 	if save := t.options.SaveGenerations; save != nil {
 		if err := save(raised); err != nil {
 			return fmt.Errorf("save the node generations: %w", err)
@@ -73,8 +78,9 @@ func (t *Transport) RaiseGenerations(generations []uint32) error {
 	}
 	table := newGenerationTable(raised)
 	t.generations.Store(table)
-	for id, p := range t.options.Peers {
-		if raised[id] != known[id] {
+	t.options.Loop.Post(t.refreshAddresses)
+	for id, p := range t.getDirectory() {
+		if node := layout.NodeID(id); raised.Get(node) != known.Get(node) {
 			t.options.Logger.Info("a node was replaced; its earlier machines are refused", "peer", p.Name, "generation", raised[id])
 		}
 	}
@@ -86,13 +92,9 @@ func (t *Transport) RaiseGenerations(generations []uint32) error {
 
 // adoptGenerations processes a peer's announcement.
 func (t *Transport) adoptGenerations(encoded []byte) error {
-	announced, err := decodeGenerations(encoded, len(t.peers))
+	announced, err := decodeGenerations(encoded)
 	if err != nil {
 		return err
-	}
-	// Known generations must not wait for a stalled save of others.
-	if slices.EqualFunc(announced, t.generations.Load().byNode, func(a, known uint32) bool { return a <= known }) {
-		return nil
 	}
 	return t.RaiseGenerations(announced)
 }
@@ -100,8 +102,8 @@ func (t *Transport) adoptGenerations(encoded []byte) error {
 // checkGeneration returns an error if table shows that one of machines has been replaced.
 func (t *Transport) checkGeneration(table *generationTable, machines ...machine) error {
 	for _, m := range machines {
-		if current := table.byNode[m.Node]; m.Generation < current {
-			return fmt.Errorf("generation %d of node %s was replaced by generation %d", m.Generation, t.options.Peers[m.Node].Name, current)
+		if current := table.byNode.Get(m.Node); m.Generation < current {
+			return fmt.Errorf("generation %v of node %s was replaced by generation %v", m.Generation, t.getDirectory()[m.Node].Name, current)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509/pkix"
 	"errors"
@@ -49,7 +50,7 @@ func TestOpenConnectionCarriesNothingAfterReplacement(t *testing.T) {
 			old.options.OnReplaced = func(error) { isReplaced.Store(true) }
 			startNodes(t, nodes...)
 			sendUntilDelivered(t, old, other)
-			requireNoError(t, other.RaiseGenerations([]uint32{1, 0}))
+			requireNoError(t, other.RaiseGenerations(layout.Generations{1, 0}))
 			if direction == "from the old process" {
 				requireNoDelivery(t, old, other)
 			} else {
@@ -76,13 +77,13 @@ func TestReplacedProcessDoesNotDisplaceItsReplacement(t *testing.T) {
 }
 
 func TestReplacedKeyCannotClaimLaterGeneration(t *testing.T) {
-	for _, claimedGeneration := range []uint32{1, 2} {
+	for _, claimedGeneration := range []layout.Generation{1, 2} {
 		nodes, _ := createNodes(t, "aa")
 		old, other, replacement := nodes[0], nodes[1], createReplacement(t, nodes[0])
 		old.options.Peers = slices.Clone(old.options.Peers)
 		old.options.Peers[0].Generation = claimedGeneration
 		startNodes(t, old, other, replacement)
-		requireNoError(t, other.RaiseGenerations([]uint32{1, 0}))
+		requireNoError(t, other.RaiseGenerations(layout.Generations{1, 0}))
 		requireNoDelivery(t, old, other)
 		if _, err := old.OpenStream(t.Context(), 1); err == nil {
 			t.Fatalf("the certificate of generation 0 opened a stream as generation %d", claimedGeneration)
@@ -97,11 +98,11 @@ func TestGenerationsAreSavedBeforeLaterMessagesAreDelivered(t *testing.T) {
 			nodes, _ := createNodes(t, "abca")
 			sender, receiver := nodes[0], nodes[1]
 			var canSave, isSaved atomic.Bool
-			receiver.options.SaveGenerations = func(generations []uint32) error {
+			receiver.options.SaveGenerations = func(generations layout.Generations) error {
 				if !canSave.Load() {
 					return syscall.ENOSPC
 				}
-				isSaved.Store(slices.Equal(generations, []uint32{0, 0, 0, 7}))
+				isSaved.Store(slices.Equal(generations, layout.Generations{0, 0, 0, 7}))
 				return nil
 			}
 			startNodes(t, nodes[:3]...)
@@ -113,7 +114,7 @@ func TestGenerationsAreSavedBeforeLaterMessagesAreDelivered(t *testing.T) {
 				receiver.cutLinks([]layout.NodeID{0}, []layout.NodeID{0})
 				sendUntilDelivered(t, sender, receiver)
 			}
-			requireNoError(t, sender.RaiseGenerations([]uint32{0, 0, 0, 7}))
+			requireNoError(t, sender.RaiseGenerations(layout.Generations{0, 0, 0, 7}))
 			requireNoDelivery(t, sender, receiver)
 			canSave.Store(true)
 			sendUntilDelivered(t, sender, receiver)
@@ -134,7 +135,7 @@ func TestUninformedRelayCarriesNothingFromReplacedProcess(t *testing.T) {
 	sendUntilDelivered(t, old, relay)
 	// The receiver discards its output, so no announcement reaches the relay.
 	receiver.cutLinks([]layout.NodeID{0, 2}, nil)
-	requireNoError(t, receiver.RaiseGenerations([]uint32{1, 0, 0}))
+	requireNoError(t, receiver.RaiseGenerations(layout.Generations{1, 0, 0}))
 	receivedCount := len(receiver.getReceived())
 	old.options.Loop.Call(func() {
 		old.peers[2].sendFrame(frame{Message: old.newMessage(receiver, []byte("replaced"))}, old.readClock())
@@ -158,7 +159,7 @@ func TestRelayInformedBetweenHandshakesOpensNoStreamOfReplacedProcess(t *testing
 	old, relay := nodes[0], nodes[2]
 	_, err := relay.dialRelayedStream(old.self, 1)
 	requireNoError(t, err)
-	requireNoError(t, relay.RaiseGenerations([]uint32{1, 0, 0}))
+	requireNoError(t, relay.RaiseGenerations(layout.Generations{1, 0, 0}))
 	if _, err := relay.dialRelayedStream(old.self, 1); err == nil {
 		t.Fatal("the receiver accepted a stream from generation 0, expected a rejection")
 	}
@@ -168,7 +169,7 @@ func TestOpenStreamFailsAfterReplacement(t *testing.T) {
 	nodes := startCluster(t, "aaa")
 	opened, err := nodes[0].OpenStream(t.Context(), 1)
 	requireNoError(t, err)
-	requireNoError(t, nodes[0].RaiseGenerations([]uint32{0, 0, 1}))
+	requireNoError(t, nodes[0].RaiseGenerations(layout.Generations{0, 0, 1}))
 	_, writeErr := opened.Write([]byte{1})
 	_, readErr := opened.Read(make([]byte, 1))
 	if !errors.Is(writeErr, errGenerationsChanged) || !errors.Is(readErr, errGenerationsChanged) {
@@ -177,8 +178,8 @@ func TestOpenStreamFailsAfterReplacement(t *testing.T) {
 }
 
 func TestDecodeGenerationsRejectsMalformedTables(t *testing.T) {
-	for _, encoded := range [][]byte{{0, 0, 1}, newGenerationTable([]uint32{0, 0, 1}).encoded} {
-		if generations, err := decodeGenerations(encoded, 2); err == nil {
+	for _, encoded := range [][]byte{{0, 0, 1}, bytes.Repeat(newGenerationTable(layout.Generations{0, 0, 1}).encoded, 2)} {
+		if generations, err := decodeGenerations(encoded); err == nil {
 			t.Errorf("%v decodes to %v, expected an error", encoded, generations)
 		}
 	}
@@ -202,13 +203,13 @@ func TestStalledSaveHoldsOnlyItsConnection(t *testing.T) {
 	}
 	stalled, endStall := context.WithCancel(t.Context())
 	defer endStall()
-	receiver.options.SaveGenerations = func([]uint32) error {
+	receiver.options.SaveGenerations = func(layout.Generations) error {
 		<-stalled.Done()
 		return nil
 	}
 	startNodes(t, nodes[:3]...)
 	sendUntilDelivered(t, informed, receiver)
-	requireNoError(t, informed.RaiseGenerations([]uint32{0, 0, 0, 7}))
+	requireNoError(t, informed.RaiseGenerations(layout.Generations{0, 0, 0, 7}))
 	requireNoDelivery(t, informed, receiver)
 	sendUntilDelivered(t, other, receiver)
 	endStall()

@@ -14,10 +14,11 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 const (
-	// protocolVersion covers the hello, the frames and every message's payload. Nodes must have the same one.
+	// protocolVersion covers the hello's header, and is final. Every later change is gated by the cluster version.
 	protocolVersion uint16 = 7
 	// handshakeTimeout allows for a one-core machine that all other nodes dial at once.
 	handshakeTimeout = 15 * time.Second
@@ -26,12 +27,15 @@ const (
 )
 
 // hello follows the TLS handshake, first from the dialer and then from the acceptor. Its encoding is the protocol
-// version (2 bytes) and the size (4), both little-endian, and then JSON. Only the certificate states
-// the sender's generation.
+// version (2 bytes) and the size (4), both little-endian, and then JSON. A receiver ignores unknown fields.
+// Only the certificate states the sender's machine and its generation.
 type hello struct {
 	Fingerprint layout.Fingerprint
+	Versions    version.Offer
 	Sender      layout.NodeID
-	IsStream    bool
+	// BindingNumber is that of the generation in which the machine runs Sender.
+	BindingNumber uint16
+	IsStream      bool
 	// Destination differs from the receiver only on the first hop of a relayed stream.
 	Destination layout.NodeID
 	// RelayedFrom is set only on the second hop.
@@ -47,14 +51,14 @@ type hello struct {
 // machine is one generation of a node.
 type machine struct {
 	Node       layout.NodeID
-	Generation uint32
+	Generation layout.Generation
 }
 
 // session is a socket that has completed both handshakes.
 type session struct {
 	socket *socket
 	tls    *tls.Conn
-	// remote is the subject of the other side's certificate.
+	// remote is the other side's process.
 	remote machine
 	// received is the other side's hello.
 	received hello
@@ -74,10 +78,14 @@ func (s *session) getOrigin() machine {
 func (t *Transport) performClientHandshake(ctx context.Context, s *socket, to layout.NodeID, local hello) (*session, error) {
 	stop := context.AfterFunc(ctx, func() { _ = s.Close() })
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
-	established := &session{socket: s, tls: tls.Client(s, t.newTLSConfig(t.options.Peers[to].Name))}
+	expected, _ := t.findCurrentMachine(to)
+	established := &session{socket: s, tls: tls.Client(s, t.newTLSConfig(expected.Name))}
 	err := t.writeHello(established, local)
 	if err == nil {
 		err = t.acceptHello(established)
+	}
+	if err == nil && established.remote.Node != to { // A spare has not yet restarted as a member, or it has.
+		err = fmt.Errorf("the peer runs node %d, expected %d", established.remote.Node, to)
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -115,7 +123,7 @@ func (t *Transport) performServerHandshake(s *socket) (*session, error) {
 func (t *Transport) writeHello(s *session, local hello) error {
 	s.announced = t.generations.Load()
 	local.Fingerprint, local.Incarnation, local.Generations = t.options.Fingerprint, t.incarnation, s.announced.encoded
-	local.Sender = t.self.Node
+	local.Sender, local.BindingNumber, local.Versions = t.self.Node, t.self.Generation.GetBindingNumber(), t.getVersionOffer()
 	body, err := json.Marshal(local)
 	if err != nil {
 		return err
@@ -126,8 +134,8 @@ func (t *Transport) writeHello(s *session, local hello) error {
 	return err
 }
 
-// readHello returns an incompatibilityError if the sender has another protocol version or fingerprint.
-func readHello(reader io.Reader, fingerprint layout.Fingerprint) (received hello, err error) {
+// readHello returns an incompatibilityError if the sender has other versions or another fingerprint.
+func (t *Transport) readHello(reader io.Reader) (received hello, err error) {
 	var header struct {
 		Version uint16
 		Size    uint32
@@ -148,19 +156,26 @@ func readHello(reader io.Reader, fingerprint layout.Fingerprint) (received hello
 	if err := json.Unmarshal(body, &received); err != nil {
 		return received, err
 	}
-	if differences := fingerprint.ListDifferences(received.Fingerprint); len(differences) > 0 {
+	if differences := t.options.Fingerprint.ListDifferences(received.Fingerprint); len(differences) > 0 {
 		return received, incompatibilityError("cluster.toml differs from this node's in " + strings.Join(differences, ", "))
+	}
+	if err := t.getVersionOffer().CheckPeer(received.Versions); err != nil {
+		return received, incompatibilityError(err.Error())
 	}
 	return received, nil
 }
 
 // acceptHello identifies the other side, reads and validates its hello, and adopts its generations.
-func (t *Transport) acceptHello(s *session) (err error) {
-	s.remote, err = t.identifyMachine(s.tls)
+func (t *Transport) acceptHello(s *session) error {
+	subject, err := t.identifyCertificate(s.tls)
 	if err != nil {
 		return err
 	}
-	s.received, err = readHello(s.tls, t.options.Fingerprint)
+	s.remote = subject
+	s.received, err = t.readHello(s.tls)
+	if s.received.BindingNumber > 0 && t.mayBindMachine(subject.Node, s.received.Sender) {
+		s.remote = machine{s.received.Sender, layout.NewGeneration(s.received.BindingNumber, layout.MachineID(subject.Node), uint32(subject.Generation))}
+	}
 	t.refusals.recordResult(s.remote.Node, err)
 	if err != nil {
 		return err
@@ -169,7 +184,7 @@ func (t *Transport) acceptHello(s *session) (err error) {
 		return fmt.Errorf("node %d has the certificate of node %d", s.received.Sender, s.remote.Node)
 	}
 	// The key of a replaced machine must not even announce generations, with which it could replace any node.
-	if err := t.checkGeneration(t.generations.Load(), s.remote); err != nil {
+	if err := t.checkGeneration(t.generations.Load(), subject, s.remote); err != nil {
 		return err
 	}
 	// A rejection has a table too. That is how a replaced process learns of its replacement.
@@ -185,22 +200,29 @@ func (t *Transport) acceptHello(s *session) (err error) {
 	return t.checkGeneration(t.generations.Load(), t.self, s.remote, s.getOrigin())
 }
 
-func (t *Transport) identifyMachine(conn *tls.Conn) (machine, error) {
+// identifyCertificate returns the process that the other side is unless its machine has been bound to another node.
+func (t *Transport) identifyCertificate(conn *tls.Conn) (machine, error) {
 	certificate := conn.ConnectionState().PeerCertificates[0]
 	name := certificate.Subject.CommonName
-	id := slices.IndexFunc(t.options.Peers, func(p Peer) bool { return p.Name == name })
-	if id < 0 || id == int(t.self.Node) {
+	id := slices.IndexFunc(t.getDirectory(), func(p Peer) bool { return p.Name == name })
+	if id < 0 || id == int(t.self.Generation.GetMachine(t.self.Node)) {
 		return machine{}, fmt.Errorf("peer certificate has CommonName %q, expected the name of another node", name)
 	}
 	generation, err := parseGeneration(certificate)
-	return machine{layout.NodeID(id), generation}, err
+	return machine{layout.NodeID(id), layout.Generation(generation)}, err
+}
+
+// mayBindMachine reports whether spare is in no replica set, and member is in one.
+func (t *Transport) mayBindMachine(spare, member layout.NodeID) bool {
+	d := t.getDirectory()
+	return len(d[spare].Neighbors) == 0 && int(member) < len(d) && len(d[member].Neighbors) > 0
 }
 
 // validateRoute allows one relay for a stream, and none for a message connection.
 func (t *Transport) validateRoute(s *session) error {
 	origin, destination := s.getOrigin().Node, s.received.Destination
-	if highestID := max(origin, destination); int(highestID) >= len(t.options.Peers) {
-		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, len(t.options.Peers))
+	if highestID, nodeCount := max(origin, destination), len(t.getDirectory()); int(highestID) >= nodeCount {
+		return fmt.Errorf("peer names node %d, but the cluster has %d nodes", highestID, nodeCount)
 	}
 	isFromRelay, isToRelay := s.received.RelayedFrom != nil, destination != t.self.Node
 	if origin == t.self.Node || isFromRelay && isToRelay || (isFromRelay || isToRelay) && !s.received.IsStream {

@@ -30,7 +30,7 @@ type peer struct {
 	zoneDelay  time.Duration
 
 	address           string
-	addressGeneration uint32
+	addressGeneration layout.Generation
 	// connection carries new frames. Retired connections are still read until they are drained.
 	connection *connection
 	// queue has the frames that wait for a connection, or for room in it.
@@ -44,16 +44,8 @@ type peer struct {
 }
 
 func newPeer(t *Transport, id layout.NodeID) *peer {
-	description := t.options.Peers[id]
-	return &peer{
-		transport:         t,
-		id:                id,
-		name:              description.Name,
-		zone:              description.Zone,
-		zoneDelay:         computeZoneDelay(&t.options, id),
-		address:           description.Address,
-		addressGeneration: description.AddressGeneration,
-	}
+	d := t.getDirectory()
+	return &peer{transport: t, id: id, name: d[id].Name, zone: d[id].Zone, zoneDelay: d.computeZoneDelay(t.self.Node, id, t.options.ZoneRoundTrip)}
 }
 
 // sendFrame sends f on the direct link.
@@ -143,7 +135,7 @@ func (p *peer) markDown(cause error) {
 	}
 }
 
-func (p *peer) setAddress(address string, generation uint32) {
+func (p *peer) setAddress(address string, generation layout.Generation) {
 	p.addressGeneration = generation
 	if address == p.address {
 		return

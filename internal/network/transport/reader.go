@@ -69,7 +69,7 @@ func (c *connection) handleFrame(f *frame, now time.Duration) {
 func (p *peer) handleAddressedFrame(f *frame, now time.Duration) {
 	t := p.transport
 	switch {
-	case f.origin.Node == t.self.Node || t.checkGeneration(t.generations.Load(), f.origin) != nil:
+	case !t.hasNodesOf(f) || f.origin.Node == t.self.Node || t.checkGeneration(t.generations.Load(), f.origin) != nil:
 		t.counters.countDrop(f)
 	case f.To.Node != t.self.Node:
 		p.forwardFrame(f, now)

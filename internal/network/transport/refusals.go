@@ -38,7 +38,7 @@ func (r *refusalTable) recordResult(node layout.NodeID, err error) {
 	}
 }
 
-// ListRefusedPeers returns the reason for each peer that was recently refused for its protocol version or its settings.
+// ListRefusedPeers returns the reason for each peer that was recently refused for its versions or its settings.
 // It is safe for concurrent use.
 func (t *Transport) ListRefusedPeers() map[layout.NodeID]string {
 	t.refusals.mutex.Lock()

@@ -40,7 +40,7 @@ func (p *peer) newProbeFrame(kind frameKind) frame {
 func (p *peer) isConnecting(now time.Duration) bool {
 	t := p.transport
 	// The address of a replaced machine says nothing about its replacement.
-	if now-p.awaitStartTime > outageTimeout || p.addressGeneration < t.generations.Load().byNode[p.id] || t.isCut(p.id) {
+	if now-p.awaitStartTime > outageTimeout || p.addressGeneration < t.generations.Load().byNode.Get(p.id) || t.isCut(p.id) {
 		return false
 	}
 	return p.relay == nil && p.connection == nil && p.handshakeCount > 0
@@ -81,7 +81,7 @@ func (p *peer) selectProbedRoutes() []route {
 // appendTwoRelayRoute tries each link between the replica sets of the two ends in turn, since both ends may reach only their own set.
 func (p *peer) appendTwoRelayRoute(routes []route, round int) []route {
 	t := p.transport
-	local, remote := t.options.Peers[t.self.Node].Neighbors, t.options.Peers[p.id].Neighbors
+	local, remote := t.getDirectory()[t.self.Node].Neighbors, t.getDirectory()[p.id].Neighbors
 	if len(local) == 0 || len(remote) == 0 || slices.Contains(local, p.id) {
 		return routes
 	}
@@ -94,7 +94,7 @@ func (p *peer) listRelayCandidates() []*peer {
 	t := p.transport
 	self := t.peers[t.self.Node]
 	var candidates []*peer
-	for _, id := range slices.Concat(t.options.Peers[p.id].Neighbors, t.options.Peers[self.id].Neighbors) {
+	for _, id := range slices.Concat(t.getDirectory()[p.id].Neighbors, t.getDirectory()[self.id].Neighbors) {
 		if candidate := t.peers[id]; candidate != p && candidate != self && !slices.Contains(candidates, candidate) {
 			candidates = append(candidates, candidate)
 		}

@@ -39,18 +39,19 @@ type stream struct {
 // ctx limits only the opening. A read or write fails after 5 s without progress. io.EOF does not prove that the
 // other side finished, so the data must mark its own end.
 func (t *Transport) OpenStream(ctx context.Context, to layout.NodeID) (io.ReadWriteCloser, error) {
-	if int(to) >= len(t.peers) || to == t.options.Self {
+	if int(to) >= len(t.getDirectory()) || to == t.options.Self {
 		return nil, fmt.Errorf("transport: node %d is not a peer", to)
 	}
-	nextHop := to
+	nextHop, name := to, ""
 	t.options.Loop.Call(func() {
+		name = t.peers[to].name
 		if relay := t.peers[to].relay; relay != nil {
 			nextHop = relay.id
 		}
 	})
 	opened, err := t.dialStream(ctx, nextHop, hello{IsStream: true, Destination: to})
 	if err != nil {
-		return nil, fmt.Errorf("transport: open a stream to %q: %w", t.peers[to].name, err)
+		return nil, fmt.Errorf("transport: open a stream to %q: %w", name, err)
 	}
 	return opened, nil
 }

@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -26,6 +27,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
 
@@ -36,13 +38,13 @@ const (
 	never time.Duration = math.MaxInt64
 )
 
-// Peer describes one node of the cluster.
+// Peer describes one machine, and the node with the same index. A node's generation says which machine runs it.
 type Peer struct {
 	Name, Zone, Address string
-	// Generation is the highest one known at the start. That of Self is the generation of this process.
-	Generation uint32
-	// AddressGeneration is the generation to which Address belongs.
+	// AddressGeneration is the generation of the certificate to which Address belongs.
 	AddressGeneration uint32
+	// Generation is the node's highest one known at the start. That of Self is the generation of this process.
+	Generation layout.Generation
 	// Neighbors lists the other members of the node's replica set. They are the relay candidates.
 	Neighbors []layout.NodeID
 }
@@ -52,10 +54,13 @@ type Options struct {
 	Loop *eventloop.Loop
 	// Fingerprint must be the same on all nodes.
 	Fingerprint layout.Fingerprint
-	Self        layout.NodeID
+	// SupportedVersions defaults to version.Supported. ActiveVersion is the stored one, or 0.
+	SupportedVersions version.Range
+	ActiveVersion     version.Version
+	Self              layout.NodeID
 	// Peers is indexed by NodeID and includes Self.
 	Peers []Peer
-	// Certificate has the node's name as its CommonName and its generation as its subject's serialNumber.
+	// Certificate has the machine's name as its CommonName and its generation as its subject's serialNumber.
 	// It is signed by Authority.
 	Certificate tls.Certificate
 	Authority   *x509.CertPool
@@ -70,15 +75,15 @@ type Options struct {
 	OnPeerDown func(layout.NodeID)
 	// HandleStream runs on its own goroutine and must close stream. Close closes stream but does not wait for it.
 	HandleStream func(from layout.NodeID, stream io.ReadWriteCloser)
-	// SaveGenerations must make generations, indexed by NodeID, durable for the Peers of the next start. Calls are outside
+	// SaveGenerations must make generations durable for the Peers of the next start. Calls are outside
 	// Loop and do not overlap. It may be nil on a node that has no replicas.
-	SaveGenerations func(generations []uint32) error
+	SaveGenerations func(generations layout.Generations) error
 	// OnReplaced is called when Self has a later generation. From then on the transport carries nothing. It must not block.
 	OnReplaced func(cause error)
 }
 
-// Transport is one node's endpoint. Send must be called in its Loop. Close, OpenStream and RaiseGenerations block, so no
-// Loop may call them. Any goroutine may call the other methods.
+// Transport is one node's endpoint. Send must be called in its Loop. Close, OpenStream, RaiseGenerations, UpdatePeers and
+// ActivateVersion block, so no Loop may call them. Any goroutine may call the other methods.
 type Transport struct {
 	options Options
 	self    machine
@@ -108,6 +113,8 @@ type Transport struct {
 	refusals        refusalTable
 	unauthenticated socketList
 	faults          atomic.Pointer[Faults]
+	directory       atomic.Pointer[directory]
+	versionGate     version.Gate
 	generations     atomic.Pointer[generationTable]
 	// generationMutex serializes the writers of generations.
 	generationMutex sync.Mutex
@@ -119,7 +126,8 @@ func Listen(options Options) (*Transport, error) {
 	if err := validateOptions(&options); err != nil {
 		return nil, err
 	}
-	address := options.Peers[options.Self].Address
+	self, _ := directory(options.Peers).findMachine(options.Self, options.Peers[options.Self].Generation)
+	address := self.Address
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, fmt.Errorf("transport: invalid peer address %q: %w", address, err)
@@ -158,6 +166,7 @@ func startTransport(options Options, listener net.Listener) *Transport {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.SupportedVersions = cmp.Or(options.SupportedVersions, version.Supported)
 	t := &Transport{
 		options:     options,
 		self:        machine{options.Self, options.Peers[options.Self].Generation},
@@ -169,12 +178,13 @@ func startTransport(options Options, listener net.Listener) *Transport {
 	}
 	t.emulator.initialize(t)
 	t.faults.Store(&Faults{})
-	generations := make([]uint32, len(options.Peers))
+	generations := make(layout.Generations, len(options.Peers))
 	for id, description := range options.Peers {
-		t.peers = append(t.peers, newPeer(t, layout.NodeID(id)))
 		generations[id] = description.Generation
 	}
 	t.generations.Store(newGenerationTable(generations))
+	t.setDirectory(options.Peers)
+	t.versionGate.Activate(options.ActiveVersion)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	options.Loop.Post(func() { options.Loop.AddFlusher(t.runTimers) })
 	t.goroutines.Go(t.acceptConnections)
@@ -193,16 +203,6 @@ func (t *Transport) runTimers(stepTime time.Time) time.Time {
 // scheduleTimers makes runTimers run no later than deadline.
 func (t *Transport) scheduleTimers(deadline time.Duration) {
 	t.options.Loop.ScheduleWake(t.epoch.Add(deadline))
-}
-
-// UpdateAddresses sets the peers' addresses and the generations to which they belong, both indexed by NodeID, and
-// reconnects to those that changed. It retains both slices.
-func (t *Transport) UpdateAddresses(addresses []string, generations []uint32) {
-	t.options.Loop.Post(func() {
-		for id, address := range addresses[:min(len(addresses), len(t.peers))] {
-			t.peers[id].setAddress(address, generations[id])
-		}
-	})
 }
 
 // Close briefly flushes queued messages and closes all connections, which the peers report through OnPeerDown.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -143,7 +144,9 @@ func TestRefusedPeerIsReportedAndItsQueueExpires(t *testing.T) {
 
 	nodes[1].listener = listenOnLoopback(t)
 	startNodes(t, nodes[1])
-	nodes[0].UpdateAddresses([]string{nodes[0].listener.Addr().String(), nodes[1].listener.Addr().String()}, make([]uint32, len(nodes)))
+	peers := slices.Clone(nodes[0].options.Peers)
+	peers[1].Address = nodes[1].listener.Addr().String()
+	nodes[0].UpdatePeers(peers)
 	sendUntilDelivered(t, nodes[0], nodes[1])
 }
 

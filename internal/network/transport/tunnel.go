@@ -26,7 +26,7 @@ func (p *peer) mayTunnelFrame(f *frame) bool {
 	if f.otherRelay != 0 {
 		return true
 	}
-	peers := p.transport.options.Peers
+	peers := p.transport.getDirectory()
 	return f.kind != tunnelFrame && slices.Contains(peers[p.id].Neighbors, p.transport.self.Node) &&
 		!slices.Contains(peers[f.origin.Node].Neighbors, f.To.Node)
 }
@@ -34,7 +34,7 @@ func (p *peer) mayTunnelFrame(f *frame) bool {
 // handleTunnelFrame processes the payload of outer as if its origin p had sent it on the direct link.
 func (p *peer) handleTunnelFrame(outer *frame, now time.Duration) {
 	t := p.transport
-	parser := frameParser{nodeCount: len(t.peers)}
+	var parser frameParser
 	frames, err := parser.parseFrames(nil, outer.Payload)
 	if err != nil || len(frames) != 1 || frames[0].kind > probeReplyFrame {
 		t.counters.countDrop(outer)
