@@ -57,5 +57,8 @@ const (
 	Accusation byte = 163
 )
 
+// SwapTopology, the command of the metadata group, has the expected layout.Stamp and the next layout.Topology.
+const SwapTopology byte = 1
+
 // History has the previous and the new history ID. The replica of any group applies it, and not its state machine.
 const History byte = 254

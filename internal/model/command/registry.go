@@ -22,6 +22,8 @@ var (
 	orderKinds       = []layout.Kind{layout.Order}
 	inventoryKinds   = []layout.Kind{layout.Inventory}
 	participantKinds = []layout.Kind{layout.Inventory, layout.Payment}
+	metadataKinds    = []layout.Kind{layout.Metadata}
+	allKinds         = slices.Concat(dataKinds, metadataKinds)
 	dataKinds        = []layout.Kind{layout.Order, layout.Inventory, layout.Payment}
 )
 
@@ -47,7 +49,10 @@ var registry = []Definition{
 
 	{Type: Maintenance, Name: "Maintenance", Kinds: dataKinds, Since: version.Initial},
 	{Type: Accusation, Name: "Accusation", Kinds: dataKinds, Since: version.Initial},
-	{Type: History, Name: "History", Kinds: dataKinds, Since: version.Initial},
+
+	{Type: SwapTopology, Name: "SwapTopology", Kinds: metadataKinds, Since: version.Initial},
+
+	{Type: History, Name: "History", Kinds: allKinds, Since: version.Initial},
 }
 
 // Find returns the definition of a command type in a kind of group.

@@ -13,7 +13,7 @@ const (
 	ReplicaCount = 5
 )
 
-// NodeID is a node's index in the cluster file.
+// NodeID is a node's index in the cluster file. A member keeps it when another machine replaces its own.
 type NodeID uint16
 
 // GroupID is a group's index in the cluster file.
@@ -30,10 +30,12 @@ const (
 	Order Kind = iota
 	Inventory
 	Payment
+	// Metadata owns no slots, and has the Topology.
+	Metadata
 	kindCount
 )
 
-func (k Kind) String() string { return [...]string{"order", "inventory", "payment"}[k] }
+func (k Kind) String() string { return [...]string{"order", "inventory", "payment", "metadata"}[k] }
 
 // Group is one Raft group. It owns the slots [FirstSlot, EndSlot) of its kind.
 type Group struct {
@@ -51,6 +53,8 @@ type Group struct {
 type Layout struct {
 	// Groups is indexed by GroupID.
 	Groups []Group
+	// Metadata is not among Groups, so nothing that serves or copies rows can come to depend on it.
+	Metadata *Group
 	// HashSeed keys the on-disk indexes, so that a client cannot choose colliding names.
 	HashSeed         uint64
 	byKind           [kindCount][]*Group
@@ -68,6 +72,9 @@ func New(groups []Group, hashSeed uint64) *Layout {
 		}
 	}
 	l.storageNodeCount = len(members)
+	if orderGroups := l.byKind[Order]; len(orderGroups) > 0 {
+		l.Metadata = newMetadataGroup(orderGroups[0])
+	}
 	return l
 }
 

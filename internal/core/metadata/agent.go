@@ -1,0 +1,227 @@
+package metadata
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
+)
+
+const (
+	// recentTicks is the age up to which a heartbeat shows a running member.
+	recentTicks = 2
+	// unassignedReportTicks is the interval of a spare's or a gateway's reports. A replica set submits its own every tick.
+	unassignedReportTicks = 2
+	// discoveryCount submissions without any reply suggest that all known machines of the metadata group were replaced.
+	discoveryCount = 3
+)
+
+// AgentOptions configures an Agent.
+type AgentOptions struct {
+	Layout *layout.Layout
+	Outbox message.Outbox
+	Random *rand.Rand
+	Logger *slog.Logger
+	// Topology is the node's stored one, or else that of its cluster file.
+	Topology *layout.Topology
+	// BindingNumber is that of the process's generation.
+	BindingNumber uint16
+	Versions      version.Range
+	GetHealth     func() Health
+	// Adopt receives each new topology, which includes all earlier ones. It must not block.
+	Adopt func(*layout.Topology)
+}
+
+// Agent is the actor at message.TopologyPort.
+//
+// Each message has its sender's layout.Stamp, and the side that is not behind answers a difference with its topology.
+// Members send heartbeats within their replica set, and one of them submits all five reports, so the metadata group's
+// machines get one connection and one message per tick from each set.
+type Agent struct {
+	AgentOptions
+	clock
+	stamp layout.Stamp
+	// members is the node's replica set in ascending order, or empty.
+	members []setMember
+	// isLeader is that of the node's replica of the metadata group.
+	isLeader bool
+	// leader last replied as the metadata group's leader. It gets the next submission only if it has answered the previous.
+	leader          layout.NodeID
+	hasLeaderReply  bool
+	unansweredCount int
+}
+
+type setMember struct {
+	node layout.NodeID
+	// bindingNumber is that in the topology. heardTick restarts when it changes.
+	bindingNumber uint16
+	heardTick     uint64
+	// report is nil before the first heartbeat of that binding.
+	report *Report
+}
+
+// Events between an Agent and the node's replica of the metadata group.
+type (
+	topologyAdopted   struct{ topology *layout.Topology }
+	topologyCommitted struct{ topology *layout.Topology }
+	reportsSubmitted  struct{ reports []Report }
+	leadershipChanged struct{ isLeader bool }
+)
+
+// NewAgent returns the Agent of a node.
+func NewAgent(options AgentOptions) *Agent {
+	a := &Agent{AgentOptions: options, stamp: options.Topology.ComputeStamp()}
+	if groups := a.Layout.ListHostedGroups(a.getSelf()); len(groups) > 0 {
+		for _, node := range slices.Sorted(slices.Values(groups[0].Members[:])) {
+			a.members = append(a.members, setMember{node: node})
+		}
+	}
+	a.updateBindings()
+	return a
+}
+
+func (a *Agent) getSelf() layout.NodeID { return a.Outbox.Self.Node }
+
+func (a *Agent) findMember(node layout.NodeID) int {
+	return slices.IndexFunc(a.members, func(m setMember) bool { return m.node == node })
+}
+
+func (a *Agent) send(to layout.NodeID, payload []byte) {
+	a.Outbox.Send(message.Address{Node: to, Port: message.TopologyPort}, payload)
+}
+
+func (a *Agent) postToReplica(event any) {
+	if a.Layout.Metadata.FindMember(a.getSelf()) >= 0 {
+		a.Outbox.Post(message.GetGroupPort(layout.MetadataGroupID), event)
+	}
+}
+
+// Receive implements message.Actor.
+func (a *Agent) Receive(_ time.Time, m message.Message) {
+	switch event := m.Event.(type) {
+	case topologyCommitted:
+		a.mergeTopology(event.topology)
+	case leadershipChanged:
+		a.isLeader = event.isLeader
+	}
+	switch messageType, reader := m.Open(); messageType {
+	case message.NodeReports:
+		a.receiveReports(m.From.Node, &reader)
+	case message.TopologyCopy:
+		if topology, err := layout.DecodeTopology(reader.PeekRest()); err != nil {
+			a.Logger.Warn("ignored an invalid topology", "from", m.From.Node, "error", err)
+		} else {
+			a.mergeTopology(topology)
+		}
+	}
+}
+
+func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
+	m, err := readReportMessage(reader)
+	if err != nil {
+		return
+	}
+	if m.stamp != a.stamp && m.stamp.Epoch <= a.stamp.Epoch {
+		a.send(from, append([]byte{byte(message.TopologyCopy)}, a.Topology.Encode()...))
+	}
+	switch m.kind {
+	case heartbeat:
+		if index := a.findMember(from); index >= 0 && len(m.reports) == 1 && m.reports[0].BindingNumber >= a.members[index].bindingNumber {
+			a.members[index].report, a.members[index].heardTick = &m.reports[0], a.tickCount
+		}
+	case submission:
+		reply := reportMessage{kind: followerReply, stamp: a.stamp}
+		if a.isLeader {
+			reply.kind = leaderReply
+			a.postToReplica(reportsSubmitted{m.reports})
+		}
+		a.send(from, reply.encode())
+	case leaderReply:
+		a.leader, a.hasLeaderReply, a.unansweredCount = from, true, 0
+	case followerReply:
+		a.unansweredCount = 0
+	}
+}
+
+func (a *Agent) mergeTopology(other *layout.Topology) {
+	if a.stamp.Epoch > 0 { // A cluster file has no say beside a committed topology.
+		other = a.Topology.Merge(other)
+	}
+	stamp := other.ComputeStamp()
+	if stamp == a.stamp || stamp.Epoch == 0 {
+		return
+	}
+	if err := other.Validate(); err != nil {
+		a.Logger.Error("ignored a topology that contradicts this node's", "epoch", stamp.Epoch, "error", err)
+		return
+	}
+	a.Topology, a.stamp = other, stamp
+	a.updateBindings()
+	a.Adopt(a.Topology)
+	a.postToReplica(topologyAdopted{a.Topology})
+}
+
+func (a *Agent) updateBindings() {
+	generations := a.Topology.ListGenerations()
+	for i, m := range a.members {
+		if number := generations.Get(m.node).GetBindingNumber(); number != m.bindingNumber {
+			a.members[i] = setMember{node: m.node, bindingNumber: number, heardTick: a.tickCount}
+		}
+	}
+}
+
+// Flush implements message.Actor.
+func (a *Agent) Flush(now time.Time) time.Time {
+	if !a.advance(now) {
+		return a.tickAt
+	}
+	if a.tickCount == 1 && a.stamp.Epoch > 0 {
+		a.postToReplica(topologyAdopted{a.Topology})
+	}
+	own := a.createReport()
+	reports, isSubmitter := []Report{own}, len(a.members) > 0 || a.tickCount%unassignedReportTicks == 1
+	payload := reportMessage{heartbeat, a.stamp, reports}.encode()
+	for _, m := range a.members {
+		if m.node == own.Node {
+			continue
+		}
+		a.send(m.node, payload)
+		if m.report != nil && a.tickCount-m.heardTick <= recentTicks {
+			reports = append(reports, *m.report)
+			isSubmitter = isSubmitter && (m.node > own.Node || m.report.SilentTicks[a.findMember(own.Node)] > recentTicks)
+		}
+	}
+	if isSubmitter {
+		a.submitReports(reports)
+	}
+	return a.tickAt
+}
+
+func (a *Agent) createReport() Report {
+	report := Report{Node: a.getSelf(), BindingNumber: a.BindingNumber, Stamp: a.stamp, Versions: a.Versions, Health: a.GetHealth()}
+	for i, m := range a.members {
+		if m.node != report.Node {
+			report.SilentTicks[i] = a.tickCount - m.heardTick
+		}
+	}
+	return report
+}
+
+func (a *Agent) submitReports(reports []Report) {
+	receivers := slices.Clone(a.Layout.Metadata.Members[:])
+	if a.hasLeaderReply {
+		receivers = []layout.NodeID{a.leader}
+	} else if a.unansweredCount >= discoveryCount {
+		receivers = append(receivers, layout.NodeID(a.Random.IntN(len(a.Topology.Machines))))
+	}
+	a.hasLeaderReply, a.unansweredCount = false, a.unansweredCount+1
+	payload := reportMessage{submission, a.stamp, reports}.encode()
+	for _, receiver := range receivers {
+		a.send(receiver, payload)
+	}
+}

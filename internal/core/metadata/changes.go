@@ -1,0 +1,76 @@
+package metadata
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// Change edits a clone of the current topology, except for its epoch. An error discards the clone. A Change that has
+// already been made edits nothing, so its request can be repeated.
+type Change func(t *layout.Topology, reports Reports) error
+
+// ChangeSettings sets each of values, or none.
+func ChangeSettings(values map[string]string) Change {
+	return func(t *layout.Topology, _ Reports) error {
+		for _, name := range slices.Sorted(maps.Keys(values)) {
+			if err := t.Settings.Set(name, values[name]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// RegisterMachines takes all machines of a cluster file. It adds those that the topology lacks, and adopts later certificates
+// with their addresses.
+func RegisterMachines(machines []layout.Machine) Change {
+	return func(t *layout.Topology, _ Reports) error {
+		for id, machine := range machines {
+			machine.Binding = layout.Binding{}
+			if id == len(t.Machines) {
+				t.Machines = append(t.Machines, machine)
+			}
+			known := &t.Machines[id]
+			if known.Name != machine.Name || known.Role != machine.Role || known.Zone != machine.Zone {
+				return fmt.Errorf("node %d is %s (%s, zone %s) in the cluster, but %s (%s, zone %s) in the cluster file",
+					id+1, known.Name, known.Role, known.Zone, machine.Name, machine.Role, machine.Zone)
+			}
+			if machine.Generation > known.Generation {
+				machine.Binding = known.Binding
+				*known = machine
+			}
+		}
+		return t.Validate()
+	}
+}
+
+// FinalizeUpgrade activates the highest version that any member supports. Every member must report that it supports that
+// version, and so must each other node that runs. A spare that returns with an older binary is not bound.
+func FinalizeUpgrade(t *layout.Topology, reports Reports) error {
+	c, target := newCluster(t, reports), t.ClusterVersion
+	var silent, outdated []string
+	for _, m := range c.machines {
+		if m.State == layout.MemberMachine && m.report != nil {
+			target = max(target, m.report.Versions.Max)
+		}
+	}
+	for _, m := range c.machines {
+		if m.report == nil && m.State == layout.MemberMachine {
+			silent = append(silent, m.Name)
+		} else if m.report != nil && !m.report.Versions.Contains(target) {
+			outdated = append(outdated, m.Name)
+		}
+	}
+	switch {
+	case outdated != nil:
+		return fmt.Errorf("%s must be upgraded to a binary that supports cluster version %d", strings.Join(outdated, ", "), target)
+	case silent != nil:
+		return fmt.Errorf("%w from %s; start or replace each member first", ErrNoReport, strings.Join(silent, ", "))
+	}
+	t.ClusterVersion = target
+	return nil
+}

@@ -1,0 +1,200 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+const (
+	// reportLifetimeTicks, plus recentTicks at the submitter, is below layout.MinDeadNodeTimeout. So a zone is seen to
+	// be down before any of its members counts as dead.
+	reportLifetimeTicks = 6
+	// requestTimeoutTicks limits the wait for a request's turn.
+	requestTimeoutTicks = 3
+
+	// blockedReplacementProblem is reported by the leader, and only in a cluster that has had spares.
+	blockedReplacementProblem control.ProblemKind = "replacement_blocked"
+)
+
+// The errors of a Request, besides those of its Change. After ErrUnavailable, the change may still be made.
+var (
+	ErrNotLeader   = errors.New("this node does not lead the metadata group")
+	ErrUnavailable = errors.New("the metadata group is unavailable")
+)
+
+// Request is the event that asks a replica of the metadata group for a change.
+type Request struct {
+	Change Change
+	// OnDone runs once, in the replica. Its topology is committed and has the change. It must not block.
+	OnDone func(*layout.Topology, error)
+	// expiryTick ends the wait for its turn.
+	expiryTick uint64
+}
+
+// proposer is the part of a replication.Proposer that a leader uses.
+type proposer interface {
+	Propose(command []byte)
+	ConfirmRead(callback replication.ReadCallback)
+}
+
+// leader is the state of one term. It has at most one proposal at a time, so each change sees the previous one.
+type leader struct {
+	*StateMachine
+	clock
+	proposer    proposer
+	isProposing bool
+	requests    []Request
+	reports     Reports
+	reportTicks map[layout.NodeID]uint64
+	// merged is the last adopted topology of which the log is known to have everything.
+	merged *layout.Topology
+	// isCurrent means that no quorum of a replica set can have a change that the log lacks.
+	isCurrent bool
+	// stableTick is the last tick at which a zone was down, or at which isCurrent was false.
+	stableTick uint64
+	obstacles  error
+}
+
+func (l *leader) addReports(reports []Report) {
+	for _, report := range reports {
+		l.reports[report.Node], l.reportTicks[report.Node] = report, l.tickCount
+	}
+}
+
+func (l *leader) addRequest(request Request) {
+	request.expiryTick = l.tickCount + requestTimeoutTicks
+	l.requests = append(l.requests, request)
+}
+
+func (l *leader) flush(now time.Time) time.Time {
+	isTick := l.advance(now)
+	if isTick {
+		l.tick()
+	}
+	switch {
+	case l.isProposing:
+	case l.topology == nil || l.adopted != l.merged:
+		l.recoverTopology()
+	case !l.isCurrent:
+	case len(l.requests) > 0:
+		request := l.requests[0]
+		l.requests = l.requests[1:]
+		l.proposeChange(request.Change, request.OnDone)
+	case isTick:
+		l.runController(now)
+	}
+	return l.tickAt
+}
+
+func (l *leader) tick() {
+	maps.DeleteFunc(l.reports, func(node layout.NodeID, _ Report) bool { return l.tickCount-l.reportTicks[node] > reportLifetimeTicks })
+	for len(l.requests) > 0 && l.requests[0].expiryTick < l.tickCount {
+		l.requests[0].OnDone(nil, fmt.Errorf("%w: its leader needs a commit, and reports from a quorum of every replica set", ErrUnavailable))
+		l.requests = l.requests[1:]
+	}
+	if l.topology == nil {
+		return
+	}
+	c := newCluster(l.topology, l.reports)
+	if !l.isCurrent || c.findDownZone() != "" {
+		l.stableTick = l.tickCount
+	}
+	l.isCurrent = l.isCurrent || c.isKnownToQuorums(l.stamp)
+}
+
+// recoverTopology logs what the nodes' copies have beyond the log, or else the cluster file as epoch 1.
+func (l *leader) recoverTopology() {
+	adopted := l.adopted
+	next := l.topology.Merge(adopted)
+	if next == nil {
+		next = l.configured.Clone()
+		next.Epoch = 1
+	}
+	if next.ComputeStamp() == l.stamp || next.Validate() != nil {
+		l.merged = adopted
+		return
+	}
+	if adopted != nil {
+		l.logger.Warn("the metadata group adopts the nodes' topology, which has changes that its log lacks", "log_epoch", l.stamp.Epoch, "epoch", next.Epoch)
+	}
+	l.isCurrent = false
+	l.proposeTopology(next, func(*layout.Topology, error) {})
+}
+
+// proposeChange answers only after a commit in this term, because a deposed leader would refuse by an old topology.
+func (l *leader) proposeChange(change Change, onDone func(*layout.Topology, error)) {
+	next := l.topology.Clone()
+	changeErr := change(next, l.reports)
+	if changeErr != nil || next.ComputeStamp() == l.stamp {
+		next = l.topology
+	} else {
+		next.Epoch++
+	}
+	l.proposeTopology(next, func(committed *layout.Topology, err error) {
+		if err == nil && changeErr != nil {
+			committed, err = nil, changeErr
+		}
+		onDone(committed, err)
+	})
+}
+
+func (l *leader) proposeTopology(next *layout.Topology, onDone func(*layout.Topology, error)) {
+	nextStamp := next.ComputeStamp()
+	if nextStamp != l.stamp {
+		l.proposer.Propose(encodeSwap(l.stamp, next))
+	}
+	l.isProposing = true
+	l.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
+		l.isProposing = false
+		if isConfirmed && l.stamp == nextStamp {
+			onDone(l.topology, nil)
+		} else {
+			onDone(nil, fmt.Errorf("%w: its leader could not commit epoch %d", ErrUnavailable, next.Epoch))
+		}
+	})
+}
+
+// runController proposes at most one change.
+func (l *leader) runController(now time.Time) {
+	next := l.topology.Clone()
+	if RegisterMachines(l.configured.Machines)(next, nil) != nil { // The file's later certificates are merely useful.
+		next = l.topology.Clone()
+	}
+	finishReplacements(next, l.reports)
+	l.obstacles = nil
+	if hasHadSpares(next) {
+		l.obstacles = startReplacement(next, observation{l.reports, l.stamp, l.tickCount - l.stableTick, now})
+	}
+	if next.ComputeStamp() != l.stamp {
+		next.Epoch++
+		l.proposeTopology(next, func(*layout.Topology, error) {})
+	}
+}
+
+// hasHadSpares reports whether some role has more machines than members.
+func hasHadSpares(t *layout.Topology) bool {
+	assignments, isStorageRole := t.ListAssignments(), map[string]bool{}
+	for id, a := range assignments {
+		isStorageRole[t.Machines[id].Role] = isStorageRole[t.Machines[id].Role] || a.State == layout.MemberMachine
+	}
+	return slices.ContainsFunc(assignments, func(a layout.Assignment) bool {
+		return a.State != layout.MemberMachine && isStorageRole[t.Machines[a.Node].Role]
+	})
+}
+
+// ListProblems implements replication.ProblemReporter.
+func (s *StateMachine) ListProblems() []control.Problem {
+	if s.leader == nil || s.leader.obstacles == nil {
+		return nil
+	}
+	detail := strings.ReplaceAll(s.leader.obstacles.Error(), "\n", "; ")
+	return []control.Problem{{Kind: blockedReplacementProblem, Group: layout.MetadataGroupName, Detail: detail}}
+}

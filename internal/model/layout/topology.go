@@ -1,0 +1,158 @@
+package layout
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"heathmoor.example/checkoutdb/internal/model/version"
+)
+
+// Topology is the live description of a cluster. It is immutable once it is shared: a change edits a Clone.
+// Its JSON encoding is a disk and wire format, so a new field needs a cluster version.
+type Topology struct {
+	// Epoch is 0 for the content of a cluster file. Each change by the metadata group adds 1.
+	Epoch          uint64          `json:"epoch"`
+	ClusterVersion version.Version `json:"cluster_version"`
+	// Machines is indexed by MachineID, and never shrinks.
+	Machines   []Machine     `json:"machines"`
+	Groups     []PlacedGroup `json:"groups"`
+	Settings   Settings      `json:"settings"`
+	Operations []Operation   `json:"operations,omitempty"`
+}
+
+// GroupState is the stage in the life of a group.
+type GroupState string
+
+// ActiveGroup serves its slots.
+const ActiveGroup GroupState = "active"
+
+// PlacedGroup is a Group that owns slots, with its state.
+type PlacedGroup struct {
+	ID          GroupID              `json:"id"`
+	Name        string               `json:"name"`
+	Kind        string               `json:"kind"`
+	State       GroupState           `json:"state"`
+	Members     [ReplicaCount]NodeID `json:"members"`
+	LeaderRanks [ReplicaCount]uint8  `json:"leader_ranks"`
+	FirstSlot   Slot                 `json:"first_slot"`
+	EndSlot     Slot                 `json:"end_slot"`
+}
+
+// OperationKind says what an Operation does.
+type OperationKind string
+
+// ReplaceOperation lasts from a spare's binding until its replicas are verified.
+const ReplaceOperation OperationKind = "replace"
+
+// Operation is a change of the cluster that has started and not finished.
+type Operation struct {
+	Kind OperationKind `json:"kind"`
+	// Member is the node that a ReplaceOperation gives a new machine.
+	Member NodeID `json:"member"`
+}
+
+// NewTopology returns epoch 0 of a cluster.
+func NewTopology(l *Layout, machines []Machine) *Topology {
+	t := &Topology{ClusterVersion: version.Initial, Machines: machines, Settings: defaultSettings}
+	for _, g := range l.Groups {
+		t.Groups = append(t.Groups, PlacedGroup{g.ID, g.Name, g.Kind.String(), ActiveGroup, g.Members, g.LeaderRanks, g.FirstSlot, g.EndSlot})
+	}
+	return t
+}
+
+// Clone returns a deep copy.
+func (t *Topology) Clone() *Topology {
+	clone := *t
+	clone.Machines, clone.Groups, clone.Operations = slices.Clone(t.Machines), slices.Clone(t.Groups), slices.Clone(t.Operations)
+	return &clone
+}
+
+// Encode is deterministic.
+func (t *Topology) Encode() []byte { return encodeJSON(t) }
+
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+// DecodeTopology ignores unknown fields, so that the caller can see a ClusterVersion that it does not support.
+func DecodeTopology(encoded []byte) (*Topology, error) {
+	t := new(Topology)
+	if err := json.Unmarshal(encoded, t); err != nil {
+		return nil, fmt.Errorf("decode the topology: %w", err)
+	}
+	if err := t.Validate(); err != nil {
+		return nil, fmt.Errorf("topology of epoch %d: %w", t.Epoch, err)
+	}
+	return t, nil
+}
+
+// Validate checks the references within t.
+func (t *Topology) Validate() error {
+	if t.ClusterVersion < version.Initial || len(t.Groups) == 0 || len(t.Machines) > MaxMachineCount {
+		return fmt.Errorf("cluster_version is %d, with %d groups and %d machines; expected a version, a group and at most %d machines",
+			t.ClusterVersion, len(t.Groups), len(t.Machines), MaxMachineCount)
+	}
+	for _, g := range t.Groups {
+		if highest := slices.Max(g.Members[:]); int(highest) >= len(t.Machines) {
+			return fmt.Errorf("group %s has member %d, but there are %d machines", g.Name, highest, len(t.Machines))
+		}
+	}
+	names, isMember := map[string]bool{}, t.findMembers()
+	for id, m := range t.Machines {
+		if names[m.Name] {
+			return fmt.Errorf("two machines have the name %q", m.Name)
+		}
+		names[m.Name] = true
+		if m.Binding.Number > 0 && (isMember[NodeID(id)] || !isMember[m.Binding.Member]) {
+			return fmt.Errorf("machine %s is bound to node %d; expected a spare and a member of a group", m.Name, m.Binding.Member)
+		}
+	}
+	for _, operation := range t.Operations {
+		if !isMember[operation.Member] {
+			return fmt.Errorf("operation %s names node %d, which is in no group", operation.Kind, operation.Member)
+		}
+	}
+	return nil
+}
+
+// ListReplicaSets returns the members of each set in ascending order.
+func (t *Topology) ListReplicaSets() (sets [][ReplicaCount]NodeID) {
+	isListed := map[[ReplicaCount]NodeID]bool{}
+	for _, g := range t.Groups {
+		if slices.Sort(g.Members[:]); !isListed[g.Members] {
+			isListed[g.Members], sets = true, append(sets, g.Members)
+		}
+	}
+	return sets
+}
+
+func (t *Topology) findMembers() map[NodeID]bool {
+	isMember := map[NodeID]bool{}
+	for _, g := range t.Groups {
+		for _, member := range g.Members {
+			isMember[member] = true
+		}
+	}
+	return isMember
+}
+
+// Stamp identifies a Topology. The epoch alone would not, because a metadata group that returns to older disks repeats epochs.
+type Stamp struct{ Epoch, Checksum uint64 }
+
+// ComputeStamp returns the zero value for nil and for epoch 0, in which nodes can differ by their cluster files.
+func (t *Topology) ComputeStamp() Stamp {
+	if t == nil || t.Epoch == 0 {
+		return Stamp{}
+	}
+	return NewStamp(t.Epoch, t.Encode())
+}
+
+// NewStamp takes the encoding of the topology with epoch.
+func NewStamp(epoch uint64, encoded []byte) Stamp { return Stamp{epoch, xxh3.Hash(encoded)} }
