@@ -36,6 +36,8 @@ type commandLine struct {
 	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`
 	ListBackups  listBackupsCommand  `cmd:"" group:"Back up and resize" help:"List the points in a backup's directory."`
 	PruneBackups pruneBackupsCommand `cmd:"" group:"Back up and resize" help:"Remove points from a backup's directory, with the files that only they use."`
+	Dump         dumpCommand         `cmd:"" group:"Back up and resize" help:"Export the groups of a stopped node for salvage, without changing its disk."`
+	Salvage      salvageCommand      `cmd:"" group:"Back up and resize" help:"Merge dumps and backups into one consistent backup, and list each correction."`
 	StopWrites   stopWritesCommand   `cmd:"" group:"Back up and resize" help:"Refuse new writes, also after restarts, and wait until no transaction is in doubt."`
 	ResumeWrites resumeWritesCommand `cmd:"" group:"Back up and resize" help:"Accept writes again after stop-writes."`
 

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,7 +41,10 @@ func (h *ReplayedHistory) FindPoint(index uint64) (point HistoryPoint) {
 
 // ReplayLog applies to machine the entries of log that follow the checkpoint of store. It includes the uncommitted ones,
 // since a leader may have committed and acknowledged them. skipped says why it has left out entries, and is otherwise nil.
-func ReplayLog(group *layout.Group, store state.Store, machine StateMachine, log raftlog.GroupLog) (history ReplayedHistory, skipped, err error) {
+// onApplied follows each entry.
+func ReplayLog(
+	group *layout.Group, store state.Store, machine StateMachine, log raftlog.GroupLog, onApplied func(index uint64),
+) (history ReplayedHistory, skipped, err error) {
 	r, err := NewReplica(ReplicaOptions{Group: group, Store: store, Random: rand.New(rand.NewPCG(0, 0)), CheckpointInterval: time.Hour}, machine)
 	if err != nil {
 		return history, nil, err
@@ -60,9 +62,10 @@ func ReplayLog(group *layout.Group, store state.Store, machine StateMachine, log
 	}
 	for _, entry := range entries {
 		if r.applyEntry(time.Time{}, r.decodeEntry(entry)); r.isDiverged.Load() {
-			skipped = errors.Join(skipped, fmt.Errorf("the log has another history than the store from entry %d on", entry.Index))
+			skipped = fmt.Errorf("the log has another history than the store from entry %d on", entry.Index)
 			break
 		}
+		onApplied(r.applied.index)
 	}
 	history.Chain = r.getChain()
 	history.Last = HistoryPoint{Index: r.applied.index, ID: history.FindPoint(r.applied.index).ID, Term: r.applied.term}

@@ -161,6 +161,14 @@ func (s *OfflineStore) Close() (err error) {
 // GetCheckpoint returns the zero value for an empty store.
 func (s *OfflineStore) GetCheckpoint() state.Checkpoint { return s.scans.version.checkpoint }
 
+// FindLastWrite returns an index after which no entry of the checkpoint has written a row.
+func (s *OfflineStore) FindLastWrite() (index uint64) {
+	for _, f := range s.scans.version.listFiles() {
+		index = max(index, f.lastIndex)
+	}
+	return index
+}
+
 // Get fails if a damaged file may have key. value is valid until the next call.
 func (s *OfflineStore) Get(table state.Table, key []byte) (value []byte, isFound bool, err error) {
 	return s.lookups.getStored(table, key)

@@ -1,7 +1,9 @@
 package backupfile
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -18,6 +20,16 @@ const (
 	meanChunkItemCount = 1 << 14
 )
 
+// damagedChunkError is a chunk that is missing, unreadable or altered.
+type damagedChunkError struct{ error }
+
+func (e damagedChunkError) Unwrap() error { return e.error }
+
+// IsDamagedChunk reports whether err concerns the content of one chunk, so that the others are worth reading.
+func IsDamagedChunk(err error) bool {
+	return errors.As(err, new(damagedChunkError)) && !errors.Is(err, fs.ErrPermission)
+}
+
 func (d *Directory) getChunkPath(c Chunk) string {
 	name := filepath.Base(c.SHA256 + chunkSuffix)
 	if c.isLegacy {
@@ -30,10 +42,10 @@ func (d *Directory) readChunkFile(c Chunk) ([]byte, error) {
 	path := d.getChunkPath(c)
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("the backup is incomplete: %w", err)
+		return nil, damagedChunkError{fmt.Errorf("the backup is incomplete: %w", err)}
 	}
 	if computeChecksum(content) != c.SHA256 {
-		return nil, fmt.Errorf("the backup is damaged: %s does not match its checksum", path)
+		return nil, damagedChunkError{fmt.Errorf("the backup is damaged: %s does not match its checksum", path)}
 	}
 	return content, nil
 }

@@ -1,0 +1,90 @@
+package salvage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// checkClusters sets r.reference, and requires that all sources but its ancestor are from its cluster.
+func (r *salvageRun) checkClusters() error {
+	for _, s := range r.sources {
+		for _, c := range s.copies {
+			if c.replica != nil && c.replica.BackupID != 0 {
+				r.markAncestor(c.replica.BackupID)
+				r.restoredTerm = max(r.restoredTerm, c.replica.RestoredTerm)
+			}
+		}
+	}
+	r.reference = r.sources[max(slices.IndexFunc(r.sources, func(s *source) bool { return s.description != nil }), 0)]
+	for _, s := range r.sources {
+		switch {
+		case s.isAncestor:
+		case s.manifest.ClusterID != r.reference.manifest.ClusterID:
+			return fmt.Errorf("%s is from cluster %s, but %s is from cluster %s; give only one cluster's dumps and backups, and the backup that it was restored from",
+				r.reference.name, r.reference.manifest.ClusterID, s.name, s.manifest.ClusterID)
+		case s.description != nil && !slices.Equal(s.listSpans(), r.reference.listSpans()):
+			return fmt.Errorf("%s and %s were dumped with cluster files that have different groups", r.reference.name, s.name)
+		}
+	}
+	return nil
+}
+
+func (r *salvageRun) markAncestor(backupID uint64) {
+	for _, s := range r.sources {
+		if s.description == nil && (backupID == s.manifest.LegacyID || backupID == s.manifest.ComputeContentID()) {
+			s.isAncestor = true
+		}
+	}
+}
+
+// checkMembers requires that the operator has named each member without a dump, since its disk may have the only copy of a write.
+func (r *salvageRun) checkMembers() error {
+	if r.reference.description == nil {
+		return nil
+	}
+	isAbsent := map[string]bool{}
+	for _, placement := range r.reference.description.Layout {
+		for _, member := range placement.Members {
+			isAbsent[member] = true
+		}
+	}
+	for _, name := range r.MissingNodes {
+		if !isAbsent[name] {
+			return fmt.Errorf("--missing has %q, which is not a member of any group of cluster %s", name, r.reference.manifest.ClusterID)
+		}
+	}
+	for _, s := range r.sources {
+		if s.description != nil {
+			delete(isAbsent, s.description.Node)
+		}
+	}
+	absent := slices.Sorted(maps.Keys(isAbsent))
+	if unnamed := slices.DeleteFunc(slices.Clone(absent), func(name string) bool { return slices.Contains(r.MissingNodes, name) }); len(unnamed) > 0 {
+		return fmt.Errorf("there is no dump of %s, which may have the only copy of a write; dump each disk that remains, and give up the others with --missing %s",
+			strings.Join(unnamed, ", "), strings.Join(absent, ","))
+	}
+	r.missingNodes = absent
+	return nil
+}
+
+func (r *salvageRun) markPreferredSources() error {
+	for _, argument := range r.PreferredSources {
+		path, pointID := splitPointID(argument)
+		isFound := false
+		for _, s := range r.sources {
+			if s.path != path || pointID != "" && pointID != s.manifest.ID {
+				continue
+			}
+			for _, c := range s.copies {
+				c.isPreferred = true
+			}
+			isFound = true
+		}
+		if !isFound {
+			return fmt.Errorf("--prefer has %q, which is not one of the values of --from", argument)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package salvage
+
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// deriveFromRecords writes the kept records with their events, charges, refunds and transfers, and posts them to the ledgers.
+func (s *slotMerge) deriveFromRecords() {
+	firstUses := map[[2]string]*attempt{}
+	for _, a := range s.attempts {
+		if a.isKept {
+			s.emitRecord(a)
+		}
+		switch {
+		case a.isSupplyChange() && (a.isKept || a.recordHolders != 0 || len(a.transferHolders) > 0):
+			s.postTransfer(a)
+		case a.isKept && a.isCommit(schema.Checkout):
+			s.postOrder(a, firstUses)
+		case a.isKept && a.isCommit(schema.Refund):
+			s.postRefund(a)
+		case a.charge != nil:
+			s.reportVoidedCharge(a)
+		}
+	}
+}
+
+// postOrder takes the slot's first order of each customer and card authorization.
+func (s *slotMerge) postOrder(a *attempt, firstUses map[[2]string]*attempt) {
+	s.report.OrderCount++
+	cart := &s.decodeRequest(a).Cart
+	charge := schema.Charge{Attempt: a.id.Attempt, Customer: a.owner, Amount: cart.GetTotal(), CreatedAt: a.record.CreatedAt, Authorization: cart.Payment.Authorization}
+	s.buffer = charge.Append(s.buffer[:0])
+	s.emitItem(layout.Payment, schema.ChargeSection, s.slot, a.id, s.buffer)
+	for _, line := range cart.Lines {
+		sku := s.getSKU(line.SKU)
+		sku.outflow, sku.isReferenced = sku.outflow+line.Quantity, true
+		if a.record.CreatedAt >= sku.lastSoldAt {
+			sku.lastPrice, sku.lastSoldAt = line.UnitPrice, a.record.CreatedAt
+		}
+	}
+	if !cart.Payment.IsCard() {
+		account := s.getAccount(a.owner)
+		account.outflow, account.isReferenced = account.outflow+charge.Amount, true
+	} else if use := [2]string{string(a.owner), string(charge.Authorization)}; firstUses[use] == nil {
+		firstUses[use] = a
+	} else {
+		s.corrections.add(ReusedAuthorization, s.newCorrection(a), "authorization %q pays for order %s and also for %s; both are kept, and audit reports them",
+			charge.Authorization, firstUses[use].id, s.describeRecord(a))
+	}
+	if a.charge == nil {
+		s.corrections.add(ChargeRecovered, s.newCorrection(a), "%s had no charge", s.describeRecord(a))
+	}
+	if a.isChargeRefunded && !a.isRefunded {
+		s.corrections.add(RefundVoided, s.newCorrection(a), "the charge of %s was refunded, but no source has the refund's record; send the refund again", s.describeRecord(a))
+	}
+}
+
+func (s *slotMerge) postRefund(a *attempt) {
+	isRestock := s.decodeRequest(a).Restock
+	refund := schema.RefundRow{Attempt: a.id.Attempt, Order: a.order.id, CreatedAt: a.record.CreatedAt}
+	s.buffer = refund.Append(s.buffer[:0])
+	s.emitItem(layout.Payment, schema.RefundSection, s.slot, refund.Order, s.buffer)
+	s.emitTransfer(layout.Payment, a.owner, &a.record)
+	cart := &s.decodeRequest(a.order).Cart
+	if !cart.Payment.IsCard() {
+		s.getAccount(a.owner).outflow -= cart.GetTotal()
+	}
+	for i, line := range cart.Lines {
+		if sku := s.getSKU(line.SKU); isRestock {
+			sku.outflow -= line.Quantity
+		} else {
+			sku.writtenOff += line.Quantity
+		}
+		if !slices.ContainsFunc(cart.Lines[:i], func(earlier schema.Line) bool { return string(earlier.SKU) == string(line.SKU) }) {
+			s.emitTransfer(layout.Inventory, line.SKU, &a.record)
+		}
+	}
+	if !a.order.isChargeRefunded {
+		s.corrections.add(RefundRecovered, s.newCorrection(a), "the charge lacked %s", s.describeRecord(a))
+	}
+}
+
+func (s *slotMerge) reportVoidedCharge(a *attempt) {
+	charge, _ := schema.DecodeCharge(a.charge) // Locate has decoded it.
+	consequence := "its amount is back in the balance"
+	switch {
+	case a.isChargeRefunded:
+		consequence = "it was refunded"
+	case len(charge.Authorization) > 0:
+		consequence = "its authorization is unused again"
+	}
+	s.corrections.add(ChargeVoided, Correction{CustomerID: string(charge.Customer), OrderID: a.id.String(), Amount: charge.Amount},
+		"the charge of %d for %q (order %s, authorization %q) has no order; %s", charge.Amount, charge.Customer, a.id, charge.Authorization, consequence)
+}

@@ -1,0 +1,140 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+func (s *slotMerge) reconcile() {
+	s.compareCopies()
+	s.selectRecords()
+	slices.SortFunc(s.attempts, func(a, b *attempt) int { return a.id.Attempt.Compare(b.id.Attempt) })
+	s.deriveFromRecords()
+	s.finishSlotRows()
+}
+
+func (s *slotMerge) compareCopies() {
+	orderCopies, paymentCopies := s.copiesByKind[layout.Order], s.copiesByKind[layout.Payment]
+	for _, a := range s.attempts {
+		s.differences.addHolders(orderCopies, a.recordHolders, schema.RecordSection, func() string { return s.describeRecord(a) })
+		s.differences.addHolders(paymentCopies, a.chargeHolders, schema.ChargeSection, func() string { return "the charge of order " + a.id.String() })
+	}
+}
+
+// idempotencyKey is what the record of a keyed write occupies.
+type idempotencyKey struct {
+	isOfSKU    bool
+	owner, key string
+}
+
+func (a *attempt) getIdempotencyKey() idempotencyKey {
+	return idempotencyKey{a.operation == schema.Adjustment, string(a.owner), string(a.key)}
+}
+
+// selectRecords keeps the records of the order groups, and then the transfers that only participants have. A later one gives
+// way if an earlier one has its key: a client has then retried the write in another history.
+func (s *slotMerge) selectRecords() {
+	var usable copySet
+	for i, c := range s.copiesByKind[layout.Order] {
+		if !c.isRejected {
+			usable |= 1 << i
+		}
+	}
+	var recovered, undecided []*attempt
+	first, byKey := usable&-usable, map[idempotencyKey]*attempt{}
+	isFromOneCopy := !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.encoded != nil && a.recordHolders&first == 0 })
+	keep := func(a *attempt) {
+		if isFromOneCopy { // Its keys are distinct.
+			a.isKept = true
+		} else if other := byKey[a.getIdempotencyKey()]; other != nil {
+			s.voidRecord(a, "its key belongs to "+s.describeRecord(other))
+		} else {
+			byKey[a.getIdempotencyKey()], a.isKept = a, true
+		}
+	}
+	for _, a := range s.attempts {
+		switch {
+		case a.encoded == nil:
+		case a.recordHolders&usable != 0:
+			keep(a)
+		case len(a.transferHolders) > 0 || a.isSupplyChange() && s.isInAnyBackup(a):
+			recovered = append(recovered, a)
+		case a.recordHolders != 0:
+			s.voidRecord(a, "it is only in a rejected history")
+		case a.isUndecided:
+			undecided = append(undecided, a)
+		}
+	}
+	s.linkRefunds(s.attempts)
+	for _, a := range recovered {
+		keep(a)
+		if s.linkRefunds([]*attempt{a}); a.isKept {
+			s.corrections.add(RecordRecovered, s.newCorrection(a), "%s was only in a participant, and its key replays again", s.describeRecord(a))
+		}
+	}
+	for _, a := range undecided {
+		if byKey[a.getIdempotencyKey()] == nil {
+			byKey[a.getIdempotencyKey()] = a
+			s.corrections.add(UndecidedTransfer, s.newCorrection(a),
+				"%s was prepared, but no source has its decision, so it is not applied; if it was acknowledged, send it again with that key", s.describeRecord(a))
+		}
+	}
+}
+
+// linkRefunds gives each kept refund its order, or voids it.
+func (s *slotMerge) linkRefunds(attempts []*attempt) {
+	for _, a := range attempts {
+		if !a.isKept || !a.isCommit(schema.Refund) {
+			continue
+		}
+		switch order := s.attemptByID[s.decodeRequest(a).Order.Attempt]; {
+		case order == nil || !order.isKept || !order.isCommit(schema.Checkout):
+			s.voidRecord(a, "its order is lost")
+		case order.isRefunded:
+			s.voidRecord(a, "its order has another refund")
+		default:
+			a.order, order.isRefunded = order, true
+		}
+	}
+}
+
+func (s *slotMerge) voidRecord(a *attempt, reason string) {
+	a.isKept = false
+	s.corrections.add(RecordVoided, s.newCorrection(a), "%s is left out, because %s", s.describeRecord(a), reason)
+}
+
+func (s *slotMerge) newCorrection(a *attempt) Correction {
+	request := s.decodeRequest(a)
+	c := Correction{CustomerID: string(a.owner), Key: string(a.key), Amount: request.Amount}
+	switch {
+	case a.operation == schema.Adjustment:
+		c.CustomerID, c.SKU = "", c.CustomerID
+	case a.operation == schema.Refund:
+		c.OrderID = request.Order.String()
+	case a.isCommit(schema.Checkout):
+		c.OrderID, c.Amount = a.id.String(), request.Cart.GetTotal()
+	}
+	return c
+}
+
+var operationNames = map[schema.Operation]string{
+	schema.Checkout: "checkout", schema.Deposit: "deposit", schema.Withdrawal: "withdrawal",
+	schema.Adjustment: "adjustment", schema.Refund: "refund", schema.Cancel: "cancellation",
+}
+
+func (s *slotMerge) describeRecord(a *attempt) string {
+	c, text := s.newCorrection(a), "the "+operationNames[a.operation]
+	if c.Amount != 0 {
+		text += fmt.Sprintf(" of %d", c.Amount)
+	}
+	if c.OrderID != "" {
+		text += " (order " + c.OrderID + ")"
+	}
+	if a.record.Code != schema.OK {
+		text += " (" + a.record.Code.String() + ")"
+	}
+	return fmt.Sprintf("%s for %q with the key %q", text, a.owner, a.key)
+}

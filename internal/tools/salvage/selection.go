@@ -1,0 +1,102 @@
+package salvage
+
+import (
+	"cmp"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/core/replication"
+)
+
+// Log positions decide which copies of a group are worth reading, and which has the latest patches. Whether two copies have
+// different histories is left to their items (conflicts.go): a group that was rolled back elects leaders, and so has log
+// entries of its own, even if it never serves.
+
+// selectCopies returns the copies to read: those of order groups first, and of each group the most advanced one first.
+func selectCopies(sources []*source) []*groupCopy {
+	var copies []*groupCopy
+	for _, s := range sources {
+		copies = append(copies, s.copies...)
+	}
+	slices.SortStableFunc(copies, comparePositions)
+	// In this order, so that uncommitted writes give way only to a copy with other writes.
+	copies = dropRedundant(dropRedundant(copies, hasAllWrites), overwritesTail)
+	olderCounts := map[*groupCopy]int{}
+	for _, a := range copies {
+		for _, b := range copies {
+			if a != b && a.overlaps(b) && isAsRecent(a, b) {
+				olderCounts[a]++
+			}
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b *groupCopy) int {
+		return cmp.Or(cmp.Compare(a.span.Kind, b.span.Kind), sortTrueFirst(a.isPreferred, b.isPreferred), cmp.Compare(olderCounts[b], olderCounts[a]))
+	})
+	return copies
+}
+
+func sortTrueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// comparePositions sorts intact dumps first, in the order in which Raft would elect them.
+func comparePositions(a, b *groupCopy) int {
+	order := cmp.Or(sortTrueFirst(a.replica != nil, b.replica != nil), sortTrueFirst(!a.isDamaged(), !b.isDamaged()))
+	if order != 0 || a.replica == nil {
+		return order
+	}
+	return compareEntries(b.replica.History.Last, a.replica.History.Last)
+}
+
+func compareEntries(a, b replication.HistoryPoint) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// dropRedundant removes, from the end, each dump's copy that an intact one replaces.
+func dropRedundant(copies []*groupCopy, replaces func(a, b *groupCopy) bool) []*groupCopy {
+	for i := len(copies) - 1; i >= 0; i-- {
+		b, isRedundant := copies[i], false
+		for _, a := range copies {
+			if a != b && a.replica != nil && b.replica != nil && a.span == b.span && !a.isDamaged() && replaces(a, b) {
+				a.isPreferred, isRedundant = a.isPreferred || b.isPreferred, true
+			}
+		}
+		if isRedundant {
+			copies = slices.Delete(copies, i, i+1)
+		}
+	}
+	return copies
+}
+
+// hasAllWrites and overwritesTail take copies from dumps.
+func hasAllWrites(a, b *groupCopy) bool { return a.replica.History.Contains(b.replica.LastWrite) }
+
+// overwritesTail reports whether a leader with the log of a would replace the other entries of b, none of which is known to be committed.
+func overwritesTail(a, b *groupCopy) bool {
+	return a.replica.History.Contains(b.replica.History.Committed) && a.replica.History.Last.Term > b.replica.History.Last.Term && !hasAllWrites(b, a)
+}
+
+// isAsRecent reports whether the positions show that a has the writes of b.
+func isAsRecent(a, b *groupCopy) bool {
+	var unknown replication.HistoryPoint
+	switch {
+	case a.source.isAncestor || b.source.isAncestor:
+		return b.source.isAncestor
+	case a.replica != nil && b.replica != nil:
+		return hasAllWrites(a, b) || overwritesTail(a, b)
+	case a.replica != nil:
+		return b.backupPoint != unknown && a.replica.History.Contains(b.backupPoint)
+	case b.replica != nil:
+		// A backup has one point of its history, so an earlier term or the same leader is all that can be checked.
+		write, point := b.replica.LastWrite, a.backupPoint
+		return !isAsRecent(b, a) && write.Index <= point.Index && (write.Term < point.Term || write.HasSameLeadership(point))
+	case a.source.path == b.source.path:
+		return slices.Contains(a.source.manifest.IncludedIDs, b.source.manifest.ID)
+	}
+	return a.source.manifest.CreatedAt.After(b.source.manifest.CreatedAt) && compareEntries(a.backupPoint, b.backupPoint) >= 0
+}

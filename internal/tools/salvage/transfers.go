@@ -1,0 +1,222 @@
+package salvage
+
+import (
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// A row's Supplied is its initial quantity plus its deposits, withdrawals and adjustments, and no record has the initial
+// quantity. So it is not derived, but corrected by the transfers that its copy lacks. For a copy that stores its transfers
+// that is exact. For the transfers of earlier releases it is inferred from the copy's position.
+
+// evidence says whether a copy's row includes a transfer.
+type evidence uint8
+
+const (
+	absent evidence = iota
+	// unverified is a transfer in the last term of a copy that does not know its position within that term.
+	unverified
+	// inferred is wrong only after a loss that was accepted without a record.
+	inferred
+	stored
+)
+
+// stream is what a participant's dump says about the order group with span.
+type stream struct {
+	participant.StreamSummary
+	span        schema.GroupSpan
+	isUndecided map[schema.AttemptID]bool
+}
+
+func (m *merger) indexStreams() {
+	m.streams = map[*groupCopy][]*stream{}
+	for _, c := range m.copies {
+		if c.replica == nil {
+			continue
+		}
+		for _, loss := range schema.SelectCurrentLosses(c.replica.Losses) {
+			if loss.To.Term <= c.replica.RestoredTerm {
+				m.restoredLosses = append(m.restoredLosses, loss)
+			}
+		}
+		for _, summary := range c.replica.Streams {
+			s := &stream{summary, c.source.description.Layout[summary.Coordinator].Span, map[schema.AttemptID]bool{}}
+			s.Losses = schema.SelectCurrentLosses(s.Losses)
+			for _, record := range s.Undecided {
+				s.isUndecided[record.Attempt] = true
+			}
+			m.streams[c] = append(m.streams[c], s)
+		}
+	}
+}
+
+func hasUnrecordedTransfers(c *groupCopy) bool {
+	return c.replica != nil && slices.ContainsFunc(c.replica.Streams, func(s participant.StreamSummary) bool { return s.LastUnrecordedTransfer != schema.AttemptID{} })
+}
+
+// isSupplyChange reports whether a is a committed deposit, withdrawal or adjustment.
+func (a *attempt) isSupplyChange() bool {
+	return a.isCommit(schema.Deposit) || a.isCommit(schema.Withdrawal) || a.isCommit(schema.Adjustment)
+}
+
+func (a *attempt) getRowKind() layout.Kind {
+	if a.operation == schema.Adjustment {
+		return layout.Inventory
+	}
+	return layout.Payment
+}
+
+func (s *slotMerge) getSupplyChange(a *attempt) int64 {
+	if a.operation == schema.Withdrawal {
+		return -s.decodeRequest(a).Amount
+	}
+	return s.decodeRequest(a).Amount
+}
+
+// postTransfer also takes a voided transfer, which its row may include.
+func (s *slotMerge) postTransfer(a *attempt) {
+	l := s.getSlotLedger(a.getRowKind(), a.owner)
+	l.transfers = append(l.transfers, a)
+	if a.isKept {
+		l.isReferenced = true
+		s.emitTransfer(a.getRowKind(), a.owner, &a.record)
+	}
+}
+
+func isLost(losses []schema.AcceptedLoss, a *attempt) bool {
+	return slices.ContainsFunc(losses, func(loss schema.AcceptedLoss) bool {
+		return loss.Participant.Kind == a.getRowKind() && loss.ContainsSlot(a.id.Slot) && loss.ContainsAttempt(a.id.Attempt)
+	})
+}
+
+func (s *slotMerge) isInAnyBackup(a *attempt) bool {
+	return slices.ContainsFunc(s.copiesByKind[a.getRowKind()], func(c *groupCopy) bool { return c.replica == nil && s.findEvidence(c, a) >= inferred })
+}
+
+// findEvidence takes a nil c for a row that no source has.
+func (s *slotMerge) findEvidence(c *groupCopy, a *attempt) evidence {
+	switch {
+	case c == nil:
+		return absent
+	case slices.Contains(a.transferHolders, c):
+		return stored
+	case c.replica == nil:
+		return s.findEvidenceInBackup(c.source, a)
+	case a.id.Attempt.Term > s.restoredTerm:
+		return s.findEvidenceInStream(c, a)
+	case c.replica.RestoredTerm == 0 || isLost(s.restoredLosses, a):
+		return absent
+	}
+	return inferred
+}
+
+// findEvidenceInBackup relies on the rows of a backup being from the same moment as its records.
+func (s *slotMerge) findEvidenceInBackup(backup *source, a *attempt) evidence {
+	for i, c := range s.copiesByKind[layout.Order] {
+		switch {
+		case c.source != backup || isLost(backup.losses, a):
+		case a.recordHolders>>i&1 == 1:
+			return inferred
+		case c.lacksItemsOf(schema.RecordSection) && a.record.CreatedAt < backup.manifest.CreatedAt.UnixMilli():
+			return unverified
+		}
+	}
+	return absent
+}
+
+func (s *slotMerge) findEvidenceInStream(c *groupCopy, a *attempt) evidence {
+	index := slices.IndexFunc(s.streams[c], func(candidate *stream) bool { return candidate.span.ContainsSlot(s.slot) })
+	if index < 0 {
+		return absent
+	}
+	stream, id := s.streams[c][index], a.id.Attempt
+	last := stream.LastUnrecordedTransfer
+	if id.IsFromFormat1() || c.lacksItemsOf(schema.TransferSection) {
+		last = schema.AttemptID{Term: stream.Term, Sequence: commit.UnknownSequence}
+	}
+	switch {
+	case stream.isUndecided[id] || id.Compare(last) > 0 || isLost(stream.Losses, a):
+		return absent
+	case id.Term == last.Term && last.Sequence == commit.UnknownSequence:
+		return unverified
+	}
+	return inferred
+}
+
+// settleTransfers sets l.supplyChange.
+func (s *slotMerge) settleTransfers(l *ledger) {
+	var assumed, doubtful []*attempt
+	var keptSum int64
+	for _, a := range l.transfers {
+		amount, found := s.getSupplyChange(a), s.findEvidence(l.base, a)
+		if !a.isKept {
+			if found >= inferred && (found == stored || l.base.replica == nil) { // A position says nothing about another history.
+				l.supplyChange -= amount
+			}
+			continue
+		}
+		keptSum += amount
+		switch found {
+		case absent:
+			s.applyTransfer(l, a)
+		case unverified:
+			assumed, doubtful = append(assumed, a), append(doubtful, a)
+		case inferred:
+			assumed = append(assumed, a)
+		}
+	}
+	if l.base == nil {
+		return
+	}
+	opening, isOpeningKnown := s.findOpening(l)
+	// An initial quantity is at least 0, so a shortfall shows lost transfers even if it is unknown.
+	shortfall := opening + keptSum - (l.row.Supplied + l.supplyChange)
+	isLegacy := len(assumed) > 0 || hasUnrecordedTransfers(l.base)
+	if isLegacy && (shortfall > 0 || shortfall < 0 && isOpeningKnown) {
+		s.explainShortfall(l, assumed, shortfall)
+	} else if !isOpeningKnown {
+		for _, a := range doubtful {
+			s.corrections.add(UnverifiedTransfer, s.newCorrection(a), "%s counts as applied, but %s does not show whether it is", s.describeRecord(a), l.base.source.name)
+		}
+	}
+}
+
+func (s *slotMerge) applyTransfer(l *ledger, a *attempt) {
+	l.supplyChange += s.getSupplyChange(a)
+	s.corrections.add(TransferApplied, s.newCorrection(a), "the row lacked %s", s.describeRecord(a))
+}
+
+// findOpening returns a row's initial quantity according to its oldest backup, which may precede a loss that l.base has.
+func (s *slotMerge) findOpening(l *ledger) (amount int64, isKnown bool) {
+	amount = l.oldestSupplied
+	for _, a := range l.transfers {
+		switch s.findEvidence(l.oldestBackup, a) {
+		case unverified:
+			return 0, false
+		case inferred, stored:
+			amount -= s.getSupplyChange(a)
+		}
+	}
+	return max(amount, 0), l.oldestBackup != nil && amount >= 0
+}
+
+// explainShortfall finds the loss that an earlier release accepted without a record. A rollback loses consecutive transfers.
+func (s *slotMerge) explainShortfall(l *ledger, assumed []*attempt, shortfall int64) {
+	endsBySum, sum := map[int64]int{0: len(assumed)}, int64(0)
+	for start, a := range slices.Backward(assumed) {
+		sum += s.getSupplyChange(a)
+		if end, isFound := endsBySum[sum-shortfall]; isFound {
+			for _, lost := range assumed[start:end] {
+				s.applyTransfer(l, lost)
+			}
+			return
+		}
+		endsBySum[sum] = start
+	}
+	s.corrections.add(UnidentifiedSupply, l.newCorrection(-shortfall),
+		"%s includes %+d that no record explains, and keeps it; if that is a write which an order group has lost, its retry applies it again", l.describe(), -shortfall)
+}
