@@ -40,6 +40,8 @@ type Load struct {
 	FeedConsumerCount, BatchClientCount int
 	// GreedyCustomerRate is the number of further checkouts per second by one customer, which are not retried.
 	GreedyCustomerRate float64
+	// SoldOutPercent is the share of checkouts whose first line exceeds the stock of the hot SKU.
+	SoldOutPercent int
 }
 
 // generator is one machine with clients.

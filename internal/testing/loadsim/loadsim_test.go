@@ -24,6 +24,7 @@ var (
 	sharedCoreCount = flag.Int("shared-cores", 0, "the cores of one machine that has all nodes; 0 means a machine each")
 	generatorCount  = flag.Int("generators", 1, "the number of client machines")
 	rate            = flag.Float64("rate", 15_000, "checkouts per second")
+	soldOutPercent  = flag.Int("sold-out-percent", 0, "the share of checkouts that are declined as out of stock")
 	isUnrouted      = flag.Bool("unrouted", false, "send HTTP/1.1 requests to random nodes")
 	isSmallVM       = flag.Bool("small-vm", false, "use the costs of small virtual machines")
 	isMeasuredVM    = flag.Bool("measured-vm", false, "use the model that was fitted to runs of bench on virtual machines")
@@ -71,7 +72,7 @@ func TestPrediction(t *testing.T) {
 	}
 	const stepCount = 10
 	for step := 1.0; step <= stepCount; step++ {
-		c.SetLoad(Load{Rate: *rate * step / stepCount, IsUnrouted: *isUnrouted, IsBench: *isMeasuredVM, IsDirect: *isDirect, MaxAttemptCount: 6})
+		c.SetLoad(Load{Rate: *rate * step / stepCount, IsUnrouted: *isUnrouted, IsBench: *isMeasuredVM, IsDirect: *isDirect, MaxAttemptCount: 6, SoldOutPercent: *soldOutPercent})
 		c.Run(*rampUp / stepCount)
 	}
 	tunnelTime := c.generators[0].tunnel.cpuTime
@@ -127,6 +128,8 @@ func logUsage(t *testing.T, c *Cluster, phase Phase) {
 			getPercent(usages[0].CPU), getPercent(median.CPU), getPercent(usages[len(usages)-1].CPU),
 			getPercent(median.TunnelCPU), float64(median.WriteCount)/seconds, float64(median.SyncCount)/seconds)
 	}
+	total := phase.Summarize().Total
+	t.Logf("all nodes: %.0f writes/s, %.0f syncs/s, %.0f kB/s", float64(total.WriteCount)/seconds, float64(total.SyncCount)/seconds, float64(total.SentBytes)/1000/seconds)
 	leaders, followers := map[string][]Usage{}, map[string][]Usage{}
 	for _, group := range c.Layout.Groups {
 		role := group.Kind.String()

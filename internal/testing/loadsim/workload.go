@@ -29,6 +29,7 @@ func (k operationKind) isStandard() bool { return k <= read }
 
 const (
 	unitPrice, initialQuantity = 1999, 1 << 40
+	soldOutQuantity            = initialQuantity + 1
 	hotSKUIndex                = 0
 	greedyCustomerIndex        = 0
 	creationSize               = 1000
@@ -104,6 +105,9 @@ func (g *generator) newCheckout(customer []byte, lineCount int) gateway.Call {
 	for i := range lineCount {
 		request.Cart.Lines = append(request.Cart.Lines, schema.Line{SKU: g.drawSKU(i == 0), Quantity: 1, UnitPrice: unitPrice})
 	}
+	if g.load.SoldOutPercent > 0 && g.random.IntN(100) < g.load.SoldOutPercent {
+		request.Cart.Lines[0] = schema.Line{SKU: formatSKU(hotSKUIndex), Quantity: soldOutQuantity, UnitPrice: unitPrice}
+	}
 	return g.newCall(layout.Order, request)
 }
 
@@ -155,12 +159,17 @@ func (g *generator) startArrivals() {
 	}
 }
 
-// checkResponse relies on unlimited stock and balances: every checkout must commit.
+func isSoldOut(encoded []byte) bool {
+	var request schema.Request
+	return request.Decode(encoded) == nil && request.Cart.Lines[0].Quantity == soldOutQuantity
+}
+
+// checkResponse relies on unlimited stock and balances: every checkout must commit, unless it has the soldOutQuantity.
 func checkResponse(call gateway.Call) {
 	isCorrect := call.Response.Code == schema.OK
 	if isCorrect && schema.PeekOperation(call.Request) == schema.Checkout {
 		record, err := schema.DecodeRecord(call.Response.Body)
-		isCorrect = err == nil && record.Code == schema.OK && bytes.Equal(record.Request, call.Request)
+		isCorrect = err == nil && (record.Code == schema.OK || isSoldOut(call.Request)) && bytes.Equal(record.Request, call.Request)
 	}
 	if !isCorrect {
 		panic(fmt.Sprintf("loadsim: the request %q has the wrong response %+v", call.Request, call.Response))
