@@ -1,5 +1,7 @@
 # A catalog write whose position was lost stayed without evidence
 
+Superseded by [witnessed writes](../../decisions/recovery/witnessed-writes.md).
+
 **Found by** an independent tester of rollbacks and accepted losses (a model).
 
 **Symptom.** A price was patched while the first order group was down. Ten seconds after its return, the inventory group rebooted onto older disks,

@@ -1,5 +1,7 @@
 # A logged position was compared only at the order group's next election
 
+Superseded by [witnessed writes](../../decisions/recovery/witnessed-writes.md).
+
 **Found by** an independent tester of rollbacks and accepted losses (a model).
 
 **Symptom.** The first order group logged the position of a patch, but a one-way cut held its next batch. The inventory group rebooted onto older disks,

@@ -1,5 +1,7 @@
 # Old disks served without a stock adjustment
 
+Superseded by [witnessed writes](../../decisions/recovery/witnessed-writes.md).
+
 **Found by** an independent tester of the core (a model).
 
 **Symptom.** The five order nodes rebooted onto copies from before an adjustment that was 10 s old. No problem was reported, and the removed units were sold.

@@ -1,5 +1,7 @@
 # Old disks served without their declines, cancellations and catalog writes
 
+Superseded by [witnessed writes](../../decisions/recovery/witnessed-writes.md).
+
 **Found by** the author of [rollback detection](../../decisions/recovery/rollback-detection.md) (a model), as its limit.
 
 **Symptom.** The order nodes rebooted onto copies from before a cancellation, of any age. The cancelled key then committed.
