@@ -100,7 +100,7 @@ func (n *node) SetFaults(faults control.Faults) error {
 	n.log.limitIOPS(faults.DiskIOPS)
 	n.isHolding.Store(faults.HoldDecisions || faults.HoldDelivery)
 	for _, replica := range n.engine.Replicas {
-		n.router.post(message.GetGroupPort(replica.Group.ID), coordinator.Hold{Decisions: faults.HoldDecisions, Delivery: faults.HoldDelivery})
+		n.router.post(message.GetGroupPort(replica.Group.ID), coordinator.DecisionFailpoint{Decisions: faults.HoldDecisions, Delivery: faults.HoldDelivery})
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -14,19 +14,9 @@ import (
 // The payment group's vote normally settles it. Otherwise the customer's orders do, since a cancellation must not
 // need the payment group.
 
-// isAwaitingAuthorization reports whether a is a card checkout whose payment vote has yet to arrive.
-func (a *attempt) isAwaitingAuthorization() bool {
-	return len(a.transaction.authorization) > 0 && a.legs[0].verdict == 0
-}
-
-// lacksAuthorizationVote reports whether t is a card checkout whose authorization the payment group has not accepted for a, which may be nil.
-func (t *transaction) lacksAuthorizationVote(a *attempt) bool {
-	return len(t.authorization) > 0 && (a == nil || len(a.legs) == 0 || a.legs[0].verdict != commit.Yes)
-}
-
 // mayHideUsedAuthorization reports whether a declines a card checkout without a verdict on its authorization.
 func (a *attempt) mayHideUsedAuthorization() bool {
-	return a.code != abortAttempt && a.code != schema.AuthorizationUsed && a.transaction.lacksAuthorizationVote(a)
+	return a.LacksAuthorizationVote() && a.Code != twophase.AbortCode && a.Code != schema.AuthorizationUsed
 }
 
 // authorizationSearch is a read of one customer's orders that did not finish at once.
@@ -38,12 +28,11 @@ type authorizationSearch struct {
 // listUncheckedDeclines returns first and the declines of its customer that need the same search, because no commit is between them.
 func listUncheckedDeclines(first *attempt) []*attempt {
 	declines := []*attempt{first}
-	for a := first; len(a.successors) == 1; {
-		a = a.successors[0]
-		switch {
-		case a.phase == voting || a.code == schema.OK:
+	for successor := range first.ListSuccessors() {
+		switch a := getAttempt(successor); {
+		case a.GetPhase() == twophase.Voting || a.Code == schema.OK:
 			return declines
-		case a.phase == concluded && a.mayHideUsedAuthorization() && bytes.Equal(a.transaction.changes[0].Name, first.transaction.changes[0].Name):
+		case a.GetPhase() == twophase.Concluded && a.mayHideUsedAuthorization() && bytes.Equal(a.Plan.Owner, first.Plan.Owner):
 			declines = append(declines, a)
 		}
 	}
@@ -51,48 +40,48 @@ func listUncheckedDeclines(first *attempt) []*attempt {
 }
 
 func (l *leader) checkAuthorization(first *attempt) {
-	declines, customer := listUncheckedDeclines(first), first.transaction.changes[0].Name
+	declines, customer := listUncheckedDeclines(first), first.Plan.Owner
 	isProposed := map[string]bool{}
 	for _, a := range declines {
-		a.transaction.isDecided, a.refusal, isProposed[string(a.transaction.authorization)] = true, schema.Unavailable, false
+		a.transaction.MarkDecided()
+		a.refusal, isProposed[string(a.Plan.Authorization)] = schema.Unavailable, false
 	}
 	isStored := maps.Clone(isProposed)
-	for earlier := range l.listProposedCommits(first.transaction.ownerHash) {
-		if bytes.Equal(earlier.changes[0].Name, customer) {
-			isProposed[string(earlier.authorization)] = true
+	for earlier := range l.attempts.ListProposedCommits(first.Plan.OwnerHash) {
+		if bytes.Equal(earlier.Owner, customer) {
+			isProposed[string(earlier.Authorization)] = true
 		}
 	}
-	l.readForRules(first, func(reader state.Reader) { l.table.NewView(reader).MarkUsedAuthorizations(customer, isStored) }, func() {
+	l.readForCheck(first, func(reader state.Reader) { l.table.NewView(reader).MarkUsedAuthorizations(customer, isStored) }, func() {
 		for _, a := range declines {
-			a.ruleCheck = checked
-			if t := a.transaction; isProposed[string(t.authorization)] || isStored[string(t.authorization)] {
-				a.code, a.sku = schema.AuthorizationUsed, nil
-				t.operation, t.request = schema.Checkout, t.waiters[0].request // A cancellation may have replaced them.
+			a.startedChecks |= authorizationCheck
+			if isProposed[string(a.Plan.Authorization)] || isStored[string(a.Plan.Authorization)] {
+				a.Code, a.SKU = schema.AuthorizationUsed, nil
+				a.Plan.ReplaceRequest(a.transaction.ListWaiters()[0].Request) // A cancellation may have replaced it.
 			}
 		}
 	})
-	if first.ruleCheck == checking {
+	if first.runningCheck == authorizationCheck {
 		l.searches = append(l.searches, authorizationSearch{first, l.now})
 	}
 }
 
 // abortAttemptsBehindSlowSearches releases the reservations that wait for a search. Their retries wait for its decision without any.
 func (l *leader) abortAttemptsBehindSlowSearches(now time.Time) {
-	for len(l.searches) > 0 && now.Sub(l.searches[0].startedAt) >= maxReservedCountTime {
+	for len(l.searches) > 0 && now.Sub(l.searches[0].startedAt) >= twophase.MaxReservedWait {
 		searcher := l.searches[0].attempt
 		l.searches[0], l.searches = authorizationSearch{}, l.searches[1:]
-		if searcher.ruleCheck != checking {
+		if searcher.runningCheck != authorizationCheck {
 			continue
 		}
-		ownerHash := searcher.transaction.ownerHash
-		l.searchersByCustomer.Add(ownerHash, searcher)
-		for _, a := range l.attempts[searcher.sequence-l.firstSequence:] {
+		l.scheduler.BlockCustomer(&searcher.transaction.Transaction)
+		for _, a := range l.attempts.ListFrom(&searcher.Attempt) {
 			switch {
-			case a == nil || a.transaction.ownerHash != ownerHash || a.phase > concluded:
-			case a.phase == voting || a.code == schema.OK:
-				l.concludeAttempt(a, abortAttempt)
-			case !l.hold.isActive(): // No leader can commit a declined attempt, so its abort need not wait for the log.
-				l.deliverDecision(now, a)
+			case a == nil || a.Plan.OwnerHash != searcher.Plan.OwnerHash || a.GetPhase() > twophase.Concluded:
+			case a.GetPhase() == twophase.Voting || a.Code == schema.OK:
+				l.ConcludeAttempt(now, a, twophase.AbortCode)
+			case !l.failpoint.isActive(): // No leader can commit a declined attempt, so its abort need not wait for the log.
+				l.attempts.Deliver(now, a)
 			}
 		}
 	}

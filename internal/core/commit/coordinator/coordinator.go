@@ -3,6 +3,14 @@
 // A request becomes a transaction, which makes attempts until one has an outcome. An attempt sends prepares, collects
 // votes, and proposes its decision. The decision, the idempotency record and the order are one log command.
 //
+// This package receives requests, proposes and applies commands, and connects these parts, none of which imports it:
+//
+//   - operation says what each kind of write changes, checks and stores.
+//   - twophase has the attempts, their votes and decisions, and the streams to the participants.
+//   - scheduler decides when a transaction makes an attempt, and in which order that prepares.
+//   - purchaselimit counts a customer's purchases.
+//   - liveness confirms that the client of a decline still waits.
+//
 // Ordering obligations:
 //
 //   - Only the log settles an attempt whose decision is proposed, and only under the attempt's own term.
@@ -32,11 +40,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// Hold is the fault-injection event that stops decisions before they are proposed, or before they are delivered.
-type Hold struct{ Decisions, Delivery bool }
-
-func (h Hold) isActive() bool { return h.Decisions || h.Delivery }
-
 // Coordinator implements replication.StateMachine.
 type Coordinator struct {
 	layout     *layout.Layout
@@ -50,10 +53,9 @@ type Coordinator struct {
 	tracker    *leaders.Tracker
 	random     *rand.Rand
 	clock      *grouptime.MajorityClock
-	hold       Hold
+	failpoint  DecisionFailpoint
 	// now is the time of the last input, for the callbacks of reads.
-	now       time.Time
-	purchases purchaseCache
+	now time.Time
 	metadata
 	terms commit.ReconciliationTerms
 	gate  reconcile.Gate
@@ -126,13 +128,13 @@ func (c *Coordinator) tallyCommit(encoded codec.Reader) (record []byte) {
 	}
 	record = encoded.PeekRest()
 	id := schema.ReadAttemptID(&encoded)
-	hasPaymentLeg := false
+	hasPaymentBranch := false
 	for range count {
 		participant := participants.ReadUint()
 		c.tallies[participant].Add(id)
-		hasPaymentLeg = hasPaymentLeg || c.layout.Groups[participant].Kind == layout.Payment
+		hasPaymentBranch = hasPaymentBranch || c.layout.Groups[participant].Kind == layout.Payment
 	}
-	if !hasPaymentLeg { // An inventory group's tally can be on this group's disks.
+	if !hasPaymentBranch { // An inventory group's tally can be on this group's disks.
 		c.addUnsharedWrite(record)
 	}
 	return record
@@ -170,7 +172,6 @@ func (c *Coordinator) endTerm() {
 	c.gate.StopLeading()
 	c.leader = nil
 	c.reads.EndTerm()
-	c.purchases = purchaseCache{}
 }
 
 // ListProblems implements replication.ProblemReporter.
@@ -202,20 +203,20 @@ func (c *Coordinator) getRefusal() schema.Code {
 
 // CountInDoubt implements replication.StateMachine.
 func (c *Coordinator) CountInDoubt() (int, time.Time) {
-	if c.leader == nil || len(c.leader.attempts) == 0 {
+	if c.leader == nil {
 		return 0, time.Time{}
 	}
-	return c.leader.attemptCount, c.leader.attempts[0].startedAt
+	return c.leader.attempts.CountUnapplied()
 }
 
 // Receive implements message.Actor.
 func (c *Coordinator) Receive(now time.Time, m message.Message) {
 	c.now = now
 	switch event := m.Event.(type) {
-	case Hold:
-		c.hold = event
+	case DecisionFailpoint:
+		c.failpoint = event
 		if c.leader != nil {
-			c.leader.releaseHeld(now)
+			c.leader.observeFailpoint(now)
 		}
 	case replication.Confirmation:
 		c.terms.Confirmation = event
@@ -234,11 +235,10 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 	case messageType == message.ClockReading:
 		c.clock.ReceiveReading(now, m.From.Node, &reader)
 	case messageType == message.WaitReplies && c.leader != nil:
-		c.leader.receiveWaitReplies(now, &reader)
+		c.leader.liveness.ReceiveReplies(now, &reader)
 	case messageType == message.LeaderHint:
-		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil && c.leader.streamsByGroup[group] != nil {
-			c.leader.streamsByGroup[group].resendBatches(now, 0)
-			c.leader.abortQueuedAttempts(c.leader.streamsByGroup[group])
+		if group, isChanged := c.tracker.ReceiveHint(&reader); isChanged && c.leader != nil {
+			c.leader.observeLeaderChange(now, group)
 		}
 	case messageType == message.StreamReply && c.leader != nil:
 		c.leader.receiveReply(now, m.From, &reader)

@@ -1,164 +1,110 @@
 package coordinator
 
 import (
-	"fmt"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/base/failpoint"
-	"heathmoor.example/checkoutdb/internal/core/rpc"
-	"heathmoor.example/checkoutdb/internal/model/command"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-func (l *leader) concludeAttempt(a *attempt, code schema.Code) {
-	if a.phase >= proposed { // A second decision would let two attempts of one transaction commit.
-		panic(fmt.Sprintf("group %s: attempt %v is concluded with %v after its proposal", l.group.Name, l.getAttemptID(a), code))
+// ConcludeAttempt implements scheduler.Host. Every decision passes through it.
+func (l *leader) ConcludeAttempt(now time.Time, concluded *twophase.Attempt, code schema.Code) {
+	a := getAttempt(concluded)
+	l.scheduler.ObserveConclusion(&a.transaction.Transaction, code)
+	l.attempts.Conclude(now, concluded, code)
+	if a.HasPredecessor() && (liveness.IsRequired(code) || code == schema.OK && a.limitCheck.HasLimits()) {
+		l.liveness.Start(now, concluded) // A customer's declines would otherwise take one round trip each.
 	}
-	a.phase, a.code = concluded, code
-	if l.exclusiveByCustomer.Remove(a.transaction.ownerHash, a) && !a.hasQueuedVote && code != abortAttempt {
-		l.endExclusiveRetries(a.transaction.ownerHash)
-	}
-	l.dropDeferredPrepares(a)
-	if a.predecessorCount > 0 && (a.needsConfirmation() || a.mayExceedPurchaseLimit()) {
-		l.startConfirmation(a) // A customer's declines would otherwise take one round trip each.
-	}
-	l.advanceAttempts(a)
+	l.attempts.Advance(concluded)
 }
 
-// advanceAttempts proposes first if it may be proposed, and then the attempts that waited for it.
-func (l *leader) advanceAttempts(first *attempt) {
-	l.ready = append(l.ready[:0], first)
-	for i := 0; i < len(l.ready); i++ {
-		a := l.ready[i]
-		if a.phase == concluded && (!a.dependsOnEarlierOrders() || a.predecessorCount == 0 || failpoint.Active == failpoint.IgnoreCustomerOrder) {
-			l.proposeDecision(a)
-		}
-		if a.phase >= proposed && a.predecessorCount == 0 && !a.isCleared {
-			l.clearAttempt(a)
-		}
-	}
-	clear(l.ready)
-}
-
-func (l *leader) clearAttempt(a *attempt) {
-	a.isCleared = true
-	for _, successor := range a.successors {
-		successor.predecessorCount--
-		if successor.predecessorCount == 0 {
-			l.ready = append(l.ready, successor)
-		}
-	}
-	a.successors = nil
-	for _, change := range a.transaction.listAccountChanges() {
-		l.lastByCustomer.Remove(l.table.HashName(change.Name), a)
-	}
-}
-
-func (l *leader) proposeDecision(a *attempt) {
+// Decide implements twophase.Decider. Each step may change the decision, or make it wait for a later Advance.
+func (l *leader) Decide(concluded *twophase.Attempt) {
+	a := getAttempt(concluded)
+	t := a.transaction
 	if l.isHoldingDecisions() {
 		l.heldAttempts = append(l.heldAttempts, a)
 		return
 	}
-	t := a.transaction
-	if a.dependsOnEarlierOrders() && !l.checkOrderRules(a) {
+	if l.DependsOnPredecessors(concluded) && !l.runChecks(a) {
 		return
 	}
-	if a.code == schema.PurchaseLimitExceeded && !a.isLimitProven {
-		l.abortUnprovenLimitDecline(a)
+	if a.Code == schema.PurchaseLimitExceeded && !l.limits.ProveDecline(&a.limitCheck) {
+		a.abortUnprovenDecline()
 	}
-	if a.needsConfirmation() && !l.confirmDecline(a) {
-		return
-	}
-	if l.isLimitDeclineOutdated(a) || l.isShortageOutdated(a) {
-		a.code, a.refusal = abortAttempt, schema.Expired // As without a confirmation, the gateways send the requests again.
-	}
-	if a.code == schema.OK && a.isDelivered { // releaseReservations has aborted it at the participants.
-		a.code = abortAttempt
-	}
-	if a.code != abortAttempt {
-		l.proposeTime(a.createdAt)
-	}
-	l.buffer = l.appendDecisionCommand(l.buffer[:0], a)
-	t.isDecided = t.isDecided || a.code != abortAttempt
-	if a.code == schema.OK && (t.operation == schema.Checkout || t.operation == schema.Refund) {
-		a.previousCommit = l.lastCommitByCustomer.Swap(t.ownerHash, a)
-		l.purchases.addCommit(t)
-	}
-	if a.code == schema.OK && (t.operation == schema.Deposit || t.operation == schema.Refund) {
-		*l.getCreditCount(t)++
-	}
-	l.proposer.Propose(l.buffer)
-	a.phase, t.attempt, l.proposed = proposed, nil, append(l.proposed, a)
-}
-
-func (l *leader) appendDecisionCommand(buffer []byte, a *attempt) []byte {
-	switch a.code {
-	case abortAttempt:
-		return codec.AppendUint(append(buffer, command.Abort), a.sequence)
-	case schema.OK:
-		buffer = codec.AppendUint(append(buffer, command.Commit), uint64(len(a.legs)))
-		for i := range a.legs {
-			buffer = codec.AppendUint(buffer, uint64(a.legs[i].stream.group))
+	if liveness.IsRequired(a.Code) {
+		t.MarkDecided() // No other attempt may be in the log when an abort removes the transaction.
+		result := l.liveness.ConfirmDecline(l.now, concluded)
+		if result == liveness.Pending {
+			return
 		}
-	default:
-		buffer = append(buffer, command.Record)
+		if result == liveness.Unconfirmed || l.limits.IsDeclineOutdated(&a.limitCheck) || l.scheduler.IsShortageOutdated(&t.Transaction) {
+			a.Code, a.refusal = twophase.AbortCode, schema.Expired // The gateways send the requests again.
+		}
 	}
-	record := schema.Record{Attempt: l.getAttemptID(a), Code: a.code, CreatedAt: a.createdAt, SKU: a.sku, Request: a.transaction.request}
-	return record.Append(buffer)
+	if a.Code == schema.OK && a.IsDelivered() { // Its reservations were released while it waited.
+		a.Code = twophase.AbortCode
+	}
+	l.proposeDecision(a)
 }
 
-func (l *leader) getAttemptID(a *attempt) schema.AttemptID {
-	return schema.AttemptID{Term: l.term, Sequence: a.sequence}
+// abortUnprovenDecline retries a cart, which holds no reservation and no other cart until then.
+func (a *attempt) abortUnprovenDecline() {
+	// A finished checkAuthorization has decided the transaction. A cancellation that has arrived since needs a new one.
+	if t := a.transaction; t.findCancellation() != nil {
+		t.MarkDecided()
+		a.Code, a.refusal = twophase.AbortCode, schema.Expired
+	} else {
+		t.Reopen()
+		a.Code, a.refusal = twophase.AbortCode, schema.OK
+	}
 }
 
-// finishAttempt runs when a decision of this term is applied. The decisions are those of l.proposed, in order.
+func (l *leader) proposeDecision(a *attempt) {
+	if a.Code != twophase.AbortCode {
+		l.proposeTime(a.CreatedAt)
+	}
+	if a.Code == schema.OK {
+		l.limits.ObserveProposedCommit(a.Plan)
+	}
+	l.scheduler.ObserveProposal(&a.transaction.Transaction)
+	l.buffer = l.attempts.AppendProposal(l.buffer[:0], &a.Attempt)
+	l.proposer.Propose(l.buffer)
+}
+
+// finishAttempt runs when a decision of this term is applied. record is nil for an abort.
 func (l *leader) finishAttempt(now time.Time, record []byte) {
-	l.prefetchAttempts(l.proposed)
-	a := l.proposed[0]
+	l.prefetchAttempts(l.attempts.ListProposed())
+	applied, isReusable := l.attempts.FinishOldestProposal()
+	a := getAttempt(applied)
 	t := a.transaction
-	l.proposed[0], l.proposed = nil, l.proposed[1:]
-	a.phase, a.previousCommit, l.attempts[a.sequence-l.firstSequence] = applied, nil, nil
-	l.attemptCount--
-	for len(l.attempts) > 0 && l.attempts[0] == nil {
-		l.attempts, l.firstSequence = l.attempts[1:], l.firstSequence+1
+	if a.Code == schema.OK {
+		l.limits.ObserveAppliedCommit(a.Plan)
 	}
-	wasLastCommit := l.lastCommitByCustomer.Remove(t.ownerHash, a)
-	if a.code == schema.OK && t.operation == schema.Checkout {
-		*l.purchases.getCheckoutSequence(t) = l.getNextSequence()
-	}
-	if l.hold.Delivery {
+	if l.failpoint.Delivery {
 		l.heldDeliveries = append(l.heldDeliveries, a)
 	} else {
 		l.deliverDecision(now, a)
 	}
 	switch {
-	case a.code == abortAttempt && a.refusal != schema.OK:
+	case a.Code != twophase.AbortCode:
+		l.answerWaiters(a, record)
+	case a.refusal != schema.OK:
 		l.refuseTransaction(t, a.refusal)
-	case a.code == abortAttempt:
-		l.scheduleRetry(now, t)
-	case t.operation == schema.CreateAccounts:
-		l.responder.Respond(t.waiters[0].caller, rpc.EncodeCreatedCount(t.waiters[0].caller, a.createdCount))
-		l.removeTransaction(t)
 	default:
-		l.answerWaiters(t, record)
+		l.scheduler.ScheduleRetry(now, &t.Transaction, &t.cart, t.cart.HasExcess())
 	}
-	// A first attempt that committed has left every queue, and a customer's last commit is no attempt's previousCommit.
-	if wasLastCommit && a == &t.firstAttempt && !l.hold.Delivery {
+	if isReusable && a == &t.firstAttempt && a.IsDelivered() {
 		l.freeTransaction(t)
 	}
 }
 
-// deliverDecision tells each participant that got a prepare. Its followers do not know whether it was refused.
+// deliverDecision takes an applied attempt.
 func (l *leader) deliverDecision(now time.Time, a *attempt) {
-	for _, leg := range a.legs {
-		switch isCommit := a.code == schema.OK && a.phase == applied; {
-		case !leg.isSent || a.isDelivered:
-		case isCommit && a.transaction.operation == schema.Adjustment:
-			leg.stream.deliverAdjustment(now, l.getAttemptID(a))
-		default:
-			leg.stream.addDecision(now, l.getAttemptID(a), isCommit)
-		}
+	if a.Code == schema.OK && a.Plan.Spec.IsInventoryOnly {
+		l.deliverWhenWitnessed(now, a.Sequence, func(now time.Time) { l.attempts.Deliver(now, &a.Attempt) })
+	} else {
+		l.attempts.Deliver(now, &a.Attempt)
 	}
-	a.isDelivered = true
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -13,18 +14,17 @@ type clusterAttempt struct {
 	id     schema.AttemptID
 }
 
-var startedTransactions map[clusterAttempt]*transaction
+var startedTransactions map[clusterAttempt]*operation.Plan
 
 func (l *leader) recordStartedTransaction(a *attempt) {
 	if startedTransactions == nil {
-		startedTransactions = map[clusterAttempt]*transaction{}
+		startedTransactions = map[clusterAttempt]*operation.Plan{}
 	}
-	t := a.transaction
-	startedTransactions[clusterAttempt{l.layout, l.getAttemptID(a)}] = &transaction{operation: t.operation, keyHash: t.keyHash, request: t.request}
+	startedTransactions[clusterAttempt{l.layout, l.attempts.GetID(&a.Attempt)}] = &operation.Plan{Spec: a.Plan.Spec, KeyHash: a.Plan.KeyHash, Request: a.Plan.Request}
 }
 
 func (l *leader) isKeyCommitted(id schema.AttemptID) bool {
-	t := startedTransactions[clusterAttempt{l.layout, id}]
-	record, err := schema.DecodeRecord(l.table.NewView(l.store).FindOutcome(t.keyHash, t.request))
-	return t.operation != schema.CreateAccounts && err == nil && record.Code == schema.OK
+	plan := startedTransactions[clusterAttempt{l.layout, id}]
+	record, err := schema.DecodeRecord(l.table.NewView(l.store).FindOutcome(plan.KeyHash, plan.Request))
+	return plan.Spec.IsKeyed() && err == nil && record.Code == schema.OK
 }

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -35,18 +36,18 @@ type deferredKeyRead struct {
 // deferKeyRead takes a schema.GetAdjustment whose leadership is confirmed.
 func (l *leader) deferKeyRead(caller rpc.Caller, request *schema.Request, encoded []byte) (isDeferred bool) {
 	keyHash := l.table.HashKey(l.table.HashName(request.Owner), request.Key)
-	t := l.transactions.Find(keyHash, func(t *transaction) bool { return orders.HaveSameKey(t.request, encoded) })
+	t := l.findTransaction(keyHash, encoded)
 	if t == nil {
 		return false
 	}
-	t.keyReadSequence = l.getNextSequence()
-	a := l.findAttempt(t.lastSequence)
-	if a == nil || a.phase != voting && !a.needsConfirmation() {
+	l.scheduler.ObserveKeyRead(&t.Transaction)
+	a := l.attempts.Find(t.lastSequence)
+	if a == nil || a.GetPhase() != twophase.Voting && !liveness.IsRequired(a.Code) {
 		return false
 	}
-	index := slices.IndexFunc(l.deferredKeyReads, func(d *deferredKeyReads) bool { return d.sequence == a.sequence })
+	index := slices.IndexFunc(l.deferredKeyReads, func(d *deferredKeyReads) bool { return d.sequence == a.Sequence })
 	if index < 0 {
-		index, l.deferredKeyReads = len(l.deferredKeyReads), append(l.deferredKeyReads, &deferredKeyReads{sequence: a.sequence})
+		index, l.deferredKeyReads = len(l.deferredKeyReads), append(l.deferredKeyReads, &deferredKeyReads{sequence: a.Sequence})
 	}
 	switch d := l.deferredKeyReads[index]; {
 	case slices.ContainsFunc(d.reads, func(read deferredKeyRead) bool { return read.caller.IsSame(caller) }):
@@ -62,7 +63,7 @@ func (l *leader) deferKeyRead(caller rpc.Caller, request *schema.Request, encode
 
 func (l *leader) serveDeferredKeyReads(now time.Time) {
 	l.deferredKeyReads = slices.DeleteFunc(l.deferredKeyReads, func(d *deferredKeyReads) bool {
-		isApplied := l.findAttempt(d.sequence) == nil
+		isApplied := l.attempts.Find(d.sequence) == nil
 		for ; len(d.reads) > 0 && (isApplied || now.After(d.reads[0].expiresAt)); d.reads[0], d.reads = (deferredKeyRead{}), d.reads[1:] {
 			if isApplied {
 				l.serveFromStore(d.reads[0].caller, d.reads[0].request)

@@ -1,9 +1,10 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -45,45 +46,42 @@ func (l *leader) serveFromStore(caller rpc.Caller, request *schema.Request) {
 	})
 }
 
-// startRefund reads the order, which has the refund's customer and cart.
-func (l *leader) startRefund(w waiter, refund schema.Request, isConfirmed bool) {
+// lookUpSubject reads the row that a request acts on, which completes the request.
+func (l *leader) lookUpSubject(w scheduler.Waiter, spec *operation.Spec, request schema.Request, isConfirmed bool) {
 	read := func(reader state.Reader) schema.Response {
-		return l.table.NewView(reader).Read(&schema.Request{Operation: schema.GetOrder, Order: refund.Order})
+		return schema.NewResponse(spec.FindSubject(l.table.NewView(reader), &request))
 	}
-	l.reads.Start(0, read, func(order schema.Response) {
+	l.reads.Start(0, read, func(subject schema.Response) {
 		switch {
 		case l.leader != l:
-			l.responder.RespondCode(w.caller, schema.NotLeader)
-		case order.Code == schema.NotFound && !isConfirmed: // Only a confirmed read may report an absent order.
-			l.confirmRead(w.caller, func() { l.startRefund(w, refund, true) })
-		case order.Code != schema.OK:
-			l.responder.Respond(w.caller, order)
+			l.responder.RespondCode(w.Caller, schema.NotLeader)
+		case subject.Code == schema.NotFound && !isConfirmed: // Only a confirmed read may report an absent row.
+			l.confirmRead(w.Caller, func() { l.lookUpSubject(w, spec, request, true) })
+		case subject.Code != schema.OK:
+			l.responder.Respond(w.Caller, subject)
 		default:
-			view, _ := schema.DecodeOrderView(order.Body) // The read has just encoded it.
-			_ = refund.ResolveRefund(&view.Record)        // Its request was decoded before it was stored.
-			w.request = refund.Append(nil)
-			l.startKeyed(l.now, w, &refund, &view)
+			spec.Resolve(&request, subject.Body)
+			w.Request = request.Append(nil)
+			l.startKeyed(l.now, &w, spec, &request, subject.Body)
 		}
 	})
 }
 
 // lookUpOutcome replays the stored outcome of a new transaction's key, or else starts the transaction.
 // A stored outcome never changes, so even a deposed leader may replay it.
-func (l *leader) lookUpOutcome(t *transaction, order *schema.OrderView) {
-	keyHash, request := t.keyHash, t.request
+func (l *leader) lookUpOutcome(t *transaction, subject []byte) {
+	keyHash, request := t.Plan.KeyHash, t.Plan.Request
 	read := func(reader state.Reader) schema.Response {
 		return schema.NewResponse(l.table.NewView(reader).FindOutcome(keyHash, request))
 	}
-	t.isLookingUp = true
 	l.reads.Start(0, read, func(outcome schema.Response) {
-		t.isLookingUp = false
 		switch {
 		case l.leader != l:
 		case outcome.Code == schema.NotFound:
-			l.startAfterLookup(t, order)
+			l.startAfterLookup(t, subject)
 		case outcome.Code == schema.OK:
-			for _, w := range t.waiters {
-				l.respondWithOutcome(w.caller, outcome.Body, orders.Replay(w.request, outcome.Body))
+			for _, w := range t.ListWaiters() {
+				l.respondWithOutcome(w.Caller, outcome.Body, orders.Replay(w.Request, outcome.Body))
 			}
 			l.removeTransaction(t)
 		default:
@@ -92,11 +90,10 @@ func (l *leader) lookUpOutcome(t *transaction, order *schema.OrderView) {
 	})
 }
 
-func (l *leader) startAfterLookup(t *transaction, order *schema.OrderView) {
-	_ = l.request.Decode(t.request) // It was decoded on arrival.
-	l.startTransaction(l.now, t, &l.request, order)
-	isCancel := func(w waiter) bool { return schema.PeekOperation(w.request) == schema.Cancel }
-	if i := slices.IndexFunc(t.waiters, isCancel); i >= 0 {
-		l.cancelTransaction(l.now, t, t.waiters[i].request)
+func (l *leader) startAfterLookup(t *transaction, subject []byte) {
+	_ = l.request.Decode(t.Plan.Request) // It was decoded on arrival.
+	l.startTransaction(l.now, t, &l.request, subject)
+	if cancel := t.findCancellation(); cancel != nil {
+		l.cancelTransaction(l.now, t, cancel)
 	}
 }

@@ -88,7 +88,7 @@ func (s *outgoingStream) proposeLoss(loss schema.AcceptedLoss, later ...schema.A
 func (s *outgoingStream) addLossItem(now time.Time, opening *commit.Opening) {
 	isKnown := func(loss schema.AcceptedLoss) bool { return slices.Contains(opening.Losses, loss) }
 	if losses := slices.DeleteFunc(schema.SelectCurrentLosses(s.listLosses()), isKnown); len(losses) > 0 {
-		s.addItem(now, schema.AppendAcceptedLosses([]byte{byte(commit.LossItem)}, losses...))
+		s.AddItem(now, schema.AppendAcceptedLosses([]byte{byte(commit.LossItem)}, losses...))
 	}
 }
 
@@ -110,8 +110,8 @@ func containsMissingRestore(losses []schema.AcceptedLoss) bool {
 
 // isSaleLost reports whether an inventory group has lost the line of order that change returns. The stream is open, so its
 // losses are recorded.
-func (l *leader) isSaleLost(order schema.OrderID, change plannedChange) bool {
-	return !change.stream.isPayment && slices.ContainsFunc(schema.SelectCurrentLosses(l.losses), func(loss schema.AcceptedLoss) bool {
+func (l *leader) isSaleLost(order schema.OrderID, change commit.Change) bool {
+	return slices.ContainsFunc(schema.SelectCurrentLosses(l.losses), func(loss schema.AcceptedLoss) bool {
 		return loss.Participant.Kind == layout.Inventory && loss.ContainsAttempt(order.Attempt) &&
 			loss.Coordinator.ContainsSlot(order.Slot) && loss.Participant.ContainsSlot(layout.HashSlot(change.Name))
 	})
@@ -122,8 +122,8 @@ func (l *leader) dropCreditOfLostCharge(vote *commit.Vote) {
 	if vote.Code != schema.NotFound {
 		return
 	}
-	if a := l.findVotingAttempt(vote.Sequence); a != nil {
-		a.transaction.changes[0].Amount = 0
+	if a := l.attempts.FindVoting(vote.Sequence); a != nil {
+		a.Plan.Changes[0].Amount = 0
 	}
 	vote.Verdict, vote.Code = commit.Contended, schema.OK
 }

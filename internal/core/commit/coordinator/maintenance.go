@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -30,7 +31,7 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 	l.maintainer.RespondWithState(l.proposer, l.terms.History, caller, &action, func(result *schema.GroupState) {
 		result.PendingCount, result.Losses = uint64(l.countTransactions()), l.losses
 		for _, s := range l.streams {
-			if s.isPayment {
+			if s.IsPayment() {
 				result.CommitCount += l.tallies[s.group].Count
 			}
 		}
@@ -39,10 +40,9 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 
 // refuseStoppedWrite confirms the leadership, because a later leader may have stored an outcome under the key.
 func (l *leader) refuseStoppedWrite(t *transaction) {
-	for _, w := range t.waiters {
-		l.confirmRead(w.caller, func() { l.responder.RespondCode(w.caller, schema.WritesStopped) })
+	for _, w := range t.ListWaiters() {
+		l.confirmRead(w.Caller, func() { l.responder.RespondCode(w.Caller, schema.WritesStopped) })
 	}
-	t.isDecided = true
 	l.removeTransaction(t)
 }
 
@@ -55,19 +55,17 @@ func (l *leader) startBarrier(epoch uint64) {
 		return
 	}
 	l.proposedEpoch = epoch
-	for _, a := range l.attempts {
-		if a != nil && a.phase == voting {
-			l.concludeAttempt(a, abortAttempt)
-		}
+	for a := range l.attempts.ListVoting() {
+		l.ConcludeAttempt(l.now, a, twophase.AbortCode)
 	}
-	boundary := schema.AttemptID{Term: l.term, Sequence: l.getNextSequence()}
+	boundary := schema.AttemptID{Term: l.term, Sequence: l.attempts.GetNextSequence()}
 	l.maintainer.Propose(l.now, l.proposer, &schema.Maintenance{Action: schema.StartBackup, Number: epoch, To: boundary})
 }
 
-// isHoldingDecisions reports whether decisions wait for a Hold, or for the other groups' barriers.
+// isHoldingDecisions reports whether decisions wait for a DecisionFailpoint, or for the other groups' barriers.
 func (l *leader) isHoldingDecisions() bool {
 	epoch := l.maintainer.GetPausedEpoch(l.now, l.proposer)
-	return l.hold.Decisions || epoch != 0 && epoch <= max(l.proposedEpoch, l.maintainer.Barrier.Epoch)
+	return l.failpoint.Decisions || epoch != 0 && epoch <= max(l.proposedEpoch, l.maintainer.Barrier.Epoch)
 }
 
 func (l *leader) proposeHeldDecisions() {
@@ -77,19 +75,19 @@ func (l *leader) proposeHeldDecisions() {
 	held := l.heldAttempts
 	l.heldAttempts = nil
 	for _, a := range held {
-		l.advanceAttempts(a)
+		l.attempts.Advance(&a.Attempt)
 	}
 }
 
 // addBarrier must precede the decision of every attempt from the boundary on.
 func (s *outgoingStream) addBarrier(now time.Time) {
 	if barrier := s.leader.maintainer.Barrier; barrier.Epoch > 0 {
-		s.addItem(now, barrier.Append([]byte{byte(commit.BarrierItem)}))
+		s.AddItem(now, barrier.Append([]byte{byte(commit.BarrierItem)}))
 	}
 }
 
 func (l *leader) exportItems(caller rpc.Caller, request schema.Request, action *schema.Maintenance) {
-	if firstUndecided := (schema.AttemptID{Term: l.term, Sequence: l.firstSequence}); firstUndecided.Compare(action.To) < 0 {
+	if firstUndecided := (schema.AttemptID{Term: l.term, Sequence: l.attempts.GetFirstSequence()}); firstUndecided.Compare(action.To) < 0 {
 		l.responder.RespondCode(caller, schema.NotLeader) // The gateway asks again, and this leader may be deposed.
 		return
 	}
@@ -106,7 +104,7 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 	switch action := c.maintainer.Apply(encoded); {
 	case action.Action == schema.StartBackup && c.leader != nil:
 		for _, s := range c.leader.streams {
-			if s.isOpen {
+			if s.IsOpen() {
 				s.addBarrier(now)
 			}
 		}

@@ -21,19 +21,19 @@ const lostBatchTimeout = 2 * time.Second
 // receiveOpening looks up the decisions of a participant's unresolved attempts.
 func (s *outgoingStream) receiveOpening(from message.Address, reply *codec.Reader) {
 	l, opening := s.leader, commit.ReadOpening(reply)
-	if s.isOpen || s.isResolving || reply.Err() != nil {
+	if s.IsOpen() || s.isResolving || reply.Err() != nil {
 		return
 	}
 	s.isResolving = true
 	commits := make([]schema.Operation, len(opening.Unresolved))
-	l.store.StartRead(func(reader state.Reader) {
+	l.StartRead(func(reader state.Reader) {
 		for i, id := range opening.Unresolved {
 			// The attempt's key may have committed in a later attempt, so a lookup by key would charge it twice.
 			commits[i] = l.table.NewView(reader).FindCommittedOperation(id)
 		}
 	}, func(isComplete bool) {
 		s.isResolving = false
-		if isComplete && l.leader == l && !s.isOpen {
+		if isComplete && !s.IsOpen() {
 			s.compareHistories(from, &opening, commits)
 		}
 	})
@@ -143,25 +143,26 @@ func (l *leader) openStreams(now time.Time) {
 // open resolves the attempts of earlier terms.
 func (s *outgoingStream) open(now time.Time, position replication.HistoryPoint) {
 	opening, commits, tally := s.matched.Opening, s.matched.commits, s.leader.tallies[s.group]
-	s.markAnswered(now, 0)
-	s.addItem(now, commit.StreamStart{Leadership: position, BackupID: s.leader.getRestoredBackupID()}.Append([]byte{byte(commit.HistoryItem)}))
+	s.markAnswered(now, commit.OpeningNumber)
+	s.AddItem(now, commit.StreamStart{Leadership: position, BackupID: s.leader.getRestoredBackupID()}.Append([]byte{byte(commit.HistoryItem)}))
 	s.addBarrier(now)
 	for i, id := range opening.Unresolved {
 		// The AbortFormat1Item and the TallyItem must follow the decisions that they cover.
-		if commits[i] == schema.Adjustment && !id.IsFromFormat1() && opening.Tally == tally {
-			s.deliverAdjustment(now, id)
+		if isInventoryOnly(commits[i]) && !id.IsFromFormat1() && opening.Tally == tally {
+			s.leader.deliverWhenWitnessed(now, id.Sequence, func(now time.Time) { s.AddDecision(now, id, true) })
 		} else {
-			s.addDecision(now, id, commits[i] != 0 || failpoint.Active == failpoint.RecoverByKey && s.leader.isKeyCommitted(id))
+			s.AddDecision(now, id, commits[i] != 0 || failpoint.Active == failpoint.RecoverByKey && s.leader.isKeyCommitted(id))
 		}
 	}
 	if tally.Count == 0 || opening.Tally.Count == 0 { // A participant with a counted commit has had this item.
-		s.addItem(now, []byte{byte(commit.AbortFormat1Item)})
+		s.AddItem(now, []byte{byte(commit.AbortFormat1Item)})
 	}
 	s.addLossItem(now, opening)
 	if opening.Tally != tally {
-		s.addItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
+		s.AddItem(now, tally.Append([]byte{byte(commit.TallyItem)}))
 	}
-	s.isOpen, s.matched = true, nil
+	s.MarkOpen()
+	s.matched = nil
 }
 
 // endMismatch follows the answer to the second batch, which only a confirmed participant sends.
@@ -189,8 +190,8 @@ func (s *outgoingStream) receivePosition(now time.Time, from message.Address, po
 	leadership, _ := s.leader.terms.History.GetLeadership()
 	isSameStream := position.Term == s.leader.term && (provenance.Leadership.HasSameLeadership(leadership) || position.Number == commit.OpeningNumber+1)
 	switch {
-	case !s.isOpen:
-	case isSameStream && position.Number-s.firstNumber <= uint64(len(s.unanswered)) && s.leader.compareProvenance(s.group, provenance).ParticipantLoss == 0:
+	case !s.IsOpen():
+	case isSameStream && s.GetFirstNumber() <= position.Number && position.Number <= s.GetNextNumber() && s.leader.compareProvenance(s.group, provenance).ParticipantLoss == 0:
 		s.lostSince = time.Time{}
 		s.sendComparison(from, commit.Comparison{})
 	default:

@@ -32,7 +32,7 @@ type awaitedBatch struct {
 	number uint64
 }
 
-func (b awaitedBatch) isAnswered() bool { return b.stream.firstNumber > b.number }
+func (b awaitedBatch) isAnswered() bool { return b.stream.GetFirstNumber() > b.number }
 
 func (l *leader) receivePing(now time.Time, caller rpc.Caller) {
 	switch p := l.probe; {
@@ -49,10 +49,10 @@ func (l *leader) startProbe(now time.Time, caller rpc.Caller) {
 	p := &pathProbe{callers: []rpc.Caller{caller}, startedAt: now}
 	l.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) { p.isCommitted = isConfirmed })
 	for _, s := range l.streams {
-		if len(s.unanswered) == 0 {
-			s.sendBatch(now)
+		if !s.HasUnanswered() {
+			s.SendBatch(now)
 		}
-		p.awaited = append(p.awaited, awaitedBatch{s, s.firstNumber})
+		p.awaited = append(p.awaited, awaitedBatch{s, s.GetFirstNumber()})
 	}
 	l.probe = p
 }

@@ -4,173 +4,71 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/base/rtt"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const (
-	maxBatchBytes = 128 << 10
-	// decisionDelay is how long decisions wait for a prepare to travel with.
-	decisionDelay = time.Millisecond
-	// maxStartCount bounds the parked transactions that start in one Flush, so that votes are not delayed behind them.
-	maxStartCount = 512
-)
+// minSelfClockedFanIn is the number of coordinators from which a batch per round from each can saturate an inventory leader.
+// With fewer, waiting for its replies only adds latency (journal/experiments/performance/fan-in.md).
+const minSelfClockedFanIn = 24
 
-// outgoingStream is this term's stream to one participant.
+// outgoingStream is this term's stream to one participant, with the comparison of their histories.
 type outgoingStream struct {
-	leader    *leader
-	group     layout.GroupID
-	isPayment bool
-	// isOpen is set once the decisions for earlier terms are in the stream, ahead of every prepare of this term.
-	isOpen bool
-	// isResolving is set while those decisions are read.
+	*twophase.Stream
+	leader *leader
+	group  layout.GroupID
+	// isResolving is set while the decisions for earlier terms are read.
 	isResolving bool
 	// matched is set from the comparison until the stream opens.
 	matched          *matchedOpening
 	positions        streamPositions
 	proposedLoss     schema.AcceptedLoss
 	proposedMismatch acceptedMismatch
-
-	// items will form the next batch, at flushAt.
-	items           []byte
-	flushAt, sentAt time.Time
-	// unanswered[i] is the payload of batch firstNumber+i, or nil if it is answered. unanswered[0] is not nil.
-	unanswered  [][]byte
-	firstNumber uint64
-	// progressAt is when the oldest batch was last answered, or was sent to an idle stream.
-	progressAt, resentAt, probedAt time.Time
-	// resentNumber is the batch at which the last resend started.
-	resentNumber uint64
-	// The batch timedNumber, unless that is 0, was sent once, at timedAt.
-	timedNumber uint64
-	timedAt     time.Time
-	roundTrip   rtt.Estimator
-	voteTimer   voteTimer
 	// lostSince is when the participant began to ask for an answered batch, or zero.
 	lostSince time.Time
-	// parked has the transactions that wait for the participant to be reachable.
-	parked []*transaction
-	// deferred has the unsent prepares by the hash of their customer, in the order of their attempts.
-	deferred map[uint64][]deferredPrepare
 }
 
-func newOutgoingStream(now time.Time, l *leader, group layout.GroupID) *outgoingStream {
-	s := &outgoingStream{leader: l, group: group, isPayment: l.layout.Groups[group].Kind == layout.Payment, firstNumber: commit.OpeningNumber}
-	s.deferred = map[uint64][]deferredPrepare{}
-	s.positions = newStreamPositions(l.terms.History, group)
-	s.items = s.positions.logged.Append([]byte{byte(commit.ProbeItem)})
-	s.sendBatch(now)
+// addStream sends the opening batch.
+func (l *leader) addStream(now time.Time, group layout.GroupID) {
+	participant := &l.layout.Groups[group]
+	s := &outgoingStream{leader: l, group: group, positions: newStreamPositions(l.terms.History, group)}
+	s.Stream = twophase.NewStream(twophase.StreamOptions{
+		Coordinator: l.group.ID, Term: l.term, Participant: participant, Outbox: l.outbox, Tracker: l.tracker, AppendTrailer: s.appendPosition,
+		IsSelfClocked: participant.Kind != layout.Payment && len(l.layout.ListGroups(layout.Order)) >= minSelfClockedFanIn,
+	})
+	l.streams = append(l.streams, s)
+	l.attempts.AddStream(s.Stream)
+	s.AddItem(now, s.positions.logged.Append([]byte{byte(commit.ProbeItem)}))
+	s.SendBatch(now)
 	// This replica's hint may be old, and the participant's leader may have failed together with this group's.
 	l.tracker.Query(now, group)
-	return s
 }
 
-func (s *outgoingStream) isReachable(now time.Time) bool {
-	return s.isOpen && (len(s.unanswered) == 0 || now.Sub(s.progressAt) < s.roundTrip.GetResendTimeout())
-}
-
-func (s *outgoingStream) addPrepare(now time.Time, prepare []byte) {
-	s.items = codec.AppendBytes(append(s.items, byte(commit.PrepareItem)), prepare)
-	s.scheduleBatch(now, now)
-}
-
-func (s *outgoingStream) addDecision(now time.Time, id schema.AttemptID, isCommit bool) {
-	s.items = commit.AppendDecision(s.items, id, isCommit)
-	s.scheduleBatch(now, now.Add(decisionDelay))
-}
-
-func (s *outgoingStream) addItem(now time.Time, item []byte) {
-	s.items = append(s.items, item...)
-	s.scheduleBatch(now, now)
-}
-
-func (s *outgoingStream) scheduleBatch(now, flushAt time.Time) {
-	s.flushAt = message.GetEarlier(s.flushAt, flushAt)
-	if len(s.items) >= maxBatchBytes {
-		s.sendBatch(now)
-	}
-}
-
-func (s *outgoingStream) sendBatch(now time.Time) {
-	l := s.leader
-	s.appendPosition()
-	header := commit.Header{Group: l.group.ID, Term: l.term, Number: s.firstNumber + uint64(len(s.unanswered))}
-	payload := append(header.NewPayload(message.StreamBatch, len(s.items)), s.items...)
-	if s.timedNumber == 0 {
-		s.timedNumber, s.timedAt = header.Number, now
-	}
-	s.voteTimer.observeSend(now, header.Number)
-	if len(s.unanswered) == 0 {
-		s.progressAt = now
-	}
-	s.unanswered, s.items, s.flushAt, s.sentAt = append(s.unanswered, payload), s.items[:0], time.Time{}, now
-	l.outbox.Send(l.tracker.GetLeader(s.group), payload)
-}
-
-// resendBatches sends the unanswered batches again, from firstNumber upward.
-func (s *outgoingStream) resendBatches(now time.Time, firstNumber uint64) {
-	s.resentAt, s.probedAt, s.resentNumber = now, now, firstNumber
-	s.sendPayloads(s.unanswered[min(max(firstNumber, s.firstNumber)-s.firstNumber, uint64(len(s.unanswered))):])
-}
-
-func (s *outgoingStream) sendPayloads(payloads [][]byte) {
-	s.timedNumber = 0
-	for _, payload := range payloads {
-		if payload != nil {
-			s.leader.outbox.Send(s.leader.tracker.GetLeader(s.group), payload)
+// findStream returns nil unless group is a participant.
+func (l *leader) findStream(group layout.GroupID) *outgoingStream {
+	for _, s := range l.streams {
+		if s.group == group {
+			return s
 		}
 	}
+	return nil
 }
 
-// mayResend allows one resend per round trip, because each later batch reports the same loss.
-func (s *outgoingStream) mayResend(now time.Time) bool {
-	return now.Sub(s.resentAt) >= s.roundTrip.GetTimeout(sweepInterval, attemptTimeout)
-}
-
-// sendProbe resends only the newest unanswered batch, whose reply shows what was lost. Usually the participant is only slow,
-// and the whole backlog would slow it further (journal/decisions/overload/overload.md).
-func (s *outgoingStream) sendProbe(now time.Time) {
-	s.probedAt, s.resentAt = now, time.Time{}
-	end := len(s.unanswered)
-	for s.unanswered[end-1] == nil {
-		end--
-	}
-	s.sendPayloads(s.unanswered[end-1 : end])
-}
-
-func (s *outgoingStream) sweep(now time.Time) {
-	if len(s.unanswered) == 0 {
-		return
-	}
-	silence := now.Sub(s.progressAt)
-	oldestAge := silence
-	if s.timedNumber != 0 {
-		oldestAge = max(silence, now.Sub(s.timedAt))
-	}
-	s.leader.tracker.ObserveWait(now, s.group, oldestAge, &s.roundTrip)
-	if timeout := s.roundTrip.GetResendTimeout(); silence >= timeout && now.Sub(s.probedAt) >= timeout/2 {
-		s.sendProbe(now)
-	}
-}
-
-func (s *outgoingStream) startParked(now time.Time) {
-	for count := 0; count < maxStartCount && len(s.parked) > 0 && s.isReachable(now); count++ {
-		t := s.parked[0]
-		s.parked[0], s.parked = nil, s.parked[1:]
-		s.leader.startAttempt(now, t)
+// observeLeaderChange takes any group.
+func (l *leader) observeLeaderChange(now time.Time, group layout.GroupID) {
+	if s := l.findStream(group); s != nil {
+		s.ResendBatches(now)
+		l.abortQueuedAttempts(now, s.Stream)
 	}
 }
 
 func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec.Reader) {
 	header, status := commit.ReadHeader(reader), commit.Status(reader.ReadUint8())
-	s := l.streamsByGroup[header.Group]
-	if s == nil || reader.Err() != nil {
-		return
-	}
-	switch index := header.Number - s.firstNumber; {
+	switch s := l.findStream(header.Group); {
+	case s == nil || reader.Err() != nil:
 	case status == commit.Position:
 		s.receivePosition(now, from, header, commit.ReadProvenance(reader))
 	case header.Term != l.term:
@@ -178,57 +76,41 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		l.tracker.Query(now, s.group)
 	case status == commit.Superseded:
 		// Either this leader is deposed, and cannot commit the command, or its group was rolled back.
-		if !s.isOpen {
+		if !s.IsOpen() {
 			l.advanceTerm(max(reader.ReadUint(), l.term) + 1)
 		}
 	case status == commit.Gap:
-		if header.Number > s.resentNumber || s.mayResend(now) { // A later gap is another loss.
-			s.resendBatches(now, header.Number)
-		}
-		if header.Number < s.firstNumber && len(s.unanswered) > 0 {
+		if isAnsweredBatch := s.ReceiveGap(now, header.Number); isAnsweredBatch {
 			s.observeLostBatch(now)
 		}
 	case status == commit.Dequeued || status == commit.WitnessRequest:
 		s.receiveVotes(now, reader)
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
-	case index < uint64(len(s.unanswered)) && s.unanswered[index] != nil:
+	case s.IsUnanswered(header.Number):
 		if header.Number == commit.OpeningNumber+1 {
 			s.endMismatch()
 		}
-		s.markAnswered(now, index)
+		s.markAnswered(now, header.Number)
 		s.receiveVotes(now, reader)
 	}
 }
 
+func (s *outgoingStream) markAnswered(now time.Time, number uint64) {
+	s.MarkAnswered(now, number)
+	s.lostSince = time.Time{}
+}
+
 func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader) {
 	positions := commit.ReadPositions(reader)
-	if reader.Err() != nil || !s.isOpen {
+	if reader.Err() != nil || !s.IsOpen() {
 		return
 	}
 	s.receivePositions(now, positions)
 	for reader.HasMore() {
 		if vote := commit.ReadVote(reader); reader.Err() == nil {
 			s.leader.dropCreditOfLostCharge(&vote)
-			s.leader.receiveVote(now, s, &vote)
+			s.leader.receiveVote(now, s.Stream, &vote)
 		}
-	}
-}
-
-// markAnswered forgets the batch s.unanswered[index].
-func (s *outgoingStream) markAnswered(now time.Time, index uint64) {
-	if s.firstNumber+index == s.timedNumber {
-		s.roundTrip.Observe(now.Sub(s.timedAt))
-		s.timedNumber = 0
-	}
-	s.voteTimer.observeAnswer(now, s.firstNumber+index)
-	s.unanswered[index], s.lostSince = nil, time.Time{}
-	// A participant replies in order, so the earlier replies are lost.
-	if index > 0 && s.mayResend(now) {
-		s.resentAt = now
-		s.sendPayloads(s.unanswered[:index])
-	}
-	for len(s.unanswered) > 0 && s.unanswered[0] == nil {
-		s.unanswered, s.firstNumber, s.progressAt = s.unanswered[1:], s.firstNumber+1, now
 	}
 }

@@ -5,82 +5,31 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/purchaselimit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const (
-	firstRetryBackoff    = 2 * time.Millisecond
-	maxRetryBackoffShift = 2
-	// backoffPerRetry bounds the rate of retries, however many transactions wait.
-	backoffPerRetry         = 50 * time.Microsecond
-	maxFreeTransactionCount = 8192
-)
+const maxFreeTransactionCount = 8192
 
-type waiter struct {
-	caller  rpc.Caller
-	request []byte
-	// deadline is that of the request's latest copy.
-	deadline time.Time
-	// arrivalSequence is that of the first attempt, of any transaction, to start after the request arrived.
-	arrivalSequence uint64
-}
-
-// transaction is a request that has no outcome yet, with its duplicates. It has at most one undecided attempt.
+// transaction joins each package's state for a request that has no outcome yet. A typical checkout needs no other memory.
 type transaction struct {
-	operation           schema.Operation
-	request             []byte
-	ownerHash, keyHash  uint64
-	waiters             []waiter
-	arrivedAt, deadline time.Time
-	// arrivalSequence is that of the first attempt, of any transaction, to start after this one arrived.
-	arrivalSequence uint64
-	// keyReadSequence is that of the first attempt to start after the last deferKeyRead of its key, or 0.
-	keyReadSequence uint64
+	scheduler.Transaction
+	cart purchaselimit.Cart
 	// lastSequence is that of its latest attempt, or 0.
 	lastSequence uint64
-	// changes has each participant's changes together, payment first.
-	changes       []plannedChange
-	refundedOrder schema.OrderID
-	// minCreatedAt is the time of the refunded order, which the group's time can precede if that is inherited.
-	minCreatedAt  int64
-	authorization []byte
-	attempt       *attempt
-	// isLookingUp is set until the store has shown that the key has no outcome.
-	isLookingUp bool
-	// isDecided is set once the outcome is fixed, at the latest when it is proposed.
-	isDecided    bool
-	retryCount   int
-	retryAt      time.Time
-	contendedRow *contendedRow
-	// pendingDecline is for its next attempt, or nil.
-	pendingDecline *pendingDecline
-	// hasYielded means that contention, and not a timeout, has aborted its last attempt, and wasQueued that it was for a SKU.
-	hasYielded, wasQueued bool
-	// queuedLegIndex is then the result of that attempt's findQueuedLeg.
-	queuedLegIndex int
-	// wasPaymentContended is set with hasYielded if the payment vote was Contended and no leg was queued.
-	wasPaymentContended bool
-	// awaitedCount is the count of purchases that has aborted its last attempt, or nil.
-	awaitedCount *purchaseCount
-	// limitExcess is from its last attempt that abortUnprovenLimitDecline aborted, or nil.
-	limitExcess *limitExcess
-	// isReleased marks a credit that has waited for maxCreditDelay.
-	isReleased bool
-	// isSuspended is set while it waits for a copy of a request.
-	isSuspended bool
-
-	// These arrays back the slices above, so that a typical checkout is one allocation.
-	firstWaiter  [1]waiter
-	firstChanges [3]plannedChange
 	firstAttempt attempt
 }
 
-func (l *leader) newTransaction(now time.Time, w waiter, operation schema.Operation) *transaction {
+func getTransaction(t *scheduler.Transaction) *transaction { return t.Owner.(*transaction) }
+
+func (l *leader) newTransaction(now time.Time, w *scheduler.Waiter, spec *operation.Spec) *transaction {
 	t := l.allocateTransaction()
-	t.operation, t.request, t.arrivedAt, t.deadline, t.arrivalSequence = operation, w.request, now, w.deadline, l.getNextSequence()
-	t.waiters, t.changes = append(t.firstWaiter[:0], w), t.firstChanges[:0]
+	t.Owner, t.Plan.Spec, t.Plan.Request = t, spec, w.Request
+	l.scheduler.Init(now, &t.Transaction, w)
 	return t
 }
 
@@ -95,53 +44,30 @@ func (l *leader) allocateTransaction() *transaction {
 	return t
 }
 
-// freeTransaction requires that nothing but t.contendedRow refers to t. Transactions are half of what a leader would otherwise allocate.
+// freeTransaction requires that only the scheduler may refer to t. Transactions are half of what a leader would otherwise allocate.
 func (l *leader) freeTransaction(t *transaction) {
-	if len(l.freeTransactions) < maxFreeTransactionCount && t.contendedRow == nil {
+	if len(l.freeTransactions) < maxFreeTransactionCount && t.IsReusable() {
 		*t = transaction{}
 		l.freeTransactions = append(l.freeTransactions, t)
 	}
 }
 
-// scheduleRetry follows an applied abort. The random backoff separates carts that keep contending with each other.
-func (l *leader) scheduleRetry(now time.Time, t *transaction) {
-	backoff := max(firstRetryBackoff<<min(t.retryCount, maxRetryBackoffShift), time.Duration(len(l.retries))*backoffPerRetry)
-	t.retryCount++
-	t.waiters[0].caller.Suspend() // It waits for a row or a participant, and not for capacity.
-	t.retryAt = now.Add(time.Duration(l.random.Int64N(int64(backoff))))
-	if len(l.retries) == 0 || t.retryAt.Before(l.retryAt) {
-		l.retryAt = t.retryAt
-	}
-	l.retries = append(l.retries, t)
-}
-
-func (l *leader) startRetries(now time.Time) {
-	l.retryAt = now.Add(firstRetryBackoff / 2)
-	l.retries = slices.DeleteFunc(l.retries, func(t *transaction) bool {
-		isDue := !now.Before(t.retryAt)
-		if isDue {
-			l.startAttempt(now, t)
-		}
-		return isDue
-	})
-}
-
-// parkTransaction makes room for other requests only if they can finish, which nearly all need a payment group for.
-// Otherwise they stay in the admission queue, where they expire or are shed.
-func (l *leader) parkTransaction(now time.Time, unreachable *outgoingStream, t *transaction) {
-	unreachable.parked = append(unreachable.parked, t)
-	if l.findUnreachableWitness(now) == nil {
-		t.waiters[0].caller.Suspend()
-	}
+// findTransaction returns the one with the key of an encoded request, or nil.
+func (l *leader) findTransaction(keyHash uint64, request []byte) *transaction {
+	return l.transactions.Find(keyHash, func(t *transaction) bool { return orders.HaveSameKey(t.Plan.Request, request) })
 }
 
 // answerWaiters ends a transaction whose record is applied.
-func (l *leader) answerWaiters(t *transaction, record []byte) {
-	for i, w := range t.waiters {
-		if i == 0 && schema.PeekOperation(w.request) == t.operation {
-			l.respondWithOutcome(w.caller, record, schema.Response{Body: record})
-		} else {
-			l.respondWithOutcome(w.caller, record, orders.Replay(w.request, record))
+func (l *leader) answerWaiters(a *attempt, record []byte) {
+	t := a.transaction
+	for i := range t.ListWaiters() {
+		switch w := &t.ListWaiters()[i]; {
+		case !t.Plan.Spec.IsKeyed():
+			l.responder.Respond(w.Caller, rpc.EncodeCreatedCount(w.Caller, a.createdCount))
+		case i == 0 && schema.PeekOperation(w.Request) == t.Plan.Spec.Operation:
+			l.respondWithOutcome(w.Caller, record, schema.Response{Body: record})
+		default:
+			l.respondWithOutcome(w.Caller, record, orders.Replay(w.Request, record))
 		}
 	}
 	l.removeTransaction(t)
@@ -149,18 +75,48 @@ func (l *leader) answerWaiters(t *transaction, record []byte) {
 
 // refuseTransaction ends a transaction that has no attempt, without an outcome.
 func (l *leader) refuseTransaction(t *transaction, code schema.Code) {
-	for _, w := range t.waiters {
-		l.responder.RespondCode(w.caller, code)
+	for _, w := range t.ListWaiters() {
+		l.responder.RespondCode(w.Caller, code)
 	}
-	t.isDecided = true
 	l.removeTransaction(t)
 }
 
+// ExpireTransaction implements scheduler.Host.
+func (l *leader) ExpireTransaction(t *scheduler.Transaction) {
+	l.refuseTransaction(getTransaction(t), schema.Expired)
+}
+
+// ExpireWaiter implements scheduler.Host.
+func (l *leader) ExpireWaiter(w scheduler.Waiter) { l.responder.RespondCode(w.Caller, schema.Expired) }
+
 func (l *leader) removeTransaction(t *transaction) {
-	if t.operation == schema.CreateAccounts {
+	t.MarkDecided()
+	if !t.Plan.Spec.IsKeyed() {
 		l.creations = slices.DeleteFunc(l.creations, func(other *transaction) bool { return other == t })
 		return
 	}
-	l.purchases.removeExcess(t)
-	l.transactions.Remove(t.keyHash, t)
+	l.limits.RemoveCart(&t.cart, t.Plan.OwnerHash)
+	l.transactions.Remove(t.Plan.KeyHash, t)
+}
+
+// findCancellation returns the first schema.Cancel that waits for t, or nil.
+func (t *transaction) findCancellation() []byte {
+	for _, w := range t.ListWaiters() {
+		if schema.PeekOperation(w.Request) == schema.Cancel {
+			return w.Request
+		}
+	}
+	return nil
+}
+
+// cancelTransaction does nothing once the outcome is fixed, and the cancellation then gets that.
+func (l *leader) cancelTransaction(now time.Time, t *transaction, cancel []byte) {
+	if !t.Plan.Spec.IsCancellable || t.GetState() == scheduler.LookingUp || t.GetState() == scheduler.Decided {
+		return
+	}
+	t.Plan.ReplaceRequest(cancel)
+	if a := l.limits.CancelCount(&t.cart, t.Plan.Owner); a != nil {
+		getAttempt(a).runningCheck = noCheck
+	}
+	l.scheduler.Decline(now, &t.Transaction, scheduler.Decline{Code: schema.Cancelled})
 }

@@ -1,11 +1,11 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
@@ -43,7 +43,12 @@ type streamPositions struct {
 // isUnshared reports whether no payment group has evidence of a record's outcome. The abort of a declined attempt is no
 // evidence, because it equals that of a retried one.
 func isUnshared(record *schema.Record) bool {
-	return record.Code != schema.OK || schema.PeekOperation(record.Request) == schema.Adjustment
+	return record.Code != schema.OK || isInventoryOnly(schema.PeekOperation(record.Request))
+}
+
+func isInventoryOnly(committed schema.Operation) bool {
+	spec := operation.FindSpec(committed)
+	return spec != nil && spec.IsInventoryOnly
 }
 
 // addUnsharedWrite takes the encoded schema.Record of the entry being applied.
@@ -68,31 +73,21 @@ func (l *leader) respondWithOutcome(caller rpc.Caller, record []byte, response s
 	l.gate.Respond(l.now, l.findUnwitnessedIndex(record), caller, response, schema.NotLeader)
 }
 
-// deliverAdjustment sends the commit of an adjustment once it is witnessed. Until then its reservation keeps reads and
-// declines from revealing it.
-func (s *outgoingStream) deliverAdjustment(now time.Time, id schema.AttemptID) {
-	gate := &s.leader.gate
-	gate.RunWhenWitnessed(now, gate.FindWrite(id.Sequence), func(now time.Time) { s.addDecision(now, id, true) })
-}
-
-// findUnreachableWitness returns a payment stream if none is reachable, and otherwise nil.
-func (l *leader) findUnreachableWitness(now time.Time) *outgoingStream {
-	if slices.ContainsFunc(l.streams, func(s *outgoingStream) bool { return s.isPayment && s.isReachable(now) }) {
-		return nil
-	}
-	return l.streams[slices.IndexFunc(l.streams, func(s *outgoingStream) bool { return s.isPayment })]
+// deliverWhenWitnessed delays the commit of an attempt without a payment branch. Until it is witnessed, its reservations keep
+// reads and declines from revealing it.
+func (l *leader) deliverWhenWitnessed(now time.Time, sequence uint64, deliver func(now time.Time)) {
+	l.gate.RunWhenWitnessed(now, l.gate.FindWrite(sequence), deliver)
 }
 
 // flushPositions starts the batches that only carry this group's position. Its result is as for Flush.
 func (l *leader) flushPositions(now time.Time) (wakeAt time.Time) {
 	for _, s := range l.streams {
 		index := l.heartbeat.index
-		if s.isPayment {
+		if s.IsPayment() {
 			index = max(index, l.gate.GetRequiredIndex())
 		}
-		if s.positions.sentIndex < index && s.isReachable(now) {
-			s.appendPosition()
-			s.scheduleBatch(now, now)
+		if s.positions.sentIndex < index && s.IsReachable(now) {
+			s.AddItem(now, s.appendPosition(nil))
 		}
 	}
 	if h := &l.heartbeat; !now.Before(h.dueAt) {
@@ -121,11 +116,12 @@ func (c *Coordinator) applyHeartbeat(now time.Time, reader *codec.Reader) {
 	}
 }
 
-// appendPosition adds this group's applied index to the next batch. Only an open stream has named its leadership.
-func (s *outgoingStream) appendPosition() {
-	if index := s.leader.terms.History.GetPosition().Index; s.isOpen && s.positions.sentIndex < index {
-		s.positions.sentIndex, s.items = index, codec.AppendUint(append(s.items, byte(commit.PositionItem)), index)
+// appendPosition appends this group's applied index to the items of a batch. Only an open stream has named its leadership.
+func (s *outgoingStream) appendPosition(items []byte) []byte {
+	if index := s.leader.terms.History.GetPosition().Index; s.IsOpen() && s.positions.sentIndex < index {
+		s.positions.sentIndex, items = index, codec.AppendUint(append(items, byte(commit.PositionItem)), index)
 	}
+	return items
 }
 
 // receivePositions must precede the votes of the same reply: a decline can reveal a catalog write, so it has to follow that
@@ -133,7 +129,7 @@ func (s *outgoingStream) appendPosition() {
 // look rolled back.
 func (s *outgoingStream) receivePositions(now time.Time, received commit.Positions) {
 	l, p := s.leader, &s.positions
-	if s.isPayment {
+	if s.IsPayment() {
 		l.gate.ObserveWitnessed(now, received.CoordinatorIndex)
 	}
 	if p.latest.Index < received.Participant.Index {
@@ -165,7 +161,7 @@ func (s *outgoingStream) acknowledgePosition(position replication.HistoryPoint) 
 			return
 		}
 		l.gate.RunWhenWitnessed(now, l.terms.History.GetPosition().Index, func(now time.Time) {
-			s.addItem(now, position.Append([]byte{byte(commit.WitnessedItem)}))
+			s.AddItem(now, position.Append([]byte{byte(commit.WitnessedItem)}))
 		})
 	})
 }

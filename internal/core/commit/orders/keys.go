@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -17,8 +18,9 @@ func HaveSameKey(a, b []byte) bool {
 	return hasSKUKey(operationA) == hasSKUKey(operationB) && bytes.Equal(keyA, keyB) && bytes.Equal(ownerA, ownerB)
 }
 
-func hasSKUKey(operation schema.Operation) bool {
-	return operation == schema.Adjustment || operation == schema.GetAdjustment
+func hasSKUKey(requested schema.Operation) bool {
+	spec := operation.FindSpec(requested)
+	return requested == schema.GetAdjustment || spec != nil && spec.KeyScope == operation.SKUKey
 }
 
 // FindOutcome returns the encoded record for the key of an encoded request, or nil.
@@ -35,9 +37,9 @@ func (v View) FindOutcome(keyHash uint64, request []byte) []byte {
 // Replay answers an encoded keyed request from the encoded record that its key already has.
 func Replay(request, encoded []byte) schema.Response {
 	original := mustDecodeRecord(encoded).Request
-	operation := schema.PeekOperation(request)
-	isCancelledCheckout := operation == schema.Checkout && schema.PeekOperation(original) == schema.Cancel
-	if operation == schema.Cancel || isCancelledCheckout || IsSameRequest(request, original) {
+	requested := schema.PeekOperation(request)
+	isCancelled := schema.PeekOperation(original) == schema.Cancel && operation.FindSpec(requested).IsCancellable
+	if requested == schema.Cancel || isCancelled || IsSameRequest(request, original) {
 		return schema.Response{IsReplayed: true, Body: encoded}
 	}
 	return schema.Response{Code: schema.KeyReused}

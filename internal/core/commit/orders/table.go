@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -18,6 +19,8 @@ type Table struct {
 	// events has the events of the entry that is being applied.
 	events []byte
 	key    []byte
+	// isRestoring means that the record being added is from another cluster.
+	isRestoring bool
 }
 
 // NewTable returns a Table that writes through put.
@@ -53,30 +56,40 @@ func (t *Table) RestoreRecord(encoded []byte) (createdAt int64) {
 func (t *Table) addRecord(encoded []byte, isRestored bool) {
 	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)
-	operation, owner, key := schema.PeekKey(record.Request)
-	if !record.Code.IsOutcome() || !operation.IsKeyed() && operation != schema.CreateAccounts {
-		panic(fmt.Sprintf("committed record of attempt %v: unknown outcome %d or operation %d", record.Attempt, record.Code, operation))
+	stored, owner, key := schema.PeekKey(record.Request)
+	spec := operation.FindSpec(stored)
+	if !record.Code.IsOutcome() || spec == nil {
+		panic(fmt.Sprintf("committed record of attempt %v: unknown outcome %d or operation %d", record.Attempt, record.Code, stored))
 	}
 	t.key = index.AppendRowKey(t.key[:0], owner, record.Attempt, isRestored)
 	t.put(state.Outcomes, t.key, encoded)
-	if !operation.IsKeyed() {
+	if !spec.IsKeyed() {
 		return
 	}
 	ownerHash := t.HashName(owner)
 	t.Add(state.KeyIndex, t.HashKey(ownerHash, key), record.Attempt)
-	e := event{order: schema.OrderID{Attempt: record.Attempt}, hasSlot: isRestored}
-	if isRestored {
-		e.order.Slot = layout.HashSlot(owner)
-	}
-	switch {
-	case record.Code != schema.OK:
-	case operation == schema.Checkout:
-		t.AddOrder(ownerHash, record.Attempt, record.Request)
-		t.events = e.append(t.events)
-	case operation == schema.Refund:
-		orderID := mustDecodeRequest(record.Request).Order
-		t.AddRefund(schema.RefundRow{Order: orderID, Attempt: record.Attempt, CreatedAt: record.CreatedAt})
-		e.order, e.isRefund, e.refund = orderID, true, record.Attempt
-		t.events = e.append(t.events)
+	if record.Code == schema.OK && spec.Apply != nil {
+		t.isRestoring = isRestored
+		spec.Apply((*commitWriter)(t), operation.Commit{Attempt: record.Attempt, CreatedAt: record.CreatedAt, OwnerHash: ownerHash, Request: record.Request})
 	}
 }
+
+// commitWriter implements operation.Writer.
+type commitWriter Table
+
+func (w *commitWriter) AddOrder(order operation.Commit) {
+	w.Writer.AddOrder(order.OwnerHash, order.Attempt, order.Request)
+	e := event{order: schema.OrderID{Attempt: order.Attempt}, hasSlot: w.isRestoring}
+	if w.isRestoring {
+		_, customer, _ := schema.PeekKey(order.Request)
+		e.order.Slot = layout.HashSlot(customer)
+	}
+	w.events = e.append(w.events)
+}
+
+func (w *commitWriter) AddRefund(refund schema.RefundRow) {
+	w.Writer.AddRefund(refund)
+	w.events = event{order: refund.Order, refund: refund.Attempt, isRefund: true, hasSlot: w.isRestoring}.append(w.events)
+}
+
+func (w *commitWriter) Put(table state.Table, key, value []byte) { w.put(table, key, value) }

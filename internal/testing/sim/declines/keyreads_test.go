@@ -81,11 +81,11 @@ func TestKeyReadsDoNotStarveDeclineAtSlowGateway(t *testing.T) {
 	}
 }
 
-// Each response after the Hold shows a read that the leader has retained.
+// Each response after the DecisionFailpoint shows a read that the leader has retained.
 func TestAbandonedKeyReadsExpire(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		leader := s.GetLeader(sim.OrderGroup)
-		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{Decisions: true})
+		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{Decisions: true})
 		removal := s.Send(newRemoval(s, sim.SKUName, "removal", sim.InitialStock+1))
 		s.RunFor(20 * time.Millisecond)
 		for range 100 {
@@ -99,7 +99,7 @@ func TestAbandonedKeyReadsExpire(t *testing.T) {
 			responseCount += countResponses(m, schema.NotFound)
 			return false
 		}
-		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{})
+		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{})
 		sim.RequireEqual("the code of the waiting read", waiting().Code, schema.NotFound)
 		sim.RequireEqual("the number of responses to reads", responseCount, 1)
 	})
@@ -110,7 +110,7 @@ func TestKeyReadsBeyondLimitAreRefused(t *testing.T) {
 	const maxDeferredKeyReadCount = 256
 	sim.RunScript(t, func(s *sim.Scenario) {
 		leader := s.GetLeader(sim.OrderGroup)
-		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{Decisions: true})
+		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{Decisions: true})
 		removal, other := s.Send(newRemoval(s, sim.SKUName, "removal", sim.InitialStock+1)), s.Send(newRemoval(s, sim.SKUName, "other", sim.InitialStock+1))
 		s.RunFor(20 * time.Millisecond)
 		var reads []func() schema.Response
@@ -120,7 +120,7 @@ func TestKeyReadsBeyondLimitAreRefused(t *testing.T) {
 		s.RunFor(50 * time.Millisecond)
 		otherRead := s.SubmitAt(s.Client, sim.OrderGroup, newAdjustmentRead(other))
 		s.RunFor(time.Second)
-		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{})
+		leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{})
 		countsByCode := map[schema.Code]int{}
 		for _, read := range reads {
 			countsByCode[read().Code]++

@@ -91,10 +91,10 @@ func TestRefundThatOnlyOrderGroupLostIsNotRepeated(t *testing.T) {
 
 func TestRefundOfUndeliveredChargeIsCredited(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
-		s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{Delivery: true})
+		s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{Delivery: true})
 		order := s.AwaitOutcome(s.Send(s.NewCheckout("key", 3)), schema.OK)
 		s.AwaitOutcome(s.Send(newRestockingRefund(s, "refund", order)), schema.OK)
-		s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{})
+		s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{})
 		s.RequireSold(0)
 	})
 }
@@ -202,12 +202,12 @@ func TestCancellationDuringPurchaseCountAfterLossIsAnswered(t *testing.T) {
 			s.RunUntil("the count", func() bool { return readCount >= 2 })
 			leader := s.GetLeader(sim.OrderGroup)
 			if isCountAborted { // The hold keeps the aborted attempt from being proposed, as a backup's pause does.
-				leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{Decisions: true})
+				leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{Decisions: true})
 				s.RunFor(200 * time.Millisecond)
 			}
 			cancel := s.Send(s.NewKeyed(schema.Cancel, "key"))
 			s.RunFor(20 * time.Millisecond)
-			leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{})
+			leader.PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{})
 			finishRead()
 			s.AwaitOutcome(cancel, schema.Cancelled)
 		})

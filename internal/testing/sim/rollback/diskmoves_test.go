@@ -42,7 +42,7 @@ func (d *diskFaults) rollBackOneWrite() {
 		d.RestartNodes(false, members...)
 		d.RunUntil("a healthy cluster", d.isHealthy)
 		d.RunFor(time.Second)
-		d.GetLeader(write.Group).PostEvent(message.GetGroupPort(write.Group), coordinator.Hold{Delivery: true})
+		d.GetLeader(write.Group).PostEvent(message.GetGroupPort(write.Group), coordinator.DecisionFailpoint{Delivery: true})
 	}
 	d.requireAnswer(write)
 	d.recordWrite(write)

@@ -73,7 +73,7 @@ func TestUndeliveredCheckoutSurvivesStartFromOldDisks(t *testing.T) {
 		old, members := s.CopyGroup(sim.OrderGroup), s.ListMembers(sim.OrderGroup)
 		s.RestartNodes(false, members...)
 		s.ClearFaultsAndWaitForRecovery()
-		s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.Hold{Delivery: true})
+		s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), coordinator.DecisionFailpoint{Delivery: true})
 		s.ExecuteCheckouts("key", 1)
 		latest := sim.GroupCopy{Group: sim.OrderGroup, Images: map[*sim.Node]sim.DiskImage{}, History: s.Groups[sim.OrderGroup]}
 		for _, n := range members {

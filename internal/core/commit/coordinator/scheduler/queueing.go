@@ -1,0 +1,119 @@
+package scheduler
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+)
+
+// An inventory group queues a prepare behind a fixed set of reservations (participant/queue.go). Contention for a SKU
+// ends because those reservations do, and because every transaction gets an attempt that stays in the queues:
+//
+//   - An attempt waits at a participant only while it holds nothing at a later one, and a cart only while no attempt
+//     waits behind it in its customer's order. So a reservation at the last participant waits for no queued debit and
+//     ends, and by induction so do those at each earlier one.
+//   - Any other queued attempt aborts. Its retry prepares in the participants' order. From exclusiveRetryCount on, its
+//     customer's other transactions also wait for it, without reservations.
+//
+// An account has no queue, so a cart that is also contended there can starve (journal/bugs/commit/busy-customers-checkouts-starved.md).
+
+// exclusiveRetryCount lets a customer's batch retry concurrently first.
+const exclusiveRetryCount = 3
+
+// MayWait reports whether a queued attempt holds no later participant, and all earlier ones unless its queue is stalled.
+func MayWait(a *twophase.Attempt) bool {
+	queuedIndex := a.FindQueuedBranch()
+	for i := range a.Branches {
+		if isStarted := a.IsStarted(i); isStarted && i > queuedIndex || !isStarted && i < queuedIndex && !a.Branches[queuedIndex].Stage.IsStalled {
+			return false
+		}
+	}
+	return !mustYieldToSuccessor(a)
+}
+
+// ResolveLateVote changes a commit.LateYes into a commit.Yes or a commit.Contended.
+func ResolveLateVote(a *twophase.Attempt, vote *commit.Vote) {
+	switch {
+	case vote.Verdict != commit.LateYes:
+	case mustYieldToSuccessor(a):
+		*vote = commit.Vote{Verdict: commit.Contended}
+	default:
+		vote.Verdict = commit.Yes
+	}
+}
+
+// mustYieldToSuccessor reports whether a delayed vote could follow that of the customer's next cart, and so apply a
+// later purchase limit to an earlier order, or wait for that cart's reservation.
+func mustYieldToSuccessor(a *twophase.Attempt) bool { return a.HasSuccessor() && a.Plan.IsCart() }
+
+// MayAwaitCount reports whether a retry may wait for a count of purchases before it takes the participants' order.
+func (t *Transaction) MayAwaitCount() bool { return t.retry.Count < exclusiveRetryCount }
+
+// RecordContention precedes the abort of an attempt that is contended, or is queued and may not wait. isAwaitingCount
+// requires MayAwaitCount. Such a retry needs every group's limits before it waits anywhere.
+func (t *Transaction) RecordContention(isAwaitingCount bool) {
+	queuedIndex, first := t.attempt.FindQueuedBranch(), &t.attempt.Branches[0]
+	isPaymentContended := queuedIndex < 0 && first.Stream.IsPayment() && first.Verdict == commit.Contended
+	t.retry.QueuedBranchIndex = int16(queuedIndex)
+	switch {
+	case isAwaitingCount && isPaymentContended:
+		t.retry.Reason = PaymentContendedDuringCount
+	case isAwaitingCount:
+		t.retry.Reason = NoContention
+	case isPaymentContended:
+		t.retry.Reason = PaymentContended
+	case queuedIndex >= 0:
+		t.retry.Reason = LeftQueue
+	default:
+		t.retry.Reason = Contended
+	}
+}
+
+func (t *Transaction) needsExclusiveAttempt() bool {
+	return t.retry.Reason == LeftQueue && t.retry.Count >= exclusiveRetryCount && t.Plan.IsCart()
+}
+
+func (t *Transaction) dropExclusiveAttempt() {
+	if t.retry.Reason == LeftQueue {
+		t.retry.Reason = Contended
+	}
+}
+
+// endExclusiveRetries lets a customer's waiting transactions run concurrently again, after one has met no contention.
+func (s *Scheduler) endExclusiveRetries(ownerHash uint64) {
+	for _, t := range s.blocked {
+		if t.Plan.OwnerHash == ownerHash {
+			t.dropExclusiveAttempt()
+		}
+	}
+}
+
+// BlockCustomer makes the other transactions of the customer of t wait without reservations, until UnblockCustomer.
+func (s *Scheduler) BlockCustomer(t *Transaction) { s.searching.Add(t.Plan.OwnerHash, t) }
+
+// UnblockCustomer does nothing without a BlockCustomer.
+func (s *Scheduler) UnblockCustomer(t *Transaction) { s.searching.Remove(t.Plan.OwnerHash, t) }
+
+func (s *Scheduler) isBlocked(t *Transaction) bool {
+	return t.blocker != nil && t.blocker.IsBlocking() ||
+		s.exclusive.Len() > 0 && s.exclusive.Find(t.Plan.OwnerHash, nil) != nil ||
+		s.searching.Len() > 0 && s.searching.Find(t.Plan.OwnerHash, nil) != nil
+}
+
+// startBlocked starts exclusive attempts last, so that other writes wait for at most one of them.
+func (s *Scheduler) startBlocked(now time.Time) {
+	blocked := s.blocked
+	s.blocked = nil
+	exclusive := blocked[:0]
+	for _, t := range blocked {
+		if t.needsExclusiveAttempt() {
+			exclusive = append(exclusive, t)
+		} else {
+			s.Start(now, t)
+		}
+	}
+	for _, t := range exclusive {
+		s.Start(now, t)
+	}
+}

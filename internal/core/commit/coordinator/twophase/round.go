@@ -1,0 +1,58 @@
+package twophase
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+// busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Rounds that end with their answers would
+// save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/decisions/performance/rounds.md).
+const busyAttemptCount = 12
+
+// StartRound is that of message.Batcher.
+func (m *Manager) StartRound(now time.Time) (hasSent bool) {
+	for _, s := range m.streams {
+		if len(s.items) > 0 && !now.Before(s.flushAt) && !s.isAwaitingReply(now) {
+			s.SendBatch(now)
+			hasSent = true
+		}
+	}
+	return hasSent
+}
+
+func (s *Stream) isAwaitingReply(now time.Time) bool {
+	return s.options.IsSelfClocked && len(s.unanswered) > 0 && now.Sub(s.sentAt) < s.roundTrip.GetResendTimeout()
+}
+
+// GetRoundDeadline is that of message.Batcher.
+func (m *Manager) GetRoundDeadline() (deadline time.Time) {
+	for _, s := range m.streams {
+		if len(s.unanswered) > 0 {
+			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundTimeout))
+		} else if m.attemptCount >= busyAttemptCount {
+			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundInterval))
+		}
+	}
+	return deadline
+}
+
+// CountHeldBytes returns the mean size of the streams' next batches.
+func (m *Manager) CountHeldBytes() int {
+	totalBytes := 0
+	for _, s := range m.streams {
+		totalBytes += len(s.items)
+	}
+	return totalBytes / max(len(m.streams), 1)
+}
+
+// GetWakeTime returns when the next batch becomes due, or the zero time, and whether a stream needs Sweep.
+func (m *Manager) GetWakeTime(now time.Time) (wakeAt time.Time, needsSweep bool) {
+	for _, s := range m.streams {
+		if now.Before(s.flushAt) {
+			wakeAt = message.GetEarlier(wakeAt, s.flushAt)
+		}
+		needsSweep = needsSweep || len(s.unanswered) > 0
+	}
+	return wakeAt, needsSweep
+}

@@ -1,0 +1,89 @@
+package twophase
+
+import (
+	"iter"
+	"time"
+)
+
+const (
+	// AttemptTimeout bounds how long an unreachable participant keeps reservations at the others, unless it was slow before.
+	AttemptTimeout    = time.Second
+	maxAttemptTimeout = 30 * time.Second
+	// SweepInterval is the resolution of all timeouts.
+	SweepInterval = 10 * time.Millisecond
+	// MaxReservedWait bounds how long a concluded attempt keeps reservations while it waits, because reads of its rows wait too.
+	MaxReservedWait = 50 * time.Millisecond
+	// latencyFactor allows for a batch that waits for the previous one's log write, and for variation.
+	latencyFactor = 3
+	// queueLatencyFactor allows for a queued attempt's stages and for three generations of reservations, of two latencies each.
+	queueLatencyFactor = 10
+	// backlogFactor extends the timeout while a participant answers earlier batches. An abort and a retry would add to its backlog.
+	backlogFactor = 5
+)
+
+// voteTimer derives the timeout of attempts from the latency of one batch at a time. Unlike the round trip, that includes
+// resent batches, which all batches of a slow participant are.
+type voteTimer struct {
+	// number is 0 between samples.
+	number  uint64
+	sentAt  time.Time
+	latency time.Duration
+}
+
+func (v *voteTimer) observeSend(now time.Time, number uint64) {
+	if v.number == 0 {
+		v.number, v.sentAt = number, now
+	}
+}
+
+// observeAnswer bounds the sample, so that an outage lengthens the timeout by only one step.
+func (v *voteTimer) observeAnswer(now time.Time, number uint64) {
+	if number == v.number {
+		v.number, v.latency = 0, min(now.Sub(v.sentAt), v.getTimeout())
+	}
+}
+
+func (v *voteTimer) getTimeout() time.Duration {
+	return min(max(latencyFactor*v.latency, AttemptTimeout), maxAttemptTimeout)
+}
+
+// EstimateVoteLatency returns the time that the slowest participant of a has recently taken for a vote.
+func (a *Attempt) EstimateVoteLatency() (latency time.Duration) {
+	for i := range a.Branches {
+		latency = max(latency, a.Branches[i].Stream.voteTimer.latency)
+	}
+	return latency
+}
+
+// IsExpired reports whether a voting attempt must abort. isAbandoned means that no request waits for it.
+func (a *Attempt) IsExpired(now time.Time, isAbandoned bool) bool {
+	age, longestTimeout := now.Sub(a.startedAt), AttemptTimeout
+	for i := range a.Branches {
+		branch := &a.Branches[i]
+		timeout := branch.Stream.voteTimer.getTimeout()
+		if age >= timeout && branch.isSent && branch.Verdict == 0 && now.Sub(branch.Stream.progressAt) >= timeout/2 {
+			return true
+		}
+		longestTimeout = max(longestTimeout, timeout)
+	}
+	queueTimeout := max(AttemptTimeout, queueLatencyFactor*a.EstimateVoteLatency()) // A commit.Dequeued reply is never resent.
+	return age >= backlogFactor*longestTimeout || age >= longestTimeout && isAbandoned || age >= queueTimeout && a.IsQueued()
+}
+
+// ListOverdue yields the voting attempts that are old enough for IsExpired. The caller may conclude them.
+func (m *Manager) ListOverdue(now time.Time) iter.Seq[*Attempt] {
+	return func(yield func(*Attempt) bool) {
+		for a := range m.ListVoting() {
+			if now.Sub(a.startedAt) < AttemptTimeout || !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+// RestartTimeouts gives every voting attempt its whole timeout again.
+func (m *Manager) RestartTimeouts(now time.Time) {
+	for a := range m.ListVoting() {
+		a.startedAt = now
+	}
+}
