@@ -36,6 +36,8 @@ const (
 	RequestTooLarge      Code = "request_too_large"
 	Overloaded           Code = "overloaded"
 	Unavailable          Code = "unavailable"
+	// ClusterRetired means that the endpoint still leads to a cluster that another one has replaced.
+	ClusterRetired Code = "cluster_retired"
 	// Misdirected means that the endpoint belongs to another cluster than Config.ClusterID.
 	Misdirected Code = "misdirected"
 	// PreconditionFailed means that the SKU no longer has the ETag in SKUPatch.IfMatch.

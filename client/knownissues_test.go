@@ -1,11 +1,7 @@
 package client_test
 
 import (
-	"context"
-	"fmt"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -57,43 +53,4 @@ func TestFirstConnectionsExceedMaxConnectionsAsExpected(t *testing.T) {
 		}
 	}
 	t.Log("the bug did not show; remove the test if it is fixed")
-}
-
-// The listener stands for a TCP load balancer, which chooses a cluster when it accepts a connection.
-func TestOpenConnectionReadsOldClusterAsExpected(t *testing.T) {
-	type clusterKey struct{}
-	var currentCluster atomic.Value
-	currentCluster.Store("old")
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = fmt.Fprintf(w, `{"sku":%q}`, r.Context().Value(clusterKey{}))
-	}))
-	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, clusterKey{}, currentCluster.Load())
-	}
-	server.Start()
-	t.Cleanup(server.Close)
-	c := newClient(t, client.Config{Endpoints: []string{server.URL}, AttemptTimeout: time.Hour, DisableRouting: true, DisableHTTP2: true})
-	readCluster := func() string {
-		row, err := c.GetSKU(t.Context(), "tent")
-		if err != nil {
-			t.Fatal(err)
-		}
-		return row.SKU
-	}
-	if cluster := readCluster(); cluster != "old" {
-		t.Fatalf("the first read reached the cluster %q, expected the old one", cluster)
-	}
-	currentCluster.Store("new")
-	for start := time.Now(); time.Since(start) < 6*time.Second; time.Sleep(100 * time.Millisecond) { // A change in DNS takes 5 s.
-		readCluster()
-	}
-	if readCluster() == "old" {
-		t.Log("expected failure: a read reached the old cluster 6 s after the switch")
-	} else {
-		t.Log("the bug did not show; remove the test if it is fixed")
-	}
-	server.CloseClientConnections()
-	if cluster := readCluster(); cluster != "new" {
-		t.Errorf("a read reached the cluster %q after the connections were closed, expected the new one", cluster)
-	}
 }

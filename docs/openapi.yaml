@@ -503,6 +503,7 @@ components:
         which answers an optional Checkoutdb-Cluster request header that does not match the node.
         After 500 and 503 the outcome is unknown, except that writes_stopped, which has the header Checkoutdb-Writes-Stopped, stores nothing.
         Its status is 423 instead of 503 if the request has the header Checkoutdb-Resends-503, which the HAProxy configuration adds.
+        A cluster that another one has replaced answers 503 cluster_retired, also to reads, and closes the connection.
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
@@ -939,7 +940,7 @@ components:
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
         cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
         cursor_invalidated, writes_stopped, overloaded,
-        unavailable, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected,
+        unavailable, cluster_retired, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected,
         precondition_required, internal_error]
     Problem:
       type: object

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -29,47 +28,6 @@ func TestCommandsRefuseAnotherClusterAtTheSameAddresses(t *testing.T) {
 		}
 	}
 	requireDepositResult(t, c, "still served", "created_at")
-}
-
-func TestClientReadsFromStoppedClusterOnlyThroughItsEndpoint(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
-	createShop(t, c, 10, 1000)
-	target, err := url.Parse(c.ListAPIURLs()[0])
-	c.RequireNoError(err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	var isSwitched atomic.Bool
-	var readCount atomic.Int64
-	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/skus/tent" {
-			readCount.Add(1)
-		}
-		if isSwitched.Load() {
-			http.Error(w, `{"code":"not_found"}`, http.StatusNotFound) // The new cluster's answer differs from the old one's.
-		} else {
-			proxy.ServeHTTP(w, r)
-		}
-	}))
-	defer balancer.Close()
-	for _, isHTTP1 := range []bool{false, true} {
-		store := openGoClient(t, client.Config{Endpoints: []string{balancer.URL}, Token: c.Tokens.Admin[0], DisableHTTP2: isHTTP1})
-		clustertest.WaitUntil(t, "reads bypass the endpoint", func() error {
-			previousCount := readCount.Load()
-			if _, err := store.GetSKU(t.Context(), "tent"); err != nil || readCount.Load() == previousCount {
-				return err
-			}
-			return errors.New("the endpoint got the read")
-		})
-		c.RequireCommand("stop-writes")
-		_, err = store.GetSKU(t.Context(), "tent")
-		c.RequireNoError(err)
-		isSwitched.Store(true)
-		if _, err := store.GetSKU(t.Context(), "tent"); !errors.Is(err, client.NotFound) {
-			t.Errorf("the first read after the switch returned the error %v, expected the new cluster's not_found", err)
-		}
-		isSwitched.Store(false)
-		c.RequireCommand("resume-writes")
-	}
 }
 
 // startBalancer returns a client whose only endpoint leads to c, and a function that makes successor answer instead.
@@ -131,7 +89,7 @@ func TestClientLeavesClusterThatItsEndpointHasLeft(t *testing.T) {
 	}
 
 	store, switchCluster = startBalancer(t, c, successor)
-	c.RequireCommand("stop-writes")
+	retireCluster(t, c)
 	switchCluster()
 	var orderIDs []string
 	for order, err := range store.ListCustomerOrders(t.Context(), "alice", client.ListOptions{}) {
@@ -143,19 +101,13 @@ func TestClientLeavesClusterThatItsEndpointHasLeft(t *testing.T) {
 	}
 }
 
-// Only an endpoint can tell whether the data has moved, so the cached routes of a stopped cluster are no fallback.
-func TestReadOfStoppedClusterFailsWithoutEndpointAsExpected(t *testing.T) {
+func TestReadOfStoppedClusterNeedsNoEndpoint(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	createShop(t, c, 10, 1000)
 	store, failEndpoint := startBalancer(t, c, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) })
 	c.RequireCommand("stop-writes")
 	failEndpoint()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err := store.GetSKU(ctx, "tent")
-	if err == nil {
-		t.Fatal("the read succeeded; remove the known issue if it is fixed")
-	}
-	t.Logf("expected failure: %v", err)
+	_, err := store.GetSKU(t.Context(), "tent")
+	c.RequireNoError(err)
 }

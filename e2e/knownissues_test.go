@@ -19,7 +19,6 @@ import (
 // knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
 // promise is broken, with 0 if it holds, and with 3 if its set-up fails.
 var knownIssueSymptoms = map[string]string{
-	"both_clusters_answer_move.py":      `^BUG: restore refused the new cluster: True; the new order got 404$`,
 	"storefront_accepts_retired_key.py": `^BUG: the client accepted the retired key$`,
 	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until .* or replies from o4, `,
 	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until .*'unconfirmed'`,
@@ -112,7 +111,7 @@ func tolerateMissedRequirements(t *testing.T, arguments []string) {
 // The controls of these scripts are regression tests of what was fixed.
 func TestControlsOfKnownIssuesPass(t *testing.T) {
 	t.Parallel()
-	for _, script := range []string{"decline_after_disconnect.py", "both_clusters_answer_move.py"} {
+	for _, script := range []string{"decline_after_disconnect.py"} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			if output, err := newScriptCommand(t, script, "--control").CombinedOutput(); err != nil {

@@ -35,7 +35,8 @@ func TestBackupsOfEarlierReleasesSurviveLaterBackupsAndRestoreWhole(t *testing.T
 				requirePointStates(t, c, backupDirectory, expectedStates...)
 			})
 			for i, historyName := range []string{backupHistoryFileName, historyFileName} {
-				runStep(t, historyName, clustertest.Options{GroupCounts: restoreTargets["more groups"]}, func(t *testing.T, c *clustertest.Cluster) {
+				t.Run(historyName, func(t *testing.T) {
+					c := clustertest.StartWithoutBootstrap(t, clustertest.Options{GroupCounts: restoreTargets["more groups"]})
 					c.RequireCommand("restore", "--from", backupDirectory, "--point", pointIDs[i])
 					requireRecordedHistory(t, c, filepath.Join(directory, historyName))
 				})

@@ -41,6 +41,10 @@ func openFilteredCluster(t *testing.T, c *clustertest.Cluster, filter maintenanc
 	for _, node := range c.GetConfig().Nodes {
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.APIAddress})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !strings.HasSuffix(r.URL.Path, "/maintenance") {
+				proxy.ServeHTTP(w, r)
+				return
+			}
 			var request schema.Request
 			if body, err := io.ReadAll(r.Body); err != nil || request.Decode(body) != nil {
 				return
@@ -116,7 +120,7 @@ func TestInterruptedRestores(t *testing.T) {
 		c.RequireCommand("audit")
 	})
 	run("ignores the delayed start of an abandoned restore", func(t *testing.T, c *clustertest.Cluster) {
-		deliver := abandonCommand(t, c, schema.StartRestore, func(cluster *backup.Cluster, ctx context.Context) error {
+		deliver := abandonCommand(t, c, schema.StartRestore, listGroupNames(c), func(cluster *backup.Cluster, ctx context.Context) error {
 			_, err := cluster.Restore(ctx, backup.RestoreOptions{Path: other}, new(backup.Progress))
 			return err
 		})

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,16 +13,18 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/backup"
 )
 
-func sendMaintenance(t *testing.T, c *clustertest.Cluster, group string, action schema.Maintenance) {
+func sendMaintenance(t *testing.T, c *clustertest.Cluster, group string, action schema.Maintenance) schema.GroupState {
 	request := schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)}
 	response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/groups/"+group+"/maintenance", c.Tokens.Admin[0], "", string(request.Append(nil)))
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("action %d of group %s returned %d %s", action.Action, group, response.StatusCode, body)
 	}
+	state, _ := schema.DecodeGroupState([]byte(body)) // A failure was reported above.
+	return state
 }
 
-// abandonCommand cancels command once its requests with the action delayed are on their way to all groups. deliver sends them on.
-func abandonCommand(t *testing.T, c *clustertest.Cluster, delayed schema.Action, command func(*backup.Cluster, context.Context) error) (deliver func()) {
+// abandonCommand cancels command once its requests with the action delayed are on their way to groups. deliver sends them on.
+func abandonCommand(t *testing.T, c *clustertest.Cluster, delayed schema.Action, groups []string, command func(*backup.Cluster, context.Context) error) (deliver func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var mutex sync.Mutex
@@ -28,15 +32,16 @@ func abandonCommand(t *testing.T, c *clustertest.Cluster, delayed schema.Action,
 	cluster := openFilteredCluster(t, c, func(group string, action *schema.Maintenance) (bool, bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if action.Action == delayed && ctx.Err() == nil {
-			if actions[group] = *action; len(actions) == len(c.GetConfig().Layout.Groups) {
+		isDelayed := action.Action == delayed && slices.Contains(groups, group)
+		if isDelayed && ctx.Err() == nil {
+			if actions[group] = *action; len(actions) == len(groups) {
 				cancel()
 			}
 		}
-		return action.Action == delayed, false
+		return isDelayed, false
 	})
 	if err := command(cluster, ctx); ctx.Err() == nil {
-		t.Fatalf("the command returned %v before it sent action %d to every group", err, delayed)
+		t.Fatalf("the command returned %v before it sent action %d to every selected group", err, delayed)
 	}
 	return func() {
 		for group, action := range actions {
@@ -48,14 +53,36 @@ func abandonCommand(t *testing.T, c *clustertest.Cluster, delayed schema.Action,
 func TestAbandonedModeChangeDoesNotUndoLaterCommand(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
-	deliver := abandonCommand(t, c, schema.StopWrites, (*backup.Cluster).StopWrites)
-	c.RequireCommand("resume-writes")
-	deliver()
-	requireDepositResult(t, c, "resumed", "created_at")
+	names := listGroupNames(c)
+	for i, groups := range [][]string{names[:1], names[1:]} { // A command changes the first group before the others.
+		deliver := abandonCommand(t, c, schema.StopWrites, groups, (*backup.Cluster).StopWrites)
+		c.RequireCommand("resume-writes")
+		deliver()
+		requireModes(t, c, schema.Serving, names)
+		requireDepositResult(t, c, fmt.Sprint("resumed-", i), "created_at")
 
-	c.RequireCommand("stop-writes")
-	deliver = abandonCommand(t, c, schema.ResumeWrites, (*backup.Cluster).ResumeWrites)
-	c.RequireCommand("stop-writes")
-	deliver()
-	requireDepositResult(t, c, "stopped", `"status":503`)
+		c.RequireCommand("stop-writes")
+		deliver = abandonCommand(t, c, schema.ResumeWrites, groups, (*backup.Cluster).ResumeWrites)
+		c.RequireCommand("stop-writes")
+		deliver()
+		requireDepositResult(t, c, "stopped", `"status":503`)
+		requireModes(t, c, schema.ReadOnly, names)
+		c.RequireCommand("resume-writes")
+	}
+}
+
+func listGroupNames(c *clustertest.Cluster) (names []string) {
+	for _, group := range c.GetConfig().Layout.Groups {
+		names = append(names, group.Name)
+	}
+	return names
+}
+
+func requireModes(t *testing.T, c *clustertest.Cluster, expected schema.Mode, groups []string) {
+	t.Helper()
+	for _, group := range groups {
+		if state := sendMaintenance(t, c, group, schema.Maintenance{Action: schema.GetState}); state.Mode != expected {
+			t.Fatalf("group %s has the mode %d, expected %d", group, state.Mode, expected)
+		}
+	}
 }

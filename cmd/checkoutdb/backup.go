@@ -75,16 +75,24 @@ func (c *pruneBackupsCommand) Run() error {
 type restoreCommand struct {
 	maintenanceFlags
 	backupDirectoryFlag
-	Point string `placeholder:"ID" help:"The point to restore, as list-backups names it. Default: the one that has the writes of all others."`
+	Point  string `placeholder:"ID" help:"The point to restore, as list-backups names it. Default: the one that has the writes of all others."`
+	Retire string `placeholder:"OLD_DIR" help:"Configuration directory of the backup's cluster, if that still runs. It must have had no write since the backup, and ends for good before the new one serves."`
 }
 
 func (*restoreCommand) Help() string {
-	return "The cluster must be running and empty. It serves nothing until the restore ends. " +
-		"After an interruption, run the command again with the same backup."
+	return "Start the new cluster's nodes, and run this command in place of bootstrap; a bootstrapped cluster must be empty. " +
+		"It serves nothing until the restore ends. After an interruption, run the same command again.\n\n" +
+		"To move a running cluster, run stop-writes and backup there, and then restore with --retire."
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	options := backup.RestoreOptions{Path: c.From, PointID: c.Point}
+	options := backup.RestoreOptions{Path: c.From, PointID: c.Point, OnWait: printWaitCause}
+	if c.Retire != "" {
+		var err error
+		if options.Predecessor, err = backup.OpenCluster(c.Retire); err != nil {
+			return fmt.Errorf("--retire: %w", err)
+		}
+	}
 	return c.runCopy(func(cluster *backup.Cluster, progress *backup.Progress) (*backup.Summary, error) {
 		return cluster.Restore(ctx, options, progress)
 	})

@@ -39,8 +39,8 @@ type requestState struct {
 	isRouted bool
 	// resends503 and prefersMinimal are those of the protocol.Head.
 	resends503, prefersMinimal bool
-	// hasStoppedGroup and hasStoppedWrite are set by recordStoppedGroups.
-	hasStoppedGroup, hasStoppedWrite bool
+	// hasRetiredGroup and hasStoppedWrite are set by recordStoppedGroups.
+	hasRetiredGroup, hasStoppedWrite bool
 	query                            url.Values
 	// owner (a customer or SKU), key and order are the path's parameters, and name is any other.
 	owner, name, key []byte

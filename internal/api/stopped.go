@@ -11,18 +11,21 @@ import (
 func (e *exchange) recordStoppedGroups() {
 	for i := range e.Calls {
 		response := &e.Calls[i].Response
-		e.hasStoppedGroup = e.hasStoppedGroup || response.IsReadOnly
+		e.hasRetiredGroup = e.hasRetiredGroup || response.Code == schema.ClusterRetired
 		e.hasStoppedWrite = e.hasStoppedWrite || response.Code == schema.WritesStopped
 	}
 }
 
-// reportStoppedGroups completes a response that involves a group whose writes are stopped.
+// reportStoppedGroups completes a response that involves a retired group, or one whose writes are stopped.
 func (e *exchange) reportStoppedGroups() {
 	e.recordStoppedGroups()
 	switch {
-	case e.isRouted && e.hasStoppedGroup:
-		// The data may have moved to another cluster since, which only the client's configured endpoint can tell.
-		e.fail(render.Misdirected, "writes are stopped, so cached routes may be outdated; repeat the request at a configured endpoint")
+	case e.hasRetiredGroup && e.isRouted:
+		e.fail(render.Misdirected, "this cluster is retired, so cached routes are outdated; repeat the request at a configured endpoint")
+	case e.hasRetiredGroup:
+		e.failCode(schema.ClusterRetired)
+		// A TCP load balancer, or a client that resolves a name, selects a cluster only for a new connection.
+		e.connection.session.Shutdown(e.connection.worker.loop.Now())
 	case e.hasStoppedWrite:
 		// A proxy reads no bodies, and writes_stopped says nothing about the other copies that it has sent.
 		e.addField("Checkoutdb-Writes-Stopped", "true")

@@ -26,12 +26,15 @@ func TestStoppedWriteAvoids503ForResendingProxy(t *testing.T) {
 	}
 }
 
-func TestRoutedListOfStoppedGroupIsMisdirected(t *testing.T) {
+func TestRetiredGroupSendsClientsElsewhere(t *testing.T) {
 	f := newFixture(t, func(layout.GroupID, *schema.Request) schema.Response {
-		return schema.Response{IsReadOnly: true, Body: new(schema.PageBuilder).Finish(nil, false)}
+		return schema.Response{Code: schema.ClusterRetired}
 	})
-	for _, path := range []string{"/v1/customers/ann/orders", "/v1/orders", "/v1/events"} {
-		f.send("GET "+path, "").expectResponse(200)
-		f.send("GET "+path, "", "Checkoutdb-Cluster", f.config.ClusterID+";routed").expectResponse(421)
+	for target, body := range map[string]string{
+		"GET /v1/customers/ann/orders": "", "GET /v1/orders": "", "GET /v1/events": "", "GET /v1/skus/tent": "",
+		"POST /v1/checkouts/batch": `{"checkouts":[{"customer_id":"ann","idempotency_key":"k","lines":[{"sku":"a","quantity":1,"unit_price":1}]}]}`,
+	} {
+		expectEqual(t, "whether "+target+" closes its connection", true, f.send(target, body).expectResponse(503, "cluster_retired").Close)
+		f.send(target, body, "Checkoutdb-Cluster", f.config.ClusterID+";routed").expectResponse(421)
 	}
 }

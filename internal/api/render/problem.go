@@ -49,6 +49,7 @@ var problems = [OutcomeCount]struct {
 	schema.PreconditionFailed:    {http.StatusPreconditionFailed, "", "If-Match does not have the SKU's current ETag; read the SKU again"},
 	schema.Overloaded:            {http.StatusTooManyRequests, "", "the request was shed under overload; retry it with the same idempotency key"},
 	schema.Unavailable:           {http.StatusServiceUnavailable, "", "no quorum answered before the timeout or a leader change, so the outcome is unknown; retry with the same idempotency key"},
+	schema.ClusterRetired:        {http.StatusServiceUnavailable, "", "another cluster has replaced this one; retry there with the same idempotency key"},
 	Unauthorized:                 {http.StatusUnauthorized, "unauthorized", "the Authorization header must be \"Bearer\" and a valid token"},
 	Forbidden:                    {http.StatusForbidden, "forbidden", "this token may not call this endpoint"},
 	MethodNotAllowed:             {http.StatusMethodNotAllowed, "method_not_allowed", "the path does not support this method"},

@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -18,9 +19,12 @@ import (
 // maxEpochIncrease keeps requests from exhausting the epochs of backups.
 const maxEpochIncrease = 1 << 20
 
+const maxSuccessorIDSize = 64
+
 const (
 	writesStopped     control.ProblemKind = "writes_stopped"
 	restoreIncomplete control.ProblemKind = "restore_incomplete"
+	clusterRetired    control.ProblemKind = "cluster_retired"
 )
 
 // Maintainer is the part of stopping writes, backups and restores that is the same in all groups.
@@ -38,9 +42,7 @@ type batchProposal struct{ term, backupID, number uint64 }
 
 // NewMaintainer returns the Maintainer of the store that reads serves.
 func NewMaintainer(group *layout.Group, reads *ReadServer) *Maintainer {
-	m := &Maintainer{group: group, reads: reads}
-	reads.responder.Mode = &m.Mode
-	return m
+	return &Maintainer{group: group, reads: reads}
 }
 
 // Decode returns the argument of a request, and whether this group can execute it without breaking an invariant.
@@ -60,8 +62,12 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 		return action, tableErr == nil && areValidItems(m.group, table, action.Items, m.RestoredTerm)
 	case schema.ImportItemsWithEvents:
 		return action, false
+	case schema.Retire:
+		return action, len(action.Items) > 0 && len(action.Items) <= maxSuccessorIDSize
 	case schema.FinishRestore:
-		return action, len(action.Items) == 0
+		reader := codec.NewReader(action.Items)
+		isAfterBackup := func(loss schema.AcceptedLoss) bool { return loss.To.Term > m.RestoredTerm }
+		return action, !reader.HasMore() || !slices.ContainsFunc(schema.ReadAcceptedLosses(&reader), isAfterBackup) && reader.Err() == nil
 	}
 	return action, true
 }
@@ -129,17 +135,20 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 	if err != nil {
 		panic(fmt.Sprintf("group %s: committed maintenance command: %v", m.group.Name, err))
 	}
+	canSetMode := m.Mode != schema.Retired && action.Number == m.ModeVersion
 	switch {
-	case action.Action == schema.StopWrites && !m.Mode.IsInRestore() && action.Number == m.ModeVersion:
+	case action.Action == schema.StopWrites && !m.Mode.IsInRestore() && canSetMode:
 		m.setMode(schema.ReadOnly)
-	case action.Action == schema.ResumeWrites && !m.Mode.IsInRestore() && action.Number == m.ModeVersion:
+	case action.Action == schema.ResumeWrites && !m.Mode.IsInRestore() && canSetMode:
 		m.setMode(schema.Serving)
+	case action.Action == schema.Retire && m.Mode == schema.ReadOnly && canSetMode:
+		m.Mode, m.SuccessorID = schema.Retired, string(action.Items)
 	case action.Action == schema.StartBackup && action.Number > m.Barrier.Epoch:
 		m.Barrier = schema.Barrier{Epoch: action.Number, Boundary: action.To}
 	case action.Action == schema.FinishBackup && action.Number == m.Barrier.Epoch:
-	case action.Action == schema.ReserveRestore && m.Mode != schema.Restoring && action.Number == m.ModeVersion:
+	case action.Action == schema.ReserveRestore && m.Mode != schema.Restoring && canSetMode:
 		m.setMode(schema.Reserved)
-	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && action.Number == m.ModeVersion:
+	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && canSetMode:
 		m.setMode(schema.ReadOnly)
 	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && cmp.Or(action.ModeVersion, m.ModeVersion) == m.ModeVersion && isEmpty(m.reads.store, m.group.Kind):
 		m.setMode(schema.Restoring)
@@ -167,6 +176,8 @@ func (m *Maintainer) AppendProblems(problems []control.Problem) []control.Proble
 		return append(problems, control.Problem{Kind: writesStopped, Group: m.group.Name, Detail: "an operator has stopped writes; run resume-writes to accept them again"})
 	case schema.Reserved, schema.Restoring:
 		return append(problems, control.Problem{Kind: restoreIncomplete, Group: m.group.Name, Detail: "a restore has not finished; if it was interrupted, run it again with the same backup"})
+	case schema.Retired:
+		return append(problems, control.Problem{Kind: clusterRetired, Group: m.group.Name, Detail: "the cluster_id " + m.SuccessorID + " has replaced this cluster; send its clients there, and stop its nodes"})
 	}
 	return problems
 }

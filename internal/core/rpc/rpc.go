@@ -186,8 +186,6 @@ func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 type Responder struct {
 	batcher
 	needsRelay bool
-	// Mode is the group's current mode. It may be nil.
-	Mode *schema.Mode
 }
 
 // NewResponder returns a Responder that sends through outbox.
@@ -213,7 +211,6 @@ func (r *Responder) Respond(caller Caller, response schema.Response) {
 	}
 	payload := r.getPayload(caller.getAddress())
 	*payload = append(codec.AppendUint(*payload, caller.ID), byte(response.Code))
-	*payload = codec.AppendBool(*payload, response.IsReadOnly || r.Mode != nil && *r.Mode == schema.ReadOnly)
 	*payload = codec.AppendBytes(codec.AppendBool(*payload, response.IsReplayed), response.Body)
 }
 
@@ -249,7 +246,7 @@ func ReadResponses(reader *codec.Reader) iter.Seq2[uint64, schema.Response] {
 	return func(yield func(uint64, schema.Response) bool) {
 		for reader.HasMore() {
 			id := reader.ReadUint()
-			response := schema.Response{Code: schema.Code(reader.ReadUint8()), IsReadOnly: reader.ReadBool(), IsReplayed: reader.ReadBool(), Body: reader.ReadBytes()}
+			response := schema.Response{Code: schema.Code(reader.ReadUint8()), IsReplayed: reader.ReadBool(), Body: reader.ReadBytes()}
 			if reader.Err() != nil || !yield(id, response) {
 				return
 			}

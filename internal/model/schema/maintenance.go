@@ -17,10 +17,22 @@ const (
 	ReadOnly       // reads and replays
 	Restoring      // only maintenance
 	Reserved       // the same; it precedes Restoring, and can be cancelled
+	Retired        // only backups, for good: another cluster has the data
 )
 
 // IsInRestore reports whether the group serves only maintenance.
 func (m Mode) IsInRestore() bool { return m == Reserved || m == Restoring }
+
+// GetRefusal returns the answer to every request other than maintenance, or OK if the mode serves any.
+func (m Mode) GetRefusal() Code {
+	switch {
+	case m.IsInRestore():
+		return Unavailable
+	case m == Retired:
+		return ClusterRetired
+	}
+	return OK
+}
 
 // CanStartRestore reports whether the mode allows the action StartRestore.
 func (m Mode) CanStartRestore() bool { return m == Reserved || m == ReadOnly }
@@ -30,12 +42,13 @@ type Action uint8
 
 // Each comment gives the Maintenance fields that are used. The values are stored in logs.
 const (
-	GetState     Action = iota + 1 // Items: empty, or an earlier GroupState.HistoryPoint
-	StopWrites                     // Number: the expected ModeVersion
-	ResumeWrites                   // the same
-	StartBackup                    // order group; Number: the new epoch. The leader sets To, the boundary.
-	FinishBackup                   // participant; Number: the epoch
-	StartRestore                   // BackupID, ModeVersion; Number: the highest term in the backup
+	// earlierGetState started every command of earlier releases, which would misread a GroupState. It is refused.
+	earlierGetState Action = iota + 1
+	StopWrites             // Number: the expected ModeVersion
+	ResumeWrites           // the same
+	StartBackup            // order group; Number: the new epoch. The leader sets To, the boundary.
+	FinishBackup           // participant; Number: the epoch
+	StartRestore           // BackupID, ModeVersion; Number: the highest term in the backup
 	// ImportItemsWithEvents is only in the logs of earlier releases. It is an ImportItems whose records also make their events.
 	ImportItemsWithEvents
 	FinishRestore // BackupID; Number: the expected ImportCount; Items: empty, or in earlier releases a list of AcceptedLoss
@@ -48,6 +61,8 @@ const (
 	StartPause
 	EndPause
 	ImportItems // BackupID, Section, Items; Number: the expected ImportCount
+	GetState    // Items: empty, or an earlier GroupState.HistoryPoint
+	Retire      // from ReadOnly; Number: the expected ModeVersion, which it keeps; Items: the SuccessorID
 	actionEnd
 )
 
@@ -106,7 +121,7 @@ func DecodeMaintenance(data []byte) (Maintenance, error) {
 		m.Timeout = time.Duration(reader.ReadUint())
 	}
 	m.Items = reader.PeekRest()
-	if m.Action < GetState || m.Action >= actionEnd {
+	if m.Action <= earlierGetState || m.Action >= actionEnd {
 		return m, fmt.Errorf("unknown maintenance action %d", m.Action)
 	}
 	return m, reader.Err()
@@ -137,6 +152,8 @@ type MaintenanceState struct {
 	BackupID, RestoredTerm, ImportCount uint64
 	// Barrier is the latest one. A participant's has no Boundary.
 	Barrier Barrier
+	// SuccessorID is the cluster_id of the cluster that has replaced a Retired one.
+	SuccessorID string
 }
 
 // Append appends the encoding of s.
@@ -144,15 +161,22 @@ func (s *MaintenanceState) Append(buffer []byte) []byte {
 	for _, field := range []uint64{uint64(s.Mode), s.ModeVersion, s.BackupID, s.RestoredTerm, s.ImportCount} {
 		buffer = codec.AppendUint(buffer, field)
 	}
-	return s.Barrier.Append(buffer)
+	if buffer = s.Barrier.Append(buffer); s.Mode == Retired {
+		return codec.AppendBytes(buffer, []byte(s.SuccessorID))
+	}
+	return buffer
 }
 
 // ReadMaintenanceState reads a value written by MaintenanceState.Append.
 func ReadMaintenanceState(reader *codec.Reader) MaintenanceState {
-	return MaintenanceState{
+	s := MaintenanceState{
 		Mode: Mode(reader.ReadUint()), ModeVersion: reader.ReadUint(),
 		BackupID: reader.ReadUint(), RestoredTerm: reader.ReadUint(), ImportCount: reader.ReadUint(), Barrier: ReadBarrier(reader),
 	}
+	if s.Mode == Retired {
+		s.SuccessorID = string(reader.ReadBytes())
+	}
+	return s
 }
 
 // GroupState is the response to Maintain.
@@ -176,7 +200,7 @@ type GroupState struct {
 // Append appends the encoding of s.
 func (s *GroupState) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(s.MaintenanceState.Append(buffer), s.PendingCount), s.CommitCount)
-	buffer = codec.AppendBool(buffer, s.IsEmpty) // New fields go last: an earlier release's restore must not take a group for empty.
+	buffer = codec.AppendBool(buffer, s.IsEmpty)
 	buffer = codec.AppendBool(codec.AppendUint(codec.AppendBytes(buffer, s.HistoryPoint), s.AppliedIndex), s.HasPoint)
 	return AppendAcceptedLosses(codec.AppendUint(buffer, s.CompletedPauseID), s.Losses...)
 }

@@ -1,19 +1,13 @@
 package schema
 
-import (
-	"testing"
+import "testing"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
-)
-
-// The second release's restore reads only these fields, and starts in any cluster whose groups seem empty.
-func TestGroupStateStartsWithFieldsOfSecondRelease(t *testing.T) {
-	for _, isEmpty := range []bool{false, true} {
-		state := GroupState{PendingCount: 1, CommitCount: 2, IsEmpty: isEmpty, HistoryPoint: []byte("point")}
-		reader := codec.NewReader(state.Append(nil))
-		ReadMaintenanceState(&reader)
-		if reader.ReadUint() != 1 || reader.ReadUint() != 2 || reader.ReadBool() != isEmpty {
-			t.Errorf("the encoding of %+v does not start with its counts and IsEmpty", state)
-		}
+// An earlier release's restore could take a group for empty, and its backup would replace its only point by misread items.
+func TestFirstRequestOfEarlierReleasesIsRefused(t *testing.T) {
+	if _, err := DecodeMaintenance([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0}); err == nil {
+		t.Error("action 1 was decoded, expected an error")
+	}
+	if _, err := DecodeMaintenance([]byte{byte(GetState), 0, 0, 0, 0, 0, 0, 0, 0}); err != nil {
+		t.Error(err)
 	}
 }

@@ -28,10 +28,11 @@ const (
 	CursorInvalidated
 	WritesStopped
 	Overloaded
-	Unavailable // the outcome is unknown
-	NotLeader   // consumed by the gateway
-	Expired     // the request arrived after its deadline and was not started; consumed by the gateway
-	Throttled   // the request's owner has too many in progress; the gateway reports Overloaded
+	Unavailable    // the outcome is unknown
+	ClusterRetired // the same, and only the cluster that has replaced this one knows it
+	NotLeader      // consumed by the gateway
+	Expired        // the request arrived after its deadline and was not started; consumed by the gateway
+	Throttled      // the request's owner has too many in progress; the gateway reports Overloaded
 	codeEnd
 )
 
@@ -39,7 +40,7 @@ var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded", "authorization_used",
 	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated", "writes_stopped",
-	"overloaded", "unavailable", "not_leader", "expired", "throttled",
+	"overloaded", "unavailable", "cluster_retired", "not_leader", "expired", "throttled",
 }
 
 // IsOutcome reports whether a Record may have the code.
@@ -58,8 +59,6 @@ type Response struct {
 	Code Code
 	// IsReplayed is set if another request created the Record in Body.
 	IsReplayed bool
-	// IsReadOnly is set by the rpc.Responder of a group whose writes are stopped.
-	IsReadOnly bool
 	Body       []byte
 }
 

@@ -45,8 +45,20 @@ func Start(t testing.TB, options Options) *Cluster {
 // StartWithoutBootstrap is Start for nodes that wait for bootstrap or restore.
 func StartWithoutBootstrap(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	options.Binary = BuildBinary(t)
+	BuildBinary(t)
 	ReserveCapacity(t)
+	return startNodes(t, options)
+}
+
+// StartSuccessor is StartWithoutBootstrap for the second cluster of a move, which shares the capacity of c.
+func (c *Cluster) StartSuccessor(options Options) *Cluster {
+	c.t.Helper()
+	return startNodes(c.t, options)
+}
+
+func startNodes(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.Binary = BuildBinary(t)
 	nodeCount := cmp.Or(options.OrderNodeCount, layout.ReplicaCount) + cmp.Or(options.PaymentNodeCount, layout.ReplicaCount) + options.GatewayNodeCount
 	options.BasePort = ReservePorts(t, nodeCount*devcluster.PortsPerNode)
 	started, err := devcluster.Start(options)

@@ -124,6 +124,9 @@ func (b *Backup) checkCharges(records [][]byte) {
 	for _, encoded := range records {
 		record, request := MustDecode(schema.DecodeRecord(encoded)), new(schema.Request)
 		MustDecode(request, request.Decode(record.Request))
+		if entry, hasEvent := schema.NewFeedEntry(&record); hasEvent {
+			expected[schema.EventSection] = append(expected[schema.EventSection], entry.Append(nil))
+		}
 		switch {
 		case record.Code != schema.OK:
 		case request.Operation == schema.Checkout:
@@ -137,12 +140,12 @@ func (b *Backup) checkCharges(records [][]byte) {
 			delete(unrefunded, request.Order)
 		}
 	}
-	for _, section := range []schema.Section{schema.ChargeSection, schema.RefundSection} {
-		actual := b.Items[BackupPart{layout.Payment, section}]
+	for _, part := range []BackupPart{{layout.Payment, schema.ChargeSection}, {layout.Payment, schema.RefundSection}, {layout.Order, schema.EventSection}} {
+		actual, section := slices.Clone(b.Items[part]), part.Section
 		slices.SortFunc(actual, bytes.Compare)
 		slices.SortFunc(expected[section], bytes.Compare)
 		if !slices.EqualFunc(actual, expected[section], bytes.Equal) {
-			Failf("inconsistent backup: section %d of the payment database is %x, expected %x", section, actual, expected[section])
+			Failf("inconsistent backup: section %d is %x, expected %x", section, actual, expected[section])
 		}
 	}
 	b.checkRows(layout.Inventory, unrefunded)

@@ -180,7 +180,7 @@ func (b *backupRun) recordPositions(ctx context.Context) error {
 		if b.layout.Groups[id].Kind == layout.Order {
 			position.Boundary, position.FeedIndex = b.states[id].Barrier.Boundary, initial.AppliedIndex
 		}
-		if initial.Mode == schema.ReadOnly && initial.PendingCount == 0 {
+		if (initial.Mode == schema.ReadOnly || initial.Mode == schema.Retired) && initial.PendingCount == 0 {
 			position.StoppedVersion = initial.ModeVersion
 		}
 		b.manifest.Groups = append(b.manifest.Groups, position)

@@ -1,5 +1,5 @@
 // Package backup copies one consistent point of a cluster into a directory, restores it into a cluster of any size,
-// and stops and resumes writes. docs/backup.md has the procedures and the directory's format.
+// retires the old one, and stops and resumes writes. docs/backup.md has the procedures and the directory's format.
 package backup
 
 import (
@@ -226,6 +226,9 @@ func (c *Cluster) getStatesAt(ctx context.Context, getHistoryPoint func(layout.G
 	states := make([]schema.GroupState, len(c.layout.Groups))
 	return states, runConcurrently(ctx, c.listAllGroups(), func(ctx context.Context, group *layout.Group) (err error) {
 		states[group.ID], err = c.maintain(ctx, group, schema.Maintenance{Action: schema.GetState, Items: getHistoryPoint(group.ID)})
+		if hasStatusCode(err, func(statusCode int) bool { return statusCode == http.StatusBadRequest }) {
+			return fmt.Errorf("%w; the command and the nodes must be of the same release", err)
+		}
 		return err
 	})
 }

@@ -9,12 +9,17 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
+	"heathmoor.example/checkoutdb/internal/tools/bootstrap"
 )
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	// Path is the backup's directory, and PointID the argument of its SelectPoint.
 	Path, PointID string
+	// Predecessor, unless it is nil, is the cluster that the point is of. It is retired before the new one serves.
+	Predecessor *Cluster
+	// OnWait, unless it is nil, receives the cause of a long wait for the new cluster's nodes.
+	OnWait func(cause error)
 }
 
 // restoreRun is one call of Restore.
@@ -33,7 +38,7 @@ type restoreRun struct {
 	throttle    batchThrottle
 }
 
-// Restore loads a point into an empty cluster, or continues to. The cluster serves nothing until all of it is loaded.
+// Restore loads a point into a new or empty cluster, or continues to. The cluster serves nothing until all of it is loaded.
 func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress *Progress) (*Summary, error) {
 	d, err := backupfile.Open(options.Path)
 	if err != nil {
@@ -53,6 +58,14 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 		Cluster: c, RestoreOptions: options, directory: d, progress: progress,
 		manifest: m, backupID: m.ComputeContentID(), batchCounts: make([]uint64, len(c.layout.Groups)),
 	}
+	if r.Predecessor != nil {
+		if err := r.checkPredecessor(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := bootstrap.Run(ctx, c.client, bootstrap.Options{IsForRestore: true, OnWait: options.OnWait}); err != nil {
+		return nil, err
+	}
 	if err := r.runSteps(ctx); err != nil {
 		return nil, err
 	}
@@ -62,7 +75,7 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 }
 
 func (r *restoreRun) runSteps(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{r.reserveGroups, r.startGroups, r.loadGroups, r.finishGroups} {
+	for _, step := range []func(context.Context) error{r.reserveGroups, r.startGroups, r.loadGroups, r.retirePredecessor, r.finishGroups} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -74,6 +87,9 @@ func (r *restoreRun) runSteps(ctx context.Context) error {
 func (r *restoreRun) reserveGroups(ctx context.Context) error {
 	initial, err := r.getStates(ctx)
 	if err != nil {
+		return err
+	}
+	if err := checkNotRetired(initial); err != nil {
 		return err
 	}
 	isStarted := false

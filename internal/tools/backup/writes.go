@@ -19,7 +19,7 @@ func (c *Cluster) ResumeWrites(ctx context.Context) error {
 	return c.switchWrites(ctx, schema.ResumeWrites, schema.Serving)
 }
 
-// switchWrites changes no group if any is in a restore.
+// switchWrites changes no group if any is in a restore, or retired.
 func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, mode schema.Mode) error {
 	states, err := c.getStates(ctx)
 	if err != nil {
@@ -28,7 +28,10 @@ func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, mode s
 	if err := c.checkNoRestore(states); err != nil {
 		return err
 	}
-	if err := c.setModes(ctx, c.listAllGroups(), states, action, mode); err != nil {
+	if err := checkNotRetired(states); err != nil {
+		return err
+	}
+	if err := c.runFirstGroupFirst(func(groups []*layout.Group) error { return c.setModes(ctx, groups, states, action, mode) }); err != nil {
 		return err
 	}
 	if mode == schema.ReadOnly {
@@ -41,6 +44,23 @@ func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, mode s
 	}
 	if id := slices.IndexFunc(states, func(state schema.GroupState) bool { return state.Mode != mode }); id >= 0 {
 		return newModeConflictError(&c.layout.Groups[id])
+	}
+	return nil
+}
+
+// runFirstGroupFirst lets one group decide between concurrent commands, so that none can resume or stop the other groups of
+// a cluster whose retirement has begun.
+func (c *Cluster) runFirstGroupFirst(run func([]*layout.Group) error) error {
+	groups := c.listAllGroups()
+	if err := run(groups[:1]); err != nil {
+		return err
+	}
+	return run(groups[1:])
+}
+
+func checkNotRetired(states []schema.GroupState) error {
+	if id := slices.IndexFunc(states, func(state schema.GroupState) bool { return state.Mode == schema.Retired }); id >= 0 {
+		return fmt.Errorf("this cluster is retired for good: the cluster_id %s has replaced it", states[id].SuccessorID)
 	}
 	return nil
 }

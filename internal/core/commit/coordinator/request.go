@@ -39,8 +39,8 @@ func (l *leader) receiveRequest(now time.Time, w *scheduler.Waiter) {
 	switch spec := operation.FindSpec(requested); {
 	case requested.IsMaintenance() && request.Decode(encoded) == nil:
 		l.receiveMaintenance(caller, request)
-	case l.maintainer.Mode.IsInRestore():
-		l.responder.RespondCode(caller, schema.Unavailable)
+	case l.maintainer.Mode.GetRefusal() != schema.OK:
+		l.responder.RespondCode(caller, l.maintainer.Mode.GetRefusal())
 	case l.maintainer.Mode == schema.ReadOnly && (requested == schema.Ping || spec != nil && !spec.IsKeyed()):
 		l.responder.RespondCode(caller, schema.WritesStopped)
 	case requested == schema.Ping:

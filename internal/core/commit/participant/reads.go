@@ -22,8 +22,8 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case request.Operation.IsMaintenance():
 		p.receiveMaintenance(caller, request)
-	case p.maintainer.Mode.IsInRestore():
-		p.responder.RespondCode(caller, schema.Unavailable)
+	case p.maintainer.Mode.GetRefusal() != schema.OK:
+		p.responder.RespondCode(caller, p.maintainer.Mode.GetRefusal())
 	case p.isCatalogWrite(request.Operation):
 		p.proposeIfReadable(caller, request, encoded)
 	default:

@@ -100,18 +100,3 @@ func TestCreationThatOutlivesLeadershipDoesNotCountItsRowsAsExisting(t *testing.
 		}
 	})
 }
-
-func TestRelayedReadIsMarkedWhileWritesAreStopped(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		setMode(s, sim.OrderGroup, schema.StopWrites)
-		s.FindRelay()
-		isRelayed := false
-		s.HoldMessages(func(m message.Message) bool {
-			isRelayed = isRelayed || sim.IsRelayedRequest(m)
-			return false
-		})
-		sim.RequireEqual("the mark", s.Execute(s.NewKeyed(schema.GetOutcome, "absent")).IsReadOnly, true)
-		sim.RequireEqual("whether the read was relayed", isRelayed, true)
-		setMode(s, sim.OrderGroup, schema.ResumeWrites)
-	})
-}
