@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -84,45 +83,12 @@ func TestClusterRecoversFromPowerFailureBesideFullDisk(t *testing.T) {
 	c.RequireNoError(c.Kill(name))
 	c.requireCommitted(c.newProbeCheckouts())
 	c.mountSmallDisk(name, directory)
-	// A real reboot changes the boot ID, so the node must rewrite this file.
-	path := filepath.Join(directory, "mark-path")
-	markPath, err := os.ReadFile(path)
-	c.RequireNoError(err)
-	c.RequireNoError(os.WriteFile(path, []byte(strings.Replace(string(markPath), "boot-", "last-", 1)), 0o600))
 	fillerPath := c.fillSmallDisk(directory)
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
 	c.waitForStatusText(syscall.ENOSPC.Error(), name)
 	c.requireCommitted(c.newProbeCheckouts())
 	c.RequireNoError(os.Remove(fillerPath))
-	c.RequireReady()
-	c.checkHistory()
-}
-
-// A path of another length needs a new file, as any write does on a copy-on-write file system.
-func TestClusterRecoversFromPowerFailureIfMarkPathCannotBeWritten(t *testing.T) {
-	const name = "order-5"
-	c := startCheckedCluster(t, clustertest.Options{})
-	directory := c.GetDataDirectory(name)
-	c.RequireNoError(c.Kill(name))
-	c.requireCommitted(c.newProbeCheckouts())
-	c.mountSmallDisk(name, directory)
-	path := filepath.Join(directory, "mark-path")
-	markPath, err := os.ReadFile(path)
-	c.RequireNoError(err)
-	c.RequireNoError(os.WriteFile(path, []byte(strings.Replace(string(markPath), "boot-", "previous-boot-", 1)), 0o600))
-	fillerPath := c.fillSmallDisk(directory)
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
-	c.requireCommitted(c.newProbeCheckouts())
-	c.RequireNoError(os.Remove(fillerPath))
-	clustertest.WaitUntil(t, "the node stores its mark directory", func() error {
-		stored, err := os.ReadFile(path)
-		if err == nil && string(stored) != string(markPath) {
-			return fmt.Errorf("%s has %q, expected %q", path, stored, markPath)
-		}
-		return err
-	})
 	c.RequireReady()
 	c.checkHistory()
 }

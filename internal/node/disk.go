@@ -1,13 +1,10 @@
 package node
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -21,12 +18,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
-)
-
-const (
-	bootIDPath = "/proc/sys/kernel/random/boot_id"
-	// ownerFileName is in the run directory. The file names the first node that has used the directory.
-	ownerFileName = "mark-owner"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
@@ -41,23 +33,14 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	if err := migrateStores(groups); err != nil {
 		return err
 	}
-	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Random: rand.Reader}
-	markDirectory, err := n.getMarkDirectory(bootIDPath)
+	n.marks, err = watermark.Open(watermark.Start{ClusterID: n.config.ClusterID, NodeName: n.Name, Generation: uint64(n.self.Generation), RunDirectory: n.RunDirectory})
 	if err != nil {
 		return err
 	}
-	if err := n.mergeStoredGenerations(markDirectory); err != nil {
+	if err := n.mergeStoredGenerations(); err != nil {
 		return err
 	}
-	if err := n.switchMarkDirectory(markDirectory, &logOptions); err != nil {
-		return err
-	}
-	if markDirectory != "" {
-		if err := os.MkdirAll(markDirectory, 0o700); err != nil {
-			return fmt.Errorf("create the run directory: %w", err)
-		}
-		logOptions.RunFiles = wal.NewOSFileSystem(markDirectory)
-	}
+	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, Random: rand.Reader}
 	options.Stores = map[layout.GroupID]state.Store{}
 	for _, group := range groups {
 		d := n.router.drivers[message.GetGroupPort(group.ID)]
@@ -74,10 +57,7 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 		return fmt.Errorf("open the log: %w", err)
 	}
 	options.Log, options.SaveDiskEpochs = &n.log, n.log.saveDiskEpochs
-	if err := n.loadDiskID(options.StoredLogs); err != nil {
-		return err
-	}
-	return n.finishMarkSwitch()
+	return n.loadDiskID(options.StoredLogs)
 }
 
 func (n *node) openDirectory(groupCount int) (err error) {
@@ -91,57 +71,15 @@ func (n *node) openDirectory(groupCount int) (err error) {
 	return err
 }
 
-// getMarkDirectory returns "" without a run directory. The mark of an earlier generation proves nothing, because another disk may
-// have been this member since. Nor does that of an earlier boot, which a run directory on a restored disk would have.
-func (n *node) getMarkDirectory(bootIDPath string) (string, error) {
-	if n.RunDirectory == "" {
-		return "", nil
-	}
-	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil {
-		return "", fmt.Errorf("identify this boot: %w", err)
-	}
-	runDirectory, err := n.claimRunDirectory()
-	if err != nil {
-		return "", fmt.Errorf("create the run directory: %w", err)
-	}
-	return filepath.Abs(filepath.Join(runDirectory, fmt.Sprintf("boot-%s-generation-%d", bytes.TrimSpace(bootID), n.self.Generation)))
-}
-
-// claimRunDirectory returns a directory that no other node uses, because another log's mark shows a rollback. The first
-// node gets RunDirectory itself, where earlier releases have left their marks, and every other node a subdirectory.
-func (n *node) claimRunDirectory() (string, error) {
-	if err := os.MkdirAll(n.RunDirectory, 0o700); err != nil {
-		return "", err
-	}
-	identity, path := n.getMarkOwner(), filepath.Join(n.RunDirectory, ownerFileName)
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return "", fmt.Errorf("lock %s: %w", path, err)
-	}
-	owner, err := io.ReadAll(file)
-	if err == nil && len(owner) == 0 {
-		_, err = file.WriteString(identity)
-	} else if string(owner) != identity {
-		return filepath.Join(n.RunDirectory, identity), err
-	}
-	return n.RunDirectory, err
-}
-
-func (n *node) getMarkOwner() string { return n.Name + "@" + n.config.ClusterID }
-
 func (n *node) closeDisk() (err error) {
 	if n.log.AsyncLog != nil {
 		err = n.log.Close()
 	}
+	err = errors.Join(err, n.marks.Close())
 	if n.directory != nil {
 		err = errors.Join(err, n.directory.Close())
 	}
-	n.log.AsyncLog = nil
+	n.log.AsyncLog, n.marks = nil, nil
 	return err
 }
 

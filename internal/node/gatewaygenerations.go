@@ -27,7 +27,7 @@ func (n *node) loadGatewayGenerations() error {
 		}
 		return fmt.Errorf("%w; give this gateway the newest cluster file, or a directory of its own", err)
 	}
-	return n.mergeStoredGenerations("")
+	return n.mergeStoredGenerations()
 }
 
 func (n *node) saveGatewayGenerations(generations layout.Generations) (err error) {

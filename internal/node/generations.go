@@ -10,7 +10,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
 
 // generationsFileName is a checksummed file in the data directory, with the highest known generation of each node, which
@@ -30,8 +29,8 @@ func listGenerations(config *config.Config) layout.Generations {
 }
 
 // mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. After a corrupt
-// file it first revokes the mark in markDirectory, if any, because the verification of the disk restores the lost generations.
-func (n *node) mergeStoredGenerations(markDirectory string) error {
+// file it first revokes the high-water mark, because the verification of the disk restores the lost generations.
+func (n *node) mergeStoredGenerations() error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	stored, err := readGenerations(path)
 	isCorrupt := errors.Is(err, errCorruptFile)
@@ -43,8 +42,8 @@ func (n *node) mergeStoredGenerations(markDirectory string) error {
 	if own, generation := n.generations[n.self.ID], stored.Get(n.self.ID); generation > own {
 		return fmt.Errorf("generation %v of node %s was replaced by generation %v, according to %s", own, n.Name, generation, path)
 	}
-	if markDirectory != "" && isCorrupt {
-		if err := wal.RevokeMark(wal.NewOSFileSystem(markDirectory)); err != nil {
+	if isCorrupt {
+		if err := n.marks.Revoke(); err != nil {
 			return err
 		}
 	}

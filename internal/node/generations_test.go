@@ -11,6 +11,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/store"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 func TestMergeStoredGenerations(t *testing.T) {
@@ -33,7 +34,7 @@ func TestMergeStoredGenerations(t *testing.T) {
 				Options:     Options{Name: "order-1", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
 				generations: test.configured,
 			}
-			path, markDirectory := filepath.Join(n.DataDirectory, generationsFileName), t.TempDir()
+			path := filepath.Join(n.DataDirectory, generationsFileName)
 			var err error
 			if n.directory, err = store.OpenDirectory(store.Options{Directory: n.DataDirectory}); err != nil {
 				t.Fatal(err)
@@ -48,11 +49,11 @@ func TestMergeStoredGenerations(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			markPath := filepath.Join(markDirectory, "wal-mark")
-			if err := os.WriteFile(markPath, nil, 0o600); err != nil {
+			n.marks = watermark.NewMemoryStore()
+			if err := n.marks.SaveMark(watermark.HighWaterMark{}); err != nil {
 				t.Fatal(err)
 			}
-			err = n.mergeStoredGenerations(markDirectory)
+			err = n.mergeStoredGenerations()
 			if test.expectedError != "" {
 				if err == nil || !strings.Contains(err.Error(), test.expectedError) {
 					t.Fatalf("error is %v; expected %q", err, test.expectedError)
@@ -66,8 +67,8 @@ func TestMergeStoredGenerations(t *testing.T) {
 			if !slices.Equal(n.generations, test.expected) || !saved.Covers(test.expected) || !test.expected.Covers(saved) {
 				t.Errorf("merged %v and saved %v; expected %v", n.generations, saved, test.expected)
 			}
-			if _, err := os.Stat(markPath); (err == nil) != test.isMarkKept {
-				t.Errorf("stat of the mark returned %v; expected it to exist: %t", err, test.isMarkKept)
+			if _, canProve, err := n.marks.SelectMark(watermark.LogIncarnation{}); err != nil || canProve != test.isMarkKept {
+				t.Errorf("SelectMark returned canProve %t and %v; expected %t", canProve, err, test.isMarkKept)
 			}
 		})
 	}

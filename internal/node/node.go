@@ -22,6 +22,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/rawsocket"
 	"heathmoor.example/checkoutdb/internal/storage/store"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 const (
@@ -63,13 +64,7 @@ type node struct {
 	router     *router
 	goroutines sync.WaitGroup
 
-	// linkedMarkDirectories get a link to markDirectory at the start.
-	markDirectory         string
-	linkedMarkDirectories []string
-	// unsavedMarkPath is the mark directory until markPathFileName has it. After the start, markPathMutex guards it.
-	unsavedMarkPath *string
-	markPathMutex   sync.Mutex
-
+	marks      *watermark.Store
 	directory  *store.Directory
 	diskID     string
 	stores     map[layout.GroupID]*hostedStore

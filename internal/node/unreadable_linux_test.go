@@ -20,18 +20,6 @@ func makeUnreadable(t *testing.T, path string) {
 	}
 }
 
-func TestUnreadableMarkPathIsReplacedAndProvesNothing(t *testing.T) {
-	dataDirectory, markDirectory := t.TempDir(), t.TempDir()
-	appendToDisk(t, dataDirectory, markDirectory)
-	makeUnreadable(t, filepath.Join(dataDirectory, markPathFileName))
-	if appendToDisk(t, dataDirectory, markDirectory) {
-		t.Error("the disk is verified although its last mark directory is unknown")
-	}
-	if !appendToDisk(t, dataDirectory, markDirectory) {
-		t.Error("the disk is unverified after the next restart")
-	}
-}
-
 func TestUnreadableChecksummedFilesCountAsCorrupt(t *testing.T) {
 	n := &node{Options: Options{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
 	makeUnreadable(t, filepath.Join(n.DataDirectory, settingsFileName))

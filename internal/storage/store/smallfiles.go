@@ -3,9 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const maxSmallFileSize = 1 << 20
@@ -15,23 +12,6 @@ func (d *Directory) ReplaceFile(name string, contents []byte) error {
 	d.smallFilesMutex.Lock()
 	defer d.smallFilesMutex.Unlock()
 	return d.writeSmallFile(name, contents)
-}
-
-// OverwriteFile is ReplaceFile for a file that may be torn. On a full disk, it writes contents of the same size in place.
-func (d *Directory) OverwriteFile(name string, contents []byte) error {
-	d.smallFilesMutex.Lock()
-	defer d.smallFilesMutex.Unlock()
-	err := d.writeSmallFile(name, contents)
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || len(d.smallFiles[name]) != len(contents) {
-		return err
-	}
-	file, err := d.fileSystem.OpenReadWrite(d.getPath(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(contents, 0)
-	d.smallFiles[name] = contents
-	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func (d *Directory) writeSmallFile(name string, contents []byte) error {

@@ -4,14 +4,16 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // maxAncestorCount bounds the unproven starts on other machines after which a disk can return to its first one.
 const maxAncestorCount = 16
 
-// ancestor is an earlier lineage of a log, which has its frames up to LastSequence.
+// ancestor is an earlier incarnation of a log, which has its frames up to LastSequence.
 type ancestor struct {
-	Lineage      lineageID
+	Incarnation  watermark.LogIncarnation
 	LastSequence uint64
 }
 
@@ -22,16 +24,16 @@ func (a ancestry) extend(parent ancestor) ancestry {
 }
 
 // covers reports whether the log has continued from m or a later frame.
-func (a ancestry) covers(m *mark) bool {
+func (a ancestry) covers(m *watermark.HighWaterMark) bool {
 	return slices.ContainsFunc(a, func(earlier ancestor) bool {
-		return earlier.Lineage == m.Lineage && earlier.LastSequence >= m.Last.Sequence
+		return earlier.Incarnation == m.Incarnation && earlier.LastSequence >= m.Last.Sequence
 	})
 }
 
 func (a ancestry) append(buffer []byte) []byte {
 	buffer = append(buffer, byte(len(a)))
 	for _, earlier := range a {
-		buffer = byteOrder.AppendUint64(append(buffer, earlier.Lineage[:]...), earlier.LastSequence)
+		buffer = byteOrder.AppendUint64(append(buffer, earlier.Incarnation[:]...), earlier.LastSequence)
 	}
 	return buffer
 }

@@ -98,7 +98,7 @@ func (a *AsyncLog) endAppend(err error) error {
 func (a *AsyncLog) submitFrame(records []raftlog.Record) bool {
 	l := a.log
 	file, isDirect := l.file.(*writeThroughFile)
-	if !isDirect || l.needsSegment() || l.options.SaveMarkPath != nil {
+	if !isDirect || l.needsSegment() {
 		return false
 	}
 	maxSize, err := l.validateRecords(records)
@@ -130,9 +130,6 @@ func (a *AsyncLog) CountSegments() int { return int(a.segmentCount.Load()) }
 
 // GetDamage is Log.GetDamage. Any goroutine may call it.
 func (a *AsyncLog) GetDamage() error { return a.log.GetDamage() }
-
-// ReleasePreviousMark is Log.ReleasePreviousMark. Any goroutine may call it.
-func (a *AsyncLog) ReleasePreviousMark() error { return a.log.ReleasePreviousMark() }
 
 // NewVerifier is Log.NewVerifier. Any goroutine may call it.
 func (a *AsyncLog) NewVerifier() *Verifier { return a.log.NewVerifier() }

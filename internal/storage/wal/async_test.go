@@ -62,15 +62,6 @@ func openAsyncLog(t *testing.T, options Options, usesAIO bool) (*AsyncLog, uint6
 	return log, index
 }
 
-func TestAsyncLogRefusesRecordsUntilMarkPathIsSaved(t *testing.T) {
-	log, index := openAsyncLog(t, Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}, false)
-	log.log.options.SaveMarkPath = func() error { return unix.ENOSPC }
-	if _, err := appendAndWait(log, index+1); !errors.Is(err, unix.ENOSPC) {
-		t.Errorf("Append returned %v, expected the ENOSPC of SaveMarkPath", err)
-	}
-	requireNoError(t, log.Close())
-}
-
 func testFailedWrite(t *testing.T, usesAIO bool) {
 	options := Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}
 	log, index := openAsyncLog(t, options, usesAIO)

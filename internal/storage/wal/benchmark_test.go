@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // BenchmarkAppend reports latency percentiles on new segments, and on segments that are released at once and recycled.
@@ -15,7 +16,7 @@ func BenchmarkAppend(b *testing.B) {
 		for _, isRecycled := range []bool{false, true} {
 			b.Run(fmt.Sprintf("size=%d/recycled=%t", size, isRecycled), func(b *testing.B) {
 				log, _, err := Open(Options{
-					Files: NewOSFileSystem(b.TempDir()), RunFiles: NewMemoryFileSystem(), Groups: testGroups, SegmentSize: 2 << 20,
+					Files: NewOSFileSystem(b.TempDir()), Marks: watermark.NewMemoryStore(), Groups: testGroups, SegmentSize: 2 << 20,
 				})
 				requireNoError(b, err)
 				entries := []raftlog.Entry{{Data: make([]byte, size)}}

@@ -15,7 +15,7 @@ func (l *Log) GetDamage() error { return l.damage }
 
 // assessDamage looks for evidence that completed writes follow the last valid frame, and records it in every group.
 func (r *recovery) assessDamage(voidNames []string) error {
-	hasMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage
+	hasMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Incarnation == r.incarnation
 	isShort := hasMark && r.last.Sequence < r.mark.Last.Sequence
 	r.voidSequence = r.findLaterSequence(r.tail)
 	if !hasMark || isShort { // Otherwise the mark shows that no acknowledged frame follows, and untagged ones can be forged.

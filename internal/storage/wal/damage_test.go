@@ -18,7 +18,7 @@ func TestCorruptionBeforeLastFrameIsFoundWithoutMark(t *testing.T) {
 	for offset := range size {
 		files := intact.Clone()
 		files.files[name].data[offset] ^= 4
-		h.files, h.runFiles = files, nil
+		h.files, h.marks = files, nil
 		for range 2 { // The evidence must survive a restart.
 			if actual := h.reopen(); !h.isComplete(actual) && actual[testGroups[0]].HardState.Damage != raftlog.Corrupt {
 				t.Fatalf("a flipped bit at offset %d lost entries without evidence", offset)
@@ -103,7 +103,7 @@ func TestSegmentWithCorruptHeaderIsKept(t *testing.T) {
 		files := intact.Clone()
 		files.files[segment.name].data[preambleSize] ^= 4
 		expected := slices.Clone(files.files[segment.name].data)
-		h.files, h.runFiles = files, nil
+		h.files, h.marks = files, nil
 		h.reopen()
 		names, _ := files.ListFiles()
 		if !slices.ContainsFunc(names, func(name string) bool { return slices.Equal(files.files[name].data, expected) }) {
@@ -125,7 +125,7 @@ func TestSequenceContinuesAboveAllVoidFrames(t *testing.T) {
 		for _, s := range h.log.segments[1:] {
 			clear(files.files[s.name].data[:files.GetBlockSize()])
 		}
-		h.runFiles = nil
+		h.marks = nil
 		h.reopen()
 		if actual := h.log.last.Sequence; actual < highest {
 			t.Errorf("seed %d: the log continues after frame %d, although frame %d was written", seed, actual, highest)

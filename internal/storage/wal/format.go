@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // docs/storage.md describes the format.
@@ -33,16 +34,11 @@ var (
 )
 
 // position identifies a frame. Its checksum also covers the checksum of the previous frame in the segment.
-type position struct {
-	Sequence uint64
-	Checksum uint32
-}
-
-type lineageID [16]byte
+type position = watermark.Position
 
 // segmentHeader is the payload of a segment's first frame, followed by the tags' key and one groupSummary per group.
 type segmentHeader struct {
-	Lineage lineageID
+	Incarnation watermark.LogIncarnation
 	// Salt makes the frames left by the file's previous use fail their checksums.
 	Salt   [8]byte
 	Number uint64
@@ -130,7 +126,7 @@ func sealFrame(frame []byte, payloadSize int, previous position) position {
 	byteOrder.PutUint64(frame[12:], previous.Sequence+1)
 	checksum := crc32.Update(previous.Checksum, castagnoli, frame[4:frameHeaderSize+payloadSize])
 	byteOrder.PutUint32(frame, checksum)
-	return position{previous.Sequence + 1, checksum}
+	return position{Sequence: previous.Sequence + 1, Checksum: checksum}
 }
 
 // computeTag returns the tag that identifies a frame without its predecessor. Clients never see a key or a tag, so
@@ -153,7 +149,7 @@ func parseFrame(data []byte, previousChecksum uint32) (result frame, isValid boo
 		return frame{}, false
 	}
 	return frame{
-		position: position{byteOrder.Uint64(data[12:]), byteOrder.Uint32(data)},
+		position: position{Sequence: byteOrder.Uint64(data[12:]), Checksum: byteOrder.Uint32(data)},
 		payload:  data[frameHeaderSize:payloadEnd],
 		rest:     data[min(payloadEnd+uint64(byteOrder.Uint32(data[8:])), uint64(len(data))):],
 	}, true

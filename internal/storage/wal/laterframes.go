@@ -46,7 +46,7 @@ func (r *recovery) findLaterUntaggedSequence(data []byte, precedingSize uint64) 
 		if isChained { // An obsolete frame with a corrupt sequence field can resemble a later one.
 			sequence = predecessor.Sequence + 1
 		}
-		predecessorsByOffset[offset+size] = position{sequence, byteOrder.Uint32(header)}
+		predecessorsByOffset[offset+size] = position{Sequence: sequence, Checksum: byteOrder.Uint32(header)}
 		isLater := sequence > invalidSequence && sequence <= invalidSequence+(precedingSize+offset)/blockSize
 		// Without any intact header, even a client's bytes show that frames were lost.
 		if isLater && (len(r.segments) == 0 || r.isFrameBody(header[frameHeaderSize:size], payloadSize)) {

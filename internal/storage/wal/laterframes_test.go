@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // appendUntaggedFrame appends a frame of version 3 and its padding to data.
@@ -41,7 +42,7 @@ func (h *harness) appendRecord(record raftlog.Record) {
 // writeVersion3Log replaces the log by a segment with records, which overwrites the start of obsoleteData, and its mark.
 // It returns the segment's files, and the offset of each record's frame.
 func (h *harness) writeVersion3Log(obsoleteData []byte, previous position, records ...raftlog.Record) (files *MemoryFileSystem, offsets []int) {
-	header := segmentHeader{Lineage: lineageID{1}, Salt: [8]byte{7, byte(previous.Sequence)}, Number: 5, FirstNeeded: 5, Previous: previous}
+	header := segmentHeader{Incarnation: watermark.LogIncarnation{1}, Salt: [8]byte{7, byte(previous.Sequence)}, Number: 5, FirstNeeded: 5, Previous: previous}
 	payload, err := binary.Append(nil, byteOrder, header)
 	requireNoError(h, err)
 	data, last := appendUntaggedFrame(appendPreamble(nil, 3), payload, position{Sequence: previous.Sequence})
@@ -49,15 +50,12 @@ func (h *harness) writeVersion3Log(obsoleteData []byte, previous position, recor
 		offsets = append(offsets, len(data))
 		data, last = appendUntaggedFrame(data, appendRecord(nil, &records[i]), last)
 	}
-	createFiles := func(name string, contents []byte) *MemoryFileSystem {
-		result := NewMemoryFileSystem()
-		file, err := result.OpenFile(name, false)
-		requireNoError(h, err)
-		requireNoError(h, writeAndSync(file, contents, 0))
-		return result
-	}
-	files = createFiles("000001.wal", append(data, obsoleteData[min(len(data), len(obsoleteData)):]...))
-	h.files, h.runFiles = files, createFiles(markFileName, mark{markFields: markFields{Lineage: header.Lineage, Last: last, FirstNeeded: header.Number}}.append(nil))
+	files = NewMemoryFileSystem()
+	file, err := files.OpenFile("000001.wal", false)
+	requireNoError(h, err)
+	requireNoError(h, writeAndSync(file, append(data, obsoleteData[min(len(data), len(obsoleteData)):]...), 0))
+	h.files, h.marks = files, watermark.NewMemoryStore()
+	requireNoError(h, h.marks.SaveMark(watermark.HighWaterMark{Incarnation: header.Incarnation, Last: last, FirstNeeded: header.Number}))
 	h.model = logModel{}.withRecords(records)
 	return files, offsets
 }
@@ -76,7 +74,7 @@ func TestForgedFramesInRecycledSegmentAreNoDamage(t *testing.T) {
 				t.Fatalf("the log ends with frame %d in %s, expected frame 4 in %s", h.log.last.Sequence, h.log.getLastSegment().name, name)
 			}
 			if !hasMark {
-				h.runFiles = nil
+				h.marks = nil
 			}
 			h.checkRecovered(h.reopen(), hasMark)
 			requireNoError(t, h.log.GetDamage())
@@ -90,7 +88,7 @@ func TestForgedFramesInTornWriteAreNoDamage(t *testing.T) {
 		offset := h.log.offset
 		requireNoError(t, h.log.Append([]raftlog.Record{createForgedRecord(memoryBlockSize+alignment, h.log.last.Sequence+2)}))
 		clear(files.files[h.log.getLastSegment().name].data[offset:][:memoryBlockSize])
-		h.runFiles = nil
+		h.marks = nil
 		h.checkRecovered(h.reopen(), false)
 		requireNoError(t, h.log.GetDamage())
 	}
@@ -116,7 +114,7 @@ func TestForgedFramesInVersion3SegmentAreNoDamage(t *testing.T) {
 			obsolete, _ := h.writeVersion3Log(nil, position{}, test.obsoleteRecords...)
 			h.writeVersion3Log(obsolete.files["000001.wal"].data, position{Sequence: lastSequence - 1})
 			if !test.hasMark {
-				h.runFiles = nil
+				h.marks = nil
 			}
 			if h.reopen(); h.log.GetDamage() != nil {
 				t.Errorf("%s, alignment %d: %v", test.name, alignment, h.log.GetDamage())
@@ -140,7 +138,7 @@ func TestVersion3SegmentOpensAndShowsCorruption(t *testing.T) {
 			if contents[offset] ^= 4; isBlockLost {
 				clear(contents[offset&^(memoryBlockSize-1):][:memoryBlockSize])
 			}
-			h.files, h.runFiles = files, nil
+			h.files, h.marks = files, nil
 			if actual := h.reopen()[testGroups[0]]; len(actual.Entries) < 3 && actual.HardState.Damage != raftlog.Corrupt {
 				t.Fatalf("damage at offset %d (isBlockLost %t) lost entries without evidence", offset, isBlockLost)
 			}
@@ -155,8 +153,8 @@ func TestSingleFrameAfterCorruptHeaderIsDamage(t *testing.T) {
 		if isUpgrade {
 			files, _ = h.writeVersion3Log(nil, position{}, createEntryRecord(1, []byte("x")))
 		}
-		h.runFiles = nil
-		for range 6 { // Each start adds a segment without frames, and a lineage.
+		h.marks = nil
+		for range 6 { // Each start adds a segment without frames, and an incarnation.
 			h.reopen()
 		}
 		h.appendRecord(createEntryRecord(2, []byte("x")))

@@ -1,17 +1,17 @@
 // Package wal is the write-ahead log that all Raft groups of a node share.
 //
-// It is synchronous and deterministic: it has no goroutine or clock, and one goroutine calls it. Another may use a Verifier or ReleasePreviousMark.
+// It is synchronous and deterministic: it has no goroutine or clock, and one goroutine calls it. Another may use a Verifier.
 package wal
 
 import (
 	"errors"
 	"fmt"
 	"io"
-	"sync/atomic"
 	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 const (
@@ -24,27 +24,23 @@ const (
 
 // Options configures Open.
 type Options struct {
-	// Files holds the segments. RunFiles holds the mark that proves the disk; it must be private to the node and must
-	// not survive a reboot. If RunFiles is nil, every Open returns unverified groups.
-	Files, RunFiles FileSystem
-	// PreviousRunFiles, unless it is nil, has the revoked mark of the last process, which had other RunFiles.
-	PreviousRunFiles FileSystem
-	// SaveMarkPath, unless it is nil, makes the disk name RunFiles, without which a start with other RunFiles would not
-	// find the mark. The log stores no record, and keeps an inherited mark valid, until it has succeeded.
-	SaveMarkPath func() error
-	Groups       []layout.GroupID
+	// Files holds the segments.
+	Files FileSystem
+	// Marks can prove the disk. If it is nil, every Open returns unverified groups. The caller closes it.
+	Marks  *watermark.Store
+	Groups []layout.GroupID
 	// SegmentSize is the size in bytes at which a segment ends. The default is 16 MiB.
 	SegmentSize int
-	// Random supplies lineage IDs and salts. The default is crypto/rand.
+	// Random supplies incarnation IDs and salts. The default is crypto/rand.
 	Random io.Reader
 }
 
 // Log is an open write-ahead log.
 type Log struct {
-	options  Options
-	lineage  lineageID
-	ancestry ancestry
-	last     position
+	options     Options
+	incarnation watermark.LogIncarnation
+	ancestry    ancestry
+	last        position
 	// tagKey is the secret of computeTag. Each segment inherits it from the previous one.
 	tagKey uint64
 	// voidSequence is the highest sequence among the frames that corruption has made void. New frames exceed it.
@@ -65,15 +61,11 @@ type Log struct {
 	file   File
 	offset int
 
-	// mayHaveServed means that a client may depend on a write of this lineage.
+	// mayHaveServed means that a client may depend on a write of this incarnation.
 	mayHaveServed bool
-	// isLineageUnsaved means that no header has the lineage yet. The mark then stays provisional, or it would accuse this disk.
-	isLineageUnsaved bool
-	// copiedMark is the inherited mark, until ReleasePreviousMark removes it from Options.PreviousRunFiles.
-	copiedMark atomic.Pointer[mark]
+	// isIncarnationUnsaved means that no header has the incarnation yet. The mark then stays provisional, or it would accuse this disk.
+	isIncarnationUnsaved bool
 
-	markFile    File
-	markBuffer  []byte
 	buffer      []byte
 	lastIndexes []uint64
 	isClosed    bool
@@ -90,9 +82,6 @@ func (l *Log) Append(records []raftlog.Record) error {
 	}
 	maxSize, err := l.validateRecords(records)
 	if err != nil {
-		return err
-	}
-	if err := l.saveMarkPath(); err != nil {
 		return err
 	}
 	if l.needsSegment() {
@@ -162,17 +151,15 @@ func (l *Log) Release(group layout.GroupID, index uint64) {
 // CountSegments returns the number of segments that are not released, including the one that is being written.
 func (l *Log) CountSegments() int { return len(l.segments) }
 
-// Close closes the files. It writes nothing, so it is equivalent to a process crash.
+// Close closes the last segment. It writes nothing, so it is equivalent to a process crash.
 func (l *Log) Close() error {
 	l.isClosed = true
-	var errs []error
-	for _, file := range []File{l.file, l.markFile} {
-		if file != nil {
-			errs = append(errs, file.Close())
-		}
+	if l.file == nil {
+		return nil
 	}
-	l.file, l.markFile = nil, nil
-	return errors.Join(errs...)
+	file := l.file
+	l.file = nil
+	return file.Close()
 }
 
 // validateRecords checks records against the log's state and returns an upper bound of their frame's payload size.

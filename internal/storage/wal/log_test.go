@@ -14,6 +14,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 var testGroups = []layout.GroupID{3, 700}
@@ -63,19 +64,20 @@ func (m logModel) isSuffix(actual logModel) bool {
 
 type harness struct {
 	testing.TB
-	random          *rand.Rand
-	source          *rand.ChaCha8
-	files, runFiles FileSystem
-	segmentSize     int
-	log             *Log
-	model           logModel
-	released        map[layout.GroupID]uint64
+	random      *rand.Rand
+	source      *rand.ChaCha8
+	files       FileSystem
+	marks       *watermark.Store
+	segmentSize int
+	log         *Log
+	model       logModel
+	released    map[layout.GroupID]uint64
 }
 
-func newHarness(t testing.TB, seed int, files, runFiles FileSystem) *harness {
+func newHarness(t testing.TB, seed int, files FileSystem) *harness {
 	source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
 	h := &harness{
-		TB: t, random: rand.New(source), source: source, files: files, runFiles: runFiles,
+		TB: t, random: rand.New(source), source: source, files: files, marks: watermark.NewMemoryStore(),
 		segmentSize: 16 * files.GetBlockSize(), released: map[layout.GroupID]uint64{},
 	}
 	h.model = h.reopen()
@@ -85,11 +87,11 @@ func newHarness(t testing.TB, seed int, files, runFiles FileSystem) *harness {
 
 func newMemoryHarness(t testing.TB, seed int) (*harness, *MemoryFileSystem) {
 	files := NewMemoryFileSystem()
-	return newHarness(t, seed, files, NewMemoryFileSystem()), files
+	return newHarness(t, seed, files), files
 }
 
 func (h *harness) getOptions() Options {
-	return Options{Files: h.files, RunFiles: h.runFiles, Groups: testGroups, SegmentSize: h.segmentSize, Random: h.source}
+	return Options{Files: h.files, Marks: h.marks, Groups: testGroups, SegmentSize: h.segmentSize, Random: h.source}
 }
 
 func (h *harness) reopen() logModel {
@@ -199,7 +201,7 @@ func (h *harness) crashDuringAppend(files *MemoryFileSystem) {
 	files.Crash(h.random)
 	isProven := h.random.IntN(2) == 0
 	if !isProven {
-		h.runFiles = NewMemoryFileSystem()
+		h.marks = watermark.NewMemoryStore()
 	}
 	if h.random.IntN(2) == 0 {
 		files.CrashDuringWrite(0)
@@ -248,7 +250,7 @@ func TestRandomOperationsAndCrashes(t *testing.T) {
 }
 
 func TestOSFileSystemRecyclesSegments(t *testing.T) {
-	h := newHarness(t, 1, NewOSFileSystem(t.TempDir()+"/wal"), NewOSFileSystem(t.TempDir()+"/run"))
+	h := newHarness(t, 1, NewOSFileSystem(t.TempDir()+"/wal"))
 	for range 20 {
 		h.appendRecords(20)
 		h.releaseEntries()
@@ -257,7 +259,7 @@ func TestOSFileSystemRecyclesSegments(t *testing.T) {
 		t.Fatalf("files %v, error %v; expected at most 6 files", names, err)
 	}
 	h.checkRecovered(h.reopen(), true)
-	h.runFiles = nil
+	h.marks = nil
 	h.checkRecovered(h.reopen(), false)
 }
 
@@ -282,7 +284,7 @@ func TestOldDiskIsUnverified(t *testing.T) {
 	h.files = oldFiles
 	requireUnverified(t, h.reopen())
 	requireUnverified(t, h.reopen())
-	h.files = files // A higher sequence number, but of the previous lineage.
+	h.files = files // A higher sequence number, but of the previous incarnation.
 	requireUnverified(t, h.reopen())
 	h.files = NewMemoryFileSystem()
 	requireUnverified(t, h.reopen())
@@ -374,7 +376,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, isPayload := range []bool{false, true} {
 			h, files := newMemoryHarness(t, 2)
-			h.runFiles = nil
+			h.marks = nil
 			if contents := files.files["000001.wal"]; isPayload {
 				frame := append(make([]byte, frameHeaderSize+tagSize), data...)
 				sealFrame(frame, tagSize+len(data), h.log.last)

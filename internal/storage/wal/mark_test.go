@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 func (h *harness) appendEntry(state raftlog.HardState) {
@@ -23,11 +24,11 @@ func (h *harness) requireUnverifiedStart(files FileSystem, expected raftlog.Dama
 
 var verifiedState = raftlog.HardState{Term: 1, IsVerified: true}
 
-func TestMarkOfAnotherLineageShowsRollback(t *testing.T) {
+func TestMarkOfAnotherIncarnationShowsRollback(t *testing.T) {
 	h, files := newMemoryHarness(t, 1)
 	h.appendEntry(verifiedState)
 	old := files.Clone()
-	h.runFiles = NewMemoryFileSystem()
+	h.marks = watermark.NewMemoryStore()
 	h.requireUnverifiedStart(files, raftlog.Undamaged)
 	h.appendEntry(verifiedState)
 	h.requireUnverifiedStart(old, raftlog.RolledBack)
@@ -74,12 +75,12 @@ func TestRevokedMarkDoesNotAccuseItsSuccessors(t *testing.T) {
 	h, files := newMemoryHarness(t, 1)
 	h.appendEntry(verifiedState)
 	for range 2 {
-		requireNoError(t, RevokeMark(h.runFiles))
+		requireNoError(t, h.marks.Revoke())
 		h.requireUnverifiedStart(files, raftlog.Undamaged)
 	}
-	requireNoError(t, RevokeMark(h.runFiles))
+	requireNoError(t, h.marks.Revoke())
 	options := h.getOptions()
-	options.RunFiles, options.PreviousRunFiles = nil, h.runFiles
+	options.Marks = nil
 	log, _, err := Open(options)
 	requireNoError(t, err)
 	requireNoError(t, log.Close())
@@ -91,60 +92,30 @@ func TestMarkDoesNotAccuseDiskThatReturnsFromAnotherMachine(t *testing.T) {
 	h.appendEntry(verifiedState)
 	old := files.Clone()
 	h.appendEntry(verifiedState)
-	firstMachine := h.runFiles.(*MemoryFileSystem)
+	firstMachine := h.marks
 	for disk, expected := range map[*MemoryFileSystem]raftlog.Damage{files: raftlog.Undamaged, old: raftlog.RolledBack} {
 		for range 3 {
-			h.runFiles = NewMemoryFileSystem()
+			h.marks = watermark.NewMemoryStore()
 			h.requireUnverifiedStart(disk, raftlog.Undamaged)
 			h.appendEntry(verifiedState)
 		}
-		h.runFiles = firstMachine.Clone()
+		h.marks = firstMachine.Clone()
 		h.requireUnverifiedStart(disk, expected)
 	}
 }
 
-func TestVersion3MarkIsEvidenceOnlyIfItsDiskMayBeLatest(t *testing.T) {
-	for state, expected := range map[raftlog.HardState]raftlog.Damage{
-		{RecoveryTerm: 1, IsVerified: true, HasKnownLoss: true}: raftlog.Undamaged,
-		{RecoveryTerm: 1, Damage: raftlog.RolledBack}:           raftlog.Undamaged,
-		{RecoveryTerm: 1, IsVerified: true}:                     raftlog.RolledBack,
-		{RecoveryTerm: 1}:                                       raftlog.RolledBack,
-	} {
-		for _, isRevoked := range []bool{false, true} {
-			h, other := newMemoryHarness(t, 1)
-			h.appendEntry(verifiedState)
-			record := createEntryRecord(1, nil)
-			record.HardState = state
-			h.writeVersion3Log(nil, position{}, record)
-			if isRevoked {
-				requireNoError(t, RevokeMark(h.runFiles))
-			}
-			for range 2 {
-				if actual := h.reopen()[testGroups[0]].HardState; actual.IsVerified != (state.IsVerified && !isRevoked) {
-					t.Fatalf("IsVerified is %t after an upgrade of %+v with isRevoked %t", actual.IsVerified, state, isRevoked)
-				}
-			}
-			h.requireUnverifiedStart(other, expected)
-		}
-	}
-}
-
-func TestFullDiskOpensWithMarkOfPreviousRunDirectory(t *testing.T) {
+func TestFullDiskOpensWithRevokedMark(t *testing.T) {
 	for _, hasAppended := range []bool{false, true} {
 		h, files := newMemoryHarness(t, 1)
 		h.appendEntry(verifiedState)
 		old := files.Clone()
 		h.appendEntry(verifiedState)
-		requireNoError(t, h.log.Close())
-		requireNoError(t, RevokeMark(h.runFiles))
-		beforeStart, options := files.Clone(), h.getOptions()
-		h.runFiles = NewMemoryFileSystem()
-		options.RunFiles, options.PreviousRunFiles = h.runFiles, options.RunFiles
+		requireNoError(t, h.marks.Revoke())
+		beforeStart := files.Clone()
 		files.SetWriteError(syscall.ENOSPC)
-		log, _, err := Open(options)
-		requireNoError(t, err)
-		h.log = log
-		h.requireUnverifiedStart(files, raftlog.Undamaged)
+		for range 2 {
+			h.requireUnverifiedStart(files, raftlog.Undamaged)
+		}
 		expected := raftlog.Undamaged
 		if hasAppended {
 			files.SetWriteError(nil)
@@ -153,73 +124,5 @@ func TestFullDiskOpensWithMarkOfPreviousRunDirectory(t *testing.T) {
 		}
 		h.requireUnverifiedStart(old, raftlog.RolledBack)
 		h.requireUnverifiedStart(beforeStart, expected)
-	}
-}
-
-// A full disk may fail to record its run directory, so each start gets the first one as PreviousRunFiles.
-func TestFullDiskKeepsMarkAcrossRunDirectoryChanges(t *testing.T) {
-	for _, isFirstDirectoryReused := range []bool{false, true} {
-		h, files := newMemoryHarness(t, 1)
-		h.appendEntry(verifiedState)
-		old := files.Clone()
-		h.appendEntry(verifiedState)
-		requireNoError(t, h.log.Close())
-		requireNoError(t, RevokeMark(h.runFiles))
-		files.SetWriteError(syscall.ENOSPC)
-		firstRunFiles, options := h.runFiles, h.getOptions()
-		for i := range 2 {
-			h.runFiles = NewMemoryFileSystem()
-			options.RunFiles, options.PreviousRunFiles = h.runFiles, firstRunFiles
-			if i == 1 && isFirstDirectoryReused {
-				h.runFiles, options.RunFiles, options.PreviousRunFiles = firstRunFiles, firstRunFiles, nil
-			}
-			log, _, err := Open(options)
-			requireNoError(t, err)
-			h.log = log
-			if i == 0 {
-				requireNoError(t, log.Close())
-			}
-		}
-		h.requireUnverifiedStart(old, raftlog.RolledBack)
-		h.requireUnverifiedStart(files, raftlog.Undamaged)
-	}
-}
-
-// The copy of the disk still names the first run directory, whose mark it reaches.
-func TestKeptMarkDoesNotHideLossOfLaterWrites(t *testing.T) {
-	for _, nextStep := range []string{"append", "restart", "release and restart"} {
-		t.Run(nextStep, func(t *testing.T) {
-			h, files := newMemoryHarness(t, 1)
-			h.appendEntry(verifiedState)
-			requireNoError(t, h.log.Close())
-			requireNoError(t, RevokeMark(h.runFiles))
-			old, options := files.Clone(), h.getOptions()
-			options.RunFiles, options.PreviousRunFiles = NewMemoryFileSystem(), h.runFiles
-			openLog := func(openOptions Options) (damage raftlog.Damage) {
-				log, groupLogs, err := Open(openOptions)
-				requireNoError(t, err)
-				h.log = log
-				return groupLogs[options.Groups[0]].HardState.Damage
-			}
-			files.SetWriteError(syscall.ENOSPC)
-			openLog(options)
-			files.SetWriteError(nil)
-			restartOptions := options
-			if nextStep == "release and restart" {
-				requireNoError(t, h.log.ReleasePreviousMark())
-				restartOptions.PreviousRunFiles = nil
-			}
-			if nextStep != "append" {
-				requireNoError(t, h.log.Close())
-				openLog(restartOptions)
-			}
-			h.appendEntry(verifiedState)
-			requireNoError(t, h.log.Close())
-			requireNoError(t, RevokeMark(options.RunFiles))
-			options.Files = old
-			if damage := openLog(options); damage != raftlog.RolledBack {
-				t.Errorf("Damage is %d, expected %d", damage, raftlog.RolledBack)
-			}
-		})
 	}
 }

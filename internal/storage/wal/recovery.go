@@ -12,6 +12,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // storedSegment is a file with an intact header.
@@ -27,12 +28,10 @@ type recovery struct {
 	entries [][]raftlog.Entry
 	// firstNeeded is the number of the oldest needed segment, according to the newest header and the mark.
 	firstNeeded uint64
-	mark        mark
+	mark        watermark.HighWaterMark
 	// isMarkPresent means that mark is set, and isMarkCurrent that it can prove the disk.
 	isMarkPresent, isMarkCurrent bool
-	// isMarkInherited means that it is from Options.PreviousRunFiles.
-	isMarkInherited bool
-	hasReachedMark  bool
+	hasReachedMark               bool
 	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
 	isMarkConsistent bool
 	// tail is the data that follows the last valid frame.
@@ -44,7 +43,7 @@ type recovery struct {
 }
 
 // Open recovers each group's last consecutive entries. Unless the mark proves that no acknowledged write is missing, it
-// durably starts a new lineage in which every group is unverified. Corruption is not an error; see GetDamage.
+// durably starts a new incarnation in which every group is unverified. Corruption is not an error; see GetDamage.
 func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	if options.Random == nil {
@@ -74,24 +73,19 @@ func (r *recovery) recoverLog() error {
 	if err := r.assessDamage(voidNames); err != nil {
 		return err
 	}
-	reachesMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Lineage == r.lineage && r.mark.Last.Sequence <= r.last.Sequence
+	reachesMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Incarnation == r.incarnation && r.mark.Last.Sequence <= r.last.Sequence
 	isProven := reachesMark && r.isMarkCurrent && !r.isStartMissing() && r.damage == nil
-	if reachesMark && r.version < firstProvisionalVersion && r.isKnownToBeOld() {
-		if err := r.makeMarkProvisional(); err != nil {
-			return err
-		}
-	}
-	// A new lineage that has the marked writes takes over their evidence. Otherwise their mark would later accuse this log.
-	r.hasReachedMark = reachesMark && !r.mark.isProvisional
+	// A new incarnation that has the marked writes takes over their evidence. Otherwise their mark would later accuse this log.
+	r.hasReachedMark = reachesMark && !r.mark.IsProvisional
 	r.mayHaveServed = r.hasReachedMark
 	if !isProven {
 		if len(r.segments) > 0 {
-			r.ancestry = r.ancestry.extend(ancestor{r.lineage, r.last.Sequence})
+			r.ancestry = r.ancestry.extend(ancestor{r.incarnation, r.last.Sequence})
 		}
-		if _, err := io.ReadFull(r.options.Random, r.lineage[:]); err != nil {
+		if _, err := io.ReadFull(r.options.Random, r.incarnation[:]); err != nil {
 			return err
 		}
-		if err := r.announceLineage(); err != nil {
+		if err := r.options.Marks.AnnounceIncarnation(r.incarnation); err != nil {
 			return err
 		}
 		for i := range r.groups {
@@ -104,33 +98,12 @@ func (r *recovery) recoverLog() error {
 	// The new header voids whatever follows the valid prefix. A proven log can start without it on a full disk, because
 	// Append retries. So can an undamaged log without a mark, or that reaches a revoked one: it has no evidence to store,
 	// and its next start is unproven too.
-	canDeferHeader := isProven || len(r.segments) > 0 && r.damage == nil && (!r.isMarkPresent || reachesMark && r.options.RunFiles != nil)
-	var headerErr error
-	if reachesMark && r.isMarkInherited && r.options.RunFiles != nil {
-		// The revoked mark is the evidence until a header has the new lineage, and the disk may name either directory.
-		if err := saveMark(r.options.RunFiles, earlierMarkFileName, r.mark); err != nil {
-			return err
-		}
-		copiedMark := r.mark
-		r.copiedMark.Store(&copiedMark)
-		headerErr = r.saveMarkPath()
-	}
-	if headerErr == nil {
-		headerErr = r.startSegment()
-	}
+	canDeferHeader := isProven || len(r.segments) > 0 && r.damage == nil && (!r.isMarkPresent || reachesMark && r.options.Marks != nil)
+	headerErr := r.startSegment()
 	if headerErr != nil && !canDeferHeader {
 		return headerErr
 	}
-	r.isLineageUnsaved = headerErr != nil && !isProven
-	if r.options.RunFiles == nil {
-		if reachesMark && r.isMarkInherited {
-			return r.options.PreviousRunFiles.RemoveFile(earlierMarkFileName)
-		}
-		return nil
-	}
-	if r.markFile, err = r.options.RunFiles.OpenFile(markFileName, false); err != nil {
-		return err
-	}
+	r.isIncarnationUnsaved = headerErr != nil && !isProven
 	return r.writeMark(r.segments[0].number)
 }
 
@@ -142,12 +115,12 @@ func (r *recovery) replayFiles() (voidNames []string, err error) {
 	}
 	if len(stored) > 0 {
 		newest := stored[len(stored)-1]
-		if err := r.selectMark(newest.Lineage, newest.ancestry); err != nil {
+		if err := r.selectMark(newest); err != nil {
 			return nil, err
 		}
 		r.firstNeeded = newest.FirstNeeded
 		// The stores of an older copy may still need the segments that were released before the mark.
-		if r.isMarkConsistent && r.mark.Lineage == newest.Lineage && r.mark.FirstNeeded > r.firstNeeded && r.mark.FirstNeeded <= newest.Number {
+		if r.isMarkConsistent && r.mark.Incarnation == newest.Incarnation && r.mark.FirstNeeded > r.firstNeeded && r.mark.FirstNeeded <= newest.Number {
 			if lastSequence, err := r.findLastSequence(newest); err != nil {
 				return nil, err
 			} else if lastSequence >= r.mark.Last.Sequence {
@@ -237,7 +210,7 @@ func (r *recovery) replaySegment(stored storedSegment, end position) error {
 	r.segments = append(r.segments, &segment{
 		name: stored.name, number: stored.Number, fileSize: len(data), maxIndexes: make([]uint64, len(r.groups)),
 	})
-	r.lineage, r.ancestry, r.tagKey, r.version = stored.Lineage, stored.ancestry, stored.tagKey, stored.version
+	r.incarnation, r.ancestry, r.tagKey, r.version = stored.Incarnation, stored.ancestry, stored.tagKey, stored.version
 	for _, summary := range stored.groups {
 		if i, isKnown := r.groupIndexes[summary.Group]; isKnown {
 			if summary.LastIndex != r.groups[i].LastIndex {

@@ -44,7 +44,7 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	next := l.starting
-	header := segmentHeader{Lineage: l.lineage, Number: next.number, FirstNeeded: next.number, Previous: l.last}
+	header := segmentHeader{Incarnation: l.incarnation, Number: next.number, FirstNeeded: next.number, Previous: l.last}
 	if len(l.segments) > 0 {
 		header.FirstNeeded = l.segments[0].number
 	}
@@ -73,7 +73,7 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.segments, l.starting, l.isLineageUnsaved = append(l.segments, next), nil, false
+	l.segments, l.starting, l.isIncarnationUnsaved = append(l.segments, next), nil, false
 	l.file, l.offset, l.last = file, len(buffer), first
 	l.publishExtent()
 	return nil

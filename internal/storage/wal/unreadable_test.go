@@ -70,7 +70,7 @@ func TestUnreadableNeededBlockIsCorruption(t *testing.T) {
 			h, files := newHarnessWithSpare(t)
 			h.files = badSectorFileSystem{files, h.log.getLastSegment().name, offset, h.log.offset}
 			if !hasMark {
-				h.runFiles = nil
+				h.marks = nil
 			}
 			if state := h.reopen()[testGroups[0]].HardState; state.IsVerified || state.Damage != raftlog.Corrupt {
 				t.Errorf("offset %d, hasMark %t: the state is %+v, expected unverified and Corrupt", offset, hasMark, state)

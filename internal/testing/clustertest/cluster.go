@@ -4,6 +4,8 @@ package clustertest
 import (
 	"cmp"
 	"context"
+	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -61,6 +63,9 @@ func startNodes(t testing.TB, options Options) *Cluster {
 	options.Binary = BuildBinary(t)
 	nodeCount := cmp.Or(options.OrderNodeCount, layout.ReplicaCount) + cmp.Or(options.PaymentNodeCount, layout.ReplicaCount) + options.GatewayNodeCount
 	options.BasePort = ReservePorts(t, nodeCount*devcluster.PortsPerNode)
+	if existing, err := config.Load(filepath.Join(options.Directory, "config")); options.Directory != "" && err == nil {
+		reserveClusterID(t, existing.ClusterID)
+	}
 	started, err := devcluster.Start(options)
 	if err != nil {
 		t.Fatalf("start the cluster: %v", err)
@@ -85,7 +90,7 @@ func (c *Cluster) cleanUp() {
 	}
 	// Kill is quicker than the graceful stop in Close. It fails only if the test has called Close itself.
 	_ = c.Kill(c.ListNodes()...)
-	if err := c.Close(); err != nil {
+	if err := errors.Join(c.Close(), c.RemoveRunState()); err != nil {
 		c.t.Errorf("close the cluster: %v", err)
 	}
 }

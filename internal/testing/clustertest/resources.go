@@ -29,6 +29,18 @@ func ReserveCapacity(t testing.TB) {
 	t.Cleanup(func() { <-clusterSemaphore })
 }
 
+// reserveClusterID keeps two processes from running copies of one fixture at once. Their nodes would share their
+// high-water marks, and take each other's disks for rollbacks.
+func reserveClusterID(t testing.TB, clusterID string) {
+	WaitUntil(t, "no other test runs cluster "+clusterID, func() error {
+		lock, err := net.Listen("unix", "@checkoutdb-test-"+clusterID)
+		if err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+		}
+		return err
+	})
+}
+
 // ReservePorts returns the first of count consecutive free loopback ports. No other test, in any process, gets them
 // before this test ends.
 func ReservePorts(t testing.TB, count int) int {

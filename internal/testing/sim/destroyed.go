@@ -45,7 +45,7 @@ func (s *Simulation) isDestroyed(group *layout.Group) bool {
 // ReadStoredLog opens a copy of the log. It changes neither the disk nor the run's random sequence.
 func (n *Node) ReadStoredLog(group layout.GroupID) raftlog.GroupLog {
 	options := wal.Options{
-		Files: n.Disk.LogFiles.Clone(), RunFiles: n.Disk.RunFiles.Clone(), SegmentSize: n.SegmentBytes, Random: RandomReader{rand.New(rand.NewPCG(1, 1))},
+		Files: n.Disk.LogFiles.Clone(), Marks: n.Disk.Marks.Clone(), SegmentSize: n.SegmentBytes, Random: RandomReader{rand.New(rand.NewPCG(1, 1))},
 	}
 	for _, hosted := range n.Hosted {
 		options.Groups = append(options.Groups, hosted.ID)

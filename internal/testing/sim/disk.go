@@ -12,6 +12,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // maxDamagedCount is the number of damaged replicas that a group must tolerate.
@@ -25,8 +26,8 @@ type DiskImage struct {
 
 type disk struct {
 	DiskImage
-	RunFiles *wal.MemoryFileSystem
-	backups  []DiskImage
+	Marks   *watermark.Store
+	backups []DiskImage
 	// LogVerifier belongs to the last process.
 	LogVerifier *wal.Verifier
 	isFull      bool
@@ -48,7 +49,7 @@ const (
 )
 
 func NewDisk(hosted []*layout.Group) disk {
-	d := disk{DiskImage: DiskImage{LogFiles: wal.NewMemoryFileSystem()}, RunFiles: wal.NewMemoryFileSystem(), IsDamaged: map[layout.GroupID]bool{}}
+	d := disk{DiskImage: DiskImage{LogFiles: wal.NewMemoryFileSystem()}, Marks: watermark.NewMemoryStore(), IsDamaged: map[layout.GroupID]bool{}}
 	for _, group := range hosted {
 		d.stores, d.IsDamaged[group.ID] = append(d.stores, state.NewMemoryStore()), true
 	}
@@ -67,7 +68,7 @@ func (d *disk) TakeBackup() { d.backups = append(d.backups, d.Clone()) }
 
 func (d *disk) reboot(random *rand.Rand) {
 	d.LogFiles.Crash(random)
-	d.RunFiles = wal.NewMemoryFileSystem()
+	d.Marks = watermark.NewMemoryStore()
 }
 
 func (d *disk) SetFull(isFull bool) {
@@ -126,7 +127,7 @@ func (p *process) openDisk(options *core.Options) error {
 	if len(p.Hosted) == 0 {
 		return nil
 	}
-	logOptions := wal.Options{Files: p.Disk.LogFiles, RunFiles: p.Disk.RunFiles, SegmentSize: p.SegmentBytes, Random: RandomReader{p.Random}}
+	logOptions := wal.Options{Files: p.Disk.LogFiles, Marks: p.Disk.Marks, SegmentSize: p.SegmentBytes, Random: RandomReader{p.Random}}
 	for i, group := range p.Hosted {
 		p.Stores[group.ID] = openObservedStore(p, group.ID, p.Disk.stores[i])
 		options.Stores[group.ID], logOptions.Groups = p.Stores[group.ID], append(logOptions.Groups, group.ID)

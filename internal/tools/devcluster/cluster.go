@@ -274,7 +274,7 @@ func (c *Cluster) Close() (err error) {
 		stops.Wait()
 		err = errors.Join(err, c.cores.release())
 		if c.options.Directory == "" {
-			err = errors.Join(err, os.RemoveAll(c.runDirectory), os.RemoveAll(c.Directory))
+			err = errors.Join(err, c.RemoveRunState(), os.RemoveAll(c.Directory))
 		}
 		if c.lockFile != nil {
 			err = errors.Join(err, c.lockFile.Close())

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
 // ownerLink is a symbolic link from a cluster's run directory to its configuration directory.
@@ -72,6 +74,12 @@ func prepareRunDirectory(configDirectory string, isRestarted bool) (string, erro
 		return "", err
 	}
 	return directory, nil
+}
+
+// RemoveRunState frees the memory that the stopped nodes keep for their next start, which then counts as a reboot.
+func (c *Cluster) RemoveRunState() error {
+	defer watermark.RemoveObsoleteStores()
+	return os.RemoveAll(c.runDirectory)
 }
 
 // createPrivateDirectory refuses a path that another user created first in a world-writable parent.

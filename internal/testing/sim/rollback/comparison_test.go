@@ -270,7 +270,7 @@ func TestShortLogsAreRefusedBesidePeersWithRevokedMarks(t *testing.T) {
 			s.ClearFaultsAndWaitForRecovery()
 			for _, n := range s.Nodes {
 				n.StopProcess(false)
-				sim.RequireEqual("the error of RevokeMark", wal.RevokeMark(n.Disk.RunFiles), nil)
+				sim.RequireEqual("the error of RevokeMark", n.Disk.Marks.Revoke(), nil)
 			}
 			restoreWithoutReboot(s, old)
 			s.HealFaults()
@@ -297,7 +297,7 @@ func TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers(t *testing.T) {
 		old, peers := s.CopyGroup(sim.OrderGroup), slices.Concat(s.ListMembers(sim.InventoryGroup), s.ListMembers(sim.PaymentGroup))
 		for _, n := range peers {
 			n.StopProcess(false)
-			sim.RequireEqual("the error of RevokeMark", wal.RevokeMark(n.Disk.RunFiles), nil)
+			sim.RequireEqual("the error of RevokeMark", n.Disk.Marks.Revoke(), nil)
 		}
 		read := applyUnwitnessedWrite(s, sim.OrderGroup)
 		s.StopAndSaveDisks(s.ListMembers(sim.OrderGroup), false)

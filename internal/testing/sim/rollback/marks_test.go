@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/storage/wal"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -18,7 +17,7 @@ func TestShortLogsAreRefusedAfterUnconfirmedPeersRebootInTurn(t *testing.T) {
 			peers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *sim.Node) bool { return len(n.Hosted) == 0 || slices.Contains(members, n) })
 			for _, n := range peers {
 				n.StopProcess(false)
-				sim.RequireEqual("the error of RevokeMark", wal.RevokeMark(n.Disk.RunFiles), nil)
+				sim.RequireEqual("the error of RevokeMark", n.Disk.Marks.Revoke(), nil)
 			}
 			read := applyUnwitnessedWrite(s, group)
 			s.StopAndSaveDisks(members, false)
