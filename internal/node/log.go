@@ -52,8 +52,18 @@ func (l *monitoredLog) open(n *node, options wal.Options) (map[layout.GroupID]ra
 		return nil, err
 	}
 	l.saveDiskEpochs = log.SaveDiskEpochs
-	l.AsyncLog, err = wal.NewAsyncLog(log, l.wakeDescriptor, l.loop.Wake)
-	return storedLogs, err
+	if l.AsyncLog, err = wal.NewAsyncLog(log, l.wakeDescriptor, l.loop.Wake); err != nil {
+		return nil, err
+	}
+	l.OnRetry = l.reportRetry
+	return storedLogs, nil
+}
+
+// reportRetry is silent while recordResult reports a lasting error.
+func (l *monitoredLog) reportRetry(cause error) {
+	if l.lastError.Load() == nil {
+		l.node.Logger.Warn("an asynchronous log write failed, and is repeated; check the disk", "directory", l.node.DataDirectory, "error", cause)
+	}
 }
 
 func (l *monitoredLog) countSegments() int {

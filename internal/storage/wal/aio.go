@@ -61,18 +61,18 @@ func (w *aioWriter) submitWrite(descriptor uintptr, data []byte, offset int) boo
 
 func (w *aioWriter) isWriting() bool { return w.data != nil }
 
-func (w *aioWriter) pollWrite() (hasEnded, isComplete bool) {
+func (w *aioWriter) pollWrite() (hasEnded bool, err error) {
 	var event aioEvent
 	var timeout unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0)
 	if errno == unix.EINTR || errno == 0 && count == 0 { // The kernel returns EINTR only if there is no event.
-		return false, false
+		return false, nil
 	}
 	if errno != 0 {
 		panic(fmt.Sprintf("io_getevents on context %#x: %v", w.context, errno))
 	}
-	isComplete, w.data = event.result == int64(len(w.data)), nil
-	return true, isComplete
+	err, w.data = convertWriteResult(event.result, len(w.data)), nil
+	return true, err
 }
 
 func (w *aioWriter) close() error {

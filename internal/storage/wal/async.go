@@ -2,7 +2,10 @@ package wal
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"sync/atomic"
+	"syscall"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -13,10 +16,21 @@ type kernelWriter interface {
 	// submitWrite reports whether the kernel has accepted the write.
 	submitWrite(descriptor uintptr, data []byte, offset int) bool
 	isWriting() bool
-	// pollWrite reports whether the write has ended, and whether it has stored every byte.
-	pollWrite() (hasEnded, isComplete bool)
+	// pollWrite reports whether the write has ended, with an error unless it has stored every byte.
+	pollWrite() (hasEnded bool, err error)
 	// close waits for the write.
 	close() error
+}
+
+// convertWriteResult takes the result of a completion, which is a byte count or a negated errno.
+func convertWriteResult(result int64, size int) error {
+	switch {
+	case result < 0:
+		return syscall.Errno(-result)
+	case result != int64(size):
+		return fmt.Errorf("%w: %d of %d bytes", io.ErrShortWrite, result, size)
+	}
+	return nil
 }
 
 // newKernelWriter prefers io_uring, which container runtimes often forbid. With AIO, the sockets of a killed process
@@ -31,6 +45,9 @@ func newKernelWriter(eventDescriptor int) (kernelWriter, error) {
 // AsyncLog lets an event loop use a Log. The kernel overwrites allocated blocks by itself, which wakes no other thread.
 // Everything else, including the repetition of a write that failed, runs the blocking Log in a goroutine.
 type AsyncLog struct {
+	// OnRetry, unless it is nil, receives the error of an asynchronous write before its repetition, which may succeed.
+	OnRetry func(cause error)
+
 	log    *Log
 	writer kernelWriter
 	notify func()
@@ -68,12 +85,13 @@ func (a *AsyncLog) Append(records []raftlog.Record) error {
 		}
 	}
 	if a.writer.isWriting() {
-		hasEnded, isComplete := a.writer.pollWrite()
-		if isComplete {
-			return a.endAppend(a.log.finishFrame(a.frame, records))
-		}
-		if hasEnded {
+		if hasEnded, err := a.writer.pollWrite(); err != nil {
+			if a.OnRetry != nil {
+				a.OnRetry(fmt.Errorf("write log frame %d to %s: %w", a.frame.position.Sequence, a.log.getLastSegment().name, err))
+			}
 			a.startInBackground(records)
+		} else if hasEnded {
+			return a.endAppend(a.log.finishFrame(a.frame, records))
 		}
 		return raftlog.ErrInProgress
 	}

@@ -83,6 +83,44 @@ func testFailedWrite(t *testing.T, usesAIO bool) {
 	}
 }
 
+// misalignedWriter shifts its writes, so that the kernel accepts them and then fails them.
+type misalignedWriter struct{ kernelWriter }
+
+func (w misalignedWriter) submitWrite(descriptor uintptr, data []byte, offset int) bool {
+	return w.kernelWriter.submitWrite(descriptor, data, offset+1)
+}
+
+func TestErrnoOfAsynchronousWriteIsReportedAlthoughItsRetrySucceeds(t *testing.T) {
+	for _, usesAIO := range []bool{false, true} {
+		log, index := openAsyncLog(t, Options{Files: NewOSFileSystem(t.TempDir()), Groups: []layout.GroupID{0}}, usesAIO)
+		if _, err := log.log.file.WriteAt(make([]byte, 1), int64(log.log.offset)); !errors.Is(err, unix.EINVAL) {
+			t.Skip("the temporary directory accepts unaligned direct writes")
+		}
+		var retryCause error
+		log.writer, log.OnRetry = misalignedWriter{log.writer}, func(cause error) { retryCause = cause }
+		if _, err := appendAndWait(log, index+1); err != nil || !errors.Is(retryCause, unix.EINVAL) {
+			t.Errorf("with usesAIO %t, Append returned %v and OnRetry got %v, expected nil and EINVAL", usesAIO, err, retryCause)
+		}
+		requireNoError(t, log.Close())
+	}
+}
+
+func TestDirectIOIsUsedOnlyIfBlocksSatisfyItsAlignment(t *testing.T) {
+	for _, test := range []struct {
+		status   unix.Statx_t
+		expected bool
+	}{
+		{unix.Statx_t{}, true},
+		{unix.Statx_t{Mask: unix.STATX_DIOALIGN, Dio_mem_align: 4, Dio_offset_align: 4096}, true},
+		{unix.Statx_t{Mask: unix.STATX_DIOALIGN, Dio_mem_align: 512, Dio_offset_align: 16384}, false},
+		{unix.Statx_t{Mask: unix.STATX_DIOALIGN, Dio_mem_align: 16384, Dio_offset_align: 512}, false},
+	} {
+		if actual := acceptsAlignedBlocks(&test.status); actual != test.expected {
+			t.Errorf("acceptsAlignedBlocks returned %t for the alignments %d and %d", actual, test.status.Dio_mem_align, test.status.Dio_offset_align)
+		}
+	}
+}
+
 func TestRingWithoutWriteOpcodeIsRefused(t *testing.T) {
 	for kernelVersion, features := range map[string]uint32{"5.3": 0, "5.4": 0b1, "5.5": 0b111} {
 		if err := new(ringWriter).mapRing(&ringParameters{features: features}); !errors.Is(err, errors.ErrUnsupported) {

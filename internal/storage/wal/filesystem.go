@@ -75,8 +75,8 @@ func (f osFileSystem) ReadFile(name string, maxSize int) ([]byte, error) {
 
 func (f osFileSystem) ReadUncached(name string, buffer []byte, offset int) (int, error) {
 	path := filepath.Join(f.directory, name)
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECT, 0)
-	if errors.Is(err, syscall.EINVAL) { // See OpenFile.
+	file, err := openDirect(path, os.O_RDONLY)
+	if errors.Is(err, syscall.EINVAL) {
 		file, err = os.Open(path)
 	}
 	if err != nil {
@@ -97,14 +97,14 @@ func (f osFileSystem) OpenFile(name string, isWriteThrough bool) (File, error) {
 	}
 	path, flags := filepath.Join(f.directory, name), os.O_WRONLY|os.O_CREATE
 	if isWriteThrough {
-		file, err := os.OpenFile(path, flags|syscall.O_DIRECT|syscall.O_DSYNC, 0o600)
+		file, err := openDirect(path, flags|syscall.O_DSYNC)
 		if err == nil {
 			// The io_uring write of a killed process keeps its file, and so this lock, until it ends. It must not land in a
 			// recycled segment. The data directory's own lock has shown that the file system has locks.
 			_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
 			return &writeThroughFile{File: file}, nil
 		}
-		if !errors.Is(err, syscall.EINVAL) { // EINVAL: no O_DIRECT support, as on tmpfs before Linux 6.6.
+		if !errors.Is(err, syscall.EINVAL) {
 			return nil, err
 		}
 	}
@@ -113,6 +113,21 @@ func (f osFileSystem) OpenFile(name string, isWriteThrough bool) (File, error) {
 		return nil, err
 	}
 	return file, nil
+}
+
+// openDirect returns EINVAL if the file system has no O_DIRECT, as tmpfs before Linux 6.6, or none for osBlockSize.
+func openDirect(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags|syscall.O_DIRECT, 0o600)
+	var status unix.Statx_t
+	if err == nil && unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && !acceptsAlignedBlocks(&status) {
+		return nil, errors.Join(syscall.EINVAL, file.Close())
+	}
+	return file, err
+}
+
+// acceptsAlignedBlocks is true if the kernel reports no alignment, as before Linux 6.1.
+func acceptsAlignedBlocks(status *unix.Statx_t) bool {
+	return status.Mask&unix.STATX_DIOALIGN == 0 || max(status.Dio_mem_align, status.Dio_offset_align) <= osBlockSize
 }
 
 func (f osFileSystem) RemoveFile(name string) error {

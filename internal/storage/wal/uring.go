@@ -69,7 +69,8 @@ func (w *ringWriter) mapRing(p *ringParameters) (err error) {
 		return fmt.Errorf("%w: io_uring has the features %#x, expected at least %#x", errors.ErrUnsupported, p.features, requiredRingFeatures)
 	}
 	const protection, indexSize = unix.PROT_READ | unix.PROT_WRITE, 4
-	w.ringMemory, err = unix.Mmap(int(w.descriptor), 0, int(p.indexArrayOffset+indexSize), protection, unix.MAP_SHARED)
+	ringSize := max(p.indexArrayOffset+indexSize, p.completionsOffset+uint32(unsafe.Sizeof(*w.completions))) // One mapping has both rings.
+	w.ringMemory, err = unix.Mmap(int(w.descriptor), 0, int(ringSize), protection, unix.MAP_SHARED)
 	if err != nil {
 		return os.NewSyscallError("mmap", err)
 	}
@@ -106,14 +107,14 @@ func (w *ringWriter) submitWrite(descriptor uintptr, data []byte, offset int) bo
 
 func (w *ringWriter) isWriting() bool { return w.data != nil }
 
-func (w *ringWriter) pollWrite() (hasEnded, isComplete bool) {
+func (w *ringWriter) pollWrite() (hasEnded bool, err error) {
 	head := w.completionHead.Load()
 	if head == w.completionTail.Load() {
-		return false, false
+		return false, nil
 	}
-	isComplete, w.data = int(w.completions[head%uint32(len(w.completions))].result) == len(w.data), nil
+	err, w.data = convertWriteResult(int64(w.completions[head%uint32(len(w.completions))].result), len(w.data)), nil
 	w.completionHead.Store(head + 1)
-	return true, isComplete
+	return true, err
 }
 
 func (w *ringWriter) close() (err error) {
@@ -121,7 +122,7 @@ func (w *ringWriter) close() (err error) {
 		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, w.descriptor, 0, 1, ringEnterGetEvents, 0, 0); errno != 0 && errno != unix.EINTR {
 			return os.NewSyscallError("io_uring_enter", errno)
 		}
-		w.pollWrite()
+		_, _ = w.pollWrite() // The write was not acknowledged.
 	}
 	for _, memory := range [][]byte{w.ringMemory, w.submissionMemory} {
 		if memory != nil {
