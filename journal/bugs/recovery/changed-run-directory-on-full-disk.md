@@ -1,5 +1,7 @@
 # A full disk could not start with another run directory
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It was a regression of [another fix](repeated-start-forgot-previous-mark.md).
 
 **Symptom.** All nodes restarted with another `--run-dir`, or rebooted with one that survives. A node with a full disk did not start, and its group waited for its report.

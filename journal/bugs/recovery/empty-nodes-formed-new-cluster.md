@@ -1,5 +1,7 @@
 # Nodes that all lacked their volumes formed a new cluster
 
+Superseded by [the explicit bootstrap](../../decisions/recovery/explicit-bootstrap.md).
+
 **Found by** an independent tester of recovery (a model).
 
 **Symptom.** Ten nodes restarted on empty directories, reported no problem, and declined the retry of a committed key.

@@ -1,5 +1,7 @@
 # A full disk lost its mark at the second change of the run directory
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It was a regression of [another fix](changed-run-directory-on-full-disk.md).
 
 **Symptom.** A node with a full disk started with another `--run-dir`, and then with the first or a third one. Its old disk later counted as undamaged, so three old disks served.

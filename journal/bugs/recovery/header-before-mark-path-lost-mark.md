@@ -1,5 +1,7 @@
 # A full disk loses its mark if its log header is written before `mark-path`
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It is the case that [an earlier fix](full-disk-lost-previous-mark.md) left.
 
 **Symptom.** A node with a full disk started with another `--run-dir`. Its log header got space, and the node stopped before it had saved `mark-path`. It started, still full, with the first

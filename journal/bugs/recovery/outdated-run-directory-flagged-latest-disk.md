@@ -1,5 +1,7 @@
 # A run directory that missed a start flagged the latest disk
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of the storage fixes (a model), on real processes.
 
 **Symptom.** Three intact disks were flagged, and checkouts got 503 until `trust-disk`. No write was lost. A and B are run directories.

@@ -1,5 +1,7 @@
 # A power failure with one full btrfs volume stopped the cluster
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of open leads (a model).
 
 **Symptom.** After all machines had rebooted, checkouts got 503 until that volume had space. With ext4 and XFS they committed.

@@ -1,5 +1,7 @@
 # A disk that was set aside during a change of run directory returned undetected
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of the storage fixes (a model), on real processes. Earlier releases have it too.
 
 **Symptom.** Three members each moved to an empty disk, or an older copy, and to a second `--run-dir` in one stop, and served. Their former disks then returned without a reboot, counted as undamaged, and a checkout committed.

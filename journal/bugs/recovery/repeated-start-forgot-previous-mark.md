@@ -1,5 +1,7 @@
 # A repeated start forgot the previous run directory
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** a reading of the start's code (a model). It was not shown on real processes.
 
 **Symptom.** A node starts on an old disk with another `--run-dir`, and its first attempt fails, as on a full disk. The next attempt does not flag the disk as rolled back.

@@ -1,5 +1,7 @@
 # Old disks served if they returned together with another run directory
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** a developer (a model) during [a related fix](header-before-mark-path-lost-mark.md), and shown on real processes.
 
 **Symptom.** Three members moved to a second `--run-dir` and served. They then started with copies of their disks from before the move, and the first run directory. Nothing rebooted, but the old disks counted as undamaged, and a checkout committed.

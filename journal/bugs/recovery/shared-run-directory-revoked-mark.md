@@ -1,5 +1,7 @@
 # A node revoked the live mark of another node
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent reviewer of the marks (a model).
 
 **Symptom.** Two nodes shared a `--run-dir`, which was emptied without a reboot. After both had started, the first had no mark. Its next restart left it unverified, so a

@@ -1,5 +1,7 @@
 # Two nodes with one run directory flagged each other's disks
 
+Superseded by [one location for the marks](../../decisions/recovery/one-location-for-marks.md).
+
 **Found by** an independent tester of earlier testers' leads (a model).
 
 **Symptom.** Each machine ran an order node and a payment node with the same `--run-dir`. After a process restart on intact disks, a database waited for `trust-disk`. 665f19a served.
