@@ -13,7 +13,7 @@ func TestGeneratedOrdersNeedAFlagOutsideDev(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
 	c.RequireNoError(c.Kill(c.ListNodes()...))
 	for _, name := range c.ListNodes() {
-		clustertest.StartProgram(t, t.TempDir(), clustertest.BuildBinary(t), "node", "--config", c.GetConfigDirectory(), "--name", name, "--data", "data")
+		clustertest.StartProgram(t, t.TempDir(), clustertest.BuildBinary(t), "node", "--config", c.GetConfigDirectory(), "--name", name, "--data", c.GetDataDirectory(name))
 	}
 	store := openGoClient(t, getAdminConfig(c))
 	clustertest.WaitUntil(t, "the nodes serve", func() error {
