@@ -25,6 +25,8 @@ type readinessCache struct {
 	mutex     sync.Mutex
 	checkedAt time.Time
 	readiness control.Readiness
+	// responseCounts has gateway.CountLeaderResponses of each order group at the start of the last probe.
+	responseCounts []uint64
 }
 
 // ProbeReadiness implements api.Backend.
@@ -36,12 +38,20 @@ func (n *node) ProbeReadiness() control.Readiness {
 		return cache.readiness
 	}
 	calls := buildProbeCalls(n.layout)
+	sender, previousCounts := n.engine.Gateways[0], cache.responseCounts
+	cache.responseCounts = nil
+	for _, call := range calls {
+		cache.responseCounts = append(cache.responseCounts, sender.CountLeaderResponses(call.Group))
+	}
 	done := make(chan struct{})
 	n.Submit(0, &gateway.Submission{Calls: calls, Timeout: pingTimeout, IsUrgent: true, OnDone: func() { close(done) }})
 	<-done
 	cache.checkedAt, cache.readiness = time.Now(), nil
-	for _, call := range calls {
-		cache.readiness = append(cache.readiness, decodeProbe(n.layout, call.Group, call.Response))
+	for i, call := range calls {
+		probe := decodeProbe(n.layout, call.Group, call.Response)
+		probe.Leader = n.config.Nodes[sender.GetLeader(call.Group)].Name
+		probe.IsLeaderSilent = !probe.IsAnswered && i < len(previousCounts) && sender.CountLeaderResponses(call.Group) == previousCounts[i]
+		cache.readiness = append(cache.readiness, probe)
 	}
 	return cache.readiness
 }

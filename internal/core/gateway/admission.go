@@ -46,7 +46,7 @@ func (g *Gateway) takeCredit(p *pendingCall) {
 }
 
 func (g *Gateway) returnCredit(p *pendingCall, code schema.Code) {
-	age, isAnswered := cmp.Or(p.confirmedAt, g.now)-p.getStart(), code != schema.Overloaded && code != schema.Unavailable
+	age, isAnswered := cmp.Or(p.livenessCheckedAt, g.now)-p.getStart(), code != schema.Overloaded && code != schema.Unavailable
 	g.getFlow(p).credit.Return(g.clock, p.work, age, isAnswered)
 	if p.priority >= admission.Batch {
 		g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, age, isAnswered)

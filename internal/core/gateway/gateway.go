@@ -25,8 +25,8 @@ type pendingCall struct {
 	submission *Submission
 	work       admission.Work
 	sentAt     instant
-	// confirmedAt is when the gateway first confirmed that the client waits, or 0. A later delay is no sign of congestion.
-	confirmedAt instant
+	// livenessCheckedAt is when the gateway first confirmed that the client waits, or 0. A later delay is no sign of congestion.
+	livenessCheckedAt instant
 	// copiesExpireAt is when no copy can start any longer.
 	copiesExpireAt instant
 	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
@@ -89,6 +89,8 @@ type Gateway struct {
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
 	pendingCount   int
 	publishedCount atomic.Int64
+	// leaderResponseCounts has the number of messages with responses from each group's presumed leader.
+	leaderResponseCounts []atomic.Uint64
 }
 
 // New returns the Gateway of a node.
@@ -98,12 +100,24 @@ func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 		requester: rpc.NewRequester(outbox), round: round{requester: rpc.NewRequester(outbox)}, responder: rpc.NewResponder(outbox),
 		groups: make([]groupState, len(l.Groups)), clockOffsets: map[layout.NodeID]rpc.Timestamp{},
 		firstID: rpc.DrawFirstID(outbox.Self.Port, random), waitSender: rpc.NewWaitSender(outbox),
+		leaderResponseCounts: make([]atomic.Uint64, len(l.Groups)),
 	}
 }
 
 // GetLeader returns a group's presumed leader. Any goroutine may call it.
 func (g *Gateway) GetLeader(group layout.GroupID) layout.NodeID {
 	return g.tracker.GetLeader(group).Node
+}
+
+// CountLeaderResponses increases whenever a group's presumed leader responds, however late. Any goroutine may call it.
+func (g *Gateway) CountLeaderResponses(group layout.GroupID) uint64 {
+	return g.leaderResponseCounts[group].Load()
+}
+
+// findGroup returns the group of a replica's port, and false for a relay's.
+func (g *Gateway) findGroup(port message.Port) (layout.GroupID, bool) {
+	index := int(port) - int(message.GetGroupPort(0))
+	return layout.GroupID(index), index >= 0 && index < len(g.groups)
 }
 
 func (g *Gateway) setTime(now time.Time) {
@@ -128,6 +142,9 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	case message.Responses:
 		header := rpc.ReadResponseHeader(&reader)
 		g.clockOffsets[m.From.Node] = header.Clock - rpc.NewTimestamp(now)
+		if group, isReplica := g.findGroup(m.From.Port); isReplica && m.From.Node == g.GetLeader(group) {
+			g.leaderResponseCounts[group].Add(1)
+		}
 		for id, response := range rpc.ReadResponses(&reader) {
 			if p := g.findPending(id); p != nil {
 				g.receiveResponse(p, m.From, header, response)
@@ -163,9 +180,9 @@ func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 		g.waitSender.SendQuery(*p.submission.origin, query.ReplyTo, query.Token)
 	} else {
 		isWaiting := p != nil && !g.checkAbandoned(p)
-		if isWaiting && p.confirmedAt == 0 {
+		if isWaiting && p.livenessCheckedAt == 0 {
 			f := g.getFlow(p)
-			p.confirmedAt, f.confirmedStart = g.now, max(f.confirmedStart, p.getStart())
+			p.livenessCheckedAt, f.lastCheckedStart = g.now, max(f.lastCheckedStart, p.getStart())
 		}
 		g.waitSender.SendReply(query, isWaiting)
 	}
@@ -297,7 +314,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 }
 
 func (g *Gateway) abandonCall(p *pendingCall) {
-	if p.confirmedAt != 0 || p.getStart() < g.getFlow(p).confirmedStart { // It may have waited for its customer's decline.
+	if p.livenessCheckedAt != 0 || p.getStart() < g.getFlow(p).lastCheckedStart { // It may have waited for its customer's decline.
 		g.completeCall(p, schema.Response{Code: schema.Unavailable})
 		return
 	}

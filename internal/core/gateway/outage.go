@@ -32,9 +32,9 @@ func (g *Gateway) observeLateResponse(from message.Port, code schema.Code) {
 	if code == schema.OK || code == schema.Overloaded {
 		g.lateAnswerAt = g.now
 	}
-	switch group := int(from) - int(message.GetGroupPort(0)); {
+	switch group, isReplica := g.findGroup(from); {
 	case code != schema.OK:
-	case group >= 0 && group < len(g.groups):
+	case isReplica:
 		g.groups[group].lateSuccessAt = g.now
 	default:
 		g.lateRelayedSuccessAt = g.now

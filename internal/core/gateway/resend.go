@@ -32,8 +32,8 @@ type flow struct {
 	stall     stall
 	// answeredSentAt is when the newest answered call was sent.
 	answeredSentAt, sampledAt, sweptAt instant
-	// confirmedStart is the latest start of a call with confirmedAt. Earlier calls have left the leader's queue.
-	confirmedStart instant
+	// lastCheckedStart is the latest start of a call with livenessCheckedAt. Earlier calls have left the leader's queue.
+	lastCheckedStart instant
 	// isLeaderSilent means that the leader's node answers no flow. The last such silence ended at resumedAt.
 	isLeaderSilent        bool
 	answeredAt, resumedAt instant

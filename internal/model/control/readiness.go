@@ -11,6 +11,10 @@ type Probe struct {
 	Group string `json:"group"`
 	// IsAnswered means that the node reached the group's leader, and that the leader committed a log entry.
 	IsAnswered bool `json:"answered"`
+	// Leader names the node that this one takes for the group's leader. IsLeaderSilent means that it has not responded since
+	// the previous probe started, even late or with a failure, which tells a cut from a slow path.
+	Leader         string `json:"leader"`
+	IsLeaderSilent bool   `json:"leader_silent,omitzero"`
 	// FailedParticipants names the inventory and payment groups that committed nothing for that leader.
 	FailedParticipants []string `json:"failed_participants,omitempty"`
 	// WorkingShare estimates the share of the group's one-line checkouts that can commit.
@@ -21,9 +25,9 @@ type Probe struct {
 func (p Probe) DescribeFailure() string {
 	switch {
 	case !p.IsAnswered:
-		return fmt.Sprintf("group %s has no reachable leader that commits", p.Group)
+		return fmt.Sprintf("group %s has no reachable leader that commits in time", p.Group)
 	case len(p.FailedParticipants) > 0:
-		return fmt.Sprintf("group %s gets no commits from %s", p.Group, strings.Join(p.FailedParticipants, ", "))
+		return fmt.Sprintf("group %s gets no commits from %s in time", p.Group, strings.Join(p.FailedParticipants, ", "))
 	}
 	return ""
 }
