@@ -55,7 +55,7 @@ func newRequestPath(t testing.TB) *requestPath {
 	tokens, err := clusterConfig.LoadTokens()
 	requireNoError(t, err)
 	p.token = tokens.Storefront[0]
-	// A closed connection is not touched, which would need a socket.
+	// A closed connection gets no state update, which would need a socket.
 	p.connection = &connection{worker: startServer(t, clusterConfig, &p.backend, defaultTimeouts).workers[0], isAuthenticated: true, isClosed: true}
 	return p
 }

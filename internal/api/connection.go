@@ -47,8 +47,8 @@ type connection struct {
 	session  protocol.Session
 	prefix   string
 	arrivals arrivalLog
-	// confirmedAt is the start of the last probe that the client has answered for a delayedWrite.
-	confirmedAt time.Time
+	// livenessCheckedAt is the start of the last probe that the client has answered for a delayedWrite.
+	livenessCheckedAt time.Time
 	// steadySince is the end of the last stall: a time over maxUnprobedAge in which no input arrived, or none was read.
 	steadySince time.Time
 	// lastArrival is the earliest arrival of the last input.
@@ -64,9 +64,9 @@ type connection struct {
 	// throttledReadSize is that of the read after which a readThrottle paused the connection.
 	throttledReadSize int
 
-	isAuthenticated, isTouched, isThrottled bool
-	hasTLS                                  bool
-	hasEnded, isLingering, isClosed         bool
+	isAuthenticated, isUpdateScheduled, isThrottled bool
+	hasTLS                                          bool
+	hasEnded, isLingering, isClosed                 bool
 }
 
 func (c *connection) adopt(tlsSession *tls.Conn) {
@@ -145,26 +145,26 @@ func (c *connection) HandleEnd(err error) {
 		return
 	}
 	c.session.EndInput()
-	c.touch()
+	c.scheduleStateUpdate()
 }
 
 func (c *connection) markActive() {
 	c.activeAt = c.worker.loop.Now()
-	c.touch()
+	c.scheduleStateUpdate()
 }
 
-// touch schedules updateState.
-func (c *connection) touch() {
-	if !c.isTouched && !c.isClosed && c.session != nil {
-		c.isTouched = true
-		c.worker.touched = append(c.worker.touched, c)
+// scheduleStateUpdate makes the worker call updateState after its next write.
+func (c *connection) scheduleStateUpdate() {
+	if !c.isUpdateScheduled && !c.isClosed && c.session != nil {
+		c.isUpdateScheduled = true
+		c.worker.scheduled = append(c.worker.scheduled, c)
 	}
 }
 
 // updateState follows the write of an iteration in which something happened to the connection.
 func (c *connection) updateState(now time.Time) {
 	defer c.recoverFromPanic()
-	c.isTouched = false
+	c.isUpdateScheduled = false
 	if c.isClosed {
 		return
 	}
@@ -215,7 +215,7 @@ func (c *connection) checkTimeouts(now time.Time, isStopping bool) {
 			c.session.Shutdown(now)
 		}
 		c.session.CheckTimeouts(now)
-		c.touch()
+		c.scheduleStateUpdate()
 	}
 }
 

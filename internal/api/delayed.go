@@ -32,7 +32,7 @@ func (r *route) canStoreDecline() bool {
 
 // needsProbe does not use the Loop's time, which can predate a pause.
 func (r *pendingRequest) needsProbe() bool {
-	return r.route.canStoreDecline() && time.Since(message.GetLater(r.getWaitStart(), r.connection.confirmedAt)) > maxUnprobedAge
+	return r.route.canStoreDecline() && time.Since(message.GetLater(r.getWaitStart(), r.connection.livenessCheckedAt)) > maxUnprobedAge
 }
 
 // getWaitStart does not count a steady upload as a wait. On a slow link, a probe's answer would follow all queued uploads.
@@ -77,7 +77,7 @@ func (w *worker) runDelayedWrites(now time.Time) (pollAt time.Time) {
 			w.sendResponse(e, nil)
 		case probe == protocol.ProbeFinished:
 			e := w.exchange.bindRequest(d.pendingRequest)
-			e.content, e.connection.confirmedAt = e.body, d.probedAt
+			e.content, e.connection.livenessCheckedAt = e.body, d.probedAt
 			e.Timeout -= max(now.Sub(d.probedAt), 0)
 			w.admitRequest(e)
 		case probe == protocol.ProbeAwaitsDelivery:

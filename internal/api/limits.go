@@ -54,7 +54,7 @@ func (t *readThrottle) countRead(c *connection, size int, now time.Time) {
 	if debt > 0 && !c.isThrottled {
 		c.isThrottled, t.paused = true, append(t.paused, c)
 		c.throttledReadSize = size
-		c.touch()
+		c.scheduleStateUpdate()
 	}
 }
 
@@ -81,7 +81,7 @@ func (t *readThrottle) resumeNext(now time.Time) time.Time {
 	for len(t.paused) > 0 && !now.Before(t.resumeAt) {
 		c := t.takeFirst()
 		c.isThrottled, t.resumeAt = false, t.resumeAt.Add(t.getDuration(c.throttledReadSize))
-		c.touch()
+		c.scheduleStateUpdate()
 	}
 	return t.resumeAt
 }

@@ -52,8 +52,8 @@ type worker struct {
 	shedResponse protocol.Response
 
 	connections []*connection
-	// touched has the connections that await updateState, and updating is its spare array.
-	touched, updating []*connection
+	// scheduled has the connections that await updateState, and updating is its spare array.
+	scheduled, updating []*connection
 	// deferredCount counts the scheduled calls of updateConnections, which updateFunction binds once.
 	deferredCount  int
 	updateFunction func()
@@ -119,7 +119,7 @@ func (w *worker) flush(now time.Time) time.Time {
 	w.inlineBatchBytes = 0
 	w.closeExcessDiscards(now)
 	resumeAt := message.GetEarlier(w.uploads.resumeNext(now), w.discards.resumeNext(now))
-	if len(w.touched) > 0 {
+	if len(w.scheduled) > 0 {
 		w.deferredCount++
 		w.loop.Defer(w.updateFunction)
 	}
@@ -186,12 +186,12 @@ func (w *worker) updateConnections() {
 	if w.deferredCount > 0 {
 		return
 	}
-	w.updating, w.touched = w.touched, w.updating[:0]
+	w.updating, w.scheduled = w.scheduled, w.updating[:0]
 	for _, c := range w.updating {
 		c.updateState(w.loop.Now())
 	}
 	clear(w.updating)
-	if len(w.touched) > 0 || len(w.submissions) > 0 {
+	if len(w.scheduled) > 0 || len(w.submissions) > 0 {
 		w.loop.Wake()
 	}
 }

@@ -7,7 +7,7 @@ const (
 	framesPerRequest = 6
 	// framesPerTransfer pays for a DATA frame with content, or for the WINDOW_UPDATE frames that answer one.
 	framesPerTransfer = 2
-	// framesPerSetting is the price of a setting, which can touch every stream.
+	// framesPerSetting is the cost of a setting, which can change every stream.
 	framesPerSetting = 100
 	// maxFrameDebt lets a client reset all of its streams at once, with a PING for each.
 	maxFrameDebt        = 3 * maxStreamCount
@@ -28,8 +28,8 @@ type floodLimiter struct {
 	inTransitSize int64
 }
 
-// excuseFrame makes a frame free if it uses a part of allowance. The client chooses in how many frames it sends that.
-func (l *floodLimiter) excuseFrame(allowance *int64, size int64) {
+// exemptFrameFromRateLimit makes a frame free if it uses a part of allowance. The client chooses in how many frames it sends that.
+func (l *floodLimiter) exemptFrameFromRateLimit(allowance *int64, size int64) {
 	if size > 0 && *allowance > 0 {
 		*allowance = max(*allowance-size, 0)
 		l.creditFrames(1)

@@ -15,7 +15,7 @@ func (st *stream) getSendWindow() int64 { return st.session.initialSendWindow + 
 
 func (s *Session) receiveWindowUpdate(f *frame) *connectionError {
 	increment := int64(readUint31(f.payload))
-	s.flood.excuseFrame(&s.flood.unreturnedSize, increment)
+	s.flood.exemptFrameFromRateLimit(&s.flood.unreturnedSize, increment)
 	if f.streamID == 0 {
 		s.sendWindow += increment
 		switch {

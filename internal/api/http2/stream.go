@@ -72,7 +72,7 @@ func (s *Session) receiveData(f *frame) *connectionError {
 	s.acknowledgeData(0, &s.unacknowledgedSize, paddedSize, connectionWindowSize)
 	switch {
 	case st == nil && f.streamID <= s.lastResetID: // The client may have sent the frame before it saw RST_STREAM.
-		s.flood.excuseFrame(&s.flood.inTransitSize, int64(len(f.payload)))
+		s.flood.exemptFrameFromRateLimit(&s.flood.inTransitSize, int64(len(f.payload)))
 	case st == nil:
 		s.sendReset(f.streamID, streamClosed)
 	case !st.isReceiving:
