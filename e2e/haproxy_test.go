@@ -37,15 +37,23 @@ type proxiedCluster struct {
 	customers  []string
 }
 
-func startProxy(t *testing.T, c *clustertest.Cluster) *proxiedCluster {
+var proxyArguments = []string{"-q", "-db", "-f", "haproxy.cfg"}
+
+// writeProxyConfig returns the directory in which HAProxy, started with proxyArguments, serves proxyURL.
+func writeProxyConfig(t *testing.T, c *clustertest.Cluster, maxConnectionCount int, suffix string) (proxyURL, directory string) {
 	address, directory := devcluster.FormatLoopbackAddress(clustertest.ReservePorts(t, 1)), t.TempDir()
-	configuration := c.RequireCommand("haproxy", "--bind", address, "--max-connections", "200")
-	c.RequireNoError(os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(configuration), 0o600))
-	clustertest.StartProgram(t, directory, clustertest.FindTool(t, "haproxy"), "-q", "-db", "-f", "haproxy.cfg")
+	configuration := c.RequireCommand("haproxy", "--bind", address, "--max-connections", strconv.Itoa(maxConnectionCount))
+	c.RequireNoError(os.WriteFile(filepath.Join(directory, "haproxy.cfg"), []byte(configuration+suffix), 0o600))
+	return "http://" + address, directory
+}
+
+func startProxy(t *testing.T, c *clustertest.Cluster) *proxiedCluster {
+	proxyURL, directory := writeProxyConfig(t, c, 200, "")
+	clustertest.StartProgram(t, directory, clustertest.FindTool(t, "haproxy"), proxyArguments...)
 
 	tlsConfig, err := c.GetConfig().LoadAPIClientTLS()
 	c.RequireNoError(err)
-	p := &proxiedCluster{Cluster: c, t: t, proxyURL: "http://" + address, httpClient: c.NewHTTPClient()}
+	p := &proxiedCluster{Cluster: c, t: t, proxyURL: proxyURL, httpClient: c.NewHTTPClient()}
 	p.admin = openGoClient(t, client.Config{Endpoints: c.ListAPIURLs(), Token: c.Tokens.Admin[0], TLS: tlsConfig})
 	var accounts []client.NewAccount
 	for i := range 16 {

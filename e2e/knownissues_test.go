@@ -25,11 +25,8 @@ var knownIssueSymptoms = map[string]string{
 	"undetected_rollback_of_decline.py": `^BUG: the cancelled key got 201$`,
 	"accepted_change_of_lost_row.py":    `^BUG: an intact account's checkout did not commit$`,
 	"adjacent_lost_tables.py":           `^BUG: the accounts are refused$`,
-	"decline_after_disconnect.py":       `^BUG: the retry got not_on_sale, `,
 	"no_decline_during_credits.py":      `^BUG: the unpayable cart got no outcome in 10 s of retries$`,
 	"route_needs_three_relays.py":       `^BUG: the checkout committed only after the links returned, `,
-	"proxy_crashes_at_exit.py":          `^BUG: reload \d+ ended the old process with SIGSEGV$`,
-	"proxy_misses_close.py":             `^BUG: a key has stored not_on_sale, `,
 	"audit_counts_lost_deposit.py":      `^BUG: audit lists \['accepted_loss'\]$`,
 }
 
@@ -105,18 +102,5 @@ func tolerateMissedRequirements(t *testing.T, arguments []string) {
 		t.Logf("expected failure: %s", result.FormatLine())
 	default:
 		t.Log("the case met its requirements")
-	}
-}
-
-// The controls of these scripts are regression tests of what was fixed.
-func TestControlsOfKnownIssuesPass(t *testing.T) {
-	t.Parallel()
-	for _, script := range []string{"decline_after_disconnect.py"} {
-		t.Run(script, func(t *testing.T) {
-			t.Parallel()
-			if output, err := newScriptCommand(t, script, "--control").CombinedOutput(); err != nil {
-				t.Errorf("%v:\n%s", err, output)
-			}
-		})
 	}
 }

@@ -148,11 +148,8 @@ func TestHalfClosedPatchApplies(t *testing.T) {
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":100,"stock":5}]}`)
 	for price := range 10 {
 		etag := sendSKURequest(t.Context(), c, 0, readTent, "", "").etag
-		conn, err := net.Dial("tcp", strings.TrimPrefix(c.ListAPIURLs()[price], "http://"))
-		c.RequireNoError(err)
-		t.Cleanup(func() { _ = conn.Close() })
-		term := getInventoryTerm(t, c)
-		_, err = fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: 11\r\n\r\n{\"price\":%d}",
+		conn, term := dialURL(t, c.ListAPIURLs()[price]), getInventoryTerm(t, c)
+		_, err := fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: 11\r\n\r\n{\"price\":%d}",
 			patchTent, c.Tokens.Admin[0], etag, price)
 		c.RequireNoError(errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
