@@ -1,5 +1,7 @@
 # A patch applied after its client had closed behind a TCP proxy
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** a developer (a model) who compared this release with the promises of the second.
 
 **Symptom.** A client sent a `PATCH` with an `ETag` through a TCP proxy to a paused node, and closed. The node resumed 0.5 s later, and changed the price.

@@ -1,5 +1,7 @@
 # A conditional patch never won beside a repricer
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** two independent testers of [the patches' leases](distant-patch-starved.md) (models), which had caused it.
 
 **Symptom.** Beside one client that patched a SKU 20 times a second, `import --update` got 412 for 30 s, and the SKU stayed on sale.

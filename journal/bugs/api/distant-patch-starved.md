@@ -1,5 +1,7 @@
 # A distant client's patch lost every race
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** an independent tester of the [probe of a patch's client](patch-after-lost-fin.md) (a model), which caused all three.
 
 | Symptom | Cause | Fix |

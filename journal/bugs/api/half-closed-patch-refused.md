@@ -1,5 +1,7 @@
 # A half-closed client's patch gets 503
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** a developer (a model) who compared the fixes with the documents of the second release.
 
 **Symptom.** An HTTP/1.1 client that closes its sending side before the node has read its `PATCH` gets 503, even with an `ETag`. The second release did the same.

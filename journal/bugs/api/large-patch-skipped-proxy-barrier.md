@@ -1,5 +1,7 @@
 # A large abandoned patch overwrote a later one through HAProxy
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** an independent tester of [the fix that caused it](distant-patch-starved.md) (a model).
 
 **Symptom.** Clients sent patches padded to 9,000 bytes to a briefly paused proxy, and closed. 25 of 2,500 overwrote a later, acknowledged patch.

@@ -1,5 +1,7 @@
 # A patch whose client's FIN was lost overwrote a later one
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** an independent tester of the clients (a model), after the fix in [patch-passes-later-patch.md](patch-passes-later-patch.md).
 A node lost its network for 3 s with an HTTP/1.1 `PATCH` in progress. The client gave up, and patched again elsewhere. The first patch then replaced the second.
 

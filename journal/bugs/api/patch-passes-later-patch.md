@@ -1,5 +1,7 @@
 # An abandoned patch overwrote a later one
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** independent testers of transactions, of the HTTP server and of the clients (models). After a node's pause, a `PATCH`
 whose client had left replaced a later, acknowledged price, over both HTTP versions.
 

@@ -1,5 +1,7 @@
 # A full queue of leases made conflicting patches fail
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** an independent tester of [the fix for a stalled second read](patch-stalled-in-second-read.md) (a model). It was a regression of that fix.
 
 **Symptom.** 5 of 350 patches from 70 clients got 503.

@@ -1,5 +1,7 @@
 # A patch that stalled in its second read overwrote a later one
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** a developer (a model), as a lead from reading [the fix of a stalled write](stalled-patch-repeated.md). Another developer (a model) reproduced it on real processes.
 
 **Symptom.** A `PATCH` without an `ETag` conflicted at once, and its node then delayed messages by 800 ms. Its client gave up after 500 ms with the connection still open, as behind a proxy

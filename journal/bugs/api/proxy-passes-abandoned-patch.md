@@ -1,5 +1,7 @@
 # A paused proxy forwarded an abandoned patch
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** a developer (a model) who tried [the node's fix](patch-passes-later-patch.md) through HAProxy. With the proxy paused for 1 s and
 3,000 checkouts/s from the same HTTP/2 client, the abandoned patch replaced a later one in 3 of 3 rounds. A paused node did not show it.
 

@@ -1,5 +1,7 @@
 # A patch that had stalled was repeated over a later one
 
+Superseded by [`PATCH` requires `If-Match`](../../decisions/api/patch-requires-if-match.md).
+
 **Found by** a developer (a model), when an independent tester's script for [an earlier fix](patch-passes-later-patch.md) failed once.
 
 **Symptom.** A client behind a TCP proxy sent a `PATCH`, and its node paused for 2 s between the probe and the write. The client timed out and set another price elsewhere.

@@ -1,5 +1,7 @@
 # A new refund has the `event_id` of a lost one
 
+Superseded by [A refund has an `event_id` and a `refund_id`](../../decisions/api/refund-id.md).
+
 - **Found by** an independent tester of the operator's tools (a model).
 - **Symptom:** an order was refunded after a backup, and again after the restore of that backup. Both events had one `event_id`.
 - **Cause:** the ID consists of the order's ID and the event's type.

@@ -1,5 +1,7 @@
 # A batch outlived its calls, and stored a decline
 
+Superseded by [A batch ends with the context of any of its checkouts](../../decisions/client/batch-cancellation.md).
+
 **Found by** an independent tester of the clients (a model).
 
 **Symptom.** A batched checkout's context ended, and only then was the SKU off sale. 8 of 8 retries replayed `not_on_sale`.

@@ -1,5 +1,7 @@
 # Patches whose client has given up
 
+Superseded by [`PATCH` requires `If-Match`](patch-requires-if-match.md).
+
 **Problem.** A `PATCH price=1` waited 8 s in a paused node's socket, and then overwrote a later price. A patch has no key, so
 nothing ordered the two.
 
