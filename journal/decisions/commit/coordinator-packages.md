@@ -39,12 +39,12 @@ The machine has no instruction counter, so these are Cachegrind's counts for the
 | Allocations under the coordinator's calls | 23,117 | 23,090 | 0.23 |
 | Their bytes | 37.6 MiB | 36.4 MiB | |
 
-Calls between the packages add about 400 instructions per commit, summed over five replicas. About 200 of them are the indirect `Apply`. Three changes repay that:
+Calls between the packages add about 400 instructions per commit, summed over five replicas. About 300 of them are the indirect `Apply`. Three changes repay that:
 a stream is found by index instead of in a map (-340), the customer's hash is computed once instead of three times (-90), and a planned change has a group ID in place of a pointer.
 
 ## Adding a write
 
-`internal/testing/sim/operations` registers a reservation in 35 lines: a customer's key, stock only, at most three per customer. Without another change it
+`internal/testing/sim/operations` registers a reservation in about 35 lines: a customer's key, stock only, at most three per customer. Without another change it
 is replayed after a restart, is cancelled, obeys a purchase limit, and competes with checkouts for the last units of two inventory groups.
 A real operation also needs its encoding in `schema`, its rows at the participants, and its endpoint. If its stored commits count toward purchase limits,
 `orders.View.CountPurchases` must read them.
