@@ -1,9 +1,6 @@
 package replication
 
-import (
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3"
 
 // A group whose majority has recovered from reports may be on old disks. It is unconfirmed until it, and every other
 // group on the same five disks, has been reconciled with all its peers in a later term. Each term below only grows, and
@@ -20,8 +17,6 @@ type confirmation struct {
 	// mergedTick is when the last trailer was merged, and electedTick when this replica was last elected.
 	mergedTick, electedTick int
 	announced               Confirmation
-	// hasReachedMark is that of the stored log.
-	hasReachedMark bool
 }
 
 // raiseTerm raises and stores a field of the hard state.
@@ -49,21 +44,11 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 		g.writeHardState()
 	}
 	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
-	g.raiseTerm(&state.QuorumAtMarksTerm, t.quorumAtMarksTerm)
 	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().term {
 		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
 		g.raiseReconciledTerm(t.reconciledTerm)
 	}
 	g.confirmation.mergedTick = g.host.tickCount
-}
-
-// inheritRestoredTerm precedes m. RestoredTerm describes a log, so it ends if a leader has the latest disk's log instead.
-func (g *raftGroup) inheritRestoredTerm(m *pb.Message, sender *trailer) {
-	state, isFromLeader := &g.log.hardState, m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat
-	if g.node != nil && isFromLeader && m.GetTerm() >= state.Term && state.RestoredTerm != sender.restoredTerm {
-		state.RestoredTerm = sender.restoredTerm
-		g.writeHardState()
-	}
 }
 
 // tickConfirmation runs on every member, because the leader's own replica of another group may be out of service.
@@ -88,9 +73,9 @@ func (g *raftGroup) tickConfirmation() {
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
 	state := &g.log.hardState
-	current := Confirmation{RecoveryTerm: state.RecoveryTerm, HasQuorumAtMarks: state.QuorumAtMarksTerm >= max(state.RecoveryTerm, 1)}
+	current := Confirmation{RecoveryTerm: state.RecoveryTerm}
 	if state.IsUnconfirmed() {
-		current.IsPending, current.IsDiskTrusted, current.RestoredTerm = true, state.TrustedTerm >= state.RecoveryTerm, state.RestoredTerm
+		current.IsPending, current.IsDiskTrusted = true, state.TrustedTerm >= state.RecoveryTerm
 		current.IsOverdue = g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks
 	}
 	if current != g.confirmation.announced {

@@ -53,12 +53,11 @@ func (g *raftGroup) sendFloor(member int, nonce uint64, floor position) {
 	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, encodeBool(g.role == raft.StateLeader)))
 }
 
-func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader, sender *trailer) {
+func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 	nonce, floor := reader.ReadUint(), position{reader.ReadUint(), reader.ReadUint()}
 	isFromLeader := reader.ReadBool()
 	switch r := g.recovery; {
 	case !g.isAwaitingFloor(nonce, reader):
-	case isFromLeader && g.mayBeLaterThanCopy(sender.getPendingRestoredTerm()):
 	case isFromLeader && r.isContradictedByFence(floor):
 		g.stopDivergedReplica()
 	default:

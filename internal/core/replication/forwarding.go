@@ -34,14 +34,13 @@ func (g *raftGroup) forwardEntries(request *pb.Message) {
 	g.sendPayload(int(request.GetFrom())-1, payload)
 }
 
-func (g *raftGroup) receiveForwardedEntries(now time.Time, member int, reader *codec.Reader, sender *trailer) {
+func (g *raftGroup) receiveForwardedEntries(now time.Time, member int, reader *codec.Reader) {
 	m, _ := decodeRaftMessage(reader, getRaftID(member), getRaftID(g.self))
 	g.processReady(now)
 	if m.GetType() != pb.MsgApp || g.role != raft.StatePreCandidate || m.GetTerm() != g.node.BasicStatus().GetTerm() {
 		return
 	}
 	if g.log.getLast().isBefore(position{m.GetTerm(), m.GetIndex() + uint64(len(m.Entries))}) && !g.hasOtherEntries(m) {
-		g.inheritRestoredTerm(m, sender)
 		g.step(m)
 		_ = g.node.ForgetLeader() // It never fails for a follower.
 		g.campaign()

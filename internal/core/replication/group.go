@@ -55,7 +55,6 @@ type raftGroup struct {
 	applyProgress          applyProgress
 	recovery               *recovery // nil once the disk is verified
 	detached               *detachedLog
-	peerGroups             []peerGroup
 	creationSequence       uint64 // the write with the group's creation, or 0
 	confirmation           confirmation
 	lastAppend             appendKey
@@ -96,8 +95,7 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	g := &raftGroup{
 		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
 		announcer: leaders.NewAnnouncer(h.Layout, replica.Group, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
-		log:        memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
-		peerGroups: listPeerGroups(h.Layout, replica.Group), confirmation: confirmation{hasReachedMark: stored.HasReachedMark},
+		log: memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
 	}
 	g.set = h.joinReplicaSet(g)
 	if stored.HardState.Term == 0 {
@@ -263,7 +261,6 @@ func (g *raftGroup) tick() {
 	}
 	g.postCommitted()
 	g.tickDetachedLog()
-	g.tickPeerGroups()
 	g.tickConfirmation()
 	g.tickConflicts()
 	g.tickFences()

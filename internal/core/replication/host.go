@@ -141,10 +141,6 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	switch member := g.FindMember(m.From.Node); {
 	case messageType == message.LeaderQuery:
 		g.announcer.AnswerQuery(now, m.From)
-	case messageType == message.BootstrapQuery:
-		g.answerPeerQuery(m.From, &reader)
-	case messageType == message.BootstrapReply:
-		g.receivePeerReply(m.From.Node, &reader)
 	case member < 0 || member == g.self:
 	case messageType == message.Probe:
 		g.set.receiveProbe(now, m.From.Node, &reader)
@@ -166,17 +162,16 @@ func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType mes
 			if raftMessage.GetType() == pb.MsgPreVote {
 				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
 			}
-			g.inheritRestoredTerm(raftMessage, &sender)
 			g.receiveRaftMessage(raftMessage, campaignID)
 		}
 	case message.ForwardedEntries:
-		g.receiveForwardedEntries(now, member, &reader, &sender)
+		g.receiveForwardedEntries(now, member, &reader)
 	case message.RecoveryRequest:
 		g.answerRecoveryRequest(now, member, &reader)
 	case message.RecoveryReport:
 		g.receiveRecoveryReport(member, &reader, &sender)
 	case message.RecoveryFence:
-		g.receiveRecoveryFence(&reader, &sender)
+		g.receiveRecoveryFence(&reader)
 	case message.CheckpointRequest:
 		g.answerCheckpointRequest(member, &reader)
 	case message.CheckpointReply:

@@ -21,10 +21,9 @@ type recoveryReport struct {
 	last                 position
 	isLeader, isVerified bool
 	// commit exceeds last.index if the log is detached.
-	commit                     uint64
-	recoveryTerm, restoredTerm uint64
-	pendingRestoredTerm        uint64
-	damage                     raftlog.Damage
+	commit       uint64
+	recoveryTerm uint64
+	damage       raftlog.Damage
 	// hasKnownLoss is that of the member's hard state, and hasRolledBackDisk that of any group on its disk.
 	hasKnownLoss, hasRolledBackDisk bool
 	// conflicts has the members whose history the member can tell from its own.
@@ -32,9 +31,8 @@ type recoveryReport struct {
 	// isEpochPending means that the member has not yet stored the receiver's disk epoch.
 	isEpochPending bool
 	// lacksWrites means that its log lacks entries of the receiver that are or may be committed.
-	lacksWrites                   bool
-	hasReachedMark, mayBeRestored bool
-	detached                      detachedTail
+	lacksWrites bool
+	detached    detachedTail
 	// receivedTick counts the ticks of the protocolClock.
 	receivedTick int
 }
@@ -54,11 +52,11 @@ func (g *raftGroup) requestReports(nonce uint64) {
 func (g *raftGroup) sendReport(member int, nonce uint64) *recoveryReport {
 	report := g.createReport()
 	g.sendToMember(member, newPayload(message.RecoveryReport, g.ID, 8,
-		nonce, report.term, report.last.term, report.last.index, encodeBool(report.isLeader), report.commit, uint64(report.damage),
-		encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk), g.host.incarnation,
-		uint64(report.conflicts), encodeBool(g.host.syncedSequence < g.peers[member].epochSequence),
-		encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)), encodeBool(report.hasReachedMark), encodeBool(report.mayBeRestored),
-		report.detached.last.term, report.detached.last.index, report.detached.minCheckpointIndex, encodeBool(report.detached.isIntact)))
+		nonce, g.host.incarnation, report.term, report.last.term, report.last.index, report.commit, uint64(report.damage), uint64(report.conflicts),
+		report.detached.last.term, report.detached.last.index, report.detached.minCheckpointIndex,
+		encodeBool(report.isLeader), encodeBool(report.isVerified), encodeBool(report.hasKnownLoss), encodeBool(report.hasRolledBackDisk),
+		encodeBool(g.host.syncedSequence < g.peers[member].epochSequence), encodeBool(g.lacksEntry(g.peers[member].committed) || g.hasMissedTail(member)),
+		encodeBool(report.detached.isIntact)))
 	return report
 }
 
@@ -71,21 +69,18 @@ func (g *raftGroup) createReport() *recoveryReport {
 	return &recoveryReport{
 		term: state.Term, last: g.log.getLast(), isLeader: g.role == raft.StateLeader, commit: state.Commit, damage: state.Damage,
 		isVerified: state.IsVerified && g.detached == nil, hasKnownLoss: state.HasKnownLoss, hasRolledBackDisk: g.set.hasKnownLoss(),
-		hasReachedMark: g.confirmation.hasReachedMark, mayBeRestored: state.MayBeRestored(),
-		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, restoredTerm: state.RestoredTerm, detached: g.getDetachedTail(),
+		conflicts: conflicts, recoveryTerm: state.RecoveryTerm, detached: g.getDetachedTail(),
 	}
 }
 
 func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, sender *trailer) {
-	nonce := reader.ReadUint()
-	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, isLeader: reader.ReadBool()}
-	report.commit, report.damage = reader.ReadUint(), raftlog.Damage(reader.ReadUint8())
-	report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
-	incarnation := reader.ReadUint()
-	report.recoveryTerm, report.restoredTerm, report.pendingRestoredTerm = sender.recoveryTerm, sender.restoredTerm, sender.getPendingRestoredTerm()
-	report.conflicts, report.isEpochPending, report.receivedTick = memberMask(reader.ReadUint8()), reader.ReadBool(), g.set.clock.tickCount
-	report.lacksWrites, report.hasReachedMark, report.mayBeRestored = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
-	report.detached = detachedTail{position{reader.ReadUint(), reader.ReadUint()}, reader.ReadUint(), reader.ReadBool()}
+	nonce, incarnation := reader.ReadUint(), reader.ReadUint()
+	report := &recoveryReport{term: reader.ReadUint(), last: position{reader.ReadUint(), reader.ReadUint()}, commit: reader.ReadUint()}
+	report.damage, report.conflicts = raftlog.Damage(reader.ReadUint8()), memberMask(reader.ReadUint8())
+	report.detached = detachedTail{last: position{reader.ReadUint(), reader.ReadUint()}, minCheckpointIndex: reader.ReadUint()}
+	report.isLeader, report.isVerified, report.hasKnownLoss, report.hasRolledBackDisk = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	report.isEpochPending, report.lacksWrites, report.detached.isIntact = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	report.recoveryTerm, report.receivedTick = sender.recoveryTerm, g.set.clock.tickCount
 	if reader.Err() != nil {
 		return
 	}
@@ -121,22 +116,18 @@ func (g *raftGroup) expireLeaderReports() {
 // reportSummary combines the reports with this replica's own.
 type reportSummary struct {
 	// term, commit, recoveryTerm and floor are the highest values.
-	term, commit, recoveryTerm uint64
-	floor                      position
-	// restoredTerm is that of the members whose logs end at floor.
-	restoredTerm                                       uint64
-	hasLeader                                          bool
-	silentMembers, rolledBackMembers                   []layout.NodeID
-	damageCounts                                       map[raftlog.Damage]int
-	verifiedCount, reachedMarkCount, pendingEpochCount int
+	term, commit, recoveryTerm       uint64
+	floor                            position
+	hasLeader                        bool
+	silentMembers, rolledBackMembers []layout.NodeID
+	damageCounts                     map[raftlog.Damage]int
+	verifiedCount, pendingEpochCount int
 	// isExcluded means that a quorum or a leader has another history than this replica.
 	isExcluded bool
 	// contestedMembers have a conflict that no quorum decides.
 	contestedMembers []layout.NodeID
 	// overruledMembers have the floor, but lack writes of this replica. Their leader was elected by old disks.
 	overruledMembers []layout.NodeID
-	// restoredMembers have the floor, from an unconfirmed copy that may be older than this replica's disk.
-	restoredMembers []layout.NodeID
 	// detachedMembers have a detached log that ends after floor, and that the floor must cover.
 	detachedMembers []layout.NodeID
 }
@@ -167,21 +158,14 @@ func (g *raftGroup) summarizeReports() reportSummary {
 		s.recoveryTerm = max(s.recoveryTerm, report.recoveryTerm)
 		maxCheckpointIndex = max(maxCheckpointIndex, min(report.commit, report.last.index))
 		s.verifiedCount += int(encodeBool(report.isVerified))
-		s.reachedMarkCount += int(encodeBool(report.hasReachedMark))
 		s.pendingEpochCount += int(encodeBool(report.isEpochPending))
 		if s.floor.isBefore(report.last) {
-			s.floor, s.restoredTerm = report.last, 0
-		}
-		if s.floor == report.last {
-			s.restoredTerm = max(s.restoredTerm, report.restoredTerm)
+			s.floor = report.last
 		}
 	}
 	for member, report := range g.recovery.reports {
 		if report != nil && report.lacksWrites && report.last == s.floor && !ignored.contains(member) {
 			s.overruledMembers = append(s.overruledMembers, g.Members[member])
-		}
-		if report != nil && g.mayBeLaterThanCopy(report.pendingRestoredTerm) && report.last == s.floor && !ignored.contains(member) {
-			s.restoredMembers = append(s.restoredMembers, g.Members[member])
 		}
 		if report != nil && !ignored.contains(member) && s.floor.isBefore(report.detached.last) &&
 			report.detached.isAwaited(maxCheckpointIndex, g.recovery.isTrusted) {
@@ -210,8 +194,6 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return divergenceAdvice
 	case s.hasLeader && s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
-	case s.hasLeader && s.restoredMembers != nil:
-		return "the other groups to confirm the restored copy that the leader has"
 	case s.hasLeader:
 		return "the leader to commit an entry without this replica"
 	case g.recovery.isTrusted:
@@ -230,13 +212,10 @@ func (g *raftGroup) describeReportWait(s *reportSummary) string {
 		return "bootstrap or restore to create the group on three members"
 	case emptyCount > maxDamagedDiskCount:
 		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", emptyCount, layout.ReplicaCount)
-	case damagedCount > maxDamagedDiskCount && !g.isRestoredCopy(s):
+	case damagedCount > maxDamagedDiskCount:
 		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", damagedCount, layout.ReplicaCount)
 	case s.overruledMembers != nil:
 		return g.describeRollbackWait(s.overruledMembers)
-	// A member without evidence joins a consistent copy only before its first leader. Later it may be a returning latest disk.
-	case s.restoredMembers != nil && (!g.isRestoredCopy(s) || s.floor.term > s.restoredTerm):
-		return g.describeRollbackWait(s.restoredMembers)
 	case s.commit > s.floor.index:
 		return fmt.Sprintf("trust-disk: log entry %d was committed, but no intact disk has it", s.commit)
 	case s.detachedMembers != nil:
@@ -266,11 +245,6 @@ func (g *raftGroup) describeTrustedWait(s *reportSummary) string {
 
 func (g *raftGroup) adoptReports() {
 	r, summary, state := g.recovery, g.summarizeReports(), &g.log.hardState
-	if r.isTrusted && summary.hasLeader && summary.restoredMembers != nil {
-		// The consent would otherwise take effect when the leader stops, perhaps while the latest disks return.
-		g.logger.Warn("ignored trust-disk, because the group has a leader on a restored copy; repeat it if the group loses that leader")
-		r.isTrusted = false
-	}
 	switch {
 	case g.describeReportWait(&summary) != "":
 	case r.isTrusted:
@@ -287,13 +261,6 @@ func (g *raftGroup) adoptReports() {
 		}
 		state.ConfirmedTerm = min(state.ConfirmedTerm, summary.floor.term)
 		state.RaiseRecoveryTerm(summary.recoveryTerm)
-		if summary.reachedMarkCount >= quorumSize {
-			state.QuorumAtMarksTerm = state.RecoveryTerm
-		}
-		if state.RestoredTerm = summary.restoredTerm; g.isRestoredCopy(&summary) && !r.continuesRestoredCopy(&summary) {
-			g.logger.Warn("all disks of the group are restored copies; later writes are lost")
-			state.RestoredTerm = term
-		}
 		g.adoptFloor(term, summary.floor)
 	default:
 		// Each holder of an entry may have reported while it was the damaged one, at different times.

@@ -15,21 +15,20 @@ type trailer struct {
 	committed  HistoryPoint
 	diskEpochs [layout.ReplicaCount]uint64
 	// See confirmation.go.
-	recoveryTerm, reconciledTerm, confirmedTerm, trustedTerm, restoredTerm, quorumAtMarksTerm uint64
+	recoveryTerm, reconciledTerm, confirmedTerm, trustedTerm uint64
 }
 
-func (t *trailer) listFields() [9 + layout.ReplicaCount]*uint64 {
+func (t *trailer) listFields() [7 + layout.ReplicaCount]*uint64 {
 	return [...]*uint64{
-		&t.committed.Index, &t.committed.ID, &t.committed.Term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.trustedTerm, &t.restoredTerm,
-		&t.quorumAtMarksTerm, &t.diskEpochs[0], &t.diskEpochs[1], &t.diskEpochs[2], &t.diskEpochs[3], &t.diskEpochs[4],
+		&t.committed.Index, &t.committed.ID, &t.committed.Term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.trustedTerm,
+		&t.diskEpochs[0], &t.diskEpochs[1], &t.diskEpochs[2], &t.diskEpochs[3], &t.diskEpochs[4],
 	}
 }
 
 func (g *raftGroup) appendTrailer(payload []byte) []byte {
 	state, start := &g.log.hardState, len(payload)
 	t := trailer{
-		g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm, state.TrustedTerm, state.RestoredTerm,
-		state.QuorumAtMarksTerm,
+		g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm, state.TrustedTerm,
 	}
 	for _, field := range t.listFields() {
 		payload = codec.AppendUint(payload, *field)

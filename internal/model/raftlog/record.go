@@ -31,11 +31,6 @@ type HardState struct {
 	ConfirmedTerm uint64
 	// TrustedTerm is the RecoveryTerm of the latest known recovery by trust-disk, or 0.
 	TrustedTerm uint64
-	// RestoredTerm is the term of the latest known recovery from five disks that the marks showed to be old, or 0.
-	RestoredTerm uint64
-	// QuorumAtMarksTerm is the latest known RecoveryTerm at which a quorum had GroupLog.HasReachedMark, or 0.
-	// A copy of the disk must not claim that, so an unproven start clears it.
-	QuorumAtMarksTerm uint64
 	// HistoryID is the group's history ID as of Commit, or 0.
 	HistoryID uint64
 	// DiskEpochs has, for each member, the number of its latest known recovery.
@@ -49,10 +44,6 @@ func (s *HardState) IsUnconfirmed() bool {
 	return s.RecoveryTerm > 0 && s.ConfirmedTerm <= s.RecoveryTerm
 }
 
-// MayBeRestored reports whether the disk is known to be old, or has recovered with five such disks and is not confirmed since.
-func (s *HardState) MayBeRestored() bool {
-	return s.Damage == RolledBack || s.RestoredTerm > 0 && s.ConfirmedTerm <= s.RestoredTerm
-}
 
 // RaiseRecoveryTerm reports whether term is higher than RecoveryTerm was.
 func (s *HardState) RaiseRecoveryTerm(term uint64) (isRaised bool) {
@@ -96,6 +87,4 @@ type GroupLog struct {
 	// BaseIndex is the index before Entries[0]; without entries, it is the last index that the log had.
 	BaseIndex uint64
 	Entries   []Entry
-	// HasReachedMark means that the disk has not returned to a copy since it last served on this machine. That verifies nothing.
-	HasReachedMark bool
 }

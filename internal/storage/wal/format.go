@@ -67,19 +67,29 @@ type storedSummary struct {
 // extensionCount is the number of fields of raftlog.HardState that version 4 adds.
 const extensionCount = 6 + layout.ReplicaCount
 
-func listExtensions(s *raftlog.HardState) [extensionCount]*uint64 {
+// retiredFields are those that release 47213b0 stored for a group which served from old disks. They are written as 0.
+type retiredFields struct{ restoredTerm, quorumAtMarksTerm uint64 }
+
+// convert restores the damage of a disk that such a group has verified, unless its peers have confirmed the group since.
+func (f *retiredFields) convert(state *raftlog.HardState) {
+	if f.restoredTerm > 0 && state.ConfirmedTerm <= f.restoredTerm {
+		state.IsVerified, state.Damage = false, max(state.Damage, raftlog.RolledBack)
+	}
+}
+
+func listExtensions(s *raftlog.HardState, retired *retiredFields) [extensionCount]*uint64 {
 	return [...]*uint64{
-		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &s.RestoredTerm, &s.QuorumAtMarksTerm, &s.HistoryID,
+		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &retired.restoredTerm, &retired.quorumAtMarksTerm, &s.HistoryID,
 		&s.DiskEpochs[0], &s.DiskEpochs[1], &s.DiskEpochs[2], &s.DiskEpochs[3], &s.DiskEpochs[4],
 	}
 }
 
 // listLaterFields returns the fields of state that follow the last summary in a header of version.
-func listLaterFields(state *raftlog.HardState, version uint32) (fields []*uint64) {
+func listLaterFields(state *raftlog.HardState, retired *retiredFields, version uint32) (fields []*uint64) {
 	if version >= 3 {
 		fields = append(fields, &state.RecoveryTerm)
 	}
-	if extensions := listExtensions(state); version >= 4 {
+	if extensions := listExtensions(state, retired); version >= 4 {
 		fields = append(fields, extensions[:]...)
 	}
 	return fields
@@ -91,7 +101,7 @@ func appendSummaries(buffer []byte, groups []groupSummary, version uint32) ([]by
 	for i, group := range groups {
 		state := group.HardState
 		stored[i] = storedSummary{group.Group, state.Term, state.Vote, state.Commit, uint8(encodeFlags(state)), group.LastIndex}
-		for _, field := range listLaterFields(&state, version) {
+		for _, field := range listLaterFields(&state, new(retiredFields), version) {
 			laterFields = byteOrder.AppendUint64(laterFields, *field)
 		}
 	}
@@ -100,14 +110,16 @@ func appendSummaries(buffer []byte, groups []groupSummary, version uint32) ([]by
 }
 
 func parseSummaries(data []byte, version uint32) (groups []groupSummary, err error) {
-	groupSize := binary.Size(storedSummary{}) + 8*len(listLaterFields(new(raftlog.HardState), version))
+	groupSize := binary.Size(storedSummary{}) + 8*len(listLaterFields(new(raftlog.HardState), new(retiredFields), version))
 	stored := make([]storedSummary, len(data)/groupSize)
 	offset, err := binary.Decode(data, byteOrder, stored)
 	for _, s := range stored {
 		state := decodeHardState(s.Term, s.Vote, s.Commit, uint64(s.Flags))
-		for _, field := range listLaterFields(&state, version) {
+		var retired retiredFields
+		for _, field := range listLaterFields(&state, &retired, version) {
 			*field, offset = byteOrder.Uint64(data[offset:]), offset+8
 		}
+		retired.convert(&state)
 		groups = append(groups, groupSummary{s.Group, state, s.LastIndex})
 	}
 	return groups, err
@@ -254,7 +266,7 @@ func appendRecord(buffer []byte, record *raftlog.Record) []byte {
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	for _, field := range listExtensions(&record.HardState) {
+	for _, field := range listExtensions(&record.HardState, new(retiredFields)) {
 		buffer = binary.AppendUvarint(buffer, *field)
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, firstIndex), uint64(len(record.Entries)))
@@ -284,9 +296,11 @@ func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
 			record.HardState.RecoveryTerm = readField()
 		}
 		if flags&flagExtensions != 0 {
-			for _, field := range listExtensions(&record.HardState) {
+			var retired retiredFields
+			for _, field := range listExtensions(&record.HardState, &retired) {
 				*field = readField()
 			}
+			retired.convert(&record.HardState)
 		}
 		firstIndex, entryCount := readField(), readField()
 		for i := uint64(0); isValid && i < entryCount; i++ {

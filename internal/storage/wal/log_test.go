@@ -48,12 +48,11 @@ func (m logModel) withRecords(records []raftlog.Record) logModel {
 	return m
 }
 
-// isSuffix reports whether actual equals m, apart from IsVerified, Damage, QuorumAtMarksTerm and missing entries at the start.
+// isSuffix reports whether actual equals m, apart from IsVerified, Damage and missing entries at the start.
 func (m logModel) isSuffix(actual logModel) bool {
 	for _, group := range testGroups {
 		a, e := actual[group], m[group]
 		a.HardState.IsVerified, a.HardState.Damage = e.HardState.IsVerified, e.HardState.Damage
-		a.HardState.QuorumAtMarksTerm = e.HardState.QuorumAtMarksTerm
 		if a.HardState != e.HardState || getLastIndex(a) != getLastIndex(e) || len(a.Entries) > len(e.Entries) ||
 			len(a.Entries) > 0 && !reflect.DeepEqual(a.Entries, e.Entries[len(e.Entries)-len(a.Entries):]) {
 			return false
@@ -173,7 +172,7 @@ func (h *harness) checkRecovered(actual logModel, isProven bool) {
 	for _, group := range testGroups {
 		log := h.model[group]
 		if !isProven {
-			log.HardState.IsVerified, log.HardState.QuorumAtMarksTerm = false, 0
+			log.HardState.IsVerified = false
 		}
 		h.model[group] = log
 		if actual[group].HardState != log.HardState {

@@ -31,7 +31,6 @@ type recovery struct {
 	mark        watermark.HighWaterMark
 	// isMarkPresent means that mark is set, and isMarkCurrent that it can prove the disk.
 	isMarkPresent, isMarkCurrent bool
-	hasReachedMark               bool
 	// isMarkConsistent is false if the mark is missing, or names a frame with another checksum than the log's.
 	isMarkConsistent bool
 	// tail is the data that follows the last valid frame.
@@ -60,7 +59,7 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 	}
 	logs := make(map[layout.GroupID]raftlog.GroupLog, len(l.groups))
 	for i, group := range l.groups {
-		logs[group.Group] = raftlog.GroupLog{HardState: group.HardState, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i], HasReachedMark: r.hasReachedMark}
+		logs[group.Group] = raftlog.GroupLog{HardState: group.HardState, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
 	}
 	return l, logs, nil
 }
@@ -76,8 +75,7 @@ func (r *recovery) recoverLog() error {
 	reachesMark := r.isMarkConsistent && len(r.segments) > 0 && r.mark.Incarnation == r.incarnation && r.mark.Last.Sequence <= r.last.Sequence
 	isProven := reachesMark && r.isMarkCurrent && !r.isStartMissing() && r.damage == nil
 	// A new incarnation that has the marked writes takes over their evidence. Otherwise their mark would later accuse this log.
-	r.hasReachedMark = reachesMark && !r.mark.IsProvisional
-	r.mayHaveServed = r.hasReachedMark
+	r.mayHaveServed = reachesMark && !r.mark.IsProvisional
 	if !isProven {
 		if len(r.segments) > 0 {
 			r.ancestry = r.ancestry.extend(ancestor{r.incarnation, r.last.Sequence})
@@ -89,8 +87,7 @@ func (r *recovery) recoverLog() error {
 			return err
 		}
 		for i := range r.groups {
-			state := &r.groups[i].HardState
-			state.IsVerified, state.QuorumAtMarksTerm = false, 0
+			r.groups[i].HardState.IsVerified = false
 		}
 	} else if err := r.mergeSavedEpochs(); err != nil {
 		return err
