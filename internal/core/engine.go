@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -34,9 +35,7 @@ type Options struct {
 	FormatNodes replication.NodeFormatter
 	// See replication.HostOptions and replication.ReplicaOptions.
 	RetainedLogBytes, CheckpointLogBytes int
-	CountSegments                        replication.SegmentCounter
-	IsUnreachable, IsRelayed             func(peer layout.NodeID) bool
-	ReadCPUTime, ReadRunQueueTime        func() time.Duration
+	Sensors                              liveness.Sensors
 	SaveDiskEpochs                       replication.DiskEpochSaver
 	CheckpointInterval                   time.Duration
 }
@@ -71,7 +70,7 @@ func New(o Options) (*Engine, error) {
 	}
 	host := replication.NewHost(replication.HostOptions{
 		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
-		CountSegments: o.CountSegments, IsUnreachable: o.IsUnreachable, IsRelayed: o.IsRelayed, ReadCPUTime: o.ReadCPUTime, ReadRunQueueTime: o.ReadRunQueueTime,
+		Sensors:        o.Sensors,
 		SaveDiskEpochs: o.SaveDiskEpochs,
 	})
 	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -156,12 +157,14 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
-		CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
-		IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },
-		IsRelayed:        func(peer layout.NodeID) bool { return n.router.transport.IsRelayed(peer) },
-		ReadCPUTime:      readCPUTime,
-		ReadRunQueueTime: n.selectRunQueueClock(),
-		Layout:           n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Sensors: liveness.Sensors{
+			CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
+			IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },
+			IsRelayed:        func(peer layout.NodeID) bool { return n.router.transport.IsRelayed(peer) },
+			ReadCPUTime:      readCPUTime,
+			ReadRunQueueTime: n.selectRunQueueClock(),
+		},
+		Layout: n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
 		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
 	}

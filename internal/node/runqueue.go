@@ -22,7 +22,7 @@ type runQueueClock struct {
 	total           time.Duration
 }
 
-// selectRunQueueClock returns the value of replication.HostOptions.ReadRunQueueTime.
+// selectRunQueueClock returns the value of liveness.Sensors.ReadRunQueueTime.
 func (n *node) selectRunQueueClock() func() time.Duration {
 	if n.config.CountColocated(n.self) == 1 {
 		return nil

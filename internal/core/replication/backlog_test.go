@@ -64,7 +64,7 @@ func TestLeaderKeepsLogOfAllSnapshotsWithinNodeLimit(t *testing.T) {
 			for index := range uint64(100) {
 				g.log.appendEntry(newEntry(testTerm, index+1, data))
 			}
-			g.deliveredIndex = g.log.getLast().index
+			g.deliveredIndex = g.log.getLast().Index
 		}
 		for range 2 {
 			totalBytes = 0

@@ -2,21 +2,15 @@ package replication
 
 import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // Empty disks are either a new group or one that has lost everything, and no replica can tell which. So only CreateGroup
-// starts a group. It raises the replica's term from 0 to createdTerm, after which the replica's disk counts as undamaged
+// starts a group. It raises the replica's term from 0 to recovery.CreatedTerm, after which the replica's disk counts as undamaged
 // for as long as no member has an entry of a leader. The members then recover from each other's reports, as after a
 // reboot. That tolerates two members whose disks are empty.
-const (
-	// createdTerm has no leader, because a recovery from reports ends in firstRecoveredTerm or later.
-	createdTerm        = 1
-	firstRecoveredTerm = 2
-
-	emptyGroupWait = "bootstrap or restore if the cluster is new, and otherwise the original disks: no member has data"
-)
 
 // CreateGroup makes an empty replica a founding member of its group, and changes no other replica. The sender is the
 // authority that the group has never existed, and must have verified that for this disk, not merely for this node.
@@ -27,21 +21,21 @@ type CreateGroup struct {
 }
 
 func (g *raftGroup) createGroup(firstCommand []byte) {
-	if g.log.hardState.Term > 0 || g.detached != nil {
+	if g.log.hardState.Term > 0 || g.state == recovery.Detached {
 		return
 	}
 	var record raftlog.Record
 	if firstCommand != nil {
 		data := codec.AppendBytes(nil, firstCommand)
-		g.log.appendEntry(newEntry(createdTerm, 1, data))
-		record.Entries = []raftlog.Entry{{Index: 1, Term: createdTerm, Data: data}}
+		g.log.appendEntry(newEntry(recovery.CreatedTerm, 1, data))
+		record.Entries = []raftlog.Entry{{Index: 1, Term: recovery.CreatedTerm, Data: data}}
 	}
-	g.log.hardState.Term, g.creationSequence = createdTerm, g.host.sentSequence+1
+	g.log.hardState.Term, g.creationSequence = recovery.CreatedTerm, g.host.sentSequence+1
 	g.writeRecord(record)
 	g.logger.Info("created the group")
 }
 
 // isEmpty reports whether the replica has neither stored the creation of its group nor joined it.
 func (g *raftGroup) isEmpty() bool {
-	return g.log.hardState.Term == 0 && g.detached == nil || g.host.syncedSequence < g.creationSequence
+	return g.log.hardState.Term == 0 && g.state != recovery.Detached || g.host.syncedSequence < g.creationSequence
 }

@@ -44,7 +44,7 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 		g.writeHardState()
 	}
 	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
-	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().term {
+	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().Term {
 		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
 		g.raiseReconciledTerm(t.reconciledTerm)
 	}
@@ -57,7 +57,7 @@ func (g *raftGroup) tickConfirmation() {
 	if !g.log.hardState.IsUnconfirmed() {
 		return
 	}
-	if g.role == raft.StateLeader && g.leaderTerm <= g.log.hardState.RecoveryTerm {
+	if g.isLeader() && g.leaderTerm <= g.log.hardState.RecoveryTerm {
 		g.restartRaft() // Only a later term can confirm the group.
 	}
 	for _, other := range g.set.groups {
@@ -76,7 +76,7 @@ func (g *raftGroup) announceConfirmation() {
 	current := Confirmation{RecoveryTerm: state.RecoveryTerm}
 	if state.IsUnconfirmed() {
 		current.IsPending, current.IsDiskTrusted = true, state.TrustedTerm >= state.RecoveryTerm
-		current.IsOverdue = g.role == raft.StateLeader && g.host.tickCount-g.confirmation.electedTick > overdueTicks
+		current.IsOverdue = g.isLeader() && g.host.tickCount-g.confirmation.electedTick > overdueTicks
 	}
 	if current != g.confirmation.announced {
 		g.confirmation.announced = current

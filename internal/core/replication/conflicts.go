@@ -1,11 +1,11 @@
 package replication
 
 import (
-	"math/bits"
-
 	"go.etcd.io/raft/v3"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // Two members are in conflict if neither's committed history continues the other's. The one that has committed more can
@@ -14,33 +14,33 @@ import (
 
 // getCommittedPoint returns the last entry that this replica knows to be committed.
 func (g *raftGroup) getCommittedPoint() HistoryPoint {
-	if state := &g.log.hardState; g.detached != nil && state.HistoryID != 0 {
+	if state := &g.log.hardState; g.state == recovery.Detached && state.HistoryID != 0 {
 		return HistoryPoint{Index: state.Commit, ID: state.HistoryID}
 	}
 	committed := g.log.getEnds().committed
-	id, _ := g.findHistoryID(committed.index) // The ID is known from the checkpoint on.
-	return HistoryPoint{committed.index, id, committed.term}
+	id, _ := g.findHistoryID(committed.Index) // The ID is known from the checkpoint on.
+	return HistoryPoint{committed.Index, id, committed.Term}
 }
 
 // contradicts reports whether this replica can tell that point is of another history.
 func (g *raftGroup) contradicts(point HistoryPoint) bool {
-	own, isInLog := g.log.getEnds().committed, g.log.contains(position{point.Term, point.Index})
+	own, isInLog := g.log.getEnds().committed, g.log.contains(raftlog.Position{Term: point.Term, Index: point.Index})
 	switch {
-	case point.Index < g.log.base.index:
-		return point.Term > g.log.base.term || g.replica.getChain().contradicts(point, g.log.base.index)
+	case point.Index < g.log.base.Index:
+		return point.Term > g.log.base.Term || g.replica.getChain().contradicts(point, g.log.base.Index)
 	case point.Term != 0 && !isInLog:
-		return point.Index <= own.index || point.Term < own.term
+		return point.Index <= own.Index || point.Term < own.Term
 	}
 	id, isKnown := g.findHistoryID(point.Index)
-	return isKnown && id != point.ID && (point.Index <= own.index || isInLog)
+	return isKnown && id != point.ID && (point.Index <= own.Index || isInLog)
 }
 
 // lacksEntry is false if that cannot be told. Unlike a contradiction, it may only mean that this replica lags.
 func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
-	if point.Index < g.log.base.index {
-		return g.replica.getChain().contradicts(point, g.log.base.index)
+	if point.Index < g.log.base.Index {
+		return g.replica.getChain().contradicts(point, g.log.base.Index)
 	}
-	return point.Term != 0 && !g.log.contains(position{point.Term, point.Index})
+	return point.Term != 0 && !g.log.contains(raftlog.Position{Term: point.Term, Index: point.Index})
 }
 
 // hasMissedTail reports whether a recovering member has entries that the group's unconfirmed recovery did not see. They
@@ -48,7 +48,7 @@ func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
 func (g *raftGroup) hasMissedTail(member int) bool {
 	state, last := &g.log.hardState, g.peers[member].last
 	isFloorTerm := last.Term == state.RecoveryTerm || last.Term == state.FirstRecoveryTerm
-	return state.IsUnconfirmed() && isFloorTerm && g.log.getLast().term > last.Term && g.lacksEntry(last)
+	return state.IsUnconfirmed() && isFloorTerm && g.log.getLast().Term > last.Term && g.lacksEntry(last)
 }
 
 func (g *raftGroup) hasConflict(member int) bool {
@@ -56,7 +56,7 @@ func (g *raftGroup) hasConflict(member int) bool {
 }
 
 // listConflicts returns the conflicts that this replica can tell itself, and all that it knows.
-func (g *raftGroup) listConflicts() (detected, known memberMask) {
+func (g *raftGroup) listConflicts() (detected, known layout.MemberSet) {
 	for member := range g.peers {
 		if g.contradicts(g.peers[member].committed) {
 			detected |= 1 << member
@@ -68,15 +68,13 @@ func (g *raftGroup) listConflicts() (detected, known memberMask) {
 	return detected, known
 }
 
-func (m memberMask) isQuorum() bool { return bits.OnesCount8(uint8(m)) >= quorumSize }
-
 // observeConflict takes a member's report, and ends the verification of a replica whose group has another history.
-func (g *raftGroup) observeConflict(member int, report *recoveryReport) {
-	g.peers[member].reportsConflict = report.conflicts.contains(g.self)
+func (g *raftGroup) observeConflict(member int, report *recovery.Report) {
+	g.peers[member].reportsConflict = report.Conflicts.Contains(g.self)
 	_, known := g.listConflicts()
-	isCurrentLeader := report.isLeader && report.term >= g.log.hardState.Term
-	if g.node != nil && known.contains(member) && (isCurrentLeader || known.isQuorum()) {
-		g.logger.Error("this replica waits for "+divergenceAdvice, "commit_index", g.log.hardState.Commit)
+	isCurrentLeader := report.IsLeader && report.Term >= g.log.hardState.Term
+	if g.node != nil && known.Contains(member) && (isCurrentLeader || known.IsQuorum()) {
+		g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.hardState.Commit)
 		g.startRecovery()
 	}
 }
@@ -88,22 +86,4 @@ func (g *raftGroup) tickConflicts() {
 	if known != 0 && g.node != nil && g.host.tickCount%recoveryRequestTicks == 0 {
 		g.requestReports(0)
 	}
-}
-
-// combineConflicts returns each member's conflicts according to either side, and the members that a quorum contradicts.
-func combineConflicts(reports *[layout.ReplicaCount]*recoveryReport) (conflicts [layout.ReplicaCount]memberMask, excluded memberMask) {
-	for member, report := range reports {
-		for other := range reports {
-			if report != nil && report.conflicts.contains(other) {
-				conflicts[member] |= 1 << other
-				conflicts[other] |= 1 << member
-			}
-		}
-	}
-	for member, mask := range conflicts {
-		if mask.isQuorum() {
-			excluded |= 1 << member
-		}
-	}
-	return conflicts, excluded
 }

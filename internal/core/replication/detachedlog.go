@@ -2,12 +2,12 @@ package replication
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -31,34 +31,22 @@ type detachedLog struct {
 	minDiscardTick int
 }
 
-// detachedTail describes a detachedLog in a recoveryReport. It is zero if there is none, or if it has no entries.
-type detachedTail struct {
-	last               position
-	minCheckpointIndex uint64
-	// isIntact means that the log lacks only committed entries, as far as is known.
-	isIntact bool
-}
-
-func (g *raftGroup) getDetachedTail() detachedTail {
-	d := g.detached
-	if d == nil || len(d.stored.Entries) == 0 {
-		return detachedTail{}
+func (g *raftGroup) getDetachedTail() recovery.DetachedTail {
+	d := &g.detached
+	if len(d.stored.Entries) == 0 {
+		return recovery.DetachedTail{}
 	}
 	last := d.stored.Entries[len(d.stored.Entries)-1]
-	isIntact := g.log.hardState.Damage == raftlog.Undamaged && d.getTermAfterCommittedBase() != 0
-	return detachedTail{position{last.Term, last.Index}, d.minCheckpointIndex, isIntact}
-}
-
-// isAwaited reports whether a recovery must wait for these entries. If no checkpoint up to maxCheckpointIndex closes the
-// gap, a damaged log is one of the tolerated ones. After trust-disk that tolerance is exceeded, and a silent member may
-// have the checkpoint. While its member runs, only trust-disk on that member gives up an awaited log.
-func (t detachedTail) isAwaited(maxCheckpointIndex uint64, isTrusted bool) bool {
-	return t.minCheckpointIndex <= maxCheckpointIndex || t.isIntact || isTrusted
+	return recovery.DetachedTail{
+		Last: raftlog.Position{Term: last.Term, Index: last.Index}, MinCheckpointIndex: d.minCheckpointIndex,
+		IsIntact: g.log.hardState.Damage == raftlog.Undamaged && d.getTermAfterCommittedBase() != 0,
+	}
 }
 
 func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
-	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.index, "log_base_index", stored.BaseIndex)
-	g.detached = &detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
+	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.Index, "log_base_index", stored.BaseIndex)
+	g.state = recovery.Detached
+	g.detached = detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
 	g.detached.minDiscardTick = g.host.tickCount + recoveryRestartTicks // Each member is asked once by then.
 	if len(stored.Entries) > 0 && stored.BaseIndex > stored.HardState.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
@@ -76,13 +64,14 @@ func findBaseHistoryID(stored raftlog.GroupLog) uint64 {
 }
 
 func (g *raftGroup) tickDetachedLog() {
-	d := g.detached
+	d := &g.detached
 	switch {
-	case d == nil:
-	case g.log.checkpoint.index >= d.minCheckpointIndex:
-		g.logger.Info("a checkpoint has closed the gap before the log", "checkpoint_index", g.log.checkpoint.index)
-		g.detached = nil
-		g.attachLog(d.stored)
+	case g.state != recovery.Detached:
+	case g.log.checkpoint.Index >= d.minCheckpointIndex:
+		g.logger.Info("a checkpoint has closed the gap before the log", "checkpoint_index", g.log.checkpoint.Index)
+		stored := d.stored
+		g.state, g.detached = recovery.Verified, detachedLog{}
+		g.attachLog(stored)
 	case d.isTrusted && g.host.tickCount >= d.minDiscardTick:
 		g.discardDetachedLog()
 		g.trustDisk()
@@ -92,7 +81,7 @@ func (g *raftGroup) tickDetachedLog() {
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
 		// trust-disk raises the term without an election. Only a later leader's entry shows that this log has given up writes.
-		logTerm := cmp.Or(g.getDetachedTail().last.term, g.log.hardState.Term)
+		logTerm := cmp.Or(g.getDetachedTail().Last.Term, g.log.hardState.Term)
 		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
 			d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm))
 	}
@@ -110,11 +99,11 @@ func (d *detachedLog) getTermAfterCommittedBase() uint64 {
 // disk may have stored that commit, and no leader is elected while the recovery waits for that log.
 func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHistoryID uint64) {
 	l := &g.log
-	if nextTerm == 0 || g.detached != nil || g.leaderID != raft.None || baseIndex <= l.hardState.Commit {
+	if nextTerm == 0 || g.state == recovery.Detached || g.leaderID != raft.None || baseIndex <= l.hardState.Commit {
 		return
 	}
 	// An entry of the same leader at either index shows that the logs agree up to baseIndex.
-	hasSamePrefix := l.contains(position{nextTerm, baseIndex}) || l.contains(position{nextTerm, baseIndex + 1})
+	hasSamePrefix := l.contains(raftlog.Position{Term: nextTerm, Index: baseIndex}) || l.contains(raftlog.Position{Term: nextTerm, Index: baseIndex + 1})
 	if !hasSamePrefix || !g.hasCommittedPointOf(member) && !g.hasAppliedLeadership(baseHistoryID, nextTerm) {
 		return
 	}
@@ -128,7 +117,7 @@ func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHist
 func (g *raftGroup) hasCommittedPointOf(member int) bool {
 	committed := g.peers[member].committed
 	id, isKnown := g.findHistoryID(committed.Index)
-	return committed.Index <= g.log.getLast().index && isKnown && id == committed.ID
+	return committed.Index <= g.log.getLast().Index && isKnown && id == committed.ID
 }
 
 // hasAppliedLeadership reports whether the leader of term has logged historyID. Another history can repeat term, but not with that ID.
@@ -145,24 +134,24 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
-	case g.replica.IsDiverged() || MayHaveLostWrites(last.term, logTerm):
-	case g.log.checkpoint.index >= minIndex:
+	case g.replica.IsDiverged() || MayHaveLostWrites(last.Term, logTerm):
+	case g.log.checkpoint.Index >= minIndex:
 		p.isSendingSnapshot = true
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})
 	case g.deliveredIndex >= minIndex:
 		g.postToReplica(CheckpointRequested{})
-	case g.node == nil && g.detached == nil:
+	case g.node == nil && g.state != recovery.Detached:
 		g.deliverEntries(g.log.hardState.Commit) // A replica without a RawNode otherwise applies nothing.
 	}
 	// A leader on old disks may lack committed entries.
-	isObsolete := g.role == raft.StateLeader && g.leaderTerm >= term && last.index < minIndex && !g.log.hardState.IsUnconfirmed() && !g.set.hasKnownLoss()
+	isObsolete := g.isLeader() && g.leaderTerm >= term && last.Index < minIndex && !g.log.hardState.IsUnconfirmed() && !g.set.hasKnownLoss()
 	g.sendToMember(member, newPayload(message.CheckpointReply, g.ID, 0, minIndex, encodeBool(p.isSendingSnapshot), encodeBool(isObsolete)))
 }
 
 func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 	minIndex, isSending, isObsolete := reader.ReadUint(), reader.ReadBool(), reader.ReadBool()
-	d := g.detached
-	if reader.Err() != nil || d == nil || minIndex != d.minCheckpointIndex {
+	d := &g.detached
+	if reader.Err() != nil || g.state != recovery.Detached || minIndex != d.minCheckpointIndex {
 		return
 	}
 	if isSending { // On a slow link, the reply arrives after the next member has been asked.
@@ -180,16 +169,17 @@ func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 }
 
 func (g *raftGroup) discardDetachedLog() {
-	g.detached = nil
+	g.state, g.detached = recovery.Verified, detachedLog{}
 	g.log.reset(g.log.checkpoint)
 	g.log.hardState.IsVerified, g.log.hardState.Damage = false, raftlog.Corrupt
-	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: g.log.checkpoint.index})
+	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: g.log.checkpoint.Index})
 	g.startRecovery()
 }
 
-func (d *detachedLog) describeWait() string {
+func (d *detachedLog) getWait() recovery.Wait {
+	wait := recovery.Wait{Reason: recovery.Checkpoint, Position: raftlog.Position{Index: d.minCheckpointIndex}}
 	if d.hasSourceAccepted {
-		return fmt.Sprintf("another member's checkpoint at index %d or later, which is being transferred", d.minCheckpointIndex)
+		wait.Reason = recovery.CheckpointTransfer
 	}
-	return fmt.Sprintf("another member's checkpoint at index %d or later, where its log starts; if no member has one, trust-disk", d.minCheckpointIndex)
+	return wait
 }

@@ -5,43 +5,33 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // A replica has diverged if it has committed entries that its group gave up, by trust-disk or by returning to older
 // copies. Raft assumes that committed entries agree, so it would keep the replica's rows, and might make it the leader.
-const divergenceAdvice = "an operator: it has committed writes that the other members lack. " +
-	"To keep them, stop all members and start them from their latest disks; to give them up, erase its data directory"
 
 // logEnds has the last entry of a log, and the last one that is known to be committed.
-type logEnds struct{ last, committed position }
+type logEnds struct{ last, committed raftlog.Position }
 
 func (l *memoryLog) getEnds() logEnds {
 	last := l.getLast()
-	commit := min(max(l.hardState.Commit, l.base.index), last.index)
+	commit := min(max(l.hardState.Commit, l.base.Index), last.Index)
 	term, _ := l.Term(commit) // That index is within the log.
-	return logEnds{last, position{term, commit}}
+	return logEnds{last, raftlog.Position{Term: term, Index: commit}}
 }
 
-// isContradictedByQuorum counts the verified members whose logs cannot contain r.initial.committed.
-func (r *recovery) isContradictedByQuorum() bool {
-	count := 0
-	for _, report := range r.reports {
-		if report != nil && report.isVerified && (report.last.index < r.initial.committed.index || report.last.term < r.initial.committed.term) {
-			count++
-		}
-	}
-	return count >= quorumSize
-}
-
-// isContradictedByFence reports whether the log had entries before the recovery that a leader's fence does not follow.
-func (r *recovery) isContradictedByFence(fence position) bool {
-	return fence.index <= r.initial.committed.index || fence.term < r.initial.committed.term ||
-		fence.term == r.initial.last.term && fence.index <= r.initial.last.index
+// isContradictedByFence reports whether the log had entries that a leader's fence does not follow.
+func (e logEnds) isContradictedByFence(fence raftlog.Position) bool {
+	return fence.Index <= e.committed.Index || fence.Term < e.committed.Term ||
+		fence.Term == e.last.Term && fence.Index <= e.last.Index
 }
 
 // tickDivergence stops the Raft node of a Replica that has found a divergence.
 func (g *raftGroup) tickDivergence() {
-	if g.replica.isDiverged.Load() && (g.recovery == nil || !g.recovery.isDiverged) {
+	if g.replica.isDiverged.Load() && g.state != recovery.Diverged {
 		g.stopDivergedReplica()
 	}
 }
@@ -56,11 +46,11 @@ func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	if m.GetIndex() > commit || m.GetTerm() < g.log.hardState.Term {
 		return false
 	}
-	shared := position{m.GetLogTerm(), m.GetIndex()}
+	shared := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	if count := min(uint64(len(m.Entries)), commit-m.GetIndex()); count > 0 {
-		shared = position{m.Entries[count-1].GetTerm(), m.GetIndex() + count}
+		shared = raftlog.Position{Term: m.Entries[count-1].GetTerm(), Index: m.GetIndex() + count}
 	}
-	if g.log.contains(shared) || (shared.index < g.log.base.index && shared.term <= g.log.base.term) {
+	if g.log.contains(shared) || (shared.Index < g.log.base.Index && shared.Term <= g.log.base.Term) {
 		return false
 	}
 	g.stopDivergedReplica()
@@ -70,7 +60,7 @@ func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 // hasOtherEntries reports whether Raft would take entries of another history for those of an append, by their positions.
 func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 	l := &g.log
-	if len(m.Context) == historyIDSize && l.contains(position{m.GetLogTerm(), m.GetIndex()}) {
+	if len(m.Context) == historyIDSize && l.contains(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		// The IDs of a snapshot that raft has not adopted yet say nothing about uncommitted entries.
 		if id, isKnown := g.findHistoryID(m.GetIndex()); isKnown && id != byteOrder.Uint64(m.Context) && g.replica.GetAppliedIndex() <= l.hardState.Commit {
 			return true
@@ -78,13 +68,13 @@ func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 	}
 	return slices.ContainsFunc(m.Entries, func(entry *pb.Entry) bool {
 		index := entry.GetIndex()
-		return index > l.base.index && l.contains(position{entry.GetTerm(), index}) && !bytes.Equal(entry.Data, l.entries[index-l.base.index-1].Data)
+		return index > l.base.Index && l.contains(raftlog.Position{Term: entry.GetTerm(), Index: index}) && !bytes.Equal(entry.Data, l.entries[index-l.base.Index-1].Data)
 	})
 }
 
 func (g *raftGroup) stopDivergedReplica() {
-	g.logger.Error("this replica waits for "+divergenceAdvice, "commit_index", g.log.hardState.Commit)
+	g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.hardState.Commit)
 	g.startRecovery()
-	g.recovery.isDiverged = true
+	g.state = recovery.Diverged
 	g.replica.isDiverged.Store(true)
 }

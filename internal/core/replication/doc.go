@@ -10,5 +10,5 @@
 //   - A term's proposals enter the log in order and without gaps, under that term only, or the leadership ends.
 //   - A StateMachine leads only after it has applied an entry of its own term.
 //   - The log is released only up to a durable checkpoint.
-//   - A replica that cannot prove its disk has no RawNode until it knows what it may have forgotten (see recovery.go).
+//   - A replica that cannot prove its disk has no RawNode until it knows what it may have forgotten (see package recovery).
 package replication

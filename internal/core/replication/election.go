@@ -7,12 +7,14 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // Only leaders tick their RawNode. Followers use the timers below instead of the library's, whose timeouts are drawn
 // from crypto/rand over a whole extra period: ranked timeouts elect sooner, and a seed can replay them.
-// All but heartbeatTicks count the ticks of the set's protocolClock.
+// All but liveness.HeartbeatTicks count the ticks of the set's liveness.Clock.
 const (
 	// leaderTimeoutTicks is the silence after which a follower forgets its leader and will grant votes.
 	leaderTimeoutTicks = 7
@@ -26,8 +28,6 @@ const (
 	// maxYieldCount bounds a member's consecutive pre-vote requests that postpone a campaign, because a member that
 	// reaches no quorum sends them forever. It outlasts leaderTimeoutTicks, for which another follower may ignore them.
 	maxYieldCount = 12
-	// heartbeatTicks is the interval of an idle leader's heartbeats.
-	heartbeatTicks = 2
 	// exclusionTicks is the time that the other members get to replace a degraded leader. If they fail, they follow it
 	// for as long before they try again, so that the detector can never cost a group its progress.
 	exclusionTicks = 80
@@ -50,7 +50,7 @@ type election struct {
 }
 
 func (g *raftGroup) resetElection() {
-	g.election = election{campaignTick: g.set.clock.tickCount + 2*g.GetRank(g.self), lastLedTerm: g.log.hardState.Term}
+	g.election = election{campaignTick: g.set.Clock.TickCount + 2*g.GetRank(g.self), lastLedTerm: g.log.hardState.Term}
 }
 
 // getCampaignID returns the value that a vote request carries and its votes must repeat.
@@ -92,7 +92,7 @@ func (g *raftGroup) admitElectionMessage(m *pb.Message, campaignID uint64) bool 
 // isExcluded reports whether this replica refuses to follow or elect a member.
 func (g *raftGroup) isExcluded(id uint64) bool {
 	member := g.getSetMember(int(id) - 1)
-	return g.set.isDegraded(member) && g.election.leaderlessTicks/exclusionTicks%2 == 0
+	return g.set.IsDegraded(member) && g.election.leaderlessTicks/exclusionTicks%2 == 0
 }
 
 // observeElectionMessage runs after raft has processed m.
@@ -112,8 +112,8 @@ func (g *raftGroup) observeElectionMessage(m *pb.Message) {
 
 // isPreferred reports whether the sender of a request should lead rather than this replica: by log, and then by rank.
 func (g *raftGroup) isPreferred(m *pb.Message) bool {
-	own, other := g.log.getLast(), position{m.GetLogTerm(), m.GetIndex()}
-	return own.isBefore(other) || (own == other && g.isOutrankedBy(m.GetFrom()))
+	own, other := g.log.getLast(), raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	return own.IsBefore(other) || (own == other && g.isOutrankedBy(m.GetFrom()))
 }
 
 func (g *raftGroup) isOutrankedBy(id uint64) bool {
@@ -126,10 +126,10 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 		return
 	}
 	p := &g.peers[m.GetFrom()-1]
-	if g.set.clock.tickCount-p.preVoteTick > voteTimeoutTicks {
+	if g.set.Clock.TickCount-p.preVoteTick > voteTimeoutTicks {
 		p.preVoteCount = 0
 	}
-	p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.set.clock.tickCount
+	p.preVoteCount, p.preVoteTick = p.preVoteCount+1, g.set.Clock.TickCount
 	switch {
 	case status.Lead != raft.None:
 		p.ignoredPreVote = m
@@ -140,11 +140,11 @@ func (g *raftGroup) observePreVote(m *pb.Message) {
 		g.forwardEntries(m)
 		g.yieldCampaign(m.GetFrom())
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
-	case g.log.getLast() == position{m.GetLogTerm(), m.GetIndex()}:
+	case g.log.getLast() == raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}:
 		g.yieldCampaign(m.GetFrom())
-	case p.preVoteCount == 1 || e.campaignTick > g.set.clock.tickCount+preVoteTimeoutTicks:
+	case p.preVoteCount == 1 || e.campaignTick > g.set.Clock.TickCount+preVoteTimeoutTicks:
 		// That shorter log may be unable to win without this replica's vote, so do not wait for the next rank.
-		e.campaignTick = g.set.clock.tickCount + preVoteTimeoutTicks
+		e.campaignTick = g.set.Clock.TickCount + preVoteTimeoutTicks
 	}
 }
 
@@ -164,23 +164,23 @@ func (g *raftGroup) getVoteTimeoutTicks() int {
 // yieldCampaign leaves another member the time to win, or else to start its next round first.
 func (g *raftGroup) yieldCampaign(candidateID uint64) {
 	delay := g.getVoteTimeoutTicks()
-	g.election.campaignTick, g.election.yieldedToID = g.set.clock.tickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), candidateID
+	g.election.campaignTick, g.election.yieldedToID = g.set.Clock.TickCount+delay+preVoteTimeoutTicks+g.host.Random.IntN(delay), candidateID
 }
 
 func (g *raftGroup) campaign() {
-	isDiskStalled := time.Duration(g.host.countStalledTicks())*TickInterval >= leaderTimeoutTicks*g.set.clock.interval
-	if g.recovery != nil || g.host.isDraining || isDiskStalled {
+	isDiskStalled := time.Duration(g.host.countStalledTicks())*TickInterval >= leaderTimeoutTicks*g.set.Clock.Interval
+	if g.state != recovery.Verified || g.host.isDraining || isDiskStalled {
 		return
 	}
 	delay := g.getVoteTimeoutTicks()
-	g.election.campaignTick, g.election.yieldedToID = g.set.clock.tickCount+delay+g.host.Random.IntN(delay), raft.None
+	g.election.campaignTick, g.election.yieldedToID = g.set.Clock.TickCount+delay+g.host.Random.IntN(delay), raft.None
 	_ = g.node.Campaign() // It fails only for a node that is not a voter.
 }
 
 // repeatPreVote reaches the followers that had not yet forgotten the leader. A new campaign would discard the grants so far.
 func (g *raftGroup) repeatPreVote(term uint64) {
 	last := g.log.getLast()
-	payload := encodeRaftMessage(g.ID, &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.term, Index: &last.index}, 0)
+	payload := encodeRaftMessage(g.ID, &pb.Message{Type: pb.MsgPreVote.Enum(), Term: new(term + 1), LogTerm: &last.Term, Index: &last.Index}, 0)
 	for member := range g.peers {
 		if member != g.self {
 			g.sendToMember(member, payload)
@@ -199,7 +199,7 @@ func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
 	if betterCount > 0 {
 		delayTicks += betterCount + 1 // The next tick may be imminent.
 	}
-	g.election.campaignTick, g.election.yieldedToID = g.set.clock.tickCount+delayTicks, raft.None
+	g.election.campaignTick, g.election.yieldedToID = g.set.Clock.TickCount+delayTicks, raft.None
 	_ = g.node.ForgetLeader() // It never fails for a follower.
 	if delayTicks == 0 {
 		g.campaign()
@@ -208,11 +208,11 @@ func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
 
 // replaceLeader starts an election. It answers the members that have noticed the failure first.
 func (g *raftGroup) replaceLeader(leaderID uint64) {
-	g.set.increaseBackoff(g.getSetMember(int(leaderID) - 1))
+	g.set.IncreaseBackoff(g.getSetMember(int(leaderID) - 1))
 	g.forgetLeader(leaderID, 0)
 	for member := range g.peers {
 		p := &g.peers[member]
-		if p.ignoredPreVote != nil && g.set.clock.tickCount-p.preVoteTick <= preVoteTimeoutTicks {
+		if p.ignoredPreVote != nil && g.set.Clock.TickCount-p.preVoteTick <= preVoteTimeoutTicks {
 			g.receiveRaftMessage(p.ignoredPreVote, 0)
 		}
 		p.ignoredPreVote = nil
@@ -236,14 +236,14 @@ func (g *raftGroup) handleFailedMember(node layout.NodeID) {
 
 func (g *raftGroup) tickElection() {
 	e, status := &g.election, g.node.BasicStatus()
-	if !g.set.clock.hasTicked {
+	if !g.set.Clock.HasTicked {
 		if status.RaftState == raft.StateLeader { // Heartbeats keep their interval. Raft accepts MsgBeat only from a local thread.
 			g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 		}
 		return
 	}
 	e.leaderlessTicks++
-	if status.Lead != raft.None && !g.set.isDegraded(g.getSetMember(int(status.Lead)-1)) {
+	if status.Lead != raft.None && !g.set.IsDegraded(g.getSetMember(int(status.Lead)-1)) {
 		e.leaderlessTicks = 0
 	}
 	switch {
@@ -253,13 +253,13 @@ func (g *raftGroup) tickElection() {
 	case status.Lead != raft.None:
 		// The detector covers nodes. This also covers a leader that has stepped down, and a set without a quorum of suspicions.
 		e.silentTicks++
-		allowedLatency := g.set.getAllowedLatency(g.getSetMember(int(status.Lead) - 1))
-		if e.silentTicks > leaderTimeoutTicks+int(allowedLatency/g.set.clock.interval) {
+		allowedLatency := g.set.GetAllowedLatency(g.getSetMember(int(status.Lead) - 1))
+		if e.silentTicks > leaderTimeoutTicks+int(allowedLatency/g.set.Clock.Interval) {
 			g.logger.Warn("the leader is silent", "term", status.GetTerm())
 			g.replaceLeader(status.Lead)
 		}
 	case status.RaftState == raft.StateCandidate && status.GetTerm() != g.leaderTerm: // updateRole has yet to set its timeout.
-	case g.set.clock.tickCount >= e.campaignTick:
+	case g.set.Clock.TickCount >= e.campaignTick:
 		g.campaign()
 	case status.RaftState == raft.StatePreCandidate && e.yieldedToID == raft.None:
 		g.repeatPreVote(status.GetTerm())

@@ -3,6 +3,7 @@ package replication
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -27,7 +28,7 @@ type DiskEpochSaver func(group layout.GroupID, epochs [layout.ReplicaCount]uint6
 func (g *raftGroup) startDiskEpoch() {
 	epoch := &g.log.hardState.DiskEpochs[g.self]
 	milliseconds := uint64(min(max(g.host.tickAt.UnixMilli()-epochOriginUnixMilli, 0), maxEpochMilliseconds))
-	*epoch = max(*epoch>>epochRandomBits+1, milliseconds)<<epochRandomBits | g.recovery.nonce%(1<<epochRandomBits)
+	*epoch = max(*epoch>>epochRandomBits+1, milliseconds)<<epochRandomBits | g.verification.round.nonce%(1<<epochRandomBits)
 	g.writeHardState()
 }
 
@@ -67,7 +68,7 @@ func (g *raftGroup) mergeDiskEpochs(t *trailer) {
 
 // observeOwnEpoch restarts the recovery if the sender of t knows a later disk of this member.
 func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
-	state, r := &g.log.hardState, g.recovery
+	state, isTrusted := &g.log.hardState, g.verification.trust.isTrusted
 	if t.diskEpochs[g.self] <= state.DiskEpochs[g.self] || state.IsVerified && !isSameHistory || g.replica.isDiverged.Load() {
 		return
 	}
@@ -75,9 +76,9 @@ func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
 		g.logger.Warn("this node has run on another disk since it last used this one")
 	}
 	state.DiskEpochs[g.self], state.IsVerified = t.diskEpochs[g.self], false
-	if g.detached == nil {
+	if g.state != recovery.Detached {
 		g.startRecovery()
-		g.recovery.isTrusted = r != nil && r.isTrusted
+		g.verification.trust.isTrusted = isTrusted
 	}
 }
 

@@ -62,13 +62,6 @@ type Confirmation struct {
 	RecoveryTerm, RestoredTerm uint64
 }
 
-// position is a log position. Positions are ordered as Raft orders logs in an election.
-type position struct{ term, index uint64 }
-
-func (p position) isBefore(other position) bool {
-	return p.term < other.term || (p.term == other.term && p.index < other.index)
-}
-
 // Events between the actors of this package.
 type (
 	proposal struct {
@@ -78,12 +71,12 @@ type (
 	}
 	checkpointDurable struct {
 		group    layout.GroupID
-		position position
+		position raftlog.Position
 	}
 	// snapshotProcessed has the Replica's checkpoint after it has installed or discarded a snapshot.
 	snapshotProcessed struct {
 		checkpointDurable
-		snapshot   position
+		snapshot   raftlog.Position
 		from       layout.NodeID
 		leaderTerm uint64
 	}

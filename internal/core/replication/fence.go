@@ -7,16 +7,29 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // fence is a leader's record of one member's recovery.
 type fence struct {
 	nonce       uint64
-	position    position
+	position    raftlog.Position
 	isCommitted bool
 	// stalledTicks counts the protocol ticks since the fence was proposed or the commit index became commit.
 	stalledTicks int
 	commit       uint64
+}
+
+// offerFence answers a recovering member's request with a committed fence for nonce, and proposes one first.
+func (g *raftGroup) offerFence(member int, nonce uint64) {
+	switch f := &g.peers[member].fence; {
+	case f.nonce != nonce || f.position.Term != g.leaderTerm:
+		if g.node.Propose(g.encodeFence()) == nil {
+			*f = fence{nonce: nonce, position: raftlog.Position{Term: g.leaderTerm, Index: g.log.getLast().Index + 1}}
+		}
+	case f.isCommitted:
+		g.sendTarget(member, f.nonce, f.position)
+	}
 }
 
 // tickFences ends a leadership that cannot commit without the recovering members, which then recover from reports.
@@ -24,7 +37,7 @@ type fence struct {
 func (g *raftGroup) tickFences() {
 	for member := range g.peers {
 		f := &g.peers[member].fence
-		if f.isCommitted || g.role != raft.StateLeader || f.position.term != g.leaderTerm || !g.set.clock.hasTicked {
+		if f.isCommitted || !g.isLeader() || f.position.Term != g.leaderTerm || !g.set.Clock.HasTicked {
 			continue
 		}
 		if f.stalledTicks++; f.commit != g.log.hardState.Commit {
@@ -40,28 +53,28 @@ func (g *raftGroup) tickFences() {
 func (g *raftGroup) confirmFences() {
 	for member := range g.peers {
 		f := &g.peers[member].fence
-		if f.isCommitted || f.position.index == 0 || g.log.hardState.Commit < f.position.index || !g.isLeaderInTerm(f.position.term) {
+		if f.isCommitted || f.position.Index == 0 || g.log.hardState.Commit < f.position.Index || !g.isLeaderInTerm(f.position.Term) {
 			continue
 		}
 		f.isCommitted = true
 		g.resetProgress(getRaftID(member))
-		g.sendFloor(member, f.nonce, f.position)
+		g.sendTarget(member, f.nonce, f.position)
 	}
 }
 
-func (g *raftGroup) sendFloor(member int, nonce uint64, floor position) {
-	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, floor.term, floor.index, encodeBool(g.role == raft.StateLeader)))
+func (g *raftGroup) sendTarget(member int, nonce uint64, target raftlog.Position) {
+	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, target.Term, target.Index, encodeBool(g.isLeader())))
 }
 
 func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
-	nonce, floor := reader.ReadUint(), position{reader.ReadUint(), reader.ReadUint()}
+	nonce, target := reader.ReadUint(), raftlog.Position{Term: reader.ReadUint(), Index: reader.ReadUint()}
 	isFromLeader := reader.ReadBool()
-	switch r := g.recovery; {
-	case !g.isAwaitingFloor(nonce, reader):
-	case isFromLeader && r.isContradictedByFence(floor):
+	switch {
+	case reader.Err() != nil || !g.isAwaitingTarget(nonce):
+	case isFromLeader && g.verification.initial.isContradictedByFence(target):
 		g.stopDivergedReplica()
 	default:
-		g.adoptFloor(floor.term, floor)
+		g.adoptTarget(target.Term, target)
 	}
 }
 
@@ -74,12 +87,12 @@ func (g *raftGroup) getMatchIndex(id uint64) (match uint64) {
 	return match
 }
 
-// discardForgottenMatch undoes an acknowledgement from before the fence that arrived after it. Raft never probes below
+// resetStaleMatchIndex undoes an acknowledgement from before the fence that arrived after it. Raft never probes below
 // the match index, so it would answer each rejection with the same append, without pause.
-func (g *raftGroup) discardForgottenMatch(rejection *pb.Message) {
+func (g *raftGroup) resetStaleMatchIndex(rejection *pb.Message) {
 	id := rejection.GetFrom()
-	if f := &g.peers[id-1].fence; f.isCommitted && g.isLeaderInTerm(f.position.term) {
-		if match := g.getMatchIndex(id); rejection.GetIndex() <= match && match < f.position.index {
+	if f := &g.peers[id-1].fence; f.isCommitted && g.isLeaderInTerm(f.position.Term) {
+		if match := g.getMatchIndex(id); rejection.GetIndex() <= match && match < f.position.Index {
 			g.resetProgress(id)
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // A leader that fails under load leaves logs of different lengths. Raft would elect one of the longest, which would then
@@ -18,17 +20,17 @@ import (
 
 // shouldForwardEntries takes the pre-vote request of a member whose log is not longer than this replica's.
 func (g *raftGroup) shouldForwardEntries(request *pb.Message) bool {
-	own, other, term := g.log.getLast(), position{request.GetLogTerm(), request.GetIndex()}, g.node.BasicStatus().GetTerm()
-	if g.recovery != nil || own.term != term || request.GetTerm() != term+1 || own == other || !g.log.contains(other) {
+	own, other, term := g.log.getLast(), raftlog.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}, g.node.BasicStatus().GetTerm()
+	if g.state != recovery.Verified || own.Term != term || request.GetTerm() != term+1 || own == other || !g.log.contains(other) {
 		return false
 	}
-	return g.log.countBytes(other.index, own.index) <= maxInflightBytes && g.getScore(int(request.GetFrom())-1) < g.getScore(g.self)
+	return g.log.countBytes(other.Index, own.Index) <= maxInflightBytes && g.getScore(int(request.GetFrom())-1) < g.getScore(g.self)
 }
 
 func (g *raftGroup) forwardEntries(request *pb.Message) {
 	payload := g.encodeWithHistory(&pb.Message{
-		Type: pb.MsgApp.Enum(), Term: new(g.log.getLast().term), LogTerm: request.LogTerm, Index: request.Index,
-		Entries: g.log.entries[request.GetIndex()-g.log.base.index:],
+		Type: pb.MsgApp.Enum(), Term: new(g.log.getLast().Term), LogTerm: request.LogTerm, Index: request.Index,
+		Entries: g.log.entries[request.GetIndex()-g.log.base.Index:],
 	})
 	payload[0] = byte(message.ForwardedEntries)
 	g.sendPayload(int(request.GetFrom())-1, payload)
@@ -40,7 +42,7 @@ func (g *raftGroup) receiveForwardedEntries(now time.Time, member int, reader *c
 	if m.GetType() != pb.MsgApp || g.role != raft.StatePreCandidate || m.GetTerm() != g.node.BasicStatus().GetTerm() {
 		return
 	}
-	if g.log.getLast().isBefore(position{m.GetTerm(), m.GetIndex() + uint64(len(m.Entries))}) && !g.hasOtherEntries(m) {
+	if g.log.getLast().IsBefore(raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex() + uint64(len(m.Entries))}) && !g.hasOtherEntries(m) {
 		g.step(m)
 		_ = g.node.ForgetLeader() // It never fails for a follower.
 		g.campaign()

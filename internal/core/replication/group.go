@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/core/leaders"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -53,12 +54,14 @@ type raftGroup struct {
 	set                    *replicaSet
 	transfer               transfer
 	applyProgress          applyProgress
-	recovery               *recovery // nil once the disk is verified
-	detached               *detachedLog
-	creationSequence       uint64 // the write with the group's creation, or 0
-	confirmation           confirmation
-	lastAppend             appendKey
-	lastAppendPayload      []byte
+	// state selects which of verification and detached is in use.
+	state             recovery.State
+	verification      verification
+	detached          detachedLog
+	creationSequence  uint64 // the write with the group's creation, or 0
+	confirmation      confirmation
+	lastAppend        appendKey
+	lastAppendPayload []byte
 }
 
 // peer is the state for one other member.
@@ -101,7 +104,7 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	if stored.HardState.Term == 0 {
 		g.log.hardState.Damage = max(stored.HardState.Damage, raftlog.Empty)
 	}
-	if stored.BaseIndex > checkpoint.index {
+	if stored.BaseIndex > checkpoint.Index {
 		g.detachLog(stored)
 	} else {
 		g.attachLog(stored)
@@ -131,7 +134,7 @@ func (g *raftGroup) startRaft() {
 
 // stopRaft discards the RawNode, with all that it has not yet emitted.
 func (g *raftGroup) stopRaft() {
-	if g.role == raft.StateLeader {
+	if g.isLeader() {
 		g.postToReplica(leadershipChanged{})
 		g.announcer.SetLeader(g.host.tickAt, g.leaderTerm, -1)
 	}
@@ -147,6 +150,9 @@ func (g *raftGroup) restartRaft() {
 
 // step ignores errors, which only report a message that raft discarded.
 func (g *raftGroup) step(m *pb.Message) { _ = g.node.Step(m) }
+
+// isLeader is as of the last Ready.
+func (g *raftGroup) isLeader() bool { return g.role == raft.StateLeader }
 
 func (g *raftGroup) isLeaderInTerm(term uint64) bool {
 	if g.node == nil {
@@ -184,7 +190,7 @@ func (g *raftGroup) processReady(now time.Time) {
 		if voteRequests != nil {
 			g.host.runAfterSync(g, voteRequests)
 		}
-		if g.role == raft.StateLeader {
+		if g.isLeader() {
 			// Raft would wait for this node's own sync, although a quorum's disks have the entries.
 			g.deliverEntries(g.log.hardState.Commit)
 		}
@@ -195,13 +201,13 @@ func (g *raftGroup) processReady(now time.Time) {
 
 func (g *raftGroup) updateRole(now time.Time) {
 	status := g.node.BasicStatus()
-	wasLeader, previousTerm := g.role == raft.StateLeader, g.leaderTerm
+	wasLeader, previousTerm := g.isLeader(), g.leaderTerm
 	g.role, g.leaderID, g.leaderTerm = status.RaftState, status.Lead, status.GetTerm()
 	g.updateDemotion(wasLeader)
 	if g.leaderID != raft.None {
 		g.election.lastLedTerm = g.leaderTerm
 	}
-	if g.role == raft.StateLeader {
+	if g.isLeader() {
 		g.logger.Info("elected leader", "term", g.leaderTerm)
 		g.transfer, g.confirmation.electedTick = transfer{}, g.host.tickCount
 		g.postToReplica(leadershipChanged{g.leaderTerm})
@@ -209,13 +215,13 @@ func (g *raftGroup) updateRole(now time.Time) {
 		g.logger.Info("stepped down", "term", g.leaderTerm)
 		g.postToReplica(leadershipChanged{})
 		g.election.silentTicks = 0
-		g.election.campaignTick = max(g.election.campaignTick, g.set.clock.tickCount+preVoteTimeoutTicks)
+		g.election.campaignTick = max(g.election.campaignTick, g.set.Clock.TickCount+preVoteTimeoutTicks)
 		if g.leaderTerm == previousTerm { // No quorum answered, so the followers campaign first.
 			g.election.campaignTick += leaderTimeoutTicks + layout.ReplicaCount
 		}
 	}
 	if g.role == raft.StateCandidate {
-		g.election.campaignTick = g.set.clock.tickCount + g.getVoteTimeoutTicks()
+		g.election.campaignTick = g.set.Clock.TickCount + g.getVoteTimeoutTicks()
 	}
 	g.postToReplica(LeaderChanged{})
 	g.announcer.SetLeader(now, g.leaderTerm, int(g.leaderID)-1)
@@ -247,10 +253,10 @@ func (g *raftGroup) deliverEntries(last uint64) {
 	if last <= g.deliveredIndex {
 		return
 	}
-	base := g.log.base.index
+	base := g.log.base.Index
 	g.committed, g.deliveredIndex = appendEntries(g.committed, g.log.entries[g.deliveredIndex-base:last-base]), last
 	// Nobody waits for a follower's state, so it saves wake-ups by applying many entries at once.
-	if g.role == raft.StateLeader || len(g.committed) >= followerApplyCount {
+	if g.isLeader() || len(g.committed) >= followerApplyCount {
 		g.postCommitted()
 	}
 }
@@ -264,6 +270,8 @@ func (g *raftGroup) tick() {
 	g.tickConfirmation()
 	g.tickConflicts()
 	g.tickFences()
+	g.tickKnownLoss()
+	g.tickDivergence()
 	g.tickRecovery()
 	g.tickStoredCommit()
 	g.tickCatchUp()

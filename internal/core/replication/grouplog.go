@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
@@ -15,10 +16,10 @@ func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
 	checkpoint, entries := g.log.checkpoint, stored.Entries
 	g.log.reset(checkpoint)
 	switch {
-	case stored.BaseIndex < checkpoint.index && len(entries) > 0:
-		g.log.base, entries = position{entries[0].Term, entries[0].Index}, entries[1:]
-	case stored.BaseIndex < checkpoint.index:
-		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.index})
+	case stored.BaseIndex < checkpoint.Index && len(entries) > 0:
+		g.log.base, entries = raftlog.Position{Term: entries[0].Term, Index: entries[0].Index}, entries[1:]
+	case stored.BaseIndex < checkpoint.Index:
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: checkpoint.Index})
 	}
 	for _, entry := range entries {
 		g.log.appendEntry(newEntry(entry.Term, entry.Index, entry.Data))
@@ -33,33 +34,33 @@ func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
 
 // rewriteLog stores the entries after the checkpoint again, which releases all earlier records.
 func (g *raftGroup) rewriteLog() {
-	if g.detached != nil {
+	if g.state == recovery.Detached {
 		return
 	}
 	l, start := &g.log, g.log.base
 	if l.contains(l.checkpoint) {
 		start = l.checkpoint
 	}
-	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: start.index, Entries: appendEntries(nil, l.entries[start.index-l.base.index:])})
+	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: start.Index, Entries: appendEntries(nil, l.entries[start.Index-l.base.Index:])})
 }
 
 // alignLogWithCheckpoint runs while there is no RawNode. The checkpoint is ahead of the log if a snapshot was installed
 // that raft did not record, and ahead of the stored commit index because a change of that index alone is not written.
 func (g *raftGroup) alignLogWithCheckpoint() {
-	if g.detached != nil {
+	if g.state == recovery.Detached {
 		return
 	}
 	l := &g.log
-	if l.checkpoint.term > l.hardState.Term {
-		l.hardState.Term, l.hardState.Vote = l.checkpoint.term, 0
+	if l.checkpoint.Term > l.hardState.Term {
+		l.hardState.Term, l.hardState.Vote = l.checkpoint.Term, 0
 	}
 	if !l.contains(l.checkpoint) {
 		l.reset(l.checkpoint)
-		l.hardState.Commit = l.checkpoint.index
-		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.index})
+		l.hardState.Commit = l.checkpoint.Index
+		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.Index})
 	}
-	l.hardState.Commit = max(l.checkpoint.index, min(l.hardState.Commit, l.getLast().index))
-	g.deliveredIndex = max(g.deliveredIndex, l.checkpoint.index)
+	l.hardState.Commit = max(l.checkpoint.Index, min(l.hardState.Commit, l.getLast().Index))
+	g.deliveredIndex = max(g.deliveredIndex, l.checkpoint.Index)
 }
 
 func (g *raftGroup) writeRecord(record raftlog.Record) {
@@ -80,7 +81,7 @@ func (g *raftGroup) tickStoredCommit() {
 
 // writeHardState leaves a detached log's commit index, which is beyond the entries in memory, unchanged.
 func (g *raftGroup) writeHardState() {
-	if g.detached == nil {
+	if g.state != recovery.Detached {
 		g.writeRecord(raftlog.Record{})
 	} else {
 		g.host.records = append(g.host.records, raftlog.Record{Group: g.ID, HardState: g.log.hardState})
@@ -105,7 +106,7 @@ func (g *raftGroup) appendToLog(m *pb.Message) {
 		hardState.Term, hardState.Vote, hardState.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
 	if metadata := m.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {
-		g.log.reset(position{metadata.GetTerm(), metadata.GetIndex()})
+		g.log.reset(raftlog.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()})
 		g.deliveredIndex = metadata.GetIndex()
 		record.IsReset, record.ResetIndex, mustWrite = true, metadata.GetIndex(), true
 	}

@@ -39,7 +39,7 @@ func (r *Replica) startHistory() {
 }
 
 func (g *raftGroup) encodeFence() []byte {
-	id, _ := g.findHistoryID(max(g.log.getLast().index, g.replica.GetAppliedIndex())) // The ID is known from the checkpoint on.
+	id, _ := g.findHistoryID(max(g.log.getLast().Index, g.replica.GetAppliedIndex())) // The ID is known from the checkpoint on.
 	return encodeHistoryEntry(id, id)
 }
 

@@ -8,14 +8,14 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // TickInterval is the unit of all Raft timeouts.
-// A late tick counts once, so a node that was paused does not suspect its peers.
-const TickInterval = 25 * time.Millisecond
+const TickInterval = liveness.TickInterval
 
 // HostOptions configures a Host.
 type HostOptions struct {
@@ -26,17 +26,7 @@ type HostOptions struct {
 	FormatNodes NodeFormatter
 	// RetainedLogBytes is the size of each group's in-memory log, beyond which a lagging follower needs a snapshot.
 	RetainedLogBytes int
-	// CountSegments is nil for a network without such counts.
-	CountSegments SegmentCounter
-	// IsUnreachable, unless it is nil, reports whether a peer's machine fails to acknowledge packets.
-	IsUnreachable func(peer layout.NodeID) bool
-	// IsRelayed, unless it is nil, reports whether messages to a peer pass through another node.
-	IsRelayed func(peer layout.NodeID) bool
-	// ReadCPUTime, unless it is nil, returns the CPU time that the process has used.
-	ReadCPUTime func() time.Duration
-	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the
-	// node shares its cores with other nodes: a wait for unrelated processes is a reason to replace a leader.
-	ReadRunQueueTime func() time.Duration
+	Sensors          liveness.Sensors
 	// SaveDiskEpochs can be nil.
 	SaveDiskEpochs DiskEpochSaver
 }
@@ -51,11 +41,8 @@ type Host struct {
 	tickAt      time.Time
 	isDraining  bool
 	sets        []*replicaSet
-	syncMeter   syncMeter
-	loadMeter   loadMeter
-	// startedAt is the zero of readClock.
-	startedAt  time.Time
-	isIsolated bool
+	monitor     *liveness.Monitor
+	isIsolated  bool
 
 	// records will form the write with the sequence number sentSequence+1.
 	records                      []raftlog.Record
@@ -78,7 +65,8 @@ type syncWaiter struct {
 
 // NewHost returns a Host without groups.
 func NewHost(options HostOptions) *Host {
-	return &Host{HostOptions: options, incarnation: options.Random.Uint64()}
+	incarnation := options.Random.Uint64()
+	return &Host{HostOptions: options, incarnation: incarnation, monitor: liveness.NewMonitor(options.Sensors, incarnation)}
 }
 
 // AddGroup hosts the group of replica, whose log was recovered as stored. It precedes the first Receive or Flush.
@@ -127,7 +115,9 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		}
 	case message.PeerDown:
 		for _, s := range h.sets {
-			s.handlePeerDown(event.Node)
+			if member := s.findMember(event.Node); member >= 0 {
+				s.ObserveProcessEnd(member)
+			}
 		}
 	}
 }
@@ -145,7 +135,7 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	case messageType == message.Probe:
 		g.set.receiveProbe(now, m.From.Node, &reader)
 	default:
-		g.set.links[g.getSetMember(member)].messageTick = h.tickCount
+		g.set.messageTicks[g.getSetMember(member)] = h.tickCount
 		g.receiveFromMember(now, member, messageType, reader)
 	}
 }
@@ -208,37 +198,12 @@ func (h *Host) runSyncWaiters() {
 // countStalledTicks returns for how long the log has had an outstanding write without completing any.
 func (h *Host) countStalledTicks() int { return h.tickCount - h.syncProgressTick }
 
-func (h *Host) observeTickDelay(delay time.Duration) {
-	h.loadMeter.endTick(TickInterval+delay, h.loadMeter.measureRunQueueWait(h.ReadRunQueueTime))
-	if delay >= message.MinStallDuration {
-		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
-	}
-}
-
 // Flush implements message.Actor.
 func (h *Host) Flush(now time.Time) time.Time {
-	if h.ReadCPUTime != nil {
-		h.loadMeter.observeFlush(now, h.ReadCPUTime)
-	}
+	h.monitor.StartIteration(now)
 	isTick := !now.Before(h.tickAt)
 	if isTick {
-		var delay time.Duration
-		if h.tickCount > 0 {
-			delay = now.Sub(h.tickAt)
-		}
-		h.observeTickDelay(delay)
-		h.tickAt = now.Add(TickInterval)
-		h.tickCount++
-		if h.syncedSequence == h.sentSequence {
-			h.syncProgressTick = h.tickCount
-		}
-		for _, s := range h.sets {
-			s.tick(TickInterval + delay)
-		}
-		for _, g := range h.groups {
-			g.tick()
-		}
-		h.tickIsolation()
+		h.tick(now)
 	}
 	for _, g := range h.groups {
 		g.submitProposals()
@@ -252,20 +217,32 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.Outbox.Post(message.LogPort, logWrite{h.sentSequence, h.records})
 		h.records, h.writeTick = nil, h.tickCount
 	}
-	h.syncMeter.observeFlush(now, h.sentSequence, h.syncedSequence)
-	if isTick {
-		h.syncMeter.endTick()
-	}
+	h.monitor.EndIteration(now, h.sentSequence, h.syncedSequence, isTick)
 	for _, s := range h.sets {
-		s.sendProbes(now)
+		s.SendProbes(now)
 	}
 	return h.tickAt
 }
 
-// readClock returns the microseconds since its first call.
-func (h *Host) readClock(now time.Time) uint64 {
-	if h.startedAt.IsZero() {
-		h.startedAt = now
+func (h *Host) tick(now time.Time) {
+	var delay time.Duration
+	if h.tickCount > 0 {
+		delay = now.Sub(h.tickAt)
 	}
-	return uint64(now.Sub(h.startedAt).Microseconds())
+	if delay >= message.MinStallDuration {
+		h.Logger.Warn("the process was paused or waited for CPU", "duration", delay)
+	}
+	h.tickAt = now.Add(TickInterval)
+	h.tickCount++
+	if h.syncedSequence == h.sentSequence {
+		h.syncProgressTick = h.tickCount
+	}
+	h.monitor.Tick(now, TickInterval+delay)
+	for _, s := range h.sets {
+		s.Tick(TickInterval + delay)
+	}
+	for _, g := range h.groups {
+		g.tick()
+	}
+	h.tickIsolation()
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -15,4 +16,25 @@ func (h *Host) tickIsolation() {
 		h.isIsolated = isIsolated
 		h.Outbox.Post(message.GatewayPort, message.IsolationChanged{IsIsolated: isIsolated})
 	}
+}
+
+// hasQuorumContact reports whether this node has lately heard from enough members for a quorum.
+func (s *replicaSet) hasQuorumContact() bool {
+	count := 0
+	for member := range s.members {
+		if member == s.self || s.CountSilentTicks(member) <= isolationTicks {
+			count++
+		}
+	}
+	return count >= layout.QuorumSize
+}
+
+// findUnresponsiveMembers returns the other members from which no probe has lately arrived.
+func (g *raftGroup) findUnresponsiveMembers() (members layout.MemberSet) {
+	for member := range g.Members {
+		if setMember := g.getSetMember(member); member != g.self && (!g.set.IsUp(setMember) || g.set.CountSilentTicks(setMember) > isolationTicks) {
+			members |= 1 << member
+		}
+	}
+	return members
 }

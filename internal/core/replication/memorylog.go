@@ -17,8 +17,8 @@ const entryOverheadBytes = 160
 // lagging followers catch up. Entries are added when their write starts; raft tracks which ones are durable.
 type memoryLog struct {
 	hardState  raftlog.HardState
-	checkpoint position
-	base       position // precedes entries[0]
+	checkpoint raftlog.Position
+	base       raftlog.Position // precedes entries[0]
 	entries    []*pb.Entry
 	// endOffsets[i] is the cumulative size up to and including entries[i].
 	endOffsets []int
@@ -29,8 +29,8 @@ type memoryLog struct {
 
 func newConfState() *pb.ConfState { return &pb.ConfState{Voters: []uint64{1, 2, 3, 4, 5}} }
 
-func newSnapshot(p position) *pb.Snapshot {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: newConfState(), Index: &p.index, Term: &p.term}}
+func newSnapshot(p raftlog.Position) *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: newConfState(), Index: &p.Index, Term: &p.Term}}
 }
 
 func (l *memoryLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
@@ -38,55 +38,55 @@ func (l *memoryLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
-	if low <= l.base.index {
+	if low <= l.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	if high > l.getLast().index+1 {
+	if high > l.getLast().Index+1 {
 		return nil, raft.ErrUnavailable
 	}
 	end := low + 1
 	for end < high && uint64(l.countBytes(low-1, end)) <= maxSize {
 		end++
 	}
-	return slices.Clone(l.entries[low-l.base.index-1 : min(end, high)-l.base.index-1]), nil
+	return slices.Clone(l.entries[low-l.base.Index-1 : min(end, high)-l.base.Index-1]), nil
 }
 
 func (l *memoryLog) Term(index uint64) (uint64, error) {
 	switch {
-	case index < l.base.index:
+	case index < l.base.Index:
 		return 0, raft.ErrCompacted
-	case index == l.base.index:
-		return l.base.term, nil
-	case index > l.base.index+uint64(len(l.entries)):
+	case index == l.base.Index:
+		return l.base.Term, nil
+	case index > l.base.Index+uint64(len(l.entries)):
 		return 0, raft.ErrUnavailable
 	}
-	return l.entries[index-l.base.index-1].GetTerm(), nil
+	return l.entries[index-l.base.Index-1].GetTerm(), nil
 }
 
-func (l *memoryLog) LastIndex() (uint64, error)      { return l.base.index + uint64(len(l.entries)), nil }
-func (l *memoryLog) FirstIndex() (uint64, error)     { return l.base.index + 1, nil }
+func (l *memoryLog) LastIndex() (uint64, error)      { return l.base.Index + uint64(len(l.entries)), nil }
+func (l *memoryLog) FirstIndex() (uint64, error)     { return l.base.Index + 1, nil }
 func (l *memoryLog) Snapshot() (*pb.Snapshot, error) { return newSnapshot(l.checkpoint), nil }
 
-func (l *memoryLog) getLast() position {
+func (l *memoryLog) getLast() raftlog.Position {
 	if len(l.entries) == 0 {
 		return l.base
 	}
 	last := l.entries[len(l.entries)-1]
-	return position{last.GetTerm(), last.GetIndex()}
+	return raftlog.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 }
 
-func (l *memoryLog) contains(p position) bool {
-	term, err := l.Term(p.index)
-	return err == nil && term == p.term
+func (l *memoryLog) contains(p raftlog.Position) bool {
+	term, err := l.Term(p.Index)
+	return err == nil && term == p.Term
 }
 
 // countBytes returns the size of the stored entries in the range (after, last].
 func (l *memoryLog) countBytes(after, last uint64) int {
 	getOffset := func(index uint64) int {
-		if index <= l.base.index || len(l.entries) == 0 {
+		if index <= l.base.Index || len(l.entries) == 0 {
 			return l.baseOffset
 		}
-		return l.endOffsets[min(int(index-l.base.index), len(l.entries))-1]
+		return l.endOffsets[min(int(index-l.base.Index), len(l.entries))-1]
 	}
 	return getOffset(last) - getOffset(after)
 }
@@ -97,27 +97,27 @@ func (l *memoryLog) appendEntry(entry *pb.Entry) {
 	if isHistoryEntry(entry.Data) {
 		l.chain = append(l.chain, HistoryPoint{entry.GetIndex(), byteOrder.Uint64(entry.Data[len(historyEntryPrefix)+historyIDSize:]), entry.GetTerm()})
 	}
-	keptCount := entry.GetIndex() - l.base.index - 1
-	offset := l.baseOffset + l.countBytes(l.base.index, entry.GetIndex()-1) + len(entry.Data) + entryOverheadBytes
+	keptCount := entry.GetIndex() - l.base.Index - 1
+	offset := l.baseOffset + l.countBytes(l.base.Index, entry.GetIndex()-1) + len(entry.Data) + entryOverheadBytes
 	clear(l.entries[keptCount:])
 	l.entries, l.endOffsets = append(l.entries[:keptCount], entry), append(l.endOffsets[:keptCount], offset)
 }
 
-func (l *memoryLog) reset(base position) {
+func (l *memoryLog) reset(base raftlog.Position) {
 	l.base, l.entries, l.endOffsets, l.chain = base, nil, nil, nil
 }
 
 // truncate discards the oldest entries, at most up to maxIndex, until about retainedBytes remain.
 func (l *memoryLog) truncate(maxIndex uint64, retainedBytes int) {
-	if len(l.entries) == 0 || maxIndex <= l.base.index {
+	if len(l.entries) == 0 || maxIndex <= l.base.Index {
 		return
 	}
-	count := min(sort.SearchInts(l.endOffsets, l.endOffsets[len(l.entries)-1]-retainedBytes), int(maxIndex-l.base.index))
+	count := min(sort.SearchInts(l.endOffsets, l.endOffsets[len(l.entries)-1]-retainedBytes), int(maxIndex-l.base.Index))
 	if count == 0 {
 		return
 	}
-	l.base, l.baseOffset = position{l.entries[count-1].GetTerm(), l.entries[count-1].GetIndex()}, l.endOffsets[count-1]
-	l.chain = l.chain[l.chain.countUpTo(l.base.index):]
+	l.base, l.baseOffset = raftlog.Position{Term: l.entries[count-1].GetTerm(), Index: l.entries[count-1].GetIndex()}, l.endOffsets[count-1]
+	l.chain = l.chain[l.chain.countUpTo(l.base.Index):]
 	clear(l.entries[:count])
 	l.entries, l.endOffsets = l.entries[count:], l.endOffsets[count:]
 }

@@ -5,7 +5,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
@@ -30,7 +32,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
 			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
 		} else {
 			g.peers[m.GetFrom()-1].canProbe = true
-			g.discardForgottenMatch(m)
+			g.resetStaleMatchIndex(m)
 		}
 	}
 	g.step(m)
@@ -69,7 +71,7 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 
 // needsHeartbeat is false while appends and their acknowledgements do a heartbeat's job.
 func (g *raftGroup) needsHeartbeat(p *peer) bool {
-	return g.host.tickCount%heartbeatTicks == 0 && min(p.appendTick, p.acknowledgedTick) < g.host.tickCount-1
+	return g.host.tickCount%liveness.HeartbeatTicks == 0 && min(p.appendTick, p.acknowledgedTick) < g.host.tickCount-1
 }
 
 // appendKey identifies the contents of an append.
@@ -92,7 +94,7 @@ func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
 
 // encodeWithHistory returns a payload with its trailer. An append has the history ID as of the entry that it follows.
 func (g *raftGroup) encodeWithHistory(m *pb.Message) []byte {
-	if m.GetType() == pb.MsgApp && g.log.contains(position{m.GetLogTerm(), m.GetIndex()}) {
+	if m.GetType() == pb.MsgApp && g.log.contains(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		if id, isKnown := g.findHistoryID(m.GetIndex()); isKnown {
 			m.Context = byteOrder.AppendUint64(nil, id) // Raft does not use this field of an append.
 		}
@@ -106,6 +108,6 @@ func (g *raftGroup) sendToMember(member int, payload []byte) {
 }
 
 func (g *raftGroup) sendPayload(member int, payload []byte) {
-	g.set.links[g.getSetMember(member)].hasTraffic = true
+	g.set.ObserveSend(g.getSetMember(member))
 	g.host.Outbox.Send(message.Address{Node: g.Members[member], Port: message.ReplicationPort}, payload)
 }

@@ -48,7 +48,7 @@ func (h History) GetLeadership() (point HistoryPoint, isApplied bool) {
 // GetAppliedPoint returns the last applied entry. isApplied is that of GetLeadership.
 func (h History) GetAppliedPoint() (point HistoryPoint, isApplied bool) {
 	point, isApplied = h.GetLeadership()
-	point.Index = h.replica.applied.index
+	point.Index = h.replica.applied.Index
 	return point, isApplied
 }
 
@@ -60,7 +60,7 @@ func (h History) GetPosition() HistoryPoint {
 
 // ContainsPoint reports whether the applied history has point.
 func (h History) ContainsPoint(point HistoryPoint) bool {
-	lastIndex := h.replica.applied.index
+	lastIndex := h.replica.applied.Index
 	return point.Index <= lastIndex && !h.replica.getChain().contradicts(point, lastIndex)
 }
 

@@ -52,11 +52,11 @@ func ReplayLog(
 	r.restoreMachine()
 	checkpoint, entries := r.applied, log.Entries
 	isOverwritten := func(entry raftlog.Entry) bool {
-		return entry.Index == checkpoint.index && entry.Term != checkpoint.term
+		return entry.Index == checkpoint.Index && entry.Term != checkpoint.Term
 	}
-	if log.BaseIndex > checkpoint.index {
+	if log.BaseIndex > checkpoint.Index {
 		entries = nil
-		skipped = fmt.Errorf("the log ends at entry %d, but lacks entries %d to %d", log.BaseIndex+uint64(len(log.Entries)), checkpoint.index+1, log.BaseIndex)
+		skipped = fmt.Errorf("the log ends at entry %d, but lacks entries %d to %d", log.BaseIndex+uint64(len(log.Entries)), checkpoint.Index+1, log.BaseIndex)
 	} else if slices.ContainsFunc(entries, isOverwritten) { // The process ended between installing a snapshot and resetting its log.
 		entries = nil
 	}
@@ -68,7 +68,7 @@ func ReplayLog(
 		onApplied(r.applied.index)
 	}
 	history.Chain = r.getChain()
-	history.Last = HistoryPoint{Index: r.applied.index, ID: history.FindPoint(r.applied.index).ID, Term: r.applied.term}
-	history.Committed = history.FindPoint(min(max(log.HardState.Commit, checkpoint.index), r.applied.index))
+	history.Last = HistoryPoint{Index: r.applied.Index, ID: history.FindPoint(r.applied.Index).ID, Term: r.applied.Term}
+	history.Committed = history.FindPoint(min(max(log.HardState.Commit, checkpoint.Index), r.applied.Index))
 	return history, skipped, nil
 }

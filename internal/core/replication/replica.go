@@ -71,7 +71,7 @@ type Replica struct {
 	// prefetcher is machine or nil, and commands is scratch space for it.
 	prefetcher Prefetcher
 	commands   [][]byte
-	applied    position
+	applied    raftlog.Position
 	// isRestored is false until machine has the metadata of the store's checkpoint.
 	isRestored bool
 	// unapplied has the committed entries that wait for the store. The first prefetchedCount have been announced to it.
@@ -94,7 +94,7 @@ type Replica struct {
 
 	unsavedBytes       int
 	checkpointAt       time.Time
-	reportedCheckpoint position
+	reportedCheckpoint raftlog.Position
 	snapshotCount      int
 
 	appliedIndex   atomic.Uint64
@@ -125,8 +125,8 @@ func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) 
 
 func (r *Replica) adoptCheckpoint() {
 	r.applied, r.unsavedBytes, r.isRestored = r.getDurableCheckpoint().position, 0, false
-	metadata := decodeMetadata(r.applied.index, r.Store.GetCheckpoint().Metadata)
-	r.appliedIndex.Store(r.applied.index) // hasOtherEntries needs this before the chain.
+	metadata := decodeMetadata(r.applied.Index, r.Store.GetCheckpoint().Metadata)
+	r.appliedIndex.Store(r.applied.Index) // hasOtherEntries needs this before the chain.
 	r.chain.Store(&metadata.chain)
 	r.peerLeaderships, r.accusedPeers = metadata.peerLeaderships, metadata.accusedPeers
 }
@@ -136,9 +136,9 @@ func (r *Replica) restoreMachine() {
 	if r.isRestored {
 		return
 	}
-	metadata := decodeMetadata(r.applied.index, r.Store.GetCheckpoint().Metadata).machine
+	metadata := decodeMetadata(r.applied.Index, r.Store.GetCheckpoint().Metadata).machine
 	if err := r.machine.Restore(metadata); err != nil {
-		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.index, err))
+		panic(fmt.Sprintf("restore group %s at index %d: %v", r.Group.Name, r.applied.Index, err))
 	}
 	r.isRestored = true
 }
@@ -176,7 +176,7 @@ func (r *Replica) Receive(now time.Time, m message.Message) {
 
 func (r *Replica) getDurableCheckpoint() checkpointDurable {
 	checkpoint := r.Store.GetCheckpoint()
-	return checkpointDurable{r.Group.ID, position{checkpoint.Term, checkpoint.Index}}
+	return checkpointDurable{r.Group.ID, raftlog.Position{Term: checkpoint.Term, Index: checkpoint.Index}}
 }
 
 func (r *Replica) pollStore(now time.Time) {
@@ -238,13 +238,13 @@ func (r *Replica) prefetchEntries(entries []raftlog.Entry) (count int) {
 }
 
 func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
-	if entry.Index <= r.applied.index {
+	if entry.Index <= r.applied.Index {
 		return // A snapshot included it.
 	}
-	if entry.Index != r.applied.index+1 {
-		panic(fmt.Sprintf("group %s: committed entry %d follows applied index %d", r.Group.Name, entry.Index, r.applied.index))
+	if entry.Index != r.applied.Index+1 {
+		panic(fmt.Sprintf("group %s: committed entry %d follows applied index %d", r.Group.Name, entry.Index, r.applied.Index))
 	}
-	if entry.Term != r.applied.term {
+	if entry.Term != r.applied.Term {
 		r.extendChain(HistoryPoint{entry.Index, r.getLastPoint().ID, entry.Term})
 	}
 	for reader := codec.NewReader(entry.Data); reader.HasMore(); {
@@ -263,7 +263,7 @@ func (r *Replica) applyEntry(now time.Time, entry raftlog.Entry) {
 		}
 	}
 	r.machine.FinishEntry(entry.Index)
-	r.applied = position{entry.Term, entry.Index}
+	r.applied = raftlog.Position{Term: entry.Term, Index: entry.Index}
 	r.appliedIndex.Store(entry.Index)
 	if r.unsavedBytes == 0 {
 		// Jitter keeps the replicas of a group from writing their checkpoints at the same time.
@@ -314,27 +314,27 @@ func (r *Replica) EncodeMetadata() []byte {
 // hasLaterRows reports whether the store has rows of entries that are not applied yet.
 func (r *Replica) hasLaterRows() bool {
 	store, isLaterRowStore := r.Store.(state.LaterRowStore)
-	return isLaterRowStore && store.GetLaterRowIndex() > r.applied.index
+	return isLaterRowStore && store.GetLaterRowIndex() > r.applied.Index
 }
 
 func (r *Replica) saveCheckpoint() {
 	if r.hasLaterRows() {
 		return
 	}
-	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.index, Term: r.applied.term, Metadata: r.EncodeMetadata()})
+	r.Store.SaveCheckpoint(state.Checkpoint{Index: r.applied.Index, Term: r.applied.Term, Metadata: r.EncodeMetadata()})
 	r.unsavedBytes = 0
 }
 
 func (r *Replica) installSnapshots() {
 	for len(r.snapshots) > 0 {
 		event := r.snapshots[0]
-		snapshot := position{event.Snapshot.GetTerm(), event.Snapshot.GetIndex()}
+		snapshot := raftlog.Position{Term: event.Snapshot.GetTerm(), Index: event.Snapshot.GetIndex()}
 		switch {
 		case !r.isInstalling && (r.isDiverged.Load() || r.IsContradictedBy(event.Snapshot)):
 			event.Snapshot.Discard()
 			event.LeaderTerm = 0 // Raft must not acknowledge it.
 		// A leader has every committed entry in its log, and its machine must see each one applied.
-		case !r.isInstalling && (snapshot.index <= r.applied.index || r.electedTerm != 0):
+		case !r.isInstalling && (snapshot.Index <= r.applied.Index || r.electedTerm != 0):
 			event.Snapshot.Discard()
 		case r.Store.IsSaving():
 			return
@@ -347,11 +347,11 @@ func (r *Replica) installSnapshots() {
 			r.snapshotCount++
 			r.adoptCheckpoint()
 			r.restoreMachine()
-			r.unapplied = slices.DeleteFunc(r.unapplied, func(entry raftlog.Entry) bool { return entry.Index <= snapshot.index })
+			r.unapplied = slices.DeleteFunc(r.unapplied, func(entry raftlog.Entry) bool { return entry.Index <= snapshot.Index })
 			r.prefetchedCount = 0
 		}
 		r.snapshots = slices.Delete(r.snapshots, 0, 1)
-		if event.LeaderTerm != 0 && snapshot.term <= event.LeaderTerm {
+		if event.LeaderTerm != 0 && snapshot.Term <= event.LeaderTerm {
 			r.Outbox.Post(message.ReplicationPort, snapshotProcessed{r.getDurableCheckpoint(), snapshot, event.From, event.LeaderTerm})
 		}
 	}

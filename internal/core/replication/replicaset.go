@@ -4,27 +4,23 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
-// memberMask has one bit for each member of a replicaSet.
-type memberMask uint8
-
-func (m memberMask) contains(member int) bool { return m&(1<<member) != 0 }
-
-// replicaSet is the Host's state for the five nodes that some of its groups share.
+// replicaSet is the Host's state for the five nodes that some of its groups share. It implements liveness.ReplicaSet.
 type replicaSet struct {
+	*liveness.Detector
 	host   *Host
 	groups []*raftGroup
 	// members are those of the first group, which is the same on all five nodes.
 	members [layout.ReplicaCount]layout.NodeID
 	self    int
-	links   [layout.ReplicaCount]link
-	// announced has the suspects and the condition of the last probes.
-	announced probe
-	detector
-	clock protocolClock
-	own   ownCondition
+	// messageTicks has the tick at which each member's last message other than a probe arrived.
+	messageTicks [layout.ReplicaCount]int
 }
 
 func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
@@ -32,8 +28,9 @@ func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
 		return !slices.ContainsFunc(s.members[:], func(node layout.NodeID) bool { return g.FindMember(node) < 0 })
 	})
 	if index < 0 {
-		index = len(h.sets)
-		h.sets = append(h.sets, &replicaSet{host: h, members: g.Members, self: g.self, clock: protocolClock{interval: TickInterval}})
+		s := &replicaSet{host: h, members: g.Members, self: g.self}
+		s.Detector = liveness.NewDetector(h.monitor, s, g.Group, g.self)
+		index, h.sets = len(h.sets), append(h.sets, s)
 	}
 	s := h.sets[index]
 	s.groups = append(s.groups, g)
@@ -42,31 +39,47 @@ func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
 
 func (s *replicaSet) findMember(node layout.NodeID) int { return slices.Index(s.members[:], node) }
 
-func (s *replicaSet) tick(elapsed time.Duration) {
-	s.tickLossEstimates()
-	s.updateLatencyBound()
-	s.clock.advance(elapsed, s.estimateRoundDuration())
-	s.updateSuspects()
-	s.updateCondition()
-	s.updateDegradedMembers()
+// getSetMember converts an index in the group's Members to one in its set's members.
+func (g *raftGroup) getSetMember(member int) int { return g.set.findMember(g.Members[member]) }
+
+func (s *replicaSet) GetHealth() liveness.Health {
+	health := liveness.Health{IsOutOfService: s.host.isDraining}
+	for _, g := range s.groups {
+		health.IsLeading = health.IsLeading || g.isLeader()
+		health.IsOutOfService = health.IsOutOfService || g.state != recovery.Verified || g.getApplyStall() > 0
+		health.IsRepairFailing = health.IsRepairFailing || g.isRepairFailing()
+		health.IsLagging = health.IsLagging || g.applyProgress.isLagging
+	}
+	return health
 }
 
-func (s *replicaSet) handlePeerDown(node layout.NodeID) {
-	if member := s.findMember(node); member >= 0 {
-		s.links[member].isUp = false
-		for _, g := range s.groups {
-			g.handleFailedMember(node)
-		}
+func (s *replicaSet) GetApplyStall() (stall time.Duration) {
+	for _, g := range s.groups {
+		stall = max(stall, g.getApplyStall())
+	}
+	return stall
+}
+
+func (s *replicaSet) SendProbe(member int, probe liveness.Probe) {
+	payload := probe.Append(newPayload(message.Probe, s.groups[0].ID, 0))
+	s.host.Outbox.Send(message.Address{Node: s.members[member], Port: message.ReplicationPort}, payload)
+}
+
+func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *codec.Reader) {
+	if probe := liveness.ReadProbe(reader); reader.Err() == nil {
+		s.ReceiveProbe(now, s.findMember(from), probe)
 	}
 }
 
-// hasQuorumContact reports whether this node has lately heard from enough members for a quorum.
-func (s *replicaSet) hasQuorumContact() bool {
-	count := 0
-	for member := range s.links {
-		if member == s.self || s.host.tickCount-s.links[member].heardTick <= isolationTicks {
-			count++
-		}
+func (s *replicaSet) HandleProcessEnd(member int) {
+	for _, g := range s.groups {
+		g.handleFailedMember(s.members[member])
 	}
-	return count >= quorumSize
+}
+
+func (s *replicaSet) HandleDegradation(member int) {
+	s.host.Logger.Warn("a quorum finds a node slow or silent", "peer", s.host.FormatNodes(s.members[member:member+1]))
+	for _, g := range s.groups {
+		g.handleFailedMember(s.members[member])
+	}
 }

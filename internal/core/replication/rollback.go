@@ -1,12 +1,8 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
@@ -14,14 +10,14 @@ import (
 // later terms than the disks with the lost writes, and would overwrite each one that an operator brings back.
 //
 // So its members store the loss as soon as a peer has proven it. Until that is reconciled, no group on their disks gives
-// a floor to a member that is not empty and lacks that record.
+// a target to a member that is not empty and lacks that record.
 
 // lossNoticeTicks separates the reports by which a leader tells its followers of the loss.
 const lossNoticeTicks = 4
 
 func (g *raftGroup) tickKnownLoss() {
 	switch {
-	case g.role != raft.StateLeader || !g.replica.hasLostCommits.Load():
+	case !g.isLeader() || !g.replica.hasLostCommits.Load():
 		g.setKnownLoss(g.log.hardState.HasKnownLoss)
 	case !g.log.hardState.HasKnownLoss || g.host.tickCount%lossNoticeTicks == 0:
 		g.setKnownLoss(true)
@@ -46,17 +42,4 @@ func (g *raftGroup) setKnownLoss(hasKnownLoss bool) {
 // hasKnownLoss also covers the groups whose peers were rolled back with them, and so cannot prove their loss.
 func (s *replicaSet) hasKnownLoss() bool {
 	return slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.log.hardState.HasKnownLoss })
-}
-
-// hasEndangeredLog reports whether a member without the record may have entries that those with it would overwrite.
-func (r *recovery) hasEndangeredLog() bool {
-	return slices.ContainsFunc(r.reports[:], func(report *recoveryReport) bool {
-		return report.damage != raftlog.Empty && !slices.ContainsFunc(r.reports[:], func(other *recoveryReport) bool {
-			return other.hasRolledBackDisk && other.last == report.last && other.conflicts == report.conflicts
-		})
-	})
-}
-
-func (g *raftGroup) describeRollbackWait(members []layout.NodeID) string {
-	return fmt.Sprintf("the latest disks of %s, or empty ones, or trust-disk: the present ones were rolled back", g.host.FormatNodes(members))
 }

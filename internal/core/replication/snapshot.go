@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 const (
@@ -19,9 +20,9 @@ const (
 	firstReleaseTick, releaseIntervalTicks = 40, 400
 )
 
-func (g *raftGroup) setCheckpoint(checkpoint position) {
+func (g *raftGroup) setCheckpoint(checkpoint raftlog.Position) {
 	g.log.checkpoint = checkpoint
-	g.host.Outbox.Post(message.LogPort, logRelease{g.ID, checkpoint.index})
+	g.host.Outbox.Post(message.LogPort, logRelease{g.ID, checkpoint.Index})
 }
 
 func (g *raftGroup) truncateLog() {
@@ -29,11 +30,11 @@ func (g *raftGroup) truncateLog() {
 	if g.host.tickCount%releaseIntervalTicks == firstReleaseTick {
 		g.setCheckpoint(g.log.checkpoint)
 	}
-	maxIndex, retainedBytes := min(g.log.checkpoint.index, g.node.BasicStatus().Applied), g.host.RetainedLogBytes
-	if g.log.countBytes(0, g.log.getLast().index) <= retainedBytes {
+	maxIndex, retainedBytes := min(g.log.checkpoint.Index, g.node.BasicStatus().Applied), g.host.RetainedLogBytes
+	if g.log.countBytes(0, g.log.getLast().Index) <= retainedBytes {
 		return
 	}
-	if g.role == raft.StateLeader {
+	if g.isLeader() {
 		g.log.truncate(maxIndex, g.getCatchUpRetention())
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if p := &g.peers[id-1]; p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick || progress.State == tracker.StateReplicate && progress.RecentActive {
@@ -48,7 +49,7 @@ func (g *raftGroup) truncateLog() {
 func (g *raftGroup) getCatchUpRetention() int {
 	totalBytes, maxBytes := 0, catchUpRetentionFactor*g.host.RetainedLogBytes
 	for _, group := range g.host.groups {
-		totalBytes += group.log.countBytes(0, group.log.getLast().index)
+		totalBytes += group.log.countBytes(0, group.log.getLast().Index)
 	}
 	if totalBytes > maxTotalLogBytes {
 		return min(maxBytes, max(maxTotalLogBytes/len(g.host.groups), g.host.RetainedLogBytes))
@@ -95,8 +96,8 @@ func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
 			g.alignLogWithCheckpoint()
 		}
 	// Raft acknowledges a snapshot below its commit index without comparing the terms.
-	case g.detectDivergence(&pb.Message{Term: &event.leaderTerm, LogTerm: &event.snapshot.term, Index: &event.snapshot.index}):
-	case isDurable || event.position.index > event.snapshot.index:
+	case g.detectDivergence(&pb.Message{Term: &event.leaderTerm, LogTerm: &event.snapshot.Term, Index: &event.snapshot.Index}):
+	case isDurable || event.position.Index > event.snapshot.Index:
 		g.step(&pb.Message{
 			Type: pb.MsgSnap.Enum(), From: new(getRaftID(g.FindMember(event.from))), To: new(getRaftID(g.self)),
 			Term: &event.leaderTerm, Snapshot: newSnapshot(event.snapshot),

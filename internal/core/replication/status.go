@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
@@ -15,11 +16,9 @@ import (
 func (g *raftGroup) publishStatus() {
 	state, leader, waitingFor := "follower", "", ""
 	switch {
-	case g.detached != nil:
-		state, waitingFor = "recovering", g.detached.describeWait()
-	case g.recovery != nil:
-		state, waitingFor = "recovering", g.describeRecovery()
-	case g.role == raft.StateLeader:
+	case g.state != recovery.Verified:
+		state, waitingFor = "recovering", g.getRecoveryWait().Describe(g.formatMembers)
+	case g.isLeader():
 		state = "leader"
 	case g.role != raft.StateFollower:
 		state = "candidate"
@@ -27,25 +26,26 @@ func (g *raftGroup) publishStatus() {
 	if g.leaderID != raft.None {
 		leader = g.host.FormatNodes(g.Members[g.leaderID-1 : g.leaderID])
 	}
-	silentMembers := g.listSilentMembers()
+	var unresponsiveMembers []string
+	if g.isLeader() {
+		unresponsiveMembers = g.listMemberNames(g.findUnresponsiveMembers())
+	}
 	r := g.replica
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.SilentMembers = state, leader, waitingFor, silentMembers
+	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.SilentMembers = state, leader, waitingFor, unresponsiveMembers
 	r.status.IsEmpty = g.isEmpty()
 	r.committedPoint = g.getCommittedPoint()
 	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
 }
 
-// listSilentMembers returns the names of the members from which a leader has lately had no probe, and nil on a follower.
-func (g *raftGroup) listSilentMembers() (names []string) {
-	if g.role != raft.StateLeader {
-		return nil
-	}
-	for member := range g.Members {
-		if l := &g.set.links[g.getSetMember(member)]; member != g.self && (!l.isUp || g.host.tickCount-l.heardTick > isolationTicks) {
-			names = append(names, g.host.FormatNodes(g.Members[member:member+1]))
-		}
+func (g *raftGroup) formatMembers(members layout.MemberSet) string {
+	return g.host.FormatNodes(g.ListNodes(members))
+}
+
+func (g *raftGroup) listMemberNames(members layout.MemberSet) (names []string) {
+	for _, node := range g.ListNodes(members) {
+		names = append(names, g.host.FormatNodes([]layout.NodeID{node}))
 	}
 	return names
 }
@@ -57,7 +57,7 @@ type ProblemReporter interface {
 }
 
 func (r *Replica) publishStatus() {
-	r.appliedIndex.Store(r.applied.index)
+	r.appliedIndex.Store(r.applied.Index)
 	count, since := r.machine.CountInDoubt()
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()

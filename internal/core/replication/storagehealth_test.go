@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
@@ -20,7 +21,7 @@ func (r *releaseRecorder) Send(m message.Message) {
 func TestIdleGroupReleasesLogUpToInitialCheckpoint(t *testing.T) {
 	h, recorder := newTestHost(), new(releaseRecorder)
 	g := addLeadingGroup(t, h)
-	h.Outbox.Sender, g.log.checkpoint = recorder, position{testTerm, 1}
+	h.Outbox.Sender, g.log.checkpoint = recorder, raftlog.Position{Term: testTerm, Index: 1}
 	for h.tickCount = 1; h.tickCount <= releaseIntervalTicks; h.tickCount++ {
 		g.truncateLog()
 	}
@@ -39,10 +40,9 @@ func (s *repairingStore) IsRepairFailing() bool { return s.isFailing }
 func TestNodeIsDegradedWhileRepairFails(t *testing.T) {
 	g, store := addLeadingGroup(t, newTestHost()), &repairingStore{MemoryStore: state.NewMemoryStore()}
 	g.replica = newTestReplica(t, new(recordingMachine), store)
-	for _, expected := range []condition{healthy, degraded, healthy} {
-		store.isFailing = expected == degraded
-		if g.set.updateCondition(); g.set.own.condition != expected {
-			t.Fatalf("the condition is %d with isFailing %t, expected %d", g.set.own.condition, store.isFailing, expected)
+	for _, store.isFailing = range []bool{false, true, false} {
+		if health := g.set.GetHealth(); health.IsRepairFailing != store.isFailing {
+			t.Fatalf("the health is %+v with isFailing %t", health, store.isFailing)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 )
 
 // successorTicks is the time for which a member must have the best score before a working leader transfers to it.
@@ -37,13 +39,8 @@ func (g *raftGroup) selectSuccessor(isAllowed func(member int) bool) (successorI
 	return successorID
 }
 
-// isBetterLeader accepts a demoted member only to replace a failing leader, or to join the set's other groups.
 func (g *raftGroup) isBetterLeader(member int) bool {
-	worst := healthy
-	if g.set.own.condition >= degraded || g.set.links[g.getSetMember(member)].last.isLeading {
-		worst = demoted
-	}
-	return g.getCondition(member) <= worst && g.getScore(member) < g.getScore(g.self)
+	return g.set.CanSucceed(g.getSetMember(member)) && g.getScore(member) < g.getScore(g.self)
 }
 
 func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
@@ -72,7 +69,7 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 
 // transferToAnyFollower acts only on a leader. If the transfer fails, the next one goes to another follower.
 func (g *raftGroup) transferToAnyFollower() {
-	if g.node == nil || g.role != raft.StateLeader {
+	if g.node == nil || !g.isLeader() {
 		return
 	}
 	failedID := g.transfer.transfereeID
@@ -88,6 +85,6 @@ func (g *raftGroup) startTransfer(successorID uint64) {
 	t := &g.transfer
 	t.transfereeID, t.successorAge = successorID, 0
 	t.attemptCount++
-	t.isVoluntary = g.set.own.condition < degraded
+	t.isVoluntary = g.getCondition(g.self) < liveness.Degraded
 	g.node.TransferLeader(successorID)
 }

@@ -44,7 +44,6 @@ func (s *HardState) IsUnconfirmed() bool {
 	return s.RecoveryTerm > 0 && s.ConfirmedTerm <= s.RecoveryTerm
 }
 
-
 // RaiseRecoveryTerm reports whether term is higher than RecoveryTerm was.
 func (s *HardState) RaiseRecoveryTerm(term uint64) (isRaised bool) {
 	if term <= s.RecoveryTerm {

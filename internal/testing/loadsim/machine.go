@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -66,9 +67,11 @@ func (m *machine) startProcess() {
 	p.unacknowledgedSince = map[layout.NodeID]time.Duration{}
 	options := core.Options{
 		Layout: m.cluster.Layout, Node: m.ID,
-		CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: m.getProcessCPUTime,
-		ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
-		Log:              (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
+		Sensors: liveness.Sensors{
+			CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: m.getProcessCPUTime,
+			ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
+		},
+		Log: (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Random:    rand.New(rand.NewPCG(m.random.Uint64(), 0)),
 		Logger:    m.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },

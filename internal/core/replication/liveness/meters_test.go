@@ -1,4 +1,4 @@
-package replication
+package liveness
 
 import (
 	"testing"
@@ -7,11 +7,11 @@ import (
 
 // runIterations gives a loadMeter one tick for each iteration of a loop.
 func runIterations(m *loadMeter, count int, duration, cpuTime, runQueueWait time.Duration) {
-	if m.flushedAt.IsZero() {
-		m.observeFlush(time.Unix(1, 0), func() time.Duration { return 0 })
+	if m.iteratedAt.IsZero() {
+		m.observeIteration(time.Unix(1, 0), func() time.Duration { return 0 })
 	}
 	for range count {
-		m.observeFlush(m.flushedAt.Add(duration), func() time.Duration { return m.cpuTime + cpuTime })
+		m.observeIteration(m.iteratedAt.Add(duration), func() time.Duration { return m.cpuTime + cpuTime })
 		m.endTick(duration, runQueueWait)
 	}
 }

@@ -1,9 +1,9 @@
-package replication
+package liveness
 
 import "time"
 
 const (
-	// loadGain converts an iteration of the Host's loop to latency. A probe waits for four, to be read, handled, echoed
+	// loadGain converts an iteration of the replication loop to latency. A probe waits for four, to be read, handled, echoed
 	// and written, and under a growing backlog each can take twice as long as the last.
 	loadGain = 8
 	// minBusyShare of a core separates a process that is late because of its work from one that lacks CPU.
@@ -23,18 +23,18 @@ type loadMeter struct {
 	// runnableShare is the part of the last loadWindow in which the process ran or waited for a core.
 	runnableShare float64
 	// cpuTime is the total at sampledAt, tickCPUTime at the last tick, and runQueueTime at runQueueReadAt.
-	cpuTime, tickCPUTime, runQueueTime   time.Duration
-	flushedAt, sampledAt, runQueueReadAt time.Time
-	// longestGap is the longest time between two Flushes of this tick, and longestWork the most CPU time in one.
+	cpuTime, tickCPUTime, runQueueTime    time.Duration
+	iteratedAt, sampledAt, runQueueReadAt time.Time
+	// longestGap is the longest time between two iterations of this tick, and longestWork the most CPU time in one.
 	longestGap, longestWork time.Duration
 }
 
-func (m *loadMeter) observeFlush(now time.Time, readCPUTime func() time.Duration) {
-	if m.flushedAt.IsZero() {
-		m.flushedAt = now
+func (m *loadMeter) observeIteration(now time.Time, readCPUTime func() time.Duration) {
+	if m.iteratedAt.IsZero() {
+		m.iteratedAt = now
 	}
-	gap := now.Sub(m.flushedAt)
-	m.flushedAt = now
+	gap := now.Sub(m.iteratedAt)
+	m.iteratedAt = now
 	if now.Sub(m.sampledAt) < cpuSampleInterval {
 		return
 	}
@@ -60,11 +60,11 @@ func (m *loadMeter) endTick(elapsed, runQueueWait time.Duration) {
 // measureRunQueueWait returns the wait since the last reading. A reading takes a system call per thread, so a process
 // that is not busy makes only one per loadWindow.
 func (m *loadMeter) measureRunQueueWait(readRunQueueTime func() time.Duration) time.Duration {
-	if readRunQueueTime == nil || (m.runnableShare < minBusyShare && m.flushedAt.Sub(m.runQueueReadAt) < loadWindow) {
+	if readRunQueueTime == nil || (m.runnableShare < minBusyShare && m.iteratedAt.Sub(m.runQueueReadAt) < loadWindow) {
 		return 0
 	}
 	previousTime := m.runQueueTime
-	m.runQueueTime, m.runQueueReadAt = readRunQueueTime(), m.flushedAt
+	m.runQueueTime, m.runQueueReadAt = readRunQueueTime(), m.iteratedAt
 	return m.runQueueTime - previousTime
 }
 
@@ -79,8 +79,8 @@ type syncMeter struct {
 	lastDurations [2]time.Duration
 }
 
-// observeFlush runs at the end of each Flush of the Host.
-func (m *syncMeter) observeFlush(now time.Time, sentSequence, syncedSequence uint64) {
+// observeIteration runs at the end of each iteration.
+func (m *syncMeter) observeIteration(now time.Time, sentSequence, syncedSequence uint64) {
 	if m.sequence != 0 {
 		duration := now.Sub(m.startedAt)
 		m.longest = max(m.longest, duration)

@@ -1,10 +1,6 @@
-package replication
+package liveness
 
-import (
-	"time"
-
-	"heathmoor.example/checkoutdb/internal/model/layout"
-)
+import "time"
 
 // Most lost segments cost a round trip, and a few cost TCP's timeout of 200 ms. Those few decide the p99, but are too
 // rare for probes to find in a second. So a link's latency includes its share of lost segments times fullLossLatency.
@@ -17,10 +13,7 @@ const (
 	priorSegmentCount = 100
 )
 
-// SegmentCounter returns the numbers of segments that the current connection to peer has sent and lost.
-type SegmentCounter func(peer layout.NodeID) (sentCount, lostCount uint64)
-
-// lossEstimate has the last reading of a SegmentCounter, and decaying sums of its increases.
+// lossEstimate has the last reading of Sensors.CountSegments, and decaying sums of its increases.
 type lossEstimate struct {
 	sentCount, lostCount uint64
 	sentSum, lostSum     float64
@@ -40,13 +33,13 @@ func (e *lossEstimate) getLatency() time.Duration {
 	return time.Duration(e.lostSum / (e.sentSum + priorSegmentCount) * float64(fullLossLatency))
 }
 
-func (s *replicaSet) tickLossEstimates() {
-	if s.host.CountSegments == nil || s.host.tickCount%lossSampleTicks != 0 {
+func (d *Detector) tickLossEstimates() {
+	if d.monitor.sensors.CountSegments == nil || d.monitor.tickCount%lossSampleTicks != 0 {
 		return
 	}
-	for member, node := range s.members {
-		if member != s.self {
-			s.links[member].loss.observeCounts(s.host.CountSegments(node))
+	for member, node := range d.members {
+		if member != d.self {
+			d.links[member].loss.observeCounts(d.monitor.sensors.CountSegments(node))
 		}
 	}
 }

@@ -1,0 +1,92 @@
+package recovery
+
+import (
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+const (
+	// CreatedTerm is that of a new group's replicas. It has no leader, because a Decision has firstRecoveredTerm or a later one.
+	CreatedTerm        = 1
+	firstRecoveredTerm = 2
+	// maxDamagedDiskCount leaves one intact disk in every quorum.
+	maxDamagedDiskCount = layout.QuorumSize - 1
+)
+
+// Decision is the result of a Round. Its other fields may be used only if Wait.Reason is NoWait, and the previous round
+// had the same Fingerprint.
+type Decision struct {
+	Wait        Wait
+	Fingerprint Fingerprint
+	// Term is the one in which the replica counts as having voted.
+	Term   uint64
+	Target raftlog.Position
+	// RecoveryTerm is the minimum of raftlog.RecoveryState.RecoveryTerm from now on.
+	RecoveryTerm uint64
+}
+
+// Evaluate decides whether the reports of a round give a target.
+func Evaluate(round *Round) Decision {
+	s := summarizeRound(round)
+	decision := Decision{
+		Wait: s.findWait(round), Fingerprint: round.computeFingerprint(s.target),
+		Term: max(s.term, firstRecoveredTerm), Target: s.target, RecoveryTerm: s.recoveryTerm,
+	}
+	if !s.verified.IsQuorum() { // A verified quorum has every write, or the recovery term of its own members.
+		decision.RecoveryTerm = max(s.recoveryTerm, s.target.Term, firstRecoveredTerm)
+	}
+	return decision
+}
+
+func (s *summary) findWait(round *Round) Wait {
+	if s.leaders != 0 || s.isExcluded {
+		return s.findWaitBesideLeader()
+	}
+	switch {
+	case s.term == 0:
+		return Wait{Reason: EmptyGroup}
+	case s.unresponsive != 0 && (failpoint.Active != failpoint.FloorFromTwoReports || s.unresponsive.Count() > 2):
+		return Wait{Reason: MissingReports, Members: s.unresponsive}
+	case s.withKnownLoss != 0 && round.hasEntriesAtRiskOfTruncation():
+		return Wait{Reason: OutdatedMembers, Members: s.withKnownLoss}
+	case s.contested != 0:
+		return Wait{Reason: ConflictingHistories, Members: s.contested}
+	case s.pendingEpoch.Count() > layout.ReplicaCount-1-layout.QuorumSize:
+		return Wait{Reason: UnstoredEpoch, Members: s.pendingEpoch}
+	case s.damaged.Count() > maxDamagedDiskCount && s.damaged&^s.awaitedDetached != 0:
+		return s.findDamageWait()
+	case s.missingCommits != 0:
+		return Wait{Reason: OutdatedMembers, Members: s.missingCommits}
+	case s.awaitedDetached != 0:
+		return Wait{Reason: DetachedLogs, Members: s.awaitedDetached}
+	}
+	return Wait{}
+}
+
+// findWaitBesideLeader also covers a quorum with another history, which can elect a leader without this replica.
+func (s *summary) findWaitBesideLeader() Wait {
+	switch {
+	case s.withKnownLoss != 0:
+		return Wait{Reason: OutdatedMembers, Members: s.withKnownLoss}
+	case s.isExcluded:
+		return Wait{Reason: DivergedHistory}
+	case s.missingCommits != 0:
+		return Wait{Reason: OutdatedMembers, Members: s.missingCommits}
+	}
+	return Wait{Reason: Fence}
+}
+
+func (s *summary) findDamageWait() Wait {
+	wait := Wait{Reason: DamagedDisks, Members: s.damaged &^ s.awaitedDetached}
+	switch {
+	case s.empty.Count() > maxDamagedDiskCount && s.term == CreatedTerm:
+		return Wait{Reason: UnfinishedCreation}
+	case s.empty.Count() > maxDamagedDiskCount:
+		wait.Reason = EmptyDisks
+	case s.belowHighWaterMark.Count() > maxDamagedDiskCount:
+		wait.Reason = OldDisks
+	}
+	wait.DamagedCount = s.damaged.Count()
+	return wait
+}

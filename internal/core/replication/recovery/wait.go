@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"fmt"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
+
+// WaitReason says why a replica is not Verified. The values are stable names in the status of a node.
+type WaitReason string
+
+// NoWait is the reason of a Verified replica, and of a Decision that has a target.
+const NoWait WaitReason = ""
+
+// The reasons of a replica in the state AwaitingTarget.
+const (
+	// Fence is the entry that a leader commits without the replica.
+	Fence WaitReason = "fence"
+	// EmptyGroup means that no member that has replied has any data.
+	EmptyGroup WaitReason = "empty_group"
+	// UnfinishedCreation means that fewer than three members have stored the creation of the group.
+	UnfinishedCreation WaitReason = "unfinished_creation"
+	MissingReports     WaitReason = "missing_reports"
+	// UnstoredEpoch means that too few members have stored the replica's disk epoch.
+	UnstoredEpoch WaitReason = "unstored_epoch"
+	// OutdatedMembers have led or followed on old disks, and their logs would overwrite later writes.
+	OutdatedMembers WaitReason = "outdated_members"
+	// ConflictingHistories are two histories of which neither has a quorum.
+	ConflictingHistories WaitReason = "conflicting_histories"
+	// EmptyDisks, OldDisks and DamagedDisks mean that more than two members have lost writes. Old disks end before their
+	// high-water marks, and damaged ones are corrupt or of several kinds.
+	EmptyDisks   WaitReason = "empty_disks"
+	OldDisks     WaitReason = "old_disks"
+	DamagedDisks WaitReason = "damaged_disks"
+	// DetachedLogs have entries that no other log has.
+	DetachedLogs WaitReason = "detached_logs"
+)
+
+// The reasons of the other states.
+const (
+	// TargetEntry is the reason of CatchingUp.
+	TargetEntry WaitReason = "target_entry"
+	// Checkpoint and CheckpointTransfer are those of Detached, before and after a member has started to send one.
+	Checkpoint         WaitReason = "checkpoint"
+	CheckpointTransfer WaitReason = "checkpoint_transfer"
+	// DivergedHistory is that of Diverged, and of a replica in conflict with a quorum or a leader.
+	DivergedHistory WaitReason = "diverged_history"
+)
+
+// DivergenceMessage describes DivergedHistory.
+const DivergenceMessage = "an operator: it has committed writes that the other members lack. " +
+	"To keep them, stop all members and start them from their latest disks; to give them up, erase its data directory"
+
+// Wait is what a replica needs next.
+type Wait struct {
+	Reason WaitReason
+	// Members are those that cause the wait, if the reason has any.
+	Members layout.MemberSet
+	// DamagedCount is the number of members that have lost writes, for the reasons that count them.
+	DamagedCount int
+	// Position is the awaited entry, or has the index of the awaited checkpoint.
+	Position raftlog.Position
+}
+
+// Describe returns the text that follows "waiting for" in a status. No decision depends on it.
+func (w Wait) Describe(formatMembers func(layout.MemberSet) string) string {
+	switch w.Reason {
+	case Fence:
+		return "the leader to commit an entry without this replica"
+	case EmptyGroup:
+		return "bootstrap or restore if the cluster is new, and otherwise the original disks: no member has data"
+	case UnfinishedCreation:
+		return "bootstrap or restore to create the group on three members"
+	case MissingReports:
+		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", formatMembers(w.Members))
+	case UnstoredEpoch:
+		return "three other members to write to their disks"
+	case OutdatedMembers:
+		return fmt.Sprintf("the latest disks of %s, or empty ones, or trust-disk: the present ones were rolled back", formatMembers(w.Members))
+	case ConflictingHistories:
+		return fmt.Sprintf("the latest disks, or trust-disk: the disks of %s have committed different histories", formatMembers(w.Members))
+	case EmptyDisks:
+		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", w.DamagedCount, layout.ReplicaCount)
+	case OldDisks, DamagedDisks:
+		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", w.DamagedCount, layout.ReplicaCount)
+	case DetachedLogs:
+		return fmt.Sprintf("a checkpoint for %s, or trust-disk there: no other log has the last entries", formatMembers(w.Members))
+	case TargetEntry:
+		return fmt.Sprintf("log entry %d of term %d", w.Position.Index, w.Position.Term)
+	case Checkpoint:
+		return fmt.Sprintf("another member's checkpoint at index %d or later, where its log starts; if no member has one, trust-disk", w.Position.Index)
+	case CheckpointTransfer:
+		return fmt.Sprintf("another member's checkpoint at index %d or later, which is being transferred", w.Position.Index)
+	case DivergedHistory:
+		return DivergenceMessage
+	}
+	return ""
+}
