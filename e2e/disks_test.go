@@ -101,23 +101,15 @@ func TestDamagedDiskDoesNotVoteWhileOtherHoldersAreDown(t *testing.T) {
 	c.checkHistory()
 }
 
-func TestRebootedMajorityWaitsForAllMembersOrTrustDisk(t *testing.T) {
+func TestRebootedMajorityWaitsForAllMembers(t *testing.T) {
 	c := startLoadedCluster(t)
 	rebooted, missing := listNodesByNumber(1, 2, 3, 4), listNodesByNumber(5)
-	for _, isTrusted := range []bool{false, true} {
-		c.RequireNoError(c.Kill(c.ListNodes()...))
-		c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, rebooted...))
-		c.waitUntilRecovering(rebooted...)
-		c.requireNoAnswer(rebooted...)
-		if isTrusted {
-			for _, replica := range listReplicas(c.CollectStatus(t.Context()), listNodesByNumber(1, 2, 3)...) {
-				c.RequireCommand("trust-disk", "--name", replica.Node, "--group", replica.Group, "--accept-data-loss")
-			}
-			c.healAndWait()
-		}
-		c.RequireNoError(c.Restart(devcluster.RestartOptions{Disk: devcluster.EmptyDisk, Reboot: true}, missing...))
-		c.healAndWait()
-	}
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, rebooted...))
+	c.waitUntilRecovering(rebooted...)
+	c.requireNoAnswer(rebooted...)
+	c.RequireNoError(c.Restart(replacedMachine, missing...))
+	c.healAndWait()
 	c.checkHistory()
 }
 

@@ -270,32 +270,6 @@ func TestNodeRefusesForeignDataDirectory(t *testing.T) {
 	c.RequireReady()
 }
 
-func TestTrustDiskRecoversGroupWithMissingMember(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{GroupCounts: config.GroupCounts{PaymentGroups: 1}})
-	load := startStorefrontLoad(t, c)
-	load.stop()
-	c.RequireCommand("fault", "kill", "database:payment")
-	survivors := []string{"payment-1", "payment-2", "payment-3", "payment-4"}
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, survivors...))
-	clustertest.WaitUntil(t, "status names the missing member", func() error {
-		output, err := c.RunCommand("status")
-		if err == nil || strings.Count(output, "replies from payment-5") != len(survivors) {
-			return fmt.Errorf("status printed:\n%s", output)
-		}
-		return nil
-	})
-	if _, err := c.RunCommand("trust-disk", "--name", "payment-1", "--group", "payment-0"); err == nil {
-		t.Fatal("trust-disk succeeded without --accept-data-loss")
-	}
-	for _, name := range survivors[:3] {
-		c.RequireCommand("trust-disk", "--name", name, "--group", "payment-0", "--accept-data-loss")
-	}
-	c.RequireReady()
-	load.startWorkers()
-	load.stopAndVerify()
-}
-
 func TestFaultCommands(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

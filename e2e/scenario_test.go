@@ -16,7 +16,7 @@ func TestScenarios(t *testing.T) {
 	for _, selector := range []string{
 		"split/coordinator-cut-off", "split/coordinator-connected-minority", "split/databases-cut-no", "stall", "duplicates",
 		"backlog/coordinator", "backlog/participant", "failover/kill-zone-a", "links/cut-a-b", "disk/fill-order",
-		"rejoin/corrupt-restart", "rollback/old-reboot", "rollback/trust-disk", "overload", "steady",
+		"rejoin/corrupt-restart", "rollback/old-reboot", "rollback/recover-quorum", "overload", "steady",
 		"slow/cpu-order", "degraded/bandwidth-recovering", "outage/databases-2s", "step", "retries", "greedy/purchase-limit",
 	} {
 		t.Run(selector, func(t *testing.T) {

@@ -25,12 +25,13 @@ type commandLine struct {
 	Node      nodeCommand      `cmd:"" group:"Run a cluster" help:"Run one node."`
 	Bootstrap bootstrapCommand `cmd:"" group:"Run a cluster" help:"Create the groups of a new cluster on its running, empty nodes."`
 
-	Status      statusCommand      `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
-	HAProxy     haproxyCommand     `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`
-	ExportNode  exportNodeCommand  `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
-	ReplaceNode replaceNodeCommand `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
-	RotateToken rotateTokenCommand `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
-	TrustDisk   trustDiskCommand   `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
+	Status        statusCommand        `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
+	HAProxy       haproxyCommand       `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`
+	ExportNode    exportNodeCommand    `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
+	ReplaceNode   replaceNodeCommand   `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
+	RotateToken   rotateTokenCommand   `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
+	RecoverQuorum recoverQuorumCommand `cmd:"" group:"Operate" help:"Give up the disks of lost members, for which their groups wait. This can lose data."`
+	TrustDisk     trustDiskCommand     `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
 
 	Backup       backupCommand       `cmd:"" group:"Back up and resize" help:"Copy one consistent point of both databases into a directory, while the cluster serves."`
 	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`

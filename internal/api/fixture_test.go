@@ -91,6 +91,7 @@ func (*fakeBackend) GetLeader(layout.GroupID) (layout.NodeID, uint64) { return 0
 func (*fakeBackend) ProbeReadiness() control.Readiness                { return control.Readiness{{Group: "order-0"}} }
 func (*fakeBackend) GetFaults() control.Faults                        { return control.Faults{} }
 func (*fakeBackend) SetFaults(control.Faults) error                   { return nil }
+func (*fakeBackend) GiveUpDisks([]layout.NodeID) error                { return nil }
 func (*fakeBackend) CreateGroups(control.Bootstrap) error             { return nil }
 func (*fakeBackend) TrustDisk(group string) error                     { return errors.New(group + " is not waiting") }
 func (*fakeBackend) WriteMetrics(output *bytes.Buffer) {

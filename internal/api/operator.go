@@ -92,6 +92,28 @@ func (e *exchange) handleTrustDisk() {
 	e.reportResult(e.server.backend.TrustDisk(string(e.name)), render.Conflict)
 }
 
+func (e *exchange) handleRecoverQuorum() {
+	var request control.RecoverQuorum
+	if err := json.Unmarshal(e.content, &request, json.RejectUnknownMembers(true)); err != nil {
+		e.failInvalid(err.Error())
+		return
+	}
+	if len(request.Lost) == 0 {
+		e.failInvalid("lost must name at least one node")
+		return
+	}
+	var nodes []layout.NodeID
+	for _, name := range request.Lost {
+		node, err := e.server.settings.Load().config.FindNode(name)
+		if err != nil {
+			e.failInvalid("lost must name nodes of the cluster, got " + decode.Quote([]byte(name)))
+			return
+		}
+		nodes = append(nodes, node.ID)
+	}
+	e.reportResult(e.server.backend.GiveUpDisks(nodes), render.Conflict)
+}
+
 func (e *exchange) handleBootstrap() {
 	var request control.Bootstrap
 	if err := json.Unmarshal(e.content, &request, json.RejectUnknownMembers(true)); err != nil {

@@ -78,6 +78,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/status", "get_status", admin, unshed, handler{start: (*exchange).handleStatus}},
 		{"GET /v1/stats", "get_stats", admin, unshed, handler{start: (*exchange).handleStats}},
 		{"GET /v1/overview", "get_overview", admin, unshed, handler{start: (*exchange).handleOverview}},
+		{"POST /v1/recover-quorum", "recover_quorum", admin, unshed, handler{start: (*exchange).handleRecoverQuorum}},
 		{"POST /v1/bootstrap", "bootstrap", admin, unshed, handler{start: (*exchange).handleBootstrap}},
 		{"POST /v1/groups/{group}/maintenance?all_groups", "maintain_group", admin, bulkWrite, handler{start: (*exchange).handleMaintenance}},
 		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, handler{start: (*exchange).handleTrustDisk}},

@@ -51,6 +51,8 @@ type Backend interface {
 	SetFaults(control.Faults) error
 	// CreateGroups starts the creation of the node's empty groups, which ends when their status is no longer empty.
 	CreateGroups(control.Bootstrap) error
+	// GiveUpDisks makes the node's replicas give up the disks of nodes, which the status shows afterwards.
+	GiveUpDisks(nodes []layout.NodeID) error
 	// TrustDisk ends a replica's wait for disk verification.
 	TrustDisk(groupName string) error
 	// WriteMetrics writes Prometheus text, which follows this package's own.

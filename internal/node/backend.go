@@ -58,6 +58,14 @@ func (n *node) GetStatus() control.Status {
 	return status
 }
 
+func (n *node) GiveUpDisks(nodes []layout.NodeID) error {
+	if len(n.engine.Replicas) == 0 {
+		return fmt.Errorf("node %s has no replica", n.Name)
+	}
+	n.router.post(message.ReplicationPort, replication.GiveUpDisks{Nodes: nodes})
+	return nil
+}
+
 func (n *node) TrustDisk(groupName string) error {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.Name != groupName {

@@ -156,6 +156,7 @@ func (*startup) IsShedding(int, admission.Priority, layout.GroupID, admission.Wo
 }
 func (*startup) GetFaults() control.Faults            { return control.Faults{} }
 func (*startup) SetFaults(control.Faults) error       { return errStarting }
+func (*startup) GiveUpDisks([]layout.NodeID) error    { return errStarting }
 func (*startup) CreateGroups(control.Bootstrap) error { return errStarting }
 func (*startup) TrustDisk(string) error               { return errStarting }
 func (*startup) WriteMetrics(*bytes.Buffer)           {}

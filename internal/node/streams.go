@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/storage/store"
@@ -84,7 +85,7 @@ func (s *hostedStore) servePull(header streamHeader, stream io.ReadWriter) error
 	switch {
 	case s.getReplica().IsDiverged():
 		return errors.New("this replica has writes that its group has lost")
-	case replication.MayHaveLostWrites(term, header.Term):
+	case recovery.HasTermGap(term, header.Term):
 		return fmt.Errorf("%w: term %d, while the group is in term %d", store.ErrCheckpointTooOld, term, header.Term)
 	case header.Kind == pullRows:
 		return s.ServeRepair(stream)

@@ -9,7 +9,8 @@ import (
 )
 
 // Two members are in conflict if neither's committed history continues the other's. The one that has committed more can
-// always tell, and reports it. They exchange nothing but reports, so neither changes the other's files. A member that is
+// always tell, and reports it. So is a given-up disk whose log is longer than the one that the group has continued.
+// They exchange nothing but reports, so neither changes the other's files. A member that is
 // in conflict with a quorum or a leader stays out. Any other conflict keeps a group without a leader from recovering.
 
 // getCommittedPoint returns the last entry that this replica knows to be committed.
@@ -46,19 +47,24 @@ func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
 // hasMissedTail reports whether a recovering member has entries that the group's unconfirmed recovery did not see. They
 // may be acknowledged, although no disk has stored their commit, so they must not be overwritten until the peers have matched.
 func (g *raftGroup) hasMissedTail(member int) bool {
-	state, last := &g.log.hardState, g.peers[member].last
+	state, last := &g.log.hardState, g.peers[member].disk.last
 	isFloorTerm := last.Term == state.RecoveryTerm || last.Term == state.FirstRecoveryTerm
 	return state.IsUnconfirmed() && isFloorTerm && g.log.getLast().Term > last.Term && g.lacksEntry(last)
 }
 
 func (g *raftGroup) hasConflict(member int) bool {
-	return g.peers[member].reportsConflict || g.contradicts(g.peers[member].committed)
+	return g.peers[member].disk.reportsConflict || g.detectsConflict(member)
+}
+
+func (g *raftGroup) detectsConflict(member int) bool {
+	disk := &g.peers[member].disk
+	return disk.hasGivenUpTail || g.contradicts(disk.committed)
 }
 
 // listConflicts returns the conflicts that this replica can tell itself, and all that it knows.
 func (g *raftGroup) listConflicts() (detected, known layout.MemberSet) {
 	for member := range g.peers {
-		if g.contradicts(g.peers[member].committed) {
+		if g.detectsConflict(member) {
 			detected |= 1 << member
 		}
 		if g.hasConflict(member) {
@@ -70,7 +76,7 @@ func (g *raftGroup) listConflicts() (detected, known layout.MemberSet) {
 
 // observeConflict takes a member's report, and ends the verification of a replica whose group has another history.
 func (g *raftGroup) observeConflict(member int, report *recovery.Report) {
-	g.peers[member].reportsConflict = report.Conflicts.Contains(g.self)
+	g.peers[member].disk.reportsConflict = report.Conflicts.Contains(g.self)
 	_, known := g.listConflicts()
 	isCurrentLeader := report.IsLeader && report.Term >= g.log.hardState.Term
 	if g.node != nil && known.Contains(member) && (isCurrentLeader || known.IsQuorum()) {

@@ -80,7 +80,7 @@ func (g *raftGroup) tickDetachedLog() {
 			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
-		// trust-disk raises the term without an election. Only a later leader's entry shows that this log has given up writes.
+		// A gap raises the term without an election. Only a later leader's entry shows that this log has given up writes.
 		logTerm := cmp.Or(g.getDetachedTail().Last.Term, g.log.hardState.Term)
 		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
 			d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm))
@@ -115,7 +115,7 @@ func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHist
 
 // hasCommittedPointOf reports whether the log reaches member's commit index, with the same history ID.
 func (g *raftGroup) hasCommittedPointOf(member int) bool {
-	committed := g.peers[member].committed
+	committed := g.peers[member].disk.committed
 	id, isKnown := g.findHistoryID(committed.Index)
 	return committed.Index <= g.log.getLast().Index && isKnown && id == committed.ID
 }
@@ -134,7 +134,7 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	p, last := &g.peers[member], g.log.getLast()
 	switch {
 	case p.isSendingSnapshot || g.host.tickCount < p.snapshotRetryTick:
-	case g.replica.IsDiverged() || MayHaveLostWrites(last.Term, logTerm):
+	case g.replica.IsDiverged() || recovery.HasTermGap(last.Term, logTerm):
 	case g.log.checkpoint.Index >= minIndex:
 		p.isSendingSnapshot = true
 		g.host.Outbox.Post(message.SnapshotPort, SendSnapshot{Group: g.ID, To: g.Members[member]})

@@ -10,7 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
-// A replica has diverged if it has committed entries that its group gave up, by trust-disk or by returning to older
+// A replica has diverged if it has committed entries that its group gave up, with a lost disk or by returning to older
 // copies. Raft assumes that committed entries agree, so it would keep the replica's rows, and might make it the leader.
 
 // logEnds has the last entry of a log, and the last one that is known to be committed.
@@ -39,7 +39,7 @@ func (g *raftGroup) tickDivergence() {
 // detectDivergence stops the replica if an append or a snapshot of a current leader contradicts a committed entry.
 func (g *raftGroup) detectDivergence(m *pb.Message) bool {
 	commit := g.log.hardState.Commit
-	if m.GetTerm() >= g.log.hardState.Term && g.hasOtherEntries(m) {
+	if m.GetTerm() >= g.log.hardState.Term && (g.hasOtherEntries(m) || g.replacesGivenUpTail(m)) {
 		g.stopDivergedReplica()
 		return true
 	}

@@ -157,7 +157,7 @@ func (g *raftGroup) observeLeader(m *pb.Message) {
 
 // getVoteTimeoutTicks doubles with each term that has ended without a leader, on candidates and voters alike.
 func (g *raftGroup) getVoteTimeoutTicks() int {
-	failedCount := max(g.node.BasicStatus().GetTerm()-g.election.lastLedTerm, 1) - 1
+	failedCount := max(recovery.CountCampaigns(g.election.lastLedTerm, g.node.BasicStatus().GetTerm()), 1) - 1
 	return voteTimeoutTicks << min(failedCount, maxBackoffShift)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // A mark proves only that a disk has all that was written to it. The member may have run on another disk since, which
@@ -21,23 +22,27 @@ const (
 )
 
 // DiskEpochSaver stores a group's epochs without the log, for as long as the replica stays verified; see wal.Log.SaveDiskEpochs.
-type DiskEpochSaver func(group layout.GroupID, epochs [layout.ReplicaCount]uint64) error
+type DiskEpochSaver func(group layout.GroupID, epochs [layout.ReplicaCount]raftlog.DiskEpoch) error
 
 // startDiskEpoch uses the clock to exceed the epoch of an earlier disk's unfinished recovery, which only a minority may
 // know. That epoch would end this disk's verification when it spreads.
 func (g *raftGroup) startDiskEpoch() {
 	epoch := &g.log.hardState.DiskEpochs[g.self]
 	milliseconds := uint64(min(max(g.host.tickAt.UnixMilli()-epochOriginUnixMilli, 0), maxEpochMilliseconds))
-	*epoch = max(*epoch>>epochRandomBits+1, milliseconds)<<epochRandomBits | g.verification.round.nonce%(1<<epochRandomBits)
+	*epoch = raftlog.DiskEpoch(max(epoch.GetNumber()>>epochRandomBits+1, milliseconds)<<epochRandomBits | g.verification.round.nonce%(1<<epochRandomBits))
 	g.writeHardState()
 }
 
-func (g *raftGroup) raiseDiskEpoch(member int, epoch uint64) {
-	if known, p := &g.log.hardState.DiskEpochs[member], &g.peers[member]; epoch > *known {
-		*known, p.epochSequence, p.committed, p.reportsConflict = epoch, g.host.sentSequence+1, HistoryPoint{}, false
-		p.last = HistoryPoint{}
-		g.writeHardState()
+func (g *raftGroup) raiseDiskEpoch(member int, epoch raftlog.DiskEpoch) {
+	known, p := &g.log.hardState.DiskEpochs[member], &g.peers[member]
+	if !known.IsBefore(epoch) {
+		return
 	}
+	*known, p.epochSequence, p.disk = epoch, g.host.sentSequence+1, peerDisk{}
+	if epoch.IsGivenUp() {
+		g.verification.round.reports[member] = nil
+	}
+	g.writeHardState()
 }
 
 // storePendingEpoch lets a replica with a full or stalled disk count as one of the three that have stored member's epoch.
@@ -54,7 +59,7 @@ func (g *raftGroup) storePendingEpoch(member int) {
 }
 
 func (g *raftGroup) isStale(member int, t *trailer) bool {
-	return t.diskEpochs[member] < g.log.hardState.DiskEpochs[member]
+	return t.diskEpochs[member].IsBefore(g.log.hardState.DiskEpochs[member])
 }
 
 func (g *raftGroup) mergeDiskEpochs(t *trailer) {
@@ -69,11 +74,11 @@ func (g *raftGroup) mergeDiskEpochs(t *trailer) {
 // observeOwnEpoch restarts the recovery if the sender of t knows a later disk of this member.
 func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
 	state, isTrusted := &g.log.hardState, g.verification.trust.isTrusted
-	if t.diskEpochs[g.self] <= state.DiskEpochs[g.self] || state.IsVerified && !isSameHistory || g.replica.isDiverged.Load() {
+	if !state.DiskEpochs[g.self].IsBefore(t.diskEpochs[g.self]) || state.IsVerified && !isSameHistory || g.replica.isDiverged.Load() {
 		return
 	}
 	if state.IsVerified {
-		g.logger.Warn("this node has run on another disk since it last used this one")
+		g.logger.Warn("this disk was given up, or its node has run on another one since it last used it")
 	}
 	state.DiskEpochs[g.self], state.IsVerified = t.diskEpochs[g.self], false
 	if g.state != recovery.Detached {
@@ -86,7 +91,7 @@ func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
 func (g *raftGroup) admitVote(vote *pb.Message) bool {
 	epochs := &g.log.hardState.DiskEpochs
 	for member := range g.peers {
-		if p := &g.peers[member]; p.voteTerm == vote.GetTerm() && p.voteEpoch < epochs[member] {
+		if p := &g.peers[member]; p.voteTerm == vote.GetTerm() && p.voteEpoch.IsBefore(epochs[member]) {
 			return false
 		}
 	}

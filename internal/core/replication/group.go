@@ -55,9 +55,11 @@ type raftGroup struct {
 	transfer               transfer
 	applyProgress          applyProgress
 	// state selects which of verification and detached is in use.
-	state             recovery.State
-	verification      verification
-	detached          detachedLog
+	state        recovery.State
+	verification verification
+	detached     detachedLog
+	// everLostMembers has each member that the status has listed as lost.
+	everLostMembers   layout.MemberSet
 	creationSequence  uint64 // the write with the group's creation, or 0
 	confirmation      confirmation
 	lastAppend        appendKey
@@ -80,15 +82,22 @@ type peer struct {
 	preVoteCount, preVoteTick int
 	// ignoredPreVote is that request, if this replica still had a leader.
 	ignoredPreVote *pb.Message
-	// committed is from the member's last trailer, and reportsConflict from its last report.
-	committed       HistoryPoint
-	reportsConflict bool
-	// last is the end of its log as of its last RecoveryRequest.
-	last HistoryPoint
+	disk           peerDisk
 	// noticeTick is when it was last told that its messages are not admitted.
 	noticeTick int
 	// epochSequence is the write that stores its disk epoch. voteEpoch was that epoch at its vote in voteTerm.
-	epochSequence, voteEpoch, voteTerm uint64
+	epochSequence, voteTerm uint64
+	voteEpoch               raftlog.DiskEpoch
+}
+
+// peerDisk is what is known of a member's log since its disk epoch last rose.
+type peerDisk struct {
+	// committed is from the member's last trailer, and reportsConflict from its last report.
+	committed       HistoryPoint
+	reportsConflict bool
+	// last is the end of its log as of its last RecoveryRequest, and hasGivenUpTail the result of isGivenUpTail for it.
+	last           HistoryPoint
+	hasGivenUpTail bool
 }
 
 func getRaftID(member int) uint64 { return uint64(member) + 1 }

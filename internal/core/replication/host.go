@@ -104,6 +104,10 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		h.findGroup(event.Group).trustDisk()
 	case CreateGroup:
 		h.findGroup(event.Group).createGroup(event.FirstCommand)
+	case GiveUpDisks:
+		for _, g := range h.groups {
+			g.giveUpDisks(event.Nodes)
+		}
 	case RewriteLog:
 		for _, g := range h.groups {
 			g.rewriteLog()

@@ -9,7 +9,7 @@ func TestLostPointIsNeverProven(t *testing.T) {
 	for index := uint64(1); index <= maxChainLength+1; index++ {
 		latest := HistoryPoint{Index: index, ID: index, Term: index}
 		replica.extendChain(latest)
-		replica.applied.index = index
+		replica.applied.Index = index
 		if history.ProvesPoint(lost) || !history.ProvesPoint(latest) {
 			t.Fatalf("after %d points, ProvesPoint is %t for a lost point and %t for the latest", index, history.ProvesPoint(lost), history.ProvesPoint(latest))
 		}

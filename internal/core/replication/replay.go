@@ -65,7 +65,7 @@ func ReplayLog(
 			skipped = fmt.Errorf("the log has another history than the store from entry %d on", entry.Index)
 			break
 		}
-		onApplied(r.applied.index)
+		onApplied(r.applied.Index)
 	}
 	history.Chain = r.getChain()
 	history.Last = HistoryPoint{Index: r.applied.Index, ID: history.FindPoint(r.applied.Index).ID, Term: r.applied.Term}

@@ -107,6 +107,8 @@ type Replica struct {
 	statusMutex  sync.Mutex
 	status       control.GroupStatus
 	inDoubtSince time.Time
+	// recoveryProblems are those of the Host. status has those of machine.
+	recoveryProblems []control.Problem
 	// committedPoint is that of the Host, as of its last tick.
 	committedPoint HistoryPoint
 }

@@ -41,8 +41,9 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	if reader.Err() != nil {
 		return
 	}
-	g.peers[member].last = last
 	g.processReady(now) // The report must include what raft has accepted but not yet emitted in a Ready.
+	disk := &g.peers[member].disk
+	disk.last, disk.hasGivenUpTail = last, g.isGivenUpTail(last)
 	g.storePendingEpoch(member)
 	g.sendReport(member, nonce)
 	switch {
@@ -58,7 +59,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 func (g *raftGroup) sendReport(member int, nonce uint64) {
 	report, p := g.createReport(), &g.peers[member]
 	report.IsEpochPending = g.host.syncedSequence < p.epochSequence
-	report.LacksWrites = g.lacksEntry(p.committed) || g.hasMissedTail(member)
+	report.LacksWrites = g.lacksEntry(p.disk.committed) || g.hasMissedTail(member)
 	g.sendToMember(member, report.Append(newPayload(message.RecoveryReport, g.ID, 64, nonce)))
 }
 
@@ -69,7 +70,7 @@ func (g *raftGroup) createReport() *recovery.Report {
 	report := &recovery.Report{
 		Incarnation: g.host.incarnation, Term: stored.Term, Last: g.log.getLast(), Commit: stored.Commit, IsLeader: g.isLeader(),
 		IsVerified: stored.IsVerified, Damage: stored.Damage, HasKnownLoss: stored.HasKnownLoss, HasRolledBackDisk: g.set.hasKnownLoss(),
-		Conflicts: conflicts, RecoveryTerm: stored.RecoveryTerm,
+		IsGivenUp: stored.IsGivenUp, Conflicts: conflicts, RecoveryTerm: stored.RecoveryTerm,
 	}
 	if g.state == recovery.Detached {
 		report.IsVerified, report.Damage, report.Detached = false, raftlog.Corrupt, g.getDetachedTail()
@@ -115,7 +116,7 @@ func (g *raftGroup) expireLeaderReports() {
 func (g *raftGroup) evaluateReports() recovery.Decision {
 	v := &g.verification
 	v.round.reports[g.self] = g.createReport()
-	return recovery.Evaluate(&recovery.Round{Self: g.self, Reports: v.round.reports, Committed: v.initial.committed})
+	return recovery.Evaluate(&recovery.Round{Self: g.self, Reports: v.round.reports, Committed: v.initial.committed, GivenUp: g.findGivenUpEpochs()})
 }
 
 // adoptReports takes the target of the second of two equal rounds.

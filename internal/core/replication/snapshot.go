@@ -104,6 +104,3 @@ func (g *raftGroup) adoptSnapshot(event snapshotProcessed) {
 		})
 	}
 }
-
-// MayHaveLostWrites reports whether state as of a term can have writes that the group gave up by trust-disk before currentTerm.
-func MayHaveLostWrites(term, currentTerm uint64) bool { return term+trustedTermGap/2 < currentTerm }

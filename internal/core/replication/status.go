@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,10 +15,10 @@ import (
 
 // publishStatus copies the group's state to where Replica.GetStatus can read it while this actor is busy.
 func (g *raftGroup) publishStatus() {
-	state, leader, waitingFor := "follower", "", ""
+	state, leader, wait := "follower", "", g.getRecoveryWait()
 	switch {
 	case g.state != recovery.Verified:
-		state, waitingFor = "recovering", g.getRecoveryWait().Describe(g.formatMembers)
+		state = "recovering"
 	case g.isLeader():
 		state = "leader"
 	case g.role != raft.StateFollower:
@@ -30,11 +31,22 @@ func (g *raftGroup) publishStatus() {
 	if g.isLeader() {
 		unresponsiveMembers = g.listMemberNames(g.findUnresponsiveMembers())
 	}
+	lostMembers, waitingFor := g.findGivenUpEpochs(), wait.Describe(g.formatMembers)
+	if g.log.hardState.IsGivenUp {
+		lostMembers |= 1 << g.self
+	}
+	g.everLostMembers |= lostMembers
+	var problems []control.Problem
+	if wait.Reason == recovery.OldDisks {
+		problems = []control.Problem{{Kind: control.RolledBackProblem, Group: g.Name, Detail: g.Name + " was rolled back, and waits for " + waitingFor}}
+	}
 	r := g.replica
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.SilentMembers = state, leader, waitingFor, unresponsiveMembers
-	r.status.IsEmpty = g.isEmpty()
+	r.status.IsEmpty, r.status.IsDamaged, r.status.LostMembers = g.isEmpty(), g.isDamaged(), g.listMemberNames(lostMembers)
+	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
+	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems
 	r.committedPoint = g.getCommittedPoint()
 	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
 }
@@ -76,6 +88,7 @@ func (r *Replica) GetStatus(now time.Time) control.GroupStatus {
 	defer r.statusMutex.Unlock()
 	status := r.status
 	status.Group, status.Kind, status.AppliedIndex = r.Group.Name, r.Group.Kind.String(), r.GetAppliedIndex()
+	status.Problems = append(slices.Clip(status.Problems), r.recoveryProblems...)
 	status.CommitIndex = max(status.CommitIndex, status.AppliedIndex)
 	if status.InDoubt > 0 && !r.inDoubtSince.IsZero() {
 		status.OldestInDoubtMilliseconds = now.Sub(r.inDoubtSince).Milliseconds()

@@ -4,25 +4,31 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 // typicalTrailerSize is the capacity that a payload reserves for its trailer.
 const typicalTrailerSize = 80
 
+const trailerFieldCount = 7 + layout.ReplicaCount
+
 // trailer ends every payload between two members of a group, and is followed by its size in one byte.
 // It describes the sender's disk, so that admitMessage can keep out one that is stale or has another history.
 type trailer struct {
 	committed  HistoryPoint
-	diskEpochs [layout.ReplicaCount]uint64
+	diskEpochs [layout.ReplicaCount]raftlog.DiskEpoch
 	// See confirmation.go.
 	recoveryTerm, reconciledTerm, confirmedTerm, trustedTerm uint64
 }
 
-func (t *trailer) listFields() [7 + layout.ReplicaCount]*uint64 {
-	return [...]*uint64{
+func (t *trailer) listFields() [trailerFieldCount]*uint64 {
+	fields := [trailerFieldCount]*uint64{
 		&t.committed.Index, &t.committed.ID, &t.committed.Term, &t.recoveryTerm, &t.reconciledTerm, &t.confirmedTerm, &t.trustedTerm,
-		&t.diskEpochs[0], &t.diskEpochs[1], &t.diskEpochs[2], &t.diskEpochs[3], &t.diskEpochs[4],
 	}
+	for member := range t.diskEpochs {
+		fields[trailerFieldCount-layout.ReplicaCount+member] = (*uint64)(&t.diskEpochs[member])
+	}
+	return fields
 }
 
 func (g *raftGroup) appendTrailer(payload []byte) []byte {
@@ -54,7 +60,7 @@ func cutTrailer(reader *codec.Reader) (t trailer, isValid bool) {
 // admitMessage reports whether a member's message may be processed, and otherwise tells the member why not.
 func (g *raftGroup) admitMessage(member int, messageType message.Type, t *trailer) bool {
 	g.raiseDiskEpoch(member, t.diskEpochs[member])
-	g.peers[member].committed = t.committed
+	g.peers[member].disk.committed = t.committed
 	switch {
 	case messageType == message.RecoveryReport: // It may show a conflict, across which epochs are not comparable.
 	case g.isStale(member, t) || messageType != message.RecoveryRequest && g.hasConflict(member):

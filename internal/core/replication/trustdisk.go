@@ -3,6 +3,7 @@ package replication
 import (
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 const (
@@ -21,7 +22,7 @@ type trust struct {
 	// reporters have reported to this recovery, or to one that it has replaced.
 	reporters layout.MemberSet
 	// targetEpochs are the members' disk epochs as of the target's adoption.
-	targetEpochs [layout.ReplicaCount]uint64
+	targetEpochs [layout.ReplicaCount]raftlog.DiskEpoch
 }
 
 func (g *raftGroup) trustDisk() {

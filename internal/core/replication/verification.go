@@ -126,7 +126,8 @@ func (g *raftGroup) finishRecovery() {
 	}
 	g.logger.Info("disk verified", "target_term", target.Term, "target_index", target.Index)
 	g.state, g.verification = recovery.Verified, verification{}
-	g.log.hardState.IsVerified, g.log.hardState.Damage = true, raftlog.Undamaged
+	stored := &g.log.hardState
+	stored.IsVerified, stored.Damage, stored.IsGivenUp = true, raftlog.Undamaged, false
 	g.writeRecord(raftlog.Record{})
 }
 

@@ -45,8 +45,15 @@ type GroupStatus struct {
 	SnapshotCount int `json:"snapshot_count"`
 	// IsEmpty means that the replica has neither stored the creation of its group nor joined it.
 	IsEmpty bool `json:"empty,omitzero"`
-	// WaitingFor says what a recovering replica needs.
+	// IsDamaged means that the replica's disk is empty, old or corrupt, and that it has not caught up since.
+	IsDamaged bool `json:"damaged,omitzero"`
+	// WaitingFor says what a recovering replica needs, and WaitReason is the stable name of that cause.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	WaitReason string `json:"wait_reason,omitempty"`
+	// LostMembers names the members whose disks recover-quorum has given up, and that have not returned.
+	LostMembers []string `json:"lost_members,omitempty"`
+	// ReturnedMembers names those that have left LostMembers since the process started.
+	ReturnedMembers []string `json:"returned_members,omitempty"`
 	// SilentMembers names the members from which a leader receives nothing.
 	SilentMembers []string `json:"silent_members,omitempty"`
 	// Problems holds the problems of this replica.
@@ -59,6 +66,12 @@ type Bootstrap struct {
 	DiskID string `json:"disk_id"`
 	// IsForRestore makes the groups serve nothing until a restore has finished.
 	IsForRestore bool `json:"for_restore"`
+}
+
+// RecoverQuorum is the body of POST /v1/recover-quorum.
+type RecoverQuorum struct {
+	// Lost names the nodes whose disks are given up.
+	Lost []string `json:"lost"`
 }
 
 // Faults is the body of GET and PUT /v1/faults. PUT replaces all faults of the node.

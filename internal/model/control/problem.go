@@ -16,6 +16,18 @@ const StalledDiskProblem ProblemKind = "stalled_disk"
 // InvalidAPICertificate is also reported by tools, since they cannot read the status of such a node.
 const InvalidAPICertificate ProblemKind = "invalid_api_certificate"
 
+// The problems of a group whose disks are or may be old, which recover-quorum reads.
+const (
+	// RolledBackProblem means that a group is known to lack writes.
+	RolledBackProblem ProblemKind = "rolled_back"
+	// UnconfirmedProblem means that other groups have yet to compare their history with a group that has recovered.
+	UnconfirmedProblem ProblemKind = "unconfirmed"
+)
+
+// DataLossRemedies lists what an operator can do about a group that lacks writes.
+const DataLossRemedies = "Start its members from their latest disks, restore a backup into a new cluster, " +
+	"or stop all nodes and turn their disks into a backup with dump and salvage"
+
 // Problem is a lasting condition that needs an operator's attention.
 type Problem struct {
 	Kind ProblemKind `json:"kind"`

@@ -23,6 +23,8 @@ type HardState struct {
 	IsVerified bool
 	// Damage is the evidence that an unverified replica has lost writes. It lasts until the replica is verified.
 	Damage Damage
+	// IsGivenUp means that an operator has accepted the loss that Damage shows. It ends with Damage, and at new damage.
+	IsGivenUp bool
 	// RecoveryTerm is the last log term at the group's latest known recovery without a leader, or 0.
 	RecoveryTerm uint64
 	// FirstRecoveryTerm is the first RecoveryTerm since the group was last confirmed.
@@ -33,9 +35,9 @@ type HardState struct {
 	TrustedTerm uint64
 	// HistoryID is the group's history ID as of Commit, or 0.
 	HistoryID uint64
-	// DiskEpochs has, for each member, the number of its latest known recovery.
-	DiskEpochs [layout.ReplicaCount]uint64
-	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven, and no operator has accepted that.
+	// DiskEpochs has, for each member, that of its latest known recovery.
+	DiskEpochs [layout.ReplicaCount]DiskEpoch
+	// HasKnownLoss means that the group runs on rolled-back disks, as a peer has proven.
 	HasKnownLoss bool
 }
 

@@ -55,7 +55,7 @@ func (r *recovery) assessDamage(voidNames []string) error {
 	}
 	for i := range r.groups {
 		state := &r.groups[i].HardState
-		state.Damage = max(state.Damage, damage)
+		state.Damage, state.IsGivenUp = max(state.Damage, damage), state.IsGivenUp && damage == raftlog.Undamaged
 	}
 	if r.damage != nil || len(r.segments) == 0 || r.isStartMissing() { // Otherwise only a new segment's header was torn.
 		for _, name := range voidNames {

@@ -1,10 +1,13 @@
 package wal
 
-import "heathmoor.example/checkoutdb/internal/model/layout"
+import (
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
+)
 
 // SaveDiskEpochs makes epochs a lower bound of the group's DiskEpochs at each later Open that proves the log.
 // It may run concurrently with Append.
-func (l *Log) SaveDiskEpochs(group layout.GroupID, epochs [layout.ReplicaCount]uint64) error {
+func (l *Log) SaveDiskEpochs(group layout.GroupID, epochs [layout.ReplicaCount]raftlog.DiskEpoch) error {
 	return l.options.Marks.SaveDiskEpochs(l.incarnation, group, epochs)
 }
 
@@ -16,7 +19,9 @@ func (r *recovery) mergeSavedEpochs() error {
 		}
 		stored := &r.groups[i].HardState.DiskEpochs
 		for member, epoch := range saved {
-			stored[member] = max(stored[member], epoch)
+			if stored[member].IsBefore(epoch) {
+				stored[member] = epoch
+			}
 		}
 	}
 	return nil

@@ -78,10 +78,13 @@ func (f *retiredFields) convert(state *raftlog.HardState) {
 }
 
 func listExtensions(s *raftlog.HardState, retired *retiredFields) [extensionCount]*uint64 {
-	return [...]*uint64{
+	fields := [extensionCount]*uint64{
 		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &retired.restoredTerm, &retired.quorumAtMarksTerm, &s.HistoryID,
-		&s.DiskEpochs[0], &s.DiskEpochs[1], &s.DiskEpochs[2], &s.DiskEpochs[3], &s.DiskEpochs[4],
 	}
+	for member := range s.DiskEpochs {
+		fields[extensionCount-layout.ReplicaCount+member] = (*uint64)(&s.DiskEpochs[member])
+	}
+	return fields
 }
 
 // listLaterFields returns the fields of state that follow the last summary in a header of version.
@@ -226,6 +229,7 @@ const (
 	flagKnownLoss    = 1 << 5
 	// flagExtensions marks a record in which listExtensions follow the RecoveryTerm.
 	flagExtensions = 1 << 6
+	flagGivenUp    = 1 << 7
 )
 
 func encodeFlags(state raftlog.HardState) uint64 {
@@ -236,13 +240,16 @@ func encodeFlags(state raftlog.HardState) uint64 {
 	if state.HasKnownLoss {
 		flags |= flagKnownLoss
 	}
+	if state.IsGivenUp {
+		flags |= flagGivenUp
+	}
 	return flags
 }
 
 func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
 	return raftlog.HardState{
 		Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, HasKnownLoss: flags&flagKnownLoss != 0,
-		Damage: raftlog.Damage(flags >> damageShift & damageMask),
+		Damage: raftlog.Damage(flags >> damageShift & damageMask), IsGivenUp: flags&flagGivenUp != 0,
 	}
 }
 

@@ -108,7 +108,7 @@ func (h *harness) generateRecords() (records []raftlog.Record) {
 	for range 1 + h.random.IntN(3) {
 		group := testGroups[h.random.IntN(len(testGroups))]
 		record := raftlog.Record{Group: group, HardState: raftlog.HardState{Term: h.random.Uint64(), Vote: 2, Commit: 3, IsVerified: true, RecoveryTerm: 4, HasKnownLoss: true}}
-		for i, field := range listExtensions(&record.HardState) {
+		for i, field := range listExtensions(&record.HardState, new(retiredFields)) {
 			*field = uint64(5 + i)
 		}
 		lastIndex := getLastIndex(h.model.withRecords(records)[group])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
 const (
@@ -79,7 +80,7 @@ func (s *Store) AnnounceIncarnation(incarnation LogIncarnation) error {
 }
 
 // DiskEpochs has a number for each member of a group; see raftlog.HardState.
-type DiskEpochs = [layout.ReplicaCount]uint64
+type DiskEpochs = [layout.ReplicaCount]raftlog.DiskEpoch
 
 type savedEpochs struct {
 	Incarnation LogIncarnation

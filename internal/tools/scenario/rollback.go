@@ -1,19 +1,21 @@
 package scenario
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 func listRollbackCases() []testCase {
-	return append(listDamageCases(runRollback), testCase{"trust-disk", runTrustDisk})
+	return append(listDamageCases(runRollback), testCase{"recover-quorum", runRecoverQuorum})
 }
 
 // rollback is a case in which checkouts commit on exactly three order nodes, and one of them then restarts.
@@ -48,16 +50,15 @@ func runRollback(r *runner, options devcluster.RestartOptions) error {
 		b.measureRecovery, b.finishCase)
 }
 
-// runTrustDisk reboots a replica with an intact disk. It has the only reachable copy, but cannot prove that.
-func runTrustDisk(r *runner) error {
+// runRecoverQuorum reboots a replica with an intact disk. It has the only reachable copy, but cannot prove that.
+func runRecoverQuorum(r *runner) error {
 	b := newRollback(r)
 	return runSteps(
 		b.commitOnBareQuorum,
 		func() error {
 			return b.restartWithoutHolders(devcluster.RestartOptions{Disk: devcluster.SameDisk, Reboot: true})
 		},
-		b.checkGroupWaits, b.trustDisks, b.measureRecovery,
-		func() error { return b.Heal(b.ctx) },
+		b.checkGroupWaits, b.giveUpHolders, b.measureRecovery, b.replaceHolders,
 		b.finishCase)
 }
 
@@ -111,22 +112,34 @@ func (b *rollback) checkGroupWaits() error {
 		return err
 	}
 	replica, leader := b.getReplica()
-	if leader != "" || replica.State != operator.StateRecovering || !strings.Contains(replica.WaitingFor, "trust-disk") {
-		return fmt.Errorf("%s has leader %q, and %s is %s, waiting for %q; expected no leader, and a wait for the holders or trust-disk",
+	if leader != "" || replica.State != operator.StateRecovering || replica.WaitReason != string(recovery.MissingReports) {
+		return fmt.Errorf("%s has leader %q, and %s is %s, waiting for %q; expected no leader, and a wait for the holders",
 			b.group.Name, leader, b.restarted, replica.State, replica.WaitingFor)
 	}
 	b.narrate("%s neither votes nor answers; it waits for %s", b.restarted, replica.WaitingFor)
 	return nil
 }
 
-func (b *rollback) trustDisks() error {
-	b.narrate("running trust-disk for each group of %s", b.restarted)
-	for _, group := range b.getLayout().ListHostedGroups(b.group.Members[slices.Index(b.listMembers(b.group), b.restarted)]) {
-		if err := b.GetOperator().TrustDisk(b.ctx, b.restarted, group.Name); err != nil {
-			return err
-		}
+func (b *rollback) giveUpHolders() error {
+	b.narrate("killing %s, and running recover-quorum for them", strings.Join(b.holders, ", "))
+	if err := b.Kill(b.holders...); err != nil {
+		return err
 	}
-	return nil
+	quorumRecovery, err := b.GetOperator().NewQuorumRecovery(b.holders)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, time.Minute)
+	defer cancel()
+	return quorumRecovery.Run(ctx, func(error) {})
+}
+
+func (b *rollback) replaceHolders() error {
+	b.narrate("starting %s on empty disks", strings.Join(b.holders, ", "))
+	if err := b.Heal(b.ctx); err != nil {
+		return err
+	}
+	return b.Restart(devcluster.RestartOptions{Disk: devcluster.EmptyDisk, Reboot: true}, b.holders...)
 }
 
 // measureRecovery reads the probes' effects without retrying them, because a retry could recreate a lost checkout.

@@ -26,15 +26,24 @@ type Decision struct {
 	RecoveryTerm uint64
 }
 
-// Evaluate decides whether the reports of a round give a target.
+// Evaluate decides whether the reports of a round give a target. Every member must have replied, unless it is given up.
+// Two members may be damaged or given up. If more are, all of those must be given up, and one intact disk must remain.
 func Evaluate(round *Round) Decision {
 	s := summarizeRound(round)
 	decision := Decision{
 		Wait: s.findWait(round), Fingerprint: round.computeFingerprint(s.target),
 		Term: max(s.term, firstRecoveredTerm), Target: s.target, RecoveryTerm: s.recoveryTerm,
 	}
-	if !s.verified.IsQuorum() { // A verified quorum has every write, or the recovery term of its own members.
+	decision.Wait.HasNoIntactDisk = s.damaged|s.absent|decision.Wait.Members == layout.AllMembers
+	switch {
+	case s.verified.IsQuorum(): // It has every write, or the recovery term of its own members.
+	case s.absent == 0 && s.damaged.Count() <= maxDamagedDiskCount:
 		decision.RecoveryTerm = max(s.recoveryTerm, s.target.Term, firstRecoveredTerm)
+	default: // A given-up disk may know later terms, and a confirmation in one of them.
+		if !HasTermGap(s.target.Term, decision.Term) {
+			decision.Term = skipTerms(decision.Term)
+		}
+		decision.RecoveryTerm = decision.Term
 	}
 	return decision
 }
@@ -45,21 +54,23 @@ func (s *summary) findWait(round *Round) Wait {
 	}
 	switch {
 	case s.term == 0:
-		return Wait{Reason: EmptyGroup}
+		return Wait{Reason: EmptyGroup, Members: s.unresponsive}
 	case s.unresponsive != 0 && (failpoint.Active != failpoint.FloorFromTwoReports || s.unresponsive.Count() > 2):
 		return Wait{Reason: MissingReports, Members: s.unresponsive}
 	case s.withKnownLoss != 0 && round.hasEntriesAtRiskOfTruncation():
 		return Wait{Reason: OutdatedMembers, Members: s.withKnownLoss}
 	case s.contested != 0:
 		return Wait{Reason: ConflictingHistories, Members: s.contested}
-	case s.pendingEpoch.Count() > layout.ReplicaCount-1-layout.QuorumSize:
+	case s.pendingEpoch != 0 && (s.pendingEpoch|s.absent).Count() > layout.ReplicaCount-1-layout.QuorumSize:
 		return Wait{Reason: UnstoredEpoch, Members: s.pendingEpoch}
-	case s.damaged.Count() > maxDamagedDiskCount && s.damaged&^s.awaitedDetached != 0:
+	case s.hasExcessDamage():
 		return s.findDamageWait()
 	case s.missingCommits != 0:
 		return Wait{Reason: OutdatedMembers, Members: s.missingCommits}
 	case s.awaitedDetached != 0:
 		return Wait{Reason: DetachedLogs, Members: s.awaitedDetached}
+	case !s.comparable.IsQuorum():
+		return Wait{Reason: TooFewMembers, Members: layout.AllMembers &^ s.comparable}
 	}
 	return Wait{}
 }
@@ -77,8 +88,14 @@ func (s *summary) findWaitBesideLeader() Wait {
 	return Wait{Reason: Fence}
 }
 
+// hasExcessDamage leaves the awaited detached logs to their own wait, because a checkpoint can still repair them.
+func (s *summary) hasExcessDamage() bool {
+	faulty := s.damaged | s.absent
+	return faulty.Count() > maxDamagedDiskCount && s.damaged&^s.givenUp&^s.awaitedDetached != 0 || faulty&^s.awaitedDetached == layout.AllMembers
+}
+
 func (s *summary) findDamageWait() Wait {
-	wait := Wait{Reason: DamagedDisks, Members: s.damaged &^ s.awaitedDetached}
+	wait := Wait{Reason: DamagedDisks, Members: s.damaged &^ s.givenUp &^ s.awaitedDetached}
 	switch {
 	case s.empty.Count() > maxDamagedDiskCount && s.term == CreatedTerm:
 		return Wait{Reason: UnfinishedCreation}
@@ -87,6 +104,6 @@ func (s *summary) findDamageWait() Wait {
 	case s.belowHighWaterMark.Count() > maxDamagedDiskCount:
 		wait.Reason = OldDisks
 	}
-	wait.DamagedCount = s.damaged.Count()
+	wait.DamagedCount = (s.damaged | s.absent).Count()
 	return wait
 }

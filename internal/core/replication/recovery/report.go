@@ -16,6 +16,8 @@ type Report struct {
 	Commit               uint64
 	IsLeader, IsVerified bool
 	Damage               raftlog.Damage
+	// IsGivenUp means that an operator has accepted Damage.
+	IsGivenUp bool
 	// HasKnownLoss is that of the member's raftlog.RecoveryState, and HasRolledBackDisk that of any group on its disk.
 	HasKnownLoss, HasRolledBackDisk bool
 	// Conflicts has the members whose history the member can tell from its own.
@@ -66,7 +68,7 @@ func ReadReport(reader *codec.Reader) *Report {
 }
 
 func (r *Report) listFlags() []*bool {
-	return []*bool{&r.IsLeader, &r.IsVerified, &r.HasKnownLoss, &r.HasRolledBackDisk, &r.IsEpochPending, &r.LacksWrites, &r.Detached.IsIntact}
+	return []*bool{&r.IsLeader, &r.IsVerified, &r.IsGivenUp, &r.HasKnownLoss, &r.HasRolledBackDisk, &r.IsEpochPending, &r.LacksWrites, &r.Detached.IsIntact}
 }
 
 func readPosition(reader *codec.Reader) raftlog.Position {

@@ -13,6 +13,8 @@ type Round struct {
 	Reports [layout.ReplicaCount]*Report
 	// Committed is the last entry that the replica knew to be committed when its recovery started.
 	Committed raftlog.Position
+	// GivenUp has the members whose disks an operator has given up, and that have not started a recovery since.
+	GivenUp layout.MemberSet
 }
 
 // selectMembers returns the members that have replied and satisfy isMatch.

@@ -8,8 +8,9 @@
 //
 //   - A leader commits a fence entry without this replica. That settles all earlier acknowledgements, and no campaign
 //     that holds a forgotten vote can still win, because its candidate lacks the fence. The target is the fence.
-//   - No member leads, and all four report their term and last position, twice in a row from the same processes, so that
-//     the reports cover one moment's disks. The target is the highest position; see Evaluate.
+//   - No member leads, and all four, apart from given-up ones, report their term and last position, twice in a row from
+//     the same processes, so that the reports cover one moment's disks. The target is the highest position;
+//     see Evaluate.
 package recovery
 
 // State is a replica's stage of recovery.

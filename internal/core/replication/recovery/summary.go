@@ -15,8 +15,10 @@ type summary struct {
 	// isExcluded means that a quorum or a leader has another history than this replica.
 	isExcluded bool
 	// contested has the members with a conflict that no quorum decides.
-	contested    layout.MemberSet
-	unresponsive layout.MemberSet
+	contested layout.MemberSet
+	// givenUp has the members whose losses an operator has accepted. absent are those of them that have not replied, and
+	// unresponsive the other members that have not.
+	givenUp, absent, unresponsive layout.MemberSet
 	// damaged includes the members with another history. empty and belowHighWaterMark are subsets of it.
 	damaged, empty, belowHighWaterMark layout.MemberSet
 	// withKnownLoss has the members that have served on disks which another group has shown to be old.
@@ -40,7 +42,7 @@ func summarizeRound(r *Round) *summary {
 	s.verified = selectComparable(func(report *Report) bool { return report.IsVerified })
 	s.pendingEpoch = selectComparable(func(report *Report) bool { return report.IsEpochPending })
 	s.missingCommits = selectComparable(func(report *Report) bool { return report.LacksWrites && report.Last == s.target })
-	s.awaitedDetached = selectComparable(s.isDetachedLogAwaited)
+	s.awaitedDetached = selectComparable(s.isDetachedLogAwaited) &^ s.givenUp
 	s.withKnownLoss = r.selectMembers(func(report *Report) bool { return report.HasRolledBackDisk })
 	return s
 }
@@ -48,7 +50,8 @@ func summarizeRound(r *Round) *summary {
 func (s *summary) compareHistories(r *Round) {
 	conflicts, excluded := r.combineConflicts()
 	replied := r.selectMembers(func(*Report) bool { return true })
-	s.unresponsive = layout.AllMembers &^ replied
+	s.givenUp = r.GivenUp | r.selectMembers(func(report *Report) bool { return report.IsGivenUp })
+	s.absent, s.unresponsive = s.givenUp&^replied, layout.AllMembers&^replied&^s.givenUp
 	s.comparable = replied&^(excluded|conflicts[r.Self]) | 1<<r.Self
 	conflictingLeaders := r.selectMembers(func(report *Report) bool { return report.IsLeader }) &^ s.comparable &^ excluded
 	s.isExcluded = excluded.Contains(r.Self) || conflictingLeaders != 0 || r.isContradictedByQuorum()
@@ -78,7 +81,7 @@ func (s *summary) classifyDamage(r *Round) {
 		// A replica that has created or joined a group without a leader has had nothing to lose.
 		return report.Damage == raftlog.Undamaged || report.Damage == raftlog.Empty && report.Term >= CreatedTerm && hasNeverHadLeader
 	})
-	s.damaged = layout.AllMembers &^ s.unresponsive &^ intact
+	s.damaged = layout.AllMembers &^ (s.unresponsive | s.absent | intact)
 	s.empty = s.damaged & s.comparable & r.selectMembers(func(report *Report) bool { return report.Damage == raftlog.Empty })
 	s.belowHighWaterMark = s.comparable & r.selectMembers(func(report *Report) bool { return report.Damage == raftlog.RolledBack })
 }

@@ -35,6 +35,8 @@ const (
 	DamagedDisks WaitReason = "damaged_disks"
 	// DetachedLogs have entries that no other log has.
 	DetachedLogs WaitReason = "detached_logs"
+	// TooFewMembers means that the members which are not given up are no quorum.
+	TooFewMembers WaitReason = "too_few_members"
 )
 
 // The reasons of the other states.
@@ -49,8 +51,10 @@ const (
 )
 
 // DivergenceMessage describes DivergedHistory.
-const DivergenceMessage = "an operator: it has committed writes that the other members lack. " +
+const DivergenceMessage = "an operator: it has writes that the other members lack. " +
 	"To keep them, stop all members and start them from their latest disks; to give them up, erase its data directory"
+
+const salvageRemedy = "If they are gone, restore a backup into a new cluster, or stop all nodes and run dump and salvage"
 
 // Wait is what a replica needs next.
 type Wait struct {
@@ -59,6 +63,8 @@ type Wait struct {
 	Members layout.MemberSet
 	// DamagedCount is the number of members that have lost writes, for the reasons that count them.
 	DamagedCount int
+	// HasNoIntactDisk means that giving up Members would leave no log to continue.
+	HasNoIntactDisk bool
 	// Position is the awaited entry, or has the index of the awaited checkpoint.
 	Position raftlog.Position
 }
@@ -69,31 +75,52 @@ func (w Wait) Describe(formatMembers func(layout.MemberSet) string) string {
 	case Fence:
 		return "the leader to commit an entry without this replica"
 	case EmptyGroup:
+		if w.Members != 0 {
+			return fmt.Sprintf("replies from %s, or bootstrap or restore if the cluster is new: no other member has data", formatMembers(w.Members))
+		}
 		return "bootstrap or restore if the cluster is new, and otherwise the original disks: no member has data"
 	case UnfinishedCreation:
 		return "bootstrap or restore to create the group on three members"
 	case MissingReports:
-		return fmt.Sprintf("a leader, or replies from %s, or trust-disk", formatMembers(w.Members))
+		return fmt.Sprintf("a leader, or replies from %s. %s", formatMembers(w.Members), w.describeRemedy())
 	case UnstoredEpoch:
-		return "three other members to write to their disks"
+		return fmt.Sprintf("%s to write to their disks", formatMembers(w.Members))
 	case OutdatedMembers:
-		return fmt.Sprintf("the latest disks of %s, or empty ones, or trust-disk: the present ones were rolled back", formatMembers(w.Members))
+		return fmt.Sprintf("the latest disks of %s, or empty ones: the present ones were rolled back. %s", formatMembers(w.Members), salvageRemedy)
 	case ConflictingHistories:
-		return fmt.Sprintf("the latest disks, or trust-disk: the disks of %s have committed different histories", formatMembers(w.Members))
-	case EmptyDisks:
-		return fmt.Sprintf("trust-disk: %d of %d disks are empty, so acknowledged writes may be lost", w.DamagedCount, layout.ReplicaCount)
-	case OldDisks, DamagedDisks:
-		return fmt.Sprintf("trust-disk: %d of %d disks are damaged, so acknowledged writes may be lost", w.DamagedCount, layout.ReplicaCount)
+		return fmt.Sprintf("the latest disks: those of %s have committed different histories. "+
+			"To give up one history, stop its members and run recover-quorum for them", formatMembers(w.Members))
+	case EmptyDisks, OldDisks, DamagedDisks:
+		return w.describeDamage(formatMembers)
 	case DetachedLogs:
-		return fmt.Sprintf("a checkpoint for %s, or trust-disk there: no other log has the last entries", formatMembers(w.Members))
+		return fmt.Sprintf("a checkpoint for %s: no other log has the last entries. %s", formatMembers(w.Members), w.describeRemedy())
+	case TooFewMembers:
+		return fmt.Sprintf("three running members: start %s on empty disks", formatMembers(w.Members))
 	case TargetEntry:
 		return fmt.Sprintf("log entry %d of term %d", w.Position.Index, w.Position.Term)
 	case Checkpoint:
-		return fmt.Sprintf("another member's checkpoint at index %d or later, where its log starts; if no member has one, trust-disk", w.Position.Index)
+		return fmt.Sprintf("another member's checkpoint at index %d or later, where its log starts; if no member has one, restore its store, or run recover-quorum for this node", w.Position.Index)
 	case CheckpointTransfer:
 		return fmt.Sprintf("another member's checkpoint at index %d or later, which is being transferred", w.Position.Index)
 	case DivergedHistory:
 		return DivergenceMessage
 	}
 	return ""
+}
+
+func (w Wait) describeDamage(formatMembers func(layout.MemberSet) string) string {
+	owners := "its members"
+	if w.Members != 0 {
+		owners = formatMembers(w.Members)
+	}
+	condition := map[WaitReason]string{EmptyDisks: "empty or lost", OldDisks: "older than their nodes' last writes, or lost", DamagedDisks: "damaged or lost"}[w.Reason]
+	return fmt.Sprintf("the latest disks of %s: %d of %d disks are %s, so acknowledged writes may be missing. %s",
+		owners, w.DamagedCount, layout.ReplicaCount, condition, w.describeRemedy())
+}
+
+func (w Wait) describeRemedy() string {
+	if w.HasNoIntactDisk {
+		return salvageRemedy
+	}
+	return "If their data is gone, run recover-quorum for them"
 }

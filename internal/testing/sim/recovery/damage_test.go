@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
@@ -54,7 +55,7 @@ func TestDamagedMajorityAnswersRightOrRefuses(t *testing.T) {
 				recoveryCount++
 			} else {
 				refusalCount++
-				s.RequireWaitingFor(group, "trust-disk")
+				s.RequireWaitReason(group, recovery.EmptyDisks, recovery.OldDisks, recovery.DamagedDisks, recovery.DetachedLogs)
 				restoreDisks()
 			}
 			s.RequireSold(int64(round + 1))

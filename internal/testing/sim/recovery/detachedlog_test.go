@@ -9,9 +9,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
@@ -39,14 +39,14 @@ func holdMessagesOfType(s *sim.Scenario, heldType message.Type) {
 }
 
 // Of the three holders of an entry, one has an undetectably old disk, one an empty disk, and one has lost only its store.
-func TestFloorCoversDetachedLog(t *testing.T) {
+func TestTargetCoversDetachedLog(t *testing.T) {
 	for name, c := range map[string]struct {
-		isTrusted        bool
-		transferDuration time.Duration
+		isEmptyDiskGivenUp bool
+		transferDuration   time.Duration
 	}{
-		"automatic recovery":              {false, 3 * time.Second},
-		"trust-disk on the other members": {true, 3 * time.Second},
-		"trust-disk and a long transfer":  {true, 45 * time.Second},
+		"automatic recovery":                 {false, 3 * time.Second},
+		"recover-quorum":                     {true, 3 * time.Second},
+		"recover-quorum and a long transfer": {true, 45 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, group := range sim.ScenarioGroups {
@@ -58,10 +58,8 @@ func TestFloorCoversDetachedLog(t *testing.T) {
 					members[2].DamageDisk(sim.Emptied, sim.Emptied)
 					s.HealFaults()
 					holdMessagesOfType(s, message.CheckpointRequest)
-					for _, n := range members[1:] {
-						if c.isTrusted {
-							n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: group})
-						}
+					if c.isEmptyDiskGivenUp {
+						s.PostGiveUpDisks(members[2])
 					}
 					s.RunFor(c.transferDuration)
 					s.ReleaseMessages()
@@ -102,31 +100,6 @@ func TestLeaderOnOldDisksKeepsDetachedLog(t *testing.T) {
 		lastIndex := holder.Process.Logs[sim.PaymentGroup].LastIndex
 		s.RunFor(5 * time.Second)
 		sim.RequireEqual("the last index of the detached log", holder.Process.Logs[sim.PaymentGroup].LastIndex, lastIndex)
-	})
-}
-
-func TestLateTrustDiskAwaitsReportsOfSlowMembers(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		s.ExecuteCheckouts("before", 3)
-		s.ClearFaultsAndWaitForRecovery()
-		emptyMembers := s.ListMembers(sim.PaymentGroup)[:sim.QuorumSize]
-		s.HoldMessages(func(m message.Message) bool {
-			messageType, _ := m.Open()
-			return messageType == message.RecoveryReport && !slices.Contains(emptyMembers, s.Nodes[m.From.Node])
-		})
-		for _, n := range emptyMembers {
-			n.StopProcess(true)
-			n.DamageDisk(sim.Emptied, sim.Emptied)
-			n.StartProcess()
-		}
-		s.RunFor(35 * time.Second)
-		for _, n := range emptyMembers {
-			n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: sim.PaymentGroup})
-		}
-		s.RunFor(5 * time.Second)
-		s.Held = nil
-		s.ReleaseMessages()
-		s.RequireSold(3)
 	})
 }
 
@@ -295,136 +268,70 @@ func detachLongestPaymentLog(s *sim.Scenario) (holder *sim.Node, emptyMembers []
 	return holder, emptyMembers, source
 }
 
-func repeatPaymentTrustDisk(s *sim.Scenario, duration time.Duration, nodes ...*sim.Node) {
-	for range duration / time.Second {
-		trustPaymentDisks(nodes...)
-		s.RunFor(time.Second)
-	}
-}
-
-func TestTrustDiskGivesUpDetachedLogThatHasStopped(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		holder, emptyMembers, _ := detachLongestPaymentLog(s)
-		s.HasSeveralHistories = true
-		holder.StopProcess(true)
-		repeatPaymentTrustDisk(s, 25*time.Second, emptyMembers...)
-		s.RequireWaitingFor(sim.PaymentGroup, "a checkpoint for")
-		repeatPaymentTrustDisk(s, 20*time.Second, emptyMembers...)
-		sim.RequireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*sim.Node).IsRecovering), false)
-		sim.RequireEqual("whether a leader was elected after trust-disk", s.Groups[sim.PaymentGroup].Term >= 1<<12, true)
-	})
-}
-
-func TestTrustDiskOnHolderGivesUpLogWhoseSourceHasStopped(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		holder, emptyMembers, source := detachLongestPaymentLog(s)
-		s.HasSeveralHistories = true
-		source.StopProcess(true)
-		repeatPaymentTrustDisk(s, 45*time.Second, emptyMembers...)
-		s.RequireWaitingFor(sim.PaymentGroup, "or trust-disk there")
-		repeatPaymentTrustDisk(s, 20*time.Second, append([]*sim.Node{holder}, emptyMembers...)...)
-		sim.RequireEqual("whether a trusted member still recovers", slices.ContainsFunc(emptyMembers, (*sim.Node).IsRecovering), false)
-		sim.RequireEqual("whether a leader was elected after trust-disk", s.Groups[sim.PaymentGroup].Term >= 1<<12, true)
-	})
-}
-
-func TestTrustDiskAwaitsCheckpointOfSourceThatRestarts(t *testing.T) {
-	for name, restartsEmptyMembers := range map[string]bool{"a source that has reported": false, "a source that never reported": true} {
+// Neither a stop of the holder or of the source nor a long transfer makes the others continue without the longest log.
+func TestRecoverQuorumAwaitsDetachedLogOfUnnamedMember(t *testing.T) {
+	for name, interrupt := range map[string]func(s *sim.Scenario, holder, source *sim.Node){
+		"stopped holder": func(_ *sim.Scenario, holder, _ *sim.Node) { holder.StopProcess(true) },
+		"stopped source": func(_ *sim.Scenario, _, source *sim.Node) { source.StopProcess(true) },
+		"long transfer": func(s *sim.Scenario, _, _ *sim.Node) {
+			s.Network.SnapshotDelay = 80 * time.Second
+			s.ReleaseMessages()
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			sim.RunScenario(t, func(s *sim.Scenario) {
-				_, emptyMembers, source := detachLongestPaymentLog(s)
-				repeatPaymentTrustDisk(s, 35*time.Second, emptyMembers...)
-				source.StopProcess(true)
-				if restartsEmptyMembers {
-					s.RunFor(time.Second)
+				holder, emptyMembers, source := detachLongestPaymentLog(s)
+				interrupt(s, holder, source)
+				for range 2 {
+					s.RunRecoverQuorum(35*time.Second, emptyMembers...)
+					sim.RequireEqual("whether the group has a leader", s.HasLeader(sim.PaymentGroup), false)
 					s.RestartNodes(false, emptyMembers...)
 				}
-				repeatPaymentTrustDisk(s, 70*time.Second, emptyMembers...)
-				source.StartProcess()
-				repeatPaymentTrustDisk(s, 10*time.Second, emptyMembers...)
-				s.ReleaseMessages()
-				s.RequireSold(checkpointedSaleCount + 1)
-			})
-		})
-	}
-}
-
-// The runbook asks for trust-disk on every waiting member, which includes the holder.
-func TestTrustDiskKeepsLogDuringCheckpointTransfer(t *testing.T) {
-	for name, restartsHolder := range map[string]bool{"during the transfer": false, "before the first request": true} {
-		t.Run(name, func(t *testing.T) {
-			sim.RunScenario(t, func(s *sim.Scenario) {
-				holder, emptyMembers, _ := detachLongestPaymentLog(s)
-				s.Network.SnapshotDelay = 45 * time.Second
-				s.ReleaseMessages()
-				s.RunFor(3 * time.Second)
 				s.Network.SnapshotDelay = 0
-				if restartsHolder {
-					s.RestartNodes(false, holder)
-				}
-				repeatPaymentTrustDisk(s, 50*time.Second, append([]*sim.Node{holder}, emptyMembers...)...)
+				s.ReleaseMessages()
 				s.RequireSold(checkpointedSaleCount + 1)
 			})
 		})
 	}
 }
 
-// No member that has reported can write the checkpoint, and the log is not intact.
-func TestTrustDiskAwaitsCorruptLogOfRunningMember(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		holder, emptyMembers, source := detachLongestPaymentLog(s)
-		s.HasSeveralHistories = true
-		s.StopAndSaveDisks([]*sim.Node{holder, source}, false)
-		image := holder.Disk.Clone()
-		for stored := holder.ReadStoredLog(sim.PaymentGroup); stored.HardState.Damage != raftlog.Corrupt || len(stored.Entries) == 0; stored = holder.ReadStoredLog(sim.PaymentGroup) {
-			holder.Disk.DiskImage = image.Clone()
-			holder.Disk.LogFiles.CorruptByte(s.Random)
-		}
-		holder.StartProcess()
-		s.RestartNodes(false, emptyMembers...)
-		repeatPaymentTrustDisk(s, 45*time.Second, emptyMembers...)
-		s.RequireWaitingFor(sim.PaymentGroup, "or trust-disk there")
-	})
-}
-
-// Each reply arrives after the holder has turned to the next member.
-func TestTrustDiskKeepsLogDuringTransferWithLateReplies(t *testing.T) {
+// No checkpoint arrives for the three logs, but another member has their entries.
+func TestRecoverQuorumDiscardsDetachedLogsOfNamedMembers(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
-		holder, emptyMembers, _ := detachLongestPaymentLog(s)
-		s.Network.SnapshotDelay = 45 * time.Second
-		s.ReleaseMessages()
-		s.Network.Intercept = func(m message.Message) bool {
-			if !sim.HasType(m, message.CheckpointReply) {
-				return false
-			}
-			s.Schedule(800*time.Millisecond, s.NewPacket(m).Execute)
-			return true
+		members := commitAfterLastCheckpoint(s, sim.PaymentGroup)
+		lost := members[1:4]
+		s.StopAndSaveDisks(members, true)
+		for _, n := range lost {
+			n.DamageDisk(sim.Intact, sim.Emptied)
 		}
-		s.RunFor(5 * time.Second)
-		s.Network.SnapshotDelay = 0
-		repeatPaymentTrustDisk(s, 50*time.Second, append([]*sim.Node{holder}, emptyMembers...)...)
+		s.HealFaults()
+		holdMessagesOfType(s, message.CheckpointRequest)
+		s.RunFor(3 * time.Second)
+		requireNoLeader(s, sim.PaymentGroup, recovery.Checkpoint)
+		s.PostGiveUpDisks(lost...)
+		s.ExecuteCheckouts("after", 1)
+		s.Held = nil
 		s.ReleaseMessages()
-		s.RequireSold(checkpointedSaleCount + 1)
+		s.RequireSold(checkpointedSaleCount + 2)
 	})
 }
 
-func TestTrustedTermWithoutEntriesAllowsCheckpoint(t *testing.T) {
+func TestTermGapWithoutEntriesAllowsCheckpoint(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		members := commitAfterLastCheckpoint(s, sim.PaymentGroup)
 		holder := members[0]
 		s.StopAndSaveDisks(members, true)
-		for _, n := range members[1:4] {
-			n.DamageDisk(sim.Emptied, sim.Emptied)
-		}
+		s.RestartOnEmptyDisks(members[1:4]...)
 		s.HealFaults()
-		s.RunFor(3 * time.Second)
-		trustPaymentDisks(holder)
-		s.RunFor(3 * time.Second)
+		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) })
+		s.RunRecoverQuorum(time.Second, members[1:4]...)
+		sim.RequireEqual("whether the holder has skipped terms", recovery.HasTermGap(s.Groups[sim.PaymentGroup].Term, holder.GetStatus(sim.PaymentGroup).Term), true)
 		holder.StopProcess(true)
 		holder.DamageDisk(sim.Intact, sim.Emptied)
 		holder.StartProcess()
 		s.RunFor(5 * time.Second)
-		repeatPaymentTrustDisk(s, 10*time.Second, members...)
+		s.Held = nil
+		s.ReleaseMessages()
 		s.RequireSold(checkpointedSaleCount + 1)
 	})
 }

@@ -1,19 +1,75 @@
 package recovery
 
 import (
-	"strings"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
-// The trusted log ends with a deposed leader's entries, which reach beyond all that the returning member has committed.
+// loseWrites runs write while no other group can learn of it. It then returns the payment group's disks and its history
+// to before it, and gives up the member that keeps the writes, which is cut off for 10 s.
+func loseWrites(s *sim.Scenario, write func(), returning *sim.Node) {
+	members, h := s.ListMembers(sim.PaymentGroup), &s.Groups[sim.PaymentGroup]
+	peers := s.ListOtherNodes(append(slices.Clone(members), s.Client))
+	s.SplitNetwork(members, peers, sim.Forever)
+	s.RunFor(50 * time.Millisecond)
+	index, term := len(h.Committed), h.Term
+	for _, n := range members {
+		n.Disk.TakeBackup()
+	}
+	write()
+	s.RunFor(200 * time.Millisecond)
+	for _, n := range members {
+		if n != returning {
+			n.StopProcess(true)
+			n.DamageDisk(sim.RolledBack, sim.RolledBack)
+		}
+	}
+	s.SplitNetwork(members, s.Nodes, 0)
+	s.SplitNetwork([]*sim.Node{returning}, s.Nodes, 10*time.Second)
+	s.RunFor(100 * time.Millisecond)
+	h.Committed, h.StateHashes, h.Term = h.Committed[:index], h.StateHashes[:index], term
+	maps.DeleteFunc(h.Leaders, func(leaderTerm uint64, _ layout.NodeID) bool { return leaderTerm > term })
+	for _, n := range members {
+		n.StartProcess()
+	}
+	s.PostGiveUpDisks(returning)
+}
+
+func executePaymentReads(s *sim.Scenario, count int) {
+	for range count {
+		s.Execute(s.NewRead(sim.PaymentGroup)) // Each read commits an entry.
+	}
+}
+
+// requireExclusionAfterCheckout requires that returning asks to be erased, and rejoins once it is.
+func requireExclusionAfterCheckout(s *sim.Scenario, returning *sim.Node) {
+	s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
+	requireExclusionUntilErasure(s, returning)
+	s.RequireSold(1)
+}
+
+func TestGivenUpMemberWithCommittedWritesStaysOut(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		members := s.ListMembers(sim.PaymentGroup)
+		s.RetainedLogBytes = 1 << 20 // A later snapshot would replace the member's rows instead.
+		s.RestartNodes(false, members...)
+		s.ClearFaultsAndWaitForRecovery()
+		returning := members[len(members)-1]
+		loseWrites(s, func() { executePaymentReads(s, 10) }, returning)
+		requireExclusionAfterCheckout(s, returning)
+	})
+}
+
+// The longest log ends with a deposed leader's entries, which reach beyond all that the returning member has committed.
 func TestMemberWithWritesLostBehindOlderEntriesStaysOut(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		s.RetainedLogBytes = 1 << 20 // A snapshot would replace the member's rows instead.
@@ -26,8 +82,8 @@ func TestMemberWithWritesLostBehindOlderEntriesStaysOut(t *testing.T) {
 			s.SendCall(s.NewRead(sim.PaymentGroup), deposed)
 			s.RunFor(2 * time.Millisecond)
 		}
-		loseWrites(s, sim.PaymentGroup, func() { s.AwaitNewLeader(sim.PaymentGroup, deposed) }, returning)
-		requireErasureAfterTrust(s, members[:len(members)-1], returning)
+		loseWrites(s, func() { s.AwaitNewLeader(sim.PaymentGroup, deposed) }, returning)
+		requireExclusionAfterCheckout(s, returning)
 	})
 }
 
@@ -37,15 +93,7 @@ func TestMemberWithLostWritesDoesNotAcknowledgeSnapshot(t *testing.T) {
 		sim.RunScenario(t, func(s *sim.Scenario) {
 			members := s.ListMembers(sim.PaymentGroup)
 			returning := members[len(members)-1]
-			loseWrites(s, sim.PaymentGroup, func() {
-				for range 20 {
-					s.Execute(s.NewRead(sim.PaymentGroup)) // Each read commits an entry.
-				}
-			}, returning)
-			for _, n := range members[:len(members)-1] {
-				n.StartProcess()
-				n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: sim.PaymentGroup})
-			}
+			loseWrites(s, func() { executePaymentReads(s, 30) }, returning)
 			s.RunFor(time.Second) // The new leader's own entries must precede the count.
 			for uint64(len(s.Groups[sim.PaymentGroup].Committed))+distance < returning.GetStatus(sim.PaymentGroup).AppliedIndex {
 				s.Execute(s.NewRead(sim.PaymentGroup))
@@ -53,30 +101,9 @@ func TestMemberWithLostWritesDoesNotAcknowledgeSnapshot(t *testing.T) {
 			s.HoldMessages(func(m message.Message) bool {
 				return m.From.Node == returning.ID && sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgAppResp)
 			})
-			s.RunFor(15 * time.Second)
+			requireExclusionUntilErasure(s, returning)
 			sim.RequireEqual("the returned member's number of append responses", len(s.Held), 0)
-			sim.RequireEqual("whether the returned member asks to be erased", strings.Contains(returning.GetStatus(sim.PaymentGroup).WaitingFor, "erase"), true)
-
 			s.ReleaseMessages()
-			returning.StopProcess(false)
-			returning.DamageDisk(sim.Emptied, sim.Emptied)
-			returning.StartProcess()
 		})
 	}
-}
-
-// requireErasureAfterTrust restarts trusted with trust-disk. returning must then ask to be erased, and rejoin once it is.
-func requireErasureAfterTrust(s *sim.Scenario, trusted []*sim.Node, returning *sim.Node) {
-	for _, n := range trusted {
-		n.StartProcess()
-		n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: sim.PaymentGroup})
-	}
-	s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
-	s.RunFor(15 * time.Second)
-	sim.RequireEqual("whether the returned member asks to be erased", strings.Contains(returning.GetStatus(sim.PaymentGroup).WaitingFor, "erase"), true)
-
-	returning.StopProcess(false)
-	returning.DamageDisk(sim.Emptied, sim.Emptied)
-	returning.StartProcess()
-	s.RequireSold(1)
 }

@@ -2,15 +2,18 @@ package recovery
 
 import (
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
 // Only the leader has stored the commit of its log's base, and only it has the first entry of its next term.
-func TestDetachedLogOfNewTermNeedsTrustDiskAsExpected(t *testing.T) {
+func TestDetachedLogOfNewTermNeedsRecoverQuorumAsExpected(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		members := commitWithoutInformingFollowers(s)
 		leader := members[0]
@@ -24,6 +27,15 @@ func TestDetachedLogOfNewTermNeedsTrustDiskAsExpected(t *testing.T) {
 		})
 		s.RunUntil("the first entry of the next term", func() bool { return leader.Process.Logs[sim.OrderGroup].LastIndex > baseIndex })
 		detachLogOfLeader(s, members)
-		s.TolerateWaitForTrustDisk(t, "no other log has the last entries")
+		s.HealFaults()
+		s.RunFor(40 * time.Second) // Longer than every timeout of a recovery.
+		isWaiting := !s.HasLeader(sim.OrderGroup)
+		if isWaiting {
+			s.RequireWaitReason(sim.OrderGroup, recovery.DetachedLogs)
+			s.PostGiveUpDisks(leader)
+		}
+		s.ExecuteCheckouts("after", 1)
+		s.AwaitOutcome(s.Send(s.NewCheckout("committed", 1)), schema.Cancelled)
+		sim.LogKnownIssue(t, isWaiting, "the checkout committed only after recover-quorum")
 	})
 }

@@ -2,14 +2,12 @@ package recovery
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -47,100 +45,6 @@ func TestDamagedHolderOfCommitElectsNoLeader(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestTrustDiskResumesGroupWithoutItsMissingMember(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		s.ExecuteCheckouts("before", 3)
-		members := s.ListMembers(sim.OrderGroup)
-		members[0].StopProcess(true)
-		s.RestartNodes(true, members[1:]...)
-		checkout := s.Send(s.NewCheckout("after", 1))
-		s.RunFor(time.Second)
-		sim.RequireEqual("the answer before trust-disk", checkout.Answer, nil)
-		for _, n := range members[1:] {
-			n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: sim.OrderGroup})
-		}
-		s.AwaitOutcome(checkout, schema.OK)
-		s.RequireSold(4)
-	})
-}
-
-// The longest log is on a member that the operator does not trust, and the commands are seconds apart.
-func TestTrustDiskOnAnyThreeMembersElectsLeader(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		s.ExecuteCheckouts("before", 3)
-		s.ClearFaultsAndWaitForRecovery()
-		members, leader := s.ListMembers(sim.OrderGroup), s.GetLeader(sim.OrderGroup)
-		followers := slices.DeleteFunc(slices.Clone(members), func(n *sim.Node) bool { return n == leader })
-		for _, n := range followers {
-			n.StopProcess(true)
-		}
-		s.Send(s.NewRead(sim.OrderGroup))
-		s.RunFor(20 * time.Millisecond)
-		s.RestartNodes(true, append(followers[:sim.QuorumSize:sim.QuorumSize], leader)...)
-		for _, n := range followers[:sim.QuorumSize] {
-			s.RunFor(5 * time.Second)
-			n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: sim.OrderGroup})
-		}
-		s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
-		s.RequireSold(4)
-	})
-}
-
-// loseWrites runs write, and then stops a group and rolls all of its disks and its history back to before it.
-// The members in cutOff keep running with their writes, but can reach nobody for a while.
-func loseWrites(s *sim.Scenario, group layout.GroupID, write func(), cutOff ...*sim.Node) {
-	h := &s.Groups[group]
-	index, term := len(h.Committed), h.Term
-	for _, n := range s.ListMembers(group) {
-		n.Disk.TakeBackup()
-	}
-	write()
-	s.ClearFaultsAndWaitForRecovery()
-	s.SplitNetwork(cutOff, s.Nodes, 10*time.Second)
-	for _, n := range s.ListMembers(group) {
-		if !slices.Contains(cutOff, n) {
-			n.StopProcess(true)
-			n.DamageDisk(sim.RolledBack, sim.RolledBack)
-		}
-	}
-	s.RunFor(100 * time.Millisecond)
-	h.Committed, h.StateHashes, h.Term = h.Committed[:index], h.StateHashes[:index], term
-	maps.DeleteFunc(h.Leaders, func(leaderTerm uint64, _ layout.NodeID) bool { return leaderTerm > term })
-}
-
-// resumeByTrustDisk starts a stopped group without its last member, whose disk it erases.
-func resumeByTrustDisk(s *sim.Scenario, group layout.GroupID) {
-	members := s.ListMembers(group)
-	members[len(members)-1].DamageDisk(sim.Emptied, sim.Emptied)
-	for _, n := range members[:len(members)-1] {
-		n.StartProcess()
-		n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: group})
-	}
-}
-
-func TestCheckoutsResumeAfterTrustDiskLosesStreamPosition(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		loseWrites(s, sim.PaymentGroup, func() { s.AwaitOutcome(s.Send(s.NewCheckout("declined", sim.InitialStock+1)), schema.OutOfStock) })
-		resumeByTrustDisk(s, sim.PaymentGroup)
-		s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
-		s.RequireSold(1)
-	})
-}
-
-func TestCheckoutsResumeAfterTrustDiskLosesCoordinatorTerms(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		loseWrites(s, sim.OrderGroup, func() {
-			for range 5 {
-				s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
-				s.ClearFaultsAndWaitForRecovery()
-			}
-		})
-		resumeByTrustDisk(s, sim.OrderGroup)
-		s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
-		s.RequireSold(1)
-	})
 }
 
 // The leader probes a lagging follower with every heartbeat, and each reply waits in memory until the disk is writable.
@@ -390,21 +294,5 @@ func TestConflictingTailNeedsFewSnapshots(t *testing.T) {
 		if snapshotCount := leader.GetStatus(sim.PaymentGroup).SnapshotCount; snapshotCount < 1 || snapshotCount > 2 {
 			sim.Failf("the former leader installed %d snapshots, expected 1 or 2", snapshotCount)
 		}
-	})
-}
-
-func TestMemberWithWritesLostByTrustDiskStaysOut(t *testing.T) {
-	sim.RunScenario(t, func(s *sim.Scenario) {
-		members := s.ListMembers(sim.PaymentGroup)
-		s.RetainedLogBytes = 1 << 20 // A later snapshot would replace the member's rows instead.
-		s.RestartNodes(false, members...)
-		s.ClearFaultsAndWaitForRecovery()
-		returning := members[len(members)-1]
-		loseWrites(s, sim.PaymentGroup, func() {
-			for range 10 {
-				s.Execute(s.NewRead(sim.PaymentGroup)) // Each read commits an entry.
-			}
-		}, returning)
-		requireErasureAfterTrust(s, members[:len(members)-1], returning)
 	})
 }

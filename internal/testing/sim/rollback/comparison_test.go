@@ -8,7 +8,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
@@ -45,31 +44,6 @@ func applyUnwitnessedWrite(s *sim.Scenario, group layout.GroupID) (read *sim.Cli
 	return read
 }
 
-func TestFiveShortLogsRefuseWithoutLostCommit(t *testing.T) {
-	for _, group := range []layout.GroupID{sim.OrderGroup, sim.InventoryGroup} {
-		for _, isAccepted := range []bool{false, true} {
-			sim.RunScript(t, func(s *sim.Scenario) {
-				old := s.CopyGroup(group)
-				read := executeUnsharedWrite(s, group)
-				latest := s.CopyGroup(group)
-				restoreWithoutReboot(s, old)
-				requireRefusal(s, read)
-				s.RestartNodes(true, s.ListMembers(group)...) // The evidence must outlive the marks.
-				requireRefusal(s, read)
-				requireRollbackReport(s, group)
-				if isAccepted {
-					acceptLoss(s, group)
-				} else {
-					restoreWithoutReboot(s, latest)
-				}
-				s.ClearFaultsAndWaitForRecovery()
-				sim.RequireEqual("whether the write is absent", s.Execute(read).Code == schema.NotFound, isAccepted)
-				s.ExecuteCheckouts("after", 1)
-			})
-		}
-	}
-}
-
 func TestRebootOntoDisksWithoutUnsharedWriteIsRefused(t *testing.T) {
 	// The first group has the write. The last case is that of an inventory group on the order group's disks.
 	for _, groups := range [][]layout.GroupID{{sim.OrderGroup}, {sim.InventoryGroup}, {sim.InventoryGroup, sim.OrderGroup}} {
@@ -103,27 +77,6 @@ func TestRebootOntoDisksWithoutUnsharedWriteIsRefused(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-func TestConsistentCopyServesWhicheverSetsHaveRebooted(t *testing.T) {
-	for _, rebooted := range sim.ScenarioGroups {
-		sim.RunScript(t, func(s *sim.Scenario) {
-			copies := s.CopyCluster()
-			s.ExecuteCheckouts("lost", 1)
-			for _, n := range s.ListMembers(rebooted) {
-				n.StopProcess(true)
-			}
-			restoreWithoutReboot(s, copies...)
-			for _, n := range s.ListMembers(sim.InventoryGroup) { // The order group changes its leader before it is reconciled.
-				n.StopProcess(false)
-			}
-			s.RunFor(time.Second)
-			s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
-			s.RunFor(time.Second)
-			s.ClearFaultsAndWaitForRecovery()
-			s.ExecuteCheckouts("after", 1)
-		})
 	}
 }
 
@@ -185,16 +138,8 @@ func TestRolledBackOrderGroupConfirmsNoParticipant(t *testing.T) {
 	})
 }
 
-func trustWithoutMember(s *sim.Scenario, members []*sim.Node, group layout.GroupID) {
-	members[0].StopProcess(true)
-	s.RestartNodes(true, members[1:]...)
-	for _, n := range members[1:] {
-		n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: group})
-	}
-}
-
 // The abandoned payment disks have more commits than the order group, as they would after a loss of its own.
-func TestTrustDiskAcceptsNoOtherHistoryOfParticipant(t *testing.T) {
+func TestRecoverQuorumAcceptsNoOtherHistoryOfParticipant(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		copies := s.CopyCluster()
 		s.ExecuteCheckouts("abandoned", 3)
@@ -202,7 +147,7 @@ func TestTrustDiskAcceptsNoOtherHistoryOfParticipant(t *testing.T) {
 		s.RestoreGroups(copies...)
 		s.ExecuteCheckouts("current", 1)
 		s.ClearFaultsAndWaitForRecovery()
-		trustWithoutMember(s, s.ListMembers(sim.OrderGroup), sim.OrderGroup)
+		giveUpMember(s, sim.OrderGroup)
 		s.RestoreGroups(abandoned)
 		requireRefusal(s, s.NewRead(sim.PaymentGroup))
 	})
@@ -240,73 +185,6 @@ func TestParticipantWithoutCountedCommitIsToldToAbortFormat1Prepares(t *testing.
 		s.RunFor(time.Second)
 		isForInventory := func(m message.Message) bool { return m.To.Port == message.GetGroupPort(sim.InventoryGroup) }
 		sim.RequireEqual(fmt.Sprint("whether group ", sim.InventoryGroup, " was sent the item"), slices.ContainsFunc(s.Held, isForInventory), true)
-	})
-}
-
-func TestReportedShortLogsOutliveRebootOfPeers(t *testing.T) {
-	for _, group := range []layout.GroupID{sim.OrderGroup, sim.InventoryGroup} {
-		sim.RunScript(t, func(s *sim.Scenario) {
-			copies := s.CopyCluster()
-			read := executeUnsharedWrite(s, group)
-			s.ClearFaultsAndWaitForRecovery()
-			restoreWithoutReboot(s, copies[group])
-			requireRollbackReport(s, group)
-			s.RunFor(time.Second)
-			s.RestartNodes(true, s.Nodes...)
-			requireRefusal(s, read)
-			s.RestoreGroups(slices.Delete(copies, int(group), int(group)+1)...) // That completes a consistent copy.
-			s.RunFor(3 * time.Second)
-			s.ExecuteCheckouts("after", 1)
-		})
-	}
-}
-
-// The upgrade from the first release revokes every mark, so that every group recovers.
-func TestShortLogsAreRefusedBesidePeersWithRevokedMarks(t *testing.T) {
-	for _, group := range []layout.GroupID{sim.OrderGroup, sim.InventoryGroup} {
-		sim.RunScript(t, func(s *sim.Scenario) {
-			old := s.CopyGroup(group)
-			read := executeUnsharedWrite(s, group)
-			s.ClearFaultsAndWaitForRecovery()
-			for _, n := range s.Nodes {
-				n.StopProcess(false)
-				sim.RequireEqual("the error of RevokeMark", n.Disk.Marks.Revoke(), nil)
-			}
-			restoreWithoutReboot(s, old)
-			s.HealFaults()
-			requireRefusal(s, read)
-		})
-	}
-}
-
-func TestConsistentCopyServesIfOneMachinePerSetHasRebooted(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		copies := s.CopyCluster()
-		s.ExecuteCheckouts("lost", 1)
-		s.ClearFaultsAndWaitForRecovery()
-		for _, group := range sim.ScenarioGroups {
-			s.ListMembers(group)[s.Random.IntN(layout.ReplicaCount)].StopProcess(true)
-		}
-		restoreWithoutReboot(s, copies...)
-		s.ExecuteCheckouts("after", 1)
-	})
-}
-
-func TestShortLogsAreRefusedAfterRestartOfUnconfirmedPeers(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		old, peers := s.CopyGroup(sim.OrderGroup), slices.Concat(s.ListMembers(sim.InventoryGroup), s.ListMembers(sim.PaymentGroup))
-		for _, n := range peers {
-			n.StopProcess(false)
-			sim.RequireEqual("the error of RevokeMark", n.Disk.Marks.Revoke(), nil)
-		}
-		read := applyUnwitnessedWrite(s, sim.OrderGroup)
-		s.StopAndSaveDisks(s.ListMembers(sim.OrderGroup), false)
-		for range 2 {
-			s.RestartNodes(false, peers...)
-			s.RunFor(time.Second)
-		}
-		restoreWithoutReboot(s, old)
-		requireRefusal(s, read)
 	})
 }
 

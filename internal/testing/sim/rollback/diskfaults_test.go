@@ -3,15 +3,11 @@ package rollback
 import (
 	"flag"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/commit"
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -22,7 +18,7 @@ var diskSeedCount = flag.Uint64("disk-seed-count", 150, "the number of seeds of 
 func TestRandomDiskHistories(t *testing.T) {
 	counters := sim.RunSeedsWith(t, runDiskFaults, *sim.FirstSeed, *diskSeedCount, "-disk-seed-count")
 	for _, name := range []string{
-		"restored copies", "new clusters", "volumes returned in turn", "accepted losses", "trusted majorities", "erased disks of another history",
+		"restored copies", "new clusters", "volumes returned in turn", "recovered quorums", "recovered quorums that lack writes", "late members given up", "erased disks of another history",
 		"reads refused during disk faults", "writes acknowledged during disk faults",
 	} {
 		if counters[name] == 0 && *diskSeedCount >= 100 {
@@ -51,7 +47,7 @@ func runDiskFaults(seed uint64) sim.Result {
 		d.createRows()
 		for range 2 + d.Random.IntN(5) {
 			d.copyDisks()
-			sim.DrawElement(d.Random, d.restartRandomNodes, d.restoreCopy, d.restoreCopy, d.bootstrapAgain, d.acceptLoss, d.useWrongDisks, d.useWrongDisks, d.useWrongDisks)()
+			sim.DrawElement(d.Random, d.restartRandomNodes, d.restoreCopy, d.restoreCopy, d.bootstrapAgain, d.recoverQuorum, d.recoverQuorum, d.useWrongDisks, d.useWrongDisks, d.useWrongDisks)()
 			d.requireAllWrites()
 			d.executeWrites()
 		}
@@ -115,14 +111,14 @@ func swapDisk(n *sim.Node, image sim.DiskImage, isReboot bool) (previous sim.Dis
 	return previous
 }
 
-// restoreCopy returns the whole cluster to one copy, which abandons the present history.
+// restoreCopy reboots the whole cluster from one copy, which abandons the present history.
 func (d *diskFaults) restoreCopy() {
 	d.copyDisks()
-	c, nodes, isReboot := sim.DrawElement(d.Random, d.copies...), d.listStorageNodes(), d.DrawChance(50)
+	c, nodes := sim.DrawElement(d.Random, d.copies...), d.listStorageNodes()
 	isInTurn := c.bootstrapID != d.bootstrapID // A running cluster would rightly update its own old disks.
 	d.Tracef("restore a copy, isInTurn %t", isInTurn)
 	for _, n := range nodes {
-		if swapDisk(n, c.images[n], isReboot); isInTurn {
+		if swapDisk(n, c.images[n], true); isInTurn {
 			n.StartProcess()
 			d.runRandomDelay()
 		}
@@ -149,58 +145,66 @@ func (d *diskFaults) bootstrapAgain() {
 	d.createRows()
 }
 
-// trustDisks runs trust-disk for each group of nodes, wherever it would be accepted, until every such group serves.
-func (d *diskFaults) trustDisks(nodes []*sim.Node, isDone func() bool) {
-	// A missing member that has reset no connection is awaited for 30 s, which the timeout does not cover.
-	awaitsMissingMember, waitEnd := len(nodes) < layout.ReplicaCount, d.Now+30*time.Second
-	repeatTrust := func() bool {
-		awaitsMissingMember = false
-		d.RunFor(d.DrawDuration(time.Second))
-		for _, n := range nodes {
-			for _, group := range n.Hosted {
-				status := n.GetStatus(group.ID)
-				awaitsMissingMember = awaitsMissingMember || len(nodes) < layout.ReplicaCount && strings.Contains(status.WaitingFor, "replies from")
-				if slices.ContainsFunc(status.Problems, func(p control.Problem) bool { return p.Kind == commit.RolledBack }) {
-					n.PostEvent(message.GetGroupPort(group.ID), commit.AcceptLoss{})
-				} else if strings.Contains(status.WaitingFor, "trust-disk") {
-					n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: group.ID})
-				}
-			}
-		}
-		return isDone()
+// recoverQuorum gives up one to four members of a set, of which three or more may be the only holders of the last writes.
+// Their disks return at the end.
+func (d *diskFaults) recoverQuorum() {
+	members := d.drawSet()
+	lostCount := 1 + d.Random.IntN(layout.ReplicaCount-1)
+	lost, remaining, latest := members[:lostCount], members[lostCount:], map[*sim.Node]sim.DiskImage{}
+	d.Tracef("give up %v", lost)
+	if lostCount >= sim.QuorumSize && d.DrawChance(50) {
+		d.SplitNetwork(remaining, d.Nodes, sim.Forever)
+		d.executeWrites()
+		d.RunFor(2 * sim.ClientTimeout)
 	}
-	for awaitsMissingMember && d.Now < waitEnd {
-		if repeatTrust() {
-			return
-		}
+	d.RunFor(d.DrawDuration(time.Second)) // An idle log can have a heartbeat entry in progress.
+	for _, n := range lost {
+		latest[n] = swapDisk(n, sim.NewDisk(n.Hosted).DiskImage, d.DrawChance(50))
 	}
-	d.RunUntil("the effect of trust-disk", repeatTrust)
+	d.RestartNodes(d.DrawChance(70), remaining...)
+	d.SplitNetwork(members, d.Nodes, 0)
+	replacementCount := max(d.Random.IntN(lostCount+1), sim.QuorumSize-len(remaining))
+	d.startInTurn(lost[:replacementCount])
+	isRolledBack := d.repeatRecoverQuorum(lost, slices.Concat(remaining, lost[:replacementCount]))
+	sim.RequireEqual("whether two given-up disks have caused a rollback", isRolledBack && lostCount < sim.QuorumSize, false)
+	erasable := lost
+	if isRolledBack {
+		d.Counters["recovered quorums that lack writes"]++
+		d.probeRepeatedly()
+		erasable = remaining
+	} else {
+		d.Counters["recovered quorums"]++
+		d.executeWrites()
+		lost = lost[replacementCount:]
+	}
+	for _, n := range lost {
+		swapDisk(n, latest[n], false)
+		n.StartProcess()
+		d.runRandomDelay()
+	}
+	d.eraseExcludedDisks(erasable)
 }
 
-// acceptLoss continues one set from its last copy, with or without a member that keeps the lost writes and returns later.
-func (d *diskFaults) acceptLoss() {
-	c, members := d.copies[len(d.copies)-1], d.drawSet()
-	missing, present := members[:d.Random.IntN(2)], members
-	d.Tracef("accept the loss of %v without %v", members, missing)
-	for _, n := range missing {
-		n.StopProcess(d.DrawChance(50))
-		present = members[1:]
-	}
-	isReboot := d.DrawChance(50)
-	for _, n := range present {
-		swapDisk(n, c.images[n], isReboot)
-	}
-	for _, group := range members[0].Hosted {
-		d.writes[group.ID] = c.writes[group.ID]
-	}
-	d.startInTurn(present)
-	d.trustDisks(present, func() bool {
-		return !slices.ContainsFunc(d.Layout.Groups, func(group layout.Group) bool { return !d.isServing(&group) })
+// repeatRecoverQuorum restarts some of the running members until all groups serve, or one reports a rollback.
+func (d *diskFaults) repeatRecoverQuorum(lost, running []*sim.Node) (isRolledBack bool) {
+	restartCount := d.Random.IntN(4)
+	d.RunUntil("the effect of recover-quorum", func() bool {
+		d.PostGiveUpDisks(lost...)
+		if d.RunFor(d.DrawDuration(300 * time.Millisecond)); restartCount > 0 {
+			restartCount--
+			d.RestartNodes(d.DrawChance(50), d.shuffleNodes(running)[:1+d.Random.IntN(len(running))]...)
+			return false
+		}
+		isRolledBack = slices.ContainsFunc(d.Nodes, isReportingRollback)
+		return isRolledBack || !slices.ContainsFunc(d.Layout.Groups, func(group layout.Group) bool { return !d.isServing(&group) })
 	})
-	d.Counters["accepted losses"]++
-	d.executeWrites()
-	d.startInTurn(missing)
-	d.eraseExcludedDisks(missing)
+	return isRolledBack
+}
+
+func isReportingRollback(n *sim.Node) bool {
+	return slices.ContainsFunc(n.Hosted, func(group *layout.Group) bool {
+		return slices.ContainsFunc(n.GetStatus(group.ID).Problems, func(p control.Problem) bool { return p.Kind == control.RolledBackProblem })
+	})
 }
 
 // eraseExcludedDisks follows the advice of status until the cluster is healthy. It erases only nodes, and restarts the others once.
@@ -251,7 +255,7 @@ func (d *diskFaults) useWrongDisks() {
 		d.SplitNetwork(members, d.Nodes, 0)
 		d.startInTurn(victims)
 		if d.DrawChance(15) {
-			d.trustOtherSet(members)
+			d.giveUpLateMember(members)
 		}
 		for range d.Random.IntN(4) {
 			d.probeCluster()
@@ -291,22 +295,17 @@ func (d *diskFaults) returnLatestDisks(victims []*sim.Node, latest map[*sim.Node
 	return unchanged
 }
 
-// trustOtherSet reboots another set, whose disks are current, and runs trust-disk because one member is late.
-func (d *diskFaults) trustOtherSet(excluded []*sim.Node) {
+// giveUpLateMember reboots another set, whose disks are current, and gives up a member that is late. It returns with an
+// empty disk, since its own may have a longer log.
+func (d *diskFaults) giveUpLateMember(excluded []*sim.Node) {
 	members := d.drawSet()
 	if slices.Contains(excluded, members[0]) {
 		return
 	}
-	d.Tracef("trust %v", members[1:])
-	members[0].StopProcess(true)
+	d.Tracef("give up %v", members[0])
+	swapDisk(members[0], sim.NewDisk(members[0].Hosted).DiskImage, true)
 	d.RestartNodes(true, members[1:]...)
-	d.RunFor(300 * time.Millisecond)
-	for _, n := range members[1:] {
-		for _, group := range n.Hosted {
-			n.PostEvent(message.ReplicationPort, replication.TrustDisk{Group: group.ID})
-		}
-	}
-	d.RunFor(time.Second)
+	d.RunRecoverQuorum(time.Second, members[0])
 	members[0].StartProcess()
-	d.Counters["trusted majorities"]++
+	d.Counters["late members given up"]++
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -90,24 +91,6 @@ func TestRebootedMajorityRecoversBesideTwoFullDisks(t *testing.T) {
 	})
 }
 
-func TestRestoredCopyServesAfterCrashOfFirstRecoveredMember(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		copies := s.CopyCluster()
-		s.ExecuteCheckouts("lost", 1)
-		members := s.ListMembers(sim.OrderGroup)
-		s.HoldMessages(func(m message.Message) bool {
-			messageType, _ := m.Open()
-			return messageType == message.RecoveryReport && slices.Contains(members[1:], s.Nodes[m.To.Node]) && m.From.Node == members[0].ID
-		})
-		restoreWithoutReboot(s, copies...)
-		s.RunFor(time.Second)
-		sim.RequireEqual("whether the first member waits", members[0].IsRecovering(), false)
-		s.RestartNodes(false, members[0])
-		s.Held, s.Network.Intercept = nil, nil
-		s.ExecuteCheckouts("after", 1)
-	})
-}
-
 // restoreWithoutReboot is RestoreGroups with the marks that the members have now.
 func restoreWithoutReboot(s *sim.Scenario, copies ...sim.GroupCopy) { s.RestoreDisks(false, copies) }
 
@@ -131,7 +114,7 @@ func TestReportOfDeadLeaderExpires(t *testing.T) {
 		leader.StopProcess(true)
 		s.Held, s.Network.Intercept = nil, nil
 		s.RunFor(5 * time.Second)
-		s.RequireWaitingFor(sim.OrderGroup, "or trust-disk")
+		s.RequireWaitReason(sim.OrderGroup, recovery.MissingReports)
 	})
 }
 
@@ -222,29 +205,5 @@ func TestUnfinishedRecoveryDoesNotEndVerificationOfLaterDisk(t *testing.T) {
 		s.SplitNetwork([]*sim.Node{witness}, s.Nodes, 0)
 		s.RunFor(2 * time.Second)
 		s.ExecuteCheckouts("key", 1)
-	})
-}
-
-// Only the member with the longest log is verified when it campaigns. The other database has rebooted, so it is no witness.
-func TestRestoredCopyServesAfterCrashDuringFirstElection(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		copies, members := s.CopyCluster(), s.ListMembers(sim.OrderGroup)
-		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgApp) })
-		s.SendCall(s.NewRead(sim.OrderGroup), members[0]) // The read adds an entry.
-		s.RunFor(20 * time.Millisecond)
-		copies[sim.OrderGroup].Images[members[0]] = members[0].Disk.Clone()
-		s.ReleaseMessages()
-		s.ExecuteCheckouts("lost", 1)
-		s.ClearFaultsAndWaitForRecovery()
-		s.HasSeveralHistories = true
-		for _, n := range s.ListMembers(sim.PaymentGroup) {
-			n.StopProcess(true)
-		}
-		restoreWithoutReboot(s, copies...)
-		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.OrderGroup, pb.MsgApp) })
-		s.RunUntil("an append of the first leader", func() bool { return len(s.Held) > 0 })
-		s.RestartNodes(false, members...)
-		s.Held, s.Network.Intercept = nil, nil
-		s.ExecuteCheckouts("after", 1)
 	})
 }

@@ -130,12 +130,12 @@ func TestIntactGroupRefusesWritesOnDisksOfRolledBackGroup(t *testing.T) {
 	})
 }
 
-func TestTrustDiskAcceptsNoLossOfAnotherGroup(t *testing.T) {
+func TestRecoverQuorumAcceptsNoLossOfAnotherGroup(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
-		old, members := s.CopyGroup(sim.PaymentGroup), s.ListMembers(sim.OrderGroup)
+		old := s.CopyGroup(sim.PaymentGroup)
 		s.ExecuteCheckouts("lost", 1)
 		s.ClearFaultsAndWaitForRecovery()
-		trustWithoutMember(s, members, sim.OrderGroup)
+		giveUpMember(s, sim.OrderGroup)
 		s.RestoreGroups(old)
 		requireRollbackReport(s, sim.PaymentGroup)
 		requireRefusal(s, s.NewRead(sim.PaymentGroup))
@@ -159,7 +159,7 @@ func TestDiskWithOneLostEntryIsNotOverwrittenBySnapshot(t *testing.T) {
 }
 
 // Old disks elect a lagging member, which commits nothing. Its log then has the highest term, but lacks a checkout.
-func TestUncommittedLeadershipOfOldDisksGivesNoFloor(t *testing.T) {
+func TestUncommittedLeadershipOfOldDisksGivesNoTarget(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		old := s.CopyGroup(sim.PaymentGroup)
 		members := s.CommitOnQuorum(sim.PaymentGroup, "key")

@@ -40,20 +40,3 @@ func TestRefundOfLostDeferredSaleAddsStockAsExpected(t *testing.T) {
 		sim.LogKnownIssue(t, stock != suppliedQuantity, fmt.Sprintf("the stock is %d of %d supplied units", stock, suppliedQuantity))
 	})
 }
-
-func TestConsistentCopyNeedsTrustDiskAsExpected(t *testing.T) {
-	for _, markCount := range []int{3, 4} {
-		t.Run(fmt.Sprint(markCount, " marks"), func(t *testing.T) {
-			sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
-				copies := s.CopyCluster()
-				s.ExecuteCheckouts("lost", 1)
-				s.ClearFaultsAndWaitForRecovery()
-				for _, n := range s.ListOtherNodes(append(s.ListMembers(sim.OrderGroup)[:markCount], s.Client)) {
-					n.StopProcess(true)
-				}
-				restoreWithoutReboot(s, copies...)
-				s.TolerateWaitForTrustDisk(t, fmt.Sprintf("trust-disk: %d of 5 disks are damaged", markCount))
-			})
-		})
-	}
-}
