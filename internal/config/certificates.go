@@ -19,6 +19,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const (
@@ -224,11 +226,15 @@ func (c *Config) LoadAPIClientTLSForGenerations(listGenerations func() []uint32)
 
 // checkRevocation refuses a node certificate of an earlier generation. A later one means only that c is outdated.
 func (c *Config) checkRevocation(leaf *x509.Certificate, clusterRoots *x509.CertPool, listGenerations func() []uint32) error {
-	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == leaf.Subject.CommonName })
+	machines := c.ListMachines()
+	index := slices.IndexFunc(machines, func(node Node) bool { return node.Name == leaf.Subject.CommonName })
 	if index < 0 {
 		return nil
 	}
-	known := c.Nodes[index].Generation
+	known := machines[index].Generation
+	if machines[index].IsRetired {
+		known = uint32(layout.RetiredGeneration)
+	}
 	if listGenerations != nil {
 		if generations := listGenerations(); index < len(generations) {
 			known = max(known, generations[index])

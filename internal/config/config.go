@@ -16,7 +16,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// Config is the validated content of a cluster file.
+// Config is the validated content of a cluster file, or a live view of it.
 type Config struct {
 	Directory string
 	ClusterID string
@@ -25,6 +25,10 @@ type Config struct {
 	Layout *layout.Layout
 
 	isAPITLSDisabled bool
+	// file, topology and machines are nil unless this is a live view; see ApplyTopology.
+	file     *Config
+	topology *layout.Topology
+	machines []Node
 }
 
 // Create validates topology, places the groups and writes the configuration of a new cluster into directory.
@@ -125,7 +129,7 @@ func (c *Config) FindGroup(name string) (*layout.Group, error) {
 
 // CountColocated returns the number of nodes on the host of node, including itself.
 func (c *Config) CountColocated(node Node) (count int) {
-	for _, other := range c.Nodes {
+	for _, other := range c.ListActiveNodes() {
 		if other.getPeerHost() == node.getPeerHost() {
 			count++
 		}

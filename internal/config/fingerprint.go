@@ -29,18 +29,19 @@ func (c *Config) computeFingerprint(groups []layout.Group) layout.Fingerprint {
 	add := func(setting string, fields ...any) { values[setting] = fmt.Appendln(values[setting], fields...) }
 	add(ClusterIDSetting, c.ClusterID)
 	add("hash_seed", c.Layout.HashSeed)
-	isMember := make([]bool, len(c.Nodes))
+	nodes := c.ListMachines()
+	isMember := make([]bool, len(nodes))
 	for _, group := range groups {
 		add("groups.name", group.ID, group.Name)
 		add("groups.kind", group.Kind)
 		add("groups.first_slot", group.FirstSlot)
 		add("groups.end_slot", group.EndSlot)
 		for _, member := range group.Members {
-			add("groups.members", c.Nodes[member].Name)
+			add("groups.members", nodes[member].Name)
 			isMember[member] = true
 		}
 	}
-	for _, node := range c.Nodes {
+	for _, node := range nodes {
 		if isMember[node.ID] {
 			add("nodes.name", node.ID, node.Name)
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/BurntSushi/toml"
@@ -27,14 +28,18 @@ var (
 
 // Node is one [[nodes]] table.
 type Node struct {
-	ID          layout.NodeID `toml:"-"`
-	Name        string        `toml:"name"`
-	Role        string        `toml:"role"`
-	Zone        string        `toml:"zone"`
-	PeerAddress string        `toml:"peer_address"`
-	APIAddress  string        `toml:"api_address"`
+	ID layout.NodeID `toml:"-"`
+	// Machine differs from ID only in a live view.
+	Machine     layout.MachineID `toml:"-"`
+	Name        string           `toml:"name"`
+	Role        string           `toml:"role"`
+	Zone        string           `toml:"zone"`
+	PeerAddress string           `toml:"peer_address"`
+	APIAddress  string           `toml:"api_address"`
 	// Generation identifies the node's current machine. ReplaceNode raises it.
 	Generation uint32 `toml:"generation,omitzero"`
+	// IsRetired means that a spare has replaced the machine.
+	IsRetired bool `toml:"retired,omitempty"`
 }
 
 func (n Node) getPeerHost() string { return getHost(n.PeerAddress) }
@@ -57,8 +62,13 @@ type Topology struct {
 // LoadTopology parses a topology file. Create validates the result.
 func LoadTopology(path string) (Topology, error) {
 	var topology Topology
-	err := decodeFile(path, &topology)
-	return topology, err
+	if err := decodeFile(path, &topology); err != nil {
+		return topology, err
+	}
+	if index := slices.IndexFunc(topology.Nodes, func(node Node) bool { return node.IsRetired }); index >= 0 {
+		return topology, fmt.Errorf("%s: node %s has the key retired, which only %s has", path, topology.Nodes[index].Name, FileName)
+	}
+	return topology, nil
 }
 
 func decodeFile(path string, target any) error {
@@ -81,7 +91,7 @@ func indexNodes(nodes []Node) (map[string]Node, error) {
 	usesByAddress := make(map[string]string, 2*len(nodes))
 	for i := range nodes {
 		node := &nodes[i]
-		node.ID = layout.NodeID(i)
+		node.ID, node.Machine = layout.NodeID(i), layout.MachineID(i)
 		if !namePattern.MatchString(node.Name) {
 			return nil, fmt.Errorf("[[nodes]] table %d: name %q must match %s", i+1, node.Name, namePattern)
 		}
@@ -100,6 +110,9 @@ func indexNodes(nodes []Node) (map[string]Node, error) {
 			if !isValidAddress(address) {
 				return nil, fmt.Errorf("node %s: %s %q must be HOST:PORT, with a host that other machines can connect to and a port from 1 to 65535",
 					node.Name, key, address)
+			}
+			if node.IsRetired {
+				continue
 			}
 			if use, exists := usesByAddress[address]; exists {
 				return nil, fmt.Errorf("node %s: %s %q is also the %s", node.Name, key, address, use)

@@ -45,7 +45,9 @@ type AgentOptions struct {
 type Agent struct {
 	AgentOptions
 	clock
-	stamp layout.Stamp
+	// stamp and copyPayload are those of Topology.
+	stamp       layout.Stamp
+	copyPayload []byte
 	// members is the node's replica set in ascending order, or empty.
 	members []setMember
 	// isLeader is that of the node's replica of the metadata group.
@@ -75,13 +77,13 @@ type (
 
 // NewAgent returns the Agent of a node.
 func NewAgent(options AgentOptions) *Agent {
-	a := &Agent{AgentOptions: options, stamp: options.Topology.ComputeStamp()}
+	a := &Agent{AgentOptions: options}
 	if groups := a.Layout.ListHostedGroups(a.getSelf()); len(groups) > 0 {
 		for _, node := range slices.Sorted(slices.Values(groups[0].Members[:])) {
 			a.members = append(a.members, setMember{node: node})
 		}
 	}
-	a.updateBindings()
+	a.setTopology(a.Topology)
 	return a
 }
 
@@ -97,7 +99,7 @@ func (a *Agent) send(to layout.NodeID, payload []byte) {
 
 func (a *Agent) postToReplica(event any) {
 	if a.Layout.Metadata.FindMember(a.getSelf()) >= 0 {
-		a.Outbox.Post(message.GetGroupPort(layout.MetadataGroupID), event)
+		a.Outbox.Post(message.GetGroupPort(a.Layout.Metadata.ID), event)
 	}
 }
 
@@ -127,7 +129,7 @@ func (a *Agent) receiveReports(from layout.NodeID, reader *codec.Reader) {
 		return
 	}
 	if m.stamp != a.stamp && m.stamp.Epoch <= a.stamp.Epoch {
-		a.send(from, append([]byte{byte(message.TopologyCopy)}, a.Topology.Encode()...))
+		a.send(from, a.copyPayload)
 	}
 	switch m.kind {
 	case heartbeat:
@@ -160,13 +162,13 @@ func (a *Agent) mergeTopology(other *layout.Topology) {
 		a.Logger.Error("ignored a topology that contradicts this node's", "epoch", stamp.Epoch, "error", err)
 		return
 	}
-	a.Topology, a.stamp = other, stamp
-	a.updateBindings()
+	a.setTopology(other)
 	a.Adopt(a.Topology)
 	a.postToReplica(topologyAdopted{a.Topology})
 }
 
-func (a *Agent) updateBindings() {
+func (a *Agent) setTopology(topology *layout.Topology) {
+	a.Topology, a.stamp, a.copyPayload = topology, topology.ComputeStamp(), append([]byte{byte(message.TopologyCopy)}, topology.Encode()...)
 	generations := a.Topology.ListGenerations()
 	for i, m := range a.members {
 		if number := generations.Get(m.node).GetBindingNumber(); number != m.bindingNumber {

@@ -30,6 +30,11 @@ var (
 	ErrUnavailable = errors.New("the metadata group is unavailable")
 )
 
+// IsTransient reports whether the repeat of a Request that has failed with err may succeed.
+func IsTransient(err error) bool {
+	return errors.Is(err, ErrNotLeader) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNoReport)
+}
+
 // Request is the event that asks a replica of the metadata group for a change.
 type Request struct {
 	Change Change
