@@ -19,6 +19,8 @@ type nodeCommand struct {
 	Name                 string        `required:"" help:"This node's name in cluster.toml."`
 	Data                 string        `required:"" placeholder:"DIR" help:"Data directory. It is created if it is missing."`
 	RunDir               string        `env:"RUNTIME_DIRECTORY" placeholder:"DIR" help:"Memory-backed directory that a reboot clears. Without it, every restart counts as a reboot."`
+	PeerListenAddress    string        `placeholder:"[HOST]:PORT" help:"Bind this address instead of peer_address, as behind NAT or a port mapping."`
+	APIListenAddress     string        `name:"api-listen-address" placeholder:"[HOST]:PORT" help:"Bind this address instead of api_address."`
 	LogLevel             slog.Level    `default:"info" help:"Minimum level of log records: debug, info, warn or error."`
 	LogFormat            string        `default:"text" enum:"text,json" help:"Format of log records: text or json."`
 	ZoneRTT              time.Duration `name:"zone-rtt" default:"0ms" help:"For tests: delay messages to other zones by half this time."`
@@ -56,6 +58,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Name:                 c.Name,
 		DataDirectory:        c.Data,
 		RunDirectory:         c.RunDir,
+		Listen:               node.ListenAddresses{Peer: c.PeerListenAddress, API: c.APIListenAddress},
 		ZoneRoundTrip:        c.ZoneRTT,
 		EnableFaultInjection: c.EnableFaultInjection,
 		Version:              getVersion(),

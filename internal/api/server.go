@@ -65,6 +65,8 @@ type Options struct {
 	Node    layout.NodeID
 	Backend Backend
 	Logger  *slog.Logger
+	// ListenAddress, unless it is empty, is bound instead of the node's api_address.
+	ListenAddress string
 	// Problems receives the problems of the API. It may be nil.
 	Problems *control.ProblemSet
 	// Loops serve the connections. They are running.
@@ -88,7 +90,7 @@ type Server struct {
 	settings  atomic.Pointer[settings]
 	startedAt time.Time
 	problems  *control.ProblemSet
-	// boundAddress is the api_address at the start. A reload does not move the listener.
+	// boundAddress is that of the listener. A reload does not move it.
 	boundAddress          string
 	nodeCertificateExpiry time.Time
 	listGenerations       func() []uint32
@@ -131,10 +133,9 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	address := options.Config.Nodes[options.Node].APIAddress
-	socket, err := listenTCP(address)
+	socket, err := listenTCP(s.boundAddress)
 	if err != nil {
-		return nil, fmt.Errorf("listen on api_address %s: %w", address, err)
+		return nil, fmt.Errorf("listen on the API address %s: %w", s.boundAddress, err)
 	}
 	s.serve(socket, computeConnectionLimit(rawsocket.GetDescriptorLimit(), len(options.Config.Nodes)))
 	return s, nil
@@ -143,6 +144,7 @@ func Listen(options Options) (*Server, error) {
 func newServer(options Options) (*Server, error) {
 	s := &Server{
 		backend: options.Backend, logger: options.Logger, node: options.Node, layout: options.Config.Layout,
+		boundAddress:          options.ListenAddress,
 		nodeCertificateExpiry: options.NodeCertificateExpiry, listGenerations: options.ListGenerations,
 		startedAt: time.Now(), timeouts: defaultTimeouts, stopped: make(chan struct{}),
 		problems: cmp.Or(options.Problems, new(control.ProblemSet)), cpuSlots: newCPUSlots(options.CoreCount),
@@ -191,7 +193,7 @@ func (s *Server) Reload(config *config.Config) error {
 	loaded.adminTokens, loaded.storefrontTokens, loaded.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
 	node := config.Nodes[s.node]
 	if previous == nil {
-		s.boundAddress = node.APIAddress
+		s.boundAddress = cmp.Or(s.boundAddress, node.APIAddress)
 	} else if !config.UsesAPITLS(node) {
 		node.APIAddress = s.boundAddress // Plain HTTP must be permitted on the listener's address too.
 	}

@@ -43,6 +43,7 @@ type Options struct {
 	ConfigDirectory, Name, DataDirectory string
 	// RunDirectory is memory-backed. Without it, every restart counts as a reboot.
 	RunDirectory         string
+	Listen               ListenAddresses
 	ZoneRoundTrip        time.Duration
 	EnableFaultInjection bool
 	Version              string
@@ -93,6 +94,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.self, err = n.config.FindNode(options.Name); err != nil {
 		return err
 	}
+	if err := n.Listen.validate(n.config, n.self); err != nil {
+		return err
+	}
 	// The certificate is checked first, because opening the disk records this node's generation.
 	certificate, authority, err := n.config.LoadPeerCredentials(n.self)
 	if err != nil {
@@ -134,7 +138,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = errors.Join(err, n.router.transport.Close(), n.router.scheduler.Stop())
 	}()
 	server, err := api.Listen(api.Options{
-		Loops:  n.router.clientLoops,
+		Loops: n.router.clientLoops, ListenAddress: n.Listen.API,
 		Config: n.config, Node: n.self.ID, Backend: n, Logger: n.Logger, Problems: &n.problems, CoreCount: n.coreCount, EnableFaultInjection: n.EnableFaultInjection,
 		NodeCertificateExpiry: certificate.Leaf.NotAfter, ListGenerations: n.listValidCertificates,
 	})

@@ -64,7 +64,7 @@ func (n *node) listValidCertificates() []uint32 {
 
 func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
 	n.router.transport, err = transport.Listen(transport.Options{
-		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, Peers: n.listPeers(n.config), Certificate: certificate, Authority: authority,
+		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, ListenAddress: n.Listen.Peer, Peers: n.listPeers(n.config), Certificate: certificate, Authority: authority,
 		Loop: n.router.scheduler.GetPrimaryLoop(), ZoneRoundTrip: n.ZoneRoundTrip, Logger: n.Logger,
 		Deliver: n.router.deliver, SaveGenerations: n.saveRaisedGenerations, OnReplaced: onReplaced,
 		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },

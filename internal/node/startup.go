@@ -97,7 +97,8 @@ func (s *startup) startServer() error {
 	n, loop := s.node, scheduler.GetPrimaryLoop()
 	apiReloader := newReloader(apiReloadProblem)
 	server, err := api.Listen(api.Options{
-		Loops: []*eventloop.Loop{loop}, Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1, ListGenerations: n.listStoredGenerations,
+		Loops: []*eventloop.Loop{loop}, ListenAddress: n.Listen.API,
+		Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1, ListGenerations: n.listStoredGenerations,
 	})
 	if err != nil {
 		apiReloader.close()

@@ -58,6 +58,8 @@ type Options struct {
 	SupportedVersions version.Range
 	ActiveVersion     version.Version
 	Self              layout.NodeID
+	// ListenAddress, unless it is empty, is bound instead of this machine's Address.
+	ListenAddress string
 	// Peers is indexed by NodeID and includes Self.
 	Peers []Peer
 	// Certificate has the machine's name as its CommonName and its generation as its subject's serialNumber.
@@ -120,14 +122,14 @@ type Transport struct {
 	generationMutex sync.Mutex
 }
 
-// Listen starts a transport on the port of its own Address. It binds that address's host if the host is an IP
+// Listen starts a transport on ListenAddress or its own Address. It binds that address's host if the host is an IP
 // literal or localhost, and all interfaces otherwise. The Loop may start later.
 func Listen(options Options) (*Transport, error) {
 	if err := validateOptions(&options); err != nil {
 		return nil, err
 	}
 	self, _ := directory(options.Peers).findMachine(options.Self, options.Peers[options.Self].Generation)
-	address := self.Address
+	address := cmp.Or(options.ListenAddress, self.Address)
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, fmt.Errorf("transport: invalid peer address %q: %w", address, err)
