@@ -147,6 +147,16 @@ func TestBootstrapWithStaleDirectoryCreatesNothingBesideOneOriginalDisk(t *testi
 	c.requireEmptyGroups(emptyNames[:5]...)
 }
 
+func TestBootstrapFailsAtNodesOfAnotherCluster(t *testing.T) {
+	c := startEmptyNodes(t)
+	other, err := config.Create(t.TempDir(), config.Topology{Nodes: c.GetConfig().Nodes})
+	c.RequireNoError(err)
+	if _, err := clustertest.RunCommand(t, "bootstrap", "--config", other.Directory); !strings.Contains(fmt.Sprint(err), "has another admin token or cluster") {
+		t.Fatalf("bootstrap returned %v, expected a refusal", err)
+	}
+	c.requireEmptyGroups(c.ListNodes()...)
+}
+
 func TestInterruptedBootstrapContinuesAfterRebootAndLossOfTwoDisks(t *testing.T) {
 	c := startEmptyNodes(t)
 	c.interruptBootstrap("order-1", "order-2", "payment-1", "payment-2", "payment-3")

@@ -2,7 +2,9 @@ package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -29,6 +31,9 @@ func collectDisks(ctx context.Context, client *operator.Client) *clusterDisks {
 			return nil
 		}
 		status, err := client.GetStatus(ctx, node)
+		if isPermanent(err) {
+			return refusal{fmt.Errorf("node %s has another admin token or cluster than %s: %w", node.Name, d.config.Directory, err)}
+		}
 		if err != nil {
 			return fmt.Errorf("node %s is unreachable: %w", node.Name, err)
 		}
@@ -39,6 +44,11 @@ func collectDisks(ctx context.Context, client *operator.Client) *clusterDisks {
 		return nil
 	})
 	return d
+}
+
+func isPermanent(err error) bool {
+	var response *operator.ResponseError
+	return errors.As(err, &response) && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusMisdirectedRequest}, response.StatusCode)
 }
 
 // listMembers returns the reachable members of group, by the state of their replicas.
