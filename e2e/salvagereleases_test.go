@@ -162,3 +162,41 @@ func TestDumpRefusesWrongInput(t *testing.T) {
 	other, _ := dumpFixture(t, extractFixture(t, "release-2"))
 	requireSalvageError(t, "is from cluster", output, other[0])
 }
+
+// The payment group of each fixture lost a deposit of 5 and two sales, and trust-disk accepted that. Only the third release
+// recorded the loss. The second one's deposit precedes the first lost charge, so nothing shows whether the balance has it.
+func TestSalvageRepairsLossesThatEarlierReleasesAccepted(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]struct {
+		balance int64
+		deposit salvage.Kind
+	}{"release-2": {700, salvage.UnverifiedTransfer}, "release-3": {705, salvage.TransferApplied}} {
+		t.Run(name, func(t *testing.T) {
+			directory := extractFixture(t, filepath.Join("..", "acceptedloss", name))
+			stored, _ := dumpFixture(t, directory)
+			sources, output := map[string][]string{"disks": stored, "backup": {filepath.Join(directory, backupDirectoryName)}}, t.TempDir()
+			if err := createFixtureConfig(t, directory); err != nil {
+				t.Fatal(err)
+			}
+			runStep(t, "upgraded", clustertest.Options{Directory: directory}, func(t *testing.T, c *clustertest.Cluster) {
+				sources["upgraded backup"] = []string{filepath.Join(output, "backup")}
+				takeBackup(c, sources["upgraded backup"][0])
+				sources["upgraded disks"] = mixDumps(killAndDump(t, c, output), nil)
+			})
+			for sourceName, paths := range sources {
+				t.Run(sourceName, func(t *testing.T) {
+					result := runSalvage(t, paths...)
+					result.requireListed(t, expected.deposit, "lost-deposit")
+					result.restore(t, func(s shop) {
+						s.requireTotals(6, expected.balance)
+						if _, err := s.Checkout(s.t.Context(), newCardCheckout("reuse", 1, "auth-1")); !errors.Is(err, client.AuthorizationUsed) {
+							s.t.Errorf("another checkout with auth-1 got the error %v, expected %s", err, client.AuthorizationUsed)
+						}
+						s.refund(s.buy("lost-sale", 1, ""))
+						s.requireTotals(7, expected.balance+100)
+					})
+				})
+			}
+		})
+	}
+}

@@ -43,7 +43,7 @@ func (m *merger) sortInput(ctx context.Context) error {
 					item = m.buffer
 				}
 				m.input.add(newInputKey(location.Slot, index, part.Section), item)
-				return cmp.Or(m.input.err, ctx.Err())
+				return cmp.Or(m.input.getError(), ctx.Err())
 			})
 			if err != nil {
 				return err
@@ -137,8 +137,9 @@ func (m *merger) visitSlots(ctx context.Context, visit func(*slotMerge)) error {
 	err := m.input.visitSorted(func(key sortKey, item []byte) (err error) {
 		if slot := layout.Slot(key[0] >> 32); s == nil || s.slot != slot {
 			finishSlot()
-			if s, err = m.newSlotMerge(slot, s); err != nil || ctx.Err() != nil || m.sorted.err != nil {
-				return cmp.Or(err, ctx.Err(), m.sorted.err)
+			s, err = m.newSlotMerge(slot, s)
+			if err = cmp.Or(err, ctx.Err(), m.sorted.getError()); err != nil {
+				return err
 			}
 		}
 		copyIndex, section := int(uint32(key[0])), schema.Section(key[1])

@@ -26,15 +26,18 @@ type merger struct {
 	streams map[*groupCopy][]*stream
 	// restoredLosses are those of the backup that the cluster was restored from.
 	restoredLosses []schema.AcceptedLoss
+	// chargeRanges is what this pass finds. hasInferredPayment means that it could change a result.
+	chargeRanges       chargeRanges
+	hasInferredPayment bool
 	// nextAttempt is for compensating records. Its term follows that of every attempt in any source.
 	nextAttempt schema.AttemptID
 	now         time.Time
 	buffer      []byte
 }
 
-// mergeCopies returns a nil report, without an error, if it has rejected a copy and must be repeated.
+// mergeCopies returns a nil report, without an error, if it must be repeated with what it has found.
 func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (report *Report, err error) {
-	m := &merger{salvageRun: r, differences: differences{}, skus: map[string]*ledger{}, now: time.Now()}
+	m := &merger{salvageRun: r, differences: differences{}, chargeRanges: chargeRanges{}, skus: map[string]*ledger{}, now: time.Now()}
 	m.spans = slices.SortedFunc(slices.Values(r.reference.listSpans()), func(a, b schema.GroupSpan) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.FirstSlot, b.FirstSlot))
 	})
@@ -62,6 +65,10 @@ func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (r
 	}
 	if needsRepeat, err := m.differences.resolveConflicts(); needsRepeat || err != nil {
 		return nil, err
+	}
+	if r.knownChargeRanges == nil && m.hasInferredPayment && m.chargeRanges.hasLoss() {
+		r.knownChargeRanges = m.chargeRanges
+		return nil, nil
 	}
 	m.finishSKUs()
 	if err := m.corrections.flush(); err != nil {

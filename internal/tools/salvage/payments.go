@@ -30,6 +30,7 @@ func (s *slotMerge) deriveFromRecords() {
 // postOrder takes the slot's first order of each customer and card authorization.
 func (s *slotMerge) postOrder(a *attempt, firstUses map[[2]string]*attempt) {
 	s.report.OrderCount++
+	s.trackCharge(a)
 	cart := &s.decodeRequest(a).Cart
 	charge := schema.Charge{Attempt: a.id.Attempt, Customer: a.owner, Amount: cart.GetTotal(), CreatedAt: a.record.CreatedAt, Authorization: cart.Payment.Authorization}
 	s.buffer = charge.Append(s.buffer[:0])

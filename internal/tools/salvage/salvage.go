@@ -39,7 +39,9 @@ type salvageRun struct {
 	restoredTerm uint64
 	// copies is the result of selectCopies.
 	copies []*groupCopy
-	output *backupfile.Directory
+	// knownChargeRanges is from an earlier pass, or nil.
+	knownChargeRanges chargeRanges
+	output            *backupfile.Directory
 }
 
 // Run writes a backup into a new directory. It changes no source.

@@ -147,6 +147,7 @@ func newLegacyLoss(balance int64) (h *history, losses []schema.AcceptedLoss) {
 	h.transfer(schema.Withdrawal, "alice", "lost-withdrawal", 2)
 	h.transfer(schema.Adjustment, "tent", "lost-adjustment", 4)
 	h.sell("alice", "lost-sale", "tent", 3)
+	h = h.fork(1) // Accepting a loss takes a new term.
 	later := h.transfer(schema.Deposit, "alice", "later", 1)
 	h.transfer(schema.Adjustment, "tent", "later", 1)
 	for _, w := range h.writes {
@@ -184,6 +185,35 @@ func TestLossesOfEarlierReleases(t *testing.T) {
 		h, _ := newLegacyLoss(0)
 		requireSalvage(t, h.dumpKinds(t, nil, allKinds...)).requireKeys(t, TransferApplied, "lost-deposit", "lost-withdrawal")
 	})
+}
+
+func TestLostChargesRevealUnrecordedLossOfTransfers(t *testing.T) {
+	h := newShop()
+	h.transfer(schema.Deposit, "alice", "kept", 1)
+	h.sell("alice", "kept-sale", "tent", 1)
+	h.transfer(schema.Deposit, "alice", "unknown", 2)
+	h.sell("alice", "lost-sale", "tent", 1).isLostByParticipants = true
+	h.transfer(schema.Deposit, "alice", "lost", 4).isLostByParticipants = true
+	h = h.fork(1)
+	h.transfer(schema.Deposit, "alice", "later", 8)
+	undecided := h.sell("alice", "undecided", "tent", 1)
+	h.transfer(schema.Deposit, "alice", "after-undecided", 16)
+	for _, w := range h.writes {
+		w.isLegacy = true
+	}
+	backup := h.writeBackup(t, len(h.writes))
+	undecided.isLostByParticipants = true
+	disks := h.dumpKinds(t, func(_ *groupState, replica *dump.Group) {
+		for i := range replica.Streams {
+			replica.Streams[i].Undecided = []schema.Record{{Attempt: undecided.attempt}}
+		}
+	}, allKinds...)
+	for _, source := range []string{backup, disks} {
+		r := requireSalvage(t, source)
+		r.requireQuantities(t, 97, 78)
+		r.requireKeys(t, TransferApplied, "lost")
+		r.requireKeys(t, UnverifiedTransfer, "unknown")
+	}
 }
 
 func TestTransfersOfEarlierReleasesThatNoSourceSettlesAreListed(t *testing.T) {

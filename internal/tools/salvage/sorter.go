@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"container/heap"
 	"encoding/binary"
@@ -10,22 +11,33 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
 
 const (
-	defaultSortBufferSize = 64 << 20
+	defaultSortBufferSize = 16 << 20
+	// maxSortingCount bounds the buffers that are sorted while the next one fills.
+	maxSortingCount = 4
 	// runBlockSize is about the memory that each run takes while the runs are merged.
 	runBlockSize = 64 << 10
 )
 
 type sortKey [2]uint64
 
-func (k sortKey) compare(other sortKey) int {
-	return cmp.Or(cmp.Compare(k[0], other[0]), cmp.Compare(k[1], other[1]))
+// compareKeys orders equal keys by their ranks.
+func compareKeys(a, b sortKey, rankA, rankB uint32) int {
+	switch {
+	case a[0] != b[0]:
+		return cmp.Compare(a[0], b[0])
+	case a[1] != b[1]:
+		return cmp.Compare(a[1], b[1])
+	}
+	return cmp.Compare(rankA, rankB)
 }
 
 type bufferedItem struct {
@@ -33,17 +45,24 @@ type bufferedItem struct {
 	offset, size uint32
 }
 
+// sortBuffer is the items of one run.
+type sortBuffer struct {
+	items []bufferedItem
+	data  []byte
+}
+
 // sorter is a stable external sort. It keeps its sorted runs, compressed, in one file without a name.
 type sorter struct {
 	bufferSize int
+	buffer     *sortBuffer
+	spares     chan *sortBuffer
+	writers    errgroup.Group
 	file       *os.File
-	compressor *s2.Writer
-	// runEnds has the offset in file after each run.
-	runEnds []int64
-	items   []bufferedItem
-	data    []byte
-	// err is the first error of add.
-	err error
+	fileSize   atomic.Int64
+	// runs is in the order of add. A writer sets its element.
+	runs []*io.SectionReader
+	// hasFailed lets add's callers stop before visitSorted returns the error.
+	hasFailed atomic.Bool
 }
 
 func newSorter(directory string, bufferSize int) (*sorter, error) {
@@ -54,61 +73,87 @@ func newSorter(directory string, bufferSize int) (*sorter, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &sorter{bufferSize: bufferSize, file: file, compressor: s2.NewWriter(file, s2.WriterBlockSize(runBlockSize))}, nil
+	s := &sorter{bufferSize: bufferSize, buffer: new(sortBuffer), spares: make(chan *sortBuffer, maxSortingCount+1), file: file}
+	for range maxSortingCount {
+		s.spares <- new(sortBuffer)
+	}
+	return s, nil
 }
 
 func (s *sorter) close() {
-	_ = errors.Join(s.compressor.Close(), s.file.Close()) // The file's content is no longer needed.
+	_ = errors.Join(s.writers.Wait(), s.file.Close()) // The file's content is no longer needed.
 }
 
-// add copies value. It leaves an error in s.err.
+// getError returns the failure to write an earlier run, if there is one.
+func (s *sorter) getError() error {
+	if s.hasFailed.Load() {
+		return s.writers.Wait()
+	}
+	return nil
+}
+
+// add copies value.
 func (s *sorter) add(key sortKey, value []byte) {
 	const bufferedItemSize = 24
-	if s.err != nil {
-		return
-	}
-	s.items = append(s.items, bufferedItem{key, uint32(len(s.data)), uint32(len(value))})
-	s.data = append(s.data, value...)
-	if len(s.data)+bufferedItemSize*len(s.items) >= s.bufferSize {
-		s.err = s.writeRun()
+	b := s.buffer
+	b.items, b.data = append(b.items, bufferedItem{key, uint32(len(b.data)), uint32(len(value))}), append(b.data, value...)
+	if len(b.data)+bufferedItemSize*len(b.items) >= s.bufferSize {
+		s.startRun()
 	}
 }
 
-func (s *sorter) writeRun() error {
-	slices.SortFunc(s.items, func(a, b bufferedItem) int { return cmp.Or(a.key.compare(b.key), cmp.Compare(a.offset, b.offset)) })
-	s.compressor.Reset(s.file)
-	var encoded []byte
-	for _, item := range s.items {
-		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded[:0], item.key[0]), item.key[1])
-		if _, err := s.compressor.Write(codec.AppendBytes(encoded, s.data[item.offset:][:item.size])); err != nil {
+func (s *sorter) startRun() {
+	b, run := s.buffer, new(io.SectionReader)
+	s.runs = append(s.runs, run)
+	s.writers.Go(func() error {
+		compressed, err := b.encodeRun()
+		offset := s.fileSize.Add(int64(len(compressed))) - int64(len(compressed))
+		if err == nil {
+			_, err = s.file.WriteAt(compressed, offset)
+		}
+		*run = *io.NewSectionReader(s.file, offset, int64(len(compressed)))
+		b.items, b.data = b.items[:0], b.data[:0]
+		if s.spares <- b; err != nil {
+			s.hasFailed.Store(true)
 			return fmt.Errorf("write a temporary file: %w", err)
 		}
+		return nil
+	})
+	s.buffer = <-s.spares
+}
+
+func (b *sortBuffer) encodeRun() ([]byte, error) {
+	slices.SortFunc(b.items, func(x, y bufferedItem) int { return compareKeys(x.key, y.key, x.offset, y.offset) })
+	var run bytes.Buffer
+	compressor := s2.NewWriter(&run, s2.WriterBlockSize(runBlockSize), s2.WriterConcurrency(1))
+	var encoded []byte
+	for _, item := range b.items {
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded[:0], item.key[0]), item.key[1])
+		encoded = codec.AppendBytes(encoded, b.data[item.offset:][:item.size])
+		if _, err := compressor.Write(encoded); err != nil {
+			return nil, err
+		}
 	}
-	if err := s.compressor.Close(); err != nil {
-		return fmt.Errorf("write a temporary file: %w", err)
-	}
-	end, err := s.file.Seek(0, io.SeekCurrent)
-	s.runEnds, s.items, s.data = append(s.runEnds, end), s.items[:0], s.data[:0]
-	return err
+	err := compressor.Close()
+	return run.Bytes(), err
 }
 
 // visitSorted follows the last call of add. value is valid until visit returns.
 func (s *sorter) visitSorted(visit func(key sortKey, value []byte) error) error {
-	if s.err == nil && len(s.items) > 0 {
-		s.err = s.writeRun()
+	if len(s.buffer.items) > 0 {
+		s.startRun()
 	}
-	if s.err != nil {
-		return s.err
+	if err := s.writers.Wait(); err != nil {
+		return err
 	}
-	s.items, s.data = nil, nil
+	s.buffer, s.spares = nil, nil
 	var runs runHeap
-	start := int64(0)
-	for index, end := range s.runEnds {
-		run := &runCursor{index: index, reader: bufio.NewReader(s2.NewReader(io.NewSectionReader(s.file, start, end-start), s2.ReaderMaxBlockSize(runBlockSize)))}
+	for index, section := range s.runs {
+		run := &runCursor{index: uint32(index), reader: bufio.NewReader(s2.NewReader(section, s2.ReaderMaxBlockSize(runBlockSize)))}
 		if err := run.readNext(); err != nil {
-			return err
+			return fmt.Errorf("read a temporary file: %w", err)
 		}
-		runs, start = append(runs, run), end
+		runs = append(runs, run)
 	}
 	for heap.Init(&runs); len(runs) > 0; {
 		if err := visit(runs[0].key, runs[0].value); err != nil {
@@ -128,7 +173,7 @@ func (s *sorter) visitSorted(visit func(key sortKey, value []byte) error) error 
 
 // runCursor is the current item of one run.
 type runCursor struct {
-	index  int
+	index  uint32
 	reader *bufio.Reader
 	header [16]byte
 	key    sortKey
@@ -159,7 +204,7 @@ func (h runHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h *runHeap) Push(run any) { *h = append(*h, run.(*runCursor)) }
 
 func (h runHeap) Less(i, j int) bool {
-	return cmp.Or(h[i].key.compare(h[j].key), cmp.Compare(h[i].index, h[j].index)) < 0
+	return compareKeys(h[i].key, h[j].key, h[i].index, h[j].index) < 0
 }
 
 func (h *runHeap) Pop() any {

@@ -18,7 +18,7 @@ type evidence uint8
 
 const (
 	absent evidence = iota
-	// unverified is a transfer in the last term of a copy that does not know its position within that term.
+	// unverified is a transfer near the end of what the copy is known to have.
 	unverified
 	// inferred is wrong only after a loss that was accepted without a record.
 	inferred
@@ -99,6 +99,15 @@ func (s *slotMerge) isInAnyBackup(a *attempt) bool {
 
 // findEvidence takes a nil c for a row that no source has.
 func (s *slotMerge) findEvidence(c *groupCopy, a *attempt) evidence {
+	found := s.findEvidenceInCopy(c, a)
+	if (found == inferred || found == unverified) && c.span.Kind == layout.Payment {
+		s.hasInferredPayment = true
+		return min(found, s.findEvidenceInCharges(c, a))
+	}
+	return found
+}
+
+func (s *slotMerge) findEvidenceInCopy(c *groupCopy, a *attempt) evidence {
 	switch {
 	case c == nil:
 		return absent
@@ -128,12 +137,19 @@ func (s *slotMerge) findEvidenceInBackup(backup *source, a *attempt) evidence {
 	return absent
 }
 
+// findStream returns that of the slot's order group, or nil.
+func (s *slotMerge) findStream(c *groupCopy) *stream {
+	if i := slices.IndexFunc(s.streams[c], func(candidate *stream) bool { return candidate.span.ContainsSlot(s.slot) }); i >= 0 {
+		return s.streams[c][i]
+	}
+	return nil
+}
+
 func (s *slotMerge) findEvidenceInStream(c *groupCopy, a *attempt) evidence {
-	index := slices.IndexFunc(s.streams[c], func(candidate *stream) bool { return candidate.span.ContainsSlot(s.slot) })
-	if index < 0 {
+	stream, id := s.findStream(c), a.id.Attempt
+	if stream == nil {
 		return absent
 	}
-	stream, id := s.streams[c][index], a.id.Attempt
 	last := stream.LastUnrecordedTransfer
 	if id.IsFromFormat1() || c.lacksItemsOf(schema.TransferSection) {
 		last = schema.AttemptID{Term: stream.Term, Sequence: commit.UnknownSequence}

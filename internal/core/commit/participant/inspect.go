@@ -14,7 +14,7 @@ type StreamSummary struct {
 	Term        uint64         `json:"term"`
 	// LastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a schema.Transfer.
 	LastUnrecordedTransfer schema.AttemptID `json:"last_unrecorded_transfer"`
-	// Undecided has the transfers that are prepared here. Those of earlier releases lack Request, and omit refunds.
+	// Undecided has the attempts that are prepared here. Only a transfer has its Request, unless an earlier release prepared it.
 	Undecided []schema.Record `json:"undecided,omitempty"`
 	// Losses are those that an earlier release accepted.
 	Losses []schema.AcceptedLoss `json:"losses,omitempty"`
@@ -26,9 +26,8 @@ func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []
 		s := p.escrow.sources[coordinator]
 		stream := StreamSummary{Coordinator: coordinator, Term: s.term, LastUnrecordedTransfer: s.lastUnrecordedTransfer, Losses: s.losses}
 		for _, pending := range s.listPending() {
-			if prepare := p.mustDecode(pending); len(prepare.Request) > 0 || len(prepare.Changes) > 0 && changesSupplied(prepare.Changes[0].Kind) {
-				stream.Undecided = append(stream.Undecided, schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request})
-			}
+			prepare := p.mustDecode(pending)
+			stream.Undecided = append(stream.Undecided, schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request})
 		}
 		streams = append(streams, stream)
 	}
