@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/history"
 	"heathmoor.example/checkoutdb/internal/tools/salvage"
 )
 
@@ -85,6 +87,13 @@ func (s *salvaged) requireListed(t *testing.T, kind salvage.Kind, subject string
 		return c.Kind == kind && slices.Contains([]string{c.Key, c.OrderID, c.SKU, c.CustomerID}, subject)
 	}) {
 		t.Errorf("the report has no %s of %q: %+v", kind, subject, s.Corrections)
+	}
+}
+
+func (s *salvaged) requireAnyListed(t *testing.T, kind salvage.Kind) {
+	t.Helper()
+	if !slices.ContainsFunc(s.Corrections, func(c salvage.Correction) bool { return c.Kind == kind }) {
+		t.Errorf("the report has no %s: %+v", kind, s.Corrections)
 	}
 }
 
@@ -365,11 +374,86 @@ func TestSalvageOfRollbacksAroundRestore(t *testing.T) {
 		latest = killAndDump(t, c, filepath.Join(directory, "latest"))
 	})
 	sources := slices.Concat(empty[layout.Inventory], middle[layout.Order], latest[layout.Payment])
-	runSalvage(t, sources...).requireListed(t, salvage.MissingRestore, "")
+	runSalvage(t, sources...).requireAnyListed(t, salvage.MissingRestore)
 	runSalvage(t, append(sources, backupPath)...).restore(t, func(s shop) {
 		s.requireTotals(993, 9300)
 		s.refund(restored)
 		s.refund(shared)
 		s.requireTotals(1000, 10_000)
+	})
+}
+
+// The operator's path: the order database runs on older disks, elects leaders and refuses to serve. One latest disk remains.
+func TestSalvageAfterReportedRollback(t *testing.T) {
+	t.Parallel()
+	var latest, refusing dumpSet
+	var sale *client.Order
+	directory := t.TempDir()
+	backupPath := filepath.Join(directory, "backup")
+	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+		createShop(t, c, 1000, 10_000)
+		s, nodes := openShop(t, c), c.RequireNodes("database:order")
+		s.requireTotals(1000, 10_000)
+		c.RequireNoError(errors.Join(c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
+		_, err := patchTentUntilAnswered(t, c, s.Client, client.SKUPatch{PurchaseLimit: new(int64(500))})
+		c.RequireNoError(err)
+		takeBackup(c, backupPath)
+		sale = s.buy("sale", 3, "")
+		s.requireReceipt(s.Deposit(t.Context(), "alice", "deposit", 70))
+		s.requireTotals(997, 9770)
+		latest = killAndDump(t, c, filepath.Join(directory, "latest"))
+		c.RequireNoError(errors.Join(c.Restart(devcluster.RestartOptions{}, c.RequireNodes("database:payment")...), c.Restart(restoredCopy, nodes...)))
+		waitForRollbackReport(t, c, "order")
+		refusing = killAndDump(t, c, filepath.Join(directory, "refusing"))
+	})
+	for name, source := range map[string]string{"backup": backupPath, "latest disk": latest[layout.Order][2]} {
+		t.Run(name, func(t *testing.T) {
+			runSalvage(t, append(mixDumps(refusing, nil), source)...).restore(t, func(s shop) {
+				isReplayed := s.requireReceipt(s.Deposit(s.t.Context(), "alice", "deposit", 70)).IsReplayed
+				order := s.buy("sale", 3, "")
+				if sku := s.requireTotals(997, 9770); !isReplayed || sku.PurchaseLimit == nil || (order.OrderID == sale.OrderID) != (source != backupPath) {
+					s.t.Errorf("the deposit has IsReplayed %t, the SKU is %+v, and the retry of order %s got %s", isReplayed, sku, sale.OrderID, order.OrderID)
+				}
+			})
+		})
+	}
+}
+
+// The older disks are copies of running nodes, each from another moment, with transactions in every stage.
+func TestSalvageOfDisksCopiedUnderLoad(t *testing.T) {
+	t.Parallel()
+	var latest dumpSet
+	older, directory := dumpSet{}, t.TempDir()
+	isRecorded := t.Run("source", func(t *testing.T) {
+		c := startCheckedCluster(t, clustertest.Options{})
+		c.startWorkload()
+		c.waitForProgress()
+		c.RequireNoError(c.SaveDisk(c.ListNodes()...))
+		c.waitForProgress()
+		c.workload.Stop()
+		latest = killAndDump(t, c.Cluster, filepath.Join(directory, "latest"))
+		for kind, paths := range latest {
+			for _, path := range paths {
+				older[kind] = append(older[kind], path+"-older")
+				requireCommand(t, "dump", "--data", filepath.Join(c.Directory, "saved", filepath.Base(path)), "--out", path+"-older")
+			}
+		}
+		recorded := c.GetHistory()
+		recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return call.Request.Key == "" })
+		encoded, err := json.Marshal(recorded)
+		c.RequireNoError(errors.Join(err, os.WriteFile(filepath.Join(directory, historyFileName), encoded, 0o600)))
+	})
+	if !isRecorded {
+		return
+	}
+	t.Run("older payment database", func(t *testing.T) { // No acknowledged write is lost.
+		result := runSalvage(t, mixDumps(latest, older, layout.Payment)...)
+		result.requireAnyListed(t, salvage.ChargeRecovered)
+		requireSalvagedHistory(t, result, directory)
+	})
+	t.Run("older order database", func(t *testing.T) {
+		result := runSalvage(t, mixDumps(latest, older, layout.Order)...)
+		result.requireAnyListed(t, salvage.ChargeVoided)
+		result.restore(t, func(shop) {})
 	})
 }

@@ -119,7 +119,7 @@ func TestSalvageOfDamagedDisks(t *testing.T) {
 		}
 	}
 	result := runSalvage(t, dumps...)
-	result.requireListed(t, salvage.DamagedSource, "")
+	result.requireAnyListed(t, salvage.DamagedSource)
 	requireSalvagedHistory(t, result, directory)
 }
 

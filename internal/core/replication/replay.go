@@ -51,6 +51,9 @@ func ReplayLog(
 	}
 	r.restoreMachine()
 	checkpoint, entries := r.applied, log.Entries
+	if last := r.getLastPoint(); last.Term == 0 && checkpoint.Index > 0 { // Earlier releases' checkpoints have no chain, and an unknown term matches any.
+		r.extendChain(HistoryPoint{Index: checkpoint.Index, ID: last.ID, Term: checkpoint.Term})
+	}
 	isOverwritten := func(entry raftlog.Entry) bool {
 		return entry.Index == checkpoint.Index && entry.Term != checkpoint.Term
 	}

@@ -128,9 +128,10 @@ func computeExpectation(h *history, writeCounts map[layout.GroupID]int) *expecta
 			isKept, isOpened[owner] = false, true
 		case schema.Deposit, schema.Withdrawal, schema.Adjustment:
 			kind := layout.Payment
-			if request.Operation == schema.Adjustment {
+			switch request.Operation {
+			case schema.Adjustment:
 				kind = layout.Inventory
-			} else if request.Operation == schema.Withdrawal {
+			case schema.Withdrawal:
 				amount = -amount
 			}
 			if isKept = isKept || isCommit && survives(kind, request.Owner); isKept && isCommit {
