@@ -1,188 +1,115 @@
 package e2e
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
-	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
-	"heathmoor.example/checkoutdb/internal/tools/audit"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
-const lostOrderCount = 120
+// Each fixture is a cluster whose trust-disk continued without alice's payments for lost-deposit, lost-sale and lost-card-sale,
+// which used auth-1. Only the third release recorded that. She also has the orders kept-sale and later-sale.
+const (
+	acceptedLossDirectory = "testdata/acceptedloss"
+	tentLines             = `"lines": [{"sku": "tent", "quantity": 1, "unit_price": 100}]`
+)
 
-func TestAuditListsEveryCommitOfAcceptedLoss(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
-		acceptLossOfPayments(t, c)
-		requireListedLoss(t, c)
-		takeBackup(c, directory)
-	})
-	runStep(t, "target", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
-		requireCommandError(t, c, "checkoutdb salvage --from", "restore", "--from", directory)
-	})
+func openFixtureDirectory(t *testing.T, path string) (directory string) {
+	directory = t.TempDir()
+	if err := errors.Join(extractArchive(path, directory), createFixtureConfig(t, directory)); err != nil {
+		t.Fatal(err)
+	}
+	return directory
 }
 
-func acceptLossOfPayments(t *testing.T, c *clustertest.Cluster) {
-	store, nodes := createShop(t, c, 1000, 1_000_000), c.RequireNodes("database:payment")
-	changeBalance := func(collection, key string) {
-		clustertest.WaitUntil(t, "the write has committed", func() error {
-			response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/"+collection, c.Tokens.Admin[0], key, `{"amount": 5}`)
-			if response.StatusCode != http.StatusCreated {
-				return fmt.Errorf("the write with the key %s returned %d %s", key, response.StatusCode, body)
-			}
-			return nil
-		})
-	}
-	changeBalance("deposits", "kept")
-	c.RequireNoError(c.Kill(nodes...))
-	c.RequireNoError(c.SaveDisk(nodes...))
-	c.RequireNoError(c.Restart(restoredCopy, nodes...))
-	changeBalance("deposits", "lost-deposit")
-	changeBalance("withdrawals", "lost-withdrawal")
-	for i := range lostOrderCount {
-		_, err := store.Checkout(t.Context(), newTentCheckout(fmt.Sprint("lost", i), 1))
-		c.RequireNoError(err)
-	}
-	trustSavedPaymentDisks(t, c)
-	changeBalance("deposits", "later")
-	c.RequireNoError(c.Kill(c.ListNodes()...))
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...))
-}
-
-func requireListedLoss(t *testing.T, c *clustertest.Cluster) {
-	output, _ := c.RunCommand("audit", "--json") // It fails because of the mismatches.
-	var report audit.Report
-	c.RequireNoError(json.NewDecoder(strings.NewReader(output)).Decode(&report))
-	counts := map[string]int{}
-	for _, mismatch := range report.Mismatches {
-		counts[mismatch.Kind]++
-		if mismatch.Kind == audit.LostWrite && !strings.Contains(mismatch.Detail, `"lost-`) {
-			t.Errorf("the audit lists a write that was not lost: %s", mismatch.Detail)
-		}
-	}
-	if expected := map[string]int{audit.AcceptedLoss: 1, audit.LostWrite: 2, audit.MissingCharge: lostOrderCount}; !maps.Equal(counts, expected) || report.IsTruncated {
-		t.Errorf("the audit lists %v with IsTruncated %t, expected %v", counts, report.IsTruncated, expected)
-	}
-}
-
-func trustSavedPaymentDisks(t *testing.T, c *clustertest.Cluster) {
-	nodes := c.RequireNodes("database:payment")
-	c.RequireNoError(c.Kill(nodes...))
-	c.RequireNoError(c.Restart(restoredCopy, nodes...))
-	waitForRollbackReport(t, c, "payment")
-	clustertest.WaitUntil(t, "trust-disk has taken effect", func() error {
-		reporter := findRollbackReporter(t, c, "payment")
-		if reporter == nil {
-			_, err := c.RunCommand("status")
-			return err
-		}
-		_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
-		return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
-	})
-}
-
-// swapPaymentDisks exchanges the payment nodes' disks with their saved ones. It accepts each loss until audit lists exactly expectedKeys.
-func swapPaymentDisks(t *testing.T, c *clustertest.Cluster, expectedKeys ...string) {
+// requireSalvageRefusal repeats a write while its group is starting.
+func requireSalvageRefusal(t *testing.T, c *clustertest.Cluster, method, path, key, body string, headers ...string) {
 	t.Helper()
-	nodes, spare := c.RequireNodes("database:payment"), filepath.Join(c.Directory, "spare")
-	c.RequireNoError(c.Kill(nodes...))
-	for _, node := range nodes {
-		data, saved := c.GetDataDirectory(node), filepath.Join(c.Directory, "saved", node)
-		c.RequireNoError(errors.Join(os.Rename(data, spare), os.Rename(saved, data), os.Rename(spare, saved)))
-	}
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, nodes...))
-	clustertest.WaitUntil(t, "the audit lists the lost deposits", func() error {
-		if reporter := findRollbackReporter(t, c, "payment"); reporter != nil {
-			_, err := c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
-			return errors.Join(err, fmt.Errorf("group %s has reported %s", reporter.Group, commit.RolledBack))
+	clustertest.WaitUntil(t, path+" is refused", func() error {
+		response, answer := sendAPIRequest(t, method, c.ListAPIURLs()[0]+path, c.Tokens.Admin[0], key, body, headers...)
+		if response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("%s %s returned %d %s, expected 503", method, path, response.StatusCode, answer)
 		}
-		if _, err := c.RunCommand("status"); err != nil {
-			return err
-		}
-		output, _ := c.RunCommand("audit")
-		keys := regexp.MustCompile(`deposit-\w+`).FindAllString(output, -1)
-		if !strings.Contains(output, audit.AcceptedLoss) || !slices.Equal(keys, expectedKeys) {
-			return fmt.Errorf("the audit lists %q, expected %q: %s", keys, expectedKeys, output)
+		if !strings.Contains(answer, `"salvage_required"`) {
+			return errors.New(answer)
 		}
 		return nil
 	})
 }
 
-func TestAuditOmitsWritesThatReturnedWithTheirDisks(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
-	store, nodes := createShop(t, c, 10, 1000), c.RequireNodes("database:payment")
-	deposit := func(key string) {
-		_, err := store.Deposit(t.Context(), "alice", key, 5)
-		c.RequireNoError(err)
-		_, err = store.GetAccount(t.Context(), "alice") // It waits until the payment group has the deposit.
-		c.RequireNoError(err)
+func requireOnlyReads(t *testing.T, c *clustertest.Cluster) {
+	const checkouts = "/v1/customers/alice/checkouts"
+	requireSalvageRefusal(t, c, http.MethodPost, checkouts, "reuse", `{`+tentLines+`, "payment": {"authorization": "auth-1", "amount": 100}}`)
+	clustertest.WaitUntil(t, "every group names salvage", func() error {
+		output, err := c.RunCommand("status")
+		if count := strings.Count(output, "salvage_required"); err == nil || count < len(c.GetConfig().Layout.Groups) {
+			return fmt.Errorf("status returned the error %w and the output:\n%s", err, output)
+		}
+		return nil
+	})
+	s := openShop(t, c)
+	sku, lostSale := s.requireTotals(6, 800), s.buy("lost-sale", 1, "")
+	requireSalvageRefusal(t, c, http.MethodPost, checkouts, "new", `{`+tentLines+`}`)
+	requireSalvageRefusal(t, c, http.MethodPost, checkouts+"/new/cancel", "", "")
+	requireSalvageRefusal(t, c, http.MethodPost, "/v1/orders/"+lostSale.OrderID+"/refunds", "refund", `{"restock": true}`)
+	requireSalvageRefusal(t, c, http.MethodPost, "/v1/skus/tent/adjustments", "restock", `{"delta": 1}`)
+	requireSalvageRefusal(t, c, http.MethodPatch, "/v1/skus/tent", "", `{"price": 1}`, "If-Match", sku.ETag)
+	requireSalvageRefusal(t, c, http.MethodPost, "/v1/skus", "", `{"skus": [{"sku": "stove", "price": 1, "stock": 1}]}`)
+	requireSalvageRefusal(t, c, http.MethodPost, "/v1/accounts", "", `{"accounts": [{"customer_id": "bob", "balance": 1}]}`)
+	for i := range 16 {
+		requireSalvageRefusal(t, c, http.MethodPost, fmt.Sprintf("/v1/customers/c%d/deposits", i), "key", `{"amount": 1}`)
 	}
-	deposit("kept")
-	c.RequireNoError(errors.Join(c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
-	deposit("deposit-a")
-	swapPaymentDisks(t, c, "deposit-a")
-	swapPaymentDisks(t, c) // The tallies are equal.
-	swapPaymentDisks(t, c, "deposit-a")
-	deposit("deposit-b")
-	swapPaymentDisks(t, c, "deposit-b")
-	swapPaymentDisks(t, c, "deposit-a")
 }
 
-func TestBackupKeepsDepositThatThePaymentGroupHasLost(t *testing.T) {
+func TestClusterWithAcceptedLossOpensOnlyForReadsBackupAndSalvage(t *testing.T) {
 	t.Parallel()
-	c, directory := clustertest.Start(t, clustertest.Options{}), t.TempDir()
-	store, nodes := createShop(t, c, 10, 1000), c.RequireNodes("database:payment")
-	_, err := store.GetAccount(t.Context(), "alice") // It waits until the payment group has the account.
-	c.RequireNoError(errors.Join(err, c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
-	c.RequireReady()
-	_, err = store.Deposit(t.Context(), "alice", "lost", 5)
-	c.RequireNoError(err)
-	takeBackup(c, directory)
-	trustSavedPaymentDisks(t, c)
-	takeBackup(c, directory)
-	requirePointStates(t, c, directory, "divergent", "divergent")
+	// The second release left no evidence of the deposit, so salvage cannot know that the balance lacks it.
+	for release, salvagedBalance := range map[string]int64{"release-2": 700, "release-3": 705} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			directory, backupDirectory := openFixtureDirectory(t, filepath.Join(acceptedLossDirectory, release+fixtureSuffix)), t.TempDir()
+			t.Run("upgraded", func(t *testing.T) {
+				c := clustertest.StartWithoutBootstrap(t, clustertest.Options{Directory: directory})
+				requireOnlyReads(t, c)
+				c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
+				c.RequireNoError(c.WaitForListeners(t.Context(), c.ListNodes()...))
+				requireOnlyReads(t, c)
+				takeBackup(c, backupDirectory)
+			})
+			runStep(t, "target", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+				requireCommandError(t, c, "checkoutdb salvage --from", "restore", "--from", backupDirectory)
+			})
+			dumps, _ := dumpFixture(t, directory)
+			runSalvage(t, dumps...).restore(t, func(s shop) {
+				s.requireTotals(6, salvagedBalance)
+				if _, err := s.Checkout(s.t.Context(), newCardCheckout("reuse", 1, "auth-1")); !errors.Is(err, client.AuthorizationUsed) {
+					s.t.Errorf("another checkout with auth-1 got the error %v, expected %s", err, client.AuthorizationUsed)
+				}
+			})
+		})
+	}
 }
 
-func TestAcceptedLossIncludesRestoredWrites(t *testing.T) {
+// Card checkouts and refunds wait until an upgraded group has found its orders and charges equal.
+func TestReleaseFixturesWithoutLossPassVerification(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	payByCard := func(store *client.Client, key string) error {
-		checkout := newTentCheckout(key, 1)
-		checkout.Payment = client.Payment{Authorization: "auth_81", Amount: 100}
-		_, err := store.Checkout(t.Context(), checkout)
-		return err
+	paths, _ := filepath.Glob(filepath.Join(fixtureDirectory, "*"+fixtureSuffix)) // TestReleaseFixturesReplayTheirKeys requires some.
+	for _, path := range paths {
+		runStep(t, filepath.Base(path), clustertest.Options{Directory: openFixtureDirectory(t, path)}, func(t *testing.T, c *clustertest.Cluster) {
+			store := createShop(t, c, 100, 0)
+			for i := range 16 {
+				checkout := newCardCheckout("key", 1, "auth-1")
+				checkout.CustomerID = fmt.Sprint("c", i)
+				_, err := store.Checkout(t.Context(), checkout)
+				c.RequireNoError(err)
+			}
+			c.RequireCommand("status")
+		})
 	}
-	runStep(t, "source", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
-		store := createShop(t, c, 10, 1000)
-		_, err := store.Deposit(t.Context(), "alice", "restored-deposit", 5)
-		c.RequireNoError(errors.Join(err, payByCard(store, "restored")))
-		takeBackup(c, directory)
-	})
-	runStep(t, "target", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
-		nodes := c.RequireNodes("database:payment")
-		c.RequireNoError(errors.Join(c.Kill(nodes...), c.SaveDisk(nodes...), c.Restart(devcluster.RestartOptions{}, nodes...)))
-		c.RequireReady()
-		c.RequireCommand("restore", "--from", directory)
-		trustSavedPaymentDisks(t, c)
-		if err := payByCard(openGoClient(t, getAdminConfig(c)), "repeated"); err == nil || !strings.Contains(err.Error(), "authorization_used") {
-			t.Errorf("the restored order's authorization got the error %v, expected authorization_used", err)
-		}
-		if output, _ := c.RunCommand("audit"); !strings.Contains(output, "restored-deposit") {
-			t.Errorf("the audit does not list restored-deposit: %s", output)
-		}
-	})
 }

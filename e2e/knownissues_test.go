@@ -22,12 +22,10 @@ var knownIssueSymptoms = map[string]string{
 	"storefront_accepts_retired_key.py": `^BUG: the client accepted the retired key$`,
 	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until .* or replies from o4, `,
 	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until .*'unconfirmed'`,
-	"undetected_rollback_of_decline.py": `^BUG: the cancelled key got 201$`,
 	"accepted_change_of_lost_row.py":    `^BUG: an intact account's checkout did not commit$`,
 	"adjacent_lost_tables.py":           `^BUG: the accounts are refused$`,
 	"no_decline_during_credits.py":      `^BUG: the unpayable cart got no outcome in 10 s of retries$`,
 	"route_needs_three_relays.py":       `^BUG: the checkout committed only after the links returned, `,
-	"audit_counts_lost_deposit.py":      `^BUG: audit lists \['accepted_loss'\]$`,
 }
 
 func newScriptCommand(t *testing.T, script string, flags ...string) *exec.Cmd {

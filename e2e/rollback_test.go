@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
@@ -20,46 +19,30 @@ import (
 var restoredCopy = devcluster.RestartOptions{Disk: devcluster.OldDisk, Reboot: true}
 
 // Copies taken one node after the other are no consistent point: the database that was copied first lacks later commits.
-func TestInconsistentCopiesAreRefusedUntilTheLossIsAccepted(t *testing.T) {
+func TestInconsistentCopiesAreRefused(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
-	store := createShop(t, c, 100, 10_000)
 	for _, databases := range [][]string{{"order", "payment"}, {"payment", "order"}} {
-		for _, database := range databases {
-			_, err := store.Checkout(t.Context(), newTentCheckout(databases[0]+" before "+database, 1))
-			c.RequireNoError(err)
-			_, err = store.GetAccount(t.Context(), "alice") // The read waits for the decision.
-			c.RequireNoError(err)
-			c.RequireNoError(c.SaveDisk(c.RequireNodes("database:" + database)...))
-		}
-		c.RequireNoError(c.Kill(c.ListNodes()...))
-		c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
+		runStep(t, databases[0]+" first", clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster) {
+			store := createShop(t, c, 100, 10_000)
+			for _, database := range databases {
+				_, err := store.Checkout(t.Context(), newTentCheckout("before "+database, 1))
+				c.RequireNoError(err)
+				_, err = store.GetAccount(t.Context(), "alice") // The read waits for the decision.
+				c.RequireNoError(err)
+				c.RequireNoError(c.SaveDisk(c.RequireNodes("database:" + database)...))
+			}
+			c.RequireNoError(c.Kill(c.ListNodes()...))
+			c.RequireNoError(c.Restart(restoredCopy, c.ListNodes()...))
 
-		waitForRollbackReport(t, c, databases[0])
-		for _, path := range []string{"orders", "charges", "account"} {
-			if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/customers/alice/"+path, c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusServiceUnavailable {
-				t.Fatalf("the read of %s returned %d %s, expected 503", path, response.StatusCode, body)
+			waitForRollbackReport(t, c, databases[0])
+			for _, path := range []string{"orders", "charges", "account"} {
+				if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/customers/alice/"+path, c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusServiceUnavailable {
+					t.Fatalf("the read of %s returned %d %s, expected 503", path, response.StatusCode, body)
+				}
 			}
-		}
-		// The problem moves with the leadership, so the runbook repeats the command.
-		isLossAccepted := false
-		clustertest.WaitUntil(t, "trust-disk has taken effect", func() (err error) {
-			if reporter := findRollbackReporter(t, c, databases[0]); reporter != nil {
-				_, err = c.RunCommand("trust-disk", "--name", reporter.Node, "--group", reporter.Group, "--accept-data-loss")
-				isLossAccepted = isLossAccepted || err == nil
-			}
-			if response, body := sendAPIRequest(t, http.MethodPost, c.ListAPIURLs()[0]+"/v1/customers/alice/deposits", c.Tokens.Admin[0], databases[0], `{"amount": 1}`); response.StatusCode != http.StatusCreated {
-				return errors.Join(err, fmt.Errorf("a deposit returned %d %s", response.StatusCode, body))
-			}
-			return nil
+			requireCommandError(t, c, "salvage", "status")
 		})
-		if !isLossAccepted {
-			t.Fatal("a deposit committed although no trust-disk command succeeded")
-		}
-		c.RequireReady()
 	}
-	_, err := store.Checkout(t.Context(), newTentCheckout("after", 1))
-	c.RequireNoError(err)
 }
 
 // Only alice's groups lose a commit. What the others acknowledged on the old disks would be lost when the latest ones return.
@@ -104,7 +87,7 @@ func TestAllGroupsOnRolledBackDisksRefuse(t *testing.T) {
 func findRollbackReporter(t *testing.T, c *clustertest.Cluster, database string) *operator.ReplicaReport {
 	for _, replica := range listReplicas(c.CollectStatus(t.Context()), c.ListNodes()...) {
 		if replica.Kind == "order" && slices.ContainsFunc(replica.Problems, func(problem control.Problem) bool {
-			return problem.Kind == commit.RolledBack && strings.HasPrefix(problem.Detail, database)
+			return problem.Kind == control.RolledBackProblem && strings.HasPrefix(problem.Detail, database)
 		}) {
 			return &replica
 		}

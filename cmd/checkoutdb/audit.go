@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/tools/audit"
-	"heathmoor.example/checkoutdb/internal/tools/backup"
 	"heathmoor.example/checkoutdb/internal/tools/bench"
 )
 
@@ -38,9 +37,6 @@ func (c *auditCommand) runAudit(ctx context.Context) error {
 	defer store.Close()
 	if c.Shard.Count > 0 {
 		report, err := audit.RunShard(ctx, store, c.Shard.Index, c.Shard.Count)
-		if err == nil && c.Shard.Index == 0 {
-			err = c.addLosses(ctx, &report.Report)
-		}
 		if err != nil {
 			return fmt.Errorf("the audit did not finish: %w", err)
 		}
@@ -50,9 +46,6 @@ func (c *auditCommand) runAudit(ctx context.Context) error {
 		return errMismatches
 	}
 	report, err := audit.Run(ctx, store, audit.Options{})
-	if err == nil {
-		err = c.addLosses(ctx, report)
-	}
 	if err != nil {
 		return fmt.Errorf("the audit did not finish: %w", err)
 	}
@@ -60,18 +53,6 @@ func (c *auditCommand) runAudit(ctx context.Context) error {
 		return err
 	}
 	return errMismatches
-}
-
-// addLosses adds what the rows cannot show, because a row that has lost a deposit has also lost its part of supplied.
-func (c *auditCommand) addLosses(ctx context.Context, report *audit.Report) error {
-	cluster, err := backup.OpenCluster(c.Flags.Config)
-	if err != nil {
-		return err
-	}
-	cluster.SelectTargets(c.Flags.isTarget)
-	return cluster.VisitLosses(ctx,
-		func(description string) { report.AddMismatch(audit.AcceptedLoss, "%s", description) },
-		func(description string) { report.AddMismatch(audit.LostWrite, "%s", description) })
 }
 
 type auditMergeCommand struct {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/admission"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/core/replication"
@@ -72,12 +71,8 @@ func (n *node) TrustDisk(groupName string) error {
 			continue
 		}
 		status := replica.GetStatus(time.Now())
-		if slices.ContainsFunc(status.Problems, func(problem control.Problem) bool { return problem.Kind == commit.RolledBack }) {
-			n.router.post(message.GetGroupPort(replica.Group.ID), commit.AcceptLoss{})
-			return nil
-		}
 		if status.State != "recovering" {
-			return fmt.Errorf("the replica of group %s on node %s is %s, not recovering, and reports no rollback", groupName, n.Name, status.State)
+			return fmt.Errorf("the replica of group %s on node %s is %s, not recovering", groupName, n.Name, status.State)
 		}
 		n.router.post(message.ReplicationPort, replication.TrustDisk{Group: replica.Group.ID})
 		return nil

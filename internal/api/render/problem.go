@@ -44,6 +44,7 @@ var problems = [OutcomeCount]struct {
 	schema.NotFound:              {http.StatusNotFound, "", "the resource does not exist"},
 	schema.KeyReused:             {http.StatusUnprocessableEntity, "", "the idempotency key has a stored outcome for a different request"},
 	schema.InvalidRequest:        {http.StatusBadRequest, "", "the request is invalid"},
+	schema.SalvageRequired:       {http.StatusServiceUnavailable, "", "this cluster has lost writes in only some groups, and accepts no new ones; an operator must replace it by means of dump and salvage"},
 	schema.WritesStopped:         {http.StatusServiceUnavailable, "", "an operator has stopped writes; retry later with the same idempotency key"},
 	schema.CursorInvalidated:     {http.StatusGone, "", "the cursor is from another cluster, or from a history that was rolled back; read the feed from its start and skip the events already processed, which are identified by event_id and refund_id"},
 	schema.PreconditionFailed:    {http.StatusPreconditionFailed, "", "If-Match does not have the SKU's current ETag; read the SKU again"},

@@ -9,11 +9,15 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
+
+// UnknownSequence bounds the attempts of a term in a checkpoint that has only the stream's term.
+const UnknownSequence = 1<<64 - 1
 
 // OpeningNumber is the number of a stream's first batch.
 const OpeningNumber = 1
@@ -43,8 +47,8 @@ const (
 	PrepareItem ItemType = iota + 1
 	CommitItem
 	AbortItem
-	// A TallyItem continues with the Tally that the participant adopts after an accepted loss.
-	TallyItem
+	// A DigestItem is retired. It continues with the reconcile.CommitDigest that the participant adopted after an accepted loss.
+	DigestItem
 	// A BarrierItem continues with a schema.Barrier.
 	BarrierItem
 	// An AbortFormat1Item ends the remaining prepares of format 1, which sent no decision after a refusal.
@@ -54,24 +58,26 @@ const (
 	// A ProbeItem is all of the opening batch. It continues with the participant's last position that the coordinator has logged.
 	// Earlier releases also put it in later batches, where it has no effect.
 	ProbeItem
-	// A LossItem continues with a list of schema.AcceptedLoss, which the participant adds to its Opening.Losses.
+	// A LossItem is retired. It continues with a list of schema.AcceptedLoss.
 	LossItem
 	// A PositionItem continues with the coordinator's applied index, in the leadership of the stream's HistoryItem.
 	PositionItem
 	// A WitnessedItem continues with a replication.HistoryPoint of the participant that a group on other disks has stored.
 	WitnessedItem
+	// A SalvageItem sets reconcile.State.NeedsSalvage.
+	SalvageItem
 )
 
 // StreamStart is what a participant remembers of the coordinator that has last used its stream.
 type StreamStart struct {
-	Leadership replication.HistoryPoint
-	// BackupID is that of the coordinator's finished restore, or 0. A participant without it adopts it, since its loss was accepted.
-	BackupID uint64
+	Position replication.HistoryPoint
+	// AdoptedBackupID is retired and 0. Earlier releases gave it to a participant whose loss of that restore was accepted.
+	AdoptedBackupID uint64
 }
 
 // Append appends the encoding of s.
 func (s StreamStart) Append(buffer []byte) []byte {
-	return codec.AppendUint(s.Leadership.Append(buffer), s.BackupID)
+	return codec.AppendUint(s.Position.Append(buffer), s.AdoptedBackupID)
 }
 
 // ReadStreamStart reads a value written by StreamStart.Append.
@@ -176,9 +182,9 @@ func SkipToItem(items *codec.Reader, itemType ItemType) bool {
 			return true
 		case PrepareItem:
 			items.ReadBytes()
-		case AbortFormat1Item:
-		case TallyItem:
-			ReadTally(items)
+		case AbortFormat1Item, SalvageItem:
+		case DigestItem:
+			reconcile.ReadCommitDigest(items)
 		case HistoryItem:
 			ReadStreamStart(items)
 		case PositionItem:

@@ -3,7 +3,6 @@ package commit
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
@@ -65,9 +64,7 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 	case schema.Retire:
 		return action, len(action.Items) > 0 && len(action.Items) <= maxSuccessorIDSize
 	case schema.FinishRestore:
-		reader := codec.NewReader(action.Items)
-		isAfterBackup := func(loss schema.AcceptedLoss) bool { return loss.To.Term > m.RestoredTerm }
-		return action, !reader.HasMore() || !slices.ContainsFunc(schema.ReadAcceptedLosses(&reader), isAfterBackup) && reader.Err() == nil
+		return action, len(action.Items) == 0
 	}
 	return action, true
 }

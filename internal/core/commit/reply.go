@@ -2,14 +2,14 @@ package commit
 
 import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // Status follows the Header of a reply.
 type Status uint8
 
-// An Applied reply continues with Positions and one Vote for each prepare or, for the opening batch, with an Opening.
+// An Applied reply continues with reconcile.Positions and one Vote for each prepare or, for the opening batch, with an Opening.
 const (
 	Applied Status = iota + 1
 	// Gap has the number of the expected batch in its Header.
@@ -17,56 +17,27 @@ const (
 	NotLeader
 	// Superseded answers an opening batch whose term was already used. It continues with the highest such term.
 	Superseded
-	// Position is unsolicited. Its Header has the applied term and the number of the expected batch, and it continues with a
-	// Provenance. The answer is a message.StreamTallies: a Header, a Comparison and the participant's last known position.
-	Position
-	// Dequeued is unsolicited. It continues with Positions and the final Vote of prepares that were Queued.
+	// ComparisonRequest is unsolicited. Its Header has the applied term and the number of the expected batch, and it continues with
+	// reconcile.Evidence. The answer is a message.StreamComparison: a Header, a reconcile.Comparison and the participant's last known position.
+	ComparisonRequest
+	// Dequeued is unsolicited. It continues with reconcile.Positions and the final Vote of prepares that were Queued.
 	Dequeued
-	// WitnessRequest is unsolicited. It continues with Positions.
+	// WitnessRequest is unsolicited. It continues with reconcile.Positions.
 	WitnessRequest
+	// PaymentDigest answers a message.PaymentDigestQuery, which is only a Header. It continues with the digest of a reconcile.PaymentScan.
+	PaymentDigest
 )
-
-// Positions tells a coordinator how far the two logs of a stream have advanced.
-type Positions struct {
-	// CoordinatorIndex is the last one that the participant has stored.
-	CoordinatorIndex uint64
-	Participant      replication.HistoryPoint
-	// RequiredIndex, unless it is 0, asks for a WitnessedItem that covers it. Participant covers it.
-	RequiredIndex uint64
-}
-
-// Append appends the encoding of p.
-func (p Positions) Append(buffer []byte) []byte {
-	return codec.AppendUint(p.Participant.Append(codec.AppendUint(buffer, p.CoordinatorIndex)), p.RequiredIndex)
-}
-
-// ReadPositions reads a value written by Positions.Append.
-func ReadPositions(reader *codec.Reader) Positions {
-	return Positions{reader.ReadUint(), replication.ReadHistoryPoint(reader), reader.ReadUint()}
-}
 
 // Opening is a participant's state when it has fenced a coordinator's earlier terms.
 type Opening struct {
-	Tally   Tally
-	Consent Consent
-	Provenance
-	// OwnLeadership is the participant's latest.
-	OwnLeadership replication.HistoryPoint
-	// LastAttempt is the highest one whose prepare the participant has had, or zero.
-	LastAttempt schema.AttemptID
-	// HasAdoptedBackupID means that BackupID is from a StreamStart of any coordinator, and not from a restore.
-	HasAdoptedBackupID bool
-	// Losses is its copy of the coordinator's records, which outlasts a rollback of the coordinator.
-	Losses []schema.AcceptedLoss
+	reconcile.Evidence
 	// Unresolved has the pending prepares of those terms, in order.
 	Unresolved []schema.AttemptID
 }
 
 // Append appends the encoding of o.
 func (o *Opening) Append(buffer []byte) []byte {
-	buffer = o.Provenance.Append(o.Consent.Append(o.Tally.Append(buffer)))
-	buffer = o.LastAttempt.Append(o.OwnLeadership.Append(buffer))
-	buffer = schema.AppendAcceptedLosses(codec.AppendBool(buffer, o.HasAdoptedBackupID), o.Losses...)
+	buffer = o.Evidence.Append(buffer)
 	for _, id := range o.Unresolved {
 		buffer = id.Append(buffer)
 	}
@@ -75,9 +46,7 @@ func (o *Opening) Append(buffer []byte) []byte {
 
 // ReadOpening reads a value written by Opening.Append, which extends to the end of reader.
 func ReadOpening(reader *codec.Reader) Opening {
-	o := Opening{Tally: ReadTally(reader), Consent: ReadConsent(reader), Provenance: ReadProvenance(reader)}
-	o.OwnLeadership, o.LastAttempt = replication.ReadHistoryPoint(reader), schema.ReadAttemptID(reader)
-	o.HasAdoptedBackupID, o.Losses = reader.ReadBool(), schema.ReadAcceptedLosses(reader)
+	o := Opening{Evidence: reconcile.ReadEvidence(reader)}
 	for reader.HasMore() {
 		o.Unresolved = append(o.Unresolved, schema.ReadAttemptID(reader))
 	}

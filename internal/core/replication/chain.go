@@ -72,11 +72,9 @@ var (
 
 // checkpointMetadata is the replicated state that is not in the store.
 type checkpointMetadata struct {
-	chain           historyChain
-	peerLeaderships map[layout.GroupID]HistoryPoint
-	// accusedPeers is sorted; see History.SetAccused.
-	accusedPeers []layout.GroupID
-	machine      []byte
+	chain         historyChain
+	peerPositions map[layout.GroupID]HistoryPoint
+	machine       []byte
 }
 
 func (m checkpointMetadata) encode() []byte {
@@ -84,20 +82,17 @@ func (m checkpointMetadata) encode() []byte {
 	for _, point := range m.chain {
 		buffer = point.Append(buffer)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(m.peerLeaderships)))
-	for _, group := range slices.Sorted(maps.Keys(m.peerLeaderships)) {
-		buffer = m.peerLeaderships[group].Append(codec.AppendUint(buffer, uint64(group)))
+	buffer = codec.AppendUint(buffer, uint64(len(m.peerPositions)))
+	for _, group := range slices.Sorted(maps.Keys(m.peerPositions)) {
+		buffer = m.peerPositions[group].Append(codec.AppendUint(buffer, uint64(group)))
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(m.accusedPeers)))
-	for _, group := range m.accusedPeers {
-		buffer = codec.AppendUint(buffer, uint64(group))
-	}
+	buffer = codec.AppendUint(buffer, 0) // the size of a retired list
 	return append(buffer, m.machine...)
 }
 
 // decodeMetadata takes the metadata of a checkpoint at index.
 func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
-	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, nil, encoded}
+	m := checkpointMetadata{historyChain{{}}, map[layout.GroupID]HistoryPoint{}, encoded}
 	if rest, hasID := bytes.CutPrefix(encoded, lastIDPrefix); hasID {
 		m.chain[0], m.machine = HistoryPoint{Index: index, ID: byteOrder.Uint64(rest)}, rest[historyIDSize:]
 	} else if rest, hasChain := bytes.CutPrefix(encoded, chainPrefix); hasChain {
@@ -108,10 +103,10 @@ func decodeMetadata(index uint64, encoded []byte) checkpointMetadata {
 		}
 		for range reader.ReadCount() {
 			group := layout.GroupID(reader.ReadUint())
-			m.peerLeaderships[group] = ReadHistoryPoint(&reader)
+			m.peerPositions[group] = ReadHistoryPoint(&reader)
 		}
 		for range reader.ReadCount() {
-			m.accusedPeers = append(m.accusedPeers, layout.GroupID(reader.ReadUint()))
+			reader.ReadUint() // Earlier releases listed the peers of their command.RollbackReport.
 		}
 		m.machine = reader.PeekRest()
 	}

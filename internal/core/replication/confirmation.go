@@ -73,9 +73,9 @@ func (g *raftGroup) tickConfirmation() {
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
 	state := &g.log.hardState
-	current := Confirmation{RecoveryTerm: state.RecoveryTerm}
+	current := Confirmation{}
 	if state.IsUnconfirmed() {
-		current.IsPending, current.IsDiskTrusted = true, state.TrustedTerm >= state.RecoveryTerm
+		current.IsPending = true
 		current.IsOverdue = g.isLeader() && g.host.tickCount-g.confirmation.electedTick > overdueTicks
 	}
 	if current != g.confirmation.announced {

@@ -54,12 +54,6 @@ type LeaderChanged struct{}
 type Confirmation struct {
 	// IsPending forbids answers to clients and decisions for peers. IsOverdue means that an operator should know.
 	IsPending, IsOverdue bool
-	// IsDiskTrusted means that the group has recovered by trust-disk, which accepts the loss of its own writes.
-	IsDiskTrusted bool
-	// HasQuorumAtMarks means that its last recovery was not from copies, as far as the marks show.
-	HasQuorumAtMarks bool
-	// RecoveryTerm and, while IsPending is set, RestoredTerm are those of raftlog.HardState.
-	RecoveryTerm, RestoredTerm uint64
 }
 
 // Events between the actors of this package.

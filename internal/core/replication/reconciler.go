@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -36,7 +35,7 @@ func (r *Replica) publishReconciliation() {
 	}
 }
 
-// History is a Reconciler's access to its group's applied history, and to the last leaderships that it knows of its peers.
+// History is a Reconciler's access to its group's applied history, and to the last positions that it knows of its peers.
 type History struct{ replica *Replica }
 
 // GetLeadership returns the point that only histories with the current leadership have, once it is applied.
@@ -64,28 +63,12 @@ func (h History) ContainsPoint(point HistoryPoint) bool {
 	return point.Index <= lastIndex && !h.replica.getChain().contradicts(point, lastIndex)
 }
 
-// GetPeerLeadership returns the last value of SetPeerLeadership, or the zero value.
-func (h History) GetPeerLeadership(peer layout.GroupID) HistoryPoint {
-	return h.replica.peerLeaderships[peer]
+// GetPeerPosition returns the last value of SetPeerPosition, or the zero value.
+func (h History) GetPeerPosition(peer layout.GroupID) HistoryPoint {
+	return h.replica.peerPositions[peer]
 }
 
-// SetPeerLeadership takes the last known entry of that leadership. It changes replicated state, so only StateMachine.Apply may call it.
-func (h History) SetPeerLeadership(peer layout.GroupID, leadership HistoryPoint) {
-	h.replica.peerLeaderships[peer] = leadership
-}
-
-// IsAccused returns the last value of SetAccused.
-func (h History) IsAccused(peer layout.GroupID) bool {
-	return slices.Contains(h.replica.accusedPeers, peer)
-}
-
-// SetAccused records whether this group has seen that the logs of peer are short. The record survives a reboot, but not a
-// return to a copy, so it tells the two apart. Only StateMachine.Apply may call it.
-func (h History) SetAccused(peer layout.GroupID, isAccused bool) {
-	peers := &h.replica.accusedPeers
-	if index, isFound := slices.BinarySearch(*peers, peer); isAccused && !isFound {
-		*peers = slices.Insert(*peers, index, peer)
-	} else if !isAccused && isFound {
-		*peers = slices.Delete(*peers, index, index+1)
-	}
+// SetPeerPosition takes the last known entry of peer's log. It changes replicated state, so only StateMachine.Apply may call it.
+func (h History) SetPeerPosition(peer layout.GroupID, position HistoryPoint) {
+	h.replica.peerPositions[peer] = position
 }

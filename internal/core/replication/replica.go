@@ -85,10 +85,9 @@ type Replica struct {
 	electedTerm uint64
 	proposer    *Proposer
 	deferred    []message.Message
-	// chain, peerLeaderships and accusedPeers are replicated; see history.go and History.
-	chain           atomic.Pointer[historyChain]
-	peerLeaderships map[layout.GroupID]HistoryPoint
-	accusedPeers    []layout.GroupID
+	// chain and peerPositions are replicated; see history.go and History.
+	chain         atomic.Pointer[historyChain]
+	peerPositions map[layout.GroupID]HistoryPoint
 	// leadingIndex is the first entry of electedTerm.
 	leadingIndex uint64
 
@@ -130,7 +129,7 @@ func (r *Replica) adoptCheckpoint() {
 	metadata := decodeMetadata(r.applied.Index, r.Store.GetCheckpoint().Metadata)
 	r.appliedIndex.Store(r.applied.Index) // hasOtherEntries needs this before the chain.
 	r.chain.Store(&metadata.chain)
-	r.peerLeaderships, r.accusedPeers = metadata.peerLeaderships, metadata.accusedPeers
+	r.peerPositions = metadata.peerPositions
 }
 
 // restoreMachine is not part of NewReplica, because Restore reads rows, and their repair needs a running node.
@@ -310,7 +309,7 @@ func (r *Replica) stopLeading(now time.Time) {
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {
 	r.restoreMachine()
-	return checkpointMetadata{r.getChain(), r.peerLeaderships, r.accusedPeers, r.machine.EncodeMetadata()}.encode()
+	return checkpointMetadata{r.getChain(), r.peerPositions, r.machine.EncodeMetadata()}.encode()
 }
 
 // hasLaterRows reports whether the store has rows of entries that are not applied yet.

@@ -17,20 +17,24 @@ const (
 	Commit byte = 3
 	// TermOffset has the new offset of attempt terms from Raft terms.
 	TermOffset byte = 4
-	// CoordinatorReconciled has the Raft term in which all participants' tallies matched.
+	// CoordinatorReconciled has the Raft term in which all participants' comparisons matched.
 	CoordinatorReconciled byte = 5
-	// RestoredBackup has the ID of a restored backup whose loss an operator has accepted.
+	// RestoredBackup has the ID of a restored backup whose loss an operator accepted.
 	RestoredBackup byte = 6
 	// PeerPoint has a participant's group and the replication.HistoryPoint of an entry of its log.
 	PeerPoint byte = 7
 	// AcceptedLoss has a list of schema.AcceptedLoss.
 	AcceptedLoss byte = 8
-	// Consent has a participant's group and the mismatch that an operator has accepted.
-	Consent byte = 9
+	// DataLossAcknowledgement has a participant's group and the mismatch that an operator accepted.
+	DataLossAcknowledgement byte = 9
 	// GroupTime has Unix milliseconds that no later timestamp of the group precedes.
 	GroupTime byte = 10
 	// Heartbeat has the highest index of this log that a payment group is known to have stored.
 	Heartbeat byte = 20
+	// PaymentsVerified says that the payment groups had the charge and the refund of each order, and no others.
+	PaymentsVerified byte = 21
+	// SalvageRequired sets reconcile.State.NeedsSalvage.
+	SalvageRequired byte = 22
 )
 
 // Commands of inventory and payment groups.
@@ -41,7 +45,7 @@ const (
 	UnversionedCatalogWrite byte = 7
 	// CatalogWrite has the new schema.Version and a schema.Request.
 	CatalogWrite byte = 128
-	// ParticipantReconciled has the Raft term in which all coordinators' tallies matched.
+	// ParticipantReconciled has the Raft term in which all coordinators' comparisons matched.
 	ParticipantReconciled byte = 160
 	// BatchWithRows has a length-prefixed sequence of logged rows, and a StreamBatch command.
 	BatchWithRows byte = 162
@@ -53,8 +57,8 @@ const (
 const (
 	// Maintenance has a schema.Maintenance.
 	Maintenance byte = 161
-	// Accusation has the arguments of replication.History.SetAccused.
-	Accusation byte = 163
+	// RollbackReport has a peer's group, and whether its logs were seen to be short.
+	RollbackReport byte = 163
 )
 
 // SwapTopology, the command of the metadata group, has the expected layout.Stamp and the next layout.Topology.

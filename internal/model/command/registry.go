@@ -33,12 +33,14 @@ var registry = []Definition{
 	{Type: Commit, Name: "Commit", Kinds: orderKinds, Since: version.Initial},
 	{Type: TermOffset, Name: "TermOffset", Kinds: orderKinds, Since: version.Initial},
 	{Type: CoordinatorReconciled, Name: "CoordinatorReconciled", Kinds: orderKinds, Since: version.Initial},
-	{Type: RestoredBackup, Name: "RestoredBackup", Kinds: orderKinds, Since: version.Initial},
+	{Type: RestoredBackup, Name: "RestoredBackup", Kinds: orderKinds, Since: version.Initial, IsRetired: true},
 	{Type: PeerPoint, Name: "PeerPoint", Kinds: orderKinds, Since: version.Initial},
-	{Type: AcceptedLoss, Name: "AcceptedLoss", Kinds: orderKinds, Since: version.Initial},
-	{Type: Consent, Name: "Consent", Kinds: orderKinds, Since: version.Initial},
+	{Type: AcceptedLoss, Name: "AcceptedLoss", Kinds: orderKinds, Since: version.Initial, IsRetired: true},
+	{Type: DataLossAcknowledgement, Name: "DataLossAcknowledgement", Kinds: orderKinds, Since: version.Initial, IsRetired: true},
 	{Type: GroupTime, Name: "GroupTime", Kinds: orderKinds, Since: version.Initial},
 	{Type: Heartbeat, Name: "Heartbeat", Kinds: orderKinds, Since: version.Initial},
+	{Type: PaymentsVerified, Name: "PaymentsVerified", Kinds: orderKinds, Since: version.Initial},
+	{Type: SalvageRequired, Name: "SalvageRequired", Kinds: orderKinds, Since: version.Initial},
 
 	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
 	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},
@@ -48,7 +50,7 @@ var registry = []Definition{
 	{Type: Refusals, Name: "Refusals", Kinds: inventoryKinds, Since: version.Initial},
 
 	{Type: Maintenance, Name: "Maintenance", Kinds: dataKinds, Since: version.Initial},
-	{Type: Accusation, Name: "Accusation", Kinds: dataKinds, Since: version.Initial},
+	{Type: RollbackReport, Name: "RollbackReport", Kinds: dataKinds, Since: version.Initial, IsRetired: true},
 
 	{Type: SwapTopology, Name: "SwapTopology", Kinds: metadataKinds, Since: version.Initial},
 

@@ -34,12 +34,14 @@ const (
 	CheckpointReply
 	ForwardedEntries
 	// commit
-	StreamTallies
+	StreamComparison
 	// rpc
 	WaitQueries
 	WaitReplies
 	// grouptime
 	ClockReading
+	// commit
+	PaymentDigestQuery
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

@@ -1,6 +1,10 @@
 package schema
 
-import "heathmoor.example/checkoutdb/internal/base/codec"
+import (
+	"github.com/zeebo/xxh3"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+)
 
 // FeedEntry names one event. A backup lists them in the order of the feed, which the records alone do not give.
 type FeedEntry struct {
@@ -50,4 +54,11 @@ func DecodeFeedEntry(data []byte) (FeedEntry, error) {
 		entry.Refund = ReadAttemptID(&reader)
 	}
 	return entry, reader.Err()
+}
+
+// HashPayment identifies the charge of an order, or its refund, in a sum that compares the two databases. It omits the
+// attempt of a refund, which a payment group of format 1 did not store.
+func HashPayment(order OrderID, isRefund bool) uint64 {
+	var key [OrderKeySize + 1]byte
+	return xxh3.Hash(codec.AppendBool(order.AppendKey(key[:0]), isRefund))
 }

@@ -27,6 +27,7 @@ const (
 	PreconditionFailed
 	CursorInvalidated
 	WritesStopped
+	SalvageRequired
 	Overloaded
 	Unavailable    // the outcome is unknown
 	ClusterRetired // the same, and only the cluster that has replaced this one knows it
@@ -40,7 +41,7 @@ var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded", "authorization_used",
 	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated", "writes_stopped",
-	"overloaded", "unavailable", "cluster_retired", "not_leader", "expired", "throttled",
+	"salvage_required", "overloaded", "unavailable", "cluster_retired", "not_leader", "expired", "throttled",
 }
 
 // IsOutcome reports whether a Record may have the code.

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -57,8 +58,8 @@ func ParseBatch(m message.Message) (header commit.Header, items []batchItem) {
 			var prepare commit.Prepare
 			_ = prepare.Decode(reader.ReadBytes()) // A malformed one stops its participant.
 			item.attempt = schema.AttemptID{Term: header.Term, Sequence: prepare.Sequence}
-		case commit.TallyItem:
-			commit.ReadTally(&reader)
+		case commit.DigestItem:
+			reconcile.ReadCommitDigest(&reader)
 		case commit.HistoryItem:
 			commit.ReadStreamStart(&reader)
 		case commit.PositionItem:
@@ -67,7 +68,7 @@ func ParseBatch(m message.Message) (header commit.Header, items []batchItem) {
 			replication.ReadHistoryPoint(&reader)
 		case commit.LossItem:
 			schema.ReadAcceptedLosses(&reader)
-		case commit.AbortFormat1Item:
+		case commit.AbortFormat1Item, commit.SalvageItem:
 		case commit.BarrierItem:
 			item.attempt = schema.ReadBarrier(&reader).Boundary
 		default:
@@ -84,7 +85,7 @@ func ParseVotes(m message.Message) (votes []commit.Vote) {
 	if messageType != message.StreamReply || commit.ReadHeader(&reader).Number == commit.OpeningNumber || commit.Status(reader.ReadUint8()) != commit.Applied {
 		return nil
 	}
-	for commit.ReadPositions(&reader); reader.HasMore(); {
+	for reconcile.ReadPositions(&reader); reader.HasMore(); {
 		votes = append(votes, commit.ReadVote(&reader))
 	}
 	return votes

@@ -40,8 +40,6 @@ const (
 	InvalidRow          = "invalid_row"
 	StockImbalance      = "stock_not_conserved"
 	MoneyImbalance      = "money_not_conserved"
-	AcceptedLoss        = "accepted_loss"
-	LostWrite           = "lost_write"
 )
 
 // Mismatch is one violated invariant.

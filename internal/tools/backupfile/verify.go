@@ -41,12 +41,12 @@ func (d *Directory) Verify(ctx context.Context, m *Manifest) error {
 			}
 			switch {
 			case table == state.Outcomes && hasEvent:
-				paymentSum += hashPayment(entry.Order, entry.IsRefund())
+				paymentSum += schema.HashPayment(entry.Order, entry.IsRefund())
 			case table == state.Charges:
-				paymentSum += hashPayment(location.Origin, false)
+				paymentSum += schema.HashPayment(location.Origin, false)
 			case table == state.Refunds:
 				refund, _ := schema.DecodeRefundRow(item) // locateItem has decoded it.
-				paymentSum += hashPayment(refund.Order, true)
+				paymentSum += schema.HashPayment(refund.Order, true)
 			}
 			return ctx.Err()
 		})
@@ -89,13 +89,4 @@ func findFeedEntry(table state.Table, item []byte) (entry schema.FeedEntry, hasE
 func hashFeedEntry(entry schema.FeedEntry) uint64 {
 	var buffer [48]byte
 	return xxh3.Hash(entry.Append(buffer[:0]))
-}
-
-// hashPayment omits the attempt of a refund, which a payment group of format 1 did not store.
-func hashPayment(order schema.OrderID, isRefund bool) uint64 {
-	entry := schema.FeedEntry{Order: order}
-	if isRefund {
-		entry.Refund = order.Attempt
-	}
-	return hashFeedEntry(entry)
 }

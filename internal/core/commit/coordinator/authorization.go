@@ -11,8 +11,8 @@ import (
 )
 
 // A storefront voids a card authorization after any decline but schema.AuthorizationUsed, so that one takes precedence.
-// The payment group's vote normally settles it. Otherwise the customer's orders do, since a cancellation must not
-// need the payment group.
+// The payment group's vote normally settles it. Otherwise the customer's orders do, since a cancellation does not
+// wait for a vote.
 
 // mayHideUsedAuthorization reports whether a declines a card checkout without a verdict on its authorization.
 func (a *attempt) mayHideUsedAuthorization() bool {

@@ -18,8 +18,7 @@ type checkKind uint8
 const noCheck checkKind = 0
 
 const (
-	lostChargeCheck checkKind = 1 << iota
-	operationCheck
+	operationCheck checkKind = 1 << iota
 	authorizationCheck
 	purchaseLimitCheck
 )
@@ -27,7 +26,7 @@ const (
 // DependsOnPredecessors implements twophase.Decider.
 func (l *leader) DependsOnPredecessors(concluded *twophase.Attempt) bool {
 	a := getAttempt(concluded)
-	return a.Code == schema.OK || a.needsOperationCheck() || a.mayHideUsedAuthorization() || l.mayReuseLostAuthorization(a)
+	return a.Code == schema.OK || a.needsOperationCheck() || a.mayHideUsedAuthorization()
 }
 
 func (a *attempt) needsOperationCheck() bool {
@@ -38,8 +37,6 @@ func (a *attempt) needsOperationCheck() bool {
 func (l *leader) runChecks(a *attempt) (isFinished bool) {
 	for a.runningCheck == noCheck {
 		switch {
-		case l.mayReuseLostAuthorization(a) && a.startCheck(lostChargeCheck):
-			l.searchLostCharges(a)
 		case a.needsOperationCheck() && a.startCheck(operationCheck):
 			l.checkOperation(a)
 		case a.mayHideUsedAuthorization() && a.startCheck(authorizationCheck):

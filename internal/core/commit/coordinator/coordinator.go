@@ -57,7 +57,7 @@ type Coordinator struct {
 	// now is the time of the last input, for the callbacks of reads.
 	now time.Time
 	metadata
-	terms commit.ReconciliationTerms
+	state reconcile.State
 	gate  reconcile.Gate
 	// proposer is nil on a follower. leader is also nil while a command.TermOffset is proposed.
 	proposer *replication.Proposer
@@ -83,7 +83,7 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 	reader := codec.NewReader(encoded[1:])
 	switch encoded[0] {
 	case command.Commit:
-		c.applyRecord(now, c.tallyCommit(reader))
+		c.applyRecord(now, c.countCommit(reader))
 	case command.Record:
 		c.addUnsharedWrite(reader.PeekRest())
 		c.applyRecord(now, reader.PeekRest())
@@ -100,18 +100,19 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 		}
 	case command.Maintenance:
 		c.applyMaintenance(now, reader.PeekRest())
-	case command.Accusation:
-		c.terms.ApplyAccusation(&reader)
 	case command.CoordinatorReconciled:
-		c.terms.Reconciled = reader.ReadUint()
+		c.state.ReconciledTerm = reader.ReadUint()
 	case command.PeerPoint:
-		c.terms.History.SetPeerLeadership(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
+		c.state.History.SetPeerPosition(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
 	case command.Heartbeat:
 		c.applyHeartbeat(now, &reader)
+	case command.PaymentsVerified:
+		c.arePaymentsVerified = true
+	case command.SalvageRequired:
+		c.state.NeedsSalvage = true
 	case command.AcceptedLoss:
-		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
-	case command.Consent:
-		c.applyConsent(&reader)
+		c.addLosses(schema.ReadAcceptedLosses(&reader))
+	case command.DataLossAcknowledgement, command.RollbackReport:
 	case command.RestoredBackup:
 		c.maintainer.BackupID = reader.ReadUint()
 	default:
@@ -119,8 +120,8 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 	}
 }
 
-// tallyCommit adds a command.Commit to its participants' tallies, and returns its record.
-func (c *Coordinator) tallyCommit(encoded codec.Reader) (record []byte) {
+// countCommit adds a command.Commit to its participants' digests, and returns its record.
+func (c *Coordinator) countCommit(encoded codec.Reader) (record []byte) {
 	count := encoded.ReadCount()
 	participants := encoded
 	for range count {
@@ -130,11 +131,11 @@ func (c *Coordinator) tallyCommit(encoded codec.Reader) (record []byte) {
 	id := schema.ReadAttemptID(&encoded)
 	hasPaymentBranch := false
 	for range count {
-		participant := participants.ReadUint()
-		c.tallies[participant].Add(id)
+		participant := layout.GroupID(participants.ReadUint())
+		c.digests.GetDigest(participant).AddAttempt(id)
 		hasPaymentBranch = hasPaymentBranch || c.layout.Groups[participant].Kind == layout.Payment
 	}
-	if !hasPaymentBranch { // An inventory group's tally can be on this group's disks.
+	if !hasPaymentBranch { // An inventory group's digest can be on this group's disks.
 		c.addUnsharedWrite(record)
 	}
 	return record
@@ -179,19 +180,19 @@ func (c *Coordinator) ListProblems() []control.Problem {
 	if c.leader == nil {
 		return nil
 	}
-	return c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems())
+	return c.leader.appendVerificationProblem(c.state.AppendProblems(c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems()), c.group.Name))
 }
 
 // GetReconciliationState implements replication.Reconciler.
 func (c *Coordinator) GetReconciliationState() replication.ReconciliationState {
 	return replication.ReconciliationState{
-		ReconciledTerm: c.terms.Reconciled,
+		ReconciledTerm: c.state.ReconciledTerm,
 		HasLostCommits: c.leader != nil && c.leader.reconciliation.HasLostCommits(),
 	}
 }
 
 // SetHistory implements replication.Reconciler.
-func (c *Coordinator) SetHistory(history replication.History) { c.terms.History = history }
+func (c *Coordinator) SetHistory(history replication.History) { c.state.History = history }
 
 // getRefusal returns the answer to every request, or schema.OK if this replica serves.
 func (c *Coordinator) getRefusal() schema.Code {
@@ -219,11 +220,7 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 			c.leader.observeFailpoint(now)
 		}
 	case replication.Confirmation:
-		c.terms.Confirmation = event
-	case commit.AcceptLoss:
-		if c.leader != nil {
-			c.leader.reconciliation.AcceptLoss()
-		}
+		c.state.Confirmation = event
 	}
 	switch messageType, reader := m.Open(); {
 	case messageType == message.Requests && c.getRefusal() == schema.OK:

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/purchaselimit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -22,7 +22,7 @@ type leader struct {
 	*Coordinator
 	term           uint64
 	server         *rpc.Server
-	reconciliation *commit.Reconciliation
+	reconciliation *reconcile.Reconciliation
 	timestamps     grouptime.Source
 	streams        []*outgoingStream
 
@@ -43,8 +43,9 @@ type leader struct {
 
 	sweepAt time.Time
 	// probe is the latest probe, or nil.
-	probe     *pathProbe
-	heartbeat heartbeat
+	probe        *pathProbe
+	heartbeat    heartbeat
+	verification verification
 	// proposedEpoch is that of the last barrier proposed in this term.
 	proposedEpoch uint64
 
@@ -57,11 +58,10 @@ type leader struct {
 func newLeader(now time.Time, c *Coordinator) *leader {
 	l := &leader{
 		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, timestamps: c.newTimestampSource(),
-		reconciliation: commit.NewReconciliation(c.layout, c.group, &c.terms.Confirmation),
+		reconciliation: reconcile.NewReconciliation(c.layout, c.group, &c.state.Confirmation),
 	}
 	first := schema.AttemptID{Term: l.term, Sequence: schema.MinSequence + c.random.Uint64N(schema.MaxFirstSequence-schema.MinSequence)}
 	l.attempts = twophase.NewManager(first, c.table.Hasher, l)
-	l.attempts.IsSaleLost = l.isSaleLost
 	l.scheduler = scheduler.New(l.attempts, l, c.table.Hasher, c.random)
 	l.scheduler.IsExpiryPaused = c.failpoint.isActive()
 	l.limits = purchaselimit.NewCounter(l.attempts, l, c.table.Hasher)
@@ -98,7 +98,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.scheduler.StartParked(now)
 	l.attempts.TakeFollowedAttempts(l.ContinueVoting)
 	l.liveness.Flush()
-	wakeAt = message.GetEarlier(wakeAt, l.flushPositions(now))
+	wakeAt = message.GetEarlier(wakeAt, message.GetEarlier(l.flushPositions(now), l.verifyPayments(now)))
 	batchAt, needsSweep := l.attempts.GetWakeTime(now)
 	if needsSweep || attemptCount > 0 || l.scheduler.NeedsSweep() {
 		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)

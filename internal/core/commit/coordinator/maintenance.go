@@ -28,20 +28,20 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 	default:
 		l.maintainer.Propose(l.now, l.proposer, &action)
 	}
-	l.maintainer.RespondWithState(l.proposer, l.terms.History, caller, &action, func(result *schema.GroupState) {
+	l.maintainer.RespondWithState(l.proposer, l.state.History, caller, &action, func(result *schema.GroupState) {
 		result.PendingCount, result.Losses = uint64(l.countTransactions()), l.losses
 		for _, s := range l.streams {
 			if s.IsPayment() {
-				result.CommitCount += l.tallies[s.group].Count
+				result.CommitCount += l.digests.GetDigest(s.group).Count
 			}
 		}
 	})
 }
 
 // refuseStoppedWrite confirms the leadership, because a later leader may have stored an outcome under the key.
-func (l *leader) refuseStoppedWrite(t *transaction) {
+func (l *leader) refuseStoppedWrite(t *transaction, code schema.Code) {
 	for _, w := range t.ListWaiters() {
-		l.confirmRead(w.Caller, func() { l.responder.RespondCode(w.Caller, schema.WritesStopped) })
+		l.confirmRead(w.Caller, func() { l.responder.RespondCode(w.Caller, code) })
 	}
 	l.removeTransaction(t)
 }
@@ -116,7 +116,7 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 		}
 	case action.Action == schema.FinishRestore:
 		reader := codec.NewReader(action.Items)
-		c.losses = append(c.losses, schema.ReadAcceptedLosses(&reader)...)
+		c.addLosses(schema.ReadAcceptedLosses(&reader))
 	case action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents:
 		for reader := codec.NewReader(action.Items); reader.HasMore(); {
 			c.importItem(&action, reader.ReadBytes())

@@ -41,8 +41,10 @@ func (l *leader) receiveRequest(now time.Time, w *scheduler.Waiter) {
 		l.receiveMaintenance(caller, request)
 	case l.maintainer.Mode.GetRefusal() != schema.OK:
 		l.responder.RespondCode(caller, l.maintainer.Mode.GetRefusal())
-	case l.maintainer.Mode == schema.ReadOnly && (requested == schema.Ping || spec != nil && !spec.IsKeyed()):
+	case l.maintainer.Mode == schema.ReadOnly && requested == schema.Ping:
 		l.responder.RespondCode(caller, schema.WritesStopped)
+	case spec != nil && !spec.IsKeyed() && l.getWriteRefusal() != schema.OK:
+		l.responder.RespondCode(caller, l.getWriteRefusal())
 	case requested == schema.Ping:
 		l.receivePing(now, caller)
 	case spec == nil:
@@ -95,8 +97,10 @@ func (l *leader) startKeyed(now time.Time, w *scheduler.Waiter, spec *operation.
 func (l *leader) startTransaction(now time.Time, t *transaction, request *schema.Request, subject []byte) {
 	t.Plan.Build(l.layout, request, subject)
 	switch {
-	case l.maintainer.Mode != schema.Serving:
-		l.refuseStoppedWrite(t)
+	case l.getWriteRefusal() != schema.OK:
+		l.refuseStoppedWrite(t, l.getWriteRefusal())
+	case l.awaitsVerification(&t.Plan):
+		l.refuseTransaction(t, schema.NotLeader) // The gateway asks again.
 	case t.Plan.Decline != schema.OK:
 		l.scheduler.Decline(now, &t.Transaction, scheduler.Decline{Code: t.Plan.Decline})
 	default:

@@ -6,9 +6,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // minSelfClockedFanIn is the number of coordinators from which a batch per round from each can saturate an inventory leader.
@@ -23,10 +23,10 @@ type outgoingStream struct {
 	// isResolving is set while the decisions for earlier terms are read.
 	isResolving bool
 	// matched is set from the comparison until the stream opens.
-	matched          *matchedOpening
-	positions        streamPositions
-	proposedLoss     schema.AcceptedLoss
-	proposedMismatch acceptedMismatch
+	matched   *matchedOpening
+	positions streamPositions
+	// paymentDigest is the answer to a message.PaymentDigestQuery, or nil.
+	paymentDigest *reconcile.CommitDigest
 	// lostSince is when the participant began to ask for an answered batch, or zero.
 	lostSince time.Time
 }
@@ -34,7 +34,7 @@ type outgoingStream struct {
 // addStream sends the opening batch.
 func (l *leader) addStream(now time.Time, group layout.GroupID) {
 	participant := &l.layout.Groups[group]
-	s := &outgoingStream{leader: l, group: group, positions: newStreamPositions(l.terms.History, group)}
+	s := &outgoingStream{leader: l, group: group, positions: newStreamPositions(l.state.History, group)}
 	s.Stream = twophase.NewStream(twophase.StreamOptions{
 		Coordinator: l.group.ID, Term: l.term, Participant: participant, Outbox: l.outbox, Tracker: l.tracker, AppendTrailer: s.appendPosition,
 		IsSelfClocked: participant.Kind != layout.Payment && len(l.layout.ListGroups(layout.Order)) >= minSelfClockedFanIn,
@@ -69,8 +69,8 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 	header, status := commit.ReadHeader(reader), commit.Status(reader.ReadUint8())
 	switch s := l.findStream(header.Group); {
 	case s == nil || reader.Err() != nil:
-	case status == commit.Position:
-		s.receivePosition(now, from, header, commit.ReadProvenance(reader))
+	case status == commit.ComparisonRequest:
+		s.receiveComparisonRequest(now, from, header, reconcile.ReadEvidence(reader))
 	case header.Term != l.term:
 	case status == commit.NotLeader:
 		l.tracker.Query(now, s.group)
@@ -83,14 +83,15 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		if isAnsweredBatch := s.ReceiveGap(now, header.Number); isAnsweredBatch {
 			s.observeLostBatch(now)
 		}
+	case status == commit.PaymentDigest:
+		if digest := reconcile.ReadCommitDigest(reader); reader.Err() == nil {
+			s.paymentDigest = &digest
+		}
 	case status == commit.Dequeued || status == commit.WitnessRequest:
 		s.receiveVotes(now, reader)
 	case header.Number == commit.OpeningNumber:
 		s.receiveOpening(from, reader)
 	case s.IsUnanswered(header.Number):
-		if header.Number == commit.OpeningNumber+1 {
-			s.endMismatch()
-		}
 		s.markAnswered(now, header.Number)
 		s.receiveVotes(now, reader)
 	}
@@ -102,14 +103,14 @@ func (s *outgoingStream) markAnswered(now time.Time, number uint64) {
 }
 
 func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader) {
-	positions := commit.ReadPositions(reader)
+	positions := reconcile.ReadPositions(reader)
 	if reader.Err() != nil || !s.IsOpen() {
 		return
 	}
 	s.receivePositions(now, positions)
+	s.exchangeSalvage(now, positions.NeedsSalvage)
 	for reader.HasMore() {
 		if vote := commit.ReadVote(reader); reader.Err() == nil {
-			s.leader.dropCreditOfLostCharge(&vote)
 			s.leader.receiveVote(now, s.Stream, &vote)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
@@ -36,7 +37,7 @@ type streamPositions struct {
 	sentIndex uint64
 	// latest is the participant's highest position in any reply, and logged the highest that is proposed or applied.
 	latest, logged replication.HistoryPoint
-	// requestedIndex is the highest commit.Positions.RequiredIndex whose commit.WitnessedItem is pending or sent.
+	// requestedIndex is the highest reconcile.Positions.RequiredIndex whose commit.WitnessedItem is pending or sent.
 	requestedIndex uint64
 }
 
@@ -112,13 +113,13 @@ func (l *leader) proposeHeartbeat() {
 func (c *Coordinator) applyHeartbeat(now time.Time, reader *codec.Reader) {
 	c.gate.ApplyWitnessed(now, reader.ReadUint())
 	if c.leader != nil {
-		c.leader.heartbeat.isProposed, c.leader.heartbeat.index = false, c.terms.History.GetPosition().Index+1
+		c.leader.heartbeat.isProposed, c.leader.heartbeat.index = false, c.state.History.GetPosition().Index+1
 	}
 }
 
 // appendPosition appends this group's applied index to the items of a batch. Only an open stream has named its leadership.
 func (s *outgoingStream) appendPosition(items []byte) []byte {
-	if index := s.leader.terms.History.GetPosition().Index; s.IsOpen() && s.positions.sentIndex < index {
+	if index := s.leader.state.History.GetPosition().Index; s.IsOpen() && s.positions.sentIndex < index {
 		s.positions.sentIndex, items = index, codec.AppendUint(append(items, byte(commit.PositionItem)), index)
 	}
 	return items
@@ -127,7 +128,7 @@ func (s *outgoingStream) appendPosition(items []byte) []byte {
 // receivePositions must precede the votes of the same reply: a decline can reveal a catalog write, so it has to follow that
 // write's position in this log. Only a confirmed participant sends positions. Those of old disks would make its latest disks
 // look rolled back.
-func (s *outgoingStream) receivePositions(now time.Time, received commit.Positions) {
+func (s *outgoingStream) receivePositions(now time.Time, received reconcile.Positions) {
 	l, p := s.leader, &s.positions
 	if s.IsPayment() {
 		l.gate.ObserveWitnessed(now, received.CoordinatorIndex)
@@ -160,13 +161,13 @@ func (s *outgoingStream) acknowledgePosition(position replication.HistoryPoint) 
 			s.positions.requestedIndex = 0 // The participant repeats its request.
 			return
 		}
-		l.gate.RunWhenWitnessed(now, l.terms.History.GetPosition().Index, func(now time.Time) {
+		l.gate.RunWhenWitnessed(now, l.state.History.GetPosition().Index, func(now time.Time) {
 			s.AddItem(now, position.Append([]byte{byte(commit.WitnessedItem)}))
 		})
 	})
 }
 
 func newStreamPositions(history replication.History, participant layout.GroupID) streamPositions {
-	known := history.GetPeerLeadership(participant)
+	known := history.GetPeerPosition(participant)
 	return streamPositions{latest: known, logged: known}
 }

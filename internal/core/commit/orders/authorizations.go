@@ -24,14 +24,6 @@ func (v View) MarkUsedAuthorizations(customer []byte, isUsed map[string]bool) {
 	}
 }
 
-// IsAuthorizationUsed reports whether a card authorization pays for one of a customer's orders with attempts before end.
-func (v View) IsAuthorizationUsed(customer, authorization []byte, end schema.AttemptID) bool {
-	query := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), End: end}
-	return slices.ContainsFunc(query.List(v.Reader), func(attempt schema.AttemptID) bool {
-		return bytes.Equal(v.getAuthorization(customer, attempt), authorization)
-	})
-}
-
 // getAuthorization returns nothing unless attempt is a card order of customer.
 func (v View) getAuthorization(customer []byte, attempt schema.AttemptID) []byte {
 	if record := v.getRecord(schema.NewOrderID(customer, attempt)); record != nil {

@@ -100,7 +100,7 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case action.Action != schema.ExportItems:
 		p.maintainer.Propose(p.now, p.leader.proposer, &action)
-		p.maintainer.RespondWithState(p.leader.proposer, p.terms.History, caller, &action, func(result *schema.GroupState) {
+		p.maintainer.RespondWithState(p.leader.proposer, p.state.History, caller, &action, func(result *schema.GroupState) {
 			result.PendingCount = uint64(p.escrow.all.reservationCount)
 		})
 	case p.maintainer.GetTable(&action).GetSpec().Scope == state.AttemptScope:

@@ -136,12 +136,7 @@ func (p *Participant) applyChunk(coordinator layout.GroupID, s *source) {
 	for _, item := range p.chunk.items {
 		switch {
 		case item.prepare != nil:
-			vote := commit.Vote{Sequence: item.prepare.Sequence}
-			if vote.Verdict, vote.Code = p.evaluateRefund(&item.prepare.Prepare); vote.Verdict == commit.Yes {
-				vote = p.applyPrepare(coordinator, s, item.prepare)
-			} else {
-				p.escrow.addPending(s, schema.AttemptID{Term: s.term, Sequence: vote.Sequence}, item.prepare.encoded)
-			}
+			vote := p.applyPrepare(coordinator, s, item.prepare)
 			p.votes = vote.Append(p.votes)
 		case item.isCommit:
 			p.commitReservation(coordinator, s, item.id)

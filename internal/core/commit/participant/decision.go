@@ -30,7 +30,7 @@ func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, i
 		}
 		p.commitEffect(coordinator, s, id, &r.chargeFields, &h.row.storedRow, h.effect)
 	}
-	s.tally.Add(id)
+	s.digest.AddAttempt(id)
 	p.releaseReservation(pending, true)
 }
 

@@ -3,6 +3,7 @@ package participant
 import (
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -29,17 +30,14 @@ type reservations struct {
 	authorizations  hashmap.Map[reservation]
 	rowPool         pool[reservedRow]
 	reservationPool pool[reservation]
-	// hasCredits is set by the first refund to an account, from which on PrefetchCommands loads charges.
-	hasCredits    bool
-	causeVersions causeVersions
+	causeVersions   causeVersions
 }
 
 // source is the stream from one order group.
 type source struct {
 	term, position uint64
-	tally          commit.Tally
+	digest         reconcile.CommitDigest
 	barrier        schema.Barrier
-	lastAttempt    schema.AttemptID      // see commit.Opening
 	losses         []schema.AcceptedLoss // see commit.Opening
 	pending        pendingTable
 	// lastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a row in state.Transfers,
@@ -148,9 +146,6 @@ func (e *escrow) addPending(s *source, id schema.AttemptID, encoded []byte) *pen
 	pending, poolIndex := e.pendingPool.take()
 	pending.id, pending.serial, pending.encoded, pending.poolIndex = id, e.serial, encoded, poolIndex
 	s.pending.add(pending)
-	if id.Compare(s.lastAttempt) > 0 || s.lastAttempt.Sequence == commit.UnknownSequence {
-		s.lastAttempt = id
-	}
 	return pending
 }
 

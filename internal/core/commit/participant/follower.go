@@ -50,7 +50,7 @@ func (p *Participant) followCommits(coordinator layout.GroupID, s *source) error
 	p.store.PrefetchRows(c.readRows, nil)
 	for i, pending := range c.decided {
 		p.commitPrepare(coordinator, s, pending.id, &c.prepares[i])
-		s.tally.Add(pending.id)
+		s.digest.AddAttempt(pending.id)
 		p.escrow.finishPending(pending, nil)
 	}
 	c.decided = c.decided[:0]

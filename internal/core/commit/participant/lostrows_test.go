@@ -70,15 +70,3 @@ func TestLaterRowAffectsNoCheckAndNoBackup(t *testing.T) {
 		t.Fatalf("the backup has the values %q", p.saved.values)
 	}
 }
-
-func TestRefundOfUnreadableChargeIsRetried(t *testing.T) {
-	l := layout.New([]layout.Group{{Kind: layout.Order, EndSlot: layout.SlotCount}, {ID: 1, Kind: layout.Payment, EndSlot: layout.SlotCount}}, 1)
-	p := New(l, &l.Groups[1], &damagedStore{MemoryStore: state.NewMemoryStore()}, message.Outbox{}, nil)
-	if err := p.Restore(nil); err != nil {
-		t.Fatal(err)
-	}
-	refund := &commit.Prepare{Changes: []commit.Change{{Kind: commit.Return, Name: []byte("a"), Amount: 2}}}
-	if verdict, code := p.evaluateRefund(refund); verdict != commit.Contended {
-		t.Fatalf("the verdict is %v with the code %v, expected Contended", verdict, code)
-	}
-}

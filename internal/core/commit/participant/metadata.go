@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -22,23 +23,23 @@ const (
 	typicalPrepareSize = 80
 )
 
-// EncodeMetadata implements replication.StateMachine. It encodes each stream's position, tally and pending prepares.
+// EncodeMetadata implements replication.StateMachine. It encodes each stream's position, digest and pending prepares.
 func (p *Participant) EncodeMetadata() []byte {
 	buffer := make([]byte, 0, typicalPrepareSize*p.escrow.all.reservationCount)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, versionBase+metadataVersion), p.terms.Reconciled)
+	buffer = p.state.Append(codec.AppendUint(buffer, versionBase+metadataVersion))
 	buffer = p.gate.AppendState(p.maintainer.Append(buffer))
 	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
 		s := p.escrow.sources[group]
 		for _, field := range []uint64{uint64(group), s.term, s.position} {
 			buffer = codec.AppendUint(buffer, field)
 		}
-		buffer = codec.AppendUint(s.barrier.Append(s.tally.Append(buffer)), uint64(s.pending.count))
+		buffer = codec.AppendUint(s.barrier.Append(s.digest.Append(buffer)), uint64(s.pending.count))
 		prepares := s.listPending()
 		for i, r := range prepares {
 			cpucache.PrefetchBytes(prepares[min(i+prefetchDistance, len(prepares)-1)].encoded)
 			buffer = codec.AppendBytes(r.id.Append(buffer), r.encoded)
 		}
-		buffer = s.lastUnrecordedTransfer.Append(s.lastAttempt.Append(buffer))
+		buffer = s.lastUnrecordedTransfer.Append(buffer)
 		if len(s.losses) > 0 {
 			buffer = schema.AppendAcceptedLosses(codec.AppendUint(buffer, lossesTag), s.losses...)
 		}
@@ -52,9 +53,10 @@ func (p *Participant) Restore(metadata []byte) error {
 	p.refundCount++ // A snapshot can contain refunds.
 	reader := codec.NewReader(slices.Clone(metadata))
 	version := uint64(1)
-	p.terms.Reconciled, p.maintainer.MaintenanceState, p.saved = 0, schema.MaintenanceState{}, savedRows{}
+	p.state.ReconciledTerm, p.state.NeedsSalvage, p.maintainer.MaintenanceState, p.saved = 0, false, schema.MaintenanceState{}, savedRows{}
 	if lookahead := reader; lookahead.ReadUint() > versionBase {
-		version, p.terms.Reconciled = reader.ReadUint()-versionBase, reader.ReadUint()
+		version = reader.ReadUint() - versionBase
+		p.state.Read(&reader, version <= 3)
 		p.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
 	}
 	if version > metadataVersion {
@@ -67,7 +69,7 @@ func (p *Participant) Restore(metadata []byte) error {
 		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
 		if version > 1 {
-			s.tally, s.barrier = commit.ReadTally(&reader), schema.ReadBarrier(&reader)
+			s.digest, s.barrier = reconcile.ReadCommitDigest(&reader), schema.ReadBarrier(&reader)
 		}
 		for range reader.ReadCount() {
 			p.escrow.addPending(s, schema.ReadAttemptID(&reader), reader.ReadBytes())
@@ -75,22 +77,14 @@ func (p *Participant) Restore(metadata []byte) error {
 				reader.ReadBytes() // the vote's detail
 			}
 		}
-		if s.lastAttempt = (schema.AttemptID{}); version > 2 {
-			s.lastAttempt = schema.ReadAttemptID(&reader)
-		} else if s.tally.Count > 0 {
-			s.lastAttempt = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
-		}
-		switch version {
-		case 1, 2:
-			s.lastUnrecordedTransfer = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
-		case 3:
-			s.lastUnrecordedTransfer = s.lastAttempt
-		default:
+		if version > 2 { // Version 3 has the last attempt of any kind.
 			s.lastUnrecordedTransfer = schema.ReadAttemptID(&reader)
+		} else {
+			s.lastUnrecordedTransfer = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
 		}
 		if lookahead := reader; lookahead.ReadUint() == lossesTag {
 			reader.ReadUint()
-			s.losses = schema.ReadAcceptedLosses(&reader)
+			p.addLosses(s, schema.ReadAcceptedLosses(&reader))
 		}
 	}
 	return reader.Err()

@@ -43,7 +43,7 @@ type Participant struct {
 	saved      savedRows
 	escrow     escrow
 	chunk      chunk
-	terms      commit.ReconciliationTerms
+	state      reconcile.State
 	gate       reconcile.Gate
 	leader     *leadership // nil on a follower
 	// fallibleStore and laterRowStore are store or nil.
@@ -68,11 +68,11 @@ type leadership struct {
 	server         *rpc.Server
 	proposer       *replication.Proposer
 	streams        map[layout.GroupID]*streamView
-	reconciliation *commit.Reconciliation
-	// positionsAt is when sendPositions starts the round positionRound.
-	positionsAt     time.Time
-	positionRound   int
-	witnessRequests witnessRequests
+	reconciliation *reconcile.Reconciliation
+	// comparisonRequestAt is when requestComparisons starts the round comparisonRound.
+	comparisonRequestAt time.Time
+	comparisonRound     int
+	witnessRequests     witnessRequests
 	// writers has the callers of the proposed CreateSKUs and PatchSKU commands, oldest first.
 	writers []rpc.Caller
 	// loggedRows is the scratch space of proposeBatch.
@@ -103,7 +103,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 	p.leader = &leadership{
 		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
 		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
-		reconciliation: commit.NewReconciliation(p.layout, p.group, &p.terms.Confirmation),
+		reconciliation: reconcile.NewReconciliation(p.layout, p.group, &p.state.Confirmation),
 	}
 	p.escrow.causeVersions.base = p.random.Uint64()
 	p.gate.StartLeading()
@@ -123,17 +123,14 @@ func (p *Participant) StopLeading() {
 // Receive implements message.Actor.
 func (p *Participant) Receive(now time.Time, m message.Message) {
 	p.now = now
-	switch event := m.Event.(type) {
-	case replication.Confirmation:
-		p.terms.Confirmation = event
-	case commit.AcceptLoss:
-		if p.leader != nil {
-			p.leader.reconciliation.AcceptLoss()
-		}
+	if confirmation, isConfirmation := m.Event.(replication.Confirmation); isConfirmation {
+		p.state.Confirmation = confirmation
 	}
 	switch messageType, reader := m.Open(); messageType {
-	case message.StreamTallies:
-		p.receiveTallies(&reader)
+	case message.StreamComparison:
+		p.receiveComparison(&reader)
+	case message.PaymentDigestQuery:
+		p.receiveDigestQuery(m.From, &reader)
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:
@@ -158,10 +155,9 @@ func (p *Participant) Apply(now time.Time, encoded []byte) {
 		err = p.applyBatchWithRows(&reader)
 	case command.Maintenance:
 		p.applyMaintenance(reader.PeekRest())
-	case command.Accusation:
-		p.terms.ApplyAccusation(&reader)
+	case command.RollbackReport:
 	case command.ParticipantReconciled:
-		p.terms.Reconciled = reader.ReadUint()
+		p.state.ReconciledTerm = reader.ReadUint()
 	case command.Refusals:
 		err = p.applyRefusals(&reader)
 	case command.CatalogWrite:
@@ -197,7 +193,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	p.escrow.all.trackAge(now, p.escrow.serial, &schema.Row{}, false)
 	wakeAt = message.GetEarlier(wakeAt, p.proposeRefusals(now))
 	p.saved.expire(now)
-	return message.GetEarlier(wakeAt, p.sendPositions(now))
+	return message.GetEarlier(wakeAt, p.requestComparisons(now))
 }
 
 // CountInDoubt implements replication.StateMachine.

@@ -5,35 +5,32 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/command"
-	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 var _ replication.Prefetcher = (*Participant)(nil)
 
 // PrefetchCommands implements replication.Prefetcher. It loads what the prepares will read, and leaves errors to Apply.
 func (p *Participant) PrefetchCommands(commands [][]byte) {
-	if !p.store.MayMissRows() && !p.hasCardPayments && !p.escrow.hasCredits {
+	if !p.store.MayMissRows() && !p.hasCardPayments {
 		return
 	}
-	var creditedOrders []schema.OrderID
 	for _, encoded := range commands {
 		reader := codec.NewReader(encoded)
 		switch reader.ReadUint8() {
 		case command.StreamBatch:
-			creditedOrders = p.queueBatch(&reader, true, creditedOrders)
+			p.queueBatch(&reader, true)
 		case command.BatchWithRows:
 			p.queueUnknownRows(splitLoggedRows(&reader))
-			creditedOrders = p.queueBatch(&reader, false, creditedOrders)
+			p.queueBatch(&reader, false)
 		}
 	}
 	p.loadQueuedRows()
 	p.loadQueuedAuthorizations()
-	p.loadCharges(creditedOrders)
 }
 
 // queueBatch queues what the prepares of batch need. A follower reads nothing for a card, and a purchase's account only
-// if needsPurchases is set. A leader appends the orders of refunds to creditedOrders.
-func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool, creditedOrders []schema.OrderID) []schema.OrderID {
+// if needsPurchases is set.
+func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool) {
 	commit.ReadHeader(batch)
 	for prepare := &p.prefetched; prepare.DecodeNext(batch); {
 		isPurchase := len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Purchase
@@ -41,11 +38,7 @@ func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool, credi
 			p.queueRows(prepare)
 			p.queueAuthorization(prepare)
 		}
-		if order, isCredit := p.findCreditedOrder(prepare); isCredit && p.leader != nil {
-			creditedOrders = append(creditedOrders, order)
-		}
 	}
-	return creditedOrders
 }
 
 func (p *Participant) queueRows(prepare *commit.Prepare) {

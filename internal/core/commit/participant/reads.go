@@ -24,6 +24,8 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		p.receiveMaintenance(caller, request)
 	case p.maintainer.Mode.GetRefusal() != schema.OK:
 		p.responder.RespondCode(caller, p.maintainer.Mode.GetRefusal())
+	case p.isCatalogWrite(request.Operation) && p.state.NeedsSalvage:
+		p.responder.RespondCode(caller, schema.SalvageRequired)
 	case p.isCatalogWrite(request.Operation):
 		p.proposeIfReadable(caller, request, encoded)
 	default:

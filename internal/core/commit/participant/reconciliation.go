@@ -6,88 +6,96 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-const positionInterval = 100 * time.Millisecond
+const comparisonRequestInterval = 100 * time.Millisecond
 
-// sendPositions asks the coordinators that have not confirmed this leader's history; an idle one would not notice a
-// rollback. Their leaders are unknown here, so each round tries the next member, or all while requests wait.
-func (p *Participant) sendPositions(now time.Time) (wakeAt time.Time) {
+// requestComparisons asks the coordinators that have not confirmed this leader's history, whose streams stay open when it
+// is rolled back. Their leaders are unknown here, so each round tries the next member, or all while requests wait.
+func (p *Participant) requestComparisons(now time.Time) (wakeAt time.Time) {
 	l := p.leader
 	if l == nil || len(l.reconciliation.ListPending()) == 0 {
 		return time.Time{}
 	}
-	if now.Before(l.positionsAt) {
-		return l.positionsAt
+	if now.Before(l.comparisonRequestAt) {
+		return l.comparisonRequestAt
 	}
 	for _, coordinator := range l.reconciliation.ListPending() {
-		applied := p.escrow.peekSource(coordinator)
-		provenance := p.getProvenance(coordinator).Append(nil)
+		applied, evidence := p.escrow.peekSource(coordinator), p.getEvidence(coordinator).Append(nil)
 		members := p.layout.Groups[coordinator].Members[:]
 		if l.reconciliation.GetRefusal() == schema.OK {
-			members = members[l.positionRound%layout.ReplicaCount:][:1]
+			members = members[l.comparisonRound%len(members):][:1]
 		}
 		for _, member := range members {
-			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.Position, provenance)
+			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator)}, applied.term, applied.position+1, commit.ComparisonRequest, evidence)
 		}
 	}
-	l.positionsAt, l.positionRound = now.Add(positionInterval), l.positionRound+1
-	return l.positionsAt
+	l.comparisonRequestAt, l.comparisonRound = now.Add(comparisonRequestInterval), l.comparisonRound+1
+	return l.comparisonRequestAt
 }
 
-func (p *Participant) getProvenance(coordinator layout.GroupID) commit.Provenance {
-	leadership := p.terms.History.GetPeerLeadership(coordinator)
-	// A payment group's tallies omit only the writes of the first release, which precede every known leadership.
-	hasUntalliedWrites := p.group.Kind == layout.Inventory || leadership == replication.HistoryPoint{}
-	return commit.Provenance{
-		Leadership: leadership, IsCurrent: !p.terms.Confirmation.IsPending || p.terms.DeniesCopy(coordinator),
-		HasShortLogs: p.terms.HasShortLogs() && hasUntalliedWrites,
-		BackupID:     p.maintainer.BackupID, IsRestoring: p.maintainer.Mode == schema.Restoring,
-		LacksPosition: !p.terms.History.ContainsPoint(p.getStreamView(coordinator).knownPosition),
-	}
-}
-
-// createOpening leaves out Opening.Unresolved.
-func (p *Participant) createOpening(coordinator layout.GroupID, s *source) commit.Opening {
-	leadership, _ := p.terms.History.GetLeadership() // Any applied point serves.
-	return commit.Opening{
-		Tally: s.tally, LastAttempt: s.lastAttempt, Consent: p.leader.reconciliation.GetConsent(coordinator), Provenance: p.getProvenance(coordinator),
-		OwnLeadership:      leadership,
-		HasAdoptedBackupID: p.maintainer.BackupID != 0 && p.maintainer.RestoredTerm == 0, Losses: s.losses,
-	}
+func (p *Participant) getEvidence(coordinator layout.GroupID) reconcile.Evidence {
+	history, digest := p.state.History, p.escrow.peekSource(coordinator).digest
+	return reconcile.NewEvidence(history, &p.maintainer.MaintenanceState, digest, history.GetPeerPosition(coordinator), p.getStreamView(coordinator).knownPosition)
 }
 
 func (p *Participant) applyStreamStart(coordinator layout.GroupID, start commit.StreamStart) {
-	p.terms.History.SetPeerLeadership(coordinator, start.Leadership)
-	p.terms.History.SetAccused(coordinator, false)
-	p.maintainer.BackupID = cmp.Or(start.BackupID, p.maintainer.BackupID)
-	if p.leader != nil {
-		p.leader.reconciliation.ExpireConsent(coordinator)
-	}
+	p.state.History.SetPeerPosition(coordinator, start.Position)
+	p.maintainer.BackupID = cmp.Or(start.AdoptedBackupID, p.maintainer.BackupID)
 }
 
-func (p *Participant) receiveTallies(reader *codec.Reader) {
-	header, comparison, position := commit.ReadHeader(reader), commit.ReadComparison(reader), replication.ReadHistoryPoint(reader)
+// addLosses takes the records of an earlier release. Only dump reads them, for salvage.
+func (p *Participant) addLosses(s *source, losses []schema.AcceptedLoss) {
+	s.losses = append(s.losses, losses...)
+	p.state.NeedsSalvage = p.state.NeedsSalvage || len(losses) > 0
+}
+
+func (p *Participant) receiveComparison(reader *codec.Reader) {
+	header, comparison, position := commit.ReadHeader(reader), reconcile.ReadComparison(reader), replication.ReadHistoryPoint(reader)
 	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
 		return
 	}
 	if view := p.getStreamView(header.Group); view.knownPosition.Index < position.Index {
 		view.knownPosition = position
 	}
-	if comparison.IsMatch() && !p.terms.History.ContainsPoint(position) {
-		return // This leader may only be deposed. Its next commit.Position makes the coordinator open a new stream.
+	if comparison.IsMatch() && !p.state.History.ContainsPoint(position) {
+		return // This leader may only be deposed. Its next request makes the coordinator open a new stream.
 	}
-	if comparison.CoordinatorLoss == commit.ShortLogs {
-		p.terms.ProposeAccusation(p.leader.proposer, header.Group, true)
-	}
-	if p.leader.reconciliation.Compare(header.Group, comparison) {
+	if p.leader.reconciliation.AddComparison(header.Group, comparison) {
 		p.leader.proposer.Propose(codec.AppendUint([]byte{command.ParticipantReconciled}, p.leader.proposer.GetTerm()))
+	}
+}
+
+// receiveDigestQuery starts a scan once the coordinator's earlier terms are resolved, and answers once that has finished.
+func (p *Participant) receiveDigestQuery(from message.Address, reader *codec.Reader) {
+	header, leader := commit.ReadHeader(reader), p.leader
+	if leader == nil || reader.Err() != nil || leader.reconciliation.GetRefusal() != schema.OK || p.maintainer.Mode.IsInRestore() {
+		return
+	}
+	s, view := p.escrow.peekSource(header.Group), p.getStreamView(header.Group)
+	if s.term != header.Term || !s.isResolvedBefore(0, schema.AttemptID{Term: header.Term}) {
+		return
+	}
+	if view.scanTerm != header.Term {
+		view.scanTerm = header.Term
+		view.scan = reconcile.NewChargeScan(p.layout, header.Group, header.Term, func(read func(state.Reader), done func(bool)) {
+			p.store.StartRead(read, func(isComplete bool) {
+				if p.leader == leader && view.scanTerm == header.Term {
+					done(isComplete)
+				}
+			})
+		})
+	}
+	if view.scan.Resume(); view.scan.IsFinished() {
+		p.sendReply(from, header.Term, 0, commit.PaymentDigest, view.scan.Digests.GetDigest(p.group.ID).Append(nil))
 	}
 }
 
@@ -96,16 +104,16 @@ func (p *Participant) ListProblems() []control.Problem {
 	if p.leader == nil {
 		return nil
 	}
-	return p.maintainer.AppendProblems(p.leader.reconciliation.ListProblems())
+	return p.state.AppendProblems(p.maintainer.AppendProblems(p.leader.reconciliation.ListProblems()), p.group.Name)
 }
 
 // GetReconciliationState implements replication.Reconciler.
 func (p *Participant) GetReconciliationState() replication.ReconciliationState {
 	return replication.ReconciliationState{
-		ReconciledTerm: p.terms.Reconciled,
+		ReconciledTerm: p.state.ReconciledTerm,
 		HasLostCommits: p.leader != nil && p.leader.reconciliation.HasLostCommits(),
 	}
 }
 
 // SetHistory implements replication.Reconciler.
-func (p *Participant) SetHistory(history replication.History) { p.terms.History = history }
+func (p *Participant) SetHistory(history replication.History) { p.state.History = history }

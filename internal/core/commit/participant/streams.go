@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -20,6 +21,9 @@ type streamView struct {
 	dequeuedVotes []byte
 	// knownPosition is this group's last position that the coordinator has named, in or after its last opening batch.
 	knownPosition replication.HistoryPoint
+	// scan is for the last message.PaymentDigestQuery, which had scanTerm.
+	scan     *reconcile.PaymentScan
+	scanTerm uint64
 }
 
 func (p *Participant) getStreamView(coordinator layout.GroupID) *streamView {
@@ -101,7 +105,7 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 func (p *Participant) sendApplied(to message.Address, header commit.Header, s *source, votes []byte) {
 	var body []byte
 	if header.Number == commit.OpeningNumber {
-		opening := p.createOpening(header.Group, s)
+		opening := commit.Opening{Evidence: p.getEvidence(header.Group)}
 		for _, r := range s.listPending() {
 			if r.id.Term < header.Term {
 				opening.Unresolved = append(opening.Unresolved, r.id)
@@ -153,10 +157,12 @@ func (p *Participant) applyBatch(items *codec.Reader) error {
 // applyControlItem applies the rest of an item that is neither a prepare nor a decision.
 func (p *Participant) applyControlItem(coordinator layout.GroupID, s *source, itemType commit.ItemType, items *codec.Reader) error {
 	switch itemType {
-	case commit.TallyItem:
-		s.tally = commit.ReadTally(items)
+	case commit.DigestItem:
+		s.digest = reconcile.ReadCommitDigest(items)
 	case commit.LossItem:
-		s.losses = append(s.losses, schema.ReadAcceptedLosses(items)...)
+		p.addLosses(s, schema.ReadAcceptedLosses(items))
+	case commit.SalvageItem:
+		p.state.NeedsSalvage = true
 	case commit.HistoryItem:
 		p.applyStreamStart(coordinator, commit.ReadStreamStart(items))
 	case commit.ProbeItem:

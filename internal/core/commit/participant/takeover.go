@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 )
 
 // reservePending gives a new leader its reservations. It cannot know which pending prepares its predecessors accepted,
@@ -39,9 +38,6 @@ func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
 	// A customer's later attempt may have been declined because this one was refused.
 	isShared := func(h hold) bool { return h.row.reservationCount > 1 }
 	if len(r.holds) != len(prepare.Changes) || p.isPayment && slices.ContainsFunc(r.holds, isShared) {
-		return
-	}
-	if verdict, _ := p.evaluateRefund(&prepare.Prepare); verdict != commit.Yes {
 		return
 	}
 	p.adjustHolds(r, -1)

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -55,22 +56,24 @@ func (p *Participant) respondToCatalogWrite(caller rpc.Caller, request *schema.R
 	p.gate.Respond(p.now, index, caller, response, schema.Unavailable)
 }
 
-func (p *Participant) getPositions(coordinator layout.GroupID) commit.Positions {
-	own, requiredIndex := p.terms.History.GetPosition(), p.gate.GetRequiredIndex()
+func (p *Participant) getPositions(coordinator layout.GroupID) reconcile.Positions {
+	own, requiredIndex := p.state.History.GetPosition(), p.gate.GetRequiredIndex()
 	own.Index = max(own.Index, requiredIndex) // That can be the entry being applied.
-	return commit.Positions{CoordinatorIndex: p.terms.History.GetPeerLeadership(coordinator).Index, Participant: own, RequiredIndex: requiredIndex}
+	return reconcile.Positions{
+		CoordinatorIndex: p.state.History.GetPeerPosition(coordinator).Index, Participant: own, RequiredIndex: requiredIndex, NeedsSalvage: p.state.NeedsSalvage,
+	}
 }
 
 // applyPosition executes a commit.PositionItem.
 func (p *Participant) applyPosition(coordinator layout.GroupID, index uint64) {
-	position := p.terms.History.GetPeerLeadership(coordinator)
+	position := p.state.History.GetPeerPosition(coordinator)
 	position.Index = index
-	p.terms.History.SetPeerLeadership(coordinator, position)
+	p.state.History.SetPeerPosition(coordinator, position)
 }
 
 // applyWitnessed executes a commit.WitnessedItem.
 func (p *Participant) applyWitnessed(position replication.HistoryPoint) {
-	if !p.terms.History.ContainsPoint(position) {
+	if !p.state.History.ContainsPoint(position) {
 		return
 	}
 	if p.leader != nil && p.gate.GetWitnessedIndex() < position.Index {

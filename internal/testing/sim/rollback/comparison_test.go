@@ -2,27 +2,18 @@ package rollback
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
-	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
-// acceptLoss runs trust-disk at the leader of group, and waits until the order group has no mismatch.
-func acceptLoss(s *sim.Scenario, group layout.GroupID) {
-	s.GetLeader(group).PostEvent(message.GetGroupPort(group), commit.AcceptLoss{})
-	s.RunUntil("the end of the problem", func() bool { return describeRollback(s, sim.OrderGroup) == "" })
-}
-
-// newUnsharedWrite returns a write that no tally of group covers, and a read of it.
+// newUnsharedWrite returns a write that no digest of group covers, and a read of it.
 func newUnsharedWrite(s *sim.Scenario, group layout.GroupID) (write, read *sim.ClientRequest) {
 	if group == sim.OrderGroup {
 		return s.NewKeyed(schema.Cancel, "cart"), s.NewKeyed(schema.GetOutcome, "cart")
@@ -47,36 +38,27 @@ func applyUnwitnessedWrite(s *sim.Scenario, group layout.GroupID) (read *sim.Cli
 func TestRebootOntoDisksWithoutUnsharedWriteIsRefused(t *testing.T) {
 	// The first group has the write. The last case is that of an inventory group on the order group's disks.
 	for _, groups := range [][]layout.GroupID{{sim.OrderGroup}, {sim.InventoryGroup}, {sim.InventoryGroup, sim.OrderGroup}} {
-		for _, isAccepted := range []bool{false, true} {
-			t.Run(fmt.Sprint(groups, isAccepted), func(t *testing.T) {
-				sim.RunScript(t, func(s *sim.Scenario) {
-					copyGroups := func() (copies []sim.GroupCopy) {
-						s.RunFor(time.Second)
-						for _, group := range groups {
-							copies = append(copies, s.CopyGroup(group))
-						}
-						return copies
+		t.Run(fmt.Sprint(groups), func(t *testing.T) {
+			sim.RunScript(t, func(s *sim.Scenario) {
+				copyGroups := func() (copies []sim.GroupCopy) {
+					s.RunFor(time.Second)
+					for _, group := range groups {
+						copies = append(copies, s.CopyGroup(group))
 					}
-					old := copyGroups()
-					read := executeUnsharedWrite(s, groups[0])
-					latest, reporter := copyGroups(), groups[len(groups)-1]
-					s.RestoreGroups(old...)
-					requireRefusal(s, read)
-					requireRollbackReport(s, reporter)
-					if isAccepted {
-						acceptLoss(s, reporter)
-					} else {
-						s.RestoreGroups(latest...)
-					}
-					s.ClearFaultsAndWaitForRecovery()
-					sim.RequireEqual("whether the write is absent", s.Execute(read).Code == schema.NotFound, isAccepted)
-					s.ExecuteCheckouts("after", 1)
-					s.RestartNodes(true, s.Nodes...) // An accepted loss must not be reported again.
-					s.ClearFaultsAndWaitForRecovery()
-					s.ExecuteCheckouts("rebooted", 1)
-				})
+					return copies
+				}
+				old := copyGroups()
+				read := executeUnsharedWrite(s, groups[0])
+				latest := copyGroups()
+				s.RestoreGroups(old...)
+				requireRefusal(s, read)
+				requireRollbackReport(s, groups[len(groups)-1])
+				s.RestoreGroups(latest...)
+				s.ClearFaultsAndWaitForRecovery()
+				sim.RequireEqual("the code of "+read.String(), s.Execute(read).Code, schema.OK)
+				s.ExecuteCheckouts("after", 1)
 			})
-		}
+		})
 	}
 }
 
@@ -115,13 +97,11 @@ func TestRollbackOfRestoredBackupIsDetected(t *testing.T) {
 		s.RunFor(time.Second)
 		old := s.CopyGroup(group)
 		restoreBackup(s)
-		s.ClearFaultsAndWaitForRecovery()
+		latest := s.CopyGroup(group)
 		s.RestoreGroups(old)
 		requireRefusal(s, s.NewRead(group))
 		requireRollbackReport(s, group)
-		acceptLoss(s, group)
-		s.RunFor(time.Second)
-		s.RestartNodes(true, s.Nodes...)
+		s.RestoreGroups(latest)
 		s.ClearFaultsAndWaitForRecovery()
 		s.Execute(s.NewRead(group))
 	})
@@ -154,7 +134,7 @@ func TestRecoverQuorumAcceptsNoOtherHistoryOfParticipant(t *testing.T) {
 }
 
 // The first release recorded trust-disk only by a jump in the term, and its logs have no other term.
-func TestJumpInTermsIsNoConsent(t *testing.T) {
+func TestJumpInTermsAcceptsNoLoss(t *testing.T) {
 	sim.RunScript(t, func(s *sim.Scenario) {
 		old, members := s.CopyGroup(sim.PaymentGroup), s.ListMembers(sim.OrderGroup)
 		s.ExecuteCheckouts("lost", 1)
@@ -172,23 +152,7 @@ func TestJumpInTermsIsNoConsent(t *testing.T) {
 	})
 }
 
-// A participant that returns to its disks from the upgrade has the first release's refused prepares again.
-func TestParticipantWithoutCountedCommitIsToldToAbortFormat1Prepares(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		old := s.CopyGroup(sim.InventoryGroup)
-		s.ExecuteCheckouts("lost", 1)
-		s.ClearFaultsAndWaitForRecovery()
-		s.RestoreGroups(old)
-		requireRollbackReport(s, sim.InventoryGroup)
-		s.HoldMessages(func(m message.Message) bool { return sim.HasItem(m, commit.AbortFormat1Item) })
-		acceptLoss(s, sim.InventoryGroup)
-		s.RunFor(time.Second)
-		isForInventory := func(m message.Message) bool { return m.To.Port == message.GetGroupPort(sim.InventoryGroup) }
-		sim.RequireEqual(fmt.Sprint("whether group ", sim.InventoryGroup, " was sent the item"), slices.ContainsFunc(s.Held, isForInventory), true)
-	})
-}
-
-// Both groups of an adjustment share five disks, so their tallies still match.
+// Both groups of an adjustment share five disks, so their digests still match.
 func TestRebootOntoDisksWithoutAdjustmentIsRefused(t *testing.T) {
 	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
 		copySet := func() []sim.GroupCopy {

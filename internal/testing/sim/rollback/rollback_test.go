@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -16,7 +16,7 @@ import (
 
 func describeRollback(s *sim.Scenario, group layout.GroupID) string {
 	for _, problem := range s.GetLeader(group).GetStatus(group).Problems {
-		if problem.Kind == commit.RolledBack {
+		if problem.Kind == control.RolledBackProblem {
 			return problem.Detail
 		}
 	}
@@ -213,25 +213,39 @@ func TestRestartedGroupStillWaitsForItsPeers(t *testing.T) {
 	}
 }
 
-func TestAcceptedLossResumesCheckoutsButExcusesNoLaterRollback(t *testing.T) {
+func TestMismatchOutlastsRestartsAndReboots(t *testing.T) {
 	runForEachGroup(t, func(s *sim.Scenario, group layout.GroupID) {
-		for round := range 2 {
-			old := s.CopyGroup(group)
-			s.ExecuteCheckouts(fmt.Sprint("lost", round), 2)
-			s.ClearFaultsAndWaitForRecovery()
-			s.RestoreGroups(old)
+		old := s.CopyGroup(group)
+		s.ExecuteCheckouts("lost", 2)
+		s.ClearFaultsAndWaitForRecovery()
+		s.RestoreGroups(old)
+		for _, isReboot := range []bool{false, true, false} {
+			requireRefusal(s, s.NewCheckout("after", 1))
 			requireRollbackReport(s, group)
-			s.GetLeader(group).PostEvent(message.GetGroupPort(group), commit.AcceptLoss{})
-			s.RunUntil("the end of the problem", func() bool { return describeRollback(s, sim.OrderGroup) == "" })
-			s.ExecuteCheckouts(fmt.Sprint("after", round), 1)
-			s.RestartNodes(true, s.ListMembers(sim.OrderGroup)...)
-			s.ExecuteCheckouts(fmt.Sprint("rebooted", round), 1)
+			s.RestartNodes(isReboot, s.Nodes...)
 		}
+		requireRefusal(s, s.NewRead(group))
+	})
+}
+
+func TestRolledBackInventoryGroupStopsAllOrderGroups(t *testing.T) {
+	const inventory layout.GroupID = 2
+	sim.RunScriptOnGroups(t, 3, [3]int{2, 1, 1}, func(s *sim.Scenario) {
+		sku := s.CreateFreeSKU([]byte("free"), sim.InitialStock, schema.NoPurchaseLimit)
+		old := s.CopyGroup(inventory)
+		s.AwaitOutcome(s.Send(s.NewCart(s.FindName("buyer", 0), sku)), schema.OK)
+		latest := s.CopyGroup(inventory)
+		s.RestoreGroups(old)
+		checkout := s.NewCart(s.FindName("buyer", 1), sku)
+		requireRefusal(s, checkout)
+		s.RestoreGroups(latest)
+		s.ClearFaultsAndWaitForRecovery()
+		s.AwaitOutcome(s.Send(checkout), schema.OK)
 	})
 }
 
 // The order group repeats terms that its participants have already fenced, and cannot know whether it had committed the prepare.
-func TestPrepareOfLostLeadershipIsResolvedOnlyWithConsent(t *testing.T) {
+func TestPrepareOfLostLeadershipIsResolvedOnlyByLatestDisks(t *testing.T) {
 	for _, lostTermCount := range []int{1, 4} {
 		sim.RunScenario(t, func(s *sim.Scenario) {
 			old := s.CopyGroup(sim.OrderGroup)
@@ -242,12 +256,13 @@ func TestPrepareOfLostLeadershipIsResolvedOnlyWithConsent(t *testing.T) {
 			s.HoldMessages(sim.IsVote)
 			checkout := s.Send(s.NewCheckout("key", 1))
 			s.AwaitPrepared(1)
+			latest := s.CopyRunningGroup(sim.OrderGroup)
 			s.RestoreGroups(old)
 			s.Held, s.Network.Intercept = nil, nil
 			requireRollbackReport(s, sim.OrderGroup)
 			s.RunFor(time.Second)
 			sim.RequireEqual("the number of reservations", s.CountInDoubt(sim.PaymentGroup), 1)
-			s.GetLeader(sim.OrderGroup).PostEvent(message.GetGroupPort(sim.OrderGroup), commit.AcceptLoss{})
+			s.RestoreGroups(latest)
 			s.RunUntil("the end of the problem", func() bool { return describeRollback(s, sim.OrderGroup) == "" })
 			s.AwaitOutcome(s.Send(checkout), schema.OK)
 			s.RequireSold(1)

@@ -31,9 +31,6 @@ type Decider interface {
 
 // Manager has the attempts of one term.
 type Manager struct {
-	// IsSaleLost, unless it is nil, reports whether an inventory group never removed the units that change returns.
-	IsSaleLost func(order schema.OrderID, change commit.Change) bool
-
 	term    uint64
 	hasher  index.Hasher
 	decider Decider
@@ -193,9 +190,6 @@ func (m *Manager) sendPrepare(now time.Time, a *Attempt, branch *Branch) {
 	*prepare = commit.Prepare{Sequence: a.Sequence, Changes: prepare.Changes[:0]}
 	for i := range branch.Changes {
 		prepare.Changes = append(prepare.Changes, branch.Changes[i].Change)
-		if change := &prepare.Changes[i]; change.Kind == commit.Return && !branch.Stream.IsPayment() && m.IsSaleLost != nil && m.IsSaleLost(plan.Order, *change) {
-			change.Amount = 0
-		}
 	}
 	if branch.Stream.IsPayment() {
 		prepare.CreatedAt, prepare.Order, prepare.Authorization = a.CreatedAt, plan.Order.Attempt, plan.Authorization
