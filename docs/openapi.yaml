@@ -382,6 +382,24 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/recover-quorum:
+    post:
+      operationId: recoverQuorum
+      tags: [admin]
+      summary: Make this node's replicas give up the disks of silent or damaged members; only for the command recover-quorum, which checks the cluster first
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [lost]
+              properties:
+                lost: {type: array, minItems: 1, items: {type: string}, description: Node names. A member that runs with an undamaged log is left alone.}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/bootstrap:
     post:
       operationId: bootstrap
@@ -899,8 +917,13 @@ components:
               in_doubt: {type: integer}
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}
+              committed_checkouts: {type: integer, description: "The orders that the replica has applied since the process started; absent if 0"}
               empty: {type: boolean, description: The replica has neither stored the creation of its group nor joined it}
+              damaged: {type: boolean, description: "The replica's disk is empty, old or corrupt, and it has not caught up since"}
               waiting_for: {type: string}
+              wait_reason: {type: string, description: The stable name of the cause in waiting_for}
+              lost_members: {type: array, items: {type: string}, description: The members whose disks recover-quorum has given up}
+              returned_members: {type: array, items: {type: string}, description: The members that have left lost_members since the process started}
               silent_members: {type: array, items: {type: string}, description: The members from which a leader receives nothing}
               problems: {$ref: "#/components/schemas/NodeProblems"}
     NodeProblems:

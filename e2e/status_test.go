@@ -28,6 +28,7 @@ func TestStatusFailsWhileDatabasesAreCutFromEachOther(t *testing.T) {
 	c.RequireNoError(c.Isolate(t.Context(), c.RequireNodes("database:payment")...))
 	waitForStatusFailure(t, c, "group order-0 gets no commits from payment-0")
 	waitForStatusFailure(t, c, "group order-0 gets no commits from payment-0", "--wait", "2s")
+	waitForStatusFailure(t, c, "The network has cut off nodes payment-1, payment-2, payment-3, payment-4, payment-5")
 	c.RequireNoError(c.Heal(t.Context()))
 	c.RequireCommand("status", "--wait", "2m")
 }
@@ -36,7 +37,8 @@ func TestStatusFailsWhileGatewayIsCutOff(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{GatewayNodeCount: 1})
 	c.RequireNoError(c.Isolate(t.Context(), "gateway-1"))
-	waitForStatusFailure(t, c, "checkouts fail at node gateway-1", "--wait", "2s")
+	waitForStatusFailure(t, c, "a probe from node gateway-1 fails", "--wait", "2s")
+	waitForStatusFailure(t, c, "Checkouts fail at node gateway-1.")
 	c.RequireNoError(c.Heal(t.Context()))
 	c.RequireCommand("status", "--wait", "2m")
 }

@@ -71,7 +71,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	nodeURL, nodes := c.ListAPIURLs()[0], c.ListNodes()
 	page := openStatusPage(t, nodeURL)
 
-	const markupSKU = "<img src=x><b>tent</b>"
+	const markupSKU = "<img src=x><b>tent</b>-FAMILY-6P-WATERPROOF-3000MM-FOREST-GREEN-XL"
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"`+markupSKU+`","price":0,"stock":1000000000}]}`)
 	sendAPIRequest(t, "POST", nodeURL+"/v1/accounts", c.Tokens.Admin[0], "", `{"accounts":[{"customer_id":"ann","balance":0}]}`)
 	batchCount := 0
@@ -110,7 +110,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	})
 
 	c.RequireNoError(chromedp.Do(page.browser, chromedp.EmulateViewport(390, 844)))
-	page.waitForValue("String(document.documentElement.scrollWidth <= 390 && document.querySelector('#hot-skus tr')?.offsetHeight < 30)", "true")
+	page.waitForValue("(cell => String(document.documentElement.scrollWidth <= 390 && cell?.scrollWidth <= cell?.clientWidth))(document.querySelector('#hot-skus td'))", "true")
 
 	page.beforePoll = func() { sendAPIRequest(t, "POST", nodeURL+"/v1/customers/ann/checkouts", "revoked", "key", "{}") }
 	page.waitForText("#warnings", "wrong token")
@@ -143,7 +143,7 @@ func TestStatusPageAndReadinessDuringOutages(t *testing.T) {
 	}{
 		{
 			func() error { return c.Isolate(ctx, paymentNodes...) },
-			`^Checkouts fail\n.*order groups get no commits from payment group`, allNodes,
+			`^Checkouts fail\n.*cut off nodes payment-1, payment-2, payment-3, payment-4, payment-5, and with them payment groups`, allNodes,
 		},
 		{
 			func() error { return c.StallDisk(ctx, paymentNodes[:3]...) },
@@ -151,7 +151,7 @@ func TestStatusPageAndReadinessDuringOutages(t *testing.T) {
 		},
 		{
 			func() error { return c.PartitionOneWay(ctx, zoneNodes, c.ListOtherNodes(zoneNodes...)) },
-			`^Checkouts fail at zone b\n.*No commits of order group.* reach zone b\.`, zoneNodes,
+			`^Checkouts fail at zone b\n.*The network has cut off zone b\.`, zoneNodes,
 		},
 		{func() error { return c.Isolate(ctx, "gateway-1") }, `^Checkouts fail at node gateway-1\n`, []string{"gateway-1"}},
 		{func() error { return c.FillDisk(ctx, "payment-5") }, `^Checkouts work\n.*At node payment-5: .*no space left`, nil},

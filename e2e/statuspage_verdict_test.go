@@ -2,14 +2,21 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 )
 
@@ -43,7 +50,7 @@ func TestStatusPageNamesTimeoutsAndTransactionsInDoubt(t *testing.T) {
 			_ = response.Body.Close()
 		}
 	}
-	page.waitForText("#verdict", `(?s)^Checkouts fail\n.*100% of checkouts are abandoned by their clients`)
+	page.waitForText("#verdict", `(?s)^Checkouts fail\n.*100% are abandoned by their clients`)
 	page.beforePoll = func() {}
 	page.waitForText("#verdict", `^Checkouts fail\n+Transactions have been in doubt for \d+ s in [^\n]*inventory group 0[^\n]*$`)
 }
@@ -62,4 +69,57 @@ func TestStatusPageTitleHasNoOutdatedVerdict(t *testing.T) {
 	page.waitForValue(fmt.Sprintf(setHidden, false), "^Checkouts work")
 	c.RequireNoError(chromedp.Do(page.browser, chromedp.Click(chromedp.CSS("#sign-out"))))
 	page.waitForValue("document.title", "^Unknown")
+}
+
+// startCardCheckouts keeps a Go client busy with new customers until the test ends. Each call is abandoned after timeout.
+func startCardCheckouts(t *testing.T, c *clustertest.Cluster, timeout time.Duration) {
+	store := createShop(t, c, 1_000_000, 0)
+	var calls sync.WaitGroup
+	t.Cleanup(calls.Wait)
+	calls.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				checkout := newTentCheckout("cart/1", 1)
+				checkout.CustomerID, checkout.Payment = rand.Text(), client.Payment{Authorization: "a", Amount: 100}
+				_, _ = store.Checkout(ctx, checkout) // The page reports the outcomes.
+			})
+		}
+	})
+}
+
+func TestStatusPageSaysThatCheckoutsCommitWhileDeliveryIsHeld(t *testing.T) {
+	c, page := openWorkingStatusPage(t)
+	startCardCheckouts(t, c, time.Second)
+	c.RequireNoError(c.HoldDelivery(t.Context()))
+	page.waitForText("#verdict", `^Checkouts commit, but transactions stay in doubt\n+Transactions have been in doubt for \d+ s`)
+}
+
+func TestStatusPageCountsCommitsWhoseRequestsTimedOut(t *testing.T) {
+	c, page := openWorkingStatusPage(t)
+	c.RequireNoError(c.SlowDown(t.Context(), control.Slowness{DelayMilliseconds: 150}, c.ListNodes()...))
+	startCardCheckouts(t, c, 250*time.Millisecond) // No quorum round trip is that short.
+	page.waitForText("#verdict", `^Checkouts commit, but 100% of requests fail\n`)
+	page.waitForText("#committed", `[1-9]`)
+}
+
+// The cut set has the only inventory group of a half of the SKUs, so no node is ready.
+func TestStatusPageNamesCutNodesAndFailingShare(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{OrderNodeCount: 10, GroupCounts: config.GroupCounts{OrderGroups: 2, InventoryGroups: 2, PaymentGroups: 1}})
+	page := openStatusPage(t, c.ListAPIURLs()[0])
+	page.signIn(c.Tokens.Admin[0])
+	startCardCheckouts(t, c, 400*time.Millisecond)
+	l := c.GetConfig().Layout
+	otherInventory := l.ListGroups(layout.Inventory)[0]
+	if otherInventory.ID == l.FindGroup(layout.Inventory, layout.HashSlot([]byte("tent"))) {
+		otherInventory = l.ListGroups(layout.Inventory)[1]
+	}
+	cutNodes := c.RequireNodes("group:" + otherInventory.Name)
+	c.RequireNoError(c.Isolate(t.Context(), cutNodes...))
+	cutNodes = slices.DeleteFunc(c.ListNodes(), func(name string) bool { return !slices.Contains(cutNodes, name) }) // In the page's order.
+	page.waitForText("#verdict", `^Checkouts commit, but [3-7]\d% of requests fail\n+The network has cut off nodes `+strings.Join(cutNodes, ", ")+
+		`, and with them order group \d and inventory group \d\..*\n+About 75% of checkouts need a group that is down`)
+	page.waitForText("#zones", cutNodes[0]+`\s*cut off`)
 }

@@ -27,6 +27,8 @@ const (
 	maxRefreshWait = 300 * time.Millisecond
 	maxPollCount   = 64
 	maxReportSize  = 1 << 20
+	// rateWindow is the least time between the two reports of a rate. A slow cluster decides its checkouts in bursts.
+	rateWindow = 3 * time.Second
 	// A report expires after this many poll intervals.
 	maxReportAgeIntervals = 10
 )
@@ -83,10 +85,29 @@ func (r *refresh) tryStart(now time.Time, interval time.Duration) bool {
 
 type nodeState struct {
 	refresh
-	// previous and latest are consecutive reports, or nil. Both are nil if err is set.
-	previous, latest *Report
-	updatedAt        time.Time
-	err              error
+	// reports are consecutive ones of one process, oldest first. There are none if err is set.
+	reports   []*Report
+	updatedAt time.Time
+	err       error
+}
+
+// addReport keeps the fewest reports that span rateWindow.
+func (n *nodeState) addReport(report *Report) {
+	if latest := n.getLatest(); latest != nil && report.UptimeMilliseconds < latest.UptimeMilliseconds {
+		n.reports = nil
+	}
+	n.reports = append(n.reports, report)
+	for len(n.reports) > 2 && report.UptimeMilliseconds-n.reports[1].UptimeMilliseconds >= rateWindow.Milliseconds() {
+		n.reports = slices.Delete(n.reports, 0, 1)
+	}
+}
+
+// getLatest returns nil if there is no report.
+func (n *nodeState) getLatest() *Report {
+	if len(n.reports) == 0 {
+		return nil
+	}
+	return n.reports[len(n.reports)-1]
 }
 
 // NewCollector returns an idle Collector.
@@ -135,7 +156,7 @@ func (c *Collector) startPolls(now time.Time) <-chan struct{} {
 	for i := range c.nodes {
 		node := &c.nodes[i]
 		if now.Sub(node.updatedAt) > maxReportAgeIntervals*c.pollInterval {
-			node.previous, node.latest = nil, nil
+			node.reports = nil
 		}
 		switch {
 		case !node.tryStart(now, c.pollInterval):
@@ -163,9 +184,11 @@ func (c *Collector) pollNode(index int, semaphore chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node := &c.nodes[index]
-	node.previous, node.latest, node.err, node.updatedAt, node.isRunning = node.latest, report, err, time.Now(), false
+	node.err, node.updatedAt, node.isRunning = err, time.Now(), false
 	if err != nil {
-		node.previous = nil
+		node.reports = nil
+	} else {
+		node.addReport(report)
 	}
 }
 

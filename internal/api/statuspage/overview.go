@@ -17,16 +17,21 @@ type Overview struct {
 	Node    string  `json:"node"`
 	Verdict Verdict `json:"verdict"`
 	// HasRates is false until a node has sent two reports.
-	HasRates       bool               `json:"has_rates"`
+	HasRates bool `json:"has_rates"`
+	// CommitRate is counted by the order groups, so it includes the checkouts whose requests timed out first.
+	// The other rates count requests, retries included.
+	CommitRate     float64            `json:"commit_rate"`
 	ArrivalRate    float64            `json:"arrival_rate"`
 	WrongTokenRate float64            `json:"wrong_token_rate"`
 	ShedBatchRate  float64            `json:"shed_batch_rate"`
 	OutcomeRates   map[string]float64 `json:"outcome_rates"`
-	ReplayRate     float64            `json:"replay_rate"`
-	Latency        []LatencyBucket    `json:"latency"`
-	HotSKUs        []HotSKU           `json:"hot_skus"`
-	Groups         []GroupOverview    `json:"groups"`
-	Nodes          []NodeOverview     `json:"nodes"`
+	// OutcomeClasses has the class of each key of OutcomeRates.
+	OutcomeClasses map[string]outcomeClass `json:"outcome_classes"`
+	ReplayRate     float64                 `json:"replay_rate"`
+	Latency        []LatencyBucket         `json:"latency"`
+	HotSKUs        []HotSKU                `json:"hot_skus"`
+	Groups         []GroupOverview         `json:"groups"`
+	Nodes          []NodeOverview          `json:"nodes"`
 	abandonedRate  float64
 }
 
@@ -75,17 +80,17 @@ type NodeOverview struct {
 	LedGroups string `json:"led_groups"`
 }
 
-// The values of NodeOverview.State. Checkouts commit through a degraded node, and not through a failing one.
+// The values of NodeOverview.State. A degraded node has a problem. One that is cutOff answers the collector, but not its peers.
 const (
 	pending     = "pending"
 	up          = "up"
 	degraded    = "degraded"
-	failing     = "failing"
+	cutOff      = "cut-off"
 	unreachable = "unreachable"
 )
 
 func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Overview {
-	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}}
+	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}, OutcomeClasses: map[string]outcomeClass{}}
 	for _, bound := range metrics.LatencyBounds {
 		overview.Latency = append(overview.Latency, LatencyBucket{MaxMilliseconds: new(float64(bound.Microseconds()) / 1000)})
 	}
@@ -101,26 +106,27 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 	}
 	skuRates := map[string]float64{}
 	for i, node := range nodes {
-		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], &node, groupsByLeader[config.Nodes[i].Name]))
-		if node.latest == nil {
+		ledGroups, latest := groupsByLeader[config.Nodes[i].Name], node.getLatest()
+		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], &node, ledGroups))
+		if latest == nil {
 			continue
 		}
-		for _, hot := range node.latest.HotSKUs {
+		for _, hot := range latest.HotSKUs {
 			skuRates[hot.SKU] += hot.LinesPerSecond
 		}
-		if node.previous != nil {
-			overview.addRates(node.previous, node.latest)
-		}
+		overview.addRates(node.reports[0], latest, ledGroups)
 	}
 	for _, hot := range metrics.RankSKUs(skuRates)[:min(len(skuRates), hotSKUCount)] {
 		overview.HotSKUs = append(overview.HotSKUs, HotSKU{HotSKU: hot})
 	}
-	overview.Verdict = overview.buildVerdict(nodes)
+	probes := overview.summarizeProbes(nodes)
+	overview.setNodeStates(probes)
+	overview.Verdict = overview.buildVerdict(probes)
 	return overview
 }
 
 // addRates uses the node's own uptime as the clock, so that neither network delay nor a restart distorts a rate.
-func (o *Overview) addRates(previous, latest *Report) {
+func (o *Overview) addRates(previous, latest *Report, ledGroups nameSet) {
 	seconds := float64(latest.UptimeMilliseconds-previous.UptimeMilliseconds) / 1000
 	if seconds <= 0 {
 		return
@@ -128,6 +134,12 @@ func (o *Overview) addRates(previous, latest *Report) {
 	computeRate := func(before, after uint64) float64 { return float64(after-min(before, after)) / seconds }
 	for outcome, count := range latest.Outcomes {
 		o.OutcomeRates[outcome] += computeRate(previous.Outcomes[outcome], count)
+		o.OutcomeClasses[outcome] = classifyOutcome(outcome)
+	}
+	for group := range ledGroups {
+		if before, after := previous.findReplica(group), latest.findReplica(group); before != nil && after != nil {
+			o.CommitRate += computeRate(before.CommittedCheckouts, after.CommittedCheckouts)
+		}
 	}
 	o.HasRates = true
 	o.abandonedRate += computeRate(previous.Abandoned, latest.Abandoned)
@@ -145,20 +157,28 @@ func (o *Overview) summarizeNode(node config.Node, state *nodeState, ledGroups n
 	if len(ledGroups) > 0 {
 		overview.LedGroups = o.describeGroups(ledGroups)
 	}
-	if state.latest != nil {
-		overview.Problems = o.listNodeProblems(&state.latest.Status)
+	latest := state.getLatest()
+	if latest != nil {
+		overview.Problems = o.listNodeProblems(&latest.Status)
 	}
 	switch {
 	case state.err != nil:
 		overview.State, overview.Problems = unreachable, []string{state.err.Error()}
-	case state.latest == nil:
+	case latest == nil:
 		overview.State = pending
-	case state.latest.Readiness.Check() != nil:
-		overview.State = failing
 	case len(overview.Problems) > 0:
 		overview.State = degraded
 	}
 	return overview
+}
+
+// setNodeStates does not blame a node for the failure of a group elsewhere.
+func (o *Overview) setNodeStates(probes *probeSummary) {
+	for i := range o.Nodes {
+		if node := &o.Nodes[i]; probes.cutNodes[node.Name] {
+			node.State = cutOff
+		}
+	}
 }
 
 func (o *Overview) listNodeProblems(status *control.Status) (problems []string) {
@@ -216,20 +236,19 @@ func summarizeGroup(group *layout.Group, nodes []nodeState) GroupOverview {
 	overview := GroupOverview{Group: group.Name, Kind: group.Kind.String()}
 	var best *control.GroupStatus
 	for _, member := range group.Members {
-		report := nodes[member].latest
+		report := nodes[member].getLatest()
 		if report == nil {
 			continue
 		}
-		index := slices.IndexFunc(report.Status.Groups, func(replica control.GroupStatus) bool { return replica.Group == group.Name })
-		if index < 0 {
+		replica := report.findReplica(group.Name)
+		if replica == nil {
 			continue
 		}
 		overview.ReportingReplicas++
 		if isUnableToWrite(&report.Status) {
 			overview.storageErrorCount++
 		}
-		if replica := &report.Status.Groups[index]; best == nil || replica.Term > best.Term ||
-			replica.Term == best.Term && rankAuthority(replica) > rankAuthority(best) {
+		if best == nil || replica.Term > best.Term || replica.Term == best.Term && rankAuthority(replica) > rankAuthority(best) {
 			best = replica
 		}
 	}

@@ -21,6 +21,13 @@ func newReport(uptimeMilliseconds int64, committedCount uint64, replica control.
 	}
 }
 
+func newNodeState(reports ...*Report) (node nodeState) {
+	for _, report := range reports {
+		node.addReport(report)
+	}
+	return node
+}
+
 func TestOverviewDuringPartitionAndRestart(t *testing.T) {
 	clusterConfig := &config.Config{Layout: layout.New([]layout.Group{{Name: "g", Members: [5]layout.NodeID{0, 1, 2, 3, 4}}}, 0)}
 	for i := range 5 {
@@ -30,9 +37,9 @@ func TestOverviewDuringPartitionAndRestart(t *testing.T) {
 	follower := control.GroupStatus{State: "follower", Leader: "n3", Term: 2, InDoubt: 7}
 	restarted := control.GroupStatus{State: "recovering", Term: 2, WaitingFor: "n4"}
 	overview := summarize(clusterConfig, 0, []nodeState{
-		{previous: newReport(1000, 100, deposedLeader), latest: newReport(3000, 120, deposedLeader)},
-		{previous: newReport(9000, 900, follower), latest: newReport(500, 5, restarted)},
-		{latest: newReport(1000, 1_000_000, follower)},
+		newNodeState(newReport(1000, 100, deposedLeader), newReport(3000, 120, deposedLeader)),
+		newNodeState(newReport(9000, 900, follower), newReport(500, 5, restarted)),
+		newNodeState(newReport(1000, 1_000_000, follower)),
 		{err: errors.New("timeout")},
 		{},
 	})

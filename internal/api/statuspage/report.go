@@ -1,6 +1,8 @@
 package statuspage
 
 import (
+	"net/http"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
@@ -51,4 +53,39 @@ func NewReport(readiness control.Readiness, status control.Status, registry *met
 		}
 	}
 	return report
+}
+
+// findReplica returns nil if the node has no replica of the group.
+func (r *Report) findReplica(group string) *control.GroupStatus {
+	index := slices.IndexFunc(r.Status.Groups, func(replica control.GroupStatus) bool { return replica.Group == group })
+	if index < 0 {
+		return nil
+	}
+	return &r.Status.Groups[index]
+}
+
+// outcomeClass says what a key of Report.Outcomes shows about the cluster.
+type outcomeClass string
+
+const (
+	committed outcomeClass = "committed"
+	declined  outcomeClass = "declined"
+	// invalid is a client's error, and failed the cluster's.
+	invalid outcomeClass = "invalid"
+	failed  outcomeClass = "failed"
+)
+
+func classifyOutcome(name string) outcomeClass {
+	for outcome := range render.OutcomeCount {
+		switch statusCode := outcome.GetStatusCode(); {
+		case outcome.String() != name:
+		case statusCode == http.StatusOK:
+			return committed
+		case schema.Code(outcome).IsOutcome():
+			return declined
+		case statusCode >= http.StatusBadRequest && statusCode < http.StatusInternalServerError && statusCode != http.StatusTooManyRequests:
+			return invalid
+		}
+	}
+	return failed
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 const (
@@ -28,159 +29,133 @@ type Verdict struct {
 	Warnings []string `json:"warnings"`
 }
 
-// probeSummary merges the nodes' probes. Its sets hold names.
-type probeSummary struct {
-	reportingNodeCount int
-	unreadyNodes       nameSet
-	// unansweredNodes got no answer from some of silentCoordinators, although those groups have leaders.
-	unansweredNodes, silentCoordinators nameSet
-	// silentParticipants have leaders, and commit nothing for some order group.
-	silentParticipants nameSet
-	// leaderlessGroups failed a probe and have no known leader.
-	leaderlessGroups nameSet
-	// problemGroups failed a probe and report a problem, which explains it better than the network.
-	problemGroups nameSet
-	// unwritableGroups failed a probe, and lack a quorum without their members in unwritableNodes.
-	unwritableGroups, unwritableNodes nameSet
+// The values of Verdict.State, besides pending. It is failing only if no checkout is decided.
+const (
+	working  = "working"
+	impaired = "impaired"
+	failing  = "failing"
+)
+
+// traffic is the measured result of the checkout requests.
+type traffic struct {
+	// isDeciding means that new checkouts commit or are declined.
+	isDeciding bool
+	// The shares are of answerRate, which excludes the clients' errors.
+	answerRate, failedShare, lateShare float64
 }
 
-func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
-	s := &probeSummary{
-		unreadyNodes: nameSet{}, unansweredNodes: nameSet{}, silentCoordinators: nameSet{}, silentParticipants: nameSet{},
-		leaderlessGroups: nameSet{}, problemGroups: nameSet{}, unwritableGroups: nameSet{}, unwritableNodes: nameSet{},
+func (o *Overview) measureTraffic() traffic {
+	rates := map[outcomeClass]float64{}
+	for outcome, rate := range o.OutcomeRates {
+		rates[o.OutcomeClasses[outcome]] += rate
 	}
-	hasLeader, hasProblem, isUnwritable := nameSet{}, nameSet{}, nameSet{}
-	for _, group := range o.Groups {
-		hasLeader[group.Group] = group.Leader != ""
-		hasProblem[group.Group] = group.hasProblem
-		isUnwritable[group.Group] = group.storageErrorCount > 0 && group.ReportingReplicas-group.storageErrorCount <= layout.ReplicaCount/2
+	decisionRate := rates[committed] + rates[declined]
+	t := traffic{isDeciding: o.CommitRate+decisionRate > 0, answerRate: decisionRate + o.ReplayRate + rates[failed]}
+	if t.answerRate == 0 {
+		return t
 	}
-	for i, node := range nodes {
-		if node.latest == nil {
-			continue
-		}
-		s.reportingNodeCount++
-		s.unwritableNodes[o.Nodes[i].Name] = isUnableToWrite(&node.latest.Status)
-		if node.latest.Readiness.Check() != nil {
-			s.unreadyNodes[o.Nodes[i].Name] = true
-		}
-		for _, probe := range node.latest.Readiness {
-			switch {
-			case probe.IsAnswered:
-			case isUnwritable[probe.Group]:
-				s.unwritableGroups[probe.Group] = true
-			case hasProblem[probe.Group]:
-				s.problemGroups[probe.Group] = true
-			case hasLeader[probe.Group]:
-				s.unansweredNodes[o.Nodes[i].Name], s.silentCoordinators[probe.Group] = true, true
-			default:
-				s.leaderlessGroups[probe.Group] = true
-			}
-			for _, participant := range probe.FailedParticipants {
-				switch {
-				case isUnwritable[participant]:
-					s.unwritableGroups[participant] = true
-				case hasProblem[participant]:
-					s.problemGroups[participant] = true
-				case hasLeader[participant]:
-					s.silentParticipants[participant] = true
-				default:
-					s.leaderlessGroups[participant] = true
-				}
-			}
+	t.failedShare = rates[failed] / t.answerRate
+	for _, bucket := range o.Latency {
+		if bucket.MaxMilliseconds == nil || *bucket.MaxMilliseconds > clientTimeoutMilliseconds {
+			t.lateShare += bucket.Rate / t.answerRate
 		}
 	}
-	return s
+	return t
 }
 
-// buildVerdict needs all other fields of o.
-func (o *Overview) buildVerdict(nodes []nodeState) Verdict {
-	probes := o.summarizeProbes(nodes)
-	trafficCauses := append(o.listInDoubtCauses(), o.listTrafficCauses()...)
-	verdict := Verdict{Causes: append(o.listProbeCauses(probes), trafficCauses...), Warnings: o.listWarnings()}
-	switch unreadyCount := len(probes.unreadyNodes); {
-	case probes.reportingNodeCount == 0:
-		verdict.State, verdict.Headline = "pending", "Checking whether checkouts work"
-	case unreadyCount == len(o.Nodes):
-		verdict.State, verdict.Headline = "failing", "Checkouts fail"
-	case unreadyCount == probes.reportingNodeCount:
-		verdict.State, verdict.Headline = "failing", fmt.Sprintf("Checkouts fail at every node that %s can reach", o.Node)
-	case unreadyCount > 0:
-		verdict.State, verdict.Headline = "impaired", "Checkouts fail at "+o.describeNodes(probes.unreadyNodes)
-	case len(trafficCauses) > 0 && o.HasRates && !o.hasDecidedCheckouts():
-		verdict.State, verdict.Headline = "failing", "Checkouts fail"
-	case len(verdict.Causes) > 0:
-		verdict.State, verdict.Headline = "impaired", "Some checkouts fail"
+// buildVerdict needs all other fields of o. While checkouts are decided, the headline comes from their outcomes, and
+// the probes only explain them.
+func (o *Overview) buildVerdict(probes *probeSummary) Verdict {
+	measured := o.measureTraffic()
+	verdict := Verdict{Causes: slices.Concat(o.listProbeCauses(probes), o.listTrafficCauses(measured), o.listInDoubtCauses()), Warnings: o.listWarnings()}
+	switch {
+	case probes.probingNodeCount == 0:
+		verdict.State, verdict.Headline = pending, "Checking whether checkouts work"
+	case len(verdict.Causes) == 0:
+		verdict.State, verdict.Headline = working, "Checkouts work"
+	case !measured.isDeciding:
+		verdict.State, verdict.Headline = o.describeWithoutDecisions(probes, measured)
+	case o.CommitRate+o.OutcomeRates["ok"] > 0:
+		verdict.State, verdict.Headline = impaired, "Checkouts commit, but "+o.describeImpairment(measured)
 	default:
-		verdict.State, verdict.Headline = "working", "Checkouts work"
+		verdict.State, verdict.Headline = impaired, "Checkouts get answers, but "+o.describeImpairment(measured)
 	}
 	return verdict
 }
 
-func (o *Overview) hasDecidedCheckouts() bool {
-	for outcome, rate := range o.OutcomeRates {
-		if rate > 0 && outcome != "unavailable" && outcome != "overloaded" {
-			return true
-		}
+func (o *Overview) describeImpairment(measured traffic) string {
+	switch {
+	case measured.failedShare > maxFailedShare:
+		return formatShare(measured.failedShare) + " of requests fail"
+	case o.ShedBatchRate > 0:
+		return "some batches are refused"
+	case measured.lateShare > maxFailedShare:
+		return fmt.Sprintf("%s take longer than %d ms", formatShare(measured.lateShare), clientTimeoutMilliseconds)
+	case len(o.listInDoubtCauses()) > 0:
+		return "transactions stay in doubt"
 	}
-	return false
+	return "probes fail"
 }
 
-// listInDoubtCauses covers what the probes miss: every group commits log entries, and yet transactions get no decision.
+// describeWithoutDecisions covers an outage, and an idle cluster.
+func (o *Overview) describeWithoutDecisions(probes *probeSummary, measured traffic) (state, headline string) {
+	isRefusing := measured.failedShare > 0 || o.ShedBatchRate > 0
+	switch {
+	case probes.downShare > 0 && probes.downShare < 1:
+		return impaired, "About " + formatShare(probes.downShare) + " of checkouts cannot commit"
+	case probes.downShare == 0 && len(probes.cutNodes) > 0:
+		return impaired, "Checkouts fail at " + o.describeNodes(probes.cutNodes)
+	case (probes.downShare > 0 || isRefusing) && probes.probingNodeCount+len(probes.cutNodes) < len(o.Nodes):
+		return failing, fmt.Sprintf("Checkouts fail at every node that %s can reach", o.Node)
+	case probes.downShare > 0 || isRefusing:
+		return failing, "Checkouts fail"
+	case len(probes.failedGroups[lateGroup]) > 0:
+		return impaired, fmt.Sprintf("Checkouts may fail or take longer than %d ms", clientTimeoutMilliseconds)
+	case slices.ContainsFunc(o.Groups, func(group GroupOverview) bool { return group.Kind == layout.Order.String() && group.isStuck() }):
+		return failing, "Checkouts fail"
+	case len(o.listInDoubtCauses()) > 0:
+		return impaired, "Transactions stay in doubt"
+	}
+	return impaired, "Retries get answers, but " + o.describeImpairment(measured)
+}
+
+// isStuck covers what the probes miss: the group commits log entries, and yet its transactions do not end.
+func (g *GroupOverview) isStuck() bool {
+	return g.InDoubt > 0 && g.OldestInDoubtMilliseconds > maxInDoubtMilliseconds
+}
+
 func (o *Overview) listInDoubtCauses() []string {
 	groups, oldestMilliseconds := nameSet{}, int64(0)
 	for _, group := range o.Groups {
-		if group.InDoubt > 0 && group.OldestInDoubtMilliseconds > maxInDoubtMilliseconds {
+		if group.isStuck() {
 			groups[group.Group], oldestMilliseconds = true, max(oldestMilliseconds, group.OldestInDoubtMilliseconds)
 		}
 	}
 	if len(groups) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("Transactions have been in doubt for %d s in %s.", oldestMilliseconds/1000, o.describeGroups(groups))}
+	return []string{fmt.Sprintf("Transactions have been in doubt for %d s in %s. Reads of their rows wait.", oldestMilliseconds/1000, o.describeGroups(groups))}
 }
 
-func (o *Overview) listProbeCauses(probes *probeSummary) (causes []string) {
-	if len(probes.unwritableGroups) > 0 {
-		causes = append(causes, fmt.Sprintf("Storage errors at %s stop %s. Check their disks.", o.describeNodes(probes.unwritableNodes), o.describeGroups(probes.unwritableGroups)))
-	}
-	if len(probes.problemGroups) > 0 {
-		causes = append(causes, fmt.Sprintf("A problem listed below stops %s.", o.describeGroups(probes.problemGroups)))
-	}
-	if len(probes.leaderlessGroups) > 0 {
-		causes = append(causes, fmt.Sprintf("No leader is known for %s. A group needs %d of its %d nodes running, connected and able to write.",
-			o.describeGroups(probes.leaderlessGroups), layout.ReplicaCount/2+1, layout.ReplicaCount))
-	}
-	if len(probes.silentParticipants) > 0 {
-		causes = append(causes, fmt.Sprintf("The order groups get no commits from %s. Check the network between their nodes, and the disks.",
-			o.describeGroups(probes.silentParticipants)))
-	}
-	if len(probes.unansweredNodes) > 0 {
-		causes = append(causes, fmt.Sprintf("No commits of %s reach %s. Check the network between the nodes, in both directions.",
-			o.describeGroups(probes.silentCoordinators), o.describeNodes(probes.unansweredNodes)))
-	}
-	return causes
-}
-
-func (o *Overview) listTrafficCauses() (causes []string) {
-	answerRate, lateRate := o.ReplayRate, 0.0
-	for _, rate := range o.OutcomeRates {
-		answerRate += rate
-	}
-	for _, bucket := range o.Latency {
-		if bucket.MaxMilliseconds == nil || *bucket.MaxMilliseconds > clientTimeoutMilliseconds {
-			lateRate += bucket.Rate
+func (o *Overview) listTrafficCauses(measured traffic) (causes []string) {
+	if measured.failedShare > maxFailedShare {
+		var parts []string
+		for _, outcome := range slices.Sorted(maps.Keys(o.OutcomeRates)) {
+			rate := o.OutcomeRates[outcome]
+			if outcome == schema.Unavailable.String() && o.abandonedRate > 0 {
+				parts = append(parts, formatShare(o.abandonedRate/measured.answerRate)+" are abandoned by their clients, as after a timeout")
+				rate -= o.abandonedRate
+			}
+			// The counters are not read at one instant, so the difference can be slightly positive.
+			if share := rate / measured.answerRate; o.OutcomeClasses[outcome] == failed && share > maxFailedShare/4 {
+				parts = append(parts, formatShare(share)+" end with "+outcome)
+			}
 		}
+		causes = append(causes, "Of the checkout requests, retries included, "+strings.Join(parts, "; ")+".")
 	}
-	addCause := func(rate float64, text string) {
-		if rate > maxFailedShare*answerRate {
-			causes = append(causes, fmt.Sprintf("%.0f%% of checkouts %s.", 100*rate/max(rate, answerRate), text))
-		}
+	if measured.lateShare > maxFailedShare {
+		causes = append(causes, fmt.Sprintf("%s of checkout requests take longer than %d ms.", formatShare(measured.lateShare), clientTimeoutMilliseconds))
 	}
-	addCause(o.abandonedRate, "are abandoned by their clients, as after a timeout")
-	addCause(o.OutcomeRates["unavailable"]-o.abandonedRate, "end with 503")
-	addCause(o.OutcomeRates["overloaded"], "are refused with 429")
-	addCause(lateRate, fmt.Sprintf("take longer than %d ms", clientTimeoutMilliseconds))
 	if o.ShedBatchRate > 0 {
 		causes = append(causes, fmt.Sprintf("%.1f batches/s are refused whole with 429.", o.ShedBatchRate))
 	}

@@ -68,6 +68,12 @@ type ProblemReporter interface {
 	ListProblems() []control.Problem
 }
 
+// CheckoutCounter is the StateMachine of an order group.
+type CheckoutCounter interface {
+	// CountCheckouts returns control.GroupStatus.CommittedCheckouts.
+	CountCheckouts() uint64
+}
+
 func (r *Replica) publishStatus() {
 	r.appliedIndex.Store(r.applied.Index)
 	count, since := r.machine.CountInDoubt()
@@ -75,6 +81,9 @@ func (r *Replica) publishStatus() {
 	defer r.statusMutex.Unlock()
 	if reporter, isReporter := r.machine.(ProblemReporter); isReporter {
 		r.status.Problems = reporter.ListProblems()
+	}
+	if counter, isCounter := r.machine.(CheckoutCounter); isCounter {
+		r.status.CommittedCheckouts = counter.CountCheckouts()
 	}
 	r.status.InDoubt, r.status.SnapshotCount, r.inDoubtSince = count, r.snapshotCount, since
 }

@@ -43,6 +43,8 @@ type GroupStatus struct {
 	OldestInDoubtMilliseconds int64 `json:"oldest_in_doubt_ms"`
 	// SnapshotCount is the number of snapshots that the replica has installed since the process started.
 	SnapshotCount int `json:"snapshot_count"`
+	// CommittedCheckouts counts the orders that the replica has applied since the process started.
+	CommittedCheckouts uint64 `json:"committed_checkouts,omitzero"`
 	// IsEmpty means that the replica has neither stored the creation of its group nor joined it.
 	IsEmpty bool `json:"empty,omitzero"`
 	// IsDamaged means that the replica's disk is empty, old or corrupt, and that it has not caught up since.

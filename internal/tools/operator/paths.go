@@ -64,17 +64,35 @@ func (c *Client) checkPathsFrom(ctx context.Context, report *Report, index int) 
 			if failure := probe.DescribeFailure(); failure == "" {
 				hasPassed[probe.Group] = true
 			} else if !hasPassed[probe.Group] {
-				report.FailedPaths = append(report.FailedPaths, fmt.Sprintf("checkouts fail at node %s: %s; check the network and the disks", report.Nodes[index].Name, failure))
+				report.FailedPaths = append(report.FailedPaths, fmt.Sprintf("a probe from node %s fails: %s", report.Nodes[index].Name, failure))
 			}
 		}
 		if len(report.FailedPaths) == 0 && report.Nodes[index].Role == config.RoleGateway {
 			report.FailedPaths = c.listFailedReads(context.WithoutCancel(ctx), c.Config.Nodes[index], hasPassed)
 		}
-		if len(report.FailedPaths) > 0 {
-			return errors.New(report.FailedPaths[0])
+		if len(report.FailedPaths) == 0 {
+			return nil
 		}
-		return nil
+		report.FailedPaths = append(c.explainFailedPaths(context.WithoutCancel(ctx), c.Config.Nodes[index]), report.FailedPaths...)
+		return errors.New(report.FailedPaths[0])
 	})
+}
+
+// explainFailedPaths returns the headline and causes of a node's status page, if that has any. One node's probes show
+// neither whether checkouts commit, nor which side of a cut it is on.
+func (c *Client) explainFailedPaths(ctx context.Context, node config.Node) []string {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var overview struct {
+		Verdict struct {
+			Headline string   `json:"headline"`
+			Causes   []string `json:"causes"`
+		} `json:"verdict"`
+	}
+	if c.Call(ctx, node, http.MethodGet, "/v1/overview", nil, &overview) != nil || len(overview.Verdict.Causes) == 0 {
+		return nil
+	}
+	return append([]string{overview.Verdict.Headline + "."}, overview.Verdict.Causes...)
 }
 
 // listFailedReads reads one row of each inventory and payment group that is not in hasPassed, and adds those that answer.

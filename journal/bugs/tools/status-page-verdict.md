@@ -1,5 +1,7 @@
 # The status page's headline was wrong
 
+Superseded by [The status page's verdict comes from measured outcomes](../../decisions/tools/status-page-measures-outcomes.md).
+
 **Found by** an independent tester of the status page (a model).
 
 **Symptom.** It said "Checkouts work" beside old transactions in doubt, "Some checkouts fail" at no commits, called timeouts 503, blamed the

@@ -6,8 +6,8 @@
  * @typedef {{group: string, kind: string, leader: string, reporting_replicas: number, in_doubt: number, oldest_in_doubt_ms: number}} Group
  * @typedef {{name: string, role: string, zone: string, state: string, problems: string[], led_groups: string}} ClusterNode
  * @typedef {{state: string, headline: string, causes: string[], warnings: string[]}} Verdict
- * @typedef {{node: string, verdict: Verdict, has_rates: boolean, arrival_rate: number, outcome_rates: Record<string, number>,
- *   replay_rate: number, latency: LatencyBucket[], hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[]}} Overview
+ * @typedef {{node: string, verdict: Verdict, has_rates: boolean, commit_rate: number, arrival_rate: number,
+ *   outcome_rates: Record<string, number>, outcome_classes: Record<string, string>, replay_rate: number, latency: LatencyBucket[], hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[]}} Overview
  */
 
 const POLL_INTERVAL_MS = 1000;
@@ -18,13 +18,12 @@ const HISTORY_SECONDS = 120;
 const MAX_SAMPLE_GAP_SECONDS = 2.5;
 const TOKEN_PATTERN = /^[!-~]+$/;
 const TOKEN_STORAGE_KEY = "checkoutdb-admin-token";
-const FAILURES = ["overloaded", "unavailable", "invalid_request", "idempotency_key_reused"];
-const NODE_STATE_ORDER = ["unreachable", "failing", "degraded", "pending", "up"];
+const NODE_STATE_ORDER = ["unreachable", "cut-off", "degraded", "pending", "up"];
 
 /** @type {{seconds: number, rates: Record<string, number>}[]} Rates by series, oldest first. */
 let rateHistory = [];
-/** Outcomes keep their rows, so that the table does not change its height every second. */
-const seenOutcomes = new Set(["ok"]);
+/** Each outcome's class. Outcomes keep their rows, so that the table does not change its height every second. */
+const seenOutcomes = new Map([["ok", "committed"]]);
 let pollTimer = 0;
 
 /** @param {string} id */
@@ -37,8 +36,6 @@ const formatCount = (value) => value.toLocaleString("en", { maximumFractionDigit
 const formatShortCount = (value) => (value < 100000 ? formatCount(value) : value.toLocaleString("en", { notation: "compact", roundingMode: "floor" }));
 /** @param {number} part @param {number} total */
 const formatShare = (part, total) => (total > 0 ? `${((100 * part) / total).toFixed(1)}%` : "–");
-/** @param {string} outcome */
-const classifyOutcome = (outcome) => (outcome === "ok" ? "committed" : FAILURES.includes(outcome) ? "failed" : "declined");
 /** @param {LatencyBucket} bucket */
 const exceedsTimeout = (bucket) => (bucket.max_ms ?? Infinity) > CLIENT_TIMEOUT_MS;
 
@@ -61,23 +58,26 @@ function setText(id, text, className) {
 }
 
 /** @param {Overview} overview */
-function renderOutcomes({ has_rates: hasRates, arrival_rate: arrivalRate, outcome_rates: rates, replay_rate: replayRate }) {
+function renderOutcomes(overview) {
+  const { has_rates: hasRates, commit_rate: commitRate, arrival_rate: arrivalRate, outcome_rates: rates, replay_rate: replayRate } = overview;
   const answerRate = sumValues(Object.values(rates)) + replayRate;
-  setText("committed", hasRates ? formatCount(rates.ok ?? 0) : "–");
-  setText("received", hasRates ? `${formatCount(arrivalRate)}/s received` : "measuring");
+  setText("committed", hasRates ? formatCount(commitRate) : "–");
+  setText("received", hasRates ? `${formatCount(arrivalRate)} requests/s received` : "measuring");
   setText("duplicates", formatShare(replayRate, answerRate));
   setText("replays", hasRates ? `${formatCount(replayRate)} replays/s` : "measuring");
 
-  /** @type {Record<string, number>} */
-  const sample = { received: arrivalRate, committed: 0, declined: 0, failed: 0 };
-  for (const [outcome, rate] of Object.entries(rates)) {
-    sample[classifyOutcome(outcome)] += rate;
-    seenOutcomes.add(outcome);
+  const sample = { received: arrivalRate, committed: commitRate, declined: 0, failed: 0 };
+  for (const [outcome, outcomeClass] of Object.entries(overview.outcome_classes)) {
+    if (outcomeClass !== "committed") sample[outcomeClass === "declined" ? "declined" : "failed"] += rates[outcome];
+    seenOutcomes.set(outcome, outcomeClass);
   }
-  getElement("outcomes").replaceChildren(createRow("received", "received", formatCount(arrivalRate), ""), ...[...seenOutcomes].map((outcome) => {
-    const rate = rates[outcome] ?? 0;
-    return createRow(classifyOutcome(outcome), outcome === "ok" ? "committed" : outcome, formatCount(rate), formatShare(rate, answerRate));
-  }));
+  /** @param {string} className @param {string} label @param {number} rate */
+  const createRateRow = (className, label, rate) => createRow(className, label, formatCount(rate), formatShare(rate, answerRate));
+  getElement("outcomes").replaceChildren(
+    createRow("received", "received", formatCount(arrivalRate), ""),
+    ...[...seenOutcomes].map(([outcome, outcomeClass]) => createRateRow(outcomeClass, outcome === "ok" ? "created" : outcome, rates[outcome] ?? 0)),
+    createRateRow("", "replayed", replayRate),
+  );
   getElement("outcomes").hidden = !hasRates;
   if (hasRates) renderHistory(sample);
 }
@@ -123,11 +123,8 @@ function formatStock(stock) {
 
 /** @param {HotSKU[]} hotSKUs */
 function renderHotSKUs(hotSKUs) {
-  getElement("hot-skus").replaceChildren(...hotSKUs.map(({ sku, lines_per_second: rate, stock }) => {
-    const row = createRow(stock?.max === 0 ? "declined" : "", sku, formatShortCount(rate), ...formatStock(stock));
-    row.title = sku;
-    return row;
-  }));
+  getElement("hot-skus").replaceChildren(...hotSKUs.map(({ sku, lines_per_second: rate, stock }) =>
+    createRow(stock?.max === 0 ? "declined" : "", sku, formatShortCount(rate), ...formatStock(stock))));
 }
 
 /** @param {Group[]} groups */
@@ -160,7 +157,7 @@ function renderZones({ nodes }) {
     card.children[0].textContent = `Zone ${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} nodes healthy`;
     members.sort((a, b) => NODE_STATE_ORDER.indexOf(a.state) - NODE_STATE_ORDER.indexOf(b.state));
     card.children[1].replaceChildren(...members.map((node) => {
-      const details = [node.state !== "up" && node.state, ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
+      const details = [node.state !== "up" && node.state.replace("-", " "), ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
       return createElement("div", `node ${node.state}`, node.name, createElement("span", "", details.join(" · ")));
     }));
   });

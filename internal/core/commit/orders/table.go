@@ -21,6 +21,8 @@ type Table struct {
 	key    []byte
 	// isRestoring means that the record being added is from another cluster.
 	isRestoring bool
+	// CheckoutCount counts the orders that this Table has added, without restored ones.
+	CheckoutCount uint64
 }
 
 // NewTable returns a Table that writes through put.
@@ -78,6 +80,9 @@ func (t *Table) addRecord(encoded []byte, isRestored bool) {
 type commitWriter Table
 
 func (w *commitWriter) AddOrder(order operation.Commit) {
+	if !w.isRestoring {
+		w.CheckoutCount++
+	}
 	w.Writer.AddOrder(order.OwnerHash, order.Attempt, order.Request)
 	e := event{order: schema.OrderID{Attempt: order.Attempt}, hasSlot: w.isRestoring}
 	if w.isRestoring {

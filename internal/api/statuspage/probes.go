@@ -1,0 +1,173 @@
+package statuspage
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// A probe fails after a storefront's timeout, so by itself it cannot tell a path that is down from a slow one.
+// A path counts as down only if there is other evidence of its cause.
+
+// failureCause is why a group has failed a probe.
+type failureCause uint8
+
+const (
+	// unwritableGroup lacks a quorum without its members that cannot write.
+	unwritableGroup failureCause = iota
+	// stoppedGroup reports a problem, which explains it better than the network.
+	stoppedGroup
+	leaderlessGroup
+	// cutOffGroup has its leader among the nodes that are cut off.
+	cutOffGroup
+	// lateGroup has no known cause, and may still commit.
+	lateGroup
+	failureCauseCount
+)
+
+// probeSummary merges the probes of the nodes that are not cut off.
+type probeSummary struct {
+	probingNodeCount          int
+	cutNodes, unwritableNodes nameSet
+	failedGroups              [failureCauseCount]nameSet
+	// downShare estimates the share of one-line checkouts that need a failed group other than a lateGroup.
+	downShare float64
+}
+
+func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
+	s := &probeSummary{cutNodes: o.findCutNodes(nodes), unwritableNodes: nameSet{}}
+	causes := o.listPossibleCauses(s.cutNodes)
+	for cause := range s.failedGroups {
+		s.failedGroups[cause] = nameSet{}
+	}
+	probeCount := 0
+	for i, node := range nodes {
+		report := node.getLatest()
+		if report == nil {
+			continue
+		}
+		s.unwritableNodes[o.Nodes[i].Name] = isUnableToWrite(&report.Status)
+		if s.cutNodes[o.Nodes[i].Name] {
+			continue
+		}
+		s.probingNodeCount++
+		probeCount += len(report.Readiness)
+		for _, probe := range report.Readiness {
+			s.addProbe(probe, causes)
+		}
+	}
+	s.downShare /= float64(max(probeCount, 1))
+	return s
+}
+
+func (s *probeSummary) addProbe(probe control.Probe, causes map[string]failureCause) {
+	groups := probe.FailedParticipants
+	if !probe.IsAnswered {
+		groups = []string{probe.Group}
+	}
+	for _, group := range groups {
+		s.failedGroups[causes[group]][group] = true
+	}
+	if slices.ContainsFunc(groups, func(group string) bool { return causes[group] != lateGroup }) {
+		s.downShare += 1 - probe.WorkingShare
+	}
+}
+
+// listPossibleCauses returns the cause that each group has if it fails a probe.
+func (o *Overview) listPossibleCauses(cutNodes nameSet) map[string]failureCause {
+	causes := map[string]failureCause{}
+	for _, group := range o.Groups {
+		switch {
+		case group.storageErrorCount > 0 && group.ReportingReplicas-group.storageErrorCount <= layout.ReplicaCount/2:
+			causes[group.Group] = unwritableGroup
+		case cutNodes[group.Leader]:
+			causes[group.Group] = cutOffGroup
+		case group.hasProblem:
+			causes[group.Group] = stoppedGroup
+		case group.Leader == "":
+			causes[group.Group] = leaderlessGroup
+		default:
+			causes[group.Group] = lateGroup
+		}
+	}
+	return causes
+}
+
+// findCutNodes links each node with the order leaders that respond to it, and returns the nodes outside the largest
+// connected component. A link in any recent report counts, so that a failover cuts nobody off.
+func (o *Overview) findCutNodes(nodes []nodeState) nameSet {
+	leaders := map[string]string{}
+	for _, group := range o.Groups {
+		leaders[group.Group] = group.Leader
+	}
+	links := map[string][]string{}
+	for i, node := range nodes {
+		for _, report := range node.reports {
+			for _, probe := range report.Readiness {
+				if name := o.Nodes[i].Name; probe.IsAnswered || !probe.IsLeaderSilent && probe.Leader == leaders[probe.Group] {
+					links[name], links[probe.Leader] = append(links[name], probe.Leader), append(links[probe.Leader], name)
+				}
+			}
+		}
+	}
+	largest, cutNodes := o.findLargestComponent(links), nameSet{}
+	for i, node := range nodes {
+		// Without a link, no order group has a leader, which is the cause to report.
+		if name := o.Nodes[i].Name; len(largest) > 0 && len(node.reports) > 1 && !largest[name] {
+			cutNodes[name] = true
+		}
+	}
+	return cutNodes
+}
+
+func (o *Overview) findLargestComponent(links map[string][]string) (largest nameSet) {
+	visited := nameSet{}
+	for _, node := range o.Nodes {
+		component := nameSet{}
+		for queue := slices.Clone(links[node.Name]); len(queue) > 0; queue = queue[1:] {
+			if name := queue[0]; !visited[name] {
+				visited[name], component[name], queue = true, true, append(queue, links[name]...)
+			}
+		}
+		if len(component) > len(largest) {
+			largest = component
+		}
+	}
+	return largest
+}
+
+func (o *Overview) listProbeCauses(probes *probeSummary) (causes []string) {
+	if len(probes.cutNodes) > 0 {
+		text := "The network has cut off " + o.describeNodes(probes.cutNodes)
+		if groups := probes.failedGroups[cutOffGroup]; len(groups) > 0 {
+			text += ", and with them " + o.describeGroups(groups)
+		}
+		causes = append(causes, text+". Check their links to the other nodes, in both directions.")
+	}
+	addCause := func(cause failureCause, prefix, suffix string) {
+		if groups := probes.failedGroups[cause]; len(groups) > 0 {
+			causes = append(causes, prefix+o.describeGroups(groups)+suffix)
+		}
+	}
+	addCause(unwritableGroup, "Storage errors at "+o.describeNodes(probes.unwritableNodes)+" stop ", ". Check their disks.")
+	addCause(stoppedGroup, "A problem listed below stops ", ".")
+	addCause(leaderlessGroup, "No leader is known for ",
+		fmt.Sprintf(". A group needs %d of its %d nodes running, connected and able to write.", layout.ReplicaCount/2+1, layout.ReplicaCount))
+	if probes.downShare > 0 && probes.downShare < 1 {
+		causes = append(causes, "About "+formatShare(probes.downShare)+" of checkouts need a group that is down, if carts have one line and SKUs are equally popular.")
+	}
+	addCause(lateGroup, fmt.Sprintf("Probes get no commit within %d ms from ", clientTimeoutMilliseconds), ". Check the network's delay and loss, the disks and the CPUs.")
+	return causes
+}
+
+// formatShare rounds to 0% or 100% only a share that is exactly that.
+func formatShare(share float64) string {
+	percent := math.Round(100 * min(share, 1))
+	if share > 0 && share < 1 {
+		percent = min(max(percent, 1), 99)
+	}
+	return fmt.Sprintf("%.0f%%", percent)
+}
