@@ -1,0 +1,28 @@
+# Disks that are known to be old never elect a leader
+
+**Problem.** A consistent copy of both databases had to serve with or without a reboot. So five disks that ended before their high-water
+marks elected a leader, and its peers judged whether they had returned to a copy too. A peer that had merely rebooted looked the same.
+If the peers rebooted before they had seen the old disks, the group served without acknowledged writes. The judgment needed two stored terms,
+a query between the databases, and a log command for accusations, and it caused four known outages.
+
+This replaces these entries in `bugs/recovery`: copy-kept-ended-accusation, copy-or-reboot-of-peers, crash-during-restored-start, five-short-logs,
+late-member-of-copy-stayed-out, latest-disk-joined-first-election-of-copy, latest-disk-joined-leaderless-copy, latest-disk-joined-unconfirmed-copy,
+latest-disks-inherited-rollback, peer-restart-hid-short-logs, reboot-before-copy-was-confirmed and reported-rollback-was-forgotten.
+
+| Option | Result |
+|---|---|
+| Store the accusation before the peer answers | Not built. The peer can reboot before it has seen anything. |
+| Serve only if the marks of both databases show the copy | Not built. It still serves without writes that are known to be missing. |
+| **Count an old disk as damaged, as for three or four** | Chosen. It only deletes code. |
+
+The log stores the damage when it opens, before the node sends a message, so no later reboot removes the evidence. The replicas report
+`rolled_back` themselves. Their disks stay unchanged, so the latest ones can return in any order.
+`TestOldDisksStayRefusedWhateverRebootsNext` got an answer from the old disks before the change.
+
+**Cost.** A copy serves only if at most two marks per replica set show its age, so it needs a reboot before its first start. After a start
+without one, the operator must copy it again.
+
+**Stored logs.** A disk on which the previous release had verified such a copy, without its peers' confirmation, opens as rolled back.
+
+**Not changed.** A loss that a peer has proven ends when all peers match again, as when the other database returns to the same copy
+later. Making it permanent was rejected: a peer on disks of an abandoned history would then disable the latest disks for good.

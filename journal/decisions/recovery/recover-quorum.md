@@ -1,0 +1,61 @@
+# An operator names the lost members
+
+**Problem.** `trust-disk` told one replica to continue with the reports that it had. It could not know which silent member was dead, so
+timers decided: 30 s, or 2 s after a restart. Sixteen entries in `bugs/recovery` with `trust-disk` in their names adjust those timers, and one
+case stayed open: a paused holder of the last writes was given up after 2 s. The command also accepted losses that other groups knew.
+
+This replaces those entries, trusted-term-refused-checkpoint, and [explicit consent](explicit-consent.md).
+
+## Where the decision lives
+
+The options were compared on paper.
+
+| Option | Result |
+|---|---|
+| A set of names in the memory of each recovering replica, repeated by the command | Simplest. But the next reboot waits for the same dead machine again, and a member that only follows never learns of it. |
+| A log entry | There is no leader to commit it. |
+| A stored list of members, with the term of the decision | Needs a new log format, and a rule for when a returned member leaves the list on disks that may be old. |
+| A reserved value in the random bits of a disk epoch | One in 65,536 epochs of the previous release has any given value. |
+| **The highest bit of the member's disk epoch; a flag on a damaged member that runs** | Chosen. No format change, and the epochs already spread, persist, and exclude a superseded disk. |
+
+A given-up epoch sorts between the disk's own and any later recovery. So the named disk is refused even if its mark proves it, and it can
+return only by a recovery, whose epoch ends the exemption.
+
+**Why a later reboot may skip that member.** A recovery ends only when three other members have stored its epoch, or all that run if
+two are given up. With at most two old disks, one report shows it. If none does, the member has acknowledged nothing since it was given up.
+
+A running member cannot use the bit: its own recovery raises the epoch at once. Its flag ends with its damage, or at new damage.
+
+## What is given up
+
+- Up to two members may be damaged or given up. Beyond that each one must be named, since continuing would give up an unnamed one's writes.
+  One intact disk must remain, so five old disks have no override.
+- The first plan ignored the logs of named members. With three corrupt logs, all three must be named, and one of them may be the longest.
+  A named member that runs therefore still reports. One with an intact log is left alone, so the checks for conflicting histories need no exception.
+- A named member without a store discards its detached log at once. Keeping it would leave the group without a third voter in some cases.
+  The command refuses while that member receives a checkpoint.
+- The group is unconfirmed afterwards, as after a reboot. Its peers' comparison decides whether it serves, and no consent reaches that layer.
+
+## A named disk that returns
+
+Conflicts between committed entries were detected already. A dead leader's last entries may be acknowledged although no disk stored
+their commit, and Raft would overwrite them. The group skips at least 4,096 terms, so its log shows where the histories part: a log that
+ends just before a gap, with an entry that the group lacks, is longer than the one that won. Such a disk stays out until it is erased.
+A stored term of the last recovery was the alternative; it would also exclude an unnamed member with a deposed leader's entries.
+Under load, a dead leader's disk usually stays out. That costs one erasure of a disk that the operator has already given up.
+
+A disk that returns between the decision and the first election passes that check, because no entry follows the gap yet. A follower
+therefore also refuses an append that would replace its entries across a gap. A snapshot in that window is not covered.
+
+`trust-disk` added 4,096 at each member and each repeat, and the election's backoff counted those terms as failed rounds. The term
+is now a multiple of 4,096, is reused until an entry follows it, and does not count toward the backoff.
+
+## Repeats
+
+The first version refused a repeat once a named replacement had caught up, because it then ran with an intact log. A process now
+remembers which members it has listed as lost. After all members have restarted, the repeat is refused again, and changes nothing.
+
+## Tests
+
+`recoverquorum_test.go` in the simulator's packages `recovery` and `rollback`, and in `e2e`. `TestRandomDiskHistories` gives up one to four
+members at random. Each of the two checks of a returning disk, and the check that a member is silent, fails a test when it is removed.
