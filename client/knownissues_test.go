@@ -19,7 +19,7 @@ func TestClientLacksOperatorCallsAsExpected(t *testing.T) {
 	if !strings.Contains(methodNames.String(), "GetStatus ") {
 		t.Fatalf("the methods %s lack GetStatus", &methodNames)
 	}
-	for _, subject := range []string{"TrustDisk", "Faults", "Stats", "Overview", "Metrics", "Health"} {
+	for _, subject := range []string{"RecoverQuorum", "Faults", "Stats", "Overview", "Metrics", "Health"} {
 		if strings.Contains(methodNames.String(), subject) {
 			t.Logf("the bug did not show for %s; remove it from the test", subject)
 		} else {

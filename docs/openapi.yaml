@@ -372,16 +372,6 @@ paths:
         "200": {description: OK, content: {application/octet-stream: {}}}
         "404": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/groups/{group}/trust-disk:
-    parameters: [{$ref: "#/components/parameters/group"}]
-    post:
-      operationId: trustDisk
-      tags: [admin]
-      summary: End this node's replica's wait for disk verification; see runbook.md
-      responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
-        "409": {$ref: "#/components/responses/Conflict"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/recover-quorum:
     post:
       operationId: recoverQuorum
@@ -502,7 +492,7 @@ components:
       headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Conflict:
-      description: A stored decline, such as out_of_stock; for trust-disk, conflict
+      description: A stored decline, such as out_of_stock; for bootstrap and recover-quorum, conflict
       headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     NotFound:

@@ -20,8 +20,6 @@ import (
 // promise is broken, with 0 if it holds, and with 3 if its set-up fails.
 var knownIssueSymptoms = map[string]string{
 	"storefront_accepts_retired_key.py": `^BUG: the client accepted the retired key$`,
-	"rebooted_majority_waits.py":        `^BUG: the checkout got 503 until .* or replies from o4, `,
-	"reboot_waits_for_inventory.py":     `^BUG: the read got 503 until .*'unconfirmed'`,
 	"accepted_change_of_lost_row.py":    `^BUG: an intact account's checkout did not commit$`,
 	"adjacent_lost_tables.py":           `^BUG: the accounts are refused$`,
 	"no_decline_during_credits.py":      `^BUG: the unpayable cart got no outcome in 10 s of retries$`,

@@ -200,7 +200,6 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	c.check(404, "POST /v1/groups/{group}/maintenance", "", "")
 	c.check(409, "POST /v1/bootstrap", "", `{"disk_id": "other"}`)
 	c.check(200, "POST /v1/recover-quorum", "", `{"lost": ["order-1"]}`)
-	c.check(409, "POST /v1/groups/{group}/trust-disk", "", "")
 	c.check(200, "PUT /v1/faults", "", `{"drop_to":[]}`)
 	if c.check(200, "GET /v1/orders?limit=1", "", "")["next_cursor"] == nil {
 		t.Error("expected a next_cursor after 1 of 2 orders")

@@ -97,7 +97,7 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	return nil
 }
 
-// waitWithProgress has no timeout: a large cluster starts slowly, and a damaged one may be waiting for trust-disk.
+// waitWithProgress has no timeout: a large cluster starts slowly, and a damaged one may be waiting for recover-quorum.
 func waitWithProgress(ctx context.Context, local *devcluster.Cluster) error {
 	for {
 		intervalCtx, cancel := context.WithTimeout(ctx, progressInterval)

@@ -31,7 +31,6 @@ type commandLine struct {
 	ReplaceNode   replaceNodeCommand   `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
 	RotateToken   rotateTokenCommand   `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
 	RecoverQuorum recoverQuorumCommand `cmd:"" group:"Operate" help:"Give up the disks of lost members, for which their groups wait. This can lose data."`
-	TrustDisk     trustDiskCommand     `cmd:"" group:"Operate" help:"Let a recovering replica vote without proof that its disk is current. This can lose data."`
 
 	Backup       backupCommand       `cmd:"" group:"Back up and resize" help:"Copy one consistent point of both databases into a directory, while the cluster serves."`
 	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`

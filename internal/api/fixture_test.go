@@ -93,7 +93,6 @@ func (*fakeBackend) GetFaults() control.Faults                        { return c
 func (*fakeBackend) SetFaults(control.Faults) error                   { return nil }
 func (*fakeBackend) GiveUpDisks([]layout.NodeID) error                { return nil }
 func (*fakeBackend) CreateGroups(control.Bootstrap) error             { return nil }
-func (*fakeBackend) TrustDisk(group string) error                     { return errors.New(group + " is not waiting") }
 func (*fakeBackend) WriteMetrics(output *bytes.Buffer) {
 	output.WriteString("backend_metric 1\ncheckoutdb_group_store_runs{group=\"order-1\"} 0\n")
 }

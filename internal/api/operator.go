@@ -88,10 +88,6 @@ func (e *exchange) handleReady() {
 	e.reportResult(e.server.backend.ProbeReadiness().Check(), render.Outcome(schema.Unavailable))
 }
 
-func (e *exchange) handleTrustDisk() {
-	e.reportResult(e.server.backend.TrustDisk(string(e.name)), render.Conflict)
-}
-
 func (e *exchange) handleRecoverQuorum() {
 	var request control.RecoverQuorum
 	if err := json.Unmarshal(e.content, &request, json.RejectUnknownMembers(true)); err != nil {

@@ -81,7 +81,6 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"POST /v1/recover-quorum", "recover_quorum", admin, unshed, handler{start: (*exchange).handleRecoverQuorum}},
 		{"POST /v1/bootstrap", "bootstrap", admin, unshed, handler{start: (*exchange).handleBootstrap}},
 		{"POST /v1/groups/{group}/maintenance?all_groups", "maintain_group", admin, bulkWrite, handler{start: (*exchange).handleMaintenance}},
-		{"POST /v1/groups/{group}/trust-disk", "trust_disk", admin, unshed, handler{start: (*exchange).handleTrustDisk}},
 		{"GET /metrics", "get_metrics", metricsReader, unshed, handler{start: (*exchange).handleMetrics}},
 		{"GET /debug/pprof/{profile}?debug&gc&seconds", "get_profile", admin, unshed, handler{start: (*exchange).handleProfile}},
 		{"GET /healthz?leader_of", "check_health", anonymous, unshed, handler{start: (*exchange).handleHealth}},

@@ -53,8 +53,6 @@ type Backend interface {
 	CreateGroups(control.Bootstrap) error
 	// GiveUpDisks makes the node's replicas give up the disks of nodes, which the status shows afterwards.
 	GiveUpDisks(nodes []layout.NodeID) error
-	// TrustDisk ends a replica's wait for disk verification.
-	TrustDisk(groupName string) error
 	// WriteMetrics writes Prometheus text, which follows this package's own.
 	WriteMetrics(*bytes.Buffer)
 }

@@ -69,7 +69,6 @@ func testOperatorEndpoints(t *testing.T) {
 	f.send("POST /v1/recover-quorum", `{"lost": []}`).expectResponse(400, "at least one node")
 	f.send("POST /v1/recover-quorum", `{"lost": ["other"]}`).expectResponse(400, "other")
 	f.send("POST /v1/recover-quorum", `{"lost": ["order-1"]}`).expectResponse(200, "ok")
-	f.send("POST /v1/groups/order-0/trust-disk", "").expectResponse(409, "order-0 is not waiting")
 	f.send("GET /debug/pprof/", "").expectResponse(200, "goroutine")
 	f.send("GET /debug/pprof/goroutine?debug=1", "").expectResponse(200, "goroutine profile")
 	f.send("PUT /v1/faults", "{}").expectResponse(404)

@@ -65,21 +65,6 @@ func (n *node) GiveUpDisks(nodes []layout.NodeID) error {
 	return nil
 }
 
-func (n *node) TrustDisk(groupName string) error {
-	for _, replica := range n.engine.Replicas {
-		if replica.Group.Name != groupName {
-			continue
-		}
-		status := replica.GetStatus(time.Now())
-		if status.State != "recovering" {
-			return fmt.Errorf("the replica of group %s on node %s is %s, not recovering", groupName, n.Name, status.State)
-		}
-		n.router.post(message.ReplicationPort, replication.TrustDisk{Group: replica.Group.ID})
-		return nil
-	}
-	return fmt.Errorf("node %s has no replica of group %q", n.Name, groupName)
-}
-
 func (n *node) GetFaults() control.Faults {
 	n.faultMutex.Lock()
 	defer n.faultMutex.Unlock()

@@ -159,7 +159,6 @@ func (*startup) GetFaults() control.Faults            { return control.Faults{} 
 func (*startup) SetFaults(control.Faults) error       { return errStarting }
 func (*startup) GiveUpDisks([]layout.NodeID) error    { return errStarting }
 func (*startup) CreateGroups(control.Bootstrap) error { return errStarting }
-func (*startup) TrustDisk(string) error               { return errStarting }
 func (*startup) WriteMetrics(*bytes.Buffer)           {}
 
 func (s *startup) IsBusy() bool { return false }

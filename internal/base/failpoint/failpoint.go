@@ -14,9 +14,9 @@ type Name string
 const (
 	AcknowledgeBeforeSync Name = "AcknowledgeBeforeSync"
 	VoteFromWipedDisk     Name = "VoteFromWipedDisk"
-	VoteBelowFloor        Name = "VoteBelowFloor"
-	FloorFromTwoReports   Name = "FloorFromTwoReports"
-	FloorFromOneRound     Name = "FloorFromOneRound"
+	VoteBelowTarget       Name = "VoteBelowTarget"
+	TargetFromTwoReports  Name = "TargetFromTwoReports"
+	TargetFromOneRound    Name = "TargetFromOneRound"
 	CountStaleVote        Name = "CountStaleVote"
 )
 

@@ -43,7 +43,6 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 	if state.RaiseRecoveryTerm(t.recoveryTerm) {
 		g.writeHardState()
 	}
-	g.raiseTerm(&state.TrustedTerm, t.trustedTerm)
 	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().Term {
 		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
 		g.raiseReconciledTerm(t.reconciledTerm)

@@ -26,9 +26,6 @@ type detachedLog struct {
 	// source is the member that is asked until sourceExpiryTick.
 	source, sourceExpiryTick int
 	hasSourceAccepted        bool
-	// isTrusted is the operator's consent to discard the log. It takes effect at minDiscardTick, which each sign of a transfer postpones.
-	isTrusted      bool
-	minDiscardTick int
 }
 
 func (g *raftGroup) getDetachedTail() recovery.DetachedTail {
@@ -47,7 +44,6 @@ func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.Index, "log_base_index", stored.BaseIndex)
 	g.state = recovery.Detached
 	g.detached = detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
-	g.detached.minDiscardTick = g.host.tickCount + recoveryRestartTicks // Each member is asked once by then.
 	if len(stored.Entries) > 0 && stored.BaseIndex > stored.HardState.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
 		g.detached.minCheckpointIndex++
@@ -72,9 +68,6 @@ func (g *raftGroup) tickDetachedLog() {
 		stored := d.stored
 		g.state, g.detached = recovery.Verified, detachedLog{}
 		g.attachLog(stored)
-	case d.isTrusted && g.host.tickCount >= d.minDiscardTick:
-		g.discardDetachedLog()
-		g.trustDisk()
 	case g.host.tickCount%recoveryRequestTicks == 0:
 		for d.source == g.self || g.host.tickCount >= d.sourceExpiryTick {
 			d.source, d.hasSourceAccepted = (d.source+1)%layout.ReplicaCount, false
@@ -153,9 +146,6 @@ func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 	d := &g.detached
 	if reader.Err() != nil || g.state != recovery.Detached || minIndex != d.minCheckpointIndex {
 		return
-	}
-	if isSending { // On a slow link, the reply arrives after the next member has been asked.
-		d.minDiscardTick = g.host.tickCount + maxReportWaitTicks
 	}
 	switch {
 	case member != d.source:

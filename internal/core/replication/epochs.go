@@ -73,7 +73,7 @@ func (g *raftGroup) mergeDiskEpochs(t *trailer) {
 
 // observeOwnEpoch restarts the recovery if the sender of t knows a later disk of this member.
 func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
-	state, isTrusted := &g.log.hardState, g.verification.trust.isTrusted
+	state := &g.log.hardState
 	if !state.DiskEpochs[g.self].IsBefore(t.diskEpochs[g.self]) || state.IsVerified && !isSameHistory || g.replica.isDiverged.Load() {
 		return
 	}
@@ -83,7 +83,6 @@ func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
 	state.DiskEpochs[g.self], state.IsVerified = t.diskEpochs[g.self], false
 	if g.state != recovery.Detached {
 		g.startRecovery()
-		g.verification.trust.isTrusted = isTrusted
 	}
 }
 

@@ -12,8 +12,6 @@ type (
 	Drain struct{}
 	// RewriteLog stores all needed entries again from memory, after damage to the log's files.
 	RewriteLog struct{}
-	// TrustDisk lets a recovering replica continue with the reports that it has.
-	TrustDisk struct{ Group layout.GroupID }
 	// SnapshotSent ends the transfer that a SendSnapshot began.
 	SnapshotSent struct {
 		SendSnapshot

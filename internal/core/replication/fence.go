@@ -28,7 +28,7 @@ func (g *raftGroup) offerFence(member int, nonce uint64) {
 			*f = fence{nonce: nonce, position: raftlog.Position{Term: g.leaderTerm, Index: g.log.getLast().Index + 1}}
 		}
 	case f.isCommitted:
-		g.sendTarget(member, f.nonce, f.position)
+		g.sendFence(member)
 	}
 }
 
@@ -58,20 +58,20 @@ func (g *raftGroup) confirmFences() {
 		}
 		f.isCommitted = true
 		g.resetProgress(getRaftID(member))
-		g.sendTarget(member, f.nonce, f.position)
+		g.sendFence(member)
 	}
 }
 
-func (g *raftGroup) sendTarget(member int, nonce uint64, target raftlog.Position) {
-	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, nonce, target.Term, target.Index, encodeBool(g.isLeader())))
+func (g *raftGroup) sendFence(member int) {
+	f := &g.peers[member].fence
+	g.sendToMember(member, newPayload(message.RecoveryFence, g.ID, 8, f.nonce, f.position.Term, f.position.Index))
 }
 
 func (g *raftGroup) receiveRecoveryFence(reader *codec.Reader) {
 	nonce, target := reader.ReadUint(), raftlog.Position{Term: reader.ReadUint(), Index: reader.ReadUint()}
-	isFromLeader := reader.ReadBool()
 	switch {
 	case reader.Err() != nil || !g.isAwaitingTarget(nonce):
-	case isFromLeader && g.verification.initial.isContradictedByFence(target):
+	case g.verification.initial.isContradictedByFence(target):
 		g.stopDivergedReplica()
 	default:
 		g.adoptTarget(target.Term, target)

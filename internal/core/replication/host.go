@@ -100,8 +100,6 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		h.findGroup(event.group).adoptSnapshot(event)
 	case SnapshotSent:
 		h.findGroup(event.Group).finishSnapshot(event)
-	case TrustDisk:
-		h.findGroup(event.Group).trustDisk()
 	case CreateGroup:
 		h.findGroup(event.Group).createGroup(event.FirstCommand)
 	case GiveUpDisks:
@@ -139,7 +137,6 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	case messageType == message.Probe:
 		g.set.receiveProbe(now, m.From.Node, &reader)
 	default:
-		g.set.messageTicks[g.getSetMember(member)] = h.tickCount
 		g.receiveFromMember(now, member, messageType, reader)
 	}
 }

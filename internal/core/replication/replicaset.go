@@ -19,8 +19,6 @@ type replicaSet struct {
 	// members are those of the first group, which is the same on all five nodes.
 	members [layout.ReplicaCount]layout.NodeID
 	self    int
-	// messageTicks has the tick at which each member's last message other than a probe arrived.
-	messageTicks [layout.ReplicaCount]int
 }
 
 func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {

@@ -46,12 +46,7 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 	disk.last, disk.hasGivenUpTail = last, g.isGivenUpTail(last)
 	g.storePendingEpoch(member)
 	g.sendReport(member, nonce)
-	switch {
-	case nonce == 0 || g.hasConflict(member):
-	case g.isWaitingForLogOf(member):
-		// Only that member can lead, so the operator's trust must cover it too.
-		g.sendTarget(member, nonce, g.verification.targetPosition)
-	case g.isLeader() && !g.set.hasKnownLoss() && !g.hasMissedTail(member):
+	if nonce != 0 && g.isLeader() && !g.hasConflict(member) && !g.set.hasKnownLoss() && !g.hasMissedTail(member) {
 		g.offerFence(member, nonce)
 	}
 }
@@ -99,7 +94,6 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	}
 	if round := &g.verification.round; g.isAwaitingTarget(nonce) {
 		round.reports[member], round.receivedTicks[member] = report, g.set.Clock.TickCount
-		g.verification.trust.reporters |= 1 << member
 		g.adoptReports()
 	}
 }
@@ -123,14 +117,11 @@ func (g *raftGroup) evaluateReports() recovery.Decision {
 func (g *raftGroup) adoptReports() {
 	round, decision := &g.verification.round, g.evaluateReports()
 	switch {
-	case g.isTrustDecisive(&decision):
-		g.adoptTrustedReports(&decision)
 	case decision.Wait.Reason != recovery.NoWait:
-	case decision.Fingerprint == round.previousFingerprint || failpoint.Active == failpoint.FloorFromOneRound:
+	case decision.Fingerprint == round.previousFingerprint || failpoint.Active == failpoint.TargetFromOneRound:
 		stored := &g.log.hardState
 		stored.ConfirmedTerm = min(stored.ConfirmedTerm, decision.Target.Term)
 		stored.RaiseRecoveryTerm(decision.RecoveryTerm)
-		g.clearTrustedTerm()
 		g.adoptTarget(decision.Term, decision.Target)
 	default:
 		*round = reportRound{nonce: g.host.Random.Uint64(), previousFingerprint: decision.Fingerprint}

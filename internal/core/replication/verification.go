@@ -5,7 +5,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
 
@@ -27,19 +26,14 @@ type verification struct {
 	// progressTick is when the log last grew, or when a leader was last heard that had no entry to send.
 	progressTick, appendTick int
 	lastPosition             raftlog.Position
-	trust                    trust
 }
 
 // startRecovery enters the state AwaitingTarget.
 func (g *raftGroup) startRecovery() {
 	g.stopRaft()
 	g.log.hardState.IsVerified = false
-	reporters := g.verification.trust.reporters
-	if (g.state == recovery.Verified || g.state == recovery.Detached) && g.log.getLast().Term < g.log.hardState.TrustedTerm {
-		reporters = layout.AllMembers // An earlier process took a trusted target and got no leader's entry.
-	}
 	g.state = recovery.AwaitingTarget
-	g.verification = verification{round: reportRound{nonce: g.host.Random.Uint64()}, trust: trust{reporters: reporters}}
+	g.verification = verification{round: reportRound{nonce: g.host.Random.Uint64()}}
 	g.alignLogWithCheckpoint()
 	g.verification.initial = g.log.getEnds()
 	g.startDiskEpoch()
@@ -70,7 +64,6 @@ func (g *raftGroup) tickAwaitingTarget() {
 
 func (g *raftGroup) tickCatchingUp() {
 	switch v := &g.verification; {
-	case v.trust.isTrusted: // The operator may need minutes to trust enough members. A later trust-disk requests a new target.
 	case v.lastPosition != g.log.getLast():
 		v.lastPosition, v.progressTick = g.log.getLast(), g.set.Clock.TickCount
 	case g.set.Clock.TickCount-v.progressTick > recoveryRestartTicks:
@@ -87,7 +80,7 @@ func (g *raftGroup) admitDuringRecovery(m *pb.Message) bool {
 	switch v := &g.verification; m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		last := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		return !last.IsBefore(v.targetPosition) || failpoint.Active == failpoint.VoteBelowFloor
+		return !last.IsBefore(v.targetPosition) || failpoint.Active == failpoint.VoteBelowTarget
 	case pb.MsgTimeoutNow:
 		return false
 	case pb.MsgApp:
@@ -110,7 +103,6 @@ func (g *raftGroup) isAwaitingTarget(nonce uint64) bool {
 func (g *raftGroup) adoptTarget(term uint64, target raftlog.Position) {
 	v := &g.verification
 	g.state, v.targetPosition, v.progressTick, v.appendTick = recovery.CatchingUp, target, g.set.Clock.TickCount, g.set.Clock.TickCount
-	v.trust.targetEpochs = g.log.hardState.DiskEpochs
 	if hardState := &g.log.hardState; term >= hardState.Term {
 		hardState.Term, hardState.Vote = term, getRaftID(g.self)
 	}
@@ -136,11 +128,7 @@ func (g *raftGroup) getRecoveryWait() recovery.Wait {
 	case recovery.Detached:
 		return g.detached.getWait()
 	case recovery.AwaitingTarget:
-		decision := g.evaluateReports()
-		if g.isTrustDecisive(&decision) {
-			return g.getTrustedWait(&decision)
-		}
-		return decision.Wait
+		return g.evaluateReports().Wait
 	case recovery.CatchingUp:
 		return recovery.Wait{Reason: recovery.TargetEntry, Position: g.verification.targetPosition}
 	case recovery.Diverged:

@@ -28,8 +28,6 @@ const (
 	StreamReply
 	// replication
 	Probe
-	BootstrapQuery
-	BootstrapReply
 	CheckpointRequest
 	CheckpointReply
 	ForwardedEntries

@@ -31,8 +31,6 @@ type HardState struct {
 	FirstRecoveryTerm uint64
 	// ConfirmedTerm is the last term in which the group's disks were shown not to be old copies.
 	ConfirmedTerm uint64
-	// TrustedTerm is the RecoveryTerm of the latest known recovery by trust-disk, or 0.
-	TrustedTerm uint64
 	// HistoryID is the group's history ID as of Commit, or 0.
 	HistoryID uint64
 	// DiskEpochs has, for each member, that of its latest known recovery.

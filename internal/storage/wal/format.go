@@ -67,10 +67,10 @@ type storedSummary struct {
 // extensionCount is the number of fields of raftlog.HardState that version 4 adds.
 const extensionCount = 6 + layout.ReplicaCount
 
-// retiredFields are those that release 47213b0 stored for a group which served from old disks. They are written as 0.
-type retiredFields struct{ restoredTerm, quorumAtMarksTerm uint64 }
+// retiredFields are those that release 47213b0 stored for a group on trusted or old disks. They are written as 0.
+type retiredFields struct{ trustedTerm, restoredTerm, quorumAtMarksTerm uint64 }
 
-// convert restores the damage of a disk that such a group has verified, unless its peers have confirmed the group since.
+// convert restores the damage of an old disk that its group has verified, unless its peers have confirmed the group since.
 func (f *retiredFields) convert(state *raftlog.HardState) {
 	if f.restoredTerm > 0 && state.ConfirmedTerm <= f.restoredTerm {
 		state.IsVerified, state.Damage = false, max(state.Damage, raftlog.RolledBack)
@@ -79,7 +79,7 @@ func (f *retiredFields) convert(state *raftlog.HardState) {
 
 func listExtensions(s *raftlog.HardState, retired *retiredFields) [extensionCount]*uint64 {
 	fields := [extensionCount]*uint64{
-		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &s.TrustedTerm, &retired.restoredTerm, &retired.quorumAtMarksTerm, &s.HistoryID,
+		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &retired.trustedTerm, &retired.restoredTerm, &retired.quorumAtMarksTerm, &s.HistoryID,
 	}
 	for member := range s.DiskEpochs {
 		fields[extensionCount-layout.ReplicaCount+member] = (*uint64)(&s.DiskEpochs[member])

@@ -178,7 +178,6 @@ func describeMessage(m message.Message) string {
 		name := map[message.Type]string{
 			message.RecoveryRequest: "RecoveryRequest", message.RecoveryReport: "RecoveryReport", message.RecoveryFence: "RecoveryFence",
 			message.LeaderQuery: "LeaderQuery", message.LeaderHint: "LeaderHint", message.Probe: "Probe",
-			message.BootstrapQuery: "BootstrapQuery", message.BootstrapReply: "BootstrapReply",
 			message.CheckpointRequest: "CheckpointRequest", message.CheckpointReply: "CheckpointReply", message.ForwardedEntries: "ForwardedEntries",
 		}[messageType]
 		group, fields := r.ReadUint(), []uint64{}

@@ -26,9 +26,9 @@ var plantedBugs = []struct {
 }{
 	{failpoint.AcknowledgeBeforeSync, randomSeeds, `commit without a durable quorum|lost commit`},
 	{failpoint.VoteFromWipedDisk, randomSeeds, `early verification|lost commit|two leaders`},
-	{failpoint.VoteBelowFloor, randomSeeds, `lost commit|two leaders`},
-	{failpoint.FloorFromTwoReports, randomSeeds, `early verification`},
-	{failpoint.FloorFromOneRound, detector{"./recovery", "TestReportsFromDifferentTimesGiveNoFloor"}, `early verification`},
+	{failpoint.VoteBelowTarget, randomSeeds, `lost commit|two leaders`},
+	{failpoint.TargetFromTwoReports, randomSeeds, `early verification`},
+	{failpoint.TargetFromOneRound, detector{"./recovery", "TestReportsFromDifferentTimesGiveNoTarget"}, `early verification`},
 	{failpoint.CountStaleVote, detector{"./recovery", "TestVoteForForgottenCampaignIsNotCounted"}, `the term of the last leader`},
 
 	{failpoint.RecoverByKey, detector{"./commit", "TestRecoveryLooksUpTheAttemptAndNotItsKey"}, wrongResult},

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -128,20 +127,4 @@ func (c *Client) SendRequest(ctx context.Context, node config.Node, method, path
 // CheckReady returns nil if the node can serve checkouts.
 func (c *Client) CheckReady(ctx context.Context, node config.Node) error {
 	return c.Call(ctx, node, http.MethodGet, "/readyz", nil, nil)
-}
-
-// TrustDisk declares that a recovering replica's disk holds every write that the replica acknowledged.
-func (c *Client) TrustDisk(ctx context.Context, nodeName, groupName string) error {
-	node, err := c.Config.FindNode(nodeName)
-	if err != nil {
-		return err
-	}
-	group, err := c.Config.FindGroup(groupName)
-	if err != nil {
-		return err
-	}
-	if group.FindMember(node.ID) < 0 {
-		return fmt.Errorf("node %s is not a member of group %s", nodeName, groupName)
-	}
-	return c.Call(ctx, node, http.MethodPost, "/v1/groups/"+url.PathEscape(groupName)+"/trust-disk", nil, nil)
 }

@@ -55,7 +55,7 @@ func (s *summary) findWait(round *Round) Wait {
 	switch {
 	case s.term == 0:
 		return Wait{Reason: EmptyGroup, Members: s.unresponsive}
-	case s.unresponsive != 0 && (failpoint.Active != failpoint.FloorFromTwoReports || s.unresponsive.Count() > 2):
+	case s.unresponsive != 0 && (failpoint.Active != failpoint.TargetFromTwoReports || s.unresponsive.Count() > 2):
 		return Wait{Reason: MissingReports, Members: s.unresponsive}
 	case s.withKnownLoss != 0 && round.hasEntriesAtRiskOfTruncation():
 		return Wait{Reason: OutdatedMembers, Members: s.withKnownLoss}

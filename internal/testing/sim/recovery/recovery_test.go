@@ -153,7 +153,7 @@ func TestVoteForForgottenCampaignIsNotCounted(t *testing.T) {
 
 // A checkout's three holders are all rolled back, never more than two at a time. The first one hears from the second
 // while that is damaged, and from the third after the second has recovered and the third is damaged.
-func TestReportsFromDifferentTimesGiveNoFloor(t *testing.T) {
+func TestReportsFromDifferentTimesGiveNoTarget(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		members := s.ListMembers(sim.OrderGroup)
 		holders, others := members[:sim.QuorumSize], members[sim.QuorumSize:]
