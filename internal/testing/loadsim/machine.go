@@ -125,12 +125,9 @@ func (m *machine) killProcess() {
 	p := m.process
 	m.process = nil
 	for _, peer := range m.cluster.machines {
-		if p.connections[peer.ID] != nil {
-			peer.schedule(m.now+m.getDelay(peer), func() {
-				if peer.process != nil {
-					peer.process.deliver(message.Message{To: message.Address{Port: message.ReplicationPort}, Event: message.PeerDown{Node: m.ID}})
-				}
-			})
+		if c := p.connections[peer.ID]; c != nil { // The end of a connection cannot overtake its data.
+			end := message.Message{From: message.Address{Node: m.ID}, To: message.Address{Port: message.ReplicationPort}, Event: message.PeerDown{Node: m.ID}}
+			c.transmit(m.now, packet{messages: []message.Message{end}, size: writeOverheadBytes})
 		}
 	}
 	for _, g := range m.cluster.generators {

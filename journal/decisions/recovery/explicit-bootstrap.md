@@ -49,3 +49,6 @@ A complete copy of the directory from before the bootstrap, together with empty 
 - The handshake seemed deletable in one piece, but its replies also told a group whether the other database had returned to a copy.
 - The earlier first election shifts every later event of the load simulator by 130 ms. `TestStepFromIdleAndFailoverShedNothing` had passed
   with a p99 of 96 ms against 100, and then had 122 ms, with the same leaders. Three other seeds had 88, 88 and 89 ms before, and 87, 86 and 89 after.
+- That test's failover then exceeded 500 ms too, which looked like the same noise. The cause was in the simulator: a killed process's end
+  overtook its last appends, so followers adopted the dead leader again, and waited for their timeout. A connection delivers its data first.
+  With that order, the longest waits of four seeds are 126 to 189 ms. Before the bootstrap changed, they were 105 to 488 ms.
