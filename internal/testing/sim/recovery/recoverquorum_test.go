@@ -256,3 +256,18 @@ func TestGivenUpDiskThatReturnsBeforeElectionIsNotOverwritten(t *testing.T) {
 		s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
 	})
 }
+
+// The operator names members that still serve on the other side of a partition.
+func TestMembersThatWereGivenUpByMistakeKeepTheirWrites(t *testing.T) {
+	for _, group := range sim.ScenarioGroups {
+		sim.RunScenario(t, func(s *sim.Scenario) {
+			members := s.CommitOnQuorum(group, "key")
+			holders, others := members[:sim.QuorumSize], members[sim.QuorumSize:]
+			s.RestartNodes(true, others...)
+			s.RunRecoverQuorum(3*time.Second, holders...)
+			sim.RequireEqual("the number of lost members", len(others[0].GetStatus(group).LostMembers), len(holders))
+			s.ExecuteCheckouts("partitioned", 1)
+			s.RequireSold(2)
+		})
+	}
+}
