@@ -4,11 +4,13 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
+	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -38,6 +40,8 @@ type Options struct {
 	Sensors                              liveness.Sensors
 	SaveDiskEpochs                       replication.DiskEpochSaver
 	CheckpointInterval                   time.Duration
+	// Topology is nil in simulations without a metadata group.
+	Topology *TopologyOptions
 }
 
 // Binding is an actor with its port.
@@ -50,48 +54,78 @@ type Binding struct {
 type Engine struct {
 	Bindings []Binding
 	Gateways []*gateway.Gateway
-	Replicas []*replication.Replica
+	// Replicas omits MetadataReplica, which is nil outside the first order set.
+	Replicas        []*replication.Replica
+	MetadataReplica *replication.Replica
 }
 
 // New restores the node's replicas and connects the actors.
 func New(o Options) (*Engine, error) {
-	newOutbox := func(port message.Port) message.Outbox {
-		return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port)}
-	}
-	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64())) }
 	e := new(Engine)
+	if o.Topology != nil {
+		e.addAgent(&o)
+	}
 	for index := range message.Port(max(o.GatewayCount, 1)) {
-		g := gateway.New(o.Layout, newOutbox(message.GatewayPort+index), newRandom())
+		g := gateway.New(o.Layout, o.newOutbox(message.GatewayPort+index), o.newRandom())
 		e.Gateways, e.Bindings = append(e.Gateways, g), append(e.Bindings, Binding{message.GatewayPort + index, g})
 	}
 	groups := o.Layout.ListHostedGroups(o.Node)
+	if o.Topology != nil {
+		groups = o.Layout.ListReplicas(o.Node)
+	}
 	if len(groups) == 0 {
 		return e, nil
 	}
 	host := replication.NewHost(replication.HostOptions{
-		Layout: o.Layout, Outbox: newOutbox(message.ReplicationPort), Random: newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
+		Layout: o.Layout, Outbox: o.newOutbox(message.ReplicationPort), Random: o.newRandom(), Logger: o.Logger, FormatNodes: o.FormatNodes, RetainedLogBytes: o.RetainedLogBytes,
 		Sensors:        o.Sensors,
 		SaveDiskEpochs: o.SaveDiskEpochs,
 	})
-	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, newOutbox(message.LogPort))})
+	e.Bindings = append(e.Bindings, Binding{message.ReplicationPort, host}, Binding{message.LogPort, replication.NewLogWriter(o.Log, o.newOutbox(message.LogPort))})
 	for _, group := range groups {
 		port := message.GetGroupPort(group.ID)
-		outbox, store := newOutbox(port), o.Stores[group.ID]
-		var machine replication.StateMachine
-		if group.Kind == layout.Order {
-			machine = coordinator.New(o.Layout, group, store, outbox, newRandom())
-		} else {
-			machine = participant.New(o.Layout, group, store, outbox, newRandom())
-		}
+		outbox, store := o.newOutbox(port), o.Stores[group.ID]
+		machine := o.newStateMachine(group, store, outbox)
 		replica, err := replication.NewReplica(replication.ReplicaOptions{
-			Group: group, Store: store, Outbox: outbox, Random: newRandom(),
+			Group: group, Store: store, Outbox: outbox, Random: o.newRandom(),
 			CheckpointLogBytes: o.CheckpointLogBytes, CheckpointInterval: o.CheckpointInterval,
 		}, machine)
 		if err != nil {
 			return nil, err
 		}
 		host.AddGroup(replica, o.StoredLogs[group.ID])
-		e.Replicas, e.Bindings = append(e.Replicas, replica), append(e.Bindings, Binding{port, replica})
+		e.Bindings = append(e.Bindings, Binding{port, replica})
+		if group.Kind == layout.Metadata {
+			e.MetadataReplica = replica
+		} else {
+			e.Replicas = append(e.Replicas, replica)
+		}
 	}
 	return e, nil
+}
+
+// ListReplicas returns Replicas, and then MetadataReplica if the node has one.
+func (e *Engine) ListReplicas() []*replication.Replica {
+	if e.MetadataReplica == nil {
+		return e.Replicas
+	}
+	return append(slices.Clip(e.Replicas), e.MetadataReplica)
+}
+
+func (o *Options) newStateMachine(group *layout.Group, store state.Store, outbox message.Outbox) replication.StateMachine {
+	switch group.Kind {
+	case layout.Order:
+		return coordinator.New(o.Layout, group, store, outbox, o.newRandom())
+	case layout.Metadata:
+		return metadata.NewStateMachine(o.Topology.Configured, outbox, o.Logger)
+	}
+	return participant.New(o.Layout, group, store, outbox, o.newRandom())
+}
+
+func (o *Options) newOutbox(port message.Port) message.Outbox {
+	return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port)}
+}
+
+func (o *Options) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(o.Random.Uint64(), o.Random.Uint64()))
 }

@@ -112,7 +112,11 @@ func (l *leader) tick() {
 	if !l.isCurrent || c.findDownZone() != "" {
 		l.stableTick = l.tickCount
 	}
-	l.isCurrent = l.isCurrent || c.isKnownToQuorums(l.stamp)
+	// If all members are on old disks, only a spare or a gateway has the later topology. Each gets the time to report.
+	mayHaveUnheardNodes := l.tickCount <= unassignedReportTicks+recentTicks && slices.ContainsFunc(c.machines, func(m *machine) bool {
+		return m.State == layout.UnassignedMachine && (m.report == nil || m.report.Stamp != l.stamp)
+	})
+	l.isCurrent = l.isCurrent || !mayHaveUnheardNodes && c.isKnownToQuorums(l.stamp)
 }
 
 // recoverTopology logs what the nodes' copies have beyond the log, or else the cluster file as epoch 1.

@@ -12,7 +12,7 @@ func (g *raftGroup) countUnappliedBytes() int {
 }
 
 func (g *raftGroup) isBacklogFull() bool {
-	if g.countUnappliedBytes() <= reservedUnappliedBytes/len(g.host.groups) {
+	if g.countUnappliedBytes() <= reservedUnappliedBytes/len(g.set.groups) {
 		return false
 	}
 	totalBytes := 0

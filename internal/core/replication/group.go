@@ -274,6 +274,9 @@ func (g *raftGroup) tick() {
 	for i := range g.peers {
 		g.peers[i].canProbe = true
 	}
+	if g.isMetadata() {
+		g.tickMetadataGroup()
+	}
 	g.postCommitted()
 	g.tickDetachedLog()
 	g.tickConfirmation()

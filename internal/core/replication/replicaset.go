@@ -14,7 +14,8 @@ import (
 // replicaSet is the Host's state for the five nodes that some of its groups share. It implements liveness.ReplicaSet.
 type replicaSet struct {
 	*liveness.Detector
-	host   *Host
+	host *Host
+	// groups omits the metadata group.
 	groups []*raftGroup
 	// members are those of the first group, which is the same on all five nodes.
 	members [layout.ReplicaCount]layout.NodeID
@@ -31,7 +32,9 @@ func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
 		index, h.sets = len(h.sets), append(h.sets, s)
 	}
 	s := h.sets[index]
-	s.groups = append(s.groups, g)
+	if !g.isMetadata() {
+		s.groups = append(s.groups, g)
+	}
 	return s
 }
 
@@ -70,14 +73,14 @@ func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *cod
 }
 
 func (s *replicaSet) HandleProcessEnd(member int) {
-	for _, g := range s.groups {
-		g.handleFailedMember(s.members[member])
+	for _, g := range s.host.groups {
+		if g.set == s {
+			g.handleFailedMember(s.members[member])
+		}
 	}
 }
 
 func (s *replicaSet) HandleDegradation(member int) {
 	s.host.Logger.Warn("a quorum finds a node slow or silent", "peer", s.host.FormatNodes(s.members[member:member+1]))
-	for _, g := range s.groups {
-		g.handleFailedMember(s.members[member])
-	}
+	s.HandleProcessEnd(member)
 }

@@ -32,7 +32,7 @@ func (g *raftGroup) getAnnouncedRank(member int) int {
 // updateDemotion runs after each change of the group's leader. Without it, a leader that fails under its load would
 // get the group back as soon as it has recovered as a follower.
 func (g *raftGroup) updateDemotion(wasLeader bool) {
-	if wasLeader && !g.transfer.isVoluntary {
+	if wasLeader && !g.transfer.isVoluntary && !g.isMetadata() {
 		g.election.leaderExpiryTick = g.host.tickCount + recentLeaderTicks
 	}
 	if g.leaderID == raft.None {

@@ -52,7 +52,7 @@ func (g *raftGroup) getCatchUpRetention() int {
 		totalBytes += group.log.countBytes(0, group.log.getLast().Index)
 	}
 	if totalBytes > maxTotalLogBytes {
-		return min(maxBytes, max(maxTotalLogBytes/len(g.host.groups), g.host.RetainedLogBytes))
+		return min(maxBytes, max(maxTotalLogBytes/len(g.set.groups), g.host.RetainedLogBytes))
 	}
 	return maxBytes
 }

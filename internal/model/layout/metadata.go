@@ -14,10 +14,10 @@ func newMetadataGroup(first *Group) *Group {
 // FindGroupByID returns the metadata group, one of Groups, or nil.
 func (l *Layout) FindGroupByID(id GroupID) *Group {
 	switch {
-	case id == MetadataGroupID:
-		return l.Metadata
 	case int(id) < len(l.Groups):
 		return &l.Groups[id]
+	case l.Metadata != nil && id == l.Metadata.ID:
+		return l.Metadata
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
 )
@@ -23,7 +24,7 @@ func (s *Simulation) pollBootstrap(recordedLogs map[*Node]*wal.MemoryFileSystem)
 	isFinished := true
 	for _, n := range s.Nodes {
 		for _, group := range n.Hosted {
-			if n.Disk.LogFiles == recordedLogs[n] && (n.Process == nil || n.GetStatus(group.ID).IsEmpty) {
+			if group.Kind != layout.Metadata && n.Disk.LogFiles == recordedLogs[n] && (n.Process == nil || n.GetStatus(group.ID).IsEmpty) {
 				isFinished = false
 				n.PostEvent(message.ReplicationPort, replication.CreateGroup{Group: group.ID})
 			}

@@ -21,7 +21,9 @@ type Config struct {
 	// isReordering lets the messages of one link pass each other even without a fault.
 	isReordering bool
 	// needsRelays makes every response ask its gateway to use a relay, as a leader does only under load.
-	needsRelays    bool
+	needsRelays bool
+	// hasTopology adds the metadata group and spares; see topology.go.
+	hasTopology    bool
 	GatewayTimeout time.Duration
 	roundCount     int
 	// faults are those that the run draws from. A small subset reaches deeper states than a mix of all.
@@ -74,7 +76,11 @@ func (s *Simulation) createTopology() {
 		}
 	}
 	s.Layout = layout.New(groups, s.Random.Uint64())
-	for id := range (s.orderSetCount+1)*layout.ReplicaCount + s.GatewayNodeCount {
+	nodeCount := (s.orderSetCount+1)*layout.ReplicaCount + s.GatewayNodeCount
+	if s.hasTopology {
+		nodeCount += s.addTopology()
+	}
+	for id := range nodeCount {
 		s.Nodes = append(s.Nodes, NewNode(s, layout.NodeID(id)))
 	}
 	s.Network, s.History.Gateways = NewNetwork(len(s.Nodes)), s.Nodes

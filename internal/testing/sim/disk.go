@@ -22,6 +22,8 @@ const maxDamagedCount = 2
 type DiskImage struct {
 	LogFiles *wal.MemoryFileSystem
 	stores   []*state.MemoryStore // in the order of node.hosted
+	// Topology is nil until the node has stored one.
+	Topology *layout.Topology
 }
 
 type disk struct {
@@ -57,7 +59,7 @@ func NewDisk(hosted []*layout.Group) disk {
 }
 
 func (i DiskImage) Clone() DiskImage {
-	clone := DiskImage{LogFiles: i.LogFiles.Clone()}
+	clone := DiskImage{LogFiles: i.LogFiles.Clone(), Topology: i.Topology}
 	for _, store := range i.stores {
 		clone.stores = append(clone.stores, store.Clone())
 	}
@@ -118,6 +120,11 @@ func (n *Node) DamageDisk(logDamage, stateDamage DamageType) {
 			d.stores[i] = empty.stores[i]
 		}
 		d.IsDamaged[group.ID] = true
+	}
+	if stateDamage == RolledBack {
+		d.Topology = backup.Topology
+	} else if stateDamage != Intact {
+		d.Topology = nil
 	}
 	d.SetFull(d.isFull)
 	n.Counters["damaged disks"]++

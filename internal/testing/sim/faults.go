@@ -51,7 +51,7 @@ func (s *Simulation) GetCommitTime() time.Duration {
 func (s *Simulation) ListMembers(group layout.GroupID) []*Node {
 	members := []*Node{s.GetLeader(group)}
 	for _, index := range s.Random.Perm(layout.ReplicaCount) {
-		if n := s.Nodes[s.Layout.Groups[group].Members[index]]; n != members[0] {
+		if n := s.Nodes[s.Layout.FindGroupByID(group).Members[index]]; n != members[0] {
 			members = append(members, n)
 		}
 	}

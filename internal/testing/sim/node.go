@@ -14,6 +14,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 var clockEpoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -28,6 +29,7 @@ type Node struct {
 	Process     *process // nil while the node is down
 	// HasOtherHistory exempts the node's replicas from the comparison with the others.
 	HasOtherHistory bool
+	machineState
 }
 
 // process is one execution of an engine.
@@ -43,6 +45,9 @@ type process struct {
 
 func NewNode(s *Simulation, id layout.NodeID) *Node {
 	n := &Node{Simulation: s, ID: id, Hosted: s.Layout.ListHostedGroups(id), clockOffset: s.DrawDuration(time.Hour)}
+	if s.hasTopology {
+		n.Hosted, n.Versions = s.Layout.ListReplicas(id), version.Supported
+	}
 	n.Disk = NewDisk(n.Hosted)
 	return n
 }
@@ -61,11 +66,11 @@ func (s *Simulation) GetTrueTime() time.Time { return clockEpoch.Add(s.Now) }
 
 // StartProcess does nothing if the node is running.
 func (n *Node) StartProcess() {
-	if n.Process != nil {
+	if n.Process != nil || n.isPromoted {
 		return
 	}
 	n.Tracef("start n%d", n.ID)
-	groupCount := len(n.Layout.Groups)
+	groupCount := len(n.Groups)
 	p := &process{
 		Node: n, startedAt: n.Now, drivers: make([]*driver, message.GetGroupPort(layout.GroupID(groupCount))),
 		replicas: make([]*replication.Replica, groupCount), Stores: make([]*observedStore, groupCount),
@@ -76,6 +81,9 @@ func (n *Node) StartProcess() {
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Logger:    n.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },
 		RetainedLogBytes: n.RetainedLogBytes, CheckpointLogBytes: n.CheckpointLogBytes, CheckpointInterval: n.CheckpointInterval,
+	}
+	if n.hasTopology {
+		p.drivers, options.Topology = make([]*driver, int(message.TopologyPort)+1), p.newTopologyOptions()
 	}
 	if err := p.openDisk(&options); errors.Is(err, syscall.ENOSPC) {
 		n.scheduleRepair(100*time.Millisecond, n.StartProcess)
@@ -88,7 +96,7 @@ func (n *Node) StartProcess() {
 		Failf("node %d cannot start: %v", n.ID, err)
 	}
 	n.Process = p
-	for _, replica := range e.Replicas {
+	for _, replica := range e.ListReplicas() {
 		p.replicas[replica.Group.ID], p.getDriver(message.GetGroupPort(replica.Group.ID)).replica = replica, replica
 		p.checkReplicaState(replica)
 	}

@@ -50,7 +50,7 @@ func (s *Simulation) GetLeader(group layout.GroupID) *Node {
 	if leader, isKnown := s.Groups[group].Leaders[s.Groups[group].Term]; isKnown {
 		return s.Nodes[leader]
 	}
-	return s.Nodes[s.Layout.Groups[group].GetPreferredLeader()]
+	return s.Nodes[s.Layout.FindGroupByID(group).GetPreferredLeader()]
 }
 
 func (p *process) observeDurableEntries(group layout.GroupID, entries []raftlog.Entry) {

@@ -61,12 +61,21 @@ func RunScriptOnSets(t *testing.T, orderSetCount int, script func(s *Scenario)) 
 // RunScriptOnGroups also chooses config.GroupCounts. The constants for group IDs hold only for one group of each kind.
 func RunScriptOnGroups(t *testing.T, orderSetCount int, groupCounts [3]int, script func(s *Scenario)) {
 	t.Helper()
+	runScriptWithConfig(t, newScenarioConfig(orderSetCount, groupCounts), script)
+}
+
+func newScenarioConfig(orderSetCount int, groupCounts [3]int) Config {
+	return Config{
+		GroupCounts: groupCounts, orderSetCount: orderSetCount, GatewayNodeCount: 1,
+		RetainedLogBytes: 1, SegmentBytes: 512, CheckpointLogBytes: 600, CheckpointInterval: time.Second,
+		LinkDelay: time.Millisecond, SyncDelay: time.Millisecond, ActorDelay: 50 * time.Microsecond, GatewayTimeout: gateway.DefaultTimeout,
+	}
+}
+
+func runScriptWithConfig(t *testing.T, config Config, script func(s *Scenario)) {
+	t.Helper()
 	for seed := range *scenarioSeedCount {
-		s := &Scenario{Simulation: NewSimulation(rand.New(rand.NewPCG(seed, 0)), Config{
-			GroupCounts: groupCounts, orderSetCount: orderSetCount, GatewayNodeCount: 1,
-			RetainedLogBytes: 1, SegmentBytes: 512, CheckpointLogBytes: 600, CheckpointInterval: time.Second,
-			LinkDelay: time.Millisecond, SyncDelay: time.Millisecond, ActorDelay: 50 * time.Microsecond, GatewayTimeout: gateway.DefaultTimeout,
-		}, GetTraceWriter())}
+		s := &Scenario{Simulation: NewSimulation(rand.New(rand.NewPCG(seed, 0)), config, GetTraceWriter())}
 		s.Client = s.Nodes[len(s.Nodes)-1]
 		result := s.RunProtected(func() {
 			s.Execute(s.NewSKUCreation(schema.Row{Name: SKUName, Quantity: InitialStock, Price: UnitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))

@@ -38,11 +38,13 @@ type Simulation struct {
 	Now    time.Duration
 	Queue  eventQueue
 
-	Layout  *layout.Layout
-	Nodes   []*Node
-	Network network
-	Groups  []groupHistory
-	History history
+	Layout *layout.Layout
+	// configuredTopology is nil without hasTopology.
+	configuredTopology *layout.Topology
+	Nodes              []*Node
+	Network            network
+	Groups             []groupHistory
+	History            history
 	// HasSeveralHistories ends the checks of replicas against groups, which describes one history.
 	HasSeveralHistories bool
 	// destroyedGroups has the groups for which isDestroyed was true directly after an injected damage.

@@ -82,8 +82,8 @@ func (s *Scenario) CopyRunningGroup(group layout.GroupID) GroupCopy {
 
 func (s *Scenario) CopyCluster() (copies []GroupCopy) {
 	s.ClearFaultsAndWaitForRecovery()
-	for _, group := range s.Layout.Groups {
-		copies = append(copies, s.CopyRunningGroup(group.ID))
+	for group := range layout.GroupID(len(s.Groups)) {
+		copies = append(copies, s.CopyRunningGroup(group))
 	}
 	return copies
 }

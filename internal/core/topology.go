@@ -1,0 +1,53 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/metadata"
+	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
+)
+
+// TopologyOptions configures a node's metadata.Agent and its replica of the metadata group.
+type TopologyOptions struct {
+	// Configured is the topology of the cluster file. Stored is the last one that Adopt received, or nil.
+	Configured, Stored *layout.Topology
+	// See metadata.AgentOptions.
+	BindingNumber uint16
+	Versions      version.Range
+	Adopt         func(*layout.Topology)
+	// HasDamagedStore, unless it is nil, reports whether a store waits for its repair. It must not block.
+	HasDamagedStore func() bool
+}
+
+func (e *Engine) addAgent(o *Options) {
+	t := o.Topology
+	agent := metadata.NewAgent(metadata.AgentOptions{
+		Layout: o.Layout, Outbox: o.newOutbox(message.TopologyPort), Random: o.newRandom(), Logger: o.Logger,
+		Topology: cmp.Or(t.Stored, t.Configured), BindingNumber: t.BindingNumber, Versions: t.Versions, Adopt: t.Adopt,
+		GetHealth: func() metadata.Health {
+			health := summarizeHealth(e.Replicas)
+			health.HasProblem = health.HasProblem || t.HasDamagedStore != nil && t.HasDamagedStore()
+			return health
+		},
+	})
+	e.Bindings = append(e.Bindings, Binding{message.TopologyPort, agent})
+}
+
+func summarizeHealth(replicas []*replication.Replica) metadata.Health {
+	health := metadata.Health{IsVerified: true, HasLeaders: true}
+	for _, replica := range replicas {
+		status := replica.GetStatus(time.Time{})
+		health.IsVerified = health.IsVerified && status.State != "" && status.State != "recovering"
+		health.HasLeaders = health.HasLeaders && status.Leader != ""
+		health.HasProblem = health.HasProblem || slices.ContainsFunc(status.Problems, func(problem control.Problem) bool {
+			return problem.Kind == control.RolledBackProblem || problem.Kind == control.UnconfirmedProblem
+		})
+	}
+	return health
+}
