@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -59,15 +60,15 @@ func (p *Participant) saveRow(row *schema.Row, exists bool) {
 }
 
 // saveBeforeCommit precedes the commit of an attempt's effect on a row.
-func (p *Participant) saveBeforeCommit(s *source, id schema.AttemptID, row *storedRow, e effect) {
+func (p *Participant) saveBeforeCommit(s *source, id schema.AttemptID, row *escrow.StoredRow, e escrow.Effect) {
 	if s.barrier.Epoch == p.maintainer.Barrier.Epoch && id.Compare(s.barrier.Boundary) >= 0 {
-		p.saveRow(&row.Row, row.exists)
+		p.saveRow(&row.Row, row.Exists)
 	} else if value, isSaved := p.saved.values[string(row.Name)]; isSaved {
 		saved := schema.Row{Name: row.Name}
 		if value != "" {
 			decodeRow(&saved, []byte(value))
 		}
-		e.changeRow(&saved)
+		e.ChangeRow(&saved)
 		p.saved.values[string(row.Name)] = string(p.encodeValue(&saved))
 	}
 }
@@ -76,7 +77,7 @@ func (p *Participant) saveBeforeCommit(s *source, id schema.AttemptID, row *stor
 func (p *Participant) listBoundaries(epoch uint64) map[layout.GroupID]schema.AttemptID {
 	boundaries := map[layout.GroupID]schema.AttemptID{}
 	for _, coordinator := range p.layout.ListPeers(p.group.ID) {
-		s := p.escrow.peekSource(coordinator)
+		s := p.prepares.peekSource(coordinator)
 		if !s.isResolvedBefore(epoch, s.barrier.Boundary) {
 			return nil
 		}
@@ -101,7 +102,7 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 	case action.Action != schema.ExportItems:
 		p.maintainer.Propose(p.now, p.leader.proposer, &action)
 		p.maintainer.RespondWithState(p.leader.proposer, p.state.History, caller, &action, func(result *schema.GroupState) {
-			result.PendingCount = uint64(p.escrow.all.reservationCount)
+			result.PendingCount = uint64(p.prepares.all.CountReservations())
 		})
 	case p.maintainer.GetTable(&action).GetSpec().Scope == state.AttemptScope:
 		p.exportAttempts(caller, request, &action)
@@ -113,7 +114,7 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 // exportAttempts and exportState answer NotLeader until they have all decisions: the gateway asks again, and this
 // leader may be deposed.
 func (p *Participant) exportAttempts(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
-	if !p.escrow.peekSource(action.Coordinator).isResolvedBefore(action.Number, action.To) {
+	if !p.prepares.peekSource(action.Coordinator).isResolvedBefore(action.Number, action.To) {
 		p.responder.RespondCode(caller, schema.NotLeader)
 		return
 	}
@@ -192,7 +193,7 @@ func (p *Participant) importItem(table state.Table, item []byte) {
 	switch table {
 	case state.Charges:
 		charge, _ := schema.DecodeCharge(item)
-		p.indexCharge(&charge)
+		p.payments.IndexCharge(&charge)
 	case state.Refunds:
 		refund, _ := schema.DecodeRefundRow(item)
 		p.index.AddRefund(refund)

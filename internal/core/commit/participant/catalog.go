@@ -14,7 +14,7 @@ import (
 // Creating or patching SKUs changes one group and no reserved quantity, so it is a single log command.
 
 func (p *Participant) isCatalogWrite(operation schema.Operation) bool {
-	return !p.isPayment && (operation == schema.CreateSKUs || operation == schema.PatchSKU)
+	return p.traits.HasCatalog && (operation == schema.CreateSKUs || operation == schema.PatchSKU)
 }
 
 func (p *Participant) proposeCatalogWrite(caller rpc.Caller, request []byte) {
@@ -81,17 +81,17 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 	for _, created := range rows {
 		row := p.openRow(created.Name, state.NewRowHint(created.Name))
 		p.requireValue(row)
-		if !row.exists {
+		if !row.Exists {
 			p.saveRow(&row.Row, false)
 			created.Name, created.Supplied, created.WrittenOff = row.Name, created.Quantity, 0
 			setVersion(&created, version)
-			row.Row, row.exists = created, true
-			p.storeRow(&row.Row, &row.hint)
-			p.escrow.serial++ // As in patchSKU.
+			row.Row, row.Exists = created, true
+			p.storeRow(&row.Row, &row.Hint)
+			p.prepares.serial++ // As in patchSKU.
 			p.addUnsharedWrite(row.Name)
 			createdCount++
 		}
-		p.closeRow(row)
+		p.book.CloseRow(row)
 	}
 	return createdCount
 }
@@ -99,9 +99,9 @@ func (p *Participant) createSKUs(rows []schema.Row, version schema.Version) (cre
 // patchSKU returns the SKU without its quantities, which transactions in doubt may have changed.
 func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.Version) (patched schema.Row, code schema.Code) {
 	row := p.openRow(sku, state.NewRowHint(sku))
-	defer p.closeRow(row)
+	defer p.book.CloseRow(row)
 	p.requireValue(row)
-	if !row.exists {
+	if !row.Exists {
 		return patched, schema.NotFound
 	}
 	if len(patch.ExpectedVersions) > 0 && !slices.Contains(patch.ExpectedVersions, row.Version) {
@@ -117,12 +117,12 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	if patch.HasOnSale {
 		row.OnSale = patch.OnSale
 	}
-	p.escrow.causeVersions.patchCounts[getCounterIndex(row)]++
+	p.book.CountPatch(row)
 	setVersion(&row.Row, version)
-	p.storeRow(&row.Row, &row.hint)
+	p.storeRow(&row.Row, &row.Hint)
 	p.addUnsharedWrite(sku)
 	// Later reads must not share the result of a read point that precedes the patch.
-	p.escrow.serial++
+	p.prepares.serial++
 	return schema.Row{Name: sku, Price: row.Price, PurchaseLimit: row.PurchaseLimit, OnSale: row.OnSale, Version: row.Version}, schema.OK
 }
 

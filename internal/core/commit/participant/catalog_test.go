@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/inventory"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -49,7 +50,7 @@ func TestStoredSKUKeepsExtremeValues(t *testing.T) {
 		{Quantity: largest, Supplied: largest, Price: largest, PurchaseLimit: largest, WrittenOff: largest, OnSale: true, Version: 0x2345678abcdef},
 	} {
 		var actual schema.Row
-		decodeRow(&actual, appendSKUValue(nil, &expected))
+		decodeRow(&actual, new(inventory.Rules).AppendValue(nil, &expected))
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("the decoded row is %+v, expected %+v", actual, expected)
 		}

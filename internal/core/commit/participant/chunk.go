@@ -4,6 +4,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -21,7 +22,8 @@ type chunk struct {
 
 	// The remaining fields are the scratch space of prefetchChunk and followCommits.
 	decided               []*pendingPrepare
-	row                   storedRow
+	row                   escrow.StoredRow
+	fields                escrow.RecordFields
 	readRows, writtenRows []state.RowHint
 }
 
@@ -48,8 +50,8 @@ func (d *decodedPrepare) decode(encoded []byte) error {
 	return err
 }
 
-func (d *decodedPrepare) getChargeFields() chargeFields {
-	return chargeFields{d.CreatedAt, d.Order, d.Authorization, d.Request}
+func (d *decodedPrepare) getRecordFields() escrow.RecordFields {
+	return escrow.RecordFields{CreatedAt: d.CreatedAt, Order: d.Order, Authorization: d.Authorization, Request: d.Request}
 }
 
 // leadItems applies a batch and appends its votes to p.votes.
@@ -95,12 +97,12 @@ func (c *chunk) decodeItems(items *codec.Reader) error {
 // prefetchChunk overlaps the cache misses of p.chunk, which otherwise take most of the time to apply it.
 // Each loop follows one more level of pointers.
 func (p *Participant) prefetchChunk(s *source) {
-	c, rows := &p.chunk, &p.escrow.rows
+	c := &p.chunk
 	c.readRows, c.writtenRows = c.readRows[:0], c.writtenRows[:0]
 	for _, item := range c.items {
 		if item.prepare != nil {
 			for _, hint := range item.prepare.hints {
-				rows.PrefetchSlot(hint.Hash)
+				p.book.PrefetchRow(hint.Hash)
 			}
 		} else if pending := s.pending.peek(item.id); pending != nil && pending.reservation != nil {
 			cpucache.PrefetchValue(pending.reservation)
@@ -109,7 +111,7 @@ func (p *Participant) prefetchChunk(s *source) {
 	}
 	for i := range c.prepareCount {
 		for _, hint := range c.prepares[i].hints {
-			if row := rows.Find(hint.Hash, nil); row != nil {
+			if row := p.book.PeekRow(hint.Hash); row != nil {
 				cpucache.PrefetchValue(row)
 			} else {
 				c.readRows = append(c.readRows, hint)
@@ -117,15 +119,15 @@ func (p *Participant) prefetchChunk(s *source) {
 		}
 	}
 	for _, pending := range c.decided {
-		for _, h := range pending.reservation.holds {
-			cpucache.PrefetchValue(h.row)
+		for _, change := range pending.reservation.Changes {
+			cpucache.PrefetchValue(change.Row)
 		}
 	}
 	for _, pending := range c.decided {
-		for _, h := range pending.reservation.holds {
-			cpucache.PrefetchBytes(h.row.Name)
-			rows.PrefetchSlot(h.row.hint.Hash)
-			c.writtenRows = append(c.writtenRows, h.row.hint)
+		for _, change := range pending.reservation.Changes {
+			cpucache.PrefetchBytes(change.Row.Name)
+			p.book.PrefetchRow(change.Row.Hint.Hash)
+			c.writtenRows = append(c.writtenRows, change.Row.Hint)
 		}
 	}
 	p.store.PrefetchRows(c.readRows, c.writtenRows)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -24,11 +25,11 @@ func (p *Participant) commitReservation(coordinator layout.GroupID, s *source, i
 	if r == nil {
 		panic(fmt.Sprintf("group %s: attempt %v of group %d committed, although this leader refused it", p.group.Name, id, coordinator))
 	}
-	for _, h := range r.holds {
-		if !h.isCard() {
-			p.requireValue(h.row)
+	for _, change := range r.Changes {
+		if !change.IsCard() {
+			p.requireValue(change.Row)
 		}
-		p.commitEffect(coordinator, s, id, &r.chargeFields, &h.row.storedRow, h.effect)
+		p.commitEffect(coordinator, s, id, &r.RecordFields, &change.Row.StoredRow, change.Effect)
 	}
 	s.digest.AddAttempt(id)
 	p.releaseReservation(pending, true)
@@ -38,51 +39,29 @@ func (p *Participant) releaseReservation(pending *pendingPrepare, isCommit bool)
 	if pending.queued != nil {
 		pending.queued.pending = nil
 	}
-	var complete []*waiter
-	if r := pending.reservation; r != nil {
-		p.adjustHolds(r, -1)
-		for i := range r.holds {
-			var committed *effect
-			if isCommit {
-				committed = &r.holds[i].effect
-			}
-			complete = r.holds[i].row.notify(r.serial, committed, complete)
-		}
-		p.closeReservation(r)
+	var complete escrow.CompletedWaits
+	if pending.reservation != nil {
+		complete = p.book.Release(pending.reservation, isCommit)
 	}
-	p.escrow.finishPending(pending, complete)
+	p.prepares.finishPending(pending, complete)
 }
 
 // commitEffect makes all changes to the store that one row's part of a commit causes, on any replica.
-func (p *Participant) commitEffect(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *chargeFields, row *storedRow, e effect) {
-	if e.kind == commit.Create && row.exists {
+func (p *Participant) commitEffect(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *escrow.RecordFields, row *escrow.StoredRow, e escrow.Effect) {
+	if e.Kind == commit.Create && row.Exists {
 		return
 	}
-	if !e.isCard() {
+	if !e.IsCard() {
 		if p.saved.values != nil {
 			p.saveBeforeCommit(s, id, row, e)
 		}
-		e.changeRow(&row.Row)
-		row.exists = true
-		p.storeRow(&row.Row, &row.hint)
+		e.ChangeRow(&row.Row)
+		row.Exists = true
+		p.storeRow(&row.Row, &row.Hint)
 	}
 	p.recordTransfer(coordinator, s, id, fields, row.Name, e)
-	if p.isPayment {
-		p.recordCharge(coordinator, id, fields, row.Name, e)
-	}
-}
-
-func (e effect) changeRow(row *schema.Row) {
-	switch e.kind {
-	case commit.Purchase:
-		row.Quantity -= e.amount
-	case commit.Return:
-		row.Quantity += e.amount
-	case commit.Withdraw:
-		row.Quantity, row.Supplied = row.Quantity-e.amount, (row.Supplied-e.amount)&schema.MaxAmount
-	case commit.Supply, commit.Create:
-		row.Quantity, row.Supplied = row.Quantity+e.amount, (row.Supplied+e.amount)&schema.MaxAmount
-	case commit.WriteOff:
-		row.WrittenOff = (row.WrittenOff + e.amount) & schema.MaxAmount
+	p.rules.RecordCommit(coordinator, id, fields, row.Name, e)
+	if e.Kind == commit.Return || e.Kind == commit.CardReturn {
+		p.refundCount++
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -17,7 +18,7 @@ func (p *Participant) followItems(coordinator layout.GroupID, s *source, items *
 		case commit.PrepareItem:
 			encoded := items.ReadBytes()
 			reader := codec.NewReader(encoded)
-			p.escrow.addPending(s, schema.AttemptID{Term: s.term, Sequence: reader.ReadUint()}, encoded)
+			p.prepares.addPending(s, schema.AttemptID{Term: s.term, Sequence: reader.ReadUint()}, encoded)
 		case commit.AbortItem:
 			p.abortPrepare(s, schema.ReadAttemptID(items))
 		case commit.CommitItem:
@@ -51,21 +52,21 @@ func (p *Participant) followCommits(coordinator layout.GroupID, s *source) error
 	for i, pending := range c.decided {
 		p.commitPrepare(coordinator, s, pending.id, &c.prepares[i])
 		s.digest.AddAttempt(pending.id)
-		p.escrow.finishPending(pending, nil)
+		p.prepares.finishPending(pending, nil)
 	}
 	c.decided = c.decided[:0]
 	return nil
 }
 
 func (p *Participant) commitPrepare(coordinator layout.GroupID, s *source, id schema.AttemptID, prepare *decodedPrepare) {
-	fields := prepare.getChargeFields()
+	p.chunk.fields = prepare.getRecordFields() // A local variable would escape to the heap.
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
-		row, effect := &p.chunk.row, effect{change.Kind, change.Amount}
-		*row = storedRow{Row: schema.Row{Name: change.Name}, hint: prepare.hints[i]}
-		if !effect.isCard() {
-			row.exists = p.loadRow(&row.Row, &row.hint)
+		row, effect := &p.chunk.row, getEffect(change)
+		*row = escrow.StoredRow{Row: schema.Row{Name: change.Name}, Hint: prepare.hints[i]}
+		if !effect.IsCard() {
+			row.Exists = p.loadRow(&row.Row, &row.Hint)
 		}
-		p.commitEffect(coordinator, s, id, &fields, row, effect)
+		p.commitEffect(coordinator, s, id, &p.chunk.fields, row, effect)
 	}
 }

@@ -22,8 +22,8 @@ type StreamSummary struct {
 
 // Inspect describes the replicated state that is not in the store, for an offline export.
 func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []StreamSummary) {
-	for _, coordinator := range slices.Sorted(maps.Keys(p.escrow.sources)) {
-		s := p.escrow.sources[coordinator]
+	for _, coordinator := range slices.Sorted(maps.Keys(p.prepares.sources)) {
+		s := p.prepares.sources[coordinator]
 		stream := StreamSummary{Coordinator: coordinator, Term: s.term, LastUnrecordedTransfer: s.lastUnrecordedTransfer, Losses: s.losses}
 		for _, pending := range s.listPending() {
 			prepare := p.mustDecode(pending)

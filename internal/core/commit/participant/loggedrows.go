@@ -31,7 +31,7 @@ func readLoggedRow(reader *codec.Reader) loggedRow {
 
 // proposeBatch proposes payload, a batch from s that has items.
 func (p *Participant) proposeBatch(s *source, payload []byte, items *codec.Reader) {
-	if !p.isPayment || !p.store.HasManyRows() {
+	if p.traits.HasCatalog || !p.store.HasManyRows() {
 		p.leader.proposer.Propose(payload)
 		return
 	}
@@ -48,14 +48,14 @@ func (p *Participant) appendLoggedRow(rows []byte, pending *pendingPrepare) []by
 	if pending == nil || pending.reservation == nil {
 		return rows
 	}
-	for _, h := range pending.reservation.holds {
-		if h.kind != commit.Purchase {
+	for _, change := range pending.reservation.Changes {
+		if change.Kind != commit.Purchase {
 			continue
 		}
-		row := loggedRow{attempt: pending.id, name: h.row.Name}
+		row := loggedRow{attempt: pending.id, name: change.Row.Name}
 		// Only a commit changes an account, and it follows a vote, so each proposed change already has a reservation here.
-		if (h.row.reservationCount == 1 || failpoint.Active == failpoint.LogContendedAccount) && h.row.exists {
-			row.value = p.encodeValue(&h.row.Row)
+		if (change.Row.CountReservations() == 1 || failpoint.Active == failpoint.LogContendedAccount) && change.Row.Exists {
+			row.value = p.encodeValue(&change.Row.Row)
 		}
 		rows = row.append(rows)
 	}
@@ -82,7 +82,7 @@ func (p *Participant) applyBatchWithRows(encoded *codec.Reader) error {
 	rows := splitLoggedRows(encoded)
 	if p.leader == nil {
 		batch := *encoded
-		p.cacheLoggedRows(p.escrow.peekSource(commit.ReadHeader(&batch).Group), &rows)
+		p.cacheLoggedRows(p.prepares.peekSource(commit.ReadHeader(&batch).Group), &rows)
 	}
 	return errors.Join(rows.Err(), p.applyBatch(encoded))
 }

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -10,32 +11,23 @@ import (
 // A leader therefore lets none commit for a row that it cannot read: it votes Contended, and proposes no catalog write.
 // Followers read no row for a prepare.
 
-// tryLoadRow is loadRow for a vote. It sets row.isLost instead of waiting for a repair that keeps failing.
-func (p *Participant) tryLoadRow(row *reservedRow) {
+// tryLoadRow is loadRow for a vote. It sets row.IsLost instead of waiting for a repair that keeps failing.
+func (p *Participant) tryLoadRow(row *escrow.Row) {
 	if p.fallibleStore == nil {
-		row.exists = p.loadRow(&row.Row, &row.hint)
+		row.Exists = p.loadRow(&row.Row, &row.Hint)
 		return
 	}
 	var value []byte
-	if value, row.exists, row.isLost = p.fallibleStore.TryGetRow(row.Name, &row.hint); row.exists {
+	if value, row.Exists, row.IsLost = p.fallibleStore.TryGetRow(row.Name, &row.Hint); row.Exists {
 		decodeRow(&row.Row, value)
 	}
 }
 
 // requireValue precedes a committed change of row, which another leader may have accepted.
-func (p *Participant) requireValue(row *reservedRow) {
-	if row.isLost {
-		row.exists = p.loadRow(&row.Row, &row.hint)
+func (p *Participant) requireValue(row *escrow.Row) {
+	if row.IsLost {
+		row.Exists = p.loadRow(&row.Row, &row.Hint)
 	}
-}
-
-// tryRead is state.FallibleReader's TryRead.
-func (p *Participant) tryRead(read func(state.Reader)) (isLost bool) {
-	if p.fallibleStore == nil {
-		read(p.store)
-		return false
-	}
-	return p.fallibleStore.TryRead(read)
 }
 
 // proposeIfReadable proposes a catalog write, whose encoded form is encoded, once it has read all its rows.

@@ -45,10 +45,10 @@ func TestNewLeaderRefusesLostRowButCommitsInheritedPrepare(t *testing.T) {
 	for kind, expected := range map[commit.ChangeKind]int64{commit.Withdraw: 3, commit.Supply: 7, commit.Create: 5} {
 		p := followPrepare(t, &damagedStore{MemoryStore: state.NewMemoryStore()}, commit.Change{Kind: kind, Name: name, Amount: 2})
 		p.reservePending()
-		s, readCode := p.escrow.peekSource(0), schema.OK
+		s, readCode := p.prepares.peekSource(0), schema.OK
 		pending := s.listPending()[0]
 		p.readRow(name, func(response schema.Response) { readCode = response.Code })
-		if vote := p.vote(pending.reservation, p.mustDecode(pending)); vote.Verdict != commit.Contended || vote.IsShortage || readCode != schema.Unavailable {
+		if vote := p.book.Vote(pending.reservation, &p.mustDecode(pending).Prepare, p.rules); vote.Verdict != commit.Contended || vote.IsShortage || readCode != schema.Unavailable {
 			t.Fatalf("kind %d: the vote is %+v, and a read gave %v; expected both to be refused", kind, vote, readCode)
 		}
 		p.commitReservation(0, s, pending.id)
@@ -62,7 +62,7 @@ func TestNewLeaderRefusesLostRowButCommitsInheritedPrepare(t *testing.T) {
 func TestLaterRowAffectsNoCheckAndNoBackup(t *testing.T) {
 	store := &damagedStore{MemoryStore: state.NewMemoryStore(), laterIndex: 9}
 	p := followPrepare(t, store, commit.Change{Kind: commit.Withdraw, Name: []byte("a"), Amount: 6})
-	s := p.escrow.peekSource(0)
+	s := p.prepares.peekSource(0)
 	p.applyBarrier(s, schema.Barrier{Epoch: 1})
 	batch := append(commit.Header{Term: 1, Number: commit.OpeningNumber + 1}.NewPayload(message.StreamBatch, 0), byte(commit.CommitItem))
 	p.Apply(time.Time{}, s.listPending()[0].id.Append(batch)) // The stored balance already lacks the amount.

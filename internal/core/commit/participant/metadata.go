@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -25,11 +26,11 @@ const (
 
 // EncodeMetadata implements replication.StateMachine. It encodes each stream's position, digest and pending prepares.
 func (p *Participant) EncodeMetadata() []byte {
-	buffer := make([]byte, 0, typicalPrepareSize*p.escrow.all.reservationCount)
+	buffer := make([]byte, 0, typicalPrepareSize*p.prepares.all.CountReservations())
 	buffer = p.state.Append(codec.AppendUint(buffer, versionBase+metadataVersion))
 	buffer = p.gate.AppendState(p.maintainer.Append(buffer))
-	for _, group := range slices.Sorted(maps.Keys(p.escrow.sources)) {
-		s := p.escrow.sources[group]
+	for _, group := range slices.Sorted(maps.Keys(p.prepares.sources)) {
+		s := p.prepares.sources[group]
 		for _, field := range []uint64{uint64(group), s.term, s.position} {
 			buffer = codec.AppendUint(buffer, field)
 		}
@@ -49,7 +50,7 @@ func (p *Participant) EncodeMetadata() []byte {
 
 // Restore implements replication.StateMachine. Waiting reads are dropped; their gateways send them again.
 func (p *Participant) Restore(metadata []byte) error {
-	p.escrow = escrow{sources: map[layout.GroupID]*source{}}
+	p.prepares, p.book = pendingPrepares{sources: map[layout.GroupID]*source{}}, escrow.Book{}
 	p.refundCount++ // A snapshot can contain refunds.
 	reader := codec.NewReader(slices.Clone(metadata))
 	version := uint64(1)
@@ -66,13 +67,13 @@ func (p *Participant) Restore(metadata []byte) error {
 		p.gate.ReadState(&reader)
 	}
 	for reader.HasMore() {
-		s := p.escrow.getSource(layout.GroupID(reader.ReadUint()))
+		s := p.prepares.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()
 		if version > 1 {
 			s.digest, s.barrier = reconcile.ReadCommitDigest(&reader), schema.ReadBarrier(&reader)
 		}
 		for range reader.ReadCount() {
-			p.escrow.addPending(s, schema.ReadAttemptID(&reader), reader.ReadBytes())
+			p.prepares.addPending(s, schema.ReadAttemptID(&reader), reader.ReadBytes())
 			if version == 1 {
 				reader.ReadBytes() // the vote's detail
 			}

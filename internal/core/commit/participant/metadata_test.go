@@ -21,7 +21,7 @@ func TestMetadataOfVersion2BoundsLastAttemptByItsTerm(t *testing.T) {
 	if err := p.Restore(metadata); err != nil {
 		t.Fatal(err)
 	}
-	if actual, expected := p.escrow.peekSource(0).lastUnrecordedTransfer, (schema.AttemptID{Term: term, Sequence: commit.UnknownSequence}); actual != expected {
+	if actual, expected := p.prepares.peekSource(0).lastUnrecordedTransfer, (schema.AttemptID{Term: term, Sequence: commit.UnknownSequence}); actual != expected {
 		t.Errorf("lastUnrecordedTransfer is %v, expected %v", actual, expected)
 	}
 }

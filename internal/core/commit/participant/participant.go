@@ -6,7 +6,8 @@
 //
 // A batch passes through streams.go (ordering and replies) and chunk.go (decoding and prefetching), then each item through
 // prepare.go or decision.go; on a follower through follower.go, until takeover.go.
-// escrow.go has the state in memory, and rows.go loads and stores the rows; prefetch.go reads them ahead.
+// pending.go has the undecided prepares, and rows.go loads and stores the rows; prefetch.go reads them ahead.
+// The package escrow has the reservations and votes, and inventory and payment have the rules of each kind of row.
 package participant
 
 import (
@@ -18,6 +19,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/inventory"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/payment"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -32,7 +36,6 @@ import (
 type Participant struct {
 	layout     *layout.Layout
 	group      *layout.Group
-	isPayment  bool
 	store      state.Store
 	index      *index.Writer
 	outbox     message.Outbox
@@ -41,11 +44,17 @@ type Participant struct {
 	reads      *commit.ReadServer
 	maintainer *commit.Maintainer
 	saved      savedRows
-	escrow     escrow
+	prepares   pendingPrepares
 	chunk      chunk
 	state      reconcile.State
 	gate       reconcile.Gate
 	leader     *leadership // nil on a follower
+	// book is empty on a follower.
+	book   escrow.Book
+	rules  escrow.Rules
+	traits escrow.Traits
+	// payments is the rules of a payment group. In an inventory group it finds no charge and no authorization.
+	payments *payment.Rules
 	// fallibleStore and laterRowStore are store or nil.
 	fallibleStore state.FallibleReader
 	laterRowStore state.LaterRowStore
@@ -58,9 +67,6 @@ type Participant struct {
 	prefetched commit.Prepare
 	// refundCount increases whenever a charge may have become refunded.
 	refundCount uint64
-	// hasCardPayments is set by a leader's first one, from which on PrefetchCommands collects authorizationLookups.
-	hasCardPayments      bool
-	authorizationLookups []authorizationLookup
 }
 
 // leadership is the state of one term as leader.
@@ -90,12 +96,19 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	reads := commit.NewReadServer(store, responder)
 	fallibleStore, _ := store.(state.FallibleReader)
 	laterRowStore, _ := store.(state.LaterRowStore)
-	return &Participant{
+	p := &Participant{
 		fallibleStore: fallibleStore, laterRowStore: laterRowStore,
-		layout: l, group: group, isPayment: group.Kind == layout.Payment, store: store, index: index.NewWriter(store.Put, l.HashSeed),
+		layout: l, group: group, store: store, index: index.NewWriter(store.Put, l.HashSeed),
 		outbox: outbox, responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), random: random,
 		gate: reconcile.Gate{Responder: responder},
 	}
+	p.payments = payment.NewRules(l, store, &p.book)
+	p.rules = p.payments
+	if group.Kind == layout.Inventory {
+		p.rules = new(inventory.Rules)
+	}
+	p.traits = p.rules.GetTraits()
+	return p
 }
 
 // StartLeading implements replication.StateMachine.
@@ -105,7 +118,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
 		reconciliation: reconcile.NewReconciliation(p.layout, p.group, &p.state.Confirmation),
 	}
-	p.escrow.causeVersions.base = p.random.Uint64()
+	p.book.SetVersionBase(p.random.Uint64())
 	p.gate.StartLeading()
 	p.reservePending()
 }
@@ -114,7 +127,8 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 func (p *Participant) StopLeading() {
 	p.leader.server.Close()
 	p.abandonWrites()
-	p.leader, p.hasCardPayments = nil, false
+	p.leader = nil
+	p.payments.StopLeading()
 	p.dropReservations()
 	p.reads.EndTerm()
 	p.gate.StopLeading()
@@ -190,7 +204,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	}
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)
-	p.escrow.all.trackAge(now, p.escrow.serial, &schema.Row{}, false)
+	p.prepares.all.TrackAge(now, p.prepares.serial, &schema.Row{}, false)
 	wakeAt = message.GetEarlier(wakeAt, p.proposeRefusals(now))
 	p.saved.expire(now)
 	return message.GetEarlier(wakeAt, p.requestComparisons(now))
@@ -198,5 +212,5 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 
 // CountInDoubt implements replication.StateMachine.
 func (p *Participant) CountInDoubt() (int, time.Time) {
-	return p.escrow.all.reservationCount, p.escrow.all.heldSince
+	return p.prepares.all.CountReservations(), p.prepares.all.GetHeldSince()
 }

@@ -11,7 +11,7 @@ var _ replication.Prefetcher = (*Participant)(nil)
 
 // PrefetchCommands implements replication.Prefetcher. It loads what the prepares will read, and leaves errors to Apply.
 func (p *Participant) PrefetchCommands(commands [][]byte) {
-	if !p.store.MayMissRows() && !p.hasCardPayments {
+	if !p.store.MayMissRows() && !p.payments.HasCardPayments() {
 		return
 	}
 	for _, encoded := range commands {
@@ -25,7 +25,7 @@ func (p *Participant) PrefetchCommands(commands [][]byte) {
 		}
 	}
 	p.loadQueuedRows()
-	p.loadQueuedAuthorizations()
+	p.payments.LoadQueuedAuthorizations()
 }
 
 // queueBatch queues what the prepares of batch need. A follower reads nothing for a card, and a purchase's account only
@@ -36,7 +36,7 @@ func (p *Participant) queueBatch(batch *codec.Reader, needsPurchases bool) {
 		isPurchase := len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Purchase
 		if p.leader != nil || len(prepare.Authorization) == 0 && (needsPurchases || !isPurchase) {
 			p.queueRows(prepare)
-			p.queueAuthorization(prepare)
+			p.payments.QueueAuthorization(prepare)
 		}
 	}
 }

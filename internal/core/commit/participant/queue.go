@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // A debit that a SKU's reservations leave undecided waits in that SKU's queue, without reserving anything. No later
 // prepare reserves the SKU meanwhile, so the oldest debit waits for a fixed set of reservations, and then gets Yes or No.
-// When a credit is the oldest, all queued credits are reserved together. coordinator/queueing.go shows why reservations end.
+// When a credit is the oldest, all queued credits are reserved together. coordinator/scheduler/queueing.go shows why reservations end.
 
 const (
 	minStallTimeout = 500 * time.Millisecond
@@ -42,16 +43,16 @@ func (q *prepareQueue) getStallTimeout() time.Duration { return max(minStallTime
 
 // observeReservations distinguishes slow reservations from those in doubt. A generation that left the stock unchanged
 // gives no estimate: it may have ended by a timeout, and more of its kind would never exhaust the stock.
-func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *reservedRow) {
-	row.trackAge(now, serial, &row.Row, row.exists)
-	if row.heldSince.Equal(q.heldSince) {
+func (q *prepareQueue) observeReservations(now time.Time, serial uint64, row *escrow.Row) {
+	row.TrackAge(now, serial, &row.Row, row.Exists)
+	if row.GetHeldSince().Equal(q.heldSince) {
 		return
 	}
 	q.drainTime = 0
 	if !q.heldSince.IsZero() && row.Quantity != q.heldQuantity {
 		q.drainTime = min(drainGenerationCount*now.Sub(q.heldSince), maxDrainTime)
 	}
-	q.heldSince, q.heldQuantity = row.heldSince, row.Quantity
+	q.heldSince, q.heldQuantity = row.GetHeldSince(), row.Quantity
 }
 
 type queuedPrepare struct {
@@ -60,15 +61,13 @@ type queuedPrepare struct {
 	serial      uint64
 	coordinator layout.GroupID
 	queuedAt    time.Time
-	effect
+	escrow.Effect
 }
-
-func isDebit(kind commit.ChangeKind) bool { return kind == commit.Purchase || kind == commit.Withdraw }
 
 // blocks reports whether a debit that precedes serial is waiting.
 func (q *prepareQueue) blocks(serial uint64) bool {
 	for i := 0; !q.isStalled && i < len(q.prepares) && q.prepares[i].serial < serial; i++ {
-		if queued := q.prepares[i]; queued.pending != nil && isDebit(queued.kind) {
+		if queued := q.prepares[i]; queued.pending != nil && queued.IsDebit() {
 			return true
 		}
 	}
@@ -77,7 +76,7 @@ func (q *prepareQueue) blocks(serial uint64) bool {
 
 // findBlockedChange returns the change for which a prepare with vote must wait, or nil.
 func (p *Participant) findBlockedChange(pending *pendingPrepare, prepare *decodedPrepare, vote *commit.Vote, previous *prepareQueue) *commit.Change {
-	isShort := !p.isPayment && vote.Verdict == commit.Contended && vote.IsShortage
+	isShort := p.traits.IsShared && vote.Verdict == commit.Contended && vote.IsShortage
 	if !isShort && (vote.Verdict != commit.Yes || len(p.leader.queues) == 0) {
 		return nil
 	}
@@ -99,12 +98,12 @@ func (p *Participant) enqueuePrepare(coordinator layout.GroupID, pending *pendin
 	q := p.leader.queuesBySKU[string(change.Name)]
 	if q == nil {
 		q = &prepareQueue{sku: change.Name}
-		if row := p.findRow(q.sku); row != nil && !row.heldSince.IsZero() { // An earlier queue has observed its reservations.
-			q.isStalled = p.now.Sub(row.heldSince) >= minStallTimeout
+		if row := p.findRow(q.sku); row != nil && !row.GetHeldSince().IsZero() { // An earlier queue has observed its reservations.
+			q.isStalled = p.now.Sub(row.GetHeldSince()) >= minStallTimeout
 		}
 		p.leader.queues, p.leader.queuesBySKU[string(q.sku)] = append(p.leader.queues, q), q
 	}
-	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, p.now, effect{change.Kind, change.Amount}}
+	pending.queued = &queuedPrepare{pending, pending.serial, coordinator, p.now, getEffect(change)}
 	index, _ := slices.BinarySearchFunc(q.prepares, pending.serial, func(queued *queuedPrepare, serial uint64) int { return cmp.Compare(queued.serial, serial) })
 	q.prepares = slices.Insert(q.prepares, index, pending.queued)
 	return q
@@ -132,7 +131,7 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 	})
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
 		if view := l.streams[coordinator]; view != nil && len(view.dequeuedVotes) > 0 {
-			s := p.escrow.peekSource(coordinator)
+			s := p.prepares.peekSource(coordinator)
 			p.sendReply(view.coordinator, s.term, 0, commit.Dequeued, p.encodeVotes(coordinator, s, view.dequeuedVotes))
 			view.dequeuedVotes = nil
 		}
@@ -143,17 +142,17 @@ func (p *Participant) advanceQueues(now time.Time) (wakeAt time.Time) {
 func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged bool) {
 	row := p.findRow(q.sku)
 	if row != nil {
-		q.observeReservations(now, p.escrow.serial, row)
+		q.observeReservations(now, p.prepares.serial, row)
 	}
 	q.isStalled = row != nil && now.Sub(q.heldSince) >= q.getStallTimeout()
 	isBehindDebit := false
 	for _, queued := range q.prepares {
 		switch {
-		case queued.pending == nil || !isDebit(queued.kind):
+		case queued.pending == nil || !queued.IsDebit():
 		case now.Sub(queued.queuedAt) >= expiryFactor*q.getStallTimeout():
 			p.dequeuePrepare(q, queued, true)
 			hasChanged = true
-		case row != nil && row.mustDebitWait(queued.amount, isBehindDebit):
+		case row != nil && mustDebitWait(row, queued.Amount, isBehindDebit):
 			isBehindDebit = !q.isStalled
 		default:
 			p.dequeuePrepare(q, queued, false)
@@ -164,7 +163,7 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 	q.prepares = slices.DeleteFunc(q.prepares, hasLeft)
 	if len(q.prepares) > 0 && q.mayReserveCredits(now, isBehindDebit) {
 		for _, queued := range q.prepares {
-			if !isDebit(queued.kind) {
+			if !queued.IsDebit() {
 				p.dequeuePrepare(q, queued, false)
 				hasChanged = true
 			}
@@ -176,12 +175,12 @@ func (p *Participant) advanceQueue(now time.Time, q *prepareQueue) (hasChanged b
 // mayReserveCredits lets later debits go first for drainTime, because they can get a No only while no credit is pending.
 func (q *prepareQueue) mayReserveCredits(now time.Time, hasWaitingDebit bool) bool {
 	oldest := q.prepares[0]
-	return q.isStalled || !isDebit(oldest.kind) && (!hasWaitingDebit || now.Sub(oldest.queuedAt) >= q.drainTime)
+	return q.isStalled || !oldest.IsDebit() && (!hasWaitingDebit || now.Sub(oldest.queuedAt) >= q.drainTime)
 }
 
 // mustDebitWait is false if the vote is No, which needs no reservation and so delays no earlier debit.
-func (r *reservedRow) mustDebitWait(amount int64, isBehindDebit bool) bool {
-	lowest, highest := r.getBounds()
+func mustDebitWait(row *escrow.Row, amount int64, isBehindDebit bool) bool {
+	lowest, highest := row.GetBounds()
 	return amount <= highest && (isBehindDebit || amount > lowest)
 }
 
@@ -189,19 +188,19 @@ func (r *reservedRow) mustDebitWait(amount int64, isBehindDebit bool) bool {
 func (p *Participant) dequeuePrepare(q *prepareQueue, queued *queuedPrepare, isExpired bool) {
 	pending := queued.pending
 	queued.pending, pending.queued = nil, nil
-	if pending.id.Term != p.escrow.peekSource(queued.coordinator).term {
+	if pending.id.Term != p.prepares.peekSource(queued.coordinator).term {
 		return // The coordinator's new term aborts it.
 	}
 	vote := commit.Vote{Sequence: pending.id.Sequence, Verdict: commit.Contended}
 	if !isExpired {
-		p.escrow.serial++ // The reads that already wait do not wait for this reservation.
+		p.prepares.serial++ // The reads that already wait do not wait for this reservation.
 		vote = p.tryReserve(queued.coordinator, pending, p.mustDecode(pending), q)
 	}
 	if vote.Verdict == commit.Queued {
 		return
 	}
 	if pending.reservation != nil {
-		pending.reservation.isLate, vote.Verdict = true, commit.LateYes
+		pending.reservation.IsLate, vote.Verdict = true, commit.LateYes
 	}
 	view := p.leader.streams[queued.coordinator]
 	view.dequeuedVotes = vote.Append(view.dequeuedVotes)

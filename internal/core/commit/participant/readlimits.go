@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -18,43 +19,43 @@ const (
 	maxWaitingReadCount              = 1 << 17
 )
 
-func (p *Participant) isWaitListFull(list *waitList) bool {
-	return list.callbackCount >= maxRowReadCount || list.callbackCount >= minRowReadCount && p.escrow.waitingReadCount >= maxWaitingReadCount
+func (p *Participant) isWaitListFull(list *escrow.WaitList) bool {
+	return list.CountCallbacks() >= maxRowReadCount || list.CountCallbacks() >= minRowReadCount && p.prepares.waitingReadCount >= maxWaitingReadCount
 }
 
-func (p *Participant) waitFor(list *waitList, row *schema.Row, exists bool, callback func(*schema.Row, bool)) {
-	p.escrow.waitingReadCount++
-	list.wait(p.escrow.serial, row, exists, waitCallback{expiresAt: p.now.Add(maxReadWait), run: func(row *schema.Row, exists bool) {
-		p.escrow.waitingReadCount--
+func (p *Participant) waitFor(list *escrow.WaitList, row *schema.Row, exists bool, callback func(*schema.Row, bool)) {
+	p.prepares.waitingReadCount++
+	list.Wait(p.prepares.serial, row, exists, escrow.WaitCallback{ExpiresAt: p.now.Add(maxReadWait), Run: func(row *schema.Row, exists bool) {
+		p.prepares.waitingReadCount--
 		callback(row, exists)
 	}})
 }
 
 // expireReads has the result of Flush.
 func (p *Participant) expireReads(now time.Time) (wakeAt time.Time) {
-	if p.escrow.waitingReadCount == 0 {
+	if p.prepares.waitingReadCount == 0 {
 		return wakeAt
 	}
 	if !now.Before(p.readSweepAt) {
 		p.readSweepAt = now.Add(readSweepInterval)
 		for _, list := range p.listWaitLists() {
-			list.expireWaiters(now)
+			list.ExpireWaiters(now)
 		}
 	}
 	return p.readSweepAt
 }
 
 // listWaitLists returns every list that has waiters, in a deterministic order.
-func (p *Participant) listWaitLists() (lists []*waitList) {
-	var rows []*reservedRow
-	for row := range p.escrow.rows.All() {
-		if len(row.waiters) > 0 {
+func (p *Participant) listWaitLists() (lists []*escrow.WaitList) {
+	var rows []*escrow.Row
+	for row := range p.book.ListRows() {
+		if row.CountCallbacks() > 0 {
 			rows = append(rows, row)
 		}
 	}
-	slices.SortFunc(rows, func(a, b *reservedRow) int { return bytes.Compare(a.Name, b.Name) })
+	slices.SortFunc(rows, func(a, b *escrow.Row) int { return bytes.Compare(a.Name, b.Name) })
 	for _, row := range rows {
-		lists = append(lists, &row.waitList)
+		lists = append(lists, &row.WaitList)
 	}
-	return append(lists, &p.escrow.all)
+	return append(lists, &p.prepares.all)
 }

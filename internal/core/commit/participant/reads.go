@@ -51,7 +51,7 @@ func (p *Participant) confirmRead(caller rpc.Caller, request *schema.Request) {
 // as committed. One coordinator decides all of a customer's transactions, in order, so charges are read as they are afterwards.
 func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 	if row := p.findRow(request.Owner); row != nil && request.Operation != schema.GetAvailability {
-		if p.isWaitListFull(&row.waitList) {
+		if p.isWaitListFull(&row.WaitList) {
 			p.responder.RespondCode(caller, schema.Throttled)
 			return
 		}
@@ -69,7 +69,9 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 		p.respondWithCharge(caller, request.Order)
 	case schema.ListCharges:
 		respondWithPage := func() {
-			p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response { return p.newChargeView(reader).listCharges(request) })
+			p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
+				return p.payments.NewChargeView(reader).ListCharges(request)
+			})
 		}
 		if len(request.Owner) > 0 {
 			p.waitForRow(caller, request.Owner, respondWithPage)
@@ -77,7 +79,7 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 			p.waitForAllRows(caller, respondWithPage)
 		}
 	case schema.ListRows:
-		if p.isPayment { // A reservation can open an account, but cannot create a SKU.
+		if !p.traits.HasCatalog { // A reservation can create a row.
 			p.waitForAllRows(caller, func() { p.listRows(caller, request) })
 		} else {
 			p.listRows(caller, request)
@@ -95,11 +97,11 @@ func (p *Participant) respondWithRow(caller rpc.Caller, name []byte) {
 // The row's later value would be wrong, because decisions from different coordinators arrive out of order.
 func (p *Participant) readRow(name []byte, done func(schema.Response)) {
 	if reserved := p.findRow(name); reserved != nil && failpoint.Active != failpoint.ReadSkipsReservations {
-		if reserved.isLost {
+		if reserved.IsLost {
 			done(schema.Response{Code: schema.Unavailable})
 			return
 		}
-		p.waitFor(&reserved.waitList, &reserved.Row, reserved.exists, func(row *schema.Row, exists bool) {
+		p.waitFor(&reserved.WaitList, &reserved.Row, reserved.Exists, func(row *schema.Row, exists bool) {
 			done(encodeRow(row, exists, (*schema.Row).Append))
 		})
 	} else {
@@ -141,28 +143,28 @@ func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
 	switch row := p.findRow(sku); {
 	case row == nil:
 		p.readStoredRow(sku, encode, func(response schema.Response) { p.respondWhenWitnessed(caller, sku, response) })
-	case row.isLost:
+	case row.IsLost:
 		p.responder.RespondCode(caller, schema.Unavailable)
 	default:
-		lowest, highest := row.getBounds()
+		lowest, highest := row.GetBounds()
 		debit, credit = row.Quantity-lowest, highest-row.Quantity
-		p.respondWhenWitnessed(caller, sku, encodeRow(&row.Row, row.exists, encode))
+		p.respondWhenWitnessed(caller, sku, encodeRow(&row.Row, row.Exists, encode))
 	}
 }
 
 // respondWithCharge waits for the reservations of the charge's customer, whom only its reservation or its row names.
 func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 	read := func(reader state.Reader) schema.Response {
-		if charge, isFound := p.newChargeView(reader).findCharge(id); isFound {
+		if charge, isFound := p.payments.NewChargeView(reader).FindCharge(id); isFound {
 			return schema.Response{Body: charge.Append(nil)}
 		}
 		return schema.Response{Code: schema.NotFound}
 	}
 	readLater := func() { p.reads.Serve(caller, 0, read) }
-	pending := p.escrow.peekSource(p.layout.FindGroup(layout.Order, id.Slot)).pending.find(id.Attempt)
-	if pending != nil && pending.reservation != nil && len(pending.reservation.holds) > 0 {
+	pending := p.prepares.peekSource(p.layout.FindGroup(layout.Order, id.Slot)).pending.find(id.Attempt)
+	if pending != nil && pending.reservation != nil && len(pending.reservation.Changes) > 0 {
 		caller.Suspend()
-		p.waitForRow(caller, pending.reservation.holds[0].row.Name, readLater)
+		p.waitForRow(caller, pending.reservation.Changes[0].Row.Name, readLater)
 		return
 	}
 	refundCount := p.refundCount
@@ -181,15 +183,15 @@ func (p *Participant) respondWithCharge(caller rpc.Caller, id schema.OrderID) {
 // waitForRow runs callback after the row's current reservations, or refuses caller if the leadership ends first.
 func (p *Participant) waitForRow(caller rpc.Caller, name []byte, callback func()) {
 	if row := p.findRow(name); row != nil {
-		p.waitFor(&row.waitList, &row.Row, row.exists, p.refuseIfCancelled(caller, callback))
+		p.waitFor(&row.WaitList, &row.Row, row.Exists, p.refuseIfCancelled(caller, callback))
 	} else {
 		callback()
 	}
 }
 
 func (p *Participant) waitForAllRows(caller rpc.Caller, callback func()) {
-	if p.escrow.all.reservationCount > 0 {
-		p.waitFor(&p.escrow.all, &schema.Row{}, false, p.refuseIfCancelled(caller, callback))
+	if p.prepares.all.CountReservations() > 0 {
+		p.waitFor(&p.prepares.all, &schema.Row{}, false, p.refuseIfCancelled(caller, callback))
 	} else {
 		callback()
 	}
@@ -208,7 +210,7 @@ func (p *Participant) refuseIfCancelled(caller rpc.Caller, callback func()) func
 // listRows returns stored accounts as they are, because one coordinator decides each account's changes in order.
 func (p *Participant) listRows(caller rpc.Caller, request *schema.Request) {
 	read := func(reader state.Reader) schema.Response { return listStoredRows(reader, request) }
-	if p.isPayment {
+	if !p.traits.IsShared {
 		p.reads.Serve(caller, request.Limit, read)
 		return
 	}

@@ -29,7 +29,7 @@ func (p *Participant) requestComparisons(now time.Time) (wakeAt time.Time) {
 		return l.comparisonRequestAt
 	}
 	for _, coordinator := range l.reconciliation.ListPending() {
-		applied, evidence := p.escrow.peekSource(coordinator), p.getEvidence(coordinator).Append(nil)
+		applied, evidence := p.prepares.peekSource(coordinator), p.getEvidence(coordinator).Append(nil)
 		members := p.layout.Groups[coordinator].Members[:]
 		if l.reconciliation.GetRefusal() == schema.OK {
 			members = members[l.comparisonRound%len(members):][:1]
@@ -43,7 +43,7 @@ func (p *Participant) requestComparisons(now time.Time) (wakeAt time.Time) {
 }
 
 func (p *Participant) getEvidence(coordinator layout.GroupID) reconcile.Evidence {
-	history, digest := p.state.History, p.escrow.peekSource(coordinator).digest
+	history, digest := p.state.History, p.prepares.peekSource(coordinator).digest
 	return reconcile.NewEvidence(history, &p.maintainer.MaintenanceState, digest, history.GetPeerPosition(coordinator), p.getStreamView(coordinator).knownPosition)
 }
 
@@ -60,7 +60,7 @@ func (p *Participant) addLosses(s *source, losses []schema.AcceptedLoss) {
 
 func (p *Participant) receiveComparison(reader *codec.Reader) {
 	header, comparison, position := commit.ReadHeader(reader), reconcile.ReadComparison(reader), replication.ReadHistoryPoint(reader)
-	if p.leader == nil || reader.Err() != nil || header.Term != p.escrow.peekSource(header.Group).term {
+	if p.leader == nil || reader.Err() != nil || header.Term != p.prepares.peekSource(header.Group).term {
 		return
 	}
 	if view := p.getStreamView(header.Group); view.knownPosition.Index < position.Index {
@@ -80,7 +80,7 @@ func (p *Participant) receiveDigestQuery(from message.Address, reader *codec.Rea
 	if leader == nil || reader.Err() != nil || leader.reconciliation.GetRefusal() != schema.OK || p.maintainer.Mode.IsInRestore() {
 		return
 	}
-	s, view := p.escrow.peekSource(header.Group), p.getStreamView(header.Group)
+	s, view := p.prepares.peekSource(header.Group), p.getStreamView(header.Group)
 	if s.term != header.Term || !s.isResolvedBefore(0, schema.AttemptID{Term: header.Term}) {
 		return
 	}

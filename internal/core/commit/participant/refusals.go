@@ -20,22 +20,22 @@ const (
 	refusalInterval = time.Second
 )
 
-// proposeRefusals skips payment groups, whose rows have only one coordinator. Its result is as for Flush.
+// proposeRefusals skips rows that have only one coordinator. Its result is as for Flush.
 func (p *Participant) proposeRefusals(now time.Time) (wakeAt time.Time) {
 	l := p.leader
-	if l == nil || p.isPayment || p.escrow.all.heldSince.IsZero() || l.reconciliation.GetRefusal() != schema.OK {
+	if l == nil || !p.traits.IsShared || p.prepares.all.GetHeldSince().IsZero() || l.reconciliation.GetRefusal() != schema.OK {
 		return wakeAt
 	}
 	interval := refusalInterval
 	if failpoint.Active == failpoint.ReleaseOnTimer {
 		interval /= 5
 	}
-	if wakeAt = message.GetLater(p.escrow.all.heldSince, l.refusalsProposedAt).Add(interval); now.Before(wakeAt) {
+	if wakeAt = message.GetLater(p.prepares.all.GetHeldSince(), l.refusalsProposedAt).Add(interval); now.Before(wakeAt) {
 		return wakeAt
 	}
 	encoded := []byte{command.Refusals}
 	for coordinator := range layout.GroupID(len(p.layout.Groups)) {
-		for pending := range p.escrow.peekSource(coordinator).pending.listAll() {
+		for pending := range p.prepares.peekSource(coordinator).pending.listAll() {
 			isRefused := pending.reservation == nil && pending.queued == nil
 			if (isRefused || failpoint.Active == failpoint.ReleaseOnTimer) && len(encoded) < maxRefusalBytes {
 				encoded = pending.id.Append(codec.AppendUint(encoded, uint64(coordinator)))
@@ -51,7 +51,7 @@ func (p *Participant) proposeRefusals(now time.Time) (wakeAt time.Time) {
 
 func (p *Participant) applyRefusals(reader *codec.Reader) error {
 	for reader.HasMore() {
-		p.abortPrepare(p.escrow.peekSource(layout.GroupID(reader.ReadUint())), schema.ReadAttemptID(reader))
+		p.abortPrepare(p.prepares.peekSource(layout.GroupID(reader.ReadUint())), schema.ReadAttemptID(reader))
 	}
 	return reader.Err()
 }

@@ -29,7 +29,7 @@ type streamView struct {
 func (p *Participant) getStreamView(coordinator layout.GroupID) *streamView {
 	view := p.leader.streams[coordinator]
 	if view == nil {
-		applied := p.escrow.peekSource(coordinator)
+		applied := p.prepares.peekSource(coordinator)
 		view = &streamView{term: applied.term, position: applied.position}
 		p.leader.streams[coordinator] = view
 	}
@@ -50,7 +50,7 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		p.sendReply(m.From, header.Term, header.Number, commit.NotLeader, nil)
 		return
 	}
-	applied := p.escrow.peekSource(header.Group)
+	applied := p.prepares.peekSource(header.Group)
 	view := p.getStreamView(header.Group)
 	isOpening := header.Number == commit.OpeningNumber
 	if isOpening && (header.Term < view.term || header.Term == view.term && view.position > commit.OpeningNumber) {
@@ -90,9 +90,9 @@ func (p *Participant) answerDuplicate(to message.Address, header commit.Header, 
 	for prepare := new(commit.Prepare); prepare.DecodeNext(items); {
 		vote := commit.Vote{Sequence: prepare.Sequence, Verdict: commit.Contended}
 		pending := s.pending.find(schema.AttemptID{Term: header.Term, Sequence: vote.Sequence})
-		if pending != nil && pending.reservation != nil && pending.reservation.isAccepted {
-			vote.Verdict, vote.Detail = commit.Yes, pending.reservation.detail
-			if pending.reservation.isLate {
+		if pending != nil && pending.reservation != nil && pending.reservation.IsAccepted {
+			vote.Verdict, vote.Detail = commit.Yes, pending.reservation.Detail
+			if pending.reservation.IsLate {
 				vote.Verdict = commit.LateYes
 			}
 		}
@@ -131,7 +131,7 @@ func (p *Participant) encodeVotes(coordinator layout.GroupID, s *source, votes [
 
 func (p *Participant) applyBatch(items *codec.Reader) error {
 	header := commit.ReadHeader(items)
-	s := p.escrow.getSource(header.Group)
+	s := p.prepares.getSource(header.Group)
 	if failpoint.Active == failpoint.SkipStreamFencing && header.Term < s.term {
 		defer func(term, position uint64) { s.term, s.position = term, position }(s.term, s.position)
 		s.term, s.position = header.Term, header.Number-1

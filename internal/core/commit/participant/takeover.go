@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 )
 
 // reservePending gives a new leader its reservations. It cannot know which pending prepares its predecessors accepted,
@@ -13,12 +14,12 @@ import (
 // the coordinators that lack the earlier vote. That must precede its first read or write, which could change the vote.
 func (p *Participant) reservePending() {
 	var all []*pendingPrepare
-	for _, coordinator := range slices.Sorted(maps.Keys(p.escrow.sources)) {
-		all = slices.AppendSeq(all, p.escrow.sources[coordinator].pending.listAll())
+	for _, coordinator := range slices.Sorted(maps.Keys(p.prepares.sources)) {
+		all = slices.AppendSeq(all, p.prepares.sources[coordinator].pending.listAll())
 	}
 	for _, pending := range all {
 		pending.reservation = p.openReservation(p.mustDecode(pending))
-		p.reserve(pending.reservation)
+		p.book.Reserve(pending.reservation, p.prepares.serial)
 	}
 	for _, pending := range all {
 		p.voteAgain(pending.reservation, p.mustDecode(pending))
@@ -34,32 +35,30 @@ func (p *Participant) mustDecode(pending *pendingPrepare) *decodedPrepare {
 	return prepare
 }
 
-func (p *Participant) voteAgain(r *reservation, prepare *decodedPrepare) {
+func (p *Participant) voteAgain(r *escrow.Reservation, prepare *decodedPrepare) {
 	// A customer's later attempt may have been declined because this one was refused.
-	isShared := func(h hold) bool { return h.row.reservationCount > 1 }
-	if len(r.holds) != len(prepare.Changes) || p.isPayment && slices.ContainsFunc(r.holds, isShared) {
+	hasOtherReservation := func(change escrow.ReservedChange) bool { return change.Row.CountReservations() > 1 }
+	if len(r.Changes) != len(prepare.Changes) || !p.traits.IsShared && slices.ContainsFunc(r.Changes, hasOtherReservation) {
 		return
 	}
-	p.adjustHolds(r, -1)
 	if failpoint.Active == failpoint.AcceptAllOnTakeover {
-		r.isAccepted = true
-	} else {
-		p.vote(r, prepare)
+		r.IsAccepted = true
+	} else if p.mayVote() {
+		p.book.VoteAgain(r, &prepare.Prepare, p.rules)
 	}
-	p.adjustHolds(r, +1)
-	r.isLate = !p.isPayment
+	r.IsLate = p.traits.IsShared
 }
 
 // dropReservations ends a leadership. The waiting reads get a nil row.
 func (p *Participant) dropReservations() {
 	lists := p.listWaitLists()
-	p.escrow.reservations = reservations{}
-	for _, s := range p.escrow.sources {
+	p.book = escrow.Book{}
+	for _, s := range p.prepares.sources {
 		for pending := range s.pending.listAll() {
 			pending.reservation, pending.queued = nil, nil
 		}
 	}
 	for _, list := range lists {
-		list.cancelWaiters()
+		list.CancelWaiters()
 	}
 }

@@ -3,6 +3,7 @@ package participant
 import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -10,14 +11,14 @@ import (
 
 // recordTransfer stores the record of a committed transfer with its row. Only salvage reads it: a row's Supplied is a sum,
 // which does not show whether it includes a write that an order group has lost, or has kept.
-func (p *Participant) recordTransfer(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *chargeFields, rowName []byte, e effect) {
-	if len(fields.request) == 0 {
-		if changesSupplied(e.kind) && id.Compare(s.lastUnrecordedTransfer) > 0 {
+func (p *Participant) recordTransfer(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *escrow.RecordFields, rowName []byte, e escrow.Effect) {
+	if len(fields.Request) == 0 {
+		if changesSupplied(e.Kind) && id.Compare(s.lastUnrecordedTransfer) > 0 {
 			s.lastUnrecordedTransfer = id
 		}
 		return
 	}
-	transfer := schema.Transfer{RowName: rowName, Record: schema.Record{Attempt: id, CreatedAt: fields.createdAt, Request: fields.request}}
+	transfer := schema.Transfer{RowName: rowName, Record: schema.Record{Attempt: id, CreatedAt: fields.CreatedAt, Request: fields.Request}}
 	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: id}, KeySuffix: rowName}, false)
 	keySize := len(p.buffer)
 	p.buffer = transfer.Append(p.buffer)

@@ -99,7 +99,7 @@ func (p *Participant) requestWitness(now time.Time) (wakeAt time.Time) {
 		r.requiredIndex = requiredIndex
 		coordinators := p.layout.ListGroups(layout.Order)
 		coordinator := coordinators[r.timeoutCount%len(coordinators)]
-		term, body := p.escrow.peekSource(coordinator.ID).term, p.getPositions(coordinator.ID).Append(nil)
+		term, body := p.prepares.peekSource(coordinator.ID).term, p.getPositions(coordinator.ID).Append(nil)
 		for _, member := range coordinator.Members {
 			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator.ID)}, term, 0, commit.WitnessRequest, body)
 		}

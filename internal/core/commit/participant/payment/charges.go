@@ -1,4 +1,4 @@
-package participant
+package payment
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -13,31 +14,31 @@ import (
 
 const chargePrefixSize = 2 // that of index.AppendCoordinatorPrefix
 
-// recordCharge writes what a committed effect means for the charges.
-func (p *Participant) recordCharge(coordinator layout.GroupID, id schema.AttemptID, fields *chargeFields, customer []byte, e effect) {
-	switch e.kind {
+// RecordCommit implements escrow.Rules. It stores a charge or a refund.
+func (p *Rules) RecordCommit(coordinator layout.GroupID, id schema.AttemptID, fields *escrow.RecordFields, customer []byte, e escrow.Effect) {
+	switch e.Kind {
 	case commit.Purchase, commit.CardPurchase:
-		charge := schema.Charge{Attempt: id, Customer: customer, Amount: e.amount, CreatedAt: fields.createdAt, Authorization: fields.authorization}
+		charge := schema.Charge{Attempt: id, Customer: customer, Amount: e.Amount, CreatedAt: fields.CreatedAt, Authorization: fields.Authorization}
 		p.storeCharge(coordinator, &charge)
 	case commit.Return, commit.CardReturn:
-		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.order)}
+		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.Order)}
 		if !id.IsFromFormat1() { // Otherwise another replica may have applied it in format 1, which stored neither.
-			refund.Attempt, refund.CreatedAt = id, fields.createdAt
+			refund.Attempt, refund.CreatedAt = id, fields.CreatedAt
 		}
 		p.index.AddRefund(refund)
-		p.refundCount++
 	}
 }
 
-func (p *Participant) storeCharge(coordinator layout.GroupID, charge *schema.Charge) {
+func (p *Rules) storeCharge(coordinator layout.GroupID, charge *schema.Charge) {
 	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: charge.Attempt}}, false)
 	keySize := len(p.buffer)
 	p.buffer = charge.Append(p.buffer)
 	p.store.Put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
-	p.indexCharge(charge)
+	p.IndexCharge(charge)
 }
 
-func (p *Participant) indexCharge(charge *schema.Charge) {
+// IndexCharge adds a stored charge under its customer and its authorization.
+func (p *Rules) IndexCharge(charge *schema.Charge) {
 	customerHash := p.index.HashName(charge.Customer)
 	p.index.Add(state.CustomerIndex, customerHash, charge.Attempt)
 	if len(charge.Authorization) > 0 {
@@ -45,19 +46,20 @@ func (p *Participant) indexCharge(charge *schema.Charge) {
 	}
 }
 
-// chargeView reads charges. It has no state of its own, so it can run in any goroutine.
-type chargeView struct {
+// ChargeView reads charges. It has no state of its own, so it can run in any goroutine.
+type ChargeView struct {
 	state.Reader
 	index.Hasher
 	layout *layout.Layout
 }
 
-func (p *Participant) newChargeView(reader state.Reader) chargeView {
-	return chargeView{reader, p.index.Hasher, p.layout}
+// NewChargeView returns a view of reader. Any goroutine may call it.
+func (p *Rules) NewChargeView(reader state.Reader) ChargeView {
+	return ChargeView{reader, p.index.Hasher, p.layout}
 }
 
 // decodeCharge adds the refund status to a copy of a stored charge.
-func (v chargeView) decodeCharge(stored []byte) schema.Charge {
+func (v ChargeView) decodeCharge(stored []byte) schema.Charge {
 	charge, err := schema.DecodeCharge(stored)
 	if err != nil {
 		panic(fmt.Sprintf("stored charge %x: %v", stored, err))
@@ -66,7 +68,8 @@ func (v chargeView) decodeCharge(stored []byte) schema.Charge {
 	return charge
 }
 
-func (v chargeView) findCharge(id schema.OrderID) (charge schema.Charge, isFound bool) {
+// FindCharge returns a copy of the charge of an order, with its refund status.
+func (v ChargeView) FindCharge(id schema.OrderID) (charge schema.Charge, isFound bool) {
 	key := index.AppendCoordinatorPrefix(make([]byte, 0, chargePrefixSize+schema.OrderKeySize), v.layout.FindGroup(layout.Order, id.Slot))
 	stored := index.GetRow(v.Reader, state.Charges, id.AppendKey(key))
 	if stored == nil {
@@ -76,12 +79,13 @@ func (v chargeView) findCharge(id schema.OrderID) (charge schema.Charge, isFound
 	return charge, charge.GetOrderID() == id
 }
 
-func (v chargeView) listCharges(request *schema.Request) schema.Response {
+// ListCharges answers a schema.ListCharges.
+func (v ChargeView) ListCharges(request *schema.Request) schema.Response {
 	var item []byte
 	if len(request.Owner) > 0 {
 		prefix := index.AppendCoordinatorPrefix(nil, v.layout.FindGroup(layout.Order, layout.HashSlot(request.Owner)))
 		return v.ListCustomerPage(v.Reader, request, index.RowSource{Table: state.Charges, KeyPrefix: prefix}, func(id schema.OrderID) []byte {
-			charge, isFound := v.findCharge(id)
+			charge, isFound := v.FindCharge(id)
 			if !isFound || !bytes.Equal(charge.Customer, request.Owner) {
 				return nil
 			}

@@ -1,4 +1,5 @@
-package participant
+// Package objectpool allocates short-lived objects next to each other.
+package objectpool
 
 import (
 	"math/bits"
@@ -7,40 +8,40 @@ import (
 )
 
 const (
-	poolBlockSize = 64
+	blockSize = 64
 	// maxIdleBlockCount bounds the memory that a pool keeps after a backlog.
 	maxIdleBlockCount = 512
 )
 
-// pool allocates zeroed objects at the lowest free index. Objects that are taken together are then adjacent, and
+// Pool allocates zeroed objects at the lowest free index. Objects that are taken together are then adjacent, and
 // share their pages. A free list scatters them, and in a virtual machine a TLB miss costs more than a cache miss.
-type pool[T any] struct {
+type Pool[T any] struct {
 	blocks [][]T
 	// usedMasks has one bit per object. The blocks below firstFreeBlock are full.
 	usedMasks      []uint64
 	firstFreeBlock int
 }
 
-// take returns an object with the index that release needs.
-func (p *pool[T]) take() (object *T, index uint32) {
+// Take returns an object with the index that Release needs.
+func (p *Pool[T]) Take() (object *T, index uint32) {
 	block := p.firstFreeBlock
 	for block < len(p.usedMasks) && ^p.usedMasks[block] == 0 {
 		block++
 	}
 	p.firstFreeBlock = block
 	if block == len(p.blocks) {
-		p.blocks, p.usedMasks = append(p.blocks, make([]T, poolBlockSize)), append(p.usedMasks, 0)
+		p.blocks, p.usedMasks = append(p.blocks, make([]T, blockSize)), append(p.usedMasks, 0)
 	}
-	bit := bits.TrailingZeros64(^p.usedMasks[block]) % poolBlockSize
+	bit := bits.TrailingZeros64(^p.usedMasks[block]) % blockSize
 	p.usedMasks[block] |= 1 << bit
-	cpucache.PrefetchValue(&p.blocks[block][(bit+4)%poolBlockSize])
-	return &p.blocks[block][bit], uint32(block*poolBlockSize + bit)
+	cpucache.PrefetchValue(&p.blocks[block][(bit+4)%blockSize])
+	return &p.blocks[block][bit], uint32(block*blockSize + bit)
 }
 
-// release leaves it to the caller to zero the object.
-func (p *pool[T]) release(index uint32) {
-	block := int(index / poolBlockSize)
-	p.usedMasks[block] &^= 1 << (index % poolBlockSize)
+// Release leaves it to the caller to zero the object.
+func (p *Pool[T]) Release(index uint32) {
+	block := int(index / blockSize)
+	p.usedMasks[block] &^= 1 << (index % blockSize)
 	p.firstFreeBlock = min(p.firstFreeBlock, block)
 	for last := len(p.blocks) - 1; last >= maxIdleBlockCount && p.usedMasks[last] == 0; last-- {
 		p.blocks[last], p.blocks, p.usedMasks = nil, p.blocks[:last], p.usedMasks[:last]

@@ -1,4 +1,4 @@
-package participant
+package escrow
 
 import (
 	"math/bits"
@@ -22,14 +22,14 @@ type causeVersions struct {
 	patchCounts           [causeCounterCount]uint32
 }
 
-func getCounterIndex(row *reservedRow) uint64 { return row.hint.Hash % causeCounterCount }
+func getCounterIndex(row *Row) uint64 { return row.Hint.Hash % causeCounterCount }
 
-func (v *causeVersions) addHold(h hold) {
-	switch amount := uint64(min(h.amount, maxCountedAmount)); h.kind {
+func (v *causeVersions) countChange(change ReservedChange) {
+	switch amount := uint64(min(change.Amount, maxCountedAmount)); change.Kind {
 	case commit.Return, commit.Supply:
-		v.creditSums[getCounterIndex(h.row)] += amount
+		v.creditSums[getCounterIndex(change.Row)] += amount
 	case commit.Purchase, commit.Withdraw:
-		v.debitSums[getCounterIndex(h.row)] += amount
+		v.debitSums[getCounterIndex(change.Row)] += amount
 	}
 }
 
@@ -40,8 +40,8 @@ func getIntervalID(sum uint64, shortfall int64) uint64 {
 	return (sum>>shift<<1 | 1) << shift
 }
 
-func (v *causeVersions) getDeclineVersion(row *reservedRow, code schema.Code, amount int64) uint64 {
-	lowest, highest := row.getBounds()
+func (v *causeVersions) getDeclineVersion(row *Row, code schema.Code, amount int64) uint64 {
+	lowest, highest := row.GetBounds()
 	switch code {
 	case schema.OutOfStock, schema.InsufficientFunds:
 		return v.base + getIntervalID(v.creditSums[getCounterIndex(row)], amount-highest)
@@ -55,10 +55,16 @@ func (v *causeVersions) getDeclineVersion(row *reservedRow, code schema.Code, am
 	return 0
 }
 
-func (v *causeVersions) getLimitVersion(r *reservation) uint64 {
+func (v *causeVersions) getLimitVersion(r *Reservation) uint64 {
 	version := v.base
-	for _, h := range r.holds {
-		version += uint64(v.patchCounts[getCounterIndex(h.row)])
+	for _, change := range r.Changes {
+		version += uint64(v.patchCounts[getCounterIndex(change.Row)])
 	}
 	return version
 }
+
+// SetVersionBase takes a random value at the start of a leadership.
+func (v *causeVersions) SetVersionBase(base uint64) { v.base = base }
+
+// CountPatch follows a change of a row's price, sale status or purchase limit.
+func (v *causeVersions) CountPatch(row *Row) { v.patchCounts[getCounterIndex(row)]++ }
