@@ -12,37 +12,44 @@ const (
 	fieldCount          = 5
 	versionBitsPerField = schema.VersionBitCount / fieldCount
 	fieldBitCount       = 64 - versionBitsPerField
+	flagsOffset         = 8 * fieldCount
+	valueSize           = flagsOffset + 1
 
 	onSaleFlag, versionedFlag = 1, 2
 )
 
-func listFields(row *schema.Row) [fieldCount]*int64 {
-	return [...]*int64{&row.Quantity, &row.Supplied, &row.Price, &row.PurchaseLimit, &row.WrittenOff}
-}
+// The fields are spelled out: a loop over their addresses took over twice the instructions (journal/decisions/commit/participant-packages.md).
 
 // AppendValue implements escrow.Rules.
 func (*Rules) AppendValue(buffer []byte, row *schema.Row) []byte {
-	for i, field := range listFields(row) {
-		versionPart := uint64(row.Version) >> (i * versionBitsPerField)
-		buffer = binary.LittleEndian.AppendUint64(buffer, versionPart<<fieldBitCount|uint64(*field)&(1<<fieldBitCount-1))
+	var value [valueSize]byte
+	putWord := func(index int, field int64) {
+		versionPart := uint64(row.Version) >> (index * versionBitsPerField)
+		binary.LittleEndian.PutUint64(value[8*index:], versionPart<<fieldBitCount|uint64(field)&(1<<fieldBitCount-1))
 	}
+	putWord(0, row.Quantity)
+	putWord(1, row.Supplied)
+	putWord(2, row.Price)
+	putWord(3, row.PurchaseLimit)
+	putWord(4, row.WrittenOff)
+	value[flagsOffset] = versionedFlag
 	if row.OnSale {
-		return append(buffer, versionedFlag|onSaleFlag)
+		value[flagsOffset] |= onSaleFlag
 	}
-	return append(buffer, versionedFlag)
+	return append(buffer, value[:]...)
 }
 
 // DecodeValue reads the output of AppendValue, or a value of the first release.
-func DecodeValue(row *schema.Row, value []byte) {
-	row.Version = 0
-	for i, field := range listFields(row) {
-		word := binary.LittleEndian.Uint64(value[8*i:])
-		*field = int64(word<<versionBitsPerField) >> versionBitsPerField
-		row.Version |= schema.Version(word>>fieldBitCount) << (i * versionBitsPerField)
+func DecodeValue(row *schema.Row, encoded []byte) {
+	value, version := (*[valueSize]byte)(encoded), schema.Version(0)
+	readWord := func(index int) (field int64) {
+		word := binary.LittleEndian.Uint64(value[8*index:])
+		version |= schema.Version(word>>fieldBitCount) << (index * versionBitsPerField)
+		return int64(word<<versionBitsPerField) >> versionBitsPerField
 	}
-	flags := value[8*fieldCount]
-	row.OnSale = flags&onSaleFlag != 0
-	if flags&versionedFlag == 0 {
+	row.Quantity, row.Supplied, row.Price, row.PurchaseLimit, row.WrittenOff = readWord(0), readWord(1), readWord(2), readWord(3), readWord(4)
+	row.Version, row.OnSale = version, value[flagsOffset]&onSaleFlag != 0
+	if value[flagsOffset]&versionedFlag == 0 {
 		row.Version = row.DeriveVersion()
 	}
 }
