@@ -18,7 +18,7 @@ import (
 const (
 	maxBatchBytes = 1 << 20
 	// maxFeedBatchItemCount bounds the events of one log entry, all of which a page of the feed decodes.
-	maxFeedBatchItemCount = 8192
+	maxFeedBatchItemCount = 1 << 14
 )
 
 const queuedBatchCount = 8
