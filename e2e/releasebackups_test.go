@@ -66,7 +66,7 @@ func TestRestoreOfVersion1KeepsRefundBeforeTheOrderThatItAllowed(t *testing.T) {
 	c.RequireNoError(err)
 	var types []string
 	for _, event := range page.Data {
-		types = append(types, string(event.Type))
+		types = append(types, event.Type)
 	}
 	if expected := []string{"order.committed", "order.refunded", "order.committed"}; !slices.Equal(types, expected) {
 		t.Errorf("the feed has %v, expected %v", types, expected)
