@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -123,4 +125,23 @@ func TestBackupAfterRestoreCopiesRestoredItems(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBackupThatOverlapsRollbackAddsNoPoint(t *testing.T) {
+	t.Parallel()
+	c, directory := clustertest.Start(t, clustertest.Options{GroupCounts: restoreTargets["fewer groups"]}), t.TempDir()
+	createShop(t, c, 10, 1000)
+	c.RequireNoError(errors.Join(c.Kill(c.ListNodes()...), c.SaveDisk(c.ListNodes()...), c.Restart(devcluster.RestartOptions{}, c.ListNodes()...)))
+	requireCatalogWrite(t, c, patchTent, `{"price":99}`)
+	rollBackOnce := sync.OnceValue(func() error { return errors.Join(c.Kill(c.ListNodes()...), c.Restart(restoredCopy, c.ListNodes()...)) })
+	cluster := openFilteredCluster(t, c, func(_ string, action *schema.Maintenance) (bool, bool) {
+		isFinalCheck := action.Action == schema.GetState && len(action.Items) > 0
+		return isFinalCheck && rollBackOnce() != nil, false
+	})
+	_, err := cluster.Backup(t.Context(), directory, new(backup.Progress))
+	c.RequireNoError(rollBackOnce())
+	if err == nil || !strings.Contains(err.Error(), "rolled back during the backup") {
+		t.Errorf("the backup returned the error %v, expected one that names the rollback", err)
+	}
+	requirePointStates(t, c, directory)
 }

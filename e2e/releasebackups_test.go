@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,38 +11,63 @@ import (
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/backup"
 	"heathmoor.example/checkoutdb/internal/tools/history"
 )
 
-// backupFixtures have a backup that their release wrote. Version 1 has no position that a later point could be compared with.
-var backupFixtures = map[string][]string{
+// pointStatesByFixture has the result of a backup into each fixture's backup directory, which the first release lacks.
+// Version 1 has no position that a later point could be compared with.
+var pointStatesByFixture = map[string][]string{
+	"format-1":  {"latest"},
 	"release-2": {"divergent", "divergent"},
 	"release-3": {"included", "latest"},
 }
 
 func TestBackupsOfEarlierReleasesSurviveLaterBackupsAndRestoreWhole(t *testing.T) {
 	t.Parallel()
-	for name, expectedStates := range backupFixtures {
+	for name, expectedStates := range pointStatesByFixture {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			if err := errors.Join(extractArchive(filepath.Join(fixtureDirectory, name+fixtureSuffix), directory), createFixtureConfig(t, directory)); err != nil {
 				t.Fatal(err)
 			}
 			backupDirectory := filepath.Join(directory, backupDirectoryName)
-			var pointIDs [2]string
+			var points backup.Listing
+			var originalFeed map[string][]string
 			runStep(t, "upgraded", clustertest.Options{Directory: directory}, func(t *testing.T, c *clustertest.Cluster) {
-				pointIDs[0] = listPoints(t, c, backupDirectory)[0].ID
-				pointIDs[1] = takeBackup(c, backupDirectory).ID
+				takeBackup(c, backupDirectory)
 				requirePointStates(t, c, backupDirectory, expectedStates...)
+				points, originalFeed = listPoints(t, c, backupDirectory), listEventIDsByCustomer(t, c)
 			})
-			for i, historyName := range []string{backupHistoryFileName, historyFileName} {
-				t.Run(historyName, func(t *testing.T) {
+			for i, point := range points {
+				t.Run(point.ID, func(t *testing.T) {
 					c := clustertest.StartWithoutBootstrap(t, clustertest.Options{GroupCounts: restoreTargets["more groups"]})
-					c.RequireCommand("restore", "--from", backupDirectory, "--point", pointIDs[i])
+					c.RequireCommand("restore", "--from", backupDirectory, "--point", point.ID)
+					historyName := historyFileName
+					if i < len(points)-1 {
+						historyName = backupHistoryFileName
+					} else if feed := listEventIDsByCustomer(t, c); len(feed) == 0 || !maps.EqualFunc(feed, originalFeed, slices.Equal) {
+						t.Errorf("the restored feed is %v, expected %v", feed, originalFeed)
+					}
 					requireRecordedHistory(t, c, filepath.Join(directory, historyName))
 				})
 			}
 		})
+	}
+}
+
+func listEventIDsByCustomer(t *testing.T, c *clustertest.Cluster) map[string][]string {
+	store, ids := openGoClient(t, getAdminConfig(c)), map[string][]string{}
+	for options := (client.ListOptions{}); ; {
+		page, err := store.GetEvents(t.Context(), options)
+		c.RequireNoError(err)
+		if len(page.Data) == 0 {
+			return ids
+		}
+		for _, event := range page.Data {
+			ids[event.Order.CustomerID] = append(ids[event.Order.CustomerID], event.EventID)
+		}
+		options.Cursor = page.NextCursor
 	}
 }
 
