@@ -165,9 +165,13 @@ func TestRetirementLosesNoWriteAndCanBeResumed(t *testing.T) {
 		_, err := old.RunCommand("resume-writes")
 		return err
 	})
-	err := restoreWithFilter(t.Context(), func(_ string, action *schema.Maintenance) (bool, bool) {
-		return action.Action == schema.Retire && resumeOnce() != nil, false
+	err := restoreWithFilter(t.Context(), func(group string, action *schema.Maintenance) (bool, bool) {
+		if action.Action == schema.Retire && group == groups[0] {
+			_ = resumeOnce()
+		}
+		return false, false
 	})
+	old.RequireNoError(resumeOnce())
 	if err == nil || !strings.Contains(err.Error(), "may have taken writes") {
 		t.Fatalf("the restore returned the error %v, expected one that names the writes", err)
 	}
