@@ -1,5 +1,7 @@
 # `backup` overwrote the last copy of a lost deposit or patch
 
+Superseded by [Immutable backup points](../../decisions/backup/immutable-points.md).
+
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** After a rollback and `trust-disk`, the next backup replaced a balance of 6000 by 1000 or, with two replica sets of order nodes, a price of 777 by 100.

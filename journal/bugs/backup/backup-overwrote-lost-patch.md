@@ -1,5 +1,7 @@
 # `backup` overwrote the last copy of a lost `PATCH`
 
+Superseded by [Immutable backup points](../../decisions/backup/immutable-points.md).
+
 - **Found by** an independent tester of the operator's tools (a model), who tried to break [the fix for lost rows](backup-overwrote-lost-rows.md).
 - **Symptom:** after all nodes returned to a copy that lacked only a patch, the next backup replaced the price 99 by 1.
 - **Cause:** a SKU's versions are random, so an old one looks like a later one.

@@ -1,5 +1,7 @@
 # `backup` overwrote the last copy of lost rows
 
+Superseded by [Immutable backup points](../../decisions/backup/immutable-points.md).
+
 - **Found by** an independent tester of backups (a model).
 - **Symptom:** after the cluster returned to older disks, a backup into the usual directory deleted 1,000 accounts and SKUs that only that directory had.
 - **Cause:** only the last outcome and the last charge were compared, and a bulk creation has neither.

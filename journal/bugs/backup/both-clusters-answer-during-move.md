@@ -1,5 +1,7 @@
 # During a move, both clusters can answer
 
+Superseded by [A move retires the old cluster](../../decisions/backup/retiring-the-old-cluster.md).
+
 - **Found by** independent testers of the clients and of backups (models). It is the rest of [the Go client's stale reads](../client/client-read-old-cluster.md).
 - **Symptom:** a client whose endpoint still leads to the old cluster reads its old state. One that reaches the new cluster before `restore` gets a decline, which is stored, and `restore` then refuses that cluster.
 

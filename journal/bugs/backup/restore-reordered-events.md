@@ -1,5 +1,7 @@
 # A restore changed the order of one customer's events
 
+Superseded by [The feed's order is a section of the backup](../../decisions/backup/feed-section.md).
+
 **Found by** an independent tester of backups (a model).
 
 **Symptom.** The restored feed had a second order before the refund that had made room for it under a purchase limit.

@@ -1,5 +1,7 @@
 # A restore still reordered the events of earlier releases
 
+Superseded by [The feed's order is a section of the backup](../../decisions/backup/feed-section.md).
+
 - **Found by** an independent tester of the operator's tools (a model), who tried to break [the first fix](restore-reordered-events.md).
 - **Symptom:** after an upgrade and a resize, over half of 60 customers had a purchase before the refund that had allowed it.
 - **Cause:** only new commits are logged in the order of their attempts, in which a backup stored all records.

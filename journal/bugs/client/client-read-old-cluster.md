@@ -1,5 +1,7 @@
 # The Go client read from the old cluster after a resize
 
+Superseded by [A move retires the old cluster](../../decisions/backup/retiring-the-old-cluster.md).
+
 - **Found by** independent testers of the clients and of backups (models).
 - **Symptom:** after the load balancer was pointed at the new cluster, `GetCharge` returned `NotFound` for acknowledged orders, also at a client that only read.
 - **Cause:** cached routes bypass the endpoint. The old nodes still answered reads, so nothing made the client ask its endpoint again. Routes had no cluster ID, and were replaced group by group.
