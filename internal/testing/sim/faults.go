@@ -80,15 +80,15 @@ func (s *Simulation) HealFaults() {
 	for _, n := range s.Nodes {
 		n.Disk.SetFull(false)
 		n.BlockActors(0)
-		n.SetHold(coordinator.DecisionFailpoint{})
+		n.SetDecisionFailpoint(coordinator.DecisionFailpoint{})
 		n.StartProcess()
 	}
 }
 
-func (n *Node) SetHold(hold coordinator.DecisionFailpoint) {
+func (n *Node) SetDecisionFailpoint(failpoint coordinator.DecisionFailpoint) {
 	for _, group := range n.Hosted {
 		if group.Kind == layout.Order {
-			n.PostEvent(message.GetGroupPort(group.ID), hold)
+			n.PostEvent(message.GetGroupPort(group.ID), failpoint)
 		}
 	}
 }
@@ -250,10 +250,10 @@ func (f *fault) throttleNodes() {
 
 func (f *fault) holdDecisions() {
 	n := f.GetLeader(DrawElement(f.Random, f.Layout.ListGroups(layout.Order)...).ID)
-	hold := coordinator.DecisionFailpoint{Decisions: f.DrawChance(40), Delivery: f.DrawChance(70)}
-	f.Tracef("hold %+v on %v for %v", hold, n, f.duration)
-	n.SetHold(hold)
-	f.scheduleRepair(f.duration, func() { n.SetHold(coordinator.DecisionFailpoint{}) })
+	failpoint := coordinator.DecisionFailpoint{Decisions: f.DrawChance(40), Delivery: f.DrawChance(70)}
+	f.Tracef("hold %+v on %v for %v", failpoint, n, f.duration)
+	n.SetDecisionFailpoint(failpoint)
+	f.scheduleRepair(f.duration, func() { n.SetDecisionFailpoint(coordinator.DecisionFailpoint{}) })
 	if f.DrawChance(50) {
 		f.workload.startRound()
 		f.RunFor(f.DrawDuration(3 * f.GetCommitTime()))

@@ -235,9 +235,9 @@ func TestAbortBeforeItsPrepareReservesNothing(t *testing.T) {
 func TestBacklogResolvesAfterCoordinatorQuorumReturns(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		const count = 40
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Delivery: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 		s.ExecuteCheckouts("decided", count)
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Decisions: true, Delivery: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Decisions: true, Delivery: true})
 		for i := range count {
 			s.Send(s.NewCheckout(fmt.Sprint("undecided", i), 1))
 		}
@@ -282,7 +282,7 @@ func TestOneKeyAtTwoCoordinatorsKeepsTheAcceptedAttempt(t *testing.T) {
 			s.SendCall(s.NewCheckout("key", staleQuantity), staleLeader)
 			s.SplitNetwork([]*sim.Node{staleLeader}, s.ListMembers(sim.OrderGroup), sim.Forever)
 			s.RunUntil("the stale prepares", func() bool { return len(s.Held) >= 2 })
-			s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Delivery: true})
+			s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 			s.AwaitOutcome(s.Send(s.NewCheckout("key", 1)), schema.OK)
 			s.ReleaseMessages()
 			s.RunFor(50 * time.Millisecond)
@@ -308,7 +308,7 @@ func TestCancelOfParkedCheckoutDuringHoldHasOneDecision(t *testing.T) {
 		s.HoldMessages(func(m message.Message) bool { return m.To.Port == message.GetGroupPort(sim.PaymentGroup) })
 		s.Send(s.NewCheckout("first", 1))
 		s.RunFor(300 * time.Millisecond) // The payment group now counts as unreachable.
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Decisions: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Decisions: true})
 		parked := s.Send(s.NewCheckout("parked", 1))
 		s.RunFor(10 * time.Millisecond)
 		s.Send(s.NewKeyed(schema.Cancel, "parked"))

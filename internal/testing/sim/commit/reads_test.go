@@ -55,7 +55,7 @@ func TestCustomerCommitsInPrepareOrder(t *testing.T) {
 func TestRecoveryDeliversCustomerCommitsInOrder(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		first := startStagedCheckout(s)
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Delivery: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 		second := s.Send(s.NewCheckout("second", 1))
 		s.RunFor(10 * time.Millisecond)
 		sim.RequireEqual("the code of the first key", s.Execute(s.NewKeyed(schema.GetOutcome, "staged")).Code, schema.NotFound)
@@ -76,7 +76,7 @@ func TestRecoveryDeliversCustomerCommitsInOrder(t *testing.T) {
 // The list waits only for the first commit, so it has a gap if the third is delivered before that and the second after it.
 func TestRecoveredCommitsLeaveNoGapInWaitingList(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Delivery: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 		s.AwaitOutcome(s.Send(s.NewCheckout("first", 1)), schema.OK)
 		s.History.Gateways = []*sim.Node{s.Client}
 		charges := s.NewOwnedRequest(layout.Payment, schema.Request{Operation: schema.ListCharges, Owner: sim.CustomerName, Limit: schema.MaxPageSize})

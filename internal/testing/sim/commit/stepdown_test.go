@@ -19,7 +19,7 @@ func TestChargeReadThatOutlivesLeadershipIsRepeated(t *testing.T) {
 		s.CheckpointLogBytes, s.CheckpointInterval = 1<<30, time.Hour // A checkpoint would finish the read.
 		s.RestartNodes(false, s.ListMembers(sim.PaymentGroup)...)
 		s.RunFor(10 * time.Second)
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Delivery: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 		refund := schema.Request{Operation: schema.Refund, Owner: sim.CustomerName, Key: []byte("refund"), Order: order.GetOrderID()}
 		s.AwaitOutcome(s.Send(s.NewOwnedRequest(layout.Order, refund)), schema.OK)
 
@@ -45,7 +45,7 @@ func TestChargeReadThatOutlivesLeadershipIsRepeated(t *testing.T) {
 		finishRead()
 		s.RunFor(100 * time.Millisecond)
 		s.ReleaseMessages()
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{})
 		sim.RequireEqual("whether the charge is refunded", sim.MustDecode(schema.DecodeCharge(s.Await(read).Body)).IsRefunded, true)
 	})
 }

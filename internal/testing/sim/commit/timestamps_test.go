@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
@@ -60,4 +61,16 @@ func TestLeaderWithWrongClockStoresTimeOfMajority(t *testing.T) {
 			requireTrueTime(s, "corrected", time.Hour)
 		})
 	}
+}
+
+func TestLeaderStoresNoTimestampBeforeItKnowsMajorityOfClocks(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		s.HoldMessages(func(m message.Message) bool { return message.Type(m.Payload[0]) == message.ClockReading })
+		s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
+		checkout := s.Send(s.NewCheckout("key", 1))
+		s.RunFor(2 * time.Second)
+		sim.RequireEqual("whether the checkout is answered", checkout.Answer != nil, false)
+		s.ReleaseMessages()
+		s.AwaitOutcome(checkout, schema.OK)
+	})
 }

@@ -16,7 +16,7 @@ func TestAbandonedReadsOfRowInDoubtExpireAndBlockNoOtherRow(t *testing.T) {
 	const readCount = 70_000
 	sim.RunScript(t, func(s *sim.Scenario) {
 		other := s.CreateFreeSKU([]byte("other"), 1, schema.NoPurchaseLimit)
-		s.GetLeader(sim.OrderGroup).SetHold(coordinator.DecisionFailpoint{Delivery: true})
+		s.GetLeader(sim.OrderGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 		s.AwaitOutcome(s.Send(s.NewCheckout("key", 1)), schema.OK)
 		unansweredCount := 0
 		s.Network.Intercept = func(m message.Message) bool {
@@ -52,7 +52,7 @@ func readDuringStall(s *sim.Scenario, readCount int, stallDuration time.Duration
 	const stepCount = 20
 	other := s.CreateFreeSKU([]byte("other"), 1, schema.NoPurchaseLimit)
 	leader := s.GetLeader(sim.OrderGroup)
-	leader.SetHold(coordinator.DecisionFailpoint{Delivery: true})
+	leader.SetDecisionFailpoint(coordinator.DecisionFailpoint{Delivery: true})
 	s.AwaitOutcome(s.Send(s.NewCheckout("key", 1)), schema.OK)
 	s.GatewayTimeout = 5 * time.Second
 	var reads []func() schema.Response
@@ -64,7 +64,7 @@ func readDuringStall(s *sim.Scenario, readCount int, stallDuration time.Duration
 	}
 	otherRead := s.SubmitAt(s.Client, sim.InventoryGroup, schema.Request{Operation: schema.GetRow, Owner: other})
 	sim.RequireEqual("the code of the other SKU's read", otherRead().Code, schema.OK)
-	leader.SetHold(coordinator.DecisionFailpoint{})
+	leader.SetDecisionFailpoint(coordinator.DecisionFailpoint{})
 	countsByCode := map[schema.Code]int{}
 	for _, read := range reads {
 		countsByCode[read().Code]++

@@ -348,7 +348,7 @@ func TestBundlesBehindUnitInDoubtReserveNoOtherSKU(t *testing.T) {
 func restockAfterLostCoordinator(s *sim.Sale, delay time.Duration, isLeaderLost bool) []byte {
 	const lostGroup, skuGroup = 1, 2
 	sku := s.CreateFreeSKU(s.FindName("scarce", 0), 1, schema.NoPurchaseLimit) // Group 0 coordinates its restock.
-	s.GetLeader(lostGroup).SetHold(coordinator.DecisionFailpoint{Decisions: true})
+	s.GetLeader(lostGroup).SetDecisionFailpoint(coordinator.DecisionFailpoint{Decisions: true})
 	for i := range 10 {
 		s.Send(s.NewCart(s.FindName(fmt.Sprint(i), lostGroup), sku))
 	}
