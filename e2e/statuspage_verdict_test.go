@@ -119,7 +119,7 @@ func TestStatusPageNamesCutNodesAndFailingShare(t *testing.T) {
 	cutNodes := c.RequireNodes("group:" + otherInventory.Name)
 	c.RequireNoError(c.Isolate(t.Context(), cutNodes...))
 	cutNodes = slices.DeleteFunc(c.ListNodes(), func(name string) bool { return !slices.Contains(cutNodes, name) }) // In the page's order.
-	page.waitForText("#verdict", `^Checkouts commit, but [3-7]\d% of requests fail\n+The network has cut off nodes `+strings.Join(cutNodes, ", ")+
+	page.waitForText("#verdict", `^Checkouts commit, but about 75% cannot, and [3-7]\d% of requests fail\n+The network has cut off nodes `+strings.Join(cutNodes, ", ")+
 		`, and with them order group \d and inventory group \d\..*\n+About 75% of checkouts need a group that is down`)
 	page.waitForText("#zones", cutNodes[0]+`\s*cut off`)
 }

@@ -63,6 +63,8 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 	return s
 }
 
+func (s *probeSummary) isPartlyDown() bool { return s.downShare > 0 && s.downShare < 1 }
+
 func (s *probeSummary) addProbe(probe control.Probe, causes map[string]failureCause) {
 	groups := probe.FailedParticipants
 	if !probe.IsAnswered {
@@ -156,7 +158,7 @@ func (o *Overview) listProbeCauses(probes *probeSummary) (causes []string) {
 	addCause(stoppedGroup, "A problem listed below stops ", ".")
 	addCause(leaderlessGroup, "No leader is known for ",
 		fmt.Sprintf(". A group needs %d of its %d nodes running, connected and able to write.", layout.ReplicaCount/2+1, layout.ReplicaCount))
-	if probes.downShare > 0 && probes.downShare < 1 {
+	if probes.isPartlyDown() {
 		causes = append(causes, "About "+formatShare(probes.downShare)+" of checkouts need a group that is down, if carts have one line and SKUs are equally popular.")
 	}
 	addCause(lateGroup, fmt.Sprintf("Probes get no commit within %d ms from ", clientTimeoutMilliseconds), ". Check the network's delay and loss, the disks and the CPUs.")

@@ -40,7 +40,7 @@ const (
 type traffic struct {
 	// isDeciding means that new checkouts commit or are declined.
 	isDeciding bool
-	// The shares are of answerRate, which excludes the clients' errors.
+	// failedShare is of answerRate, which excludes the clients' errors. lateShare is of the latency histogram.
 	answerRate, failedShare, lateShare float64
 }
 
@@ -55,10 +55,15 @@ func (o *Overview) measureTraffic() traffic {
 		return t
 	}
 	t.failedShare = rates[failed] / t.answerRate
+	timedRate, lateRate := 0.0, 0.0
 	for _, bucket := range o.Latency {
+		timedRate += bucket.Rate
 		if bucket.MaxMilliseconds == nil || *bucket.MaxMilliseconds > clientTimeoutMilliseconds {
-			t.lateShare += bucket.Rate / t.answerRate
+			lateRate += bucket.Rate
 		}
+	}
+	if lateRate > 0 {
+		t.lateShare = lateRate / timedRate
 	}
 	return t
 }
@@ -75,12 +80,21 @@ func (o *Overview) buildVerdict(probes *probeSummary) Verdict {
 		verdict.State, verdict.Headline = working, "Checkouts work"
 	case !measured.isDeciding:
 		verdict.State, verdict.Headline = o.describeWithoutDecisions(probes, measured)
-	case o.CommitRate+o.OutcomeRates["ok"] > 0:
-		verdict.State, verdict.Headline = impaired, "Checkouts commit, but "+o.describeImpairment(measured)
 	default:
-		verdict.State, verdict.Headline = impaired, "Checkouts get answers, but "+o.describeImpairment(measured)
+		verdict.State, verdict.Headline = impaired, o.describeWithDecisions(probes, measured)
 	}
 	return verdict
+}
+
+func (o *Overview) describeWithDecisions(probes *probeSummary, measured traffic) string {
+	headline := "Checkouts commit, but "
+	if o.CommitRate+o.OutcomeRates[schema.OK.String()] == 0 {
+		headline = "Checkouts get answers, but "
+	}
+	if probes.isPartlyDown() { // The retries of those checkouts inflate the share of failed requests.
+		headline += "about " + formatShare(probes.downShare) + " cannot, and "
+	}
+	return headline + o.describeImpairment(measured)
 }
 
 func (o *Overview) describeImpairment(measured traffic) string {
@@ -101,7 +115,9 @@ func (o *Overview) describeImpairment(measured traffic) string {
 func (o *Overview) describeWithoutDecisions(probes *probeSummary, measured traffic) (state, headline string) {
 	isRefusing := measured.failedShare > 0 || o.ShedBatchRate > 0
 	switch {
-	case probes.downShare > 0 && probes.downShare < 1:
+	case probes.isPartlyDown() && isRefusing:
+		return impaired, "Nothing is committing, and about " + formatShare(probes.downShare) + " of checkouts need a group that is down"
+	case probes.isPartlyDown():
 		return impaired, "About " + formatShare(probes.downShare) + " of checkouts cannot commit"
 	case probes.downShare == 0 && len(probes.cutNodes) > 0:
 		return impaired, "Checkouts fail at " + o.describeNodes(probes.cutNodes)

@@ -124,8 +124,17 @@ func TestVerdictFollowsMeasuredOutcomes(t *testing.T) {
 		modelCluster
 		state, headline, cause string
 	}{
-		"healthy":       {modelCluster{nil, setOutcomes(1, map[string]uint64{"ok": 1, "invalid_request": 9})}, working, "Checkouts work", ""},
-		"cut":           {modelCluster{cutFirstSet, setOutcomes(1, map[string]uint64{"ok": 4, "unavailable": 6})}, impaired, "Checkouts commit, but 60% of requests fail", cutCause},
+		"healthy": {modelCluster{nil, setOutcomes(1, map[string]uint64{"ok": 1, "invalid_request": 9})}, working, "Checkouts work", ""},
+		"cut":     {modelCluster{cutFirstSet, setOutcomes(1, map[string]uint64{"ok": 4, "unavailable": 6})}, impaired, "Checkouts commit, but about 11% cannot, and 60% of requests fail", cutCause},
+		"cut, and all requests need it": {
+			modelCluster{cutFirstSet, setOutcomes(0, map[string]uint64{"unavailable": 6})}, impaired, "Nothing is committing, and about 11% of checkouts need a group that is down", cutCause,
+		},
+		"slow": {
+			modelCluster{delayAll, func(_ int, r *Report) {
+				r.Outcomes["ok"], r.LatencyBuckets[0], r.LatencyBuckets[len(r.LatencyBuckets)-1] = 4, 1, 3
+			}},
+			impaired, "Checkouts commit, but 75% take longer than 500 ms", "Probes get no commit",
+		},
 		"cut and idle":  {modelCluster{cutFirstSet, nil}, impaired, "About 11% of checkouts cannot commit", cutCause},
 		"slow and idle": {modelCluster{delayAll, nil}, impaired, "Checkouts may fail or take longer than 500 ms", "Probes get no commit"},
 		"every request times out before its commit": {

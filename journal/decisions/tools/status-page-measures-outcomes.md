@@ -29,4 +29,17 @@ With `bench --rate 200` on `dev`:
 - *Counting late responses at the gateway* instead of commits at the coordinator: a late response does not say whether it answers a checkout or a read of its key.
 - *Links from answered probes alone:* with 300 ms of delay none is answered, and every node would be cut off.
 - *The failing share of distinct checkouts.* Retries inflate the share of requests: in the second case it rose from 18% to 54% in 7 s, while 10% of the checkouts failed.
-  Telling retries apart needs a sample of keys on the checkout's path. The page says that retries are included, and adds the probes' estimate, 11% in that case.
+  Telling retries apart needs a sample of keys on the checkout's path. The page says that retries are included. Its first version headlined only the requests' share,
+  which a screenshot showed to be misleading, so the headline also has the probes' estimate of the checkouts that need a group that is down.
+
+## Result
+
+| Fault, after 10 s | Commits per second, of 200 | Estimate of the page | Nodes named |
+|---|---|---|---|
+| The set of `order-0` and `inventory-0` cut off | 71 | 56% cannot commit; carts with several lines and the hot SKU make it 65% | Those five |
+| The set of `order-5` cut off | 178 | 11% | Those five |
+| The set of `payment-0` cut off | 131 | 33% | Those five |
+| `hold-decisions --delivery` | 200 | Transactions stay in doubt | |
+| 150 ms of delay | 58, of which 27 got their 201 | 99% of requests fail, nearly all with 429 | |
+
+For the first 4 s of a cut, the page reports only late probes. The `status` command prints the same verdict when a probe fails.
