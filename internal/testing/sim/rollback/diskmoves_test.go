@@ -13,7 +13,7 @@ import (
 )
 
 // TestRandomDiskHistoriesWithLittleEvidence draws the faults that TestRandomDiskHistories omits: a rollback that not every
-// group's tallies show, an earlier disk with its own mark, and empty disks in both databases beside a stale member.
+// group's digests show, an earlier disk with its own mark, and empty disks in both databases beside a stale member.
 func TestRandomDiskHistoriesWithLittleEvidence(t *testing.T) {
 	sim.RunSeedsWith(t, func(seed uint64) sim.Result {
 		d := &diskFaults{timeline: newTimeline(seed)}
@@ -29,24 +29,21 @@ func TestRandomDiskHistoriesWithLittleEvidence(t *testing.T) {
 	}, *sim.FirstSeed, *diskSeedCount, "-disk-seed-count")
 }
 
-// rollBackOneWrite starts the set of an order group from a copy that lacks one cancellation or checkout.
+// rollBackOneWrite starts the set of an order group from a copy that lacks one cancellation or checkout, as soon as that is answered.
 func (d *diskFaults) rollBackOneWrite() {
 	write := d.newWrite(sim.DrawElement(d.Random, schema.Checkout, schema.Cancel), sim.DrawElement(d.Random, d.customers...))
 	members, old, latest := d.ListMembers(write.Group), map[*sim.Node]sim.DiskImage{}, map[*sim.Node]sim.DiskImage{}
 	d.Tracef("roll back %v", write)
-	d.RunFor(time.Second)
+	d.RunFor(d.DrawDuration(time.Second))
 	for _, n := range members {
 		old[n] = n.Disk.Clone()
 	}
-	if d.DrawChance(40) { // Only a later leadership than the copy's can show an undelivered commit.
-		d.RestartNodes(false, members...)
-		d.RunUntil("a healthy cluster", d.isHealthy)
-		d.RunFor(time.Second)
+	if write.Operation == schema.Checkout {
+		awaitLaterOrderEntries(d.timeline)
 		d.GetLeader(write.Group).PostEvent(message.GetGroupPort(write.Group), coordinator.DecisionFailpoint{Delivery: true})
 	}
 	d.requireAnswer(write)
 	d.recordWrite(write)
-	d.RunFor(time.Second)
 	isReboot := d.DrawChance(50)
 	for _, n := range members {
 		d.swapLatestDisk(n, old[n], isReboot, latest)
@@ -85,7 +82,6 @@ func (d *diskFaults) emptyBothDatabases() {
 	d.Tracef("empty the disks of %v", victims)
 	members[0].StopProcess(false)
 	d.executeWrites()
-	d.RunFor(time.Second)
 	for _, n := range victims {
 		d.swapLatestDisk(n, sim.NewDisk(n.Hosted).DiskImage, d.DrawChance(50), latest)
 	}
