@@ -259,7 +259,8 @@ func TestCustomersCardCartsRunConcurrentlyAfterContention(t *testing.T) {
 			s := sim.NewSale(base)
 			sku, reseller := s.CreateFreeSKU([]byte("scarce"), cartCount, schema.NoPurchaseLimit), s.FindName("reseller", 1)
 			s.HoldMessages(func(m message.Message) bool {
-				return m.From.Port == message.GetGroupPort(0) && m.To.Port == message.GetGroupPort(2) && !sim.HasItem(m, commit.PrepareItem) && hasAnyItem(m)
+				hasDecision := sim.HasItem(m, commit.CommitItem) || sim.HasItem(m, commit.AbortItem)
+				return m.From.Port == message.GetGroupPort(0) && m.To.Port == message.GetGroupPort(2) && !sim.HasItem(m, commit.PrepareItem) && hasDecision
 			})
 			blocker := s.NewCart(s.FindName("blocker", 0), sku)
 			blocker.Cart.Lines[0].Quantity = cartCount
@@ -310,11 +311,6 @@ func TestShortageOfWaitingCardCartsReportsUsedAuthorization(t *testing.T) {
 		s.RequireAnswers(2 * time.Second)
 		sim.RequireEqual("the number of shortages", s.OutcomeCounts[schema.OutOfStock], cartCount-1)
 	})
-}
-
-func hasAnyItem(m message.Message) bool {
-	_, items := sim.ParseBatch(m)
-	return len(items) > 0
 }
 
 // A burst makes the waits for the accessory time out too, so both SKUs appear stalled. A customer's second cart makes the first one yield.
