@@ -130,9 +130,10 @@ func TestConfirmationOfLaterTermDoesNotCoverOldDisks(t *testing.T) {
 		s.HoldMessages(func(m message.Message) bool {
 			return m.To.Node == first.ID && sim.IsRaftMessage(m, sim.InventoryGroup, pb.MsgApp)
 		})
+		s.Network.SnapshotDelay = time.Hour // A snapshot would make it the latest disk.
 		replaceDisk(s, first, old.Images[first])
 		s.RunFor(300 * time.Millisecond)
-		s.Held, s.Network.Intercept = nil, nil
+		s.Held, s.Network.Intercept, s.Network.SnapshotDelay = nil, nil, 0
 		for _, n := range s.ListMembers(sim.OrderGroup) {
 			n.StopProcess(false)
 		}
