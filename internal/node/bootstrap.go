@@ -24,7 +24,7 @@ const diskIDFileName = "disk-id"
 // loadDiskID sets n.diskID if a group is empty.
 func (n *node) loadDiskID(storedLogs map[layout.GroupID]raftlog.GroupLog) error {
 	for _, stored := range storedLogs {
-		if stored.HardState.Term > 0 {
+		if stored.State.Term > 0 {
 			continue
 		}
 		id, err := readChecksummedFile(filepath.Join(n.DataDirectory, diskIDFileName))

@@ -21,7 +21,7 @@ type CreateGroup struct {
 }
 
 func (g *raftGroup) createGroup(firstCommand []byte) {
-	if g.log.hardState.Term > 0 || g.state == recovery.Detached {
+	if g.log.state.Term > 0 || g.state == recovery.Detached {
 		return
 	}
 	var record raftlog.Record
@@ -30,12 +30,12 @@ func (g *raftGroup) createGroup(firstCommand []byte) {
 		g.log.appendEntry(newEntry(recovery.CreatedTerm, 1, data))
 		record.Entries = []raftlog.Entry{{Index: 1, Term: recovery.CreatedTerm, Data: data}}
 	}
-	g.log.hardState.Term, g.creationSequence = recovery.CreatedTerm, g.host.sentSequence+1
+	g.log.state.Term, g.creationSequence = recovery.CreatedTerm, g.host.sentSequence+1
 	g.writeRecord(record)
 	g.logger.Info("created the group")
 }
 
 // isEmpty reports whether the replica has neither stored the creation of its group nor joined it.
 func (g *raftGroup) isEmpty() bool {
-	return g.log.hardState.Term == 0 && g.state != recovery.Detached || g.host.syncedSequence < g.creationSequence
+	return g.log.state.Term == 0 && g.state != recovery.Detached || g.host.syncedSequence < g.creationSequence
 }

@@ -9,7 +9,7 @@ import "go.etcd.io/raft/v3"
 // overdueTicks is the time after which a leader reports that it is unconfirmed.
 const overdueTicks = 120
 
-// confirmation complements the terms in raftlog.HardState.
+// confirmation complements the terms in raftlog.RecoveryState.
 type confirmation struct {
 	// reconciledTerm is the highest ReconciliationState.ReconciledTerm of any member, which was learned at reconciledTick.
 	reconciledTerm uint64
@@ -19,11 +19,11 @@ type confirmation struct {
 	announced               Confirmation
 }
 
-// raiseTerm raises and stores a field of the hard state.
+// raiseTerm raises and stores a field of the RecoveryState.
 func (g *raftGroup) raiseTerm(field *uint64, term uint64) {
 	if term > *field {
 		*field = term
-		g.writeHardState()
+		g.writeReplicaState()
 	}
 }
 
@@ -36,12 +36,12 @@ func (g *raftGroup) raiseReconciledTerm(term uint64) {
 // mergeConfirmation takes no term that this replica has not reached. A disk that has only heard of a confirmation
 // would otherwise carry it into a later recovery from old copies.
 func (g *raftGroup) mergeConfirmation(t *trailer) {
-	state := &g.log.hardState
+	state := &g.log.state
 	if g.node == nil || t.recoveryTerm > state.Term {
 		return
 	}
 	if state.RaiseRecoveryTerm(t.recoveryTerm) {
-		g.writeHardState()
+		g.writeReplicaState()
 	}
 	if max(t.confirmedTerm, t.reconciledTerm) <= g.log.getLast().Term {
 		g.raiseTerm(&state.ConfirmedTerm, t.confirmedTerm)
@@ -53,25 +53,25 @@ func (g *raftGroup) mergeConfirmation(t *trailer) {
 // tickConfirmation runs on every member, because the leader's own replica of another group may be out of service.
 func (g *raftGroup) tickConfirmation() {
 	g.raiseReconciledTerm(g.replica.reconciledTerm.Load())
-	if !g.log.hardState.IsUnconfirmed() {
+	if !g.log.state.IsUnconfirmed() {
 		return
 	}
-	if g.isLeader() && g.leaderTerm <= g.log.hardState.RecoveryTerm {
+	if g.isLeader() && g.leaderTerm <= g.log.state.RecoveryTerm {
 		g.restartRaft() // Only a later term can confirm the group.
 	}
 	for _, other := range g.set.groups {
 		// A replica that has not heard from its group since may have missed a recovery.
 		isCurrent := other.leaderID != raft.None && other.confirmation.mergedTick > g.confirmation.reconciledTick
-		if !isCurrent || other.confirmation.reconciledTerm <= other.log.hardState.RecoveryTerm {
+		if !isCurrent || other.confirmation.reconciledTerm <= other.log.state.RecoveryTerm {
 			return
 		}
 	}
-	g.raiseTerm(&g.log.hardState.ConfirmedTerm, g.confirmation.reconciledTerm)
+	g.raiseTerm(&g.log.state.ConfirmedTerm, g.confirmation.reconciledTerm)
 }
 
 // announceConfirmation must precede the event of an election.
 func (g *raftGroup) announceConfirmation() {
-	state := &g.log.hardState
+	state := &g.log.state
 	current := Confirmation{}
 	if state.IsUnconfirmed() {
 		current.IsPending = true

@@ -15,7 +15,7 @@ import (
 
 // getCommittedPoint returns the last entry that this replica knows to be committed.
 func (g *raftGroup) getCommittedPoint() HistoryPoint {
-	if state := &g.log.hardState; g.state == recovery.Detached && state.HistoryID != 0 {
+	if state := &g.log.state; g.state == recovery.Detached && state.HistoryID != 0 {
 		return HistoryPoint{Index: state.Commit, ID: state.HistoryID}
 	}
 	committed := g.log.getEnds().committed
@@ -47,7 +47,7 @@ func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
 // hasMissedTail reports whether a recovering member has entries that the group's unconfirmed recovery did not see. They
 // may be acknowledged, although no disk has stored their commit, so they must not be overwritten until the peers have matched.
 func (g *raftGroup) hasMissedTail(member int) bool {
-	state, last := &g.log.hardState, g.peers[member].disk.last
+	state, last := &g.log.state, g.peers[member].disk.last
 	isFloorTerm := last.Term == state.RecoveryTerm || last.Term == state.FirstRecoveryTerm
 	return state.IsUnconfirmed() && isFloorTerm && g.log.getLast().Term > last.Term && g.lacksEntry(last)
 }
@@ -78,9 +78,9 @@ func (g *raftGroup) listConflicts() (detected, known layout.MemberSet) {
 func (g *raftGroup) observeConflict(member int, report *recovery.Report) {
 	g.peers[member].disk.reportsConflict = report.Conflicts.Contains(g.self)
 	_, known := g.listConflicts()
-	isCurrentLeader := report.IsLeader && report.Term >= g.log.hardState.Term
+	isCurrentLeader := report.IsLeader && report.Term >= g.log.state.Term
 	if g.node != nil && known.Contains(member) && (isCurrentLeader || known.IsQuorum()) {
-		g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.hardState.Commit)
+		g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.state.Commit)
 		g.startRecovery()
 	}
 }

@@ -36,7 +36,7 @@ func (g *raftGroup) getDetachedTail() recovery.DetachedTail {
 	last := d.stored.Entries[len(d.stored.Entries)-1]
 	return recovery.DetachedTail{
 		Last: raftlog.Position{Term: last.Term, Index: last.Index}, MinCheckpointIndex: d.minCheckpointIndex,
-		IsIntact: g.log.hardState.Damage == raftlog.Undamaged && d.getTermAfterCommittedBase() != 0,
+		IsIntact: g.log.state.Damage == raftlog.Undamaged && d.getTermAfterCommittedBase() != 0,
 	}
 }
 
@@ -44,7 +44,7 @@ func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 	g.logger.Warn("the state store is older than the start of the log", "checkpoint_index", g.log.checkpoint.Index, "log_base_index", stored.BaseIndex)
 	g.state = recovery.Detached
 	g.detached = detachedLog{stored: stored, minCheckpointIndex: stored.BaseIndex, baseHistoryID: findBaseHistoryID(stored), source: g.self}
-	if len(stored.Entries) > 0 && stored.BaseIndex > stored.HardState.Commit {
+	if len(stored.Entries) > 0 && stored.BaseIndex > stored.State.Commit {
 		// Only an overlap shows whether the entries follow the committed entry at BaseIndex.
 		g.detached.minCheckpointIndex++
 	}
@@ -52,11 +52,11 @@ func (g *raftGroup) detachLog(stored raftlog.GroupLog) {
 
 func findBaseHistoryID(stored raftlog.GroupLog) uint64 {
 	for _, entry := range stored.Entries {
-		if entry.Index <= stored.HardState.Commit && isHistoryEntry(entry.Data) {
+		if entry.Index <= stored.State.Commit && isHistoryEntry(entry.Data) {
 			return byteOrder.Uint64(entry.Data[len(historyEntryPrefix):]) // The previous ID.
 		}
 	}
-	return stored.HardState.HistoryID
+	return stored.State.HistoryID
 }
 
 func (g *raftGroup) tickDetachedLog() {
@@ -74,15 +74,15 @@ func (g *raftGroup) tickDetachedLog() {
 			d.sourceExpiryTick = g.host.tickCount + snapshotRetryTicks/2
 		}
 		// A gap raises the term without an election. Only a later leader's entry shows that this log has given up writes.
-		logTerm := cmp.Or(g.getDetachedTail().Last.Term, g.log.hardState.Term)
+		logTerm := cmp.Or(g.getDetachedTail().Last.Term, g.log.state.Term)
 		g.sendToMember(d.source, newPayload(message.CheckpointRequest, g.ID, 0,
-			d.minCheckpointIndex, g.log.hardState.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm))
+			d.minCheckpointIndex, g.log.state.Term, d.getTermAfterCommittedBase(), d.baseHistoryID, logTerm))
 	}
 }
 
 // getTermAfterCommittedBase returns the first entry's term, or 0 unless its predecessor is known to be committed.
 func (d *detachedLog) getTermAfterCommittedBase() uint64 {
-	if len(d.stored.Entries) == 0 || d.stored.BaseIndex > d.stored.HardState.Commit {
+	if len(d.stored.Entries) == 0 || d.stored.BaseIndex > d.stored.State.Commit {
 		return 0
 	}
 	return d.stored.Entries[0].Term
@@ -92,7 +92,7 @@ func (d *detachedLog) getTermAfterCommittedBase() uint64 {
 // disk may have stored that commit, and no leader is elected while the recovery waits for that log.
 func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHistoryID uint64) {
 	l := &g.log
-	if nextTerm == 0 || g.state == recovery.Detached || g.leaderID != raft.None || baseIndex <= l.hardState.Commit {
+	if nextTerm == 0 || g.state == recovery.Detached || g.leaderID != raft.None || baseIndex <= l.state.Commit {
 		return
 	}
 	// An entry of the same leader at either index shows that the logs agree up to baseIndex.
@@ -100,7 +100,7 @@ func (g *raftGroup) commitDetachedBase(member int, baseIndex, nextTerm, baseHist
 	if !hasSamePrefix || !g.hasCommittedPointOf(member) && !g.hasAppliedLeadership(baseHistoryID, nextTerm) {
 		return
 	}
-	l.hardState.Commit = baseIndex
+	l.state.Commit = baseIndex
 	if g.node != nil {
 		g.restartRaft() // A RawNode reads the commit index only at its start.
 	}
@@ -134,10 +134,10 @@ func (g *raftGroup) answerCheckpointRequest(member int, reader *codec.Reader) {
 	case g.deliveredIndex >= minIndex:
 		g.postToReplica(CheckpointRequested{})
 	case g.node == nil && g.state != recovery.Detached:
-		g.deliverEntries(g.log.hardState.Commit) // A replica without a RawNode otherwise applies nothing.
+		g.deliverEntries(g.log.state.Commit) // A replica without a RawNode otherwise applies nothing.
 	}
 	// A leader on old disks may lack committed entries.
-	isObsolete := g.isLeader() && g.leaderTerm >= term && last.Index < minIndex && !g.log.hardState.IsUnconfirmed() && !g.set.hasKnownLoss()
+	isObsolete := g.isLeader() && g.leaderTerm >= term && last.Index < minIndex && !g.log.state.IsUnconfirmed() && !g.set.hasKnownLoss()
 	g.sendToMember(member, newPayload(message.CheckpointReply, g.ID, 0, minIndex, encodeBool(p.isSendingSnapshot), encodeBool(isObsolete)))
 }
 
@@ -161,7 +161,7 @@ func (g *raftGroup) receiveCheckpointReply(member int, reader *codec.Reader) {
 func (g *raftGroup) discardDetachedLog() {
 	g.state, g.detached = recovery.Verified, detachedLog{}
 	g.log.reset(g.log.checkpoint)
-	g.log.hardState.IsVerified, g.log.hardState.Damage = false, raftlog.Corrupt
+	g.log.state.IsVerified, g.log.state.Damage = false, raftlog.Corrupt
 	g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: g.log.checkpoint.Index})
 	g.startRecovery()
 }

@@ -18,7 +18,7 @@ type logEnds struct{ last, committed raftlog.Position }
 
 func (l *memoryLog) getEnds() logEnds {
 	last := l.getLast()
-	commit := min(max(l.hardState.Commit, l.base.Index), last.Index)
+	commit := min(max(l.state.Commit, l.base.Index), last.Index)
 	term, _ := l.Term(commit) // That index is within the log.
 	return logEnds{last, raftlog.Position{Term: term, Index: commit}}
 }
@@ -38,12 +38,12 @@ func (g *raftGroup) tickDivergence() {
 
 // detectDivergence stops the replica if an append or a snapshot of a current leader contradicts a committed entry.
 func (g *raftGroup) detectDivergence(m *pb.Message) bool {
-	commit := g.log.hardState.Commit
-	if m.GetTerm() >= g.log.hardState.Term && (g.hasOtherEntries(m) || g.replacesGivenUpTail(m)) {
+	commit := g.log.state.Commit
+	if m.GetTerm() >= g.log.state.Term && (g.hasOtherEntries(m) || g.replacesGivenUpTail(m)) {
 		g.stopDivergedReplica()
 		return true
 	}
-	if m.GetIndex() > commit || m.GetTerm() < g.log.hardState.Term {
+	if m.GetIndex() > commit || m.GetTerm() < g.log.state.Term {
 		return false
 	}
 	shared := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
@@ -62,7 +62,7 @@ func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 	l := &g.log
 	if len(m.Context) == historyIDSize && l.contains(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 		// The IDs of a snapshot that raft has not adopted yet say nothing about uncommitted entries.
-		if id, isKnown := g.findHistoryID(m.GetIndex()); isKnown && id != byteOrder.Uint64(m.Context) && g.replica.GetAppliedIndex() <= l.hardState.Commit {
+		if id, isKnown := g.findHistoryID(m.GetIndex()); isKnown && id != byteOrder.Uint64(m.Context) && g.replica.GetAppliedIndex() <= l.state.Commit {
 			return true
 		}
 	}
@@ -73,7 +73,7 @@ func (g *raftGroup) hasOtherEntries(m *pb.Message) bool {
 }
 
 func (g *raftGroup) stopDivergedReplica() {
-	g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.hardState.Commit)
+	g.logger.Error("this replica waits for "+recovery.DivergenceMessage, "commit_index", g.log.state.Commit)
 	g.startRecovery()
 	g.state = recovery.Diverged
 	g.replica.isDiverged.Store(true)

@@ -50,7 +50,7 @@ type election struct {
 }
 
 func (g *raftGroup) resetElection() {
-	g.election = election{campaignTick: g.set.Clock.TickCount + 2*g.GetRank(g.self), lastLedTerm: g.log.hardState.Term}
+	g.election = election{campaignTick: g.set.Clock.TickCount + 2*g.GetRank(g.self), lastLedTerm: g.log.state.Term}
 }
 
 // getCampaignID returns the value that a vote request carries and its votes must repeat.

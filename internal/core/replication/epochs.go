@@ -27,14 +27,14 @@ type DiskEpochSaver func(group layout.GroupID, epochs [layout.ReplicaCount]raftl
 // startDiskEpoch uses the clock to exceed the epoch of an earlier disk's unfinished recovery, which only a minority may
 // know. That epoch would end this disk's verification when it spreads.
 func (g *raftGroup) startDiskEpoch() {
-	epoch := &g.log.hardState.DiskEpochs[g.self]
+	epoch := &g.log.state.DiskEpochs[g.self]
 	milliseconds := uint64(min(max(g.host.tickAt.UnixMilli()-epochOriginUnixMilli, 0), maxEpochMilliseconds))
 	*epoch = raftlog.DiskEpoch(max(epoch.GetNumber()>>epochRandomBits+1, milliseconds)<<epochRandomBits | g.verification.round.nonce%(1<<epochRandomBits))
-	g.writeHardState()
+	g.writeReplicaState()
 }
 
 func (g *raftGroup) raiseDiskEpoch(member int, epoch raftlog.DiskEpoch) {
-	known, p := &g.log.hardState.DiskEpochs[member], &g.peers[member]
+	known, p := &g.log.state.DiskEpochs[member], &g.peers[member]
 	if !known.IsBefore(epoch) {
 		return
 	}
@@ -42,7 +42,7 @@ func (g *raftGroup) raiseDiskEpoch(member int, epoch raftlog.DiskEpoch) {
 	if epoch.IsGivenUp() {
 		g.verification.round.reports[member] = nil
 	}
-	g.writeHardState()
+	g.writeReplicaState()
 }
 
 // storePendingEpoch lets a replica with a full or stalled disk count as one of the three that have stored member's epoch.
@@ -51,7 +51,7 @@ func (g *raftGroup) storePendingEpoch(member int) {
 	if h.SaveDiskEpochs == nil || h.syncedSequence >= p.epochSequence || h.countStalledTicks() < epochStallTicks {
 		return
 	}
-	epochs := g.log.hardState.DiskEpochs
+	epochs := g.log.state.DiskEpochs
 	epochs[g.self] = 0 // It may be that of a recovery whose start the log lacks.
 	if h.SaveDiskEpochs(g.ID, epochs) == nil {
 		p.epochSequence = 0
@@ -59,7 +59,7 @@ func (g *raftGroup) storePendingEpoch(member int) {
 }
 
 func (g *raftGroup) isStale(member int, t *trailer) bool {
-	return t.diskEpochs[member].IsBefore(g.log.hardState.DiskEpochs[member])
+	return t.diskEpochs[member].IsBefore(g.log.state.DiskEpochs[member])
 }
 
 func (g *raftGroup) mergeDiskEpochs(t *trailer) {
@@ -73,7 +73,7 @@ func (g *raftGroup) mergeDiskEpochs(t *trailer) {
 
 // observeOwnEpoch restarts the recovery if the sender of t knows a later disk of this member.
 func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
-	state := &g.log.hardState
+	state := &g.log.state
 	if !state.DiskEpochs[g.self].IsBefore(t.diskEpochs[g.self]) || state.IsVerified && !isSameHistory || g.replica.isDiverged.Load() {
 		return
 	}
@@ -88,7 +88,7 @@ func (g *raftGroup) observeOwnEpoch(t *trailer, isSameHistory bool) {
 
 // admitVote refuses the votes of a campaign that has counted one from a disk which a later voter has shown to be stale.
 func (g *raftGroup) admitVote(vote *pb.Message) bool {
-	epochs := &g.log.hardState.DiskEpochs
+	epochs := &g.log.state.DiskEpochs
 	for member := range g.peers {
 		if p := &g.peers[member]; p.voteTerm == vote.GetTerm() && p.voteEpoch.IsBefore(epochs[member]) {
 			return false

@@ -40,8 +40,8 @@ func (g *raftGroup) tickFences() {
 		if f.isCommitted || !g.isLeader() || f.position.Term != g.leaderTerm || !g.set.Clock.HasTicked {
 			continue
 		}
-		if f.stalledTicks++; f.commit != g.log.hardState.Commit {
-			f.stalledTicks, f.commit = 0, g.log.hardState.Commit
+		if f.stalledTicks++; f.commit != g.log.state.Commit {
+			f.stalledTicks, f.commit = 0, g.log.state.Commit
 		}
 		if f.stalledTicks > maxStalledTicks {
 			g.logger.Warn("stepped down, because nothing commits without the recovering members", "term", g.leaderTerm)
@@ -53,7 +53,7 @@ func (g *raftGroup) tickFences() {
 func (g *raftGroup) confirmFences() {
 	for member := range g.peers {
 		f := &g.peers[member].fence
-		if f.isCommitted || f.position.Index == 0 || g.log.hardState.Commit < f.position.Index || !g.isLeaderInTerm(f.position.Term) {
+		if f.isCommitted || f.position.Index == 0 || g.log.state.Commit < f.position.Index || !g.isLeaderInTerm(f.position.Term) {
 			continue
 		}
 		f.isCommitted = true

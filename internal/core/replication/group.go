@@ -107,11 +107,11 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 	g := &raftGroup{
 		Group: replica.Group, host: h, replica: replica, logger: h.Logger.With("group", replica.Group.Name),
 		announcer: leaders.NewAnnouncer(h.Layout, replica.Group, h.Outbox), self: replica.Group.FindMember(h.Outbox.Self.Node),
-		log: memoryLog{hardState: stored.HardState, checkpoint: checkpoint, base: checkpoint},
+		log: memoryLog{state: stored.State, checkpoint: checkpoint, base: checkpoint},
 	}
 	g.set = h.joinReplicaSet(g)
-	if stored.HardState.Term == 0 {
-		g.log.hardState.Damage = max(stored.HardState.Damage, raftlog.Empty)
+	if stored.State.Term == 0 {
+		g.log.state.Damage = max(stored.State.Damage, raftlog.Empty)
 	}
 	if stored.BaseIndex > checkpoint.Index {
 		g.detachLog(stored)
@@ -201,7 +201,7 @@ func (g *raftGroup) processReady(now time.Time) {
 		}
 		if g.isLeader() {
 			// Raft would wait for this node's own sync, although a quorum's disks have the entries.
-			g.deliverEntries(g.log.hardState.Commit)
+			g.deliverEntries(g.log.state.Commit)
 		}
 		g.confirmFences()
 	}

@@ -25,7 +25,7 @@ func (g *raftGroup) attachLog(stored raftlog.GroupLog) {
 		g.log.appendEntry(newEntry(entry.Term, entry.Index, entry.Data))
 	}
 	g.alignLogWithCheckpoint()
-	if g.log.hardState.IsVerified {
+	if g.log.state.IsVerified {
 		g.scheduleRaftStart()
 	} else {
 		g.startRecovery()
@@ -51,22 +51,22 @@ func (g *raftGroup) alignLogWithCheckpoint() {
 		return
 	}
 	l := &g.log
-	if l.checkpoint.Term > l.hardState.Term {
-		l.hardState.Term, l.hardState.Vote = l.checkpoint.Term, 0
+	if l.checkpoint.Term > l.state.Term {
+		l.state.Term, l.state.Vote = l.checkpoint.Term, 0
 	}
 	if !l.contains(l.checkpoint) {
 		l.reset(l.checkpoint)
-		l.hardState.Commit = l.checkpoint.Index
+		l.state.Commit = l.checkpoint.Index
 		g.writeRecord(raftlog.Record{IsReset: true, ResetIndex: l.checkpoint.Index})
 	}
-	l.hardState.Commit = max(l.checkpoint.Index, min(l.hardState.Commit, l.getLast().Index))
+	l.state.Commit = max(l.checkpoint.Index, min(l.state.Commit, l.getLast().Index))
 	g.deliveredIndex = max(g.deliveredIndex, l.checkpoint.Index)
 }
 
 func (g *raftGroup) writeRecord(record raftlog.Record) {
 	committed := g.getCommittedPoint()
-	g.log.hardState.Commit, g.log.hardState.HistoryID = committed.Index, committed.ID
-	record.Group, record.HardState = g.ID, g.log.hardState
+	g.log.state.Commit, g.log.state.HistoryID = committed.Index, committed.ID
+	record.Group, record.State = g.ID, g.log.state
 	g.host.records = append(g.host.records, record)
 	g.storedCommit = committed.Index
 }
@@ -74,17 +74,17 @@ func (g *raftGroup) writeRecord(record raftlog.Record) {
 // tickStoredCommit follows the last write of an idle log by one with the commit index. Corruption of the last frame looks
 // like a torn write after a reboot, so that frame must not be the one with acknowledged entries.
 func (g *raftGroup) tickStoredCommit() {
-	if h := g.host; g.node != nil && g.log.hardState.Commit > g.storedCommit && h.tickCount-h.writeTick >= idleLogTicks && h.syncedSequence == h.sentSequence {
+	if h := g.host; g.node != nil && g.log.state.Commit > g.storedCommit && h.tickCount-h.writeTick >= idleLogTicks && h.syncedSequence == h.sentSequence {
 		g.writeRecord(raftlog.Record{})
 	}
 }
 
-// writeHardState leaves a detached log's commit index, which is beyond the entries in memory, unchanged.
-func (g *raftGroup) writeHardState() {
+// writeReplicaState leaves a detached log's commit index, which is beyond the entries in memory, unchanged.
+func (g *raftGroup) writeReplicaState() {
 	if g.state != recovery.Detached {
 		g.writeRecord(raftlog.Record{})
 	} else {
-		g.host.records = append(g.host.records, raftlog.Record{Group: g.ID, HardState: g.log.hardState})
+		g.host.records = append(g.host.records, raftlog.Record{Group: g.ID, State: g.log.state})
 	}
 }
 
@@ -96,14 +96,14 @@ func appendEntries(converted []raftlog.Entry, entries []*pb.Entry) []raftlog.Ent
 }
 
 func (g *raftGroup) appendToLog(m *pb.Message) {
-	hardState := &g.log.hardState
+	stored := &g.log.state
 	record := raftlog.Record{Entries: appendEntries(nil, m.Entries)}
 	mustWrite := len(m.Entries) > 0
 	if m.Term != nil {
-		mustWrite = mustWrite || m.GetTerm() != hardState.Term || m.GetVote() != hardState.Vote
+		mustWrite = mustWrite || m.GetTerm() != stored.Term || m.GetVote() != stored.Vote
 		// The stored commit index must show which history the disk has.
-		mustWrite = mustWrite || g.log.chain.countUpTo(m.GetCommit()) > g.log.chain.countUpTo(hardState.Commit)
-		hardState.Term, hardState.Vote, hardState.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+		mustWrite = mustWrite || g.log.chain.countUpTo(m.GetCommit()) > g.log.chain.countUpTo(stored.Commit)
+		stored.Term, stored.Vote, stored.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 	}
 	if metadata := m.GetSnapshot().GetMetadata(); metadata.GetIndex() > 0 {
 		g.log.reset(raftlog.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()})

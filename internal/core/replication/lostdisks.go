@@ -25,7 +25,7 @@ type GiveUpDisks struct{ Nodes []layout.NodeID }
 func (g *raftGroup) giveUpDisks(nodes []layout.NodeID) {
 	unresponsive := g.findUnresponsiveMembers()
 	for member, node := range g.Members {
-		switch epoch := g.log.hardState.DiskEpochs[member]; {
+		switch epoch := g.log.state.DiskEpochs[member]; {
 		case !slices.Contains(nodes, node):
 		case member == g.self:
 			g.giveUpOwnDisk()
@@ -41,22 +41,22 @@ func (g *raftGroup) giveUpOwnDisk() {
 		g.logger.Warn("an operator has given up this replica's log, which no checkpoint has attached")
 		g.discardDetachedLog()
 	}
-	if stored := &g.log.hardState; g.isDamaged() && !stored.IsGivenUp {
+	if stored := &g.log.state; g.isDamaged() && !stored.IsGivenUp {
 		g.logger.Warn("an operator has given up the writes that this replica has lost")
 		stored.IsGivenUp = true
 		g.everLostMembers |= 1 << g.self
-		g.writeHardState()
+		g.writeReplicaState()
 	}
 }
 
 // isDamaged reports whether the replica is known to lack writes that it has acknowledged.
 func (g *raftGroup) isDamaged() bool {
-	return g.state == recovery.Detached || g.log.hardState.Damage != raftlog.Undamaged
+	return g.state == recovery.Detached || g.log.state.Damage != raftlog.Undamaged
 }
 
 // findGivenUpEpochs returns the members that have not started a recovery since their disks were given up.
 func (g *raftGroup) findGivenUpEpochs() (members layout.MemberSet) {
-	for member, epoch := range g.log.hardState.DiskEpochs {
+	for member, epoch := range g.log.state.DiskEpochs {
 		if epoch.IsGivenUp() {
 			members |= 1 << member
 		}

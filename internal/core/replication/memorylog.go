@@ -16,7 +16,7 @@ const entryOverheadBytes = 160
 // memoryLog is a group's raft.Storage: the entries after the last checkpoint, and a bounded tail before it from which
 // lagging followers catch up. Entries are added when their write starts; raft tracks which ones are durable.
 type memoryLog struct {
-	hardState  raftlog.HardState
+	state      raftlog.ReplicaState
 	checkpoint raftlog.Position
 	base       raftlog.Position // precedes entries[0]
 	entries    []*pb.Entry
@@ -34,7 +34,7 @@ func newSnapshot(p raftlog.Position) *pb.Snapshot {
 }
 
 func (l *memoryLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(l.hardState.Term), Vote: new(l.hardState.Vote), Commit: new(l.hardState.Commit)}, newConfState(), nil
+	return &pb.HardState{Term: new(l.state.Term), Vote: new(l.state.Vote), Commit: new(l.state.Commit)}, newConfState(), nil
 }
 
 func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {

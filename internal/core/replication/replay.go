@@ -72,6 +72,6 @@ func ReplayLog(
 	}
 	history.Chain = r.getChain()
 	history.Last = HistoryPoint{Index: r.applied.Index, ID: history.FindPoint(r.applied.Index).ID, Term: r.applied.Term}
-	history.Committed = history.FindPoint(min(max(log.HardState.Commit, checkpoint.Index), r.applied.Index))
+	history.Committed = history.FindPoint(min(max(log.State.Commit, checkpoint.Index), r.applied.Index))
 	return history, skipped, nil
 }

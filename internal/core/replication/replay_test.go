@@ -17,7 +17,7 @@ func (idleMachine) FinishEntry(uint64)   {}
 // replayTerms replays entries with terms, from baseIndex on, after a checkpoint of the first release at entry 2 of term 1.
 func replayTerms(t *testing.T, baseIndex uint64, terms ...uint64) (history ReplayedHistory, skipped error) {
 	t.Helper()
-	store, log := state.NewMemoryStore(), raftlog.GroupLog{BaseIndex: baseIndex, HardState: raftlog.HardState{Commit: 3}}
+	store, log := state.NewMemoryStore(), raftlog.GroupLog{BaseIndex: baseIndex, State: raftlog.ReplicaState{HardState: raftlog.HardState{Commit: 3}}}
 	store.SaveCheckpoint(state.Checkpoint{Index: 2, Term: 1})
 	store.CompleteCheckpoint()
 	for i, term := range terms {

@@ -60,7 +60,7 @@ func (g *raftGroup) sendReport(member int, nonce uint64) {
 
 // createReport leaves out the fields that depend on the receiver.
 func (g *raftGroup) createReport() *recovery.Report {
-	stored := &g.log.hardState
+	stored := &g.log.state
 	conflicts, _ := g.listConflicts()
 	report := &recovery.Report{
 		Incarnation: g.host.incarnation, Term: stored.Term, Last: g.log.getLast(), Commit: stored.Commit, IsLeader: g.isLeader(),
@@ -89,7 +89,7 @@ func (g *raftGroup) receiveRecoveryReport(member int, reader *codec.Reader, send
 	default:
 		g.mergeDiskEpochs(sender)
 	}
-	if report.IsLeader && report.HasKnownLoss && report.Term == g.log.hardState.Term {
+	if report.IsLeader && report.HasKnownLoss && report.Term == g.log.state.Term {
 		g.setKnownLoss(true)
 	}
 	if round := &g.verification.round; g.isAwaitingTarget(nonce) {
@@ -119,7 +119,7 @@ func (g *raftGroup) adoptReports() {
 	switch {
 	case decision.Wait.Reason != recovery.NoWait:
 	case decision.Fingerprint == round.previousFingerprint || failpoint.Active == failpoint.TargetFromOneRound:
-		stored := &g.log.hardState
+		stored := &g.log.state
 		stored.ConfirmedTerm = min(stored.ConfirmedTerm, decision.Target.Term)
 		stored.RaiseRecoveryTerm(decision.RecoveryTerm)
 		g.adoptTarget(decision.Term, decision.Target)

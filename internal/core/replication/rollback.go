@@ -18,8 +18,8 @@ const lossNoticeTicks = 4
 func (g *raftGroup) tickKnownLoss() {
 	switch {
 	case !g.isLeader() || !g.replica.hasLostCommits.Load():
-		g.setKnownLoss(g.log.hardState.HasKnownLoss)
-	case !g.log.hardState.HasKnownLoss || g.host.tickCount%lossNoticeTicks == 0:
+		g.setKnownLoss(g.log.state.HasKnownLoss)
+	case !g.log.state.HasKnownLoss || g.host.tickCount%lossNoticeTicks == 0:
 		g.setKnownLoss(true)
 		for member := range g.Members {
 			if member != g.self {
@@ -31,7 +31,7 @@ func (g *raftGroup) tickKnownLoss() {
 
 // setKnownLoss stores false if the peers have confirmed the group's history since its last recovery without a leader.
 func (g *raftGroup) setKnownLoss(hasKnownLoss bool) {
-	state := &g.log.hardState
+	state := &g.log.state
 	hasKnownLoss = hasKnownLoss && g.confirmation.reconciledTerm <= state.RecoveryTerm
 	if hasKnownLoss != state.HasKnownLoss && g.node != nil {
 		state.HasKnownLoss = hasKnownLoss
@@ -41,5 +41,5 @@ func (g *raftGroup) setKnownLoss(hasKnownLoss bool) {
 
 // hasKnownLoss also covers the groups whose peers were rolled back with them, and so cannot prove their loss.
 func (s *replicaSet) hasKnownLoss() bool {
-	return slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.log.hardState.HasKnownLoss })
+	return slices.ContainsFunc(s.groups, func(g *raftGroup) bool { return g.log.state.HasKnownLoss })
 }

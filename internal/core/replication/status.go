@@ -32,7 +32,7 @@ func (g *raftGroup) publishStatus() {
 		unresponsiveMembers = g.listMemberNames(g.findUnresponsiveMembers())
 	}
 	lostMembers, waitingFor := g.findGivenUpEpochs(), wait.Describe(g.formatMembers)
-	if g.log.hardState.IsGivenUp {
+	if g.log.state.IsGivenUp {
 		lostMembers |= 1 << g.self
 	}
 	g.everLostMembers |= lostMembers
@@ -48,7 +48,7 @@ func (g *raftGroup) publishStatus() {
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
 	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems
 	r.committedPoint = g.getCommittedPoint()
-	r.status.Term, r.status.CommitIndex = max(g.log.hardState.Term, g.leaderTerm), g.log.hardState.Commit
+	r.status.Term, r.status.CommitIndex = max(g.log.state.Term, g.leaderTerm), g.log.state.Commit
 }
 
 func (g *raftGroup) formatMembers(members layout.MemberSet) string {

@@ -32,7 +32,7 @@ func (t *trailer) listFields() [trailerFieldCount]*uint64 {
 }
 
 func (g *raftGroup) appendTrailer(payload []byte) []byte {
-	state, start := &g.log.hardState, len(payload)
+	state, start := &g.log.state, len(payload)
 	t := trailer{
 		g.getCommittedPoint(), state.DiskEpochs, state.RecoveryTerm, g.confirmation.reconciledTerm, state.ConfirmedTerm,
 	}

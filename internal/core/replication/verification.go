@@ -31,7 +31,7 @@ type verification struct {
 // startRecovery enters the state AwaitingTarget.
 func (g *raftGroup) startRecovery() {
 	g.stopRaft()
-	g.log.hardState.IsVerified = false
+	g.log.state.IsVerified = false
 	g.state = recovery.AwaitingTarget
 	g.verification = verification{round: reportRound{nonce: g.host.Random.Uint64()}}
 	g.alignLogWithCheckpoint()
@@ -103,8 +103,8 @@ func (g *raftGroup) isAwaitingTarget(nonce uint64) bool {
 func (g *raftGroup) adoptTarget(term uint64, target raftlog.Position) {
 	v := &g.verification
 	g.state, v.targetPosition, v.progressTick, v.appendTick = recovery.CatchingUp, target, g.set.Clock.TickCount, g.set.Clock.TickCount
-	if hardState := &g.log.hardState; term >= hardState.Term {
-		hardState.Term, hardState.Vote = term, getRaftID(g.self)
+	if stored := &g.log.state; term >= stored.Term {
+		stored.Term, stored.Vote = term, getRaftID(g.self)
 	}
 	g.writeRecord(raftlog.Record{})
 	g.scheduleRaftStart()
@@ -118,7 +118,7 @@ func (g *raftGroup) finishRecovery() {
 	}
 	g.logger.Info("disk verified", "target_term", target.Term, "target_index", target.Index)
 	g.state, g.verification = recovery.Verified, verification{}
-	stored := &g.log.hardState
+	stored := &g.log.state
 	stored.IsVerified, stored.Damage, stored.IsGivenUp = true, raftlog.Undamaged, false
 	g.writeRecord(raftlog.Record{})
 }

@@ -54,7 +54,7 @@ func (r *recovery) assessDamage(voidNames []string) error {
 		r.damage = fmt.Errorf("segment %d is missing or has a corrupt header", r.firstNeeded)
 	}
 	for i := range r.groups {
-		state := &r.groups[i].HardState
+		state := &r.groups[i].State
 		state.Damage, state.IsGivenUp = max(state.Damage, damage), state.IsGivenUp && damage == raftlog.Undamaged
 	}
 	if r.damage != nil || len(r.segments) == 0 || r.isStartMissing() { // Otherwise only a new segment's header was torn.

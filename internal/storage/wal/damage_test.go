@@ -20,7 +20,7 @@ func TestCorruptionBeforeLastFrameIsFoundWithoutMark(t *testing.T) {
 		files.files[name].data[offset] ^= 4
 		h.files, h.marks = files, nil
 		for range 2 { // The evidence must survive a restart.
-			if actual := h.reopen(); !h.isComplete(actual) && actual[testGroups[0]].HardState.Damage != raftlog.Corrupt {
+			if actual := h.reopen(); !h.isComplete(actual) && actual[testGroups[0]].State.Damage != raftlog.Corrupt {
 				t.Fatalf("a flipped bit at offset %d lost entries without evidence", offset)
 			}
 		}
@@ -83,7 +83,7 @@ func TestVerifierFindsDamageAndRewriteRepairsIt(t *testing.T) {
 			foundCount++
 			for _, group := range testGroups {
 				log := h.model[group]
-				requireNoError(t, h.log.Append([]raftlog.Record{{Group: group, IsReset: true, ResetIndex: log.BaseIndex, Entries: log.Entries, HardState: log.HardState}}))
+				requireNoError(t, h.log.Append([]raftlog.Record{{Group: group, IsReset: true, ResetIndex: log.BaseIndex, Entries: log.Entries, State: log.State}}))
 			}
 			h.appendRecords(30) // These reuse the damaged files.
 		}

@@ -17,7 +17,7 @@ func (r *recovery) mergeSavedEpochs() error {
 		if err != nil {
 			return err
 		}
-		stored := &r.groups[i].HardState.DiskEpochs
+		stored := &r.groups[i].State.DiskEpochs
 		for member, epoch := range saved {
 			if stored[member].IsBefore(epoch) {
 				stored[member] = epoch

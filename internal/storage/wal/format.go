@@ -51,7 +51,7 @@ type segmentHeader struct {
 // groupSummary is what remains of a group's records once all earlier segments are released.
 type groupSummary struct {
 	Group     layout.GroupID
-	HardState raftlog.HardState
+	State     raftlog.ReplicaState
 	LastIndex uint64
 }
 
@@ -64,20 +64,20 @@ type storedSummary struct {
 	LastIndex          uint64
 }
 
-// extensionCount is the number of fields of raftlog.HardState that version 4 adds.
+// extensionCount is the number of fields of raftlog.ReplicaState that version 4 adds.
 const extensionCount = 6 + layout.ReplicaCount
 
 // retiredFields are those that release 47213b0 stored for a group on trusted or old disks. They are written as 0.
 type retiredFields struct{ trustedTerm, restoredTerm, quorumAtMarksTerm uint64 }
 
 // convert restores the damage of an old disk that its group has verified, unless its peers have confirmed the group since.
-func (f *retiredFields) convert(state *raftlog.HardState) {
+func (f *retiredFields) convert(state *raftlog.RecoveryState) {
 	if f.restoredTerm > 0 && state.ConfirmedTerm <= f.restoredTerm {
 		state.IsVerified, state.Damage = false, max(state.Damage, raftlog.RolledBack)
 	}
 }
 
-func listExtensions(s *raftlog.HardState, retired *retiredFields) [extensionCount]*uint64 {
+func listExtensions(s *raftlog.ReplicaState, retired *retiredFields) [extensionCount]*uint64 {
 	fields := [extensionCount]*uint64{
 		&s.FirstRecoveryTerm, &s.ConfirmedTerm, &retired.trustedTerm, &retired.restoredTerm, &retired.quorumAtMarksTerm, &s.HistoryID,
 	}
@@ -88,7 +88,7 @@ func listExtensions(s *raftlog.HardState, retired *retiredFields) [extensionCoun
 }
 
 // listLaterFields returns the fields of state that follow the last summary in a header of version.
-func listLaterFields(state *raftlog.HardState, retired *retiredFields, version uint32) (fields []*uint64) {
+func listLaterFields(state *raftlog.ReplicaState, retired *retiredFields, version uint32) (fields []*uint64) {
 	if version >= 3 {
 		fields = append(fields, &state.RecoveryTerm)
 	}
@@ -102,7 +102,7 @@ func appendSummaries(buffer []byte, groups []groupSummary, version uint32) ([]by
 	stored := make([]storedSummary, len(groups))
 	var laterFields []byte
 	for i, group := range groups {
-		state := group.HardState
+		state := group.State
 		stored[i] = storedSummary{group.Group, state.Term, state.Vote, state.Commit, uint8(encodeFlags(state)), group.LastIndex}
 		for _, field := range listLaterFields(&state, new(retiredFields), version) {
 			laterFields = byteOrder.AppendUint64(laterFields, *field)
@@ -113,16 +113,16 @@ func appendSummaries(buffer []byte, groups []groupSummary, version uint32) ([]by
 }
 
 func parseSummaries(data []byte, version uint32) (groups []groupSummary, err error) {
-	groupSize := binary.Size(storedSummary{}) + 8*len(listLaterFields(new(raftlog.HardState), new(retiredFields), version))
+	groupSize := binary.Size(storedSummary{}) + 8*len(listLaterFields(new(raftlog.ReplicaState), new(retiredFields), version))
 	stored := make([]storedSummary, len(data)/groupSize)
 	offset, err := binary.Decode(data, byteOrder, stored)
 	for _, s := range stored {
-		state := decodeHardState(s.Term, s.Vote, s.Commit, uint64(s.Flags))
+		state := decodeReplicaState(s.Term, s.Vote, s.Commit, uint64(s.Flags))
 		var retired retiredFields
 		for _, field := range listLaterFields(&state, &retired, version) {
 			*field, offset = byteOrder.Uint64(data[offset:]), offset+8
 		}
-		retired.convert(&state)
+		retired.convert(&state.RecoveryState)
 		groups = append(groups, groupSummary{s.Group, state, s.LastIndex})
 	}
 	return groups, err
@@ -232,7 +232,7 @@ const (
 	flagGivenUp    = 1 << 7
 )
 
-func encodeFlags(state raftlog.HardState) uint64 {
+func encodeFlags(state raftlog.ReplicaState) uint64 {
 	flags := uint64(state.Damage) << damageShift
 	if state.IsVerified {
 		flags |= flagVerified
@@ -246,10 +246,13 @@ func encodeFlags(state raftlog.HardState) uint64 {
 	return flags
 }
 
-func decodeHardState(term, vote, commit, flags uint64) raftlog.HardState {
-	return raftlog.HardState{
-		Term: term, Vote: vote, Commit: commit, IsVerified: flags&flagVerified != 0, HasKnownLoss: flags&flagKnownLoss != 0,
-		Damage: raftlog.Damage(flags >> damageShift & damageMask), IsGivenUp: flags&flagGivenUp != 0,
+func decodeReplicaState(term, vote, commit, flags uint64) raftlog.ReplicaState {
+	return raftlog.ReplicaState{
+		HardState: raftlog.HardState{Term: term, Vote: vote, Commit: commit},
+		RecoveryState: raftlog.RecoveryState{
+			IsVerified: flags&flagVerified != 0, HasKnownLoss: flags&flagKnownLoss != 0,
+			Damage: raftlog.Damage(flags >> damageShift & damageMask), IsGivenUp: flags&flagGivenUp != 0,
+		},
 	}
 }
 
@@ -260,7 +263,7 @@ const (
 )
 
 func appendRecord(buffer []byte, record *raftlog.Record) []byte {
-	flags, firstIndex := encodeFlags(record.HardState)|flagRecoveryTerm|flagExtensions, uint64(0)
+	flags, firstIndex := encodeFlags(record.State)|flagRecoveryTerm|flagExtensions, uint64(0)
 	if record.IsReset {
 		flags |= flagReset
 	}
@@ -268,12 +271,12 @@ func appendRecord(buffer []byte, record *raftlog.Record) []byte {
 		firstIndex = record.Entries[0].Index
 	}
 	for _, field := range [...]uint64{
-		uint64(record.Group), flags, record.ResetIndex, record.HardState.Term, record.HardState.Vote,
-		record.HardState.Commit, record.HardState.RecoveryTerm,
+		uint64(record.Group), flags, record.ResetIndex, record.State.Term, record.State.Vote,
+		record.State.Commit, record.State.RecoveryTerm,
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	for _, field := range listExtensions(&record.HardState, new(retiredFields)) {
+	for _, field := range listExtensions(&record.State, new(retiredFields)) {
 		buffer = binary.AppendUvarint(buffer, *field)
 	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, firstIndex), uint64(len(record.Entries)))
@@ -298,16 +301,16 @@ func parseRecords(payload []byte) (records []raftlog.Record, isValid bool) {
 		record := raftlog.Record{Group: layout.GroupID(readField())}
 		flags := readField()
 		record.IsReset, record.ResetIndex = flags&flagReset != 0, readField()
-		record.HardState = decodeHardState(readField(), readField(), readField(), flags)
+		record.State = decodeReplicaState(readField(), readField(), readField(), flags)
 		if flags&flagRecoveryTerm != 0 {
-			record.HardState.RecoveryTerm = readField()
+			record.State.RecoveryTerm = readField()
 		}
 		if flags&flagExtensions != 0 {
 			var retired retiredFields
-			for _, field := range listExtensions(&record.HardState, &retired) {
+			for _, field := range listExtensions(&record.State, &retired) {
 				*field = readField()
 			}
-			retired.convert(&record.HardState)
+			retired.convert(&record.State.RecoveryState)
 		}
 		firstIndex, entryCount := readField(), readField()
 		for i := uint64(0); isValid && i < entryCount; i++ {

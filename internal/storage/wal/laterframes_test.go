@@ -20,7 +20,7 @@ func appendUntaggedFrame(data, payload []byte, previous position) ([]byte, posit
 }
 
 func createEntryRecord(index uint64, data []byte) raftlog.Record {
-	return raftlog.Record{Group: testGroups[0], HardState: raftlog.HardState{IsVerified: true}, Entries: []raftlog.Entry{{Index: index, Term: 1, Data: data}}}
+	return raftlog.Record{Group: testGroups[0], State: raftlog.ReplicaState{RecoveryState: raftlog.RecoveryState{IsVerified: true}}, Entries: []raftlog.Entry{{Index: index, Term: 1, Data: data}}}
 }
 
 // createForgedRecord returns an entry whose data is prefixSize bytes and then valid, chained frames from firstSequence.
@@ -139,7 +139,7 @@ func TestVersion3SegmentOpensAndShowsCorruption(t *testing.T) {
 				clear(contents[offset&^(memoryBlockSize-1):][:memoryBlockSize])
 			}
 			h.files, h.marks = files, nil
-			if actual := h.reopen()[testGroups[0]]; len(actual.Entries) < 3 && actual.HardState.Damage != raftlog.Corrupt {
+			if actual := h.reopen()[testGroups[0]]; len(actual.Entries) < 3 && actual.State.Damage != raftlog.Corrupt {
 				t.Fatalf("damage at offset %d (isBlockLost %t) lost entries without evidence", offset, isBlockLost)
 			}
 		}
@@ -163,7 +163,7 @@ func TestSingleFrameAfterCorruptHeaderIsDamage(t *testing.T) {
 		}
 		contents := files.files[h.log.getLastSegment().name]
 		clear(contents.data[:memoryBlockSize])
-		if damage := h.reopen()[testGroups[0]].HardState.Damage; damage != raftlog.Corrupt {
+		if damage := h.reopen()[testGroups[0]].State.Damage; damage != raftlog.Corrupt {
 			t.Errorf("isUpgrade %t: Damage is %d, expected Corrupt", isUpgrade, damage)
 		}
 	}

@@ -198,7 +198,7 @@ func (l *Log) validateRecords(records []raftlog.Record) (maxSize int, err error)
 func (l *Log) trackRecord(record *raftlog.Record) {
 	groupIndex := l.groupIndexes[record.Group]
 	group := &l.groups[groupIndex]
-	group.HardState = record.HardState
+	group.State = record.State
 	if record.IsReset {
 		group.LastIndex = record.ResetIndex
 		l.limitMaxIndexes(groupIndex, 0)

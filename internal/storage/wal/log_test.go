@@ -42,7 +42,7 @@ func (m logModel) withRecords(records []raftlog.Record) logModel {
 			log.BaseIndex = min(log.BaseIndex, record.Entries[0].Index-1)
 			log.Entries = slices.Concat(log.Entries[:record.Entries[0].Index-1-log.BaseIndex], record.Entries)
 		}
-		log.HardState = record.HardState
+		log.State = record.State
 		m[record.Group] = log
 	}
 	return m
@@ -52,8 +52,8 @@ func (m logModel) withRecords(records []raftlog.Record) logModel {
 func (m logModel) isSuffix(actual logModel) bool {
 	for _, group := range testGroups {
 		a, e := actual[group], m[group]
-		a.HardState.IsVerified, a.HardState.Damage = e.HardState.IsVerified, e.HardState.Damage
-		if a.HardState != e.HardState || getLastIndex(a) != getLastIndex(e) || len(a.Entries) > len(e.Entries) ||
+		a.State.IsVerified, a.State.Damage = e.State.IsVerified, e.State.Damage
+		if a.State != e.State || getLastIndex(a) != getLastIndex(e) || len(a.Entries) > len(e.Entries) ||
 			len(a.Entries) > 0 && !reflect.DeepEqual(a.Entries, e.Entries[len(e.Entries)-len(a.Entries):]) {
 			return false
 		}
@@ -107,8 +107,11 @@ func (h *harness) reopen() logModel {
 func (h *harness) generateRecords() (records []raftlog.Record) {
 	for range 1 + h.random.IntN(3) {
 		group := testGroups[h.random.IntN(len(testGroups))]
-		record := raftlog.Record{Group: group, HardState: raftlog.HardState{Term: h.random.Uint64(), Vote: 2, Commit: 3, IsVerified: true, RecoveryTerm: 4, HasKnownLoss: true}}
-		for i, field := range listExtensions(&record.HardState, new(retiredFields)) {
+		record := raftlog.Record{Group: group, State: raftlog.ReplicaState{
+			HardState:     raftlog.HardState{Term: h.random.Uint64(), Vote: 2, Commit: 3},
+			RecoveryState: raftlog.RecoveryState{IsVerified: true, RecoveryTerm: 4, HasKnownLoss: true},
+		}}
+		for i, field := range listExtensions(&record.State, new(retiredFields)) {
 			*field = uint64(5 + i)
 		}
 		lastIndex := getLastIndex(h.model.withRecords(records)[group])
@@ -172,11 +175,11 @@ func (h *harness) checkRecovered(actual logModel, isProven bool) {
 	for _, group := range testGroups {
 		log := h.model[group]
 		if !isProven {
-			log.HardState.IsVerified = false
+			log.State.IsVerified = false
 		}
 		h.model[group] = log
-		if actual[group].HardState != log.HardState {
-			h.Fatalf("group %d has %+v, expected %+v", group, actual[group].HardState, log.HardState)
+		if actual[group].State != log.State {
+			h.Fatalf("group %d has %+v, expected %+v", group, actual[group].State, log.State)
 		}
 	}
 }
@@ -184,7 +187,7 @@ func (h *harness) checkRecovered(actual logModel, isProven bool) {
 func requireUnverified(t *testing.T, logs logModel) {
 	t.Helper()
 	for group, log := range logs {
-		if log.HardState.IsVerified {
+		if log.State.IsVerified {
 			t.Fatalf("group %d is verified", group)
 		}
 	}
@@ -316,7 +319,7 @@ func TestDamageYieldsUnverifiedEarlierState(t *testing.T) {
 				t.Fatalf("seed %d: entries are missing, but GetDamage returned nil", seed)
 			}
 		}
-		if isEndLost, damage := !h.model.isSuffix(actual), actual[testGroups[0]].HardState.Damage; isEndLost != (damage != raftlog.Undamaged) {
+		if isEndLost, damage := !h.model.isSuffix(actual), actual[testGroups[0]].State.Damage; isEndLost != (damage != raftlog.Undamaged) {
 			t.Fatalf("seed %d: Damage is %d, but isEndLost is %t", seed, damage, isEndLost)
 		}
 		if !slices.ContainsFunc(history, func(m logModel) bool { return m.isSuffix(actual) }) {

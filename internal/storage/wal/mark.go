@@ -26,5 +26,5 @@ func (l *Log) writeMark(firstNeeded uint64) error {
 }
 
 func canServe(group groupSummary) bool {
-	return group.LastIndex > 0 && group.HardState.IsVerified && !group.HardState.IsUnconfirmed()
+	return group.LastIndex > 0 && group.State.IsVerified && !group.State.IsUnconfirmed()
 }

@@ -8,21 +8,24 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
-func (h *harness) appendEntry(state raftlog.HardState) {
+func (h *harness) appendEntry(state raftlog.ReplicaState) {
 	h.Helper()
 	entries := []raftlog.Entry{{Index: h.log.groups[0].LastIndex + 1, Term: 1}}
-	requireNoError(h, h.log.Append([]raftlog.Record{{Group: testGroups[0], Entries: entries, HardState: state}}))
+	requireNoError(h, h.log.Append([]raftlog.Record{{Group: testGroups[0], Entries: entries, State: state}}))
 }
 
 func (h *harness) requireUnverifiedStart(files FileSystem, expected raftlog.Damage) {
 	h.Helper()
 	h.files = files
-	if state := h.reopen()[testGroups[0]].HardState; state.IsVerified || state.Damage != expected {
+	if state := h.reopen()[testGroups[0]].State; state.IsVerified || state.Damage != expected {
 		h.Fatalf("IsVerified is %t and Damage is %d, expected false and %d", state.IsVerified, state.Damage, expected)
 	}
 }
 
-var verifiedState = raftlog.HardState{Term: 1, IsVerified: true}
+var verifiedState = raftlog.ReplicaState{
+	HardState:     raftlog.HardState{Term: 1},
+	RecoveryState: raftlog.RecoveryState{IsVerified: true},
+}
 
 func TestMarkOfAnotherIncarnationShowsRollback(t *testing.T) {
 	h, files := newMemoryHarness(t, 1)
@@ -43,7 +46,10 @@ func TestMarkOutlivesStartsOnOtherDisks(t *testing.T) {
 		h.requireUnverifiedStart(NewMemoryFileSystem(), raftlog.Undamaged)
 		h.requireUnverifiedStart(old.Clone(), raftlog.RolledBack)
 	}
-	h.appendEntry(raftlog.HardState{Term: 2, IsVerified: true, RecoveryTerm: 1})
+	h.appendEntry(raftlog.ReplicaState{
+		HardState:     raftlog.HardState{Term: 2},
+		RecoveryState: raftlog.RecoveryState{IsVerified: true, RecoveryTerm: 1},
+	})
 	h.requireUnverifiedStart(latest, raftlog.Undamaged)
 	h.requireUnverifiedStart(latest, raftlog.Undamaged)
 }
@@ -52,7 +58,10 @@ func TestMarkStaysEvidenceWhileGroupIsUnconfirmedAgain(t *testing.T) {
 	h, files := newMemoryHarness(t, 1)
 	old := files.Clone()
 	h.appendEntry(verifiedState)
-	h.appendEntry(raftlog.HardState{Term: 2, IsVerified: true, RecoveryTerm: 1, HasKnownLoss: true})
+	h.appendEntry(raftlog.ReplicaState{
+		HardState:     raftlog.HardState{Term: 2},
+		RecoveryState: raftlog.RecoveryState{IsVerified: true, RecoveryTerm: 1, HasKnownLoss: true},
+	})
 	h.requireUnverifiedStart(NewMemoryFileSystem(), raftlog.Undamaged)
 	h.requireUnverifiedStart(old, raftlog.RolledBack)
 }
@@ -119,7 +128,7 @@ func TestFullDiskOpensWithRevokedMark(t *testing.T) {
 		expected := raftlog.Undamaged
 		if hasAppended {
 			files.SetWriteError(nil)
-			h.appendEntry(raftlog.HardState{Term: 1})
+			h.appendEntry(raftlog.ReplicaState{HardState: raftlog.HardState{Term: 1}})
 			expected = raftlog.RolledBack
 		}
 		h.requireUnverifiedStart(old, raftlog.RolledBack)

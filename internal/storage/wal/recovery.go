@@ -59,7 +59,7 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 	}
 	logs := make(map[layout.GroupID]raftlog.GroupLog, len(l.groups))
 	for i, group := range l.groups {
-		logs[group.Group] = raftlog.GroupLog{HardState: group.HardState, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
+		logs[group.Group] = raftlog.GroupLog{State: group.State, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
 	}
 	return l, logs, nil
 }
@@ -87,7 +87,7 @@ func (r *recovery) recoverLog() error {
 			return err
 		}
 		for i := range r.groups {
-			r.groups[i].HardState.IsVerified = false
+			r.groups[i].State.IsVerified = false
 		}
 	} else if err := r.mergeSavedEpochs(); err != nil {
 		return err

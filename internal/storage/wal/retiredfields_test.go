@@ -22,7 +22,7 @@ func TestUnconfirmedCopyOfEarlierReleaseOpensAsRolledBack(t *testing.T) {
 		if !isValid || len(records) != 1 {
 			t.Fatalf("parseRecords returned %+v and %t, expected one record", records, isValid)
 		}
-		state := records[0].HardState
+		state := records[0].State
 		if state.Damage != expected || state.IsVerified != (expected == raftlog.Undamaged) || state.HistoryID != 42 || state.DiskEpochs[4] != 15 {
 			t.Errorf("the state with the confirmed term %d is %+v, expected the damage %d", confirmedTerm, state, expected)
 		}

@@ -23,7 +23,7 @@ func newTestMachine(t *testing.T) *testMachine {
 }
 
 // runNode returns the state at the start. With isServing, the node then stores an entry as a verified member.
-func (m *testMachine) runNode(disk *MemoryFileSystem, runIndex int, isServing bool) raftlog.HardState {
+func (m *testMachine) runNode(disk *MemoryFileSystem, runIndex int, isServing bool) raftlog.ReplicaState {
 	m.Helper()
 	marks, err := watermark.Open(watermark.Start{ClusterID: m.clusterID, NodeName: "test", RunDirectory: m.runDirectories[runIndex]})
 	requireNoError(m, err)
@@ -31,10 +31,10 @@ func (m *testMachine) runNode(disk *MemoryFileSystem, runIndex int, isServing bo
 	requireNoError(m, err)
 	if isServing {
 		entries := []raftlog.Entry{{Index: log.groups[0].LastIndex + 1, Term: 1}}
-		requireNoError(m, log.Append([]raftlog.Record{{Group: testGroups[0], Entries: entries, HardState: verifiedState}}))
+		requireNoError(m, log.Append([]raftlog.Record{{Group: testGroups[0], Entries: entries, State: verifiedState}}))
 	}
 	requireNoError(m, errors.Join(log.Close(), marks.Close()))
-	return stored[testGroups[0]].HardState
+	return stored[testGroups[0]].State
 }
 
 // TestEverySequenceOfStartsInOneBoot gives each start a run directory or none, and the latest disk, an empty one, or a
@@ -58,7 +58,7 @@ func TestEverySequenceOfStartsInOneBoot(t *testing.T) {
 				sequence /= diskKindCount * runCount
 				disk := map[int]*MemoryFileSystem{latestDisk: latest, emptyDisk: NewMemoryFileSystem(), oldCopy: former}[kind]
 				former = latest.Clone()
-				expected := raftlog.HardState{IsVerified: kind == latestDisk && runIndex == lastRunIndex && runIndex > 0}
+				expected := raftlog.ReplicaState{RecoveryState: raftlog.RecoveryState{IsVerified: kind == latestDisk && runIndex == lastRunIndex && runIndex > 0}}
 				if kind == oldCopy && lastRunIndex > 0 {
 					expected.Damage = raftlog.RolledBack
 				}

@@ -72,7 +72,7 @@ func TestUnreadableNeededBlockIsCorruption(t *testing.T) {
 			if !hasMark {
 				h.marks = nil
 			}
-			if state := h.reopen()[testGroups[0]].HardState; state.IsVerified || state.Damage != raftlog.Corrupt {
+			if state := h.reopen()[testGroups[0]].State; state.IsVerified || state.Damage != raftlog.Corrupt {
 				t.Errorf("offset %d, hasMark %t: the state is %+v, expected unverified and Corrupt", offset, hasMark, state)
 			}
 		}

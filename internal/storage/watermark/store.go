@@ -79,7 +79,7 @@ func (s *Store) AnnounceIncarnation(incarnation LogIncarnation) error {
 	return s.SaveMark(HighWaterMark{Incarnation: incarnation, IsProvisional: true})
 }
 
-// DiskEpochs has a number for each member of a group; see raftlog.HardState.
+// DiskEpochs has a number for each member of a group; see raftlog.ReplicaState.
 type DiskEpochs = [layout.ReplicaCount]raftlog.DiskEpoch
 
 type savedEpochs struct {

@@ -25,7 +25,7 @@ func (l *log) Append(records []raftlog.Record) error {
 	p, size := (*process)(l), 0
 	for _, record := range records {
 		stored := p.logs[record.Group]
-		stored.HardState = record.HardState
+		stored.State = record.State
 		if record.IsReset {
 			stored.BaseIndex, stored.Entries = record.ResetIndex, nil
 		}

@@ -94,7 +94,7 @@ func (m *machine) startProcess() {
 		p.getDriver(binding.Port).start(binding.Actor, l)
 	}
 	for _, replica := range engine.Replicas {
-		if m.logs[replica.Group.ID].HardState.Term == 0 { // No disk is ever lost, so this is the bootstrap.
+		if m.logs[replica.Group.ID].State.Term == 0 { // No disk is ever lost, so this is the bootstrap.
 			p.deliver(message.Message{To: message.Address{Node: m.ID, Port: message.ReplicationPort}, Event: replication.CreateGroup{Group: replica.Group.ID}})
 		}
 	}

@@ -146,7 +146,7 @@ func (p *process) openDisk(options *core.Options) error {
 	for _, group := range p.Hosted {
 		stored := storedLogs[group.ID]
 		p.Logs[group.ID] = logView{
-			IsVerified: stored.HardState.IsVerified, IsConfirmed: !stored.HardState.IsUnconfirmed(), LastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
+			IsVerified: stored.State.IsVerified, IsConfirmed: !stored.State.IsUnconfirmed(), LastIndex: stored.BaseIndex + uint64(len(stored.Entries)),
 			commitIndexAtStart: uint64(len(p.Groups[group.ID].Committed)),
 		}
 		p.observeDurableEntries(group.ID, stored.Entries)
@@ -212,7 +212,7 @@ func (p *process) observeRecord(record raftlog.Record) {
 	}
 	p.observeDurableEntries(record.Group, record.Entries)
 	wasVerified := view.IsVerified
-	view.IsVerified, view.IsConfirmed = record.HardState.IsVerified, !record.HardState.IsUnconfirmed()
+	view.IsVerified, view.IsConfirmed = record.State.IsVerified, !record.State.IsUnconfirmed()
 	p.Disk.HasServed = p.Disk.HasServed || view.IsVerified && view.IsConfirmed
 	if view.IsVerified {
 		delete(p.Disk.IsDamaged, record.Group)

@@ -61,7 +61,7 @@ func replayReplica(l *layout.Layout, group *layout.Group, checkpoint *store.Offl
 	switch machine := machine.(type) {
 	case *coordinator.Coordinator:
 		maintenance, r.maxTerm, r.Losses = machine.Inspect()
-		r.maxTerm += max(log.HardState.Term, history.Last.Term)
+		r.maxTerm += max(log.State.Term, history.Last.Term)
 	case *participant.Participant:
 		maintenance, r.Streams = machine.Inspect()
 		for _, stream := range r.Streams {

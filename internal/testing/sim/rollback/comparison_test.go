@@ -143,8 +143,8 @@ func TestJumpInTermsAcceptsNoLoss(t *testing.T) {
 			n.StopProcess(true)
 			log, stored, err := wal.Open(wal.Options{Files: n.Disk.LogFiles, Groups: []layout.GroupID{sim.OrderGroup}, Random: sim.RandomReader{Random: s.Random}})
 			sim.RequireEqual("the error of wal.Open", err, nil)
-			state := raftlog.HardState{Term: stored[sim.OrderGroup].HardState.Term + 1<<12, Commit: stored[sim.OrderGroup].HardState.Commit}
-			sim.RequireEqual("the error of Append", log.Append([]raftlog.Record{{Group: sim.OrderGroup, HardState: state}}), nil)
+			state := raftlog.ReplicaState{HardState: raftlog.HardState{Term: stored[sim.OrderGroup].State.Term + 1<<12, Commit: stored[sim.OrderGroup].State.Commit}}
+			sim.RequireEqual("the error of Append", log.Append([]raftlog.Record{{Group: sim.OrderGroup, State: state}}), nil)
 		}
 		s.RestoreGroups(old)
 		s.HealFaults()
