@@ -110,6 +110,19 @@ func TestUncommittedTailIsKeptUnlessOverwrittenByOtherWrites(t *testing.T) {
 	requireSalvage(t, participants, tail, successor.dumpKinds(t, nil, layout.Order)).requireQuantities(t, 97, 47)
 }
 
+func TestOlderCopyFillsTheGapsOfDamagedOne(t *testing.T) {
+	h := newShop()
+	h.sell("alice", "damaged", "tent", 1)
+	older := h.dumpKinds(t, nil, allKinds...)
+	h.sell("alice", "later", "tent", 2)
+	r := requireSalvage(t, older, h.dumpKinds(t, func(g *groupState, replica *dump.Group) {
+		records := g.items[schema.RecordSection]
+		g.items = map[schema.Section][][]byte{schema.RecordSection: records[min(1, len(records)):], schema.ChargeSection: g.items[schema.ChargeSection]}
+		replica.DamagedSections = []schema.Section{schema.RecordSection, schema.RowSection}
+	}, allKinds...))
+	r.requireQuantities(t, 97, 47)
+}
+
 func TestRefundOfAnotherHistoryCountsOnce(t *testing.T) {
 	shared := newShop()
 	order := shared.sell("alice", "sale", "tent", 2)
