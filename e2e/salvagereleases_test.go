@@ -172,13 +172,11 @@ func TestSalvageRepairsLossesThatEarlierReleasesAccepted(t *testing.T) {
 		deposit salvage.Kind
 	}{"release-2": {700, salvage.UnverifiedTransfer}, "release-3": {705, salvage.TransferApplied}} {
 		t.Run(name, func(t *testing.T) {
-			directory := extractFixture(t, filepath.Join("..", "acceptedloss", name))
+			directory := openFixtureDirectory(t, filepath.Join(acceptedLossDirectory, name+fixtureSuffix))
 			stored, _ := dumpFixture(t, directory)
 			sources, output := map[string][]string{"disks": stored, "backup": {filepath.Join(directory, backupDirectoryName)}}, t.TempDir()
-			if err := createFixtureConfig(t, directory); err != nil {
-				t.Fatal(err)
-			}
-			runStep(t, "upgraded", clustertest.Options{Directory: directory}, func(t *testing.T, c *clustertest.Cluster) {
+			t.Run("upgraded", func(t *testing.T) {
+				c := clustertest.StartWithoutBootstrap(t, clustertest.Options{Directory: directory}) // With a recorded loss it never becomes ready.
 				sources["upgraded backup"] = []string{filepath.Join(output, "backup")}
 				takeBackup(c, sources["upgraded backup"][0])
 				sources["upgraded disks"] = mixDumps(killAndDump(t, c, output), nil)

@@ -1,5 +1,7 @@
 # The loss of a restore stayed current beside disks with the restore and a later sale
 
+Superseded by [Salvage offline instead of serving after a loss](../../decisions/recovery/salvage.md).
+
 **Found by** an independent tester of the fixes of accepted losses (a model).
 
 **Symptom.** An inventory or payment group lost a restore, and later returned to disks with the restore and a newer sale. Refunds of restored orders added no stock,

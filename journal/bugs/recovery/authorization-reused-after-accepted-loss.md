@@ -1,5 +1,7 @@
 # One authorization paid for two orders after an accepted loss
 
+Superseded by [Salvage offline instead of serving after a loss](../../decisions/recovery/salvage.md).
+
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** After the payment disks were rolled back and trusted, a used card authorization got 201 under a new key, although its first order existed.

@@ -1,5 +1,7 @@
 # The record of a loss omits the writes of an abandoned history (open)
 
+Superseded by [Salvage offline instead of serving after a loss](../../decisions/recovery/salvage.md).
+
 **Found by** an independent tester of the commit protocol's fixes (a model).
 
 **Symptom.** All nodes returned to a consistent copy from before a sale and a deposit, and served a checkout. The order nodes' latest disks then returned, with `trust-disk`.

@@ -1,5 +1,7 @@
 # The retry of a lost refund restocks a second time (open)
 
+Superseded by [Salvage offline instead of serving after a loss](../../decisions/recovery/salvage.md).
+
 **Found by** an independent tester of the commit protocol's fixes (a model).
 
 **Symptom.** The order and payment groups returned to a copy from before a restocking refund, which an inventory group on other machines kept. After `trust-disk`, the refund's retry made the stock 130 of 100 supplied units.

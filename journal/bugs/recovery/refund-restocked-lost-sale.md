@@ -1,5 +1,7 @@
 # The refund of a lost sale added stock
 
+Superseded by [Salvage offline instead of serving after a loss](../../decisions/recovery/salvage.md).
+
 **Found by** a developer (a model) who fixed [the same mistake for money](refund-created-money-after-accepted-loss.md).
 
 **Symptom.** An inventory group returned to a copy from before a sale, and `trust-disk` accepted that. The order's restocking refund then made the stock 11 of 10 supplied units.

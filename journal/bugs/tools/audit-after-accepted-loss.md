@@ -1,5 +1,7 @@
 # audit missed lost deposits, and cut its list short
 
+Superseded by [Salvage offline instead of serving after a loss](../../decisions/recovery/salvage.md).
+
 Found by an independent tester of the operator's tools (a model): after `trust-disk`, the audit was clean although a deposit and a
 withdrawal were gone. With 400 lost charges it listed 100, and its JSON did not say so.
 
