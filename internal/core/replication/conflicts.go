@@ -48,8 +48,8 @@ func (g *raftGroup) lacksEntry(point HistoryPoint) bool {
 // may be acknowledged, although no disk has stored their commit, so they must not be overwritten until the peers have matched.
 func (g *raftGroup) hasMissedTail(member int) bool {
 	state, last := &g.log.state, g.peers[member].disk.last
-	isFloorTerm := last.Term == state.RecoveryTerm || last.Term == state.FirstRecoveryTerm
-	return state.IsUnconfirmed() && isFloorTerm && g.log.getLast().Term > last.Term && g.lacksEntry(last)
+	isTargetTerm := last.Term == state.RecoveryTerm || last.Term == state.FirstRecoveryTerm
+	return state.IsUnconfirmed() && isTargetTerm && g.log.getLast().Term > last.Term && g.lacksEntry(last)
 }
 
 func (g *raftGroup) hasConflict(member int) bool {

@@ -175,7 +175,7 @@ func TestReportsFromDifferentTimesGiveNoTarget(t *testing.T) {
 
 		connectOnly(second, third, others[0], others[1])
 		s.SplitNetwork([]*sim.Node{second}, []*sim.Node{first}, 0)
-		electionAt := s.Now + 200*time.Millisecond // The second holder first gets its floor from reports.
+		electionAt := s.Now + 200*time.Millisecond // The second holder first gets its target from reports.
 		s.HoldMessages(func(m message.Message) bool {
 			messageType, _ := m.Open()
 			return (messageType == message.RecoveryReport && m.To.Node == first.ID) ||
