@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 func TestClientLacksOperatorCallsAsExpected(t *testing.T) {
@@ -20,11 +21,7 @@ func TestClientLacksOperatorCallsAsExpected(t *testing.T) {
 		t.Fatalf("the methods %s lack GetStatus", &methodNames)
 	}
 	for _, subject := range []string{"RecoverQuorum", "Faults", "Stats", "Overview", "Metrics", "Health"} {
-		if strings.Contains(methodNames.String(), subject) {
-			t.Logf("the bug did not show for %s; remove it from the test", subject)
-		} else {
-			t.Logf("expected failure: no method's name contains %s", subject)
-		}
+		knownissue.ExpectFailure(t, knownissue.Deterministic, !strings.Contains(methodNames.String(), subject), "no method's name contains %s", subject)
 	}
 }
 
@@ -46,11 +43,9 @@ func TestFirstConnectionsExceedMaxConnectionsAsExpected(t *testing.T) {
 		c.Submit(&client.Submission{Request: newCheckout("key"), OnReply: func(client.Reply) {}})
 	}
 	waitForCount(t, &connectedNodeCount, maxConnections)
-	for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(time.Millisecond) {
-		if count := connectedNodeCount.Load(); count > maxConnections {
-			t.Logf("expected failure: %d nodes have a connection with MaxConnections %d", count, maxConnections)
-			return
-		}
+	for start := time.Now(); connectedNodeCount.Load() <= maxConnections && time.Since(start) < time.Minute; {
+		time.Sleep(time.Millisecond)
 	}
-	t.Log("the bug did not show; remove the test if it is fixed")
+	count := connectedNodeCount.Load()
+	knownissue.ExpectFailure(t, knownissue.Deterministic, count > maxConnections, "%d nodes have a connection with MaxConnections %d", count, maxConnections)
 }

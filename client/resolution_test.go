@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/slowdns"
 )
 
@@ -209,12 +210,9 @@ func TestClientLeavesConnectionForUnreachableAddressAsExpected(t *testing.T) {
 	}
 	slowdns.SetAddress(host, "127.0.0.3")
 	time.Sleep(7 * time.Second)
-	switch _, err := c.GetSKU(t.Context(), "tent"); {
-	case err == nil:
-		t.Log("the bug did not show; remove the test if it is fixed")
-	case strings.Contains(err.Error(), "127.0.0.3"):
-		t.Logf("expected failure: %v", err)
-	default:
-		t.Errorf("GetSKU returned %v, expected a failed connection to 127.0.0.3", err)
+	_, err = c.GetSKU(t.Context(), "tent")
+	if err != nil && !strings.Contains(err.Error(), "127.0.0.3") {
+		t.Fatalf("GetSKU returned %v, expected a failed connection to 127.0.0.3", err)
 	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("GetSKU succeeds or names the unreachable address"), err != nil, "GetSKU returned %v", err)
 }

@@ -15,6 +15,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
 )
 
@@ -126,12 +127,8 @@ func TestDistantBackupWithFailedDelegationFailsWritesAsExpected(t *testing.T) {
 		firstPauseID, lastPauseID = cmp.Or(firstPauseID, action.BackupID), action.BackupID
 		return lastPauseID != firstPauseID // The first request of each later attempt is the delegation.
 	})
-	switch {
-	case failure == "":
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	case strings.HasPrefix(failure, "503 "):
-		t.Logf("expected failure: a deposit during the backup got %s", failure)
-	default:
-		t.Errorf("a deposit during the backup got %s, expected 503", failure)
+	if failure != "" && !strings.HasPrefix(failure, "503 ") {
+		t.Fatalf("a deposit during the backup got %s, expected 503", failure)
 	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the backup finishes, and each deposit commits or gets 503"), failure != "", "a deposit during the backup got %s", failure)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // A decline's cause must hold while its client waits. In these tests, the SKU is off sale only after the client has left.
@@ -72,11 +72,8 @@ func TestDisconnectStoresNoLaterDecline(t *testing.T) {
 }
 
 func TestHiddenDisconnectStoresLaterDeclineAsExpected(t *testing.T) {
-	if isRetryDeclinedAfterDisconnect(t, 2*time.Second) {
-		t.Log("expected failure: a retry got not_on_sale, although the SKU was on sale during both requests")
-	} else {
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("each retry commits or gets not_on_sale"), isRetryDeclinedAfterDisconnect(t, 2*time.Second),
+		"a retry got not_on_sale, although the SKU was on sale during both requests")
 }
 
 // Clients time out while HAProxy and the payment database are paused, so the proxy finds each close right behind its checkout.
@@ -94,6 +91,7 @@ func TestProxyMissesCloseAsExpected(t *testing.T) {
 	proxyURL, directory := writeProxyConfig(t, c, 2*clientCount, "\nglobal\n    nbthread 2\n")
 	proxy := clustertest.StartProgram(t, directory, clustertest.FindTool(t, "haproxy"), proxyArguments...)
 	defer proxy.SendSignal(syscall.SIGCONT)
+	hasLateDecline := false
 	for _, key := range []string{"cart-1", "cart-2", "cart-3"} {
 		time.Sleep(2 * time.Second) // The proxy's checks find the leaders.
 		etag := sendSKURequest(t.Context(), c, 0, readTent+"/availability", "", "").etag
@@ -119,16 +117,21 @@ func TestProxyMissesCloseAsExpected(t *testing.T) {
 		c.RequireNoError(c.Resume(paymentNodes...))
 		time.Sleep(2 * time.Second)
 		requireCatalogWrite(t, c, patchTent, `{"on_sale":true}`)
-		if slices.ContainsFunc(accounts, func(account client.NewAccount) bool {
+		for _, account := range accounts {
 			outcome, err := store.GetOutcome(t.Context(), account.CustomerID, key)
-			if !errors.Is(err, client.NotFound) {
-				c.RequireNoError(err)
+			if errors.Is(err, client.NotFound) {
+				continue
 			}
-			return err == nil && outcome.Code == client.NotOnSale
-		}) {
-			t.Log("expected failure: a key has stored not_on_sale, although the SKU was on sale during its request")
-			return
+			c.RequireNoError(err)
+			if outcome.OrderID == "" && outcome.Code != client.NotOnSale {
+				t.Fatalf("the key %s of %s has the outcome %+v, expected an order or not_on_sale", key, account.CustomerID, outcome)
+			}
+			hasLateDecline = hasLateDecline || outcome.Code == client.NotOnSale
+		}
+		if hasLateDecline {
+			break
 		}
 	}
-	t.Log("the bug did not show; remove the known issue if it is fixed")
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("each key has no outcome, an order or not_on_sale"), hasLateDecline,
+		"a key has stored not_on_sale, although the SKU was on sale during its request")
 }

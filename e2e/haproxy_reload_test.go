@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // HAProxy 2.6.12 crashes at its exit in about 1% of reloads under load.
@@ -46,17 +47,16 @@ func TestProxyCrashesAtExitAsExpected(t *testing.T) {
 			}
 		})
 	}
-	for i := range 200 {
+	hasCrashed := false
+	for i := 0; i < 200 && !hasCrashed; i++ {
 		clustertest.WaitUntil(t, "HAProxy answers", readAccount)
 		time.Sleep(time.Duration(100+i) * time.Millisecond)
 		previous := current
 		current = startProcess("-sf", strconv.Itoa(previous.Process.Pid))
-		if err := previous.Wait(); previous.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSEGV {
-			t.Logf("expected failure: reload %d ended the old process with SIGSEGV", i)
-			return
-		} else if err != nil {
+		err := previous.Wait()
+		if hasCrashed = previous.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGSEGV; err != nil && !hasCrashed {
 			t.Fatalf("reload %d ended the old process with %v", i, err)
 		}
 	}
-	t.Log("the bug did not show; remove the known issue if it is fixed")
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("each reload serves, and its old process exits cleanly or with SIGSEGV"), hasCrashed, "a reload ended the old process with SIGSEGV")
 }

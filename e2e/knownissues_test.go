@@ -1,102 +1,173 @@
 package e2e
 
 import (
-	"encoding/json"
+	"context"
+	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strconv"
+	"net/http"
+	"slices"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
+	"time"
 
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
-	"heathmoor.example/checkoutdb/internal/tools/scenario"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
-// knownIssueSymptoms maps each script to the last line with which it is expected to fail. A script exits with 1 if a
-// promise is broken, with 0 if it holds, and with 3 if its set-up fails.
-var knownIssueSymptoms = map[string]string{
-	"storefront_accepts_retired_key.py": `^BUG: the client accepted the retired key$`,
-	"accepted_change_of_lost_row.py":    `^BUG: an intact account's checkout did not commit$`,
-	"adjacent_lost_tables.py":           `^BUG: the accounts are refused$`,
-	"no_decline_during_credits.py":      `^BUG: the unpayable cart got no outcome in 10 s of retries$`,
-	"route_needs_three_relays.py":       `^BUG: the checkout committed only after the links returned, `,
-}
+// outageDuration is how long requests must get no outcome to count as an outage.
+const outageDuration = 15 * time.Second
 
-func newScriptCommand(t *testing.T, script string, flags ...string) *exec.Cmd {
-	const portCount = 80
-	arguments := append([]string{"-B", filepath.Join("testdata", "knownissues", script), clustertest.BuildBinary(t)}, flags...)
-	command := exec.CommandContext(t.Context(), clustertest.FindTool(t, "python3"), arguments...)
-	clustertest.ReserveCapacity(t)
-	command.Env = append(os.Environ(), fmt.Sprint("BASE_PORT=", clustertest.ReservePorts(t, portCount)))
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // The script then ends its nodes.
-	return command
-}
+var singleGroupCounts = config.GroupCounts{OrderGroups: 1, InventoryGroups: 1, PaymentGroups: 1}
 
-// TestKnownIssuesFailAsExpected tolerates only each bug's own symptom, and a run that misses it.
-func TestKnownIssuesFailAsExpected(t *testing.T) {
+// runWithControl runs an expected failure, and its control, which omits the trigger and must pass.
+func runWithControl(t *testing.T, test func(t *testing.T, isControl bool)) {
 	t.Parallel()
-	readme, err := os.ReadFile(filepath.Join(clustertest.GetModuleRoot(t), "README.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for script, symptom := range knownIssueSymptoms {
-		t.Run(script, func(t *testing.T) {
-			t.Parallel()
-			path := filepath.Join("testdata", "knownissues", script)
-			if !strings.Contains(string(readme), path) {
-				t.Errorf("README.md has no known issue that links to %s", path)
-			}
-			command := newScriptCommand(t, script)
-			output, err := command.CombinedOutput()
-			lines := strings.Split(strings.TrimSpace(string(output)), "\n")
-			switch lastLine := lines[len(lines)-1]; {
-			case err == nil:
-				t.Logf("the bug did not show; remove the script if it is fixed: %s", lastLine)
-			case command.ProcessState.ExitCode() == 1 && regexp.MustCompile(symptom).MatchString(lastLine):
-				t.Logf("expected failure: %s", lastLine)
-			default:
-				t.Errorf("%v, expected a last line that matches %q:\n%s", err, symptom, output)
-			}
-		})
-	}
-}
-
-// The cases run at the customer's rate or above, and therefore not in parallel with this package's other tests.
-// One that confines its nodes to two cores runs beside the others.
-// Each case stops its load before it waits for the answers, so a lack of CPU makes it miss, not fail. `retries` does not,
-// and is an expected failure in package loadsim instead.
-func TestScenariosMissRequirementsAsExpected(t *testing.T) {
-	for name, commands := range map[string][]string{
-		"all cores": {"slow/cpu-order", "degraded/iops-down", "rejoin/old-reboot", "failover/kill-zone-a", "failover/pause-order", "greedy/batches"},
-		"two cores": {"overload --capacity=35000"},
-	} {
+	for name, isControl := range map[string]bool{"control": true, "trigger": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, command := range commands {
-				t.Run(command, func(t *testing.T) { tolerateMissedRequirements(t, strings.Fields(command)) })
-			}
+			test(t, isControl)
 		})
 	}
 }
 
-// tolerateMissedRequirements runs one case of a scenario, and fails unless its safety checks and its audit pass.
-func tolerateMissedRequirements(t *testing.T, arguments []string) {
-	output, commandErr := clustertest.RunCommand(t, append([]string{"scenario", "--json", "--accounts=20000", "--skus=2000",
-		"--base-port", strconv.Itoa(clustertest.ReservePorts(t, 20))}, arguments...)...)
-	var results []scenario.CaseResult
-	if err := json.Unmarshal([]byte(output), &results); err != nil || len(results) != 2 {
-		t.Fatalf("expected one case and an audit, got %v, %v:\n%s", commandErr, err, output)
+// hasOutage reports whether check keeps failing for outageDuration.
+func hasOutage(t *testing.T, check func() error) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), outageDuration)
+	defer cancel()
+	return operator.WaitUntil(ctx, check) != nil
+}
+
+// checkAnswer returns an error for 503, and fails the test for any other status code but expected.
+func checkAnswer(t *testing.T, response http.Response, body string, expected int) error {
+	t.Helper()
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return errors.New(body)
 	}
-	switch result, audit := results[0], results[1]; {
-	case result.Verdict == scenario.Failed || audit.Verdict != scenario.Passed:
-		t.Errorf("%v\n%s", commandErr, output)
-	case result.Verdict == scenario.Missed:
-		t.Logf("expected failure: %s", result.FormatLine())
-	default:
-		t.Log("the case met its requirements")
+	if response.StatusCode != expected {
+		t.Fatalf("got %d %s, expected %d or 503", response.StatusCode, body, expected)
 	}
+	return nil
+}
+
+// newCheckoutCheck returns a function that sends one attempt to buy a tent to a node, always with the same key.
+func newCheckoutCheck(t *testing.T, c *clustertest.Cluster, nodeName, customer string) func() error {
+	node, err := c.GetConfig().FindNode(nodeName)
+	c.RequireNoError(err)
+	return func() error {
+		response, body := sendAPIRequest(t, http.MethodPost, c.GetConfig().GetAPIURL(node)+"/v1/customers/"+customer+"/checkouts",
+			c.Tokens.Storefront[0], "cart", `{"lines":[{"sku":"tent","quantity":1,"unit_price":100}]}`)
+		return checkAnswer(t, response, body, http.StatusCreated)
+	}
+}
+
+// Both databases have a quorum, but the only route between their leaders passes three other nodes of each.
+// The control leaves a route through two.
+func TestRouteThroughThreeRelaysStopsCheckoutsAsExpected(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isControl bool) {
+		c := clustertest.Start(t, clustertest.Options{GroupCounts: singleGroupCounts})
+		createShop(t, c, 10, 1000)
+		listMembersByRank := func(groupName string) (names []string) {
+			group, err := c.GetConfig().FindGroup(groupName)
+			c.RequireNoError(err)
+			for _, member := range group.ListRankedMembers() {
+				names = append(names, c.GetConfig().Nodes[member].Name)
+			}
+			clustertest.WaitUntil(t, groupName+" has its preferred leader", func() error {
+				if leader := c.RequireLeader(groupName); leader != names[0] {
+					return fmt.Errorf("the leader is %s, expected %s", leader, names[0])
+				}
+				return nil
+			})
+			return names
+		}
+		order, payment := listMembersByRank("order-0"), listMembersByRank("payment-0")
+		cliques := [][]string{{order[4], payment[4]}}
+		for _, members := range [][]string{order, payment} {
+			cliques = append(cliques, members[:3], members[2:4], members[3:])
+			if isControl {
+				cliques = append(cliques, []string{members[0], members[1], members[3]})
+			}
+		}
+		for _, name := range c.ListNodes() {
+			reachable := slices.DeleteFunc(slices.Clone(cliques), func(clique []string) bool { return !slices.Contains(clique, name) })
+			c.RequireNoError(c.Partition(t.Context(), []string{name}, c.ListOtherNodes(slices.Concat(reachable...)...)))
+		}
+		checkCheckout := newCheckoutCheck(t, c, order[0], "alice")
+		if !isControl {
+			isStopped := hasOutage(t, checkCheckout)
+			c.RequireLeader("order-0")
+			c.RequireLeader("inventory-0")
+			c.RequireLeader("payment-0")
+			// A stalled process loses its leadership, which can shorten the route.
+			knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the checkout gets 503 or commits, and commits with all links"),
+				isStopped, "the checkout got 503, although every group has a leader")
+			c.RequireNoError(c.HealNetwork(t.Context()))
+		}
+		clustertest.WaitUntil(t, "the checkout commits", checkCheckout)
+	})
+}
+
+// With 300 ms between zones, a client retries a cart that its balance cannot pay, with a timeout of 250 ms. Meanwhile, over
+// half of the shortfall is repeatedly deposited and withdrawn. The control omits the transfers.
+func TestShortRetriesGetNoDeclineDuringCreditsAsExpected(t *testing.T) {
+	runWithControl(t, func(t *testing.T, isControl bool) {
+		c := clustertest.Start(t, clustertest.Options{ZoneRoundTrip: 300 * time.Millisecond})
+		createShop(t, c, 10, 1000)
+		post := func(ctx context.Context, collection, key, body string) (statusCode int, err error) {
+			return sendKeyedPost(ctx, c.ListAPIURLs()[0]+"/v1/customers/alice/"+collection, c.Tokens.Admin[0], key, body)
+		}
+		newShortAttempt := func(key string, tax int, expected ...int) func() error {
+			return func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+				defer cancel()
+				statusCode, err := post(ctx, "checkouts", key, fmt.Sprintf(`{"lines":[{"sku":"tent","quantity":1,"unit_price":100}],"tax":%d}`, tax))
+				switch {
+				case err != nil || slices.Contains(expected, statusCode):
+					return err
+				case statusCode != http.StatusServiceUnavailable && statusCode != http.StatusTooManyRequests:
+					t.Fatalf("the checkout %s got %d, expected one of %v", key, statusCode, expected)
+				}
+				return fmt.Errorf("the status code is %d", statusCode)
+			}
+		}
+		clustertest.WaitUntil(t, "the payable cart commits", newShortAttempt("payable", 0, http.StatusCreated))
+		if isControl {
+			clustertest.WaitUntil(t, "the unpayable cart is declined", newShortAttempt("unpayable", 1e6, http.StatusPaymentRequired))
+			return
+		}
+		ctx, stopTransfers := context.WithCancel(t.Context())
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		defer stopTransfers()
+		transfers.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				transfers.Go(func() {
+					_, _ = post(ctx, []string{"deposits", "withdrawals"}[i%2], fmt.Sprint("transfer-", i), `{"amount":524288}`) // The transfers are only load.
+				})
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		// A withdrawal that overtakes its deposit is declined, and two deposits then pay for the cart.
+		attempt := newShortAttempt("unpayable", 1e6, http.StatusPaymentRequired, http.StatusCreated)
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the cart gets a possible outcome once the transfers have ended"),
+			hasOutage(t, attempt), "the unpayable cart got no outcome")
+		stopTransfers()
+		clustertest.WaitUntil(t, "the unpayable cart has an outcome", attempt)
+	})
+}
+
+func sendKeyedPost(ctx context.Context, url, token, key, body string) (statusCode int, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {key}}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
 }

@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // skuResponse has the status code 0 after a transport error.
@@ -205,16 +206,14 @@ func TestAppliedPatchWithStockGets503AsExpected(t *testing.T) {
 	c, store := startClusterWithUnitInDoubt(t)
 	etag := sendSKURequest(t.Context(), c, 0, readTent+"/availability", "", "").etag
 	response := sendSKURequest(t.Context(), c, 0, patchTent, etag, `{"on_sale":false}`)
-	switch availability, err := store.GetAvailability(t.Context(), "tent"); {
-	case err != nil || availability.OnSale:
-		t.Errorf("got the availability %+v and the error %v, expected the patch to have applied", availability, err)
-	case response.statusCode == http.StatusServiceUnavailable && strings.Contains(response.body, "return=minimal"):
-		t.Log("expected failure: the applied patch got 503")
-	case response.statusCode == http.StatusOK && strings.Contains(response.body, `"stock":4`):
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	default:
-		t.Errorf("the patch returned %+v, expected 503 or the stock 4", response)
+	if availability, err := store.GetAvailability(t.Context(), "tent"); err != nil || availability.OnSale {
+		t.Fatalf("got the availability %+v and the error %v, expected the patch to have applied", availability, err)
 	}
+	isRefused := response.statusCode == http.StatusServiceUnavailable && strings.Contains(response.body, "return=minimal")
+	if !isRefused && (response.statusCode != http.StatusOK || !strings.Contains(response.body, `"stock":4`)) {
+		t.Fatalf("the patch returned %+v, expected 503 or the stock 4", response)
+	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, isRefused, "the applied patch got 503")
 }
 
 func TestPatchWithoutStockSucceedsWhileCheckoutIsInDoubt(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
@@ -29,11 +30,11 @@ func tolerateWaitAfterReboot(t *testing.T, c *clustertest.Cluster, restarted, st
 
 	c.RequireNoError(c.Kill(restarted...))
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, restarted...))
-	if err := readPath(); err == nil {
-		t.Log("the bug did not show; remove the test if it is fixed")
-	} else {
+	c.RequireNoError(c.WaitForListeners(t.Context(), restarted...))
+	err := readPath()
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err != nil, "after the reboot: %v", err)
+	if err != nil {
 		waitForStatusText(t, c, expectedStatusText)
-		t.Logf("expected failure: %v", err)
 	}
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, stopped...))
 	clustertest.WaitUntil(t, "the read succeeds with all nodes", readPath)

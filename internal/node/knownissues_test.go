@@ -8,6 +8,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/storage/store"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // A removed directory refuses a new file, as a full disk does.
@@ -21,12 +22,9 @@ func TestUnsavedGenerationPreventsStartAsExpected(t *testing.T) {
 	if err := os.RemoveAll(n.DataDirectory); err != nil {
 		t.Fatal(err)
 	}
-	switch err := n.mergeStoredGenerations(); {
-	case err == nil:
-		t.Error("the start has continued; remove the known issue if an older cluster.toml can no longer revive the replaced machine")
-	case errors.Is(err, fs.ErrNotExist):
-		t.Logf("expected failure: %v", err)
-	default:
-		t.Errorf("got the error %v, expected that of the save", err)
+	if err = n.mergeStoredGenerations(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("got the error %v, expected that of the save", err)
 	}
+	// A fix must still keep an older cluster.toml from reviving the replaced machine.
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err != nil, "the start failed with %v", err)
 }

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 const healthyGroup, stalledGroup = 0, 1
@@ -188,14 +189,11 @@ func TestOneLongWaitShortensLaterBatchesAsExpected(t *testing.T) {
 	m.isStalled, m.stalledGroupDelay = false, 350*time.Millisecond
 	batch := m.submit(emptyCheckout, healthyGroup, stalledGroup)
 	m.run(500 * time.Millisecond)
-	switch code := batch.Calls[1].Response.Code; code {
-	case schema.Unavailable:
-		t.Log("expected failure: the slow item has timed out")
-	case schema.OK:
-		t.Error("the slow item has committed; remove the known issue")
-	default:
-		t.Errorf("the slow item has the code %v", code)
+	code := batch.Calls[1].Response.Code
+	if code != schema.Unavailable && code != schema.OK {
+		t.Fatalf("the slow item has the code %v", code)
 	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, code == schema.Unavailable, "the slow item has timed out")
 }
 
 func TestCallsCompleteWhenRoundTripExceedsCopyLifetime(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // The round trip is 350 ms, and every other checkout waits behind a decline. Each client gives up before its answer.
@@ -45,9 +46,5 @@ func TestLongRoundTripShedsCheckoutsAsExpected(t *testing.T) {
 			t.Fatalf("the gateway shed a checkout at %d ms, before any late answer", millisecond)
 		}
 	}
-	if shedCount > 0 {
-		t.Logf("expected failure: the gateway shed %d of %d checkouts", shedCount, len(submissions))
-	} else {
-		t.Log("the bug did not show; remove the test if it is fixed")
-	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, shedCount > 0, "the gateway shed %d of %d checkouts", shedCount, len(submissions))
 }

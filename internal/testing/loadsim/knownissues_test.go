@@ -6,23 +6,22 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
-// The seeds are the only ones of the first 120 that fail. A change of any message can move the bug to others.
+// About 2 seeds of 120 fail, and a change of any message can move the bug to others.
+// Search with TestSaturationDoesNotKeepReplacingLeaders/shared_cores -seed N.
 func TestSuddenSaturationReplacesLeaderAsExpected(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{3, 62} {
 		c := Start(Options{Seed: seed, SharedCoreCount: 2})
 		c.SetConditions(Conditions{Slowdown: 4}, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
 		c.SetLoad(Load{Rate: 40_000, MaxAttemptCount: 2})
-		switch count := len(c.Run(4 * time.Second).Summarize().LeaderChanges); {
-		case count == 0:
-			t.Logf("the bug did not show with seed %d; search with TestSaturationDoesNotKeepReplacingLeaders/shared_cores -seed N", seed)
-		case count <= 3*len(c.Layout.Groups): // The third replacement reaches the longest backoff.
-			t.Logf("expected failure: %d leader changes with seed %d", count, seed)
-		default:
-			t.Errorf("%d leader changes with seed %d, expected at most 3 per group", count, seed)
+		count := len(c.Run(4 * time.Second).Summarize().LeaderChanges)
+		if count > 3*len(c.Layout.Groups) { // The third replacement reaches the longest backoff.
+			t.Fatalf("%d leader changes with seed %d, expected at most 3 per group", count, seed)
 		}
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("each group changes its leader at most 3 times"), count > 0, "leader changes with seed %d", seed)
 	}
 }
 
@@ -46,11 +45,8 @@ func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
 	if wait := measureWait(0); wait > maxWait {
 		t.Errorf("a wait of %v on separate machines, expected at most %v", wait, maxWait)
 	}
-	if wait := measureWait(2); wait > maxWait {
-		t.Logf("expected failure: a wait of %v on 2 shared cores", wait)
-	} else {
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	}
+	wait := measureWait(2)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v on 2 shared cores", wait)
 }
 
 // The elections are the expected failure. The catch-up must finish despite them.
@@ -73,11 +69,7 @@ func TestCatchUpOverSlowLinksDeposesLeaderAsExpected(t *testing.T) {
 	if after := c.Run(2 * time.Second).Summarize(); after.CommitRate < 0.8*rate {
 		t.Errorf("expected %d commits/s after the catch-up, got %v", rate, after)
 	}
-	if changeCount > len(c.Layout.Groups) {
-		t.Logf("expected failure: %d leader changes", changeCount)
-	} else {
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, changeCount > len(c.Layout.Groups), "%d leader changes", changeCount)
 }
 
 // The same link on a leader with spare CPU is the control.
@@ -96,11 +88,8 @@ func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 	if control := runFault(2); len(control.LeaderChanges) == 0 {
 		t.Errorf("expected the replacement of the unsaturated leader: %v", control)
 	}
-	if summary := runFault(6); len(summary.LeaderChanges) == 0 {
-		t.Logf("expected failure: the leader kept its groups: %v", summary)
-	} else {
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	}
+	summary := runFault(6)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, len(summary.LeaderChanges) == 0, "the leader kept its groups: %v", summary)
 }
 
 // These are the loads of the scenarios `retries` and `overload`. The cluster must recover from them.
@@ -119,11 +108,8 @@ func TestOverloadOfStarvedNodesLosesGoodputAsExpected(t *testing.T) {
 			before := c.Run(time.Second).Summarize()
 			expectSummary(t, "the held rate", before, isServed(before, heldRate))
 			c.SetLoad(Load{Rate: test.loadFactor * heldRate, MaxAttemptCount: maxAttemptCount})
-			if during := c.Run(4 * time.Second).Summarize(); during.CommitRate < test.minGoodputShare*heldRate {
-				t.Logf("expected failure: %v", during)
-			} else {
-				t.Log("the bug did not show; remove the known issue if it is fixed")
-			}
+			during := c.Run(4 * time.Second).Summarize()
+			knownissue.ExpectFailure(t, knownissue.Deterministic, during.CommitRate < test.minGoodputShare*heldRate, "low goodput: %v", during)
 			c.SetLoad(Load{Rate: heldRate / 4, MaxAttemptCount: maxAttemptCount})
 			for second := range maxRecoverySeconds {
 				if isServed(c.Run(time.Second).Summarize(), heldRate/4) {

@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 var testCustomer = []byte("ann")
@@ -74,5 +75,5 @@ func TestVersion1ReordersConcurrentEventsAsExpected(t *testing.T) {
 	if !slices.Equal(actual, []uint64{1, 2, 3}) {
 		t.Fatalf("the feed has the sequences %v, expected the order of the attempts", actual)
 	}
-	t.Logf("expected failure: the feed has the sequences %v, but the original had %v", actual, original)
+	knownissue.ExpectFailure(t, knownissue.Deterministic, !slices.Equal(actual, original), "the feed has the sequences %v, but the original had %v", actual, original)
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // A node answers such a client. HAProxy cannot tell it from one that has left.
@@ -28,14 +30,10 @@ func TestHalfClosedClientLosesResponseAsExpected(t *testing.T) {
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	requireNoError(t, err)
 	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusServiceUnavailable:
-		t.Log("expected failure: got 503 instead of the node's response")
-	case http.StatusOK:
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	default:
-		t.Errorf("got the status %d, expected 200 or 503", response.StatusCode)
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
+		t.Fatalf("got the status %d, expected 200 or 503", response.StatusCode)
 	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the status is 200 or 503"), response.StatusCode != http.StatusOK, "got 503 instead of the node's response")
 }
 
 // The Go client opens eight connections to the proxy, and this client one.
@@ -72,14 +70,11 @@ func TestUnavailableGroupOccupiesStreamsAsExpected(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	switch err := readAccount(ctx, "ann"); {
-	case errors.Is(err, context.DeadlineExceeded):
-		t.Log("expected failure: a request for an available group got no stream")
-	case err == nil:
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	default:
-		t.Error(err)
+	err := readAccount(ctx, "ann")
+	if !errors.Is(err, context.DeadlineExceeded) {
+		requireNoError(t, err)
 	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the read succeeds or waits"), err != nil, "a request for an available group got no stream")
 }
 
 // Each waiting HTTP/1.1 request occupies one of MaxConnectionCount connections.
@@ -107,10 +102,8 @@ func TestUnavailableGroupOccupiesConnectionsAsExpected(t *testing.T) {
 	err := checkStatus(conn, http.StatusOK)
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		requireNoError(t, err)
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-		return
 	}
-	t.Log("expected failure: a checkout of an available group was not accepted")
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("a checkout succeeds once the waiting clients have left"), err != nil, "a checkout of an available group was not accepted")
 	for _, abandoned := range waiting {
 		requireNoError(t, abandoned.Close())
 	}
@@ -131,12 +124,8 @@ func TestRequestWithoutLengthGetsNoContinueAsExpected(t *testing.T) {
 	response, err := client.Do(request)
 	requireNoError(t, err)
 	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusRequestTimeout:
-		t.Log("expected failure: got 408 instead of 100")
-	case http.StatusOK:
-		t.Log("the bug did not show; remove the known issue if it is fixed")
-	default:
-		t.Errorf("got the status %d, expected 200 or 408", response.StatusCode)
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusRequestTimeout {
+		t.Fatalf("got the status %d, expected 200 or 408", response.StatusCode)
 	}
+	knownissue.ExpectFailure(t, knownissue.Deterministic, response.StatusCode != http.StatusOK, "got 408 instead of 100")
 }

@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -17,7 +18,7 @@ func TestEarlyTakeoverReservesRefusedPreparesAsExpected(t *testing.T) {
 		sku := restockAfterLostCoordinator(s, 500*time.Millisecond, true)
 		checkout := s.Send(s.NewCart(s.FindName("buyer", 0), sku))
 		s.RunFor(10 * time.Second)
-		sim.LogKnownIssue(t, checkout.Answer == nil, "the restocked units were not for sale while another order group was down")
+		knownissue.ExpectFailure(t, knownissue.Deterministic, checkout.Answer == nil, "the restocked units were not for sale while another order group was down")
 		s.ClearFaultsAndWaitForRecovery()
 		s.AwaitOutcome(s.Send(s.NewCart(s.FindName("buyer", 0), sku)), schema.OK)
 	})
@@ -64,6 +65,6 @@ func TestCheckoutsOfBusyCustomersStarveAsExpected(t *testing.T) {
 			sendWrite()
 		}
 		s.RunFor(duration + gateway.DefaultTimeout)
-		sim.LogKnownIssue(t, pendingCount > 0, fmt.Sprint(pendingCount, " writes got no outcome without a fault"))
+		knownissue.ExpectFailure(t, knownissue.Deterministic, pendingCount > 0, "%d writes got no outcome without a fault", pendingCount)
 	})
 }

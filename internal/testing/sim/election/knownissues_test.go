@@ -3,18 +3,18 @@ package election
 import (
 	"strings"
 	"testing"
+
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
-// The seed is the only one of the first 3,000 that fails. A change of any message can move the bug to another seed.
+// About one seed of 3,000 fails, and a change of any message can move the bug to another.
+// Search with TestFailoverKeepsLatency -failover-seed-count 3000.
 func TestRareFailoverIsSlowAsExpected(t *testing.T) {
 	const seed = 1714
 	f := newFailover(seed, newDefaultPlacement(t))
-	switch err := f.RunProtected(f.run).Err; {
-	case err == nil:
-		t.Logf("the bug did not show with seed %d; search with TestFailoverKeepsLatency -failover-seed-count 3000", seed)
-	case strings.Contains(err.Error(), "slow answer") && strings.Contains(err.Error(), "(cut-input"):
-		t.Logf("expected failure: %v", err)
-	default:
-		t.Errorf("seed %d failed %v, expected a slow answer after a cut input", seed, err)
+	err := f.RunProtected(f.run).Err
+	if err != nil && (!strings.Contains(err.Error(), "slow answer") || !strings.Contains(err.Error(), "(cut-input")) {
+		t.Fatalf("seed %d failed %v, expected a slow answer after a cut input", seed, err)
 	}
+	knownissue.ExpectFailure(t, knownissue.DependsOnTiming("every other requirement of a failover holds"), err != nil, "a slow answer after a cut input with seed %d", seed)
 }

@@ -117,6 +117,7 @@ func commitWithoutInformingFollowers(s *sim.Scenario) []*sim.Node {
 	s.SegmentBytes, s.CheckpointLogBytes = 1, 1
 	s.RestartNodes(false, s.ListMembers(sim.OrderGroup)...)
 	s.ClearFaultsAndWaitForRecovery()
+	s.RunUntilBetweenHeartbeats()
 	members := s.ListMembers(sim.OrderGroup)
 	leader := members[0]
 	commitIndex := leader.GetStatus(sim.OrderGroup).CommitIndex

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -41,10 +42,7 @@ func TestLongestLogOnFullDiskBlocksRecoveryAsExpected(t *testing.T) {
 		s.RunFor(20 * time.Millisecond)
 		s.RestartNodes(true, members[2:]...)
 		s.RunFor(10 * time.Second)
-		if slices.ContainsFunc(members[2:], (*sim.Node).IsRecovering) {
-			t.Logf("expected failure: a rebooted member waits for %s", members[2].GetStatus(sim.OrderGroup).WaitingFor)
-		} else {
-			t.Log("the bug did not show; remove this test and the known issue if it is fixed")
-		}
+		knownissue.ExpectFailure(t, knownissue.Deterministic, slices.ContainsFunc(members[2:], (*sim.Node).IsRecovering),
+			"a rebooted member waits for %s", members[2].GetStatus(sim.OrderGroup).WaitingFor)
 	})
 }

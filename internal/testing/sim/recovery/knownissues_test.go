@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -17,6 +18,8 @@ func TestDetachedLogOfNewTermNeedsRecoverQuorumAsExpected(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
 		members := commitWithoutInformingFollowers(s)
 		leader := members[0]
+		s.RunFor(100 * time.Millisecond) // The leader stores the commit.
+		s.RestartNodes(false, leader)    // An idle leader would append another entry in its present term.
 		baseIndex := leader.Process.Logs[sim.OrderGroup].LastIndex
 		s.HealFaults()
 		s.HoldMessages(func(m message.Message) bool {
@@ -36,6 +39,6 @@ func TestDetachedLogOfNewTermNeedsRecoverQuorumAsExpected(t *testing.T) {
 		}
 		s.ExecuteCheckouts("after", 1)
 		s.AwaitOutcome(s.Send(s.NewCheckout("committed", 1)), schema.Cancelled)
-		sim.LogKnownIssue(t, isWaiting, "the checkout committed only after recover-quorum")
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isWaiting, "the checkout committed only after recover-quorum")
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -266,6 +267,6 @@ func TestUndeliveredCheckoutSurvivesRollbackOfIdleLog(t *testing.T) {
 // The fault model excludes this case: every disk is as after a power loss between the prepare and the decision.
 func TestUndeliveredCheckoutIsLostWithCopiesOfItsLastMomentsAsExpected(t *testing.T) {
 	sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
-		sim.LogKnownIssue(t, isUndeliveredCheckoutLost(s, 0), "the acknowledged checkout's key has no outcome")
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isUndeliveredCheckoutLost(s, 0), "the acknowledged checkout's key has no outcome")
 	})
 }
