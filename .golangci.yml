@@ -16,7 +16,7 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
-    # The layers of docs/architecture.md. Tests may assemble packages of any layer.
+    # The layers of docs/internals/code.md. Tests may assemble packages of any layer.
     depguard:
       rules:
         base:

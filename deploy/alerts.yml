@@ -1,4 +1,4 @@
-# Example Prometheus rules for one cluster, scraped as the job "checkoutdb". docs/monitoring.md explains each alert.
+# Example Prometheus rules for one cluster, scraped as the job "checkoutdb". docs/operating/monitoring.md explains each alert.
 groups:
   - name: checkoutdb
     rules:

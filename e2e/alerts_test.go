@@ -23,7 +23,7 @@ func readProjectFile(t *testing.T, path string) string {
 
 func TestAlertRulesFireAndAreDocumented(t *testing.T) {
 	t.Parallel()
-	ruleTests, manual := readProjectFile(t, "deploy/alerts_test.yml"), readProjectFile(t, "docs/monitoring.md")
+	ruleTests, manual := readProjectFile(t, "deploy/alerts_test.yml"), readProjectFile(t, "docs/operating/monitoring.md")
 	for _, name := range regexp.MustCompile(`Checkoutdb\w+`).FindAllString(readProjectFile(t, "deploy/alerts.yml"), -1) {
 		if !regexp.MustCompile(name + `\n.*\n *exp_alerts:`).MatchString(ruleTests) {
 			t.Errorf("no case in alerts_test.yml fires %s", name)

@@ -52,7 +52,7 @@ func TestReleaseArchiveRunsDevAndBench(t *testing.T) {
 	archive := requireProgram(t, directory, "bash", script, "v0.0.0-test", "dist", runtime.GOOS+"/"+runtime.GOARCH)
 	requireProgram(t, filepath.Join(directory, "dist"), "sha256sum", "--check", "checkoutdb-v0.0.0-test.sha256")
 	requireProgram(t, directory, "tar", "-xzf", strings.TrimSpace(archive), "--strip-components=1")
-	for _, path := range []string{"LICENSE", "deploy/checkoutdb.service", "docs/runbook.md"} {
+	for _, path := range []string{"LICENSE", "deploy/checkoutdb.service", "docs/operating/runbook.md"} {
 		if _, err := os.Stat(filepath.Join(directory, path)); err != nil {
 			t.Error(err)
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // ProblemKind is a stable snake_case name, which labels the metric checkoutdb_problems. The package that reports a
-// kind declares its constant, and docs/monitoring.md lists it.
+// kind declares its constant, and docs/operating/monitoring.md lists it.
 type ProblemKind string
 
 // StalledDiskProblem is declared here because the status page reads it.

@@ -1,4 +1,4 @@
-// Package sstable writes and reads immutable files of sorted rows. docs/storage.md describes their format.
+// Package sstable writes and reads immutable files of sorted rows. docs/reference/file-formats.md describes their format.
 package sstable
 
 import (

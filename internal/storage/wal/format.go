@@ -12,7 +12,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
 
-// docs/storage.md describes the format.
+// docs/reference/file-formats.md describes the format.
 const (
 	formatVersion = 4
 	segmentMagic  = "CKDB-WAL"

@@ -1,6 +1,6 @@
 // Package loadsim runs the production engines of a cluster of up to 1,000 nodes in virtual time, with costs for CPU,
 // network and disk. It predicts throughput and latency under load and on degraded machines, and a seed replays exactly.
-// Package sim checks the guarantees instead. docs/simulation.md describes both.
+// Package sim checks the guarantees instead. docs/internals/load-simulation.md describes the model.
 package loadsim
 
 import (

@@ -1,7 +1,7 @@
 // Package sim runs the production engines of a whole cluster under a seeded network, disk and clock, and checks the
 // guarantees. One goroutine executes a run, and every choice comes from its seed, so a seed replays exactly.
 //
-// docs/simulation.md describes the fault model and the checks.
+// docs/internals/simulation.md describes the fault model and the checks.
 package sim
 
 import (

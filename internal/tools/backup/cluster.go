@@ -1,5 +1,5 @@
 // Package backup copies one consistent point of a cluster into a directory, restores it into a cluster of any size,
-// retires the old one, and stops and resumes writes. docs/backup.md has the procedures and the directory's format.
+// retires the old one, and stops and resumes writes. docs/operating/backup.md has the procedures.
 package backup
 
 import (

@@ -1,5 +1,5 @@
 // Package history records what clients send to a cluster's HTTP API and receive from it, and checks the record against
-// docs/guarantees.md. It shares no code with the server, so that they cannot share a mistake.
+// docs/concepts/guarantees.md. It shares no code with the server, so that they cannot share a mistake.
 package history
 
 import (

@@ -18,6 +18,6 @@ twice the pending work. Tracking late answers for the whole gateway failed: late
 leader's share of the cores, and single seconds commit 21,000 to 39,000/s.
 
 **Not covered.** A node that reaches almost no peers still answers 503 at once. With clients that do not route, under 100 attempts per stall were still refused.
-A later search with such clients found no refusal in 76 simulated pauses and cuts between the databases. Only isolating a node caused any, [as designed](../../../docs/architecture.md#failures).
+A later search with such clients found no refusal in 76 simulated pauses and cuts between the databases. Only isolating a node caused any, [as designed](../../../docs/concepts/failover.md).
 
 **Cost.** In a longer outage, shedding starts 1.5 s later.

@@ -12,7 +12,7 @@ A model reproduced both on six cores of a host whose load average was 47 to 270 
 The figures are the longest waits. Of the ten scenario runs with the full data that waited over 5 s, nine had no election. In the first row's traced runs, the leader was replaced after 0.3 s where the waits were short,
 and after 2.8 s, after 4.3 s or never where they were long. Two of those runs already had waits of 2 s or more before the fault.
 
-**Cause.** Inferred from the code and the simulator; the real nodes' allowances were not recorded. While a leader or its observer is [saturated](../../../docs/overload.md#saturated-nodes), the detector excuses the leader's latency, whatever causes it.
+**Cause.** Inferred from the code and the simulator; the real nodes' allowances were not recorded. While a leader or its observer is [saturated](../../../docs/reference/overload.md#saturated-nodes), the detector excuses the leader's latency, whatever causes it.
 On a shared host, waiting for a core counts as load. The retries then keep the nodes saturated. Simulated on separate machines, a leader with 2 MiB/s is replaced after 0.3 s with spare CPU,
 after 1 s with a core four times slower, and not within 5 s with one six times slower. The second release keeps that last leader too.
 

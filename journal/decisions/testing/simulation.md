@@ -1,7 +1,7 @@
 # Simulation
 
 **Problem.** The protocol had never run, and its disk recovery and reads deviate from the usual Raft mechanisms. Tests with
-real processes reach few interleavings and cannot replay one. `docs/simulation.md` describes the result.
+real processes reach few interleavings and cannot replay one. `docs/internals/simulation.md` describes the result.
 
 ## Bugs found
 

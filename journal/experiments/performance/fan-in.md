@@ -104,7 +104,7 @@ None reaches 50 ms. Shorter rounds gain 10 ms but approach that overload, in a m
 
 ## Predictions
 
-[docs/simulation.md](../../../docs/simulation.md#predictions) has the commands. The last column is a judgment, from the model's errors.
+[docs/internals/simulation.md](../../../docs/internals/load-simulation.md#predictions) has the commands. The last column is a judgment, from the model's errors.
 
 | Run | Target | Simulated | Expected on real machines |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Scaling out
 
-Current figures are in docs/scaling.md. The sections up to "Measuring" describe commit 45eb48a. Everything here is single runs on virtual machines whose speed differs by up to 2
+Current figures are in docs/operating/scaling.md. The sections up to "Measuring" describe commit 45eb48a. Everything here is single runs on virtual machines whose speed differs by up to 2
 times, so small differences are noise. For lack of time most changes went in together; a gain is attributed to one change only
 where it says so. All of them apply only if a database has more than one replica set (`Layout.IsScaledOut`).
 
