@@ -32,12 +32,16 @@ func convertLegacyManifest(m *Manifest, encoded []byte) error {
 			m.Groups[p.Group].HistoryPoint = legacy.Parts[i].HistoryPoint
 		case state.Outcomes:
 			m.Groups[p.Group].LastRecord = legacy.Parts[i].LastItem
-			feed := &Part{PartKey: p.PartKey, visitDerived: func(d *Directory, visit func([]byte) error) error { return d.visitLegacyFeed(m, p, visit) }}
-			feed.Section = schema.EventSection
-			m.Parts = append(m.Parts, feed)
+			m.Parts = append(m.Parts, newLegacyFeed(m, p))
 		}
 	}
 	return nil
+}
+
+func newLegacyFeed(m *Manifest, records *Part) *Part {
+	feed := &Part{PartKey: records.PartKey, visitDerived: func(d *Directory, visit func([]byte) error) error { return d.visitLegacyFeed(m, records, visit) }}
+	feed.Section = schema.EventSection
+	return feed
 }
 
 func (d *Directory) visitLegacyFeed(m *Manifest, records *Part, visit func(item []byte) error) error {

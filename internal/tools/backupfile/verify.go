@@ -61,6 +61,8 @@ func (d *Directory) Verify(ctx context.Context, m *Manifest) error {
 		return errFeedMismatch
 	case paymentDifference.Load() != 0 || len(m.AcceptedLosses) > 0: // Only the latest of the earlier releases recorded its losses.
 		return ErrNeedsSalvage
+	case m.Version == 1 || m.Version == 2:
+		return d.checkLegacyStock(m)
 	}
 	return nil
 }

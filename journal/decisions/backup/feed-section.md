@@ -8,7 +8,7 @@ each customer for 262,144 events. Beyond that window, an order could precede the
 
 **Decision.** The backup stores the feed as a list of order IDs and refund attempts, and a restore imports records and events separately. The list is checked against
 the records by a sum of hashes, which needs no common order and no memory. The same kind of sum pairs orders with charges and refunds, which finds the losses
-that the second release accepted without a record; `restore` sends such a backup to `salvage`.
+that the second release accepted without a record; `restore` sends such a backup to `salvage`. A weighted sum does the same for the stock in versions 1 and 2.
 
 - A wrong guess: that the export can stop at the first event after the barrier. Attempts on both sides of a barrier interleave in the log, so it filters up to
   the end of the table. The next run starts at the log index from before the barrier.
