@@ -190,3 +190,16 @@ func (b *backupRun) recordPositions(ctx context.Context) error {
 	}
 	return nil
 }
+
+// listLosses returns each loss that an earlier release has accepted. Its restore gave a loss to all groups with its records,
+// of which only one counts here. states is by group ID.
+func (c *Cluster) listLosses(states []schema.GroupState) (losses []schema.AcceptedLoss) {
+	for id, state := range states {
+		for _, loss := range state.Losses {
+			if schema.NewGroupSpan(&c.layout.Groups[id]).ContainsSlot(loss.Coordinator.FirstSlot) {
+				losses = append(losses, loss)
+			}
+		}
+	}
+	return losses
+}
