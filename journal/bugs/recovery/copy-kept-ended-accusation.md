@@ -1,5 +1,7 @@
 # A consistent copy made just after a rollback needed `trust-disk`
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent reviewer of the marks (a model).
 
 **Symptom.** The latest disks returned after a reported rollback, and all ten were copied right after the first commit. The cluster refused that copy as `rolled_back` in 7 of 11 runs.

@@ -1,5 +1,7 @@
 # A failover just after `trust-disk` lost the consent
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** `TestRandomDiskHistories`, seed 20005551.
 
 **Symptom.** `trust-disk` ended an order group's `rolled_back` problem, and the group was confirmed. 90 ms later its leadership moved.

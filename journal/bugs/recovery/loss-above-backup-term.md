@@ -1,5 +1,7 @@
 # A backup could carry a loss that `restore` refuses
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 - **Found by** a reading of the code (a model), after a lead that `FinishRestore` may reject or misorder carried losses. It was shown with a fake group, not on real processes.
 - **Symptom:** the manifest's `max_term` was below the term of a loss. `FinishRestore` refuses such a loss, so the restore could not finish.
 - **Cause:** `max_term` came from the barriers, and the losses from states that are read after them. A loss accepted in between has a later term.

@@ -1,5 +1,7 @@
 # A rollback of the order group removed its record of a loss
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the commit protocol's fixes (a model).
 
 **Symptom.** An inventory group lost a sale of 30 units, and `trust-disk` accepted that. The order group then returned to a copy from between the sale and that acceptance.

@@ -1,5 +1,7 @@
 # A refund created money after an accepted loss
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** After `trust-disk`, a balance of 1000 became 1100 by the refund of an order whose charge was lost, or by the repeat of a refund that

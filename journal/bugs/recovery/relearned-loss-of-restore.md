@@ -1,5 +1,7 @@
 # An order group learned a superseded loss of a restore again, and kept it
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the fixes of accepted losses (a model).
 
 **Symptom.** An inventory group lost a restore, got its disks back, and sold. The order group was rolled back, and the inventory group returned to the disks without the restore and then to its latest ones.

@@ -1,5 +1,7 @@
 # A restore erased accepted losses
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** After `trust-disk` and a resize, `audit` was clean, although a deposit replayed as committed and the balance lacked it.

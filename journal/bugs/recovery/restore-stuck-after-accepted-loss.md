@@ -1,5 +1,7 @@
 # A restore could not finish after another group's loss of it was accepted
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the fixes of accepted losses (a model).
 
 **Symptom.** An inventory group lost a restore, and payment disks from the middle of that restore returned, each with `trust-disk`. Every `restore` failed with "run restore again", and the payment group stayed in the restore.

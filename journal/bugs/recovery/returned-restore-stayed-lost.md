@@ -1,5 +1,7 @@
 # The loss of a restore stayed in force after its disks had returned
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the commit protocol's fixes (a model).
 
 **Symptom.** A participant returned to disks from before a restore, and then to its latest disks, each with `trust-disk`. The refund of a restored order left the stock at 70 of 100,

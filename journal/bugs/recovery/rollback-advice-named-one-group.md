@@ -1,5 +1,7 @@
 # The advice of `rolled_back` named a call that did not end it
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the commit protocol's fixes (a model).
 
 **Symptom.** After an order group's rollback, an intact inventory group's problem said to run `trust-disk` for that inventory group. 72 calls succeeded without ending it.

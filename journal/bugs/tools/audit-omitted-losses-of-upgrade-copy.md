@@ -1,5 +1,7 @@
 # `audit` named no lost deposit after a return to the upgrade's copies
 
+Superseded by [no accepted losses](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** The payment nodes returned to copies that the second release had written. After `trust-disk`, `audit` had the counts, but no `lost_write`.

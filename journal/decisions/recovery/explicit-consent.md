@@ -1,5 +1,7 @@
 # trust-disk hid a rollback of the other database
 
+Superseded by [no accepted losses](no-accepted-losses.md).
+
 Found by an independent tester of recovery (a model): a spent balance paid again.
 
 **Cause.** A jump in terms counted as consent to any mismatch.

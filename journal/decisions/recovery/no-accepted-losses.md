@@ -30,6 +30,7 @@ The second release made the digests equal and kept no record, so only the rows s
 
 Each side sums hashes over the attempts of earlier terms, which cannot change, so the scans run beside other writes. Card checkouts and refunds wait
 for the result, since only their outcomes depend on old charges. A new cluster runs the same code on empty stores, so there is no upgrade flag.
+With 4 million orders of the third release in the page cache, the first card checkout was answered 1.7 s after the start, and the first other one after 1.3 s (one run).
 
 An unrecorded loss of only stock, or of only deposits and withdrawals, is not found. `audit` shows the first, and no disk has evidence of the second.
 

@@ -54,7 +54,9 @@ Each cell is the range of the three seeds, before and after.
 
 Commits cost 0.1 to 0.4% more bytes and nothing else. A sell-out needs no more messages or syncs, because the 3% that commit already send a payment batch in each
 round. Its declines take one more round: 7.5 ms, or about 12 ms on the small machines, where their p99 now exceeds 50 ms. Shorter rounds are the remedy.
-Cancellations, adjustments and catalog writes now need the payment database.
+Cancellations, adjustments and catalog writes now need the payment database. On real processes, an idle node writes 45 KB/s instead of nothing.
+
+**Tests.** `TestRandomRollbacksKeepRevealedWrites` rolls back at the moment of any answer. It passed 10,000 seeds, and fails at seed 5 with the planted bug `RevealBeforeWitness`.
 
 ## Wrong guesses
 

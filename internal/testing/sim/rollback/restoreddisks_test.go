@@ -44,7 +44,7 @@ func (d *diskFaults) rollBackRestore() {
 		old[n] = n.Disk.Clone()
 	}
 	d.importBackup(b)
-	if d.DrawChance(25) { // A later write lets the tallies show the rollback too.
+	if d.DrawChance(25) { // A later write lets the digests show the rollback too.
 		d.executeWrites()
 	}
 	d.runRandomDelay()
