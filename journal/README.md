@@ -15,28 +15,38 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/api
 
-- [Patches whose client has given up](decisions/api/abandoned-patches.md)
+- [Patches whose client has given up](decisions/api/abandoned-patches.md) (superseded)
 - [An event loop for HTTP](decisions/api/event-loop.md)
 - [A proxy configuration that hides failures](decisions/api/haproxy.md)
 - [The HTTP layer](decisions/api/http-layer.md)
 - [HTTP/1.1 and HTTP/2 in the event loops](decisions/api/http-server.md)
+- [`PATCH` requires `If-Match`](decisions/api/patch-requires-if-match.md)
 - [Readiness and the status page's verdict](decisions/api/readiness.md)
+- [A refund has an `event_id` and a `refund_id`](decisions/api/refund-id.md)
 
 ### decisions/backup
 
 - [Backup and restore](decisions/backup/backup.md)
+- [The feed's order is a section of the backup](decisions/backup/feed-section.md)
+- [Immutable backup points](decisions/backup/immutable-points.md)
+- [A move retires the old cluster](decisions/backup/retiring-the-old-cluster.md)
+- [One registry of tables](decisions/backup/table-registry.md)
 
 ### decisions/client
 
+- [A batch ends with the context of any of its checkouts](decisions/client/batch-cancellation.md)
 - [The Go client: HTTP/2, routing and one retry loop](decisions/client/go-client.md)
 
 ### decisions/commit
 
 - [Commit protocol](decisions/commit/commit-protocol.md)
+- [The coordinator is five packages, and a kind of write is one specification](decisions/commit/coordinator-packages.md)
 - [Followers that apply only commits](decisions/commit/follower-apply.md)
+- [A group's timestamps come from a majority of its clocks, and never decrease](decisions/commit/group-time.md)
 - [Scope and lifetime of idempotency keys](decisions/commit/key-scope.md)
 - [Logging accounts with their commits](decisions/commit/logged-accounts.md)
 - [Explicit decision or parallel commit](decisions/commit/parallel-commit.md)
+- [The participant is an escrow with the rules of each kind of row](decisions/commit/participant-packages.md)
 - [Purchase limits for customers with many orders](decisions/commit/purchase-limits.md)
 - [Confirming reads](decisions/commit/reads.md)
 - [Reservations instead of locks](decisions/commit/reservations.md)
@@ -64,16 +74,24 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Groups served on rolled-back disks](decisions/recovery/confirmation-before-service.md)
 - [A stale mark proved an old disk](decisions/recovery/disk-epochs.md)
 - [Empty, old and corrupt disks](decisions/recovery/disk-verification.md)
-- [trust-disk hid a rollback of the other database](decisions/recovery/explicit-consent.md)
+- [Only `bootstrap` creates groups, and only on disks that it has recorded](decisions/recovery/explicit-bootstrap.md)
+- [trust-disk hid a rollback of the other database](decisions/recovery/explicit-consent.md) (superseded)
 - [One abandoned disk overwrote four current ones](decisions/recovery/history-chain.md)
+- [No group serves after a known loss](decisions/recovery/no-accepted-losses.md)
+- [Disks that are known to be old never elect a leader](decisions/recovery/old-copies-are-refused.md)
+- [A node's high-water marks have one location per machine](decisions/recovery/one-location-for-marks.md)
+- [An operator names the lost members](decisions/recovery/recover-quorum.md)
 - [Detecting a rollback of a whole group](decisions/recovery/rollback-detection.md)
+- [Salvage offline instead of serving after a loss](decisions/recovery/salvage.md)
 - [Two waits after a reboot that cannot be shortened](decisions/recovery/waits-after-reboot.md)
+- [A write is revealed only once other disks have its position](decisions/recovery/witnessed-writes.md)
 
 ### decisions/replication
 
 - [Failover](decisions/replication/failover.md)
 - [One failure detector and one leadership score](decisions/replication/failure-detector.md)
 - [Where leaders run](decisions/replication/leader-placement.md)
+- [Recovery and liveness are packages of their own](decisions/replication/recovery-and-liveness-packages.md)
 
 ### decisions/storage
 
@@ -92,8 +110,10 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/tools
 
+- [An import that guesses neither encodings nor columns](decisions/tools/import-without-guessing.md)
 - [Importing over existing rows](decisions/tools/import.md)
 - [The load generator and the audit](decisions/tools/load-generator.md)
+- [The status page's verdict comes from measured outcomes](decisions/tools/status-page-measures-outcomes.md)
 
 ### decisions/topology
 
@@ -131,24 +151,24 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A disconnect did not end a profile or trace](bugs/api/abandoned-profile.md)
 - [Concurrent batches timed out behind each other's responses](bugs/api/batch-timed-out-behind-other-responses.md)
 - [A closed standard error ended the node](bugs/api/closed-log-pipe.md)
-- [A patch applied after its client had closed behind a TCP proxy](bugs/api/closed-patch-applied-behind-tcp-proxy.md)
-- [A conditional patch never won beside a repricer](bugs/api/conditional-patch-starved.md)
-- [A distant client's patch lost every race](bugs/api/distant-patch-starved.md)
+- [A patch applied after its client had closed behind a TCP proxy](bugs/api/closed-patch-applied-behind-tcp-proxy.md) (superseded)
+- [A conditional patch never won beside a repricer](bugs/api/conditional-patch-starved.md) (superseded)
+- [A distant client's patch lost every race](bugs/api/distant-patch-starved.md) (superseded)
 - [A reset replaced the refusal of a large upload](bugs/api/early-refusal-lost-to-reset.md)
 - [The runbook allowed an edit that made clients refuse a node](bugs/api/edited-api-host-failed-tls.md)
 - [A failed reload kept a revoked token](bugs/api/failed-reload-kept-revoked-token.md)
 - [A half-closed client got 400 from HAProxy for a checkout that committed](bugs/api/half-close-got-400-at-node-failure.md)
-- [A half-closed client's patch gets 503](bugs/api/half-closed-patch-refused.md)
+- [A half-closed client's patch gets 503](bugs/api/half-closed-patch-refused.md) (superseded)
 - [The limit on held memory closed the wrong connections](bugs/api/held-memory-evicted-storefronts.md)
 - [curl and Java lost the refusal of an HTTP/2 upload](bugs/api/http2-reset-lost-refusal.md)
-- [A large abandoned patch overwrote a later one through HAProxy](bugs/api/large-patch-skipped-proxy-barrier.md)
+- [A large abandoned patch overwrote a later one through HAProxy](bugs/api/large-patch-skipped-proxy-barrier.md) (superseded)
 - [A node certificate expired without a warning, and prevented the next start](bugs/api/node-certificate-expiry.md)
 - [`net/http` got `ENHANCE_YOUR_CALM` for ordinary requests](bugs/api/ordinary-frames-counted-as-flood.md)
-- [A patch whose client's FIN was lost overwrote a later one](bugs/api/patch-after-lost-fin.md)
+- [A patch whose client's FIN was lost overwrote a later one](bugs/api/patch-after-lost-fin.md) (superseded)
 - [`PatchSKU` took another writer's patch for its own](bugs/api/patch-confirmed-by-equal-values.md)
-- [An abandoned patch overwrote a later one](bugs/api/patch-passes-later-patch.md)
-- [A full queue of leases made conflicting patches fail](bugs/api/patch-refused-by-full-lease-queue.md)
-- [A patch that stalled in its second read overwrote a later one](bugs/api/patch-stalled-in-second-read.md)
+- [An abandoned patch overwrote a later one](bugs/api/patch-passes-later-patch.md) (superseded)
+- [A full queue of leases made conflicting patches fail](bugs/api/patch-refused-by-full-lease-queue.md) (superseded)
+- [A patch that stalled in its second read overwrote a later one](bugs/api/patch-stalled-in-second-read.md) (superseded)
 - [`PatchSKU` could not stop a sale while an order group was down](bugs/api/patch-waited-for-failed-group.md)
 - [Plain connections outlived a reload that enabled TLS](bugs/api/plain-connections-after-tls.md)
 - [The probe of delayed writes failed batches on a slow link](bugs/api/probe-failed-slow-uploads.md)
@@ -162,7 +182,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [HAProxy lost the refusal of a large upload](bugs/api/proxy-lost-early-refusal.md)
 - [HAProxy does not cancel a request whose client closes while it is forwarded](bugs/api/proxy-missed-close.md)
 - [Through HAProxy, a checkout that committed got 421](bugs/api/proxy-passed-on-late-misdirection.md)
-- [A paused proxy forwarded an abandoned patch](bugs/api/proxy-passes-abandoned-patch.md)
+- [A paused proxy forwarded an abandoned patch](bugs/api/proxy-passes-abandoned-patch.md) (superseded)
 - [One failed order group made HAProxy take all nodes for unready](bugs/api/proxy-ready-check-timeout.md)
 - [HAProxy reported committed writes as refused](bugs/api/proxy-refuses-committed-writes.md)
 - [A reload crashed the old HAProxy process](bugs/api/proxy-reload-crash.md)
@@ -175,7 +195,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`/readyz` judged by three order groups](bugs/api/readiness-sample.md)
 - [A reload disabled TLS on the bound address](bugs/api/reload-disables-tls.md)
 - [A rotated node key still authenticated the API](bugs/api/rotated-key-authenticates-api.md)
-- [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md)
+- [A patch that had stalled was repeated over a later one](bugs/api/stalled-patch-repeated.md) (superseded)
 - [The Go client never fell back to HTTP/1.1 behind a silent proxy](bugs/api/unanswered-http2-preface.md)
 - [Three requests got another status than documented](bugs/api/undocumented-statuses.md)
 
@@ -188,25 +208,25 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A scheduled backup made an interrupted restore impossible to continue](bugs/backup/backup-invalidated-interrupted-restore.md)
 - [A backup was not one point in time](bugs/backup/backup-not-one-point-in-time.md)
 - [A backup that overlapped a restore left holes in all later backups](bugs/backup/backup-overlapped-restore.md)
-- [`backup` overwrote the last copy of a lost deposit or patch](bugs/backup/backup-overwrote-lost-deposit.md)
-- [`backup` overwrote the last copy of a lost `PATCH`](bugs/backup/backup-overwrote-lost-patch.md)
-- [`backup` overwrote the last copy of lost rows](bugs/backup/backup-overwrote-lost-rows.md)
+- [`backup` overwrote the last copy of a lost deposit or patch](bugs/backup/backup-overwrote-lost-deposit.md) (superseded)
+- [`backup` overwrote the last copy of a lost `PATCH`](bugs/backup/backup-overwrote-lost-patch.md) (superseded)
+- [`backup` overwrote the last copy of lost rows](bugs/backup/backup-overwrote-lost-rows.md) (superseded)
 - [A slow path to one node made `backup` hold all writes](bugs/backup/backup-pause-waited-for-slow-member.md)
 - [`backup` sent every retry to one silent node](bugs/backup/backup-retried-silent-node.md)
-- [During a move, both clusters can answer](bugs/backup/both-clusters-answer-during-move.md)
+- [During a move, both clusters can answer](bugs/backup/both-clusters-answer-during-move.md) (superseded)
 - [`restore` reported a concurrent run as finished](bugs/backup/concurrent-restore-reported-finished.md)
 - [A distant `backup` made writes fail](bugs/backup/distant-backup-failed-writes.md)
 - [An interrupted `backup` held writes after it had exited](bugs/backup/interrupted-backup-held-writes.md)
 - [An interrupted backup ended its pause at a silent member](bugs/backup/interrupted-backup-left-working-member.md)
 - [Old feed cursors got 400 or 413 after a restore](bugs/backup/old-cursors-after-restore.md)
 - [The second release's `restore` started in a cluster that had data](bugs/backup/old-restore-started-in-live-cluster.md)
-- [A new refund has the `event_id` of a lost one](bugs/backup/refund-event-id-after-restore.md)
+- [A new refund has the `event_id` of a lost one](bugs/backup/refund-event-id-after-restore.md) (superseded)
 - [A refused restore resumed the writes of an empty group](bugs/backup/refused-restore-resumed-empty-group.md)
-- [A relayed read lost the mark of stopped writes](bugs/backup/relay-dropped-stop-mark.md)
+- [A relayed read lost the mark of stopped writes](bugs/backup/relay-dropped-stop-mark.md) (superseded)
 - [`restore` congested slow links with copies of its batches](bugs/backup/restore-congested-slow-links.md)
-- [The loss of a restore stayed current beside disks with the restore and a later sale](bugs/backup/restore-loss-outlived-later-attempt.md)
-- [A restore changed the order of one customer's events](bugs/backup/restore-reordered-events.md)
-- [A restore still reordered the events of earlier releases](bugs/backup/restore-reordered-old-events.md)
+- [The loss of a restore stayed current beside disks with the restore and a later sale](bugs/backup/restore-loss-outlived-later-attempt.md) (superseded)
+- [A restore changed the order of one customer's events](bugs/backup/restore-reordered-events.md) (superseded)
+- [A restore still reordered the events of earlier releases](bugs/backup/restore-reordered-old-events.md) (superseded)
 - [A participant voted while it was being restored](bugs/backup/restoring-participant-voted.md)
 - [`resume-writes` opened a half-restored cluster](bugs/backup/resume-writes-during-restore.md)
 - [The first backup after the upgrade invalidated an interrupted restore](bugs/backup/upgrade-invalidated-interrupted-restore.md)
@@ -216,11 +236,11 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [An applied patch matched `PreconditionFailed`](bugs/client/applied-patch-matched-412.md)
 - [The timeout of batched checkouts never grew](bugs/client/batch-timeout-never-grew.md)
-- [A batch outlived its calls, and stored a decline](bugs/client/cancelled-batch-stored-decline.md)
+- [A batch outlived its calls, and stored a decline](bugs/client/cancelled-batch-stored-decline.md) (superseded)
 - [The Go client stayed at a name's old address](bugs/client/client-kept-old-address-of-name.md)
 - [The Go client falls short of two statements of its manual](bugs/client/client-lacks-operator-calls.md)
 - [A call of an idle Go client could miss its timeout](bugs/client/client-monitor-missed-handover.md)
-- [The Go client read from the old cluster after a resize](bugs/client/client-read-old-cluster.md)
+- [The Go client read from the old cluster after a resize](bugs/client/client-read-old-cluster.md) (superseded)
 - [Three results of the Go client broke its contract](bugs/client/client-results-contract.md)
 - [The Go client still used the old cluster after a move](bugs/client/client-stayed-on-old-cluster.md)
 - [The checkout example failed its retry after a price change](bugs/client/example-retry-after-price-change.md)
@@ -306,83 +326,83 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/recovery
 
-- [An accepted loss omitted deferred prepares](bugs/recovery/accepted-loss-omitted-deferred-prepares.md)
-- [An accepted loss omitted the restored writes](bugs/recovery/accepted-loss-omitted-restored-writes.md)
-- [One authorization paid for two orders after an accepted loss](bugs/recovery/authorization-reused-after-accepted-loss.md)
-- [A catalog write whose position was lost stayed without evidence](bugs/recovery/catalog-position-never-resent.md)
-- [A full disk could not start with another run directory](bugs/recovery/changed-run-directory-on-full-disk.md)
-- [A consistent copy made just after a rollback needed `trust-disk`](bugs/recovery/copy-kept-ended-accusation.md)
-- [A reboot of the peers passed for their return to a copy](bugs/recovery/copy-or-reboot-of-peers.md)
-- [A crash during the start from a copy needed trust-disk](bugs/recovery/crash-during-restored-start.md)
+- [An accepted loss omitted deferred prepares](bugs/recovery/accepted-loss-omitted-deferred-prepares.md) (superseded)
+- [An accepted loss omitted the restored writes](bugs/recovery/accepted-loss-omitted-restored-writes.md) (superseded)
+- [One authorization paid for two orders after an accepted loss](bugs/recovery/authorization-reused-after-accepted-loss.md) (superseded)
+- [A catalog write whose position was lost stayed without evidence](bugs/recovery/catalog-position-never-resent.md) (superseded)
+- [A full disk could not start with another run directory](bugs/recovery/changed-run-directory-on-full-disk.md) (superseded)
+- [A consistent copy made just after a rollback needed `trust-disk`](bugs/recovery/copy-kept-ended-accusation.md) (superseded)
+- [A reboot of the peers passed for their return to a copy](bugs/recovery/copy-or-reboot-of-peers.md) (superseded)
+- [A crash during the start from a copy needed trust-disk](bugs/recovery/crash-during-restored-start.md) (superseded)
 - [Damage in a new sstable was never reported](bugs/recovery/damage-before-commit.md)
 - [A group waited for `trust-disk` although every committed entry was on a disk](bugs/recovery/detached-log-beyond-other-logs.md)
-- [Nodes that all lacked their volumes formed a new cluster](bugs/recovery/empty-nodes-formed-new-cluster.md)
-- [An order group that failed during `trust-disk` recorded no loss of restored writes](bugs/recovery/failed-order-group-omitted-restored-loss.md)
-- [A failover just after `trust-disk` lost the consent](bugs/recovery/failover-lost-consent.md)
+- [Nodes that all lacked their volumes formed a new cluster](bugs/recovery/empty-nodes-formed-new-cluster.md) (superseded)
+- [An order group that failed during `trust-disk` recorded no loss of restored writes](bugs/recovery/failed-order-group-omitted-restored-loss.md) (superseded)
+- [A failover just after `trust-disk` lost the consent](bugs/recovery/failover-lost-consent.md) (superseded)
 - [Five replicas with different bad blocks never repaired each other](bugs/recovery/five-blocked-replicas.md)
-- [Five logs that ended before their marks served](bugs/recovery/five-short-logs.md)
+- [Five logs that ended before their marks served](bugs/recovery/five-short-logs.md) (superseded)
 - [The recovery floor ignored a detached log](bugs/recovery/floor-ignored-detached-log.md)
 - [Declined checkouts of the first release held their accounts](bugs/recovery/format-1-prepares-after-rollback.md)
-- [A full disk lost its mark at the second change of the run directory](bugs/recovery/full-disk-lost-previous-mark.md)
-- [A full disk loses its mark if its log header is written before `mark-path`](bugs/recovery/header-before-mark-path-lost-mark.md)
-- [The late member of a consistent copy stayed out](bugs/recovery/late-member-of-copy-stayed-out.md)
-- [A late `trust-disk` ignored slow members](bugs/recovery/late-trust-disk-ignored-slow-members.md)
-- [A latest disk joins the first election of a consistent copy](bugs/recovery/latest-disk-joined-first-election-of-copy.md)
-- [A latest disk joined an unconfirmed consistent copy between two leaders](bugs/recovery/latest-disk-joined-leaderless-copy.md)
-- [A latest disk joined an unconfirmed consistent copy](bugs/recovery/latest-disk-joined-unconfirmed-copy.md)
-- [The latest disks inherited a rollback](bugs/recovery/latest-disks-inherited-rollback.md)
+- [A full disk lost its mark at the second change of the run directory](bugs/recovery/full-disk-lost-previous-mark.md) (superseded)
+- [A full disk loses its mark if its log header is written before `mark-path`](bugs/recovery/header-before-mark-path-lost-mark.md) (superseded)
+- [The late member of a consistent copy stayed out](bugs/recovery/late-member-of-copy-stayed-out.md) (superseded)
+- [A late `trust-disk` ignored slow members](bugs/recovery/late-trust-disk-ignored-slow-members.md) (superseded)
+- [A latest disk joins the first election of a consistent copy](bugs/recovery/latest-disk-joined-first-election-of-copy.md) (superseded)
+- [A latest disk joined an unconfirmed consistent copy between two leaders](bugs/recovery/latest-disk-joined-leaderless-copy.md) (superseded)
+- [A latest disk joined an unconfirmed consistent copy](bugs/recovery/latest-disk-joined-unconfirmed-copy.md) (superseded)
+- [The latest disks inherited a rollback](bugs/recovery/latest-disks-inherited-rollback.md) (superseded)
 - [A leader that could not commit blocked recoveries](bugs/recovery/leader-that-blocks-recovery.md)
-- [A logged position was compared only at the order group's next election](bugs/recovery/logged-position-compared-late.md)
-- [A backup could carry a loss that `restore` refuses](bugs/recovery/loss-above-backup-term.md)
-- [A loss after a restore covered the restored sales](bugs/recovery/loss-covered-restored-sales.md)
-- [An accepted loss in a backup hid a later one](bugs/recovery/loss-in-backup-hid-later-loss.md)
-- [The record of a loss omits the writes of an abandoned history (open)](bugs/recovery/loss-omitted-abandoned-history.md)
-- [A rollback of the order group removed its record of a loss](bugs/recovery/loss-record-rolled-back.md)
-- [The retry of a lost refund restocks a second time (open)](bugs/recovery/lost-refund-restocked-twice.md)
+- [A logged position was compared only at the order group's next election](bugs/recovery/logged-position-compared-late.md) (superseded)
+- [A backup could carry a loss that `restore` refuses](bugs/recovery/loss-above-backup-term.md) (superseded)
+- [A loss after a restore covered the restored sales](bugs/recovery/loss-covered-restored-sales.md) (superseded)
+- [An accepted loss in a backup hid a later one](bugs/recovery/loss-in-backup-hid-later-loss.md) (superseded)
+- [The record of a loss omits the writes of an abandoned history (open)](bugs/recovery/loss-omitted-abandoned-history.md) (superseded)
+- [A rollback of the order group removed its record of a loss](bugs/recovery/loss-record-rolled-back.md) (superseded)
+- [The retry of a lost refund restocks a second time (open)](bugs/recovery/lost-refund-restocked-twice.md) (superseded)
 - [Three old disks served without a reboot](bugs/recovery/mark-of-another-lineage.md)
 - [A leader on old disks discarded a detached log](bugs/recovery/old-leader-discarded-detached-log.md)
-- [A run directory that missed a start flagged the latest disk](bugs/recovery/outdated-run-directory-flagged-latest-disk.md)
-- [A peer's restart hid five short logs](bugs/recovery/peer-restart-hid-short-logs.md)
-- [A power failure with one full btrfs volume stopped the cluster](bugs/recovery/power-failure-beside-full-btrfs.md)
+- [A run directory that missed a start flagged the latest disk](bugs/recovery/outdated-run-directory-flagged-latest-disk.md) (superseded)
+- [A peer's restart hid five short logs](bugs/recovery/peer-restart-hid-short-logs.md) (superseded)
+- [A power failure with one full btrfs volume stopped the cluster](bugs/recovery/power-failure-beside-full-btrfs.md) (superseded)
 - [A power failure with one full disk stopped the cluster](bugs/recovery/power-failure-beside-full-disk.md)
 - [Old order disks aborted an acknowledged charge](bugs/recovery/prepare-of-lost-leadership.md)
 - [Four empty disks counted as intact](bugs/recovery/prepared-empty-disks.md)
-- [A disk that was set aside during a change of run directory returned undetected](bugs/recovery/previous-mark-hid-later-lineage.md)
-- [A reboot before a consistent copy was confirmed stopped the cluster](bugs/recovery/reboot-before-copy-was-confirmed.md)
+- [A disk that was set aside during a change of run directory returned undetected](bugs/recovery/previous-mark-hid-later-lineage.md) (superseded)
+- [A reboot before a consistent copy was confirmed stopped the cluster](bugs/recovery/reboot-before-copy-was-confirmed.md) (superseded)
 - [A rebooted majority waited while the other two members had full disks](bugs/recovery/reboot-beside-full-disks.md)
-- [A refund created money after an accepted loss](bugs/recovery/refund-created-money-after-accepted-loss.md)
-- [The refund of a lost sale added stock](bugs/recovery/refund-restocked-lost-sale.md)
-- [An order group learned a superseded loss of a restore again, and kept it](bugs/recovery/relearned-loss-of-restore.md)
-- [A repeated start forgot the previous run directory](bugs/recovery/repeated-start-forgot-previous-mark.md)
-- [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md)
+- [A refund created money after an accepted loss](bugs/recovery/refund-created-money-after-accepted-loss.md) (superseded)
+- [The refund of a lost sale added stock](bugs/recovery/refund-restocked-lost-sale.md) (superseded)
+- [An order group learned a superseded loss of a restore again, and kept it](bugs/recovery/relearned-loss-of-restore.md) (superseded)
+- [A repeated start forgot the previous run directory](bugs/recovery/repeated-start-forgot-previous-mark.md) (superseded)
+- [A repeated `trust-disk` ignored slow members](bugs/recovery/repeated-trust-disk-ignored-slow-members.md) (superseded)
 - [After a replacement and a power failure, one full disk stops its group](bugs/recovery/replacement-beside-full-disk.md)
-- [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md)
-- [A refund restocked nothing for a sale that had returned](bugs/recovery/restock-withheld-after-newer-copy.md)
-- [A restore erased accepted losses](bugs/recovery/restore-erased-accepted-losses.md)
-- [A restore could not finish after another group's loss of it was accepted](bugs/recovery/restore-stuck-after-accepted-loss.md)
-- [The loss of a restore stayed in force after its disks had returned](bugs/recovery/returned-restore-stayed-lost.md)
-- [The advice of `rolled_back` named a call that did not end it](bugs/recovery/rollback-advice-named-one-group.md)
-- [Old disks served without a stock adjustment](bugs/recovery/rollback-of-adjustment.md)
+- [A reported rollback was forgotten, and a cancelled key committed](bugs/recovery/reported-rollback-was-forgotten.md) (superseded)
+- [A refund restocked nothing for a sale that had returned](bugs/recovery/restock-withheld-after-newer-copy.md) (superseded)
+- [A restore erased accepted losses](bugs/recovery/restore-erased-accepted-losses.md) (superseded)
+- [A restore could not finish after another group's loss of it was accepted](bugs/recovery/restore-stuck-after-accepted-loss.md) (superseded)
+- [The loss of a restore stayed in force after its disks had returned](bugs/recovery/returned-restore-stayed-lost.md) (superseded)
+- [The advice of `rolled_back` named a call that did not end it](bugs/recovery/rollback-advice-named-one-group.md) (superseded)
+- [Old disks served without a stock adjustment](bugs/recovery/rollback-of-adjustment.md) (superseded)
 - [A rollback to before a restore was not detected](bugs/recovery/rollback-of-restored-backup.md)
-- [Old disks served without their declines, cancellations and catalog writes](bugs/recovery/rollback-of-unshared-writes.md)
-- [Old disks served if they returned together with another run directory](bugs/recovery/rollback-with-changed-run-directory.md)
-- [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md)
-- [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md)
-- [`trust-disk` waited for a checkpoint whose only source had died](bugs/recovery/trust-disk-awaited-dead-checkpoint-source.md)
-- [The runbook said that a restart ends the consent of `trust-disk`](bugs/recovery/trust-disk-consent-outlived-restart.md)
-- [`trust-disk` discarded a member's own log while its checkpoint was being transferred](bugs/recovery/trust-disk-discarded-own-log-during-transfer.md)
-- [`trust-disk` gave up a running member's log because a later frame was corrupt](bugs/recovery/trust-disk-dropped-corrupt-log-of-running-member.md)
-- [`trust-disk` gave up a running member after a TCP reset](bugs/recovery/trust-disk-dropped-holder-after-reset.md)
-- [`trust-disk` gives up a paused holder 2 s after a restart (open)](bugs/recovery/trust-disk-dropped-holder-silent-since-start.md)
-- [`trust-disk` gave up the longest log while its member copied a checkpoint](bugs/recovery/trust-disk-dropped-log-during-transfer.md)
-- [`trust-disk` gave up a running member's log while the source of its checkpoint was silent](bugs/recovery/trust-disk-dropped-log-of-silent-source.md)
-- [`trust-disk` gave up a member whose report was queued behind its appends](bugs/recovery/trust-disk-dropped-queued-report.md)
-- [Trusted members that restarted gave up a silent holder after 2 s](bugs/recovery/trust-disk-forgot-holders-at-restart.md)
-- [`trust-disk` discarded a log during a transfer over a slow link](bugs/recovery/trust-disk-ignored-late-transfer-reply.md)
-- [A repeated `trust-disk` discarded the writes of a running member](bugs/recovery/trust-disk-loop-dropped-slow-holder.md)
-- [A retry loop around `trust-disk` prevented the election](bugs/recovery/trust-disk-loop-prevented-election.md)
-- [trust-disk took effect after the leader of a copy had stopped](bugs/recovery/trust-disk-outlived-leader-of-copy.md)
-- [A term raised by `trust-disk` kept a member from getting a checkpoint](bugs/recovery/trusted-term-refused-checkpoint.md)
+- [Old disks served without their declines, cancellations and catalog writes](bugs/recovery/rollback-of-unshared-writes.md) (superseded)
+- [Old disks served if they returned together with another run directory](bugs/recovery/rollback-with-changed-run-directory.md) (superseded)
+- [A node revoked the live mark of another node](bugs/recovery/shared-run-directory-revoked-mark.md) (superseded)
+- [Two nodes with one run directory flagged each other's disks](bugs/recovery/shared-run-directory.md) (superseded)
+- [`trust-disk` waited for a checkpoint whose only source had died](bugs/recovery/trust-disk-awaited-dead-checkpoint-source.md) (superseded)
+- [The runbook said that a restart ends the consent of `trust-disk`](bugs/recovery/trust-disk-consent-outlived-restart.md) (superseded)
+- [`trust-disk` discarded a member's own log while its checkpoint was being transferred](bugs/recovery/trust-disk-discarded-own-log-during-transfer.md) (superseded)
+- [`trust-disk` gave up a running member's log because a later frame was corrupt](bugs/recovery/trust-disk-dropped-corrupt-log-of-running-member.md) (superseded)
+- [`trust-disk` gave up a running member after a TCP reset](bugs/recovery/trust-disk-dropped-holder-after-reset.md) (superseded)
+- [`trust-disk` gives up a paused holder 2 s after a restart (open)](bugs/recovery/trust-disk-dropped-holder-silent-since-start.md) (superseded)
+- [`trust-disk` gave up the longest log while its member copied a checkpoint](bugs/recovery/trust-disk-dropped-log-during-transfer.md) (superseded)
+- [`trust-disk` gave up a running member's log while the source of its checkpoint was silent](bugs/recovery/trust-disk-dropped-log-of-silent-source.md) (superseded)
+- [`trust-disk` gave up a member whose report was queued behind its appends](bugs/recovery/trust-disk-dropped-queued-report.md) (superseded)
+- [Trusted members that restarted gave up a silent holder after 2 s](bugs/recovery/trust-disk-forgot-holders-at-restart.md) (superseded)
+- [`trust-disk` discarded a log during a transfer over a slow link](bugs/recovery/trust-disk-ignored-late-transfer-reply.md) (superseded)
+- [A repeated `trust-disk` discarded the writes of a running member](bugs/recovery/trust-disk-loop-dropped-slow-holder.md) (superseded)
+- [A retry loop around `trust-disk` prevented the election](bugs/recovery/trust-disk-loop-prevented-election.md) (superseded)
+- [trust-disk took effect after the leader of a copy had stopped](bugs/recovery/trust-disk-outlived-leader-of-copy.md) (superseded)
+- [A term raised by `trust-disk` kept a member from getting a checkpoint](bugs/recovery/trusted-term-refused-checkpoint.md) (superseded)
 - [After an upgrade during `rolled_back`, the latest disks counted as rolled back](bugs/recovery/upgrade-during-rollback.md)
 - [A new, empty cluster overwrote returning volumes](bugs/recovery/volumes-return-to-new-cluster.md)
 
@@ -426,7 +446,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/testing
 
-- [The test of a patch's FIN missed its bug](bugs/testing/fin-test-missed-its-bug.md)
+- [The test of a patch's FIN missed its bug](bugs/testing/fin-test-missed-its-bug.md) (superseded)
 - [Two overload tests passed only by their seed](bugs/testing/overload-tests-had-no-margin.md)
 - [A test of a leader that waits for CPU was removed without a replacement](bugs/testing/removed-cpu-wait-test.md)
 - [The test of `scenario retries` needed a fixed amount of CPU](bugs/testing/retries-test-needed-cpu.md)
@@ -434,18 +454,18 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/tools
 
-- [audit missed lost deposits, and cut its list short](bugs/tools/audit-after-accepted-loss.md)
-- [`audit` listed a deposit as lost after its disks had returned](bugs/tools/audit-listed-returned-writes.md)
+- [audit missed lost deposits, and cut its list short](bugs/tools/audit-after-accepted-loss.md) (superseded)
+- [`audit` listed a deposit as lost after its disks had returned](bugs/tools/audit-listed-returned-writes.md) (superseded)
 - [`audit` missed two orders of one key, and the reuse of a lost charge's authorization](bugs/tools/audit-missed-repeated-keys-and-authorizations.md)
-- [`audit` named no lost deposit after a return to the upgrade's copies](bugs/tools/audit-omitted-losses-of-upgrade-copy.md)
+- [`audit` named no lost deposit after a return to the upgrade's copies](bugs/tools/audit-omitted-losses-of-upgrade-copy.md) (superseded)
 - [`audit --shard` exited 0 after it had found a mismatch](bugs/tools/audit-shard-exit-status.md)
 - [`check` passed four more wrong responses](bugs/tools/check-missed-more-members.md)
 - [`check` passed wrong rows and a repeated feed](bugs/tools/check-missed-wrong-rows.md)
 - [Commands did not check which cluster answered](bugs/tools/commands-ignored-cluster-identity.md)
 - [A power failure undid a token's revocation](bugs/tools/configuration-lost-at-power-failure.md)
-- [`dev` never became ready after its data was removed](bugs/tools/dev-hung-after-data-removal.md)
+- [`dev` never became ready after its data was removed](bugs/tools/dev-hung-after-data-removal.md) (superseded)
 - [`import` read the stock's value as its count](bugs/tools/import-currency-heading-as-stock.md)
-- [`import` dropped the letters of a heading that is not UTF-8](bugs/tools/import-legacy-heading-lost-letters.md)
+- [`import` dropped the letters of a heading that is not UTF-8](bugs/tools/import-legacy-heading-lost-letters.md) (superseded)
 - [`import` created look-alike names](bugs/tools/import-look-alike-names.md)
 - [`import` misread rows and succeeded](bugs/tools/import-misread-rows.md)
 - [`import` still misread six kinds of file](bugs/tools/import-misread-variants.md)
@@ -453,7 +473,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`import --decimals 2` multiplied the prices under `Price ¢` by 100](bugs/tools/import-scaled-cents-heading.md)
 - [`import --update` stopped at a failover](bugs/tools/import-stopped-at-failover.md)
 - [A heading of symbols matched any other](bugs/tools/import-symbol-heading.md)
-- [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md)
+- [`import` read `Stock £` as the stock in a Windows-1252 file](bugs/tools/import-windows-1252-currency-heading.md) (superseded)
 - [`init` overwrote tokens](bugs/tools/init-overwrote-tokens.md)
 - [The README's `bench` ran before `dev` listened](bugs/tools/readme-bench-before-dev-listened.md)
 - [One node with the previous admin token failed the operator's commands](bugs/tools/stale-token-failed-commands.md)
@@ -463,7 +483,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [The status page blamed the network for disks](bugs/tools/status-page-blamed-network.md)
 - [The status page stayed green while a reload failed](bugs/tools/status-page-during-failed-reload.md)
 - [The status page sent the admin token to a retired key](bugs/tools/status-page-trusted-retired-key.md)
-- [The status page's headline was wrong](bugs/tools/status-page-verdict.md)
+- [The status page's headline was wrong](bugs/tools/status-page-verdict.md) (superseded)
 - [`status` passed while the next restart would stop a group](bugs/tools/status-trusted-own-views.md)
 
 ### bugs/topology

@@ -1,5 +1,7 @@
 # A reboot of the peers passed for their return to a copy
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 An independent tester of the fixes for old disks (a model) found four faults in how marks were judged.
 
 | Symptom | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A crash during the start from a copy needed trust-disk
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 Found by an independent tester of recovery (a model): every order group waited.
 
 **Cause.** The count of five restored disks depended on a term in memory.

@@ -1,5 +1,7 @@
 # Five logs that ended before their marks served
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 Found by an independent tester of recovery (a model): all order nodes lost their newest log file, and a cancelled key committed.
 
 **Cause.** Five short logs counted as a restored copy, and only lost shared commits could contradict that.

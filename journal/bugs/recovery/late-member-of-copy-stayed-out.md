@@ -1,5 +1,7 @@
 # The late member of a consistent copy stayed out
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It was a regression of [another fix](latest-disks-inherited-rollback.md).
 
 **Symptom.** Both databases returned to one copy. One member had rebooted, started late, and waited for the copy's confirmation. When two others failed, the group stopped with three members running.

@@ -1,5 +1,7 @@
 # A late `trust-disk` ignored slow members
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent reviewer of recent fixes (a model).
 
 **Symptom.** Three empty disks had waited for 35 s. After `trust-disk` they elected a leader at once, although both intact members were sending probes.

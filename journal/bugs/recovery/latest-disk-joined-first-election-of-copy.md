@@ -1,5 +1,7 @@
 # A latest disk joins the first election of a consistent copy
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** a developer (a model), in the simulator, as the case that [another fix](latest-disk-joined-leaderless-copy.md) leaves.
 
 **Symptom.** Both databases start from one copy, which a missing node keeps unconfirmed. One member has its latest disk before its group's first election.

@@ -1,5 +1,7 @@
 # A latest disk joined an unconfirmed consistent copy between two leaders
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It is not a regression, but the case that [an earlier fix](latest-disk-joined-unconfirmed-copy.md) left.
 
 **Symptom.** Both databases started from one copy, which a missing node kept unconfirmed. The nodes restarted, and only one got its latest disk. Once all had theirs, the groups without

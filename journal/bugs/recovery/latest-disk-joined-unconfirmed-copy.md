@@ -1,5 +1,7 @@
 # A latest disk joined an unconfirmed consistent copy
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It was a regression of [an attempted fix](../recovery/late-member-of-copy-stayed-out.md).
 
 **Symptom.** Both databases started from one copy by mistake, which a missing node kept unconfirmed. One node got its latest disk back before the others.

@@ -1,5 +1,7 @@
 # The latest disks inherited a rollback
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** `TestRandomDiskHistoriesWithLittleEvidence`, in 4 of its first 5,000 seeds (674, 1161, 1810 and 3227). It was not shown on real processes.
 
 **Symptom.** A set ran on five old disks, and the latest ones returned one at a time before a peer had proven the rollback. A group that had lost nothing

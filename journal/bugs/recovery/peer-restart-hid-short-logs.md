@@ -1,5 +1,7 @@
 # A peer's restart hid five short logs
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** an independent tester of earlier leads (a model).
 
 **Symptom.** The payment nodes made an unproven start while the order nodes were down, and a payment process then restarted. The order nodes

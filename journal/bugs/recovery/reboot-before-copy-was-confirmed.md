@@ -1,5 +1,7 @@
 # A reboot before a consistent copy was confirmed stopped the cluster
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes.
 
 **Symptom.** Both databases returned to one copy, and the members of an order group rebooted while a late node delayed its confirmation.

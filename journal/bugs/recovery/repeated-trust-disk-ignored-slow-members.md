@@ -1,5 +1,7 @@
 # A repeated `trust-disk` ignored slow members
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of the operator's tools (a model).
 
 **Symptom.** Three members had empty disks, and the two intact ones answered in 400 ms. A second `trust-disk` on the empty ones, before the

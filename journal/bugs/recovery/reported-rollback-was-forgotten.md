@@ -1,5 +1,7 @@
 # A reported rollback was forgotten, and a cancelled key committed
 
+Superseded by [Disks that are known to be old never elect a leader](../../decisions/recovery/old-copies-are-refused.md).
+
 **Found by** an independent tester of [the change that caused it](copy-kept-ended-accusation.md) (a model).
 
 **Symptom.** The latest order disks returned briefly after a reported rollback. The payment nodes then rebooted, the old disks returned, and the cluster served from them.

@@ -1,5 +1,7 @@
 # `trust-disk` waited for a checkpoint whose only source had died
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes. It followed from [the fix for long transfers](trust-disk-dropped-log-during-transfer.md).
 
 **Symptom.** One member had the longest log but no store, three were empty, and the fifth reported the only checkpoint and then died. A `trust-disk` loop on the empty ones elected no leader in 70 s,

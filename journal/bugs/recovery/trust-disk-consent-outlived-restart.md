@@ -1,5 +1,7 @@
 # The runbook said that a restart ends the consent of `trust-disk`
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes.
 
 **Symptom.** Two empty members were trusted while both members with data were down, and then restarted to withdraw that. They elected the lagging member when it returned, and a checkout was lost.

@@ -1,5 +1,7 @@
 # `trust-disk` discarded a member's own log while its checkpoint was being transferred
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent reviewer of the documents and an independent tester of recovery (both models), the latter on real processes.
 
 **Symptom.** A member had the only copy of an acknowledged checkout in its log, had lost its store, and was copying a checkpoint. The runbook's `trust-disk` on every waiting member erased that log.

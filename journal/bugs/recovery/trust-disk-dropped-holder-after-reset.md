@@ -1,5 +1,7 @@
 # `trust-disk` gave up a running member after a TCP reset
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of [the fix for queued reports](trust-disk-dropped-queued-report.md) (a model). Resets for 1.5 s during a `trust-disk` loop lost a running holder's writes. The second release lost them too.
 
 **Cause.** The end of a connection counted as the end of the member's process.

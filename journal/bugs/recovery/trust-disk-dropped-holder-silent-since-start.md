@@ -1,5 +1,7 @@
 # `trust-disk` gives up a paused holder 2 s after a restart (open)
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes.
 
 **Symptom.** The only holder of an acknowledged checkout was paused for 15 s. Three empty members restarted meanwhile, during a `trust-disk` loop, and elected a leader without that checkout.

@@ -1,5 +1,7 @@
 # `trust-disk` gave up the longest log while its member copied a checkpoint
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of [the fix for queued reports](trust-disk-dropped-queued-report.md) (a model). One `trust-disk` lost a running holder's writes while it copied a checkpoint for 43 s. The second release lost them too.
 
 **Cause.** The [wait for a log without its store](floor-ignored-detached-log.md) ended 30 s after `trust-disk`.

@@ -1,5 +1,7 @@
 # `trust-disk` gave up a running member's log while the source of its checkpoint was silent
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of the recovery fixes (a model), on real processes.
 
 **Symptom.** One member had the longest log but no store, three were empty and trusted, and the fifth had the only checkpoint. An acknowledged checkout was lost, although its holder ran throughout,

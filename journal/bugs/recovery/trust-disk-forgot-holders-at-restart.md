@@ -1,5 +1,7 @@
 # Trusted members that restarted gave up a silent holder after 2 s
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** a developer (a model), from a tester's lead, in the simulator and on real processes.
 
 **Symptom.** Three empty members had taken their floor by `trust-disk`, and the two holders were paused for 17 s. The three restarted during a `trust-disk` loop, and elected a leader without an acknowledged order.

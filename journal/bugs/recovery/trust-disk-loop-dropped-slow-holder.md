@@ -1,5 +1,7 @@
 # A repeated `trust-disk` discarded the writes of a running member
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of [the fix for such loops](trust-disk-loop-prevented-election.md) (a model). Three members were empty, one was down, and the fifth had all data behind a link of 3 to 10 Mbit/s.
 With a `trust-disk` every second, 800 to 1,000 of 1,001 orders were lost in 6 of 6 runs, and a retry charged again. The second release did the same with one every 3 s.
 

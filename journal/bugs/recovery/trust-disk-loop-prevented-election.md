@@ -1,5 +1,7 @@
 # A retry loop around `trust-disk` prevented the election
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** a developer of recovery (a model) in the simulator, from a lead of an earlier review.
 
 **Symptom.** Three members had empty disks. With a `trust-disk` on each every 200 ms or less, the group had not recovered after 30 s. After a single call it took under 2 s.

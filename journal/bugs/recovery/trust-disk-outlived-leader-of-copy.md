@@ -1,5 +1,7 @@
 # trust-disk took effect after the leader of a copy had stopped
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** an independent tester of the recovery fixes (a model), in 6 of 20 random runs on real processes that used `trust-disk` during this wait.
 
 **Symptom.** An operator trusted a latest disk that [waited for the confirmation of a copy](latest-disks-inherited-rollback.md), with no visible effect, and went on returning the latest disks.

@@ -1,5 +1,7 @@
 # A term raised by `trust-disk` kept a member from getting a checkpoint
 
+Superseded by [An operator names the lost members](../../decisions/recovery/recover-quorum.md).
+
 **Found by** two independent testers of recovery (both models): one by reading, the other on real processes.
 
 **Symptom.** The member with the longest log was trusted, no leader was elected, and it then lost its store. The member with the checkpoint sent nothing, so the operator had to give up that log, and a checkout with it.

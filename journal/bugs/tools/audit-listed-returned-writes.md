@@ -1,5 +1,7 @@
 # `audit` listed a deposit as lost after its disks had returned
 
+Superseded by [No group serves after a known loss](../../decisions/recovery/no-accepted-losses.md).
+
 **Found by** an independent tester (a model), as a lead.
 
 **Symptom.** `trust-disk` accepted old payment disks. The latest ones then returned, with another `trust-disk`. The balance had the deposit, but `lost_write` named it, which invites a second deposit.
