@@ -156,6 +156,15 @@ type Row struct {
 	Version              Version
 }
 
+// ToSigned returns the number nearest to 0 that equals value modulo 2^53.
+func ToSigned(value int64) int64 {
+	const unusedBitCount = 64 - 53
+	return value << unusedBitCount >> unusedBitCount
+}
+
+// GetUnwrappedSupplied returns Supplied without its modulus, provided that orders have taken less than 2^52.
+func (r *Row) GetUnwrappedSupplied() int64 { return r.Quantity + ToSigned(r.Supplied-r.Quantity) }
+
 // Append appends the encoding of r.
 func (r *Row) Append(buffer []byte) []byte {
 	return codec.AppendUint(r.appendAttributes(buffer), uint64(r.Version))

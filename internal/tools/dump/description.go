@@ -36,9 +36,10 @@ type Group struct {
 	BackupID     uint64 `json:"backup_id,omitempty,string"`
 	RestoredTerm uint64 `json:"restored_term,omitempty"`
 	IsRestoring  bool   `json:"is_restoring,omitempty"`
-	// Losses is set in an order group, and Streams in a participant.
-	Losses  []schema.AcceptedLoss       `json:"losses,omitempty"`
-	Streams []participant.StreamSummary `json:"streams,omitempty"`
+	// Losses and CommitCounts are set in an order group, and Streams in a participant.
+	Losses       []schema.AcceptedLoss       `json:"losses,omitempty"`
+	CommitCounts map[layout.GroupID]uint64   `json:"commit_counts,omitempty"`
+	Streams      []participant.StreamSummary `json:"streams,omitempty"`
 	// Damage says what is not in the dump. DamagedSections lack some of their items.
 	Damage          []string         `json:"damage,omitempty"`
 	DamagedSections []schema.Section `json:"damaged_sections,omitempty"`

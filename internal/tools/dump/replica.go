@@ -60,8 +60,9 @@ func replayReplica(l *layout.Layout, group *layout.Group, checkpoint *store.Offl
 	var maintenance schema.MaintenanceState
 	switch machine := machine.(type) {
 	case *coordinator.Coordinator:
-		maintenance, r.maxTerm, r.Losses = machine.Inspect()
-		r.maxTerm += max(log.State.Term, history.Last.Term)
+		summary := machine.Inspect()
+		maintenance, r.Losses, r.CommitCounts = summary.MaintenanceState, summary.Losses, summary.CommitCounts
+		r.maxTerm = summary.TermOffset + max(log.State.Term, history.Last.Term)
 	case *participant.Participant:
 		maintenance, r.Streams = machine.Inspect()
 		for _, stream := range r.Streams {

@@ -26,9 +26,9 @@ type merger struct {
 	streams map[*groupCopy][]*stream
 	// restoredLosses are those of the backup that the cluster was restored from.
 	restoredLosses []schema.AcceptedLoss
-	// chargeRanges is what this pass finds. hasInferredPayment means that it could change a result.
-	chargeRanges       chargeRanges
-	hasInferredPayment bool
+	// chargeRanges is what this pass finds. The two flags mean that it could change a result.
+	chargeRanges                              chargeRanges
+	hasInferredPayment, hasExplainedShortfall bool
 	// nextAttempt is for compensating records. Its term follows that of every attempt in any source.
 	nextAttempt schema.AttemptID
 	now         time.Time
@@ -66,8 +66,8 @@ func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (r
 	if needsRepeat, err := m.differences.resolveConflicts(); needsRepeat || err != nil {
 		return nil, err
 	}
-	if r.knownChargeRanges == nil && m.hasInferredPayment && m.chargeRanges.hasLoss() {
-		r.knownChargeRanges = m.chargeRanges
+	if r.knownChargeRanges == nil && (m.hasInferredPayment && m.chargeRanges.hasLoss() || m.hasExplainedShortfall) {
+		r.knownChargeRanges, r.isOrderKnownLost = m.chargeRanges, m.corrections.counts[ChargeVoided] > 0
 		return nil, nil
 	}
 	m.finishSKUs()

@@ -109,6 +109,8 @@ type groupState struct {
 	// lastWrite is a log index.
 	lastWrite uint64
 	streams   map[layout.GroupID]*participant.StreamSummary
+	// commitCounts is by peer.
+	commitCounts map[layout.GroupID]uint64
 }
 
 func ownsName(group *layout.Group, name []byte) bool {
@@ -117,7 +119,9 @@ func ownsName(group *layout.Group, name []byte) bool {
 
 func (h *history) replayGroup(group *layout.Group, writeCount int) *groupState {
 	g := &groupState{group: group, rows: map[string]*schema.Row{}, items: map[schema.Section][][]byte{}, streams: map[layout.GroupID]*participant.StreamSummary{}}
+	g.commitCounts = map[layout.GroupID]uint64{}
 	for i, w := range h.writes[:writeCount] {
+		g.countCommit(w)
 		if g.applyWrite(w) {
 			g.lastWrite = uint64(i + 1)
 		}
@@ -126,6 +130,21 @@ func (h *history) replayGroup(group *layout.Group, writeCount int) *groupState {
 		g.addItem(schema.RowSection, g.rows[name].Append(nil))
 	}
 	return g
+}
+
+// countCommit counts only the first participant of a transfer. A participant counts its lost writes too, as after trust-disk.
+func (g *groupState) countCommit(w *write) {
+	slot, kind := layout.HashSlot(w.request.Owner), layout.Payment
+	if w.request.Operation == schema.Adjustment {
+		kind = layout.Inventory
+	}
+	switch coordinator, participant := testLayout.FindGroup(layout.Order, slot), testLayout.FindGroup(kind, slot); {
+	case w.code != schema.OK || w.isCatalogWrite():
+	case g.group.ID == coordinator:
+		g.commitCounts[participant]++
+	case g.group.ID == participant:
+		g.commitCounts[coordinator]++
+	}
 }
 
 func (g *groupState) addItem(section schema.Section, item []byte) {
@@ -250,9 +269,10 @@ func (h *history) getPoint(index uint64) replication.HistoryPoint {
 
 func (h *history) describeGroup(g *groupState, writeCount int) *dump.Group {
 	last := h.getPoint(uint64(writeCount))
-	replica := &dump.Group{ID: g.group.ID, LastWrite: h.getPoint(g.lastWrite)}
+	replica := &dump.Group{ID: g.group.ID, LastWrite: h.getPoint(g.lastWrite), CommitCounts: g.commitCounts}
 	replica.History = replication.ReplayedHistory{Chain: []replication.HistoryPoint{h.getPoint(0), h.getPoint(h.forkIndex)}, Last: last, Committed: last}
 	for _, coordinator := range slices.Sorted(maps.Keys(g.streams)) {
+		g.streams[coordinator].CommitCount = g.commitCounts[coordinator]
 		replica.Streams = append(replica.Streams, *g.streams[coordinator])
 	}
 	return replica

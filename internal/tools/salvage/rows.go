@@ -77,7 +77,7 @@ func (s *slotMerge) addRow(c *groupCopy, row *schema.Row) {
 	l := s.getSlotLedger(c.span.Kind, row.Name)
 	if l.base != nil {
 		if s.compareAttributes(l, c, row); c.replica == nil {
-			l.oldestBackup, l.oldestSupplied = c, row.Supplied
+			l.oldestBackup, l.oldestSupplied = c, row.GetUnwrappedSupplied()
 		}
 		return
 	}
@@ -148,15 +148,9 @@ func (m *merger) finishSKUs() {
 	}
 }
 
-// toSigned returns the number nearest to 0 that equals value modulo 2^53, as which rows store Supplied.
-func toSigned(value int64) int64 {
-	const unusedBitCount = 64 - 53
-	return value << unusedBitCount >> unusedBitCount
-}
-
 func (m *merger) finishRow(l *ledger) {
 	row := &l.row
-	quantity := row.Quantity + l.supplyChange - toSigned(l.outflow-(row.Supplied-row.Quantity))
+	quantity := row.Quantity + l.supplyChange - schema.ToSigned(l.outflow-(row.Supplied-row.Quantity))
 	if quantity != row.Quantity {
 		m.corrections.add(QuantityCorrected, l.newCorrection(quantity-row.Quantity), "%s changes from %d to %d", l.describe(), row.Quantity, quantity)
 	}

@@ -39,8 +39,9 @@ type salvageRun struct {
 	restoredTerm uint64
 	// copies is the result of selectCopies.
 	copies []*groupCopy
-	// knownChargeRanges is from an earlier pass, or nil.
+	// knownChargeRanges is from an earlier pass, or nil. isOrderKnownLost means that it has found a charge without an order.
 	knownChargeRanges chargeRanges
+	isOrderKnownLost  bool
 	output            *backupfile.Directory
 }
 

@@ -248,6 +248,25 @@ func TestTransfersOfEarlierReleasesThatNoSourceSettlesAreListed(t *testing.T) {
 	}
 }
 
+// An earlier release accepted the authorization again after its payment group had lost the first charge.
+func TestAuthorizationThatPaidForTwoOrdersKeepsBothAndIsListed(t *testing.T) {
+	h := newShop()
+	for _, order := range []struct{ customer, key string }{{"alice", "first"}, {"alice", "second"}, {"bob", "other-customer"}} {
+		w := h.sell(order.customer, order.key, "tent", 2)
+		w.request.Cart.Payment = schema.Payment{Authorization: []byte("auth-1"), Amount: 2}
+		w.isLegacy, w.isLostByParticipants = true, order.key == "first"
+	}
+	for _, source := range []string{h.dumpKinds(t, nil, allKinds...), h.writeBackup(t, len(h.writes))} {
+		r := requireSalvage(t, source)
+		r.requireQuantities(t, 94, 50)
+		r.requireKeys(t, ReusedAuthorization, "second")
+		r.requireKeys(t, ChargeRecovered, "first")
+		if orders, charges := r.items[layout.Order][schema.RecordSection], r.items[layout.Payment][schema.ChargeSection]; len(orders) != 3 || len(charges) != 3 {
+			t.Errorf("the result has %d orders and %d charges, expected 3 of each", len(orders), len(charges))
+		}
+	}
+}
+
 func TestBalanceAboveTheLimitIsCompensated(t *testing.T) {
 	h := &history{clusterID: "cluster"}
 	h.createSKU("tent", 100)

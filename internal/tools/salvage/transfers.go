@@ -190,7 +190,7 @@ func (s *slotMerge) settleTransfers(l *ledger) {
 	}
 	opening, isOpeningKnown := s.findOpening(l)
 	// An initial quantity is at least 0, so a shortfall shows lost transfers even if it is unknown.
-	shortfall := opening + keptSum - (l.row.Supplied + l.supplyChange)
+	shortfall := opening + keptSum - (l.row.GetUnwrappedSupplied() + l.supplyChange)
 	isLegacy := len(assumed) > 0 || hasUnrecordedTransfers(l.base)
 	if isLegacy && (shortfall > 0 || shortfall < 0 && isOpeningKnown) {
 		s.explainShortfall(l, assumed, shortfall)
@@ -204,35 +204,4 @@ func (s *slotMerge) settleTransfers(l *ledger) {
 func (s *slotMerge) applyTransfer(l *ledger, a *attempt) {
 	l.supplyChange += s.getSupplyChange(a)
 	s.corrections.add(TransferApplied, s.newCorrection(a), "the row lacked %s", s.describeRecord(a))
-}
-
-// findOpening returns a row's initial quantity according to its oldest backup, which may precede a loss that l.base has.
-func (s *slotMerge) findOpening(l *ledger) (amount int64, isKnown bool) {
-	amount = l.oldestSupplied
-	for _, a := range l.transfers {
-		switch s.findEvidence(l.oldestBackup, a) {
-		case unverified:
-			return 0, false
-		case inferred, stored:
-			amount -= s.getSupplyChange(a)
-		}
-	}
-	return max(amount, 0), l.oldestBackup != nil && amount >= 0
-}
-
-// explainShortfall finds the loss that an earlier release accepted without a record. A rollback loses consecutive transfers.
-func (s *slotMerge) explainShortfall(l *ledger, assumed []*attempt, shortfall int64) {
-	endsBySum, sum := map[int64]int{0: len(assumed)}, int64(0)
-	for start, a := range slices.Backward(assumed) {
-		sum += s.getSupplyChange(a)
-		if end, isFound := endsBySum[sum-shortfall]; isFound {
-			for _, lost := range assumed[start:end] {
-				s.applyTransfer(l, lost)
-			}
-			return
-		}
-		endsBySum[sum] = start
-	}
-	s.corrections.add(UnidentifiedSupply, l.newCorrection(-shortfall),
-		"%s includes %+d that no record explains, and keeps it; if that is a write which an order group has lost, its retry applies it again", l.describe(), -shortfall)
 }

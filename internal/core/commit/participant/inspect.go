@@ -14,6 +14,8 @@ type StreamSummary struct {
 	Term        uint64         `json:"term"`
 	// LastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a schema.Transfer.
 	LastUnrecordedTransfer schema.AttemptID `json:"last_unrecorded_transfer"`
+	// CommitCount is the number of the coordinator's commits that the participant has applied.
+	CommitCount uint64 `json:"commit_count,omitempty"`
 	// Undecided has the attempts that are prepared here. Only a transfer has its Request, unless an earlier release prepared it.
 	Undecided []schema.Record `json:"undecided,omitempty"`
 	// Losses are those that an earlier release accepted.
@@ -24,7 +26,7 @@ type StreamSummary struct {
 func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []StreamSummary) {
 	for _, coordinator := range slices.Sorted(maps.Keys(p.prepares.sources)) {
 		s := p.prepares.sources[coordinator]
-		stream := StreamSummary{Coordinator: coordinator, Term: s.term, LastUnrecordedTransfer: s.lastUnrecordedTransfer, Losses: s.losses}
+		stream := StreamSummary{Coordinator: coordinator, Term: s.term, LastUnrecordedTransfer: s.lastUnrecordedTransfer, CommitCount: s.digest.Count, Losses: s.losses}
 		for _, pending := range s.listPending() {
 			prepare := p.mustDecode(pending)
 			stream.Undecided = append(stream.Undecided, schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request})
