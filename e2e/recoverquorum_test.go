@@ -133,7 +133,7 @@ func TestRecoverQuorumLeavesGroupRolledBackUntilItsDisksReturn(t *testing.T) {
 	for range 2 {
 		requireRecoverQuorumFailure(t, c, "was rolled back", holders)
 	}
-	waitForStatusText(t, c, "rolled_back")
+	waitForStatusText(t, c, "dump and salvage")
 	if response, body := sendAPIRequest(t, http.MethodGet, c.ListAPIURLs()[0]+"/v1/customers/alice/account", c.Tokens.Admin[0], "", ""); response.StatusCode != http.StatusServiceUnavailable {
 		t.Fatalf("the read of the account returned %d %s, expected 503", response.StatusCode, body)
 	}
