@@ -390,6 +390,35 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         "409": {$ref: "#/components/responses/Conflict"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/topology:
+    get:
+      operationId: getTopology
+      tags: [admin]
+      summary: Read this node's copy of the topology, which can be outdated
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Topology"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/topology/changes:
+    post:
+      operationId: changeTopology
+      tags: [admin]
+      summary: Commit one change at the leader of the metadata group; any other node answers 503. A repeat changes nothing more
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              maxProperties: 1
+              description: An empty object reads the committed topology
+              properties:
+                settings: {type: object, additionalProperties: {type: string}, description: "Durations by name, such as dead_node_timeout: 10m"}
+                machines: {type: array, items: {$ref: "#/components/schemas/Machine"}, description: All tables of cluster.toml; only for add-nodes}
+                finalize_upgrade: {type: boolean}
+      responses:
+        "200": {description: The committed topology, content: {application/json: {schema: {$ref: "#/components/schemas/Topology"}}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/bootstrap:
     post:
       operationId: bootstrap
@@ -512,6 +541,7 @@ components:
         After 500 and 503 the outcome is unknown, except that writes_stopped, which has the header Checkoutdb-Writes-Stopped, stores nothing.
         Its status is 423 instead of 503 if the request has the header Checkoutdb-Resends-503, which the HAProxy configuration adds.
         A cluster that another one has replaced answers 503 cluster_retired, also to reads, and closes the connection.
+        A cluster in which an earlier release accepted a loss of writes answers new writes with 503 salvage_required.
       headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
@@ -529,7 +559,60 @@ components:
       description: The most units in one customer's unrefunded orders; null for no limit
     Timestamp: {type: string, format: date-time, description: UTC with milliseconds}
     OrderStatus: {type: string, enum: [committed, refunded]}
-    GroupKind: {type: string, enum: [order, inventory, payment]}
+    GroupKind: {type: string, enum: [order, inventory, payment, metadata]}
+    Machine:
+      type: object
+      required: [name, role, zone, peer_address, api_address]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [order, payment, gateway]}
+        zone: {type: string}
+        peer_address: {type: string}
+        api_address: {type: string}
+        generation: {type: integer, description: That of its certificate}
+        binding:
+          type: object
+          description: Set once a spare has replaced a member. The machine with a member's highest number runs it, and the others are retired
+          required: [member, number, time]
+          properties:
+            member: {type: integer, description: The index in machines of the member's first machine}
+            number: {type: integer}
+            time: {type: string, format: date-time}
+    Topology:
+      type: object
+      required: [epoch, cluster_version, machines, groups, settings]
+      properties:
+        epoch: {type: integer, description: "0 until the node has a committed topology"}
+        cluster_version: {type: integer}
+        machines: {type: array, items: {$ref: "#/components/schemas/Machine"}}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [id, name, kind, state, members, leader_ranks, first_slot, end_slot]
+            properties:
+              id: {type: integer}
+              name: {type: string}
+              kind: {$ref: "#/components/schemas/GroupKind"}
+              state: {type: string, enum: [active]}
+              members: {type: array, items: {type: integer}}
+              leader_ranks: {type: array, items: {type: integer}}
+              first_slot: {type: integer}
+              end_slot: {type: integer}
+        settings:
+          type: object
+          required: [dead_node_timeout_ns, retired_group_retention_ns]
+          properties:
+            dead_node_timeout_ns: {type: integer}
+            retired_group_retention_ns: {type: integer}
+        operations:
+          type: array
+          items:
+            type: object
+            required: [kind, member]
+            properties:
+              kind: {type: string, enum: [replace]}
+              member: {type: integer}
     Metadata: {type: [object, "null"], additionalProperties: {type: string}, description: At most 2 KiB of names and values}
     NextCursor: {type: [string, "null"], description: "null at the end of the list. A short page is not the end."}
     Lines:
@@ -952,7 +1035,7 @@ components:
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
         cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
-        cursor_invalidated, writes_stopped, overloaded,
+        cursor_invalidated, writes_stopped, salvage_required, overloaded,
         unavailable, cluster_retired, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected,
         precondition_required, internal_error]
     Problem:

@@ -198,6 +198,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 		c.check(200, "GET "+customer+"/keys/{key}", "", "")
 	}
 	c.check(404, "POST /v1/groups/{group}/maintenance", "", "")
+	c.check(400, "POST /v1/topology/changes", "", `{"settings": {"dead_node_timeout": "1s"}}`)
 	c.check(409, "POST /v1/bootstrap", "", `{"disk_id": "other"}`)
 	c.check(200, "POST /v1/recover-quorum", "", `{"lost": ["order-1"]}`)
 	c.check(200, "PUT /v1/faults", "", `{"drop_to":[]}`)

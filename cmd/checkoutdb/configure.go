@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 const distributionStep = "Copy each node's export-node output to its machine, and send the node SIGHUP."
@@ -37,6 +38,11 @@ func (c *replaceNodeCommand) Run() error {
 	clusterConfig, err := config.Load(c.Config)
 	if err != nil {
 		return err
+	}
+	if access, err := operator.LoadAdminAccess(c.Config); err == nil {
+		if node, _ := access.Config.FindNode(c.Name); node.IsRetired {
+			return fmt.Errorf("a spare has replaced node %s for good; use add-nodes to register the new machine as a spare", c.Name)
+		}
 	}
 	if _, err := clusterConfig.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {
 		return err

@@ -32,17 +32,19 @@ const (
 var shellSafePattern = regexp.MustCompile(`^[A-Za-z0-9_./-]+$`)
 
 type devCommand struct {
-	Dir             string        `placeholder:"DIR" help:"Keep the cluster in this directory, and restart from it if it exists. The default is a temporary directory that is removed on exit."`
-	Demo            bool          `help:"Load a small catalog and an account, and print a curl command that buys an item."`
-	NoBootstrap     bool          `help:"Leave a new cluster waiting for bootstrap or restore."`
-	BasePort        int           `default:"7100" help:"First loopback port. Each node uses two."`
-	OrderNodes      int           `default:"5" help:"Nodes of the order database, a multiple of 5."`
-	PaymentNodes    int           `default:"5" help:"Nodes of the payment database, a multiple of 5."`
-	GatewayNodes    int           `default:"0" help:"Nodes that serve the API and store nothing."`
-	OrderGroups     int           `placeholder:"N" help:"Total number of order groups. The default depends on the node count."`
-	InventoryGroups int           `placeholder:"N" help:"Total number of inventory groups."`
-	PaymentGroups   int           `placeholder:"N" help:"Total number of payment groups."`
-	ZoneRTT         time.Duration `name:"zone-rtt" default:"0ms" help:"Simulated round-trip time between zones."`
+	Dir               string        `placeholder:"DIR" help:"Keep the cluster in this directory, and restart from it if it exists. The default is a temporary directory that is removed on exit."`
+	Demo              bool          `help:"Load a small catalog and an account, and print a curl command that buys an item."`
+	NoBootstrap       bool          `help:"Leave a new cluster waiting for bootstrap or restore."`
+	BasePort          int           `default:"7100" help:"First loopback port. Each node uses two."`
+	OrderNodes        int           `default:"5" help:"Nodes of the order database, a multiple of 5."`
+	PaymentNodes      int           `default:"5" help:"Nodes of the payment database, a multiple of 5."`
+	GatewayNodes      int           `default:"0" help:"Nodes that serve the API and store nothing."`
+	SpareOrderNodes   int           `default:"0" help:"Spares that can replace dead order nodes."`
+	SparePaymentNodes int           `default:"0" help:"Spares that can replace dead payment nodes."`
+	OrderGroups       int           `placeholder:"N" help:"Total number of order groups. The default depends on the node count."`
+	InventoryGroups   int           `placeholder:"N" help:"Total number of inventory groups."`
+	PaymentGroups     int           `placeholder:"N" help:"Total number of payment groups."`
+	ZoneRTT           time.Duration `name:"zone-rtt" default:"0ms" help:"Simulated round-trip time between zones."`
 }
 
 func (c *devCommand) Validate() error {
@@ -58,14 +60,16 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	defer stop()
 	signal.Ignore(syscall.SIGPIPE)
 	local, err := devcluster.Start(devcluster.Options{
-		Directory:        c.Dir,
-		BasePort:         c.BasePort,
-		OrderNodeCount:   c.OrderNodes,
-		PaymentNodeCount: c.PaymentNodes,
-		GatewayNodeCount: c.GatewayNodes,
-		GroupCounts:      config.GroupCounts{OrderGroups: c.OrderGroups, InventoryGroups: c.InventoryGroups, PaymentGroups: c.PaymentGroups},
-		ZoneRoundTrip:    c.ZoneRTT,
-		OnUnexpectedExit: func(err error) { fmt.Fprintln(os.Stderr, err) },
+		Directory:             c.Dir,
+		BasePort:              c.BasePort,
+		OrderNodeCount:        c.OrderNodes,
+		PaymentNodeCount:      c.PaymentNodes,
+		GatewayNodeCount:      c.GatewayNodes,
+		SpareOrderNodeCount:   c.SpareOrderNodes,
+		SparePaymentNodeCount: c.SparePaymentNodes,
+		GroupCounts:           config.GroupCounts{OrderGroups: c.OrderGroups, InventoryGroups: c.InventoryGroups, PaymentGroups: c.PaymentGroups},
+		ZoneRoundTrip:         c.ZoneRTT,
+		OnUnexpectedExit:      func(err error) { fmt.Fprintln(os.Stderr, err) },
 	})
 	if err != nil {
 		return err

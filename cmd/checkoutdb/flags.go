@@ -9,6 +9,7 @@ import (
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 // configFlag is embedded in every command that reads a configuration directory.
@@ -39,27 +40,23 @@ func (f *apiClientFlags) isTarget(node config.Node) bool {
 }
 
 func (f *apiClientFlags) loadClientConfig() (client.Config, error) {
-	clusterConfig, err := config.Load(f.Config)
+	access, err := operator.LoadAdminAccess(f.Config)
 	if err != nil {
 		return client.Config{}, err
 	}
-	tokens, err := clusterConfig.LoadTokens()
-	if err != nil {
-		return client.Config{}, err
-	}
+	clusterConfig, nodes := access.Config, access.Config.ListActiveNodes()
 	for _, target := range f.Targets {
-		if !slices.ContainsFunc(clusterConfig.Nodes, func(node config.Node) bool { return matchesTarget(node, target) }) {
+		if !slices.ContainsFunc(nodes, func(node config.Node) bool { return matchesTarget(node, target) }) {
 			return client.Config{}, fmt.Errorf("--targets: %q is not a node, role or zone of this cluster", target)
 		}
 	}
-	clientConfig := client.Config{Token: tokens.Admin[0], ClusterID: clusterConfig.ClusterID, DisableRouting: len(f.Targets) > 0}
-	for _, node := range clusterConfig.Nodes {
-		if len(f.Targets) == 0 || f.isTarget(node) {
+	clientConfig := client.Config{Token: access.Token, TLS: access.TLS, ClusterID: clusterConfig.ClusterID, DisableRouting: len(f.Targets) > 0}
+	for _, node := range nodes {
+		if len(f.Targets) == 0 && !clusterConfig.IsSpare(node) || f.isTarget(node) {
 			clientConfig.Endpoints = append(clientConfig.Endpoints, clusterConfig.GetAPIURL(node))
 		}
 	}
-	clientConfig.TLS, err = clusterConfig.LoadAPIClientTLS()
-	return clientConfig, err
+	return clientConfig, nil
 }
 
 func (f *apiClientFlags) newClient() (*client.Client, error) {

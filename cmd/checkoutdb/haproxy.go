@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/tools/haproxy"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
 type haproxyCommand struct {
@@ -26,11 +26,11 @@ func (c *haproxyCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	clusterConfig, err := config.Load(directory)
+	access, err := operator.LoadAdminAccess(directory)
 	if err != nil {
 		return err
 	}
-	text, err := haproxy.Generate(clusterConfig, haproxy.Options{
+	text, err := haproxy.Generate(access.Config, haproxy.Options{
 		BindAddress: c.Bind, CertificateFile: c.Certificate, AllowPlainHTTP: c.PlainHTTP, MaxConnectionCount: c.MaxConnections, IsSingleHop: c.SingleHop,
 	})
 	if err != nil {

@@ -25,12 +25,15 @@ type commandLine struct {
 	Node      nodeCommand      `cmd:"" group:"Run a cluster" help:"Run one node."`
 	Bootstrap bootstrapCommand `cmd:"" group:"Run a cluster" help:"Create the groups of a new cluster on its running, empty nodes."`
 
-	Status        statusCommand        `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
-	HAProxy       haproxyCommand       `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`
-	ExportNode    exportNodeCommand    `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
-	ReplaceNode   replaceNodeCommand   `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
-	RotateToken   rotateTokenCommand   `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
-	RecoverQuorum recoverQuorumCommand `cmd:"" group:"Operate" help:"Give up the disks of lost members, for which their groups wait. This can lose data."`
+	Status          statusCommand          `cmd:"" group:"Operate" help:"Show nodes, groups, leaders, lag and in-doubt transactions."`
+	HAProxy         haproxyCommand         `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`
+	Settings        settingsCommand        `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
+	AddNodes        addNodesCommand        `cmd:"" group:"Operate" help:"Register spares or gateways in a running cluster, and write their certificates."`
+	FinalizeUpgrade finalizeUpgradeCommand `cmd:"" group:"Operate" help:"Activate the new cluster version after a rolling upgrade."`
+	ExportNode      exportNodeCommand      `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
+	ReplaceNode     replaceNodeCommand     `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
+	RotateToken     rotateTokenCommand     `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
+	RecoverQuorum   recoverQuorumCommand   `cmd:"" group:"Operate" help:"Give up the disks of lost members, for which their groups wait. This can lose data."`
 
 	Backup       backupCommand       `cmd:"" group:"Back up and resize" help:"Copy one consistent point of both databases into a directory, while the cluster serves."`
 	Restore      restoreCommand      `cmd:"" group:"Back up and resize" help:"Load a backup into a new cluster of any size."`

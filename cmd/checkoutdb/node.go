@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/logqueue"
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/node"
 )
 
@@ -53,7 +55,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	logger := slog.New(handler)
 	slog.SetDefault(logger)
-	return node.Run(ctx, node.Options{
+	err := node.Run(ctx, node.Options{
 		ConfigDirectory:      c.Config,
 		Name:                 c.Name,
 		DataDirectory:        c.Data,
@@ -65,4 +67,13 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Logger:               logger,
 		FlushLog:             flushLog,
 	})
+	if errors.Is(err, node.ErrReplaced) {
+		return replacedError{err}
+	}
+	return err
 }
+
+// replacedError implements kong.ExitCoder.
+type replacedError struct{ error }
+
+func (replacedError) ExitCode() int { return control.ReplacedExitCode }

@@ -30,6 +30,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		waitCtx, cancel := context.WithTimeoutCause(ctx, c.Wait, fmt.Errorf("not healthy after %s", c.Wait))
 		defer cancel()
 		err = operator.WaitUntil(waitCtx, func() error {
+			if followed, err := client.FollowTopology(ctx); err == nil {
+				client = followed
+			}
 			report = client.CollectStatus(ctx)
 			if err := report.CheckHealthy(); err != nil {
 				return err

@@ -203,12 +203,23 @@ func (s *Server) Reload(config *config.Config) error {
 	if err != nil && previous == nil {
 		return err
 	}
+	s.storeSettings(&loaded)
+	return err
+}
+
+// SetConfig is Reload for the nodes of a new live view, and reads no file. Calls of the two must not overlap.
+func (s *Server) SetConfig(config *config.Config) {
+	loaded := *s.settings.Load()
+	loaded.config = config
+	s.storeSettings(&loaded)
+}
+
+func (s *Server) storeSettings(loaded *settings) {
 	loaded.collector = statuspage.NewCollector(statuspage.Options{
-		Config: config, Node: s.node, AdminTokens: tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
+		Config: loaded.config, Node: s.node, AdminTokens: loaded.tokens.Admin, GetReport: s.getReport, ReadStock: s.readStock, Previous: loaded.collector,
 		ListGenerations: s.listGenerations,
 	})
-	s.settings.Store(&loaded)
-	return err
+	s.settings.Store(loaded)
 }
 
 // Shutdown stops accepting connections and requests, and waits for the requests in flight, or for the end of ctx.

@@ -35,7 +35,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 	for _, replica := range n.engine.Replicas {
 		if replica.Group.ID == group {
 			status := replica.GetStatus(time.Now())
-			if leader, err := n.config.FindNode(status.Leader); err == nil {
+			if leader, err := n.getConfig().FindNode(status.Leader); err == nil {
 				return leader.ID, status.Term
 			}
 		}
@@ -46,7 +46,7 @@ func (n *node) GetLeader(group layout.GroupID) (layout.NodeID, uint64) {
 func (n *node) GetStatus() control.Status {
 	status := control.Status{Node: n.Name, Role: n.self.Role, Zone: n.self.Zone, Version: n.Version, Generation: &n.self.Generation, Disk: n.readDiskSpace(), DiskID: n.diskID, Groups: []control.GroupStatus{}}
 	status.Problems = append(n.problems.List(), n.listPeerProblems()...)
-	for _, replica := range n.engine.Replicas {
+	for _, replica := range n.engine.ListReplicas() {
 		status.AddGroup(replica.GetStatus(time.Now()))
 	}
 	for _, err := range []*error{n.storeError.Load(), n.log.lastError.Load()} {

@@ -10,6 +10,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"heathmoor.example/checkoutdb/internal/api"
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/core"
 	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -24,7 +25,7 @@ import (
 // openDisk opens the log and the stores of the hosted groups into options. The caller must call closeDisk, also after an error.
 func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Group) error) (err error) {
 	groups := n.layout.ListHostedGroups(n.self.ID)
-	if len(groups) == 0 {
+	if n.self.Role == config.RoleGateway {
 		return n.loadGatewayGenerations()
 	}
 	if err := n.openDirectory(len(groups)); err != nil {
@@ -37,12 +38,12 @@ func (n *node) openDisk(options *core.Options, migrateStores func([]*layout.Grou
 	if err != nil {
 		return err
 	}
-	if err := n.mergeStoredGenerations(); err != nil {
+	if err := n.mergeStoredGenerations(); err != nil || len(groups) == 0 { // A spare has no log.
 		return err
 	}
 	logOptions := wal.Options{Files: wal.NewOSFileSystem(n.directory.GetLogDirectory()), Marks: n.marks, Random: rand.Reader}
 	options.Stores = map[layout.GroupID]state.Store{}
-	for _, group := range groups {
+	for _, group := range n.layout.ListReplicas(n.self.ID) {
 		d := n.router.drivers[message.GetGroupPort(group.ID)]
 		groupStore, err := n.directory.OpenStore(group.Name, func() { d.enqueue(message.Message{Event: replication.StoreProgressed{}}) })
 		if err != nil {
@@ -83,9 +84,13 @@ func (n *node) closeDisk() (err error) {
 	return err
 }
 
-// restartProcess replaces this process.
 func (n *node) restartProcess(cause error) {
 	n.Logger.Error("restarting to finish the repair of a store", "error", cause)
+	n.replaceProcess()
+}
+
+// replaceProcess starts this program again, with the same process ID. It does not return.
+func (n *node) replaceProcess() {
 	n.FlushLog()
 	executable, err := os.Executable()
 	if err == nil {

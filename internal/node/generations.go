@@ -21,11 +21,7 @@ const generationsFileName = "generations"
 const wideGenerationsFormat = 2
 
 func listGenerations(config *config.Config) layout.Generations {
-	generations := make(layout.Generations, len(config.Nodes))
-	for id, peer := range config.Nodes {
-		generations[id] = layout.Generation(peer.Generation)
-	}
-	return generations
+	return config.GetTopology().ListGenerations()
 }
 
 // mergeStoredGenerations raises n.generations to those in the locked data directory, and saves the result. After a corrupt
@@ -40,7 +36,7 @@ func (n *node) mergeStoredGenerations() error {
 		return err
 	}
 	if own, generation := n.generations[n.self.ID], stored.Get(n.self.ID); generation > own {
-		return fmt.Errorf("generation %v of node %s was replaced by generation %v, according to %s", own, n.Name, generation, path)
+		return fmt.Errorf("%w: generation %v of node %s was replaced by generation %v, according to %s", ErrReplaced, own, n.Name, generation, path)
 	}
 	if isCorrupt {
 		if err := n.marks.Revoke(); err != nil {

@@ -6,11 +6,12 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // WriteMetrics implements api.Backend.
 func (n *node) WriteMetrics(output *bytes.Buffer) {
-	peers := n.router.transport.GetStatistics()
+	peers, topology := n.router.transport.GetStatistics(), n.getConfig().GetTopology()
 	for _, metric := range []struct {
 		name, metricType, help string
 		value                  any
@@ -25,6 +26,10 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 		{"peer_messages_relayed_total", "counter", "Messages sent through a third node.", peers.MessagesRelayed},
 		{"peer_writes_total", "counter", "Socket writes to other nodes.", peers.WriteCalls},
 		{"peer_bytes_sent_total", "counter", "Bytes sent to other nodes.", peers.BytesSent},
+		{"topology_epoch", "gauge", "Epoch of the topology that this node has applied.", topology.Epoch},
+		{"topology_operations", "gauge", "Running operations in that topology, such as replacements.", len(topology.Operations)},
+		{"cluster_version", "gauge", "Active cluster version.", n.topology.gate.GetActive()},
+		{"supported_cluster_version", "gauge", "Highest cluster version that this binary supports.", version.Supported.Max},
 	} {
 		metrics.WriteScalar(output, "checkoutdb_"+metric.name, metric.metricType, metric.help, metric.value)
 	}

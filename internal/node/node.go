@@ -4,6 +4,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -54,7 +55,9 @@ type Options struct {
 
 type node struct {
 	Options
+	// config is the live view at the start. Its members and addresses can change; see getConfig.
 	config      *config.Config
+	topology    liveTopology
 	layout      *layout.Layout
 	self        config.Node
 	coreCount   int
@@ -81,17 +84,14 @@ type node struct {
 }
 
 // Run serves until ctx ends, and then transfers its leaderships and stops. SIGHUP reloads the configuration.
-// It returns an error when it learns that this node has been replaced.
+// It returns ErrReplaced when it learns that another machine runs this node. A spare that is bound restarts its process.
 func Run(ctx context.Context, options Options) (err error) {
 	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
 	apiReloader, peerReloader := newReloader(apiReloadProblem), newReloader(peerReloadProblem)
 	defer apiReloader.close()
 	defer peerReloader.close()
 	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}}
-	if n.config, err = config.Load(options.ConfigDirectory); err != nil {
-		return err
-	}
-	if n.self, err = n.config.FindNode(options.Name); err != nil {
+	if err := n.loadConfig(); err != nil {
 		return err
 	}
 	if err := n.Listen.validate(n.config, n.self); err != nil {
@@ -118,9 +118,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	} else if err != nil {
 		return err
 	}
-	replaced, setReplaced := context.WithCancelCause(context.Background())
-	defer setReplaced(nil)
-	if err := n.listenForPeers(certificate, authority, setReplaced); err != nil {
+	stopped, stop := context.WithCancelCause(context.Background())
+	defer stop(nil)
+	if err := n.listenForPeers(certificate, authority, func(cause error) { stop(fmt.Errorf("%w: %w", ErrReplaced, cause)) }); err != nil {
 		return err
 	}
 	n.router.start()
@@ -148,15 +148,23 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.Logger.Info("node started", "version", n.Version, "api_address", n.self.APIAddress, "peer_address", n.self.PeerAddress)
 	n.goroutines.Go(func() { apiReloader.run(actorContext, n, n.newAPIReload(server)) })
 	n.goroutines.Go(func() { peerReloader.run(actorContext, n, n.reloadPeers) })
+	n.goroutines.Go(func() { n.followTopology(actorContext, server, stop) })
 	select {
-	case <-replaced.Done():
-		n.Logger.Error("this node has been replaced, and its peers refuse it", "error", context.Cause(replaced))
-		n.drain(server)
-		return context.Cause(replaced)
+	case <-stopped.Done():
 	case <-ctx.Done():
-		n.drain(server)
-		return nil
 	}
+	if err = context.Cause(stopped); err != nil && !errors.Is(err, errBound) {
+		n.Logger.Error("this node cannot continue, and its peers refuse it", "error", err)
+	}
+	n.drain(server)
+	if !errors.Is(err, errBound) {
+		return err
+	}
+	if ctx.Err() == nil {
+		n.Logger.Info("restarting as a member, to replace a dead machine")
+		n.replaceProcess()
+	}
+	return nil
 }
 
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
@@ -170,7 +178,7 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 		},
 		Layout: n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },
-		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval,
+		CheckpointLogBytes: checkpointLogBytes, CheckpointInterval: checkpointInterval, Topology: n.newTopologyOptions(),
 	}
 	if err := n.checkStoredSettings(); err != nil {
 		return err
@@ -178,7 +186,7 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	if err := n.waitForDisk(ctx, &options); err != nil {
 		return err
 	}
-	options.RetainedLogBytes = retainedLogBytes / max(len(n.stores), 1)
+	options.RetainedLogBytes = retainedLogBytes / max(len(n.layout.ListHostedGroups(n.self.ID)), 1)
 	if n.hostsOnlyInventory() {
 		options.RetainedLogBytes = inventoryRetainedLogBytes
 	}
@@ -195,7 +203,7 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	if d := n.router.drivers[message.LogPort]; d != nil { // A gateway node has none.
 		d.logger = n.Logger.With("actor", "log writer")
 	}
-	for _, replica := range n.engine.Replicas {
+	for _, replica := range n.engine.ListReplicas() {
 		n.router.drivers[message.GetGroupPort(replica.Group.ID)].logger = n.Logger.With("actor", "replica", "group", replica.Group.Name)
 	}
 	return nil
@@ -209,7 +217,7 @@ func (n *node) hostsOnlyInventory() bool {
 func (n *node) formatNodes(nodes []layout.NodeID) string {
 	names := make([]string, len(nodes))
 	for i, id := range nodes {
-		names[i] = n.config.Nodes[id].Name
+		names[i] = n.getConfig().Nodes[id].Name
 	}
 	return strings.Join(names, ", ")
 }

@@ -42,7 +42,7 @@ func (n *node) listPeerProblems() (problems []control.Problem) {
 // listPeers takes the machines of clusterConfig and the generations that were known at the start.
 func (n *node) listPeers(clusterConfig *config.Config) []transport.Peer {
 	peers := make([]transport.Peer, len(clusterConfig.Nodes))
-	for i, peer := range clusterConfig.Nodes {
+	for i, peer := range clusterConfig.ListMachines() {
 		peers[i] = transport.Peer{Name: peer.Name, Zone: peer.Zone, Address: peer.PeerAddress, AddressGeneration: peer.Generation, Generation: n.generations.Get(peer.ID)}
 	}
 	for _, group := range n.layout.Groups {
@@ -64,7 +64,7 @@ func (n *node) listValidCertificates() []uint32 {
 
 func (n *node) listenForPeers(certificate tls.Certificate, authority *x509.CertPool, onReplaced func(error)) (err error) {
 	n.router.transport, err = transport.Listen(transport.Options{
-		Fingerprint: n.config.ComputeFingerprint(), Self: n.self.ID, ListenAddress: n.Listen.Peer, Peers: n.listPeers(n.config), Certificate: certificate, Authority: authority,
+		Fingerprint: n.config.ComputeFingerprint(), ActiveVersion: n.topology.gate.GetActive(), Self: n.self.ID, ListenAddress: n.Listen.Peer, Peers: n.listPeers(n.config), Certificate: certificate, Authority: authority,
 		Loop: n.router.scheduler.GetPrimaryLoop(), ZoneRoundTrip: n.ZoneRoundTrip, Logger: n.Logger,
 		Deliver: n.router.deliver, SaveGenerations: n.saveRaisedGenerations, OnReplaced: onReplaced,
 		OnPeerDown: func(peer layout.NodeID) { n.router.post(message.ReplicationPort, message.PeerDown{Node: peer}) },
@@ -104,7 +104,7 @@ func (n *node) buildNetworkFaults(faults control.Faults) (transport.Faults, erro
 func (n *node) findNodeSet(names []string) (map[layout.NodeID]bool, error) {
 	set := map[layout.NodeID]bool{}
 	for _, name := range names {
-		peer, err := n.config.FindNode(name)
+		peer, err := n.getConfig().FindNode(name)
 		if err != nil {
 			return nil, err
 		}

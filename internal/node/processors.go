@@ -14,7 +14,7 @@ const (
 func (n *node) createLoops() (err error) {
 	machineCoreCount, colocatedCount := runtime.GOMAXPROCS(0), n.config.CountColocated(n.self)
 	n.coreCount = min(machineCoreCount, (oversubscription*machineCoreCount+colocatedCount-1)/colocatedCount)
-	n.router, err = newRouter(n.self.ID, n.layout.ListHostedGroups(n.self.ID), n.coreCount)
+	n.router, err = newRouter(n.self.ID, n.layout.ListReplicas(n.self.ID), n.coreCount)
 	if err != nil {
 		return err
 	}

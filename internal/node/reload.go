@@ -74,33 +74,30 @@ func (n *node) loadClusterFile() (*config.Config, error) {
 	if differences := clusterConfig.ComputeFingerprint().ListDifferences(n.config.ComputeFingerprint()); len(differences) > 0 {
 		return nil, fmt.Errorf("%s differs in %s from the running node's", config.FileName, strings.Join(differences, ", "))
 	}
-	if !slices.EqualFunc(clusterConfig.Nodes, n.config.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }) {
-		return nil, fmt.Errorf("%s differs in its gateway nodes from the running node's", config.FileName)
+	previous, _ := n.getConfig().ApplyTopology(nil)
+	keptNodes := clusterConfig.Nodes[:min(len(clusterConfig.Nodes), len(previous.Nodes))]
+	if !slices.EqualFunc(keptNodes, previous.Nodes, func(a, b config.Node) bool { return a.Name == b.Name }) {
+		return nil, fmt.Errorf("%s differs in its gateway nodes or spares from the running node's; nodes can only be added, by add-nodes", config.FileName)
 	}
 	return clusterConfig, nil
 }
 
 // newAPIReload returns a function that reloads the tokens and the certificate of server even if the cluster file is invalid.
 func (n *node) newAPIReload(server *api.Server) func() error {
-	lastValid := n.config
 	return func() error {
 		loaded, err := n.loadClusterFile()
-		if err == nil {
-			lastValid = loaded
-		}
-		return errors.Join(err, server.Reload(lastValid))
+		return errors.Join(err, n.updateView(loaded, nil, server.Reload))
 	}
 }
 
-// reloadPeers adopts new generations and peer addresses.
+// reloadPeers adopts new machines, generations and peer addresses.
 func (n *node) reloadPeers() error {
-	clusterConfig, err := n.loadClusterFile()
+	loaded, err := n.loadClusterFile()
+	if err == nil {
+		err = n.updateView(loaded, nil, n.updatePeers)
+	}
 	if err != nil {
 		return err
 	}
-	if err := n.router.transport.RaiseGenerations(listGenerations(clusterConfig)); err != nil {
-		return err
-	}
-	n.router.transport.UpdatePeers(n.listPeers(clusterConfig))
-	return nil
+	return n.raiseGenerations()
 }

@@ -62,8 +62,8 @@ func (n *node) startStoreMonitors(ctx context.Context) {
 	}
 	n.goroutines.Go(func() {
 		err := limitRowCaches(ctx, memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem), func(freeBytes int64) {
-			for _, s := range n.stores {
-				s.ResizeRowCache(int(freeBytes) / len(n.stores))
+			for _, replica := range n.engine.Replicas { // The metadata group has no rows.
+				n.stores[replica.Group.ID].ResizeRowCache(int(freeBytes) / len(n.engine.Replicas))
 			}
 		})
 		if err != nil {
@@ -73,7 +73,7 @@ func (n *node) startStoreMonitors(ctx context.Context) {
 }
 
 func (s *hostedStore) getReplica() *replication.Replica {
-	replicas := s.node.engine.Replicas
+	replicas := s.node.engine.ListReplicas()
 	return replicas[slices.IndexFunc(replicas, func(r *replication.Replica) bool { return r.Group.ID == s.group.ID })]
 }
 

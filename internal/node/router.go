@@ -44,6 +44,7 @@ func newRouter(self layout.NodeID, groups []*layout.Group, coreCount int) (*rout
 func (r *router) addLoops(groups []*layout.Group, gatewayCount int) error {
 	primary := r.scheduler.GetPrimaryLoop()
 	r.drivers[message.SnapshotPort] = &driver{router: r, loop: primary}
+	r.drivers[message.TopologyPort] = &driver{router: r, loop: primary}
 	var ports []message.Port
 	if len(groups) > 0 {
 		r.drivers[message.ReplicationPort] = &driver{router: r, loop: primary}

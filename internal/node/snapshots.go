@@ -32,7 +32,7 @@ func (s snapshotSender) Receive(_ time.Time, m message.Message) {
 		if err != nil {
 			level = slog.LevelWarn
 		}
-		n.Logger.Log(s.ctx, level, "snapshot transfer ended", "group", n.layout.Groups[request.Group].Name, "to", n.formatNodes([]layout.NodeID{request.To}),
+		n.Logger.Log(s.ctx, level, "snapshot transfer ended", "group", n.layout.FindGroupByID(request.Group).Name, "to", n.formatNodes([]layout.NodeID{request.To}),
 			"bytes", size, "duration", time.Since(start), "error", err)
 		n.router.post(message.ReplicationPort, replication.SnapshotSent{SendSnapshot: request, IsDelivered: err == nil})
 	})

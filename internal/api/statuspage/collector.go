@@ -159,6 +159,7 @@ func (c *Collector) startPolls(now time.Time) <-chan struct{} {
 			node.reports = nil
 		}
 		switch {
+		case c.options.Config.Nodes[i].IsRetired:
 		case !node.tryStart(now, c.pollInterval):
 		case node.err != nil:
 			go c.pollNode(i, c.unreachableSemaphore)

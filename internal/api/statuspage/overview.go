@@ -105,7 +105,12 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 		groupsByLeader[group.Leader][group.Group] = true
 	}
 	skuRates := map[string]float64{}
+	var activeNodes []nodeState
 	for i, node := range nodes {
+		if config.Nodes[i].IsRetired {
+			continue
+		}
+		activeNodes = append(activeNodes, node)
 		ledGroups, latest := groupsByLeader[config.Nodes[i].Name], node.getLatest()
 		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], &node, ledGroups))
 		if latest == nil {
@@ -119,7 +124,7 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 	for _, hot := range metrics.RankSKUs(skuRates)[:min(len(skuRates), hotSKUCount)] {
 		overview.HotSKUs = append(overview.HotSKUs, HotSKU{HotSKU: hot})
 	}
-	probes := overview.summarizeProbes(nodes)
+	probes := overview.summarizeProbes(activeNodes)
 	overview.setNodeStates(probes)
 	overview.Verdict = overview.buildVerdict(probes)
 	return overview

@@ -21,7 +21,7 @@ const (
 	maxLogBytes = 4096
 )
 
-// Options describes the cluster. The zero value is 5 order nodes and 5 payment nodes. Start sets Binary and BasePort.
+// Options describes the cluster. The zero value is 5 order nodes and 5 payment nodes. Start sets BasePort, and Binary if it is empty.
 type Options = devcluster.Options
 
 // Cluster is a running cluster that belongs to one test. Methods with the prefix Require fail the test on an error.
@@ -60,8 +60,9 @@ func (c *Cluster) StartSuccessor(options Options) *Cluster {
 
 func startNodes(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	options.Binary = BuildBinary(t)
-	nodeCount := cmp.Or(options.OrderNodeCount, layout.ReplicaCount) + cmp.Or(options.PaymentNodeCount, layout.ReplicaCount) + options.GatewayNodeCount
+	options.Binary = cmp.Or(options.Binary, BuildBinary(t))
+	nodeCount := cmp.Or(options.OrderNodeCount, layout.ReplicaCount) + cmp.Or(options.PaymentNodeCount, layout.ReplicaCount) +
+		options.GatewayNodeCount + options.SpareOrderNodeCount + options.SparePaymentNodeCount
 	options.BasePort = ReservePorts(t, nodeCount*devcluster.PortsPerNode)
 	if existing, err := config.Load(filepath.Join(options.Directory, "config")); options.Directory != "" && err == nil {
 		reserveClusterID(t, existing.ClusterID)
@@ -99,7 +100,7 @@ func (c *Cluster) cleanUp() {
 func (c *Cluster) ListAPIURLs() []string {
 	config := c.GetConfig()
 	var urls []string
-	for _, node := range config.Nodes {
+	for _, node := range config.ListActiveNodes() {
 		urls = append(urls, config.GetAPIURL(node))
 	}
 	return urls

@@ -37,6 +37,7 @@ type Options struct {
 	BasePort  int
 	// OrderNodeCount and PaymentNodeCount default to 5.
 	OrderNodeCount, PaymentNodeCount, GatewayNodeCount int
+	SpareOrderNodeCount, SparePaymentNodeCount         int
 	config.GroupCounts
 	ZoneRoundTrip time.Duration
 	// CoreCount, if positive, restricts all nodes together to that many cores by CPU affinity, and until Close this
@@ -78,21 +79,37 @@ func BuildTopology(options Options) (config.Topology, error) {
 		{config.RolePayment, cmp.Or(options.PaymentNodeCount, layout.ReplicaCount)},
 		{config.RoleGateway, options.GatewayNodeCount},
 	} {
-		if role.count < 0 {
-			return topology, fmt.Errorf("the %s node count is %d; it must not be negative", role.name, role.count)
+		nodes, err := buildNodes(options.BasePort+PortsPerNode*len(topology.Nodes), role.name, role.name, role.count)
+		if err != nil {
+			return topology, err
 		}
-		for i := range role.count {
-			port := options.BasePort + PortsPerNode*len(topology.Nodes)
-			if port < 1 || port >= 65535 {
-				return topology, fmt.Errorf("base port %d puts node %s-%d outside ports 1 to 65535", options.BasePort, role.name, i+1)
-			}
-			topology.Nodes = append(topology.Nodes, config.Node{
-				Name: fmt.Sprintf("%s-%d", role.name, i+1), Role: role.name, Zone: string(rune('a' + i%3)),
-				PeerAddress: FormatLoopbackAddress(port), APIAddress: FormatLoopbackAddress(port + 1),
-			})
-		}
+		topology.Nodes = append(topology.Nodes, nodes...)
 	}
 	return topology, nil
+}
+
+// buildSpares returns the spares that follow nodeCount other nodes.
+func buildSpares(options Options, nodeCount int) ([]config.Node, error) {
+	basePort := options.BasePort + PortsPerNode*nodeCount
+	orderSpares, orderErr := buildNodes(basePort, "spare-order", config.RoleOrder, options.SpareOrderNodeCount)
+	paymentSpares, paymentErr := buildNodes(basePort+PortsPerNode*len(orderSpares), "spare-payment", config.RolePayment, options.SparePaymentNodeCount)
+	return slices.Concat(orderSpares, paymentSpares), cmp.Or(orderErr, paymentErr)
+}
+
+func buildNodes(basePort int, namePrefix, role string, count int) (nodes []config.Node, err error) {
+	if count < 0 {
+		return nil, fmt.Errorf("the %s node count is %d; it must not be negative", namePrefix, count)
+	}
+	for i := range count {
+		name, port := fmt.Sprintf("%s-%d", namePrefix, i+1), basePort+PortsPerNode*i
+		if port < 1 || port >= 65535 {
+			return nil, fmt.Errorf("the base port puts node %s at port %d, outside ports 1 to 65535", name, port)
+		}
+		nodes = append(nodes, config.Node{
+			Name: name, Role: role, Zone: string(rune('a' + i%3)), PeerAddress: FormatLoopbackAddress(port), APIAddress: FormatLoopbackAddress(port + 1),
+		})
+	}
+	return nodes, nil
 }
 
 // FormatLoopbackAddress returns the IPv4 loopback address with a port.
@@ -129,8 +146,8 @@ func (c *Cluster) startAll() (err error) {
 	if c.Injector, err = NewInjector(c.GetConfigDirectory()); err != nil {
 		return err
 	}
-	c.supervisor = c
 	names := c.ListNodes()
+	c.supervisor = c
 	c.hadData = slices.ContainsFunc(names, func(name string) bool {
 		entries, err := os.ReadDir(c.GetDataDirectory(name))
 		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
@@ -152,7 +169,7 @@ func (c *Cluster) prepareConfig() error {
 	clusterConfig, err := config.Load(directory)
 	if err == nil {
 		c.IsRestarted = true
-		return checkPortsFree(clusterConfig.Nodes)
+		return checkPortsFree(clusterConfig.ListActiveNodes())
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -161,12 +178,22 @@ func (c *Cluster) prepareConfig() error {
 	if err != nil {
 		return err
 	}
-	// The check comes first, so that a port conflict does not leave a configuration with unusable ports.
-	if err := checkPortsFree(topology.Nodes); err != nil {
+	spares, err := buildSpares(c.options, len(topology.Nodes))
+	if err != nil {
 		return err
 	}
-	_, err = config.Create(directory, topology)
-	return err
+	// The check comes first, so that a port conflict does not leave a configuration with unusable ports.
+	if err := checkPortsFree(slices.Concat(topology.Nodes, spares)); err != nil {
+		return err
+	}
+	if clusterConfig, err = config.Create(directory, topology); err != nil || len(spares) == 0 {
+		return err
+	}
+	addition, err := clusterConfig.PlanAddition(config.Topology{Nodes: spares})
+	if err != nil {
+		return err
+	}
+	return addition.Save()
 }
 
 func checkPortsFree(nodes []config.Node) error {
@@ -212,7 +239,7 @@ func (c *Cluster) CheckNoUnexpectedExit() error { return context.Cause(c.failure
 // splitNodes separates the nodes that can answer requests from the names of those that are stopped or paused.
 func (c *Cluster) splitNodes(nodes []config.Node) (running []config.Node, stoppedNames []string) {
 	for _, node := range nodes {
-		if c.nodes[node.Name].isResponsive() {
+		if supervised := c.nodes[node.Name]; supervised != nil && !node.IsRetired && supervised.isResponsive() {
 			running = append(running, node)
 		} else {
 			stoppedNames = append(stoppedNames, node.Name)
@@ -223,8 +250,9 @@ func (c *Cluster) splitNodes(nodes []config.Node) (running []config.Node, stoppe
 
 // CollectStatus queries the nodes that are neither stopped nor paused.
 func (c *Cluster) CollectStatus(ctx context.Context) *operator.Report {
-	running, _ := c.splitNodes(c.GetConfig().Nodes)
-	return c.GetOperator().CollectStatusFrom(ctx, running)
+	client := c.followTopology(ctx)
+	running, _ := c.splitNodes(client.Config.Nodes)
+	return client.CollectStatusFrom(ctx, running)
 }
 
 // Bootstrap calls bootstrap.Run, unless the cluster is known to exist and has data: it may then be waiting for a repair.
@@ -251,7 +279,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(c.failure, cancel)()
 	err := operator.WaitUntil(ctx, func() error {
-		client := c.GetOperator()
+		client := c.followTopology(ctx)
 		running, stoppedNames := c.splitNodes(client.Config.Nodes)
 		if err := client.CollectStatusFrom(ctx, running).CheckHealthy(stoppedNames...); err != nil {
 			return err

@@ -44,13 +44,22 @@ func NewInjector(configDirectory string) (*Injector, error) {
 // GetOperator returns a client for the administrative endpoints.
 func (j *Injector) GetOperator() *operator.Client { return j.client.Load() }
 
+// followTopology updates the result of GetOperator.
+func (j *Injector) followTopology(ctx context.Context) *operator.Client {
+	client := j.GetOperator()
+	if followed, err := client.FollowTopology(ctx); err == nil {
+		j.client.CompareAndSwap(client, followed) // A concurrent Reload has the later cluster file.
+	}
+	return j.GetOperator()
+}
+
 // GetConfig returns the cluster's configuration.
 func (j *Injector) GetConfig() *config.Config { return j.GetOperator().Config }
 
 func (j *Injector) filterNodes(matches func(config.Node) bool) []string {
 	var names []string
 	for _, node := range j.GetConfig().Nodes {
-		if matches(node) {
+		if (j.supervisor == nil || j.supervisor.nodes[node.Name] != nil) && matches(node) { // add-nodes starts no process.
 			names = append(names, node.Name)
 		}
 	}
@@ -68,6 +77,7 @@ func (j *Injector) ListOtherNodes(names ...string) []string {
 // SelectNodes returns the sorted names of the nodes that match any selector: NAME, zone:ZONE, database:order,
 // database:payment, group:GROUP, leader:GROUP or all.
 func (j *Injector) SelectNodes(ctx context.Context, selectors ...string) ([]string, error) {
+	j.followTopology(ctx)
 	var names []string
 	for _, selector := range selectors {
 		matches, err := j.resolveSelector(ctx, selector)
@@ -106,7 +116,7 @@ func (j *Injector) resolveSelector(ctx context.Context, selector string) ([]stri
 
 // FindLeader returns the name of the node that leads a group now.
 func (j *Injector) FindLeader(ctx context.Context, groupName string) (string, error) {
-	return j.GetOperator().FindLeader(ctx, groupName)
+	return j.followTopology(ctx).FindLeader(ctx, groupName)
 }
 
 func sortUnique(names []string) []string {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/control"
 )
 
 const (
@@ -93,7 +95,7 @@ func (n *supervisedNode) start() error {
 	go func() {
 		defer close(current.exited)
 		runProcess(current.command, n.cluster.cores, started)
-		if state := current.command.ProcessState; state != nil && !current.isExitExpected.Load() {
+		if state := current.command.ProcessState; state != nil && !current.isExitExpected.Load() && state.ExitCode() != control.ReplacedExitCode {
 			n.reportUnexpectedExit(state)
 		}
 	}()

@@ -129,18 +129,19 @@ func Generate(clusterConfig *config.Config, options Options) (string, error) {
 		return "", err
 	}
 	var nodes []node
-	for _, member := range clusterConfig.Nodes {
+	nodesByID := make([]node, len(clusterConfig.Nodes))
+	for _, member := range clusterConfig.ListActiveNodes() {
 		described, err := describeNode(clusterConfig, member)
 		if err != nil {
 			return "", err
 		}
-		nodes = append(nodes, described)
+		nodes, nodesByID[member.ID] = append(nodes, described), described
 	}
 	var groups []group
 	for _, g := range clusterConfig.Layout.Groups {
 		offset := getSlotOffset(g.Kind)
 		firstSlot, lastSlot := offset+int(g.FirstSlot), offset+int(g.EndSlot)-1
-		groups = append(groups, group{Name: g.Name, FirstSlot: firstSlot, LastSlot: lastSlot, Backends: listBackends(clusterConfig, g, nodes)})
+		groups = append(groups, group{Name: g.Name, FirstSlot: firstSlot, LastSlot: lastSlot, Backends: listBackends(clusterConfig, g, nodesByID)})
 	}
 	parsed := template.Must(template.New("haproxy.cfg").Option("missingkey=error").Funcs(template.FuncMap{"quote": quoteArgument}).Parse(templateText))
 	maxRequestCount := max(options.MaxConnectionCount, minRequestLimit)

@@ -44,7 +44,7 @@ type AdminAccess struct {
 	TLS    *tls.Config
 }
 
-// LoadAdminAccess reads a configuration directory.
+// LoadAdminAccess reads a configuration directory, and asks the cluster for its machines; see FollowTopology.
 func LoadAdminAccess(configDirectory string) (*AdminAccess, error) {
 	clusterConfig, err := config.Load(configDirectory)
 	if err != nil {
@@ -58,7 +58,14 @@ func LoadAdminAccess(configDirectory string) (*AdminAccess, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &AdminAccess{Config: clusterConfig, Token: tokens.Admin[0], TLS: tlsConfig}, nil
+	access := &AdminAccess{Config: clusterConfig, Token: tokens.Admin[0], TLS: tlsConfig}
+	followed, err := access.NewClient(&http.Transport{DisableKeepAlives: true}, requestTimeout).FollowTopology(context.Background())
+	if err != nil || followed.Config == clusterConfig {
+		return access, err
+	}
+	access.Config = followed.Config
+	access.TLS, err = access.Config.LoadAPIClientTLS() // It refuses the keys of retired machines.
+	return access, err
 }
 
 // NewClient reads a configuration directory.

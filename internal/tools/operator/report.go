@@ -19,19 +19,23 @@ const (
 
 // Report is the merged status of a cluster. Its slices are in the order of the cluster file.
 type Report struct {
-	ClusterID string        `json:"cluster_id"`
-	Nodes     []NodeReport  `json:"nodes"`
-	Groups    []GroupReport `json:"groups"`
+	ClusterID string         `json:"cluster_id"`
+	Nodes     []NodeReport   `json:"nodes"`
+	Groups    []GroupReport  `json:"groups"`
+	Topology  TopologyReport `json:"topology"`
 	// FailedPaths is set by CheckPaths.
 	FailedPaths []string `json:"failed_paths,omitempty"`
 }
 
 // NodeReport describes one node.
 type NodeReport struct {
-	Name        string `json:"name"`
-	Role        string `json:"role"`
-	Zone        string `json:"zone"`
-	APIAddress  string `json:"api_address"`
+	Name       string `json:"name"`
+	Role       string `json:"role"`
+	Zone       string `json:"zone"`
+	APIAddress string `json:"api_address"`
+	IsSpare    bool   `json:"spare,omitzero"`
+	// IsRetired means that a spare has replaced the machine, which is then not queried.
+	IsRetired   bool   `json:"retired,omitzero"`
 	Version     string `json:"version,omitempty"`
 	LeaderCount int    `json:"leader_count"`
 	// Error says why the node's status is unavailable.

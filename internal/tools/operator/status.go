@@ -11,6 +11,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 const statusTimeout = 3 * time.Second
@@ -33,14 +34,18 @@ func (c *Client) GetStatus(ctx context.Context, node config.Node) (control.Statu
 
 // CollectStatus queries every node. An unreachable node is part of the report, not an error.
 func (c *Client) CollectStatus(ctx context.Context) *Report {
-	return c.CollectStatusFrom(ctx, c.Config.Nodes)
+	return c.CollectStatusFrom(ctx, c.Config.ListActiveNodes())
 }
 
 // CollectStatusFrom queries only the given nodes, and reports the others as unreachable.
 func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Report {
 	report := &Report{ClusterID: c.Config.ClusterID}
 	for _, node := range c.Config.Nodes {
-		report.Nodes = append(report.Nodes, NodeReport{Name: node.Name, Role: node.Role, Zone: node.Zone, APIAddress: node.APIAddress, Error: "not queried"})
+		entry := NodeReport{Name: node.Name, Role: node.Role, Zone: node.Zone, APIAddress: node.APIAddress, IsSpare: c.Config.IsSpare(node), IsRetired: node.IsRetired}
+		if !node.IsRetired {
+			entry.Error = "not queried"
+		}
+		report.Nodes = append(report.Nodes, entry)
 	}
 	statuses := make([]control.Status, len(c.Config.Nodes))
 	_ = RunInParallel(nodes, func(node config.Node) error {
@@ -54,16 +59,7 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		return nil
 	})
 	for _, group := range c.Config.Layout.Groups {
-		groupReport := GroupReport{Name: group.Name, Kind: group.Kind.String()}
-		for _, member := range group.Members {
-			view := control.GroupStatus{Group: group.Name, Kind: groupReport.Kind, State: StateUnreachable}
-			views := statuses[member].Groups
-			if i := slices.IndexFunc(views, func(other control.GroupStatus) bool { return other.Group == group.Name }); i >= 0 {
-				view = views[i]
-			}
-			groupReport.Replicas = append(groupReport.Replicas, ReplicaReport{Node: report.Nodes[member].Name, GroupStatus: view})
-		}
-		groupReport.summarizeReplicas()
+		groupReport := report.summarizeGroup(&group, statuses)
 		for _, member := range group.Members {
 			if report.Nodes[member].Name == groupReport.Leader {
 				report.Nodes[member].LeaderCount++
@@ -71,7 +67,23 @@ func (c *Client) CollectStatusFrom(ctx context.Context, nodes []config.Node) *Re
 		}
 		report.Groups = append(report.Groups, groupReport)
 	}
+	report.summarizeTopology(c.Config, statuses)
 	return report
+}
+
+// summarizeGroup takes the statuses by node.
+func (r *Report) summarizeGroup(group *layout.Group, statuses []control.Status) GroupReport {
+	groupReport := GroupReport{Name: group.Name, Kind: group.Kind.String()}
+	for _, member := range group.Members {
+		view := control.GroupStatus{Group: group.Name, Kind: groupReport.Kind, State: StateUnreachable}
+		views := statuses[member].Groups
+		if i := slices.IndexFunc(views, func(other control.GroupStatus) bool { return other.Group == group.Name }); i >= 0 {
+			view = views[i]
+		}
+		groupReport.Replicas = append(groupReport.Replicas, ReplicaReport{Node: r.Nodes[member].Name, GroupStatus: view})
+	}
+	groupReport.summarizeReplicas()
+	return groupReport
 }
 
 // listCredentialProblems returns the problems that a node cannot report itself, given the result of GetStatus.

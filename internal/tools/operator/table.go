@@ -38,7 +38,8 @@ func (r *Report) FormatTable(includeAll bool) string {
 	for _, node := range r.Nodes {
 		repairedProblems = append(repairedProblems, node.listProblems(true)...)
 	}
-	return output.String() + formatList("Problems", r.listProblems(nil), includeAll) + formatList("Repaired problems", repairedProblems, includeAll)
+	return output.String() + r.formatTopology() + formatList("Operations", r.Topology.Operations, includeAll) +
+		formatList("Problems", r.listProblems(nil), includeAll) + formatList("Repaired problems", repairedProblems, includeAll)
 }
 
 func formatList(title string, lines []string, includeAll bool) string {
@@ -56,12 +57,16 @@ func (r *Report) writeNodes(table *tabwriter.Writer) {
 	for _, node := range r.Nodes {
 		state, freeDisk := "up", "-"
 		switch {
+		case node.IsRetired:
+			state = "retired"
 		case node.Error != "":
 			state = StateUnreachable
 		case node.StorageError != "":
 			state = "storage error"
 		case len(node.listProblems(false)) > 0:
 			state = "problem"
+		case node.IsSpare:
+			state = "spare"
 		}
 		if node.Disk != nil {
 			freeDisk = fmt.Sprintf("%.1f GiB", float64(node.Disk.FreeBytes)/(1<<30))
@@ -75,6 +80,9 @@ func (r *Report) writeZoneSummary(table *tabwriter.Writer) {
 	summaries := map[string]*summary{}
 	var keys []string
 	for _, node := range r.Nodes {
+		if node.IsRetired {
+			continue
+		}
 		key := node.Role + "\t" + node.Zone
 		if summaries[key] == nil {
 			summaries[key], keys = &summary{}, append(keys, key)

@@ -1,0 +1,235 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/history"
+	"heathmoor.example/checkoutdb/internal/tools/operator"
+)
+
+func requireCommandOutput(c *checkedCluster, expected string, arguments ...string) {
+	c.t.Helper()
+	if output := c.RequireCommand(arguments...); !strings.Contains(output, expected) {
+		c.t.Fatalf("%q printed\n%s\nexpected %q", arguments, output, expected)
+	}
+}
+
+func waitForLog(c *checkedCluster, name, expected string) {
+	c.t.Helper()
+	clustertest.WaitUntil(c.t, "the log of "+name+" has "+expected, func() error {
+		if !strings.Contains(c.ReadLogEnd(name, 1<<20), expected) {
+			return errors.New("the text is missing")
+		}
+		return nil
+	})
+}
+
+// waitForReplacement returns the name of the spare that has replaced a node, once it votes.
+func waitForReplacement(c *checkedCluster, member layout.NodeID) string {
+	c.t.Helper()
+	replaced := c.GetConfig().Nodes[member].Name
+	c.waitForStatus("a spare has replaced "+replaced, func(report *operator.Report) bool {
+		return report.Nodes[member].Name != replaced && len(report.Topology.Operations) == 0
+	})
+	return c.GetConfig().Nodes[member].Name
+}
+
+func TestSpareReplacesPausedLeaderThatLaterResumes(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{ZoneRoundTrip: 2 * time.Millisecond, SpareOrderNodeCount: 3})
+	c.startWorkload()
+	requireCommandOutput(c, "dead_node_timeout=10s\nretired_group_retention=1h0m0s\n", "settings", "dead_node_timeout=10s")
+	old, err := c.GetConfig().FindNode(c.RequireLeader("order-0"))
+	c.RequireNoError(err)
+	c.RequireNoError(c.Pause(old.Name))
+	spare := waitForReplacement(c, old.ID)
+	c.RequireCommand("settings", "dead_node_timeout=1h")
+
+	c.RequireNoError(c.Resume(old.Name))
+	waitForLog(c, old.Name, "this machine has been replaced")
+	requireCommandOutput(c, "2/2 spares up", "status", "--wait", "2m")
+	requireCommandError(t, c.Cluster, "for good", "replace-node", "--name", old.Name, "--peer-address", old.PeerAddress, "--api-address", old.APIAddress)
+	if proxy := c.RequireCommand("haproxy"); strings.Contains(proxy, old.APIAddress) || !strings.Contains(proxy, spare) {
+		t.Errorf("the proxy's configuration has %s, or lacks %s", old.APIAddress, spare)
+	}
+
+	// With two other members down, every quorum of the set needs the spare.
+	others := slices.DeleteFunc(c.RequireNodes("group:order-0"), func(name string) bool { return name == spare })[:2]
+	c.RequireNoError(c.Kill(others...))
+	c.waitForProgress()
+	c.restartNodes(others...)
+	c.RequireReady()
+
+	// An empty disk forgets the binding too.
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Disk: devcluster.EmptyDisk}, spare))
+	c.RequireReady()
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
+	c.healAndWait()
+	c.RequireCommand("backup", "--out", filepath.Join(t.TempDir(), "backup"))
+	c.checkHistory()
+}
+
+func TestAddedSpareReplacesMemberWithoutNewFilesOnOtherNodes(t *testing.T) {
+	c := startLoadedCluster(t)
+	dead, err := c.GetConfig().FindNode(c.RequireLeader("payment-0"))
+	c.RequireNoError(err)
+	port, editedDirectory, topologyPath := clustertest.ReservePorts(t, devcluster.PortsPerNode), filepath.Join(t.TempDir(), "config"), filepath.Join(t.TempDir(), "added.toml")
+	c.RequireNoError(os.CopyFS(editedDirectory, os.DirFS(c.GetConfigDirectory())))
+	c.RequireNoError(os.WriteFile(topologyPath, fmt.Appendf(nil, "[[nodes]]\nname = 'added'\nrole = 'payment'\nzone = '%s'\npeer_address = '%s'\napi_address = '%s'\n",
+		dead.Zone, devcluster.FormatLoopbackAddress(port), devcluster.FormatLoopbackAddress(port+1)), 0o600))
+	for range 2 {
+		_, err = clustertest.RunCommand(t, "add-nodes", "--config", editedDirectory, "--topology", topologyPath)
+		c.RequireNoError(err)
+	}
+	c.RequireCommand("settings", "dead_node_timeout=10s")
+	c.RequireNoError(c.Kill(dead.Name))
+	clustertest.WaitUntil(t, "status names the obstacle", func() error {
+		if output, _ := c.RunCommand("status"); !strings.Contains(output, dead.Name+" is not replaced: no running spare") {
+			return fmt.Errorf("status:\n%s", output)
+		}
+		return nil
+	})
+
+	createMachine(c, editedDirectory, "added").startNode()
+	waitForReplacement(c, dead.ID)
+	c.RequireCommand("settings", "dead_node_timeout=1h")
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListOtherNodes(dead.Name)...))
+	c.RequireCommand("status", "--wait", "2m")
+	others := c.RequireNodes("group:payment-0")[:2]
+	c.RequireNoError(c.Kill(others...))
+	c.waitForProgress()
+	c.restartNodes(others...)
+	c.RequireCommand("status", "--wait", "2m")
+	c.checkHistory()
+}
+
+func TestOtherSetsServeFailOverAndRebootWhileMetadataGroupIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{OrderNodeCount: 10})
+	c.RequireCommand("settings", "dead_node_timeout=1h")
+	groups, firstSet := c.GetConfig().Layout, c.RequireNodes("group:order-0")
+	isOutsideFirstSet := func(kind layout.Kind, name string) bool {
+		return groups.Groups[groups.FindGroup(kind, layout.HashSlot([]byte(name)))].FindMember(groups.Metadata.Members[0]) < 0
+	}
+	requireCheckouts := func() {
+		requests := slices.DeleteFunc(c.newProbeCheckouts(), func(r history.Request) bool { return !isOutsideFirstSet(layout.Order, r.Owner) })
+		for i := range requests {
+			requests[i].Lines = c.probeLines[:1]
+			if !isOutsideFirstSet(layout.Inventory, c.probeLines[0].SKU) {
+				requests[i].Lines = c.probeLines[1:]
+			}
+		}
+		if len(requests) == 0 {
+			t.Fatal("no probe customer is outside the first set")
+		}
+		c.requireCommitted(requests)
+	}
+	requireCheckouts()
+	c.RequireNoError(c.Kill(firstSet...))
+	requireCheckouts()
+	requireCommandError(t, c.Cluster, "safe to repeat", "settings", "dead_node_timeout=2h", "--timeout", "1s")
+	for _, group := range []string{"order-2", "payment-1"} {
+		leader := c.RequireLeader(group)
+		c.RequireNoError(c.Kill(leader))
+		requireCheckouts()
+		c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, leader))
+		c.waitForStatus(leader+" votes", func(report *operator.Report) bool {
+			index := slices.IndexFunc(report.Groups, func(g operator.GroupReport) bool { return g.Name == group })
+			return !slices.ContainsFunc(report.Groups[index].Replicas, func(r operator.ReplicaReport) bool { return !r.IsHealthy() })
+		})
+	}
+	c.restartNodes(firstSet...)
+	requireCommandOutput(c, "dead_node_timeout=1h0m0s", "settings")
+	c.RequireReady()
+	c.checkHistory()
+}
+
+func TestMetadataGroupOnOldDisksAdoptsTopologyOfSpare(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{SpareOrderNodeCount: 1})
+	c.RequireCommand("settings", "dead_node_timeout=1h")
+	members := c.ListOtherNodes("spare-order-1")
+	c.RequireNoError(c.Stop(members...))
+	c.RequireNoError(c.SaveDisk(members...))
+	c.restartNodes(members...)
+	c.RequireCommand("settings", "dead_node_timeout=2h")
+	c.RequireCommand("settings", "dead_node_timeout=3h")
+	waitForLog(c, "spare-order-1", `"topology applied" epoch=4`)
+
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Disk: devcluster.OldDisk, Reboot: true}, members...))
+	c.requireCommitted(c.newProbeCheckouts())
+	requireCommandOutput(c, "dead_node_timeout=3h0m0s", "settings", "retired_group_retention=2h")
+	c.RequireReady()
+	c.checkHistory()
+}
+
+// buildNextRelease returns a binary that also supports the next cluster version.
+func buildNextRelease(t *testing.T) string {
+	directory, root := t.TempDir(), clustertest.GetModuleRoot(t)
+	sourcePath, overlayPath, binaryPath := filepath.Join(directory, "next.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "checkoutdb")
+	source := "package main\nimport v \"heathmoor.example/checkoutdb/internal/model/version\"\nfunc init() { v.Supported.Max++ }\n"
+	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(root, "cmd/checkoutdb/next.go"): sourcePath}})
+	for path, content := range map[string][]byte{sourcePath: []byte(source), overlayPath: overlay} {
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := clustertest.RunProgram(t.Context(), root, "go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binaryPath, "./cmd/checkoutdb"); err != nil {
+		t.Fatal(err)
+	}
+	return binaryPath
+}
+
+func TestUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
+	t.Parallel()
+	current, next, link := clustertest.BuildBinary(t), buildNextRelease(t), filepath.Join(t.TempDir(), "checkoutdb")
+	if err := os.Symlink(current, link); err != nil {
+		t.Fatal(err)
+	}
+	c := startCheckedCluster(t, clustertest.Options{Binary: link})
+	c.startWorkload()
+	installInZones := func(binary string, zones ...string) {
+		c.RequireNoError(os.Remove(link))
+		c.RequireNoError(os.Symlink(binary, link))
+		for _, zone := range zones {
+			c.RequireNoError(c.Restart(devcluster.RestartOptions{Graceful: true}, c.RequireNodes("zone:"+zone)...))
+			c.RequireCommand("status", "--wait", "2m")
+			c.waitForProgress()
+		}
+	}
+	requireCommandOutput(c, "Cluster version 1 is active", "finalize-upgrade")
+	installInZones(next, "a", "b")
+	clustertest.WaitUntil(t, "finalize-upgrade names the old nodes", func() error {
+		if output, err := c.RunCommand("finalize-upgrade"); err == nil || !strings.Contains(err.Error(), "error: order-3, payment-3 must be upgraded") {
+			return fmt.Errorf("it printed %q with the error %w", output, err)
+		}
+		return nil
+	})
+	installInZones(current, "a")
+	installInZones(next, "a", "c")
+	clustertest.WaitUntil(t, "finalize-upgrade succeeds", func() error {
+		_, err := c.RunCommand("finalize-upgrade")
+		return err
+	})
+	waitForLog(c, "payment-3", "cluster_version=2")
+
+	old := detachMachine(c, "payment-3")
+	if oldNode := old.startNode(); oldNode.WaitForExit() != 1 || !strings.Contains(oldNode.ReadOutput(), "cluster version 2 is active, but this binary supports version 1") {
+		t.Fatalf("the old binary printed:\n%s", oldNode.ReadOutput())
+	}
+	c.RequireNoError(os.RemoveAll(filepath.Join(old.directory, "data")))
+	old.startNode().WaitForOutput("both need cluster version 2")
+	c.waitForProgress()
+	c.checkHistory()
+}

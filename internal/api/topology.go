@@ -1,0 +1,65 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/go-json-experiment/json"
+
+	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/metadata"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// TopologyChanger is a Backend that can pass changes to its replica of the metadata group.
+type TopologyChanger interface {
+	// ChangeTopology blocks for several seconds at most. Its results are those of a metadata.Request.
+	ChangeTopology(metadata.Change) (*layout.Topology, error)
+}
+
+// handleGetTopology needs no other node, so its answer can be outdated.
+func (e *exchange) handleGetTopology() {
+	e.output = append(e.output, e.server.settings.Load().config.GetTopology().Encode()...)
+}
+
+func (e *exchange) handleChangeTopology() {
+	change, err := decodeTopologyChange(e.content)
+	if err != nil {
+		e.failInvalid(err.Error())
+		return
+	}
+	var topology *layout.Topology
+	if changer, isChanger := e.server.backend.(TopologyChanger); isChanger {
+		e.releaseCPU()
+		topology, err = changer.ChangeTopology(change)
+	} else {
+		err = metadata.ErrNotLeader
+	}
+	switch {
+	case err == nil:
+		e.output = append(e.output, topology.Encode()...)
+	case metadata.IsTransient(err):
+		e.fail(render.Outcome(schema.Unavailable), err.Error())
+	default:
+		e.fail(render.Conflict, err.Error())
+	}
+}
+
+func decodeTopologyChange(body []byte) (metadata.Change, error) {
+	var request control.TopologyChange
+	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
+		return nil, err
+	}
+	switch hasSettings, hasMachines := len(request.Settings) > 0, len(request.Machines) > 0; {
+	case hasSettings && hasMachines || request.FinalizeUpgrade && (hasSettings || hasMachines):
+		return nil, errors.New("the body must have at most one of settings, machines and finalize_upgrade")
+	case request.FinalizeUpgrade:
+		return metadata.FinalizeUpgrade, nil
+	case hasMachines:
+		return metadata.RegisterMachines(request.Machines), config.ValidateMachines(request.Machines)
+	}
+	change := metadata.ChangeSettings(request.Settings)
+	return change, change(new(layout.Topology), nil)
+}

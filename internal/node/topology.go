@@ -1,0 +1,245 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/api"
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core"
+	"heathmoor.example/checkoutdb/internal/core/metadata"
+	"heathmoor.example/checkoutdb/internal/model/control"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/version"
+)
+
+const (
+	// topologyFileName is a checksummed file in the data directory, with the last layout.Topology that the node has
+	// adopted. A gateway has none. A node that loses it starts from its cluster file, and gets it again from its peers.
+	topologyFileName = "topology"
+	// changeTimeout exceeds the waits of a metadata.Request, unless its replica is blocked.
+	changeTimeout = 5 * time.Second
+
+	unappliedTopologyProblem control.ProblemKind = "unapplied_topology"
+)
+
+var (
+	// ErrReplaced means that another machine runs this one's node, for good.
+	ErrReplaced = errors.New("this machine has been replaced")
+	// errBound ends the process of a spare, which then starts as a member.
+	errBound = errors.New("this spare replaces a member")
+)
+
+// liveTopology joins the cluster file, which SIGHUP reloads, and the topology, which the Agent delivers.
+type liveTopology struct {
+	// mutex orders the changes of view, and their delivery to the API and the transport.
+	mutex sync.Mutex
+	// applied is nil until the node has a committed topology.
+	applied *layout.Topology
+	view    atomic.Pointer[config.Config]
+	// adopted is the Agent's latest topology, and hasAdopted signals a new one.
+	adopted    atomic.Pointer[layout.Topology]
+	hasAdopted chan struct{}
+	gate       version.Gate
+}
+
+// getConfig returns the live view. n.config is that of the start.
+func (n *node) getConfig() *config.Config { return cmp.Or(n.topology.view.Load(), n.config) }
+
+// loadConfig sets n.config and n.self from the cluster file and the stored topology.
+func (n *node) loadConfig() error {
+	file, err := config.Load(n.ConfigDirectory)
+	if err != nil {
+		return err
+	}
+	if n.self, err = file.FindNode(n.Name); err != nil {
+		return err
+	}
+	path := filepath.Join(n.DataDirectory, topologyFileName)
+	stored, err := n.readTopology(path)
+	if err != nil {
+		return err
+	}
+	if stored != nil {
+		if err := checkClusterVersion(stored); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		n.topology.gate.Activate(stored.ClusterVersion)
+	}
+	if n.config, err = file.ApplyTopology(stored); err != nil {
+		n.config = file
+		return cmp.Or(n.checkStoredSettings(), fmt.Errorf("%w, according to %s", err, path))
+	}
+	configured := n.self
+	n.self, _ = n.config.FindNode(n.Name)
+	if configured.IsRetired || n.self.IsRetired {
+		return fmt.Errorf("%w: node %s is retired; to use its machine again, add it under a new name, with an empty data directory", ErrReplaced, n.Name)
+	}
+	if n.self.Generation > configured.Generation {
+		return fmt.Errorf("%w: generation %d of node %s was replaced by generation %d, according to %s", ErrReplaced, configured.Generation, n.Name, n.self.Generation, path)
+	}
+	n.topology.applied, n.topology.hasAdopted = stored, make(chan struct{}, 1)
+	return nil
+}
+
+// readTopology returns nil without a usable file.
+func (n *node) readTopology(path string) (*layout.Topology, error) {
+	if n.self.Role == config.RoleGateway {
+		return nil, nil
+	}
+	content, err := readChecksummedFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case errors.Is(err, errCorruptFile):
+		n.Logger.Error("replacing a corrupt file", "path", path, "error", err)
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return layout.DecodeTopology(content)
+}
+
+func checkClusterVersion(topology *layout.Topology) error {
+	// Below Supported.Min, the data may have formats that this binary no longer reads.
+	if !version.Supported.Contains(topology.ClusterVersion) {
+		return fmt.Errorf("cluster version %d is active, but this binary supports %v; run a release that supports it", topology.ClusterVersion, version.Supported)
+	}
+	return nil
+}
+
+func (n *node) newTopologyOptions() *core.TopologyOptions {
+	file, _ := n.config.ApplyTopology(nil)
+	return &core.TopologyOptions{
+		Configured: file.GetTopology(), Stored: n.topology.applied, BindingNumber: n.generations[n.self.ID].GetBindingNumber(), Versions: version.Supported,
+		Adopt: func(topology *layout.Topology) {
+			n.topology.adopted.Store(topology)
+			select {
+			case n.topology.hasAdopted <- struct{}{}:
+			default:
+			}
+		},
+		HasDamagedStore: func() bool {
+			return slices.ContainsFunc(n.problems.List(), func(p control.Problem) bool {
+				return p.Kind == damagedStoreProblem && !p.IsRepaired && p.Group != layout.MetadataGroupName
+			})
+		},
+	}
+}
+
+// followTopology applies each adopted topology until ctx ends. It calls stop if this process cannot continue under one.
+func (n *node) followTopology(ctx context.Context, server *api.Server, stop context.CancelCauseFunc) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.topology.hasAdopted:
+		case <-retry:
+		}
+		topology := n.topology.adopted.Load()
+		if err := n.applyTopology(topology, server, stop); err != nil {
+			retry = time.After(reloadRetryInterval)
+			n.problems.Set(control.Problem{Kind: unappliedTopologyProblem, Detail: fmt.Sprintf("epoch %d: %v; the node retries until the cause is corrected", topology.Epoch, err)})
+			continue
+		}
+		retry = nil
+		n.problems.Clear(unappliedTopologyProblem, "")
+		n.Logger.Info("topology applied", "epoch", topology.Epoch, "cluster_version", topology.ClusterVersion)
+	}
+}
+
+// applyTopology follows machines and addresses even on a full disk. A new version or binding must be stored first.
+func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop context.CancelCauseFunc) error {
+	view, err := n.getConfig().ApplyTopology(topology)
+	if err != nil {
+		return err
+	}
+	self, _ := view.FindNode(n.Name)
+	isRebound := self.ID != n.self.ID && !self.IsRetired
+	if isRebound && len(n.stores) > 0 { // Two histories of the metadata group have bound this machine, and its disk is the other member's.
+		stop(fmt.Errorf("%w: epoch %d binds it to another member than the one that it runs", ErrReplaced, topology.Epoch))
+		return nil
+	}
+	if err := n.updateView(nil, topology, func(view *config.Config) error {
+		server.SetConfig(view)
+		return n.updatePeers(view)
+	}); err != nil {
+		return err
+	}
+	if err := errors.Join(n.raiseGenerations(), n.saveTopology(topology)); err != nil {
+		return err
+	}
+	if err := checkClusterVersion(topology); err != nil {
+		stop(err)
+		return nil
+	}
+	n.router.transport.ActivateVersion(topology.ClusterVersion)
+	n.topology.gate.Activate(topology.ClusterVersion)
+	if isRebound {
+		stop(errBound)
+	}
+	return nil
+}
+
+// updateView replaces the cluster file or the topology, whichever is not nil, and passes the new view to deliver.
+func (n *node) updateView(file *config.Config, topology *layout.Topology, deliver func(*config.Config) error) error {
+	live := &n.topology
+	live.mutex.Lock()
+	defer live.mutex.Unlock()
+	topology = cmp.Or(topology, live.applied)
+	view, err := cmp.Or(file, n.getConfig()).ApplyTopology(topology)
+	if err != nil {
+		return errors.Join(err, deliver(n.getConfig()))
+	}
+	live.applied = topology
+	live.view.Store(view)
+	return deliver(view)
+}
+
+func (n *node) updatePeers(view *config.Config) error {
+	n.router.transport.UpdatePeers(n.listPeers(view))
+	return nil
+}
+
+// raiseGenerations writes to the disk, so it must not run in updateView, where it would delay the revocation of a token.
+func (n *node) raiseGenerations() error {
+	return n.router.transport.RaiseGenerations(listGenerations(n.getConfig()))
+}
+
+func (n *node) saveTopology(topology *layout.Topology) error {
+	if n.self.Role == config.RoleGateway {
+		return nil
+	}
+	return n.directory.ReplaceFile(topologyFileName, appendChecksum(topology.Encode()))
+}
+
+// ChangeTopology implements api.TopologyChanger.
+func (n *node) ChangeTopology(change metadata.Change) (*layout.Topology, error) {
+	if n.engine.MetadataReplica == nil {
+		return nil, metadata.ErrNotLeader
+	}
+	type result struct {
+		topology *layout.Topology
+		err      error
+	}
+	done := make(chan result, 1)
+	n.router.post(message.GetGroupPort(n.layout.Metadata.ID), metadata.Request{
+		Change: change, OnDone: func(topology *layout.Topology, err error) { done <- result{topology, err} },
+	})
+	select {
+	case r := <-done:
+		return r.topology, r.err
+	case <-time.After(changeTimeout):
+		return nil, fmt.Errorf("%w: its replica on %s has not answered within %v", metadata.ErrUnavailable, n.Name, changeTimeout)
+	}
+}
