@@ -125,13 +125,13 @@ func (s *Simulation) observeMessage(m message.Message) {
 	}
 }
 
-// canDuplicate excludes a PatchSKU, and the refusal that makes a gateway send one again. Only these rely on the
-// transport never duplicating.
+// canDuplicate excludes a PatchSKU, and the refusals that a gateway counts to learn that no copy of it has applied. Only
+// these rely on the transport never duplicating.
 func canDuplicate(m message.Message) bool {
 	if messageType, reader := m.Open(); messageType == message.Responses {
 		rpc.ReadResponseHeader(&reader)
 		for _, response := range rpc.ReadResponses(&reader) {
-			if response.Code == schema.NotLeader || response.Code == schema.Expired {
+			if response.Code == schema.NotLeader || response.Code == schema.Expired || response.Code == schema.PreconditionFailed {
 				return false
 			}
 		}
