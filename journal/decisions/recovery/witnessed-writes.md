@@ -29,7 +29,7 @@ could lose a checkout whose decision was undelivered.
 - A payment decline has a vote, but its abort equals that of a retried attempt. It waits like other declines, which also keeps the rule short.
 - A decline can reveal a patch. Each reply therefore has the participant's position ahead of its votes, and the coordinator logs it ahead of the decline.
 - `reconcile.Gate` keeps the unwitnessed writes by key or SKU. With one index for the whole group, one patch during a payment outage would have
-  stopped every product page. A new leader knows no subjects, so it holds all of them, but only if the replicated state says that a write is unwitnessed.
+  stopped every product page. A checkpoint has only the index of the last unwitnessed write, so a replica that starts from one holds all subjects until then.
 - An order leader logs a heartbeat every 500 ms, also while its witnesses are down. It carries the participants' positions, and the next batch carries its own.
   All groups use the same instants of the clock, so a node syncs once for all of them.
 - Exports are not withheld. A backup may hold a write that was never acknowledged, as it may after any timeout.
@@ -62,5 +62,6 @@ Cancellations, adjustments and catalog writes now need the payment database. On 
 
 - An open stream seemed to prove a participant's position, since it has every answered batch. A catalog write follows the last batch, so the
   coordinator's confirmation now names the position, and the participant checks it.
+- Only leaders seemed to need the subjects. A leadership that returned to its preferred member during a payment outage then stopped all SKU reads.
 - Participants seemed to need heartbeats of their own. Those of the coordinators advance their logs already.
 - About fifteen simulator tests cancelled, adjusted or patched while they held back payment batches, and then waited for the answer. Two compared exact indexes of an idle log.

@@ -66,7 +66,6 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 	l.scheduler.IsExpiryPaused = c.failpoint.isActive()
 	l.limits = purchaselimit.NewCounter(l.attempts, l, c.table.Hasher)
 	l.liveness = liveness.NewChecker(now, l.attempts, l, c.outbox)
-	c.gate.StartLeading()
 	l.server = rpc.NewServer(c.group, c.responder, l.addToChunk)
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {
 		l.addStream(now, participant)

@@ -119,7 +119,6 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 		reconciliation: reconcile.NewReconciliation(p.layout, p.group, &p.state.Confirmation),
 	}
 	p.book.SetVersionBase(p.random.Uint64())
-	p.gate.StartLeading()
 	p.reservePending()
 }
 

@@ -22,7 +22,7 @@ const (
 // on other disks has durably stored a position at or beyond them. A write is unshared if no payment group has voted for it.
 //
 // Each write names a subject, the hash of a key or of a SKU, so that an outage of the witnesses delays no other subject.
-// The zero value with a Responder is the Gate of a follower.
+// Followers track the subjects too, so that holds after a failover. The zero value needs a Responder.
 type Gate struct {
 	Responder Responder
 	// lastWriteIndex is replicated: the entry of the last unshared write, or 0 once the log says that it is witnessed.
@@ -30,25 +30,21 @@ type Gate struct {
 	// hasNewWrite is set until the end of the entry being applied, which follows appliedIndex.
 	hasNewWrite  bool
 	appliedIndex uint64
-	leadership
+
+	witnessedIndex, requiredIndex uint64
+	// commonIndex applies to every subject. It covers the writes whose subjects are unknown, such as those of a checkpoint.
+	commonIndex uint64
+	// writes has the elements of indexesBySubject in log order.
+	indexesBySubject map[uint64]uint64
+	writes           []write
+	// Only a leader holds anything. responses is in the order of their expiry.
+	responses []heldResponse
+	actions   []heldAction
 }
 
 // Responder is the part of an rpc.Responder that a Gate uses.
 type Responder interface {
 	Respond(rpc.Caller, schema.Response)
-}
-
-// leadership is the state of one term as leader.
-type leadership struct {
-	witnessedIndex, requiredIndex uint64
-	// commonIndex applies to every subject. It covers the writes of earlier leaders, whose subjects are unknown.
-	commonIndex uint64
-	// indexesBySubject is nil on a follower. writes has its unwitnessed elements in log order.
-	indexesBySubject map[uint64]uint64
-	writes           []write
-	// responses is in the order of their expiry.
-	responses []heldResponse
-	actions   []heldAction
 }
 
 type write struct{ subject, index uint64 }
@@ -68,23 +64,29 @@ type heldAction struct {
 
 // AddWrite records an unshared write of the entry being applied.
 func (g *Gate) AddWrite(subject uint64) {
-	g.hasNewWrite = true
-	if g.indexesBySubject == nil {
-		return
-	}
 	index := g.appliedIndex + 1
-	g.requiredIndex = index
+	g.hasNewWrite, g.requiredIndex = true, index
 	if len(g.writes) == maxSubjectCount {
-		g.commonIndex, g.writes = index, nil
-		clear(g.indexesBySubject)
+		g.holdAllSubjects(index)
+	}
+	if g.indexesBySubject == nil {
+		g.indexesBySubject = map[uint64]uint64{}
 	}
 	g.indexesBySubject[subject], g.writes = index, append(g.writes, write{subject, index})
+}
+
+// holdAllSubjects replaces the known writes, none of which follows index.
+func (g *Gate) holdAllSubjects(index uint64) {
+	g.commonIndex, g.requiredIndex, g.indexesBySubject, g.writes = index, index, nil, nil
 }
 
 // FinishEntry follows the commands of each entry.
 func (g *Gate) FinishEntry(index uint64) {
 	if g.hasNewWrite {
 		g.lastWriteIndex = index
+		if index != g.appliedIndex+1 { // AddWrite could not know the index of the first entry after a checkpoint.
+			g.holdAllSubjects(index)
+		}
 	}
 	g.appliedIndex, g.hasNewWrite = index, false
 }
@@ -102,27 +104,21 @@ func (g *Gate) ApplyWitnessed(now time.Time, index uint64) {
 func (g *Gate) AppendState(buffer []byte) []byte { return codec.AppendUint(buffer, g.lastWriteIndex) }
 
 // ReadState reads a value written by AppendState.
-func (g *Gate) ReadState(reader *codec.Reader) { g.lastWriteIndex = reader.ReadUint() }
-
-// StartLeading must follow a FinishEntry.
-func (g *Gate) StartLeading() {
-	index := g.lastWriteIndex
-	if g.hasNewWrite {
-		index = g.appliedIndex + 1
-	}
-	g.leadership = leadership{requiredIndex: index, commonIndex: index, indexesBySubject: map[uint64]uint64{}}
+func (g *Gate) ReadState(reader *codec.Reader) {
+	g.lastWriteIndex = reader.ReadUint()
+	g.holdAllSubjects(g.lastWriteIndex)
 }
 
 // StopLeading refuses the held responses, and drops the held actions.
 func (g *Gate) StopLeading() {
 	g.refuseResponses(len(g.responses))
-	g.leadership = leadership{}
+	g.actions = nil
 }
 
-// GetWitnessedIndex returns the highest index that this leader knows to be witnessed.
+// GetWitnessedIndex returns the highest index that this replica knows to be witnessed.
 func (g *Gate) GetWitnessedIndex() uint64 { return g.witnessedIndex }
 
-// GetRequiredIndex returns the index for which this leader needs a witness, or 0.
+// GetRequiredIndex returns the index for which a leader must seek a witness, or 0.
 func (g *Gate) GetRequiredIndex() uint64 { return g.omitWitnessed(g.requiredIndex) }
 
 // FindWrite returns the index that must be witnessed before subject is revealed, or 0. Without unwitnessed writes it
@@ -161,9 +157,9 @@ func (g *Gate) RunWhenWitnessed(now time.Time, index uint64, action func(now tim
 	g.requiredIndex, g.actions = max(g.requiredIndex, index), append(g.actions, heldAction{index, action})
 }
 
-// ObserveWitnessed releases what waits for the entries up to index. It has no effect on a follower.
+// ObserveWitnessed releases what waits for the entries up to index.
 func (g *Gate) ObserveWitnessed(now time.Time, index uint64) {
-	if index <= g.witnessedIndex || g.indexesBySubject == nil {
+	if index <= g.witnessedIndex {
 		return
 	}
 	g.witnessedIndex = index

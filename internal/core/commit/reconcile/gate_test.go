@@ -26,16 +26,10 @@ func (r recordingResponder) Respond(caller rpc.Caller, response schema.Response)
 	r.gate.sent = append(r.gate.sent, fmt.Sprint(caller.ID, ":", response.Code))
 }
 
-func newFollowerGate(t *testing.T) *testGate {
+func newTestGate(t *testing.T) *testGate {
 	g := &testGate{t: t}
 	g.Responder = recordingResponder{g}
 	g.FinishEntry(10)
-	return g
-}
-
-func newLeaderGate(t *testing.T) *testGate {
-	g := newFollowerGate(t)
-	g.StartLeading()
 	return g
 }
 
@@ -68,7 +62,7 @@ func (g *testGate) requireRequiredIndex(expected uint64) {
 }
 
 func TestResponseWaitsOnlyForTheLastWriteOfItsSubject(t *testing.T) {
-	g := newLeaderGate(t)
+	g := newTestGate(t)
 	g.applyEntry(1, 2)
 	g.applyEntry(2)
 	g.requireRequiredIndex(12)
@@ -85,12 +79,12 @@ func TestResponseWaitsOnlyForTheLastWriteOfItsSubject(t *testing.T) {
 	g.requireSent("2:ok 2:ok")
 	g.requireRequiredIndex(0)
 	if len(g.indexesBySubject)+len(g.writes)+len(g.responses) > 0 {
-		t.Fatalf("the state after the last witness is %+v, expected no elements", g.leadership)
+		t.Fatalf("the state after the last witness is %+v, expected no elements", g.Gate)
 	}
 }
 
 func TestLaterWritesDoNotDelayHeldResponse(t *testing.T) {
-	g := newLeaderGate(t)
+	g := newTestGate(t)
 	g.applyEntry(1)
 	g.readSubject(1)
 	g.applyEntry(1)
@@ -98,52 +92,57 @@ func TestLaterWritesDoNotDelayHeldResponse(t *testing.T) {
 	g.requireSent("1:ok")
 }
 
-func TestNewLeaderHoldsEverySubjectUntilEarlierWritesAreWitnessed(t *testing.T) {
-	follower := newFollowerGate(t)
-	follower.applyEntry(1)
-	follower.ObserveWitnessed(startTime, 11) // Only a logged statement counts on a follower.
-	restored := newFollowerGate(t)
-	reader := codec.NewReader(follower.AppendState(nil))
+// restoreGate returns the Gate of a replica that starts from a checkpoint of g, and has applied no entry.
+func (g *testGate) restoreGate() *testGate {
+	restored, reader := &testGate{t: g.t}, codec.NewReader(g.AppendState(nil))
+	restored.Responder = recordingResponder{restored}
 	restored.ReadState(&reader)
-	restored.FinishEntry(12)
-	for _, g := range []*testGate{follower, restored} {
-		g.StartLeading()
-		g.requireRequiredIndex(11)
-		g.readSubject(2)
-		g.requireSent("")
-		g.ObserveWitnessed(startTime, 11)
-		g.requireSent("2:ok")
-	}
+	return restored
 }
 
-func TestLeadershipThatStartsWithinAnEntryHoldsItsWrites(t *testing.T) {
-	g := newFollowerGate(t)
+func TestCheckpointWithUnwitnessedWriteHoldsEverySubject(t *testing.T) {
+	original := newTestGate(t)
+	original.applyEntry(1)
+	original.ObserveWitnessed(startTime, 11) // Only a logged statement changes the replicated state.
+	g := original.restoreGate()
+	g.FinishEntry(12)
+	g.requireRequiredIndex(11)
+	g.readSubject(2)
+	g.requireSent("")
+	g.ObserveWitnessed(startTime, 11)
+	g.requireSent("2:ok")
+}
+
+func TestWriteInFirstEntryAfterCheckpointIsHeld(t *testing.T) {
+	g := newTestGate(t).restoreGate()
 	g.AddWrite(1)
-	g.StartLeading()
+	g.FinishEntry(11)
+	g.readSubject(1)
+	g.ObserveWitnessed(startTime, 10)
+	g.requireSent("")
 	g.requireRequiredIndex(11)
 }
 
 func TestLoggedWitnessCoversOnlyTheWritesUpToItsIndex(t *testing.T) {
 	for witnessedIndex, expectedIndex := range map[uint64]uint64{11: 12, 12: 0} {
-		g := newFollowerGate(t)
+		g := newTestGate(t)
 		g.applyEntry(1)
 		g.applyEntry(1)
 		g.ApplyWitnessed(startTime, witnessedIndex)
 		g.applyEntry()
-		g.StartLeading()
 		g.requireRequiredIndex(expectedIndex)
+		g.restoreGate().requireRequiredIndex(expectedIndex)
 	}
 }
 
 func TestActionRunsOnceAndOnlyWithinItsLeadership(t *testing.T) {
-	g, runCount := newLeaderGate(t), 0
+	g, runCount := newTestGate(t), 0
 	g.RunWhenWitnessed(startTime, 9, func(time.Time) { runCount++ })
 	g.RunWhenWitnessed(startTime, 10, func(time.Time) { runCount += 10 })
 	g.requireRequiredIndex(10)
 	g.ExpireResponses(startTime.Add(time.Hour))
 	g.ObserveWitnessed(startTime, 9)
 	g.StopLeading()
-	g.StartLeading()
 	g.ObserveWitnessed(startTime, 10)
 	if runCount != 1 {
 		t.Fatalf("the run count is %d, expected 1", runCount)
@@ -151,7 +150,7 @@ func TestActionRunsOnceAndOnlyWithinItsLeadership(t *testing.T) {
 }
 
 func TestHeldResponseFailsAfterTimeoutOrStepDown(t *testing.T) {
-	g := newLeaderGate(t)
+	g := newTestGate(t)
 	g.applyEntry(1)
 	g.readSubject(1)
 	g.Respond(startTime.Add(time.Second), 11, rpc.Caller{ID: 2}, schema.Response{}, schema.Unavailable)
@@ -164,7 +163,7 @@ func TestHeldResponseFailsAfterTimeoutOrStepDown(t *testing.T) {
 }
 
 func TestOutageOfWitnessesTakesBoundedMemoryAndRevealsNothing(t *testing.T) {
-	g := newLeaderGate(t)
+	g := newTestGate(t)
 	for subject := range uint64(maxHeldCount + 1) {
 		g.applyEntry(subject)
 		g.readSubject(subject / 2)

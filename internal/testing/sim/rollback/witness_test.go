@@ -176,6 +176,9 @@ func TestOutageOfWitnessesDelaysOnlyUnwitnessedWrites(t *testing.T) {
 		adjustment := s.NewOwnedRequest(layout.Order, schema.Request{Operation: schema.Adjustment, Owner: otherSKU, Key: []byte("key"), Amount: 1})
 		requireHidden(s, []*sim.ClientRequest{s.NewKeyed(schema.Cancel, "key"), newPricePatch(s), adjustment})
 		requireAnswers()
+		s.GetLeader(sim.OrderGroup).StopProcess(false)
+		s.GetLeader(sim.InventoryGroup).StopProcess(false)
+		requireAnswers()
 	})
 }
 
