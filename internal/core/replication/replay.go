@@ -20,14 +20,14 @@ type ReplayedHistory struct {
 	Committed HistoryPoint `json:"committed"`
 }
 
-// Contradicts reports whether h has another entry at the index of point.
-func (h *ReplayedHistory) Contradicts(point HistoryPoint) bool {
-	return historyChain(h.Chain).contradicts(point, h.Last.Index)
+// MayContain reports whether h reaches the index of point, and has no other entry there as far as Chain shows.
+func (h *ReplayedHistory) MayContain(point HistoryPoint) bool {
+	return point.Index <= h.Last.Index && !historyChain(h.Chain).contradicts(point, h.Last.Index)
 }
 
-// Contains reports whether h has the entry at point.
-func (h *ReplayedHistory) Contains(point HistoryPoint) bool {
-	return point.Index <= h.Last.Index && !h.Contradicts(point)
+// Proves reports whether h is known to have the entry at point. The first release's entries have no ID, and so no proof.
+func (h *ReplayedHistory) Proves(point HistoryPoint) bool {
+	return point.ID != 0 && h.FindPoint(point.Index).ID == point.ID && h.MayContain(point)
 }
 
 // FindPoint returns the point of the entry at index, with the ID and the term 0 if Chain starts after it.

@@ -33,7 +33,7 @@ func replayTerms(t *testing.T, baseIndex uint64, terms ...uint64) (history Repla
 func TestReplayedHistoryOfDeposedLeaderLacksItsSuccessorsEntries(t *testing.T) {
 	deposed, _ := replayTerms(t, 0, 1, 1, 1, 1, 1, 1)
 	successor, _ := replayTerms(t, 0, 1, 1, 1, 2)
-	if deposed.Last.Index != 6 || deposed.Contains(successor.Last) || !successor.Contains(deposed.Committed) {
+	if deposed.Last.Index != 6 || deposed.MayContain(successor.Last) || !successor.MayContain(deposed.Committed) {
 		t.Errorf("the histories are %+v and %+v, expected them to share exactly the entries up to 3", deposed, successor)
 	}
 }

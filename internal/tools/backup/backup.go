@@ -177,8 +177,11 @@ func (b *backupRun) recordPositions(ctx context.Context) error {
 			return fmt.Errorf("group %s was rolled back during the backup; run backup again", b.layout.Groups[id].Name)
 		}
 		position := backupfile.GroupPosition{HistoryPoint: groupState.HistoryPoint}
-		if b.layout.Groups[id].Kind == layout.Order {
+		switch b.layout.Groups[id].Kind {
+		case layout.Order:
 			position.Boundary, position.FeedIndex = b.states[id].Barrier.Boundary, initial.AppliedIndex
+		case layout.Inventory:
+			position.BeforeBarrier, position.AfterBarrier = initial.HistoryPoint, b.states[id].HistoryPoint
 		}
 		if (initial.Mode == schema.ReadOnly || initial.Mode == schema.Retired) && initial.PendingCount == 0 {
 			position.StoppedVersion = initial.ModeVersion

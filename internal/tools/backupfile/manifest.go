@@ -49,6 +49,10 @@ type Manifest struct {
 type GroupPosition struct {
 	// HistoryPoint is an encoded replication.HistoryPoint that follows all of the group's writes in the point.
 	HistoryPoint []byte `json:"history_point,omitempty"`
+	// BeforeBarrier precedes an inventory group's barrier, and AfterBarrier follows it. The rows have every patch before the
+	// first, and none after the second.
+	BeforeBarrier []byte `json:"before_barrier,omitempty"`
+	AfterBarrier  []byte `json:"after_barrier,omitempty"`
 	// Boundary follows an order group's attempts in the point. No log entry before FeedIndex has a later attempt.
 	Boundary  schema.AttemptID `json:"boundary,omitzero"`
 	FeedIndex uint64           `json:"feed_index,omitempty"`

@@ -65,11 +65,14 @@ func (s *slotMerge) shouldHaveCharge(c *groupCopy, order *attempt) bool {
 	return stream != nil && !stream.isUndecided[order.id.Attempt] && order.id.Attempt.Compare(stream.LastUnrecordedTransfer) <= 0
 }
 
-func (s *slotMerge) findEvidenceInCharges(c *groupCopy, a *attempt) evidence {
+// findEvidenceInCharges returns otherwise if the charges of the transfer's leader show nothing.
+func (s *slotMerge) findEvidenceInCharges(c *groupCopy, a *attempt, otherwise evidence) evidence {
 	r, sequence := s.knownChargeRanges[newChargeRangeKey(c, a.id.Attempt)], a.id.Attempt.Sequence
 	switch {
-	case r.firstLost == 0 || sequence < min(r.lastKept, r.firstLost):
+	case sequence < min(r.lastKept, cmp.Or(r.firstLost, r.lastKept)):
 		return inferred
+	case r.firstLost == 0:
+		return otherwise
 	case sequence > max(r.lastKept, r.firstLost):
 		return absent
 	}

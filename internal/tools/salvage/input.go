@@ -101,6 +101,8 @@ type attempt struct {
 	// transferHolders are the participants' copies that store the transfer.
 	transferHolders []*groupCopy
 	isUndecided     bool
+	// variants have other records with this ID, which two histories of the first release can both assign.
+	variants []*attempt
 	// feedPosition is zero unless an intact copy's feed has the event.
 	feedPosition uint64
 	// isKept means that the result has the record. order is then set for a refund, and isRefunded for its order.
@@ -192,7 +194,8 @@ func (s *slotMerge) addItem(copyIndex int, section schema.Section, item []byte) 
 	switch section {
 	case schema.RecordSection:
 		record, _ := schema.DecodeRecord(item)
-		a, err := s.addRecord(&record)
+		a := s.findVariant(&record)
+		err := s.setRecord(a, &record)
 		a.recordHolders |= s.getCopySet(c)
 		return err
 	case schema.EventSection:
@@ -232,16 +235,36 @@ func (s *slotMerge) addItem(copyIndex int, section schema.Section, item []byte) 
 	return nil
 }
 
-// addRecord keeps the first record of an attempt.
+// findVariant returns the attempt that has record, or else one without a record.
+func (s *slotMerge) findVariant(record *schema.Record) *attempt {
+	hasRecord := func(a *attempt) bool {
+		return a.record.Code == record.Code && bytes.Equal(a.record.Request, record.Request)
+	}
+	first := s.getAttempt(record.Attempt)
+	if first.encoded == nil || hasRecord(first) {
+		return first
+	}
+	if i := slices.IndexFunc(first.variants, hasRecord); i >= 0 {
+		return first.variants[i]
+	}
+	first.variants = append(first.variants, &attempt{id: first.id})
+	return first.variants[len(first.variants)-1]
+}
+
 func (s *slotMerge) addRecord(record *schema.Record) (*attempt, error) {
 	a := s.getAttempt(record.Attempt)
+	return a, s.setRecord(a, record)
+}
+
+// setRecord keeps the first record of a.
+func (s *slotMerge) setRecord(a *attempt, record *schema.Record) error {
 	if a.encoded != nil {
-		return a, nil
+		return nil
 	}
 	a.encoded = record.Append(make([]byte, 0, len(record.Request)+len(record.SKU)+32))
 	a.record, _ = schema.DecodeRecord(a.encoded)
 	a.operation, a.owner, a.key = schema.PeekKey(a.record.Request)
-	return a, s.request.Decode(a.record.Request)
+	return s.request.Decode(a.record.Request)
 }
 
 // decodeRequest returns a result that is valid until its next call.

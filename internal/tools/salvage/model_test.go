@@ -57,6 +57,8 @@ func (w *write) isCatalogWrite() bool {
 
 // history is the writes of a model cluster. Histories with different values of forkID have other log entries from forkIndex on.
 type history struct {
+	// backupEntryCount is the number of log entries between a backup's barrier and its end.
+	backupEntryCount  uint64
 	writes            []*write
 	forkIndex, forkID uint64
 	clusterID         string
@@ -70,7 +72,7 @@ func (h *history) add(request schema.Request) *write {
 }
 
 func (h *history) fork(id uint64) *history {
-	return &history{slices.Clone(h.writes), uint64(len(h.writes) + 1), id, h.clusterID}
+	return &history{writes: slices.Clone(h.writes), forkIndex: uint64(len(h.writes) + 1), forkID: id, clusterID: h.clusterID}
 }
 
 func (h *history) createSKU(sku string, stock int64) *write {
@@ -255,6 +257,7 @@ func (g *groupState) recordTransfer(w *write, rowName []byte) {
 	case w.isLegacy:
 		stream.LastUnrecordedTransfer = w.attempt
 	case w.request.Operation.IsTransfer():
+		stream.LastRecordedTransfer = w.attempt
 		transfer := schema.Transfer{RowName: rowName, Record: w.getRecord()}
 		g.addItem(schema.TransferSection, transfer.Append(nil))
 	}
@@ -350,7 +353,12 @@ func (h *history) writeBackup(t *testing.T, writeCount int, losses ...schema.Acc
 	var groups []*groupState
 	for i := range testLayout.Groups {
 		groups = append(groups, h.replayGroup(&testLayout.Groups[i], writeCount))
-		manifest.Groups = append(manifest.Groups, backupfile.GroupPosition{HistoryPoint: h.getPoint(uint64(writeCount)).Append(nil)})
+		barrier := h.getPoint(uint64(writeCount)).Append(nil)
+		position := backupfile.GroupPosition{HistoryPoint: h.getPoint(uint64(writeCount) + h.backupEntryCount).Append(nil)}
+		if testLayout.Groups[i].Kind == layout.Inventory {
+			position.BeforeBarrier, position.AfterBarrier = barrier, barrier
+		}
+		manifest.Groups = append(manifest.Groups, position)
 	}
 	return writeSource(t, manifest, groups)
 }

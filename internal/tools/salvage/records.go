@@ -21,6 +21,10 @@ func (s *slotMerge) compareCopies() {
 	for _, a := range s.attempts {
 		s.differences.addHolders(orderCopies, a.recordHolders, schema.RecordSection, func() string { return s.describeRecord(a) })
 		s.differences.addHolders(paymentCopies, a.chargeHolders, schema.ChargeSection, func() string { return "the charge of order " + a.id.String() })
+		for _, variant := range a.variants {
+			s.differences.addHolders(orderCopies, variant.recordHolders, schema.RecordSection, func() string { return s.describeRecord(variant) })
+			s.voidRecord(variant, "its ID belongs to "+s.describeRecord(a))
+		}
 	}
 }
 

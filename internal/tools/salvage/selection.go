@@ -23,7 +23,7 @@ func selectCopies(sources []*source) []*groupCopy {
 	olderCounts := map[*groupCopy]int{}
 	for _, a := range copies {
 		for _, b := range copies {
-			if a != b && a.overlaps(b) && isAsRecent(a, b) {
+			if a != b && a.overlaps(b) && (isAsRecent(a, b) || seemsAsRecent(a, b)) {
 				olderCounts[a]++
 			}
 		}
@@ -74,29 +74,48 @@ func dropRedundant(copies []*groupCopy, replaces func(a, b *groupCopy) bool) []*
 }
 
 // hasAllWrites and overwritesTail take copies from dumps.
-func hasAllWrites(a, b *groupCopy) bool { return a.replica.History.Contains(b.replica.LastWrite) }
+func hasAllWrites(a, b *groupCopy) bool {
+	write, history := b.replica.LastWrite, &b.replica.History
+	if len(history.Chain) > 0 && write.Index < history.Chain[0].Index { // The write's own ID is unknown.
+		write = history.Chain[0]
+	}
+	return b.replica.LastWrite.Index == 0 || a.replica.History.Proves(write) || a.replica.History.Proves(history.Last)
+}
 
 // overwritesTail reports whether a leader with the log of a would replace the other entries of b, none of which is known to be committed.
 func overwritesTail(a, b *groupCopy) bool {
-	return a.replica.History.Contains(b.replica.History.Committed) && a.replica.History.Last.Term > b.replica.History.Last.Term && !hasAllWrites(b, a)
+	return a.replica.History.Proves(b.replica.History.Committed) && a.replica.History.Last.Term > b.replica.History.Last.Term && !hasAllWrites(b, a)
 }
 
 // isAsRecent reports whether the positions show that a has the writes of b.
 func isAsRecent(a, b *groupCopy) bool {
-	var unknown replication.HistoryPoint
 	switch {
 	case a.source.isAncestor || b.source.isAncestor:
 		return b.source.isAncestor
 	case a.replica != nil && b.replica != nil:
 		return hasAllWrites(a, b) || overwritesTail(a, b)
 	case a.replica != nil:
-		return b.backupPoint != unknown && a.replica.History.Contains(b.backupPoint)
+		return a.replica.History.Proves(b.endPoint)
 	case b.replica != nil:
-		// A backup has one point of its history, so an earlier term or the same leader is all that can be checked.
-		write, point := b.replica.LastWrite, a.backupPoint
-		return !isAsRecent(b, a) && write.Index <= point.Index && (write.Term < point.Term || write.HasSameLeadership(point))
+		return !isAsRecent(b, a) && mayPrecede(b.replica.LastWrite, a.startPoint)
 	case a.source.path == b.source.path:
 		return slices.Contains(a.source.manifest.IncludedIDs, b.source.manifest.ID)
 	}
-	return a.source.manifest.CreatedAt.After(b.source.manifest.CreatedAt) && compareEntries(a.backupPoint, b.backupPoint) >= 0
+	return a.source.manifest.CreatedAt.After(b.source.manifest.CreatedAt) && compareEntries(a.endPoint, b.endPoint) >= 0
+}
+
+// seemsAsRecent only selects the copy whose quantities the records correct. It drops no copy, and decides no patch.
+func seemsAsRecent(a, b *groupCopy) bool {
+	switch {
+	case a.source.isAncestor || b.replica == nil:
+		return false
+	case a.replica != nil:
+		return a.replica.History.MayContain(b.replica.LastWrite)
+	}
+	return !b.replica.History.MayContain(a.endPoint) && mayPrecede(b.replica.LastWrite, a.endPoint)
+}
+
+// mayPrecede is for a backup's point. It has no chain, so an earlier term or the same leader is all that can be checked.
+func mayPrecede(write, point replication.HistoryPoint) bool {
+	return write.Index <= point.Index && (write.Term < point.Term || write.HasSameLeadership(point))
 }

@@ -25,7 +25,7 @@ func (s *slotMerge) findOpening(l *ledger) (amount int64, isKnown bool) {
 }
 
 // explainShortfall finds the transfers that a participant has lost without a record. A rollback loses consecutive ones.
-func (s *slotMerge) explainShortfall(l *ledger, assumed []*attempt, shortfall int64) {
+func (s *slotMerge) explainShortfall(l *ledger, assumed []*attempt, shortfall int64) (isExplained bool) {
 	endsBySum, sum := map[int64]int{}, int64(0)
 	for start, a := range slices.Backward(assumed) {
 		if s.canEndLoss(l.base, a, assumed[start+1:]) {
@@ -38,11 +38,12 @@ func (s *slotMerge) explainShortfall(l *ledger, assumed []*attempt, shortfall in
 				l.supplyChange += s.getSupplyChange(lost)
 				s.corrections.add(TransferApplied, s.newCorrection(lost), "the row lacked %s, judging by its total, which is %+d from its records", s.describeRecord(lost), -shortfall)
 			}
-			return
+			return true
 		}
 	}
 	s.corrections.add(UnidentifiedSupply, l.newCorrection(-shortfall),
 		"%s includes %+d that no record explains, and keeps it; if that is a write which an order group has lost, its retry applies it again", l.describe(), -shortfall)
+	return false
 }
 
 // canEndLoss reports whether a can be the last transfer of its row that c has lost. No leader continues after a loss.

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,9 +39,9 @@ type groupCopy struct {
 	source *source
 	span   schema.GroupSpan
 	parts  []*backupfile.Part
-	// replica is nil in a backup. backupPoint then follows the copy's writes, or is zero if it is unknown.
-	replica     *dump.Group
-	backupPoint replication.HistoryPoint
+	// replica is nil in a backup. It then has every patch before startPoint, and none after endPoint. Either may be zero for unknown.
+	replica              *dump.Group
+	startPoint, endPoint replication.HistoryPoint
 	// damagedSections lack some of their items.
 	damagedSections []schema.Section
 	// isPreferred is the operator's choice. isRejected marks the other history of an order group, whose records are left out.
@@ -136,7 +137,10 @@ func (c *groupCopy) readPosition(id layout.GroupID) error {
 	description, positions := c.source.description, c.source.manifest.Groups
 	if description == nil {
 		if int(id) < len(positions) {
-			c.backupPoint = replication.ReadHistoryPoint(new(codec.NewReader(positions[id].HistoryPoint)))
+			readPoint := func(encoded []byte) replication.HistoryPoint {
+				return replication.ReadHistoryPoint(new(codec.NewReader(encoded)))
+			}
+			c.startPoint, c.endPoint = readPoint(positions[id].BeforeBarrier), cmp.Or(readPoint(positions[id].AfterBarrier), readPoint(positions[id].HistoryPoint))
 		}
 		return nil
 	}

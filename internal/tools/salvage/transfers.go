@@ -102,7 +102,7 @@ func (s *slotMerge) findEvidence(c *groupCopy, a *attempt) evidence {
 	found := s.findEvidenceInCopy(c, a)
 	if (found == inferred || found == unverified) && c.span.Kind == layout.Payment {
 		s.hasInferredPayment = true
-		return min(found, s.findEvidenceInCharges(c, a))
+		return s.findEvidenceInCharges(c, a, found)
 	}
 	return found
 }
@@ -150,17 +150,29 @@ func (s *slotMerge) findEvidenceInStream(c *groupCopy, a *attempt) evidence {
 	if stream == nil {
 		return absent
 	}
-	last := stream.LastUnrecordedTransfer
-	if id.IsFromFormat1() || c.lacksItemsOf(schema.TransferSection) {
-		last = schema.AttemptID{Term: stream.Term, Sequence: commit.UnknownSequence}
+	// The stream's term bounds nothing, because a rolled-back participant raises it without serving.
+	last, isRecording := stream.LastUnrecordedTransfer, stream.LastRecordedTransfer != schema.AttemptID{}
+	if c.lacksItemsOf(schema.TransferSection) && stream.LastRecordedTransfer.Compare(last) > 0 {
+		last = stream.LastRecordedTransfer
 	}
 	switch {
-	case stream.isUndecided[id] || id.Compare(last) > 0 || isLost(stream.Losses, a):
+	case stream.isUndecided[id] || isLost(stream.Losses, a):
 		return absent
-	case id.Term == last.Term && last.Sequence == commit.UnknownSequence:
+	case id.IsFromFormat1() && last == schema.AttemptID{Sequence: commit.UnknownSequence}:
+		return unverified
+	case id.Compare(last) > 0:
+		return absent
+	case last.Sequence == commit.UnknownSequence && !isRecording && (id.Term == last.Term || s.lacksCommits(c, stream)):
 		return unverified
 	}
 	return inferred
+}
+
+// lacksCommits reports whether an order group has counted commits that the participant's copy c has neither applied nor prepared.
+func (s *slotMerge) lacksCommits(c *groupCopy, stream *stream) bool {
+	return slices.ContainsFunc(s.copiesByKind[layout.Order], func(orders *groupCopy) bool {
+		return orders.replica != nil && orders.replica.CommitCounts[c.replica.ID] > stream.CommitCount+uint64(len(stream.Undecided))
+	})
 }
 
 // settleTransfers sets l.supplyChange.
@@ -192,9 +204,11 @@ func (s *slotMerge) settleTransfers(l *ledger) {
 	// An initial quantity is at least 0, so a shortfall shows lost transfers even if it is unknown.
 	shortfall := opening + keptSum - (l.row.GetUnwrappedSupplied() + l.supplyChange)
 	isLegacy := len(assumed) > 0 || hasUnrecordedTransfers(l.base)
+	isSettled := isOpeningKnown
 	if isLegacy && (shortfall > 0 || shortfall < 0 && isOpeningKnown) {
-		s.explainShortfall(l, assumed, shortfall)
-	} else if !isOpeningKnown {
+		isSettled = s.explainShortfall(l, assumed, shortfall)
+	}
+	if !isSettled {
 		for _, a := range doubtful {
 			s.corrections.add(UnverifiedTransfer, s.newCorrection(a), "%s counts as applied, but %s does not show whether it is", s.describeRecord(a), l.base.source.name)
 		}

@@ -13,7 +13,10 @@ type StreamSummary struct {
 	Coordinator layout.GroupID `json:"coordinator"`
 	Term        uint64         `json:"term"`
 	// LastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a schema.Transfer.
+	// The term 0 with commit.UnknownSequence stands for any attempts of format 1.
 	LastUnrecordedTransfer schema.AttemptID `json:"last_unrecorded_transfer"`
+	// LastRecordedTransfer is the highest attempt with a schema.Transfer.
+	LastRecordedTransfer schema.AttemptID `json:"last_recorded_transfer"`
 	// CommitCount is the number of the coordinator's commits that the participant has applied.
 	CommitCount uint64 `json:"commit_count,omitempty"`
 	// Undecided has the attempts that are prepared here. Only a transfer has its Request, unless an earlier release prepared it.
@@ -26,7 +29,10 @@ type StreamSummary struct {
 func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []StreamSummary) {
 	for _, coordinator := range slices.Sorted(maps.Keys(p.prepares.sources)) {
 		s := p.prepares.sources[coordinator]
-		stream := StreamSummary{Coordinator: coordinator, Term: s.term, LastUnrecordedTransfer: s.lastUnrecordedTransfer, CommitCount: s.digest.Count, Losses: s.losses}
+		stream := StreamSummary{
+			Coordinator: coordinator, Term: s.term, CommitCount: s.digest.Count, Losses: s.losses,
+			LastUnrecordedTransfer: s.lastUnrecordedTransfer, LastRecordedTransfer: s.lastRecordedTransfer,
+		}
 		for _, pending := range s.listPending() {
 			prepare := p.mustDecode(pending)
 			stream.Undecided = append(stream.Undecided, schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request})

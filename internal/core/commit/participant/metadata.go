@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func (p *Participant) EncodeMetadata() []byte {
 			cpucache.PrefetchBytes(prepares[min(i+prefetchDistance, len(prepares)-1)].encoded)
 			buffer = codec.AppendBytes(r.id.Append(buffer), r.encoded)
 		}
-		buffer = s.lastUnrecordedTransfer.Append(buffer)
+		buffer = s.lastRecordedTransfer.Append(s.lastUnrecordedTransfer.Append(buffer))
 		if len(s.losses) > 0 {
 			buffer = schema.AppendAcceptedLosses(codec.AppendUint(buffer, lossesTag), s.losses...)
 		}
@@ -78,15 +79,22 @@ func (p *Participant) Restore(metadata []byte) error {
 				reader.ReadBytes() // the vote's detail
 			}
 		}
-		if version > 2 { // Version 3 has the last attempt of any kind.
-			s.lastUnrecordedTransfer = schema.ReadAttemptID(&reader)
-		} else {
-			s.lastUnrecordedTransfer = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
-		}
+		s.readLastTransfers(&reader, version)
 		if lookahead := reader; lookahead.ReadUint() == lossesTag {
 			reader.ReadUint()
 			p.addLosses(s, schema.ReadAcceptedLosses(&reader))
 		}
 	}
 	return reader.Err()
+}
+
+func (s *source) readLastTransfers(reader *codec.Reader, version uint64) {
+	switch version {
+	case 1, 2:
+		s.lastUnrecordedTransfer = schema.AttemptID{Term: s.term, Sequence: commit.UnknownSequence}
+	case 3: // It has the last attempt of any kind, or none if all were in a checkpoint of format 1.
+		s.lastUnrecordedTransfer = cmp.Or(schema.ReadAttemptID(reader), schema.AttemptID{Sequence: commit.UnknownSequence})
+	default:
+		s.lastUnrecordedTransfer, s.lastRecordedTransfer = schema.ReadAttemptID(reader), schema.ReadAttemptID(reader)
+	}
 }

@@ -30,6 +30,8 @@ type source struct {
 	// lastUnrecordedTransfer is at least every attempt that has changed a row's Supplied without a row in state.Transfers,
 	// as those of earlier releases did. It depends on the checkpoint at the upgrade, so replicas can differ in it.
 	lastUnrecordedTransfer schema.AttemptID
+	// lastRecordedTransfer is the highest attempt in state.Transfers. Salvage needs it if that table is damaged.
+	lastRecordedTransfer schema.AttemptID
 }
 
 // pendingPrepare is a prepare without a decision, whatever its vote was.

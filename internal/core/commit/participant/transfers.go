@@ -18,6 +18,9 @@ func (p *Participant) recordTransfer(coordinator layout.GroupID, s *source, id s
 		}
 		return
 	}
+	if id.Compare(s.lastRecordedTransfer) > 0 {
+		s.lastRecordedTransfer = id
+	}
 	transfer := schema.Transfer{RowName: rowName, Record: schema.Record{Attempt: id, CreatedAt: fields.CreatedAt, Request: fields.Request}}
 	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: id}, KeySuffix: rowName}, false)
 	keySize := len(p.buffer)
