@@ -86,6 +86,10 @@ func (g *raftGroup) findNextTerm(term uint64) uint64 {
 
 // replacesGivenUpTail is isGivenUpTail for a disk that has joined the group before its first entry after the gap.
 func (g *raftGroup) replacesGivenUpTail(m *pb.Message) bool {
+	// Raft rejects such an append, and a later one starts where the logs part, which may be before the gap.
+	if m.GetIndex() >= g.log.base.Index && !g.log.contains(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		return false
+	}
 	for _, entry := range m.Entries {
 		if entry.GetIndex() > g.log.getLast().Index {
 			break

@@ -46,6 +46,9 @@ Under load, a dead leader's disk usually stays out. That costs one erasure of a 
 
 A disk that returns between the decision and the first election passes that check, because no entry follows the gap yet. A follower
 therefore also refuses an append that would replace its entries across a gap. A snapshot in that window is not covered.
+The first version applied that check to appends that Raft would reject. An independent tester (a model) found that it excluded an unnamed,
+deposed leader whose entries reached the index of the gap. 5,000 random disk histories had missed it, because none deposed a leader first;
+with that step, seed 11 failed (`TestUnnamedMemberWithDeposedLeadersEntriesRejoins`).
 
 `trust-disk` added 4,096 at each member and each repeat, and the election's backoff counted those terms as failed rounds. The term
 is now a multiple of 4,096, is reused until an entry follows it, and does not count toward the backoff.

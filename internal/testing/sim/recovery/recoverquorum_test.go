@@ -271,3 +271,30 @@ func TestMembersThatWereGivenUpByMistakeKeepTheirWrites(t *testing.T) {
 		})
 	}
 }
+
+// The deposed leader's entries reach beyond the index of the first entry after the term gap, but its log is not the longest.
+func TestUnnamedMemberWithDeposedLeadersEntriesRejoins(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		s.RetainedLogBytes = 1 << 20 // A snapshot would replace the entries instead.
+		s.RestartNodes(false, s.ListMembers(sim.PaymentGroup)...)
+		s.ClearFaultsAndWaitForRecovery()
+		deposed := s.GetLeader(sim.PaymentGroup)
+		s.SplitNetwork([]*sim.Node{deposed}, s.Nodes, sim.Forever)
+		for range 30 { // Each read adds an entry that cannot commit.
+			s.SendCall(s.NewRead(sim.PaymentGroup), deposed)
+			s.RunFor(4 * time.Millisecond)
+		}
+		s.AwaitNewLeader(sim.PaymentGroup, deposed)
+		s.RunFor(50 * time.Millisecond)
+		lastIndex := s.GetLeader(sim.PaymentGroup).Process.Logs[sim.PaymentGroup].LastIndex
+		sim.RequireEqual("whether the deposed leader has the higher last index", deposed.Process.Logs[sim.PaymentGroup].LastIndex > lastIndex, true)
+		followers := s.ListFollowers(sim.PaymentGroup)
+		dead := followers[slices.IndexFunc(followers, func(n *sim.Node) bool { return n != deposed })]
+		s.RestartNodes(true, s.ListMembers(sim.PaymentGroup)...)
+		dead.StopProcess(true)
+		s.SplitNetwork([]*sim.Node{deposed}, s.Nodes, 0)
+		s.RunRecoverQuorum(2*time.Second, dead)
+		sim.RequireEqual("the state of the deposed leader", deposed.IsRecovering(), false)
+		s.ExecuteCheckouts("after", 1)
+	})
+}

@@ -158,6 +158,9 @@ func (d *diskFaults) recoverQuorum() {
 		d.RunFor(2 * sim.ClientTimeout)
 	}
 	d.RunFor(d.DrawDuration(time.Second)) // An idle log can have a heartbeat entry in progress.
+	if d.DrawChance(50) {
+		d.deposeLeader(members[0].Hosted[0])
+	}
 	for _, n := range lost {
 		latest[n] = swapDisk(n, sim.NewDisk(n.Hosted).DiskImage, d.DrawChance(50))
 	}
@@ -183,6 +186,22 @@ func (d *diskFaults) recoverQuorum() {
 		d.runRandomDelay()
 	}
 	d.eraseExcludedDisks(erasable)
+}
+
+// deposeLeader cuts off the leader of group with entries that cannot commit. The others may elect a successor.
+func (d *diskFaults) deposeLeader(group *layout.Group) {
+	leader := d.GetLeader(group.ID)
+	d.SplitNetwork([]*sim.Node{leader}, d.Nodes, sim.Forever)
+	reads, _ := d.listReads(1)
+	for range 30 {
+		for _, read := range reads {
+			if read.Group == group.ID {
+				d.SendCall(d.NewOwnedRequest(group.Kind, read.Request), leader)
+			}
+		}
+		d.RunFor(4 * time.Millisecond)
+	}
+	d.runRandomDelay()
 }
 
 // repeatRecoverQuorum restarts some of the running members until all groups serve, or one reports a rollback.
