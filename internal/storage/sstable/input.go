@@ -2,6 +2,8 @@ package sstable
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"unsafe"
@@ -90,22 +92,39 @@ func (in *input) moveWindow(f *File, offset int64) error {
 	}
 	in.windowOffset = offset &^ (directAlignment - 1)
 	return in.task.RunBlocking(func() error {
-		read, isWindowCached := f.handle.readAt, false
+		read, isWindowCached, windowSize := f.handle.readAt, false, int(min(transferSize, f.Size-in.windowOffset))
 		if in.mode == Sequential {
-			f.handle.useIfOpen(func(file vfs.File) {
-				isWindowCached = isCached(file.Fd(), in.windowOffset, int(min(transferSize, f.Size-in.windowOffset)))
-			})
+			f.handle.useIfOpen(func(file vfs.File) { isWindowCached = isCached(file.Fd(), in.windowOffset, windowSize) })
 		}
 		if !isWindowCached {
 			if direct := openDirect(f); direct != nil {
 				defer closeReadFile(direct) // A paced task would keep one descriptor per input for minutes.
-				read = direct.ReadAt
+				read = func(buffer []byte, offset int64) (int, error) { return readDirect(direct, buffer, offset, windowSize) }
 			}
 		}
 		size, err := read(in.transferBuffer[:], in.windowOffset)
 		in.window = in.transferBuffer[:size]
 		return err
 	})
+}
+
+// readDirect reads at least minSize bytes into buffer. ReadAt continues a short read at an unaligned offset, which direct
+// I/O refuses with EINVAL, so readDirect continues at the preceding boundary. EINVAL without any data means that the
+// file system needs another alignment.
+func readDirect(file io.ReaderAt, buffer []byte, offset int64, minSize int) (int, error) {
+	for start := 0; ; {
+		size, err := file.ReadAt(buffer[start:], offset+int64(start))
+		end := start + size
+		switch {
+		case end >= minSize:
+			return end, nil
+		case end == 0 || !errors.Is(err, unix.EINVAL):
+			return end, err
+		case size < directAlignment:
+			return end, fmt.Errorf("direct reads end at offset %d, expected %d: %w", offset+int64(end), offset+int64(minSize), unix.EIO)
+		}
+		start = end &^ (directAlignment - 1)
+	}
 }
 
 func (in *input) close() {

@@ -45,6 +45,9 @@ func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if flags, _ := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0); flags&unix.O_DIRECT == 0 || offset > 0 || !f.badSector.isDamaged.Load() {
 		return size, err
 	}
+	if errors.Is(f.badSector.readError, syscall.EINVAL) { // ReadAt has continued a short read at an unaligned offset.
+		return 1, syscall.EINVAL
+	}
 	if f.badSector.readError != nil {
 		return 0, f.badSector.readError
 	}
@@ -64,7 +67,7 @@ func openOSStore(t *testing.T, fileSystem vfs.FS, options Options) *Store {
 }
 
 func TestBadSectorBehindIntactPageCacheIsRepaired(t *testing.T) {
-	for name, readError := range map[string]error{"flipped bit": nil, "read error": syscall.EIO} {
+	for name, readError := range map[string]error{"flipped bit": nil, "read error": syscall.EIO, "short read": syscall.EINVAL} {
 		t.Run(name, func(t *testing.T) {
 			disk, path := badSectorFS{vfs.Default, new(atomic.Bool), readError}, t.TempDir()
 			descriptor, err := unix.Open(filepath.Join(path, "direct"), unix.O_CREAT|unix.O_DIRECT, 0o600)
