@@ -482,6 +482,7 @@ paths:
       tags: [open]
       summary: Check that the node reaches the quorums that a checkout needs
       security: []
+      parameters: [{name: voting, in: query, description: "If true, also require that all replicas of the node vote and have caught up.", schema: {type: boolean}}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         "503": {$ref: "#/components/responses/Retryable"}
@@ -987,6 +988,7 @@ components:
               term: {type: integer}
               commit_index: {type: integer}
               applied_index: {type: integer}
+              leader_commit_index: {type: integer, description: The highest commit index that another member has announced as the leader}
               in_doubt: {type: integer}
               oldest_in_doubt_ms: {type: integer}
               snapshot_count: {type: integer}

@@ -57,6 +57,7 @@ func (c *bootstrapCluster) requireEmptyGroups(names ...string) {
 	c.t.Helper()
 	c.RequireNoError(c.WaitForListeners(c.t.Context(), names...))
 	c.requireStatusCode(http.StatusServiceUnavailable, c.callNode("order-1", http.MethodPost, "/v1/customers/ann/checkouts/key/cancel", nil, nil))
+	c.requireStatusCode(http.StatusServiceUnavailable, c.callNode(names[0], http.MethodGet, "/v1/routing", nil, nil))
 	for _, name := range names {
 		var status control.Status
 		c.RequireNoError(c.callNode(name, http.MethodGet, "/v1/status", nil, &status))

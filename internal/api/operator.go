@@ -35,16 +35,28 @@ type routingGroup struct {
 	APIAddresses     [layout.ReplicaCount]string `json:"api_addresses"`
 }
 
+// checkBootstrapped reports whether this node has joined a group, or else reaches one.
+func (s *Server) checkBootstrapped() bool {
+	hasJoined := func(group control.GroupStatus) bool { return group.Term > 0 && !group.IsEmpty }
+	isAnswered := func(probe control.Probe) bool { return probe.IsAnswered }
+	if !s.isBootstrapped.Load() && (slices.ContainsFunc(s.backend.GetStatus().Groups, hasJoined) || slices.ContainsFunc(s.backend.ProbeReadiness(), isAnswered)) {
+		s.isBootstrapped.Store(true)
+	}
+	return s.isBootstrapped.Load()
+}
+
 func (e *exchange) handleRouting() {
+	isHostedOnly, isValid := e.parseBoolParameter("hosted")
+	if !isValid {
+		return
+	}
+	if !e.server.checkBootstrapped() {
+		e.fail(render.Outcome(schema.Unavailable), "this node has neither joined nor reached a group; a new cluster needs bootstrap or restore")
+		return
+	}
 	config := e.server.settings.Load().config
 	nodes := config.Nodes
 	document := routingDocument{ClusterID: config.ClusterID, SlotCount: layout.SlotCount, Hash: "crc32-ieee", IsBusy: e.server.backend.IsBusy()}
-	hosted := e.query.Get("hosted")
-	if e.query.Has("hosted") && hosted != "true" && hosted != "false" {
-		e.failInvalid("hosted must be true or false, got " + decode.Quote([]byte(hosted)))
-		return
-	}
-	isHostedOnly := hosted == "true"
 	for _, group := range e.server.layout.Groups {
 		if isHostedOnly && group.FindMember(e.server.node) < 0 {
 			continue
@@ -85,7 +97,15 @@ func (e *exchange) handleHealth() {
 }
 
 func (e *exchange) handleReady() {
-	e.reportResult(e.server.backend.ProbeReadiness().Check(), render.Outcome(schema.Unavailable))
+	isVotingRequired, isValid := e.parseBoolParameter("voting")
+	if !isValid {
+		return
+	}
+	err := e.server.backend.ProbeReadiness().Check()
+	if err == nil && isVotingRequired {
+		err = e.server.backend.CheckVoting()
+	}
+	e.reportResult(err, render.Outcome(schema.Unavailable))
 }
 
 func (e *exchange) handleRecoverQuorum() {

@@ -42,3 +42,13 @@ func (e *exchange) bindQuery(query []byte) bool {
 	}
 	return err == nil
 }
+
+// parseBoolParameter returns false for an absent parameter. If isValid is false, it has set a problem.
+func (e *exchange) parseBoolParameter(name string) (value, isValid bool) {
+	text := e.query.Get(name)
+	if e.query.Has(name) && text != "true" && text != "false" {
+		e.failInvalid(name + " must be true or false, got " + decode.Quote([]byte(text)))
+		return false, false
+	}
+	return text == "true", true
+}

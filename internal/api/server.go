@@ -47,6 +47,8 @@ type Backend interface {
 	GetLeader(layout.GroupID) (leader layout.NodeID, term uint64)
 	// ProbeReadiness tests the path of a checkout. It blocks for up to a second.
 	ProbeReadiness() control.Readiness
+	// CheckVoting returns nil if all replicas vote and have caught up. It blocks for up to two seconds.
+	CheckVoting() error
 	GetFaults() control.Faults
 	SetFaults(control.Faults) error
 	// CreateGroups starts the creation of the node's empty groups, which ends when their status is no longer empty.
@@ -81,6 +83,9 @@ type Options struct {
 
 // Server is one node's HTTP API.
 type Server struct {
+	// isBootstrapped caches a true result of checkBootstrapped.
+	isBootstrapped atomic.Bool
+
 	backend   Backend
 	logger    *slog.Logger
 	node      layout.NodeID

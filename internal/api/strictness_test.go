@@ -24,6 +24,7 @@ func TestEveryEndpointRefusesUnknownQueryParameter(t *testing.T) {
 		"/v1/orders?Limit=1":                   `\"Limit\"`,
 		"/v1/events?group=order-0":             `\"group\"`,
 		"/v1/customers/c/orders?group=order-0": `\"group\"`,
+		"/readyz?voting=1":                     `voting must be true or false, got \"1\"`,
 		"/v1/routing?hosted=yes":               `hosted must be true or false, got \"yes\"`,
 	} {
 		f.send("GET "+target, "").expectResponse(400, detail)

@@ -155,6 +155,7 @@ func (*startup) IsFlooded(int, admission.Work) bool { return false }
 func (*startup) IsShedding(int, admission.Priority, layout.GroupID, admission.Work) bool {
 	return false
 }
+func (*startup) CheckVoting() error                   { return errStarting }
 func (*startup) GetFaults() control.Faults            { return control.Faults{} }
 func (*startup) SetFaults(control.Faults) error       { return errStarting }
 func (*startup) GiveUpDisks([]layout.NodeID) error    { return errStarting }

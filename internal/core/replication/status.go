@@ -47,6 +47,7 @@ func (g *raftGroup) publishStatus() {
 	r.status.IsEmpty, r.status.IsDamaged, r.status.LostMembers = g.isEmpty(), g.isDamaged(), g.listMemberNames(lostMembers)
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
 	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems
+	r.status.LeaderCommitIndex = g.election.leaderCommit
 	r.committedPoint = g.getCommittedPoint()
 	r.status.Term, r.status.CommitIndex = max(g.log.state.Term, g.leaderTerm), g.log.state.Commit
 }

@@ -1,6 +1,8 @@
 // Package control defines the JSON documents of the operator endpoints.
 package control
 
+import "slices"
+
 // Status is the body of GET /v1/status: one node's own view.
 type Status struct {
 	Node    string        `json:"node"`
@@ -20,6 +22,11 @@ type Status struct {
 	Problems []Problem `json:"problems,omitempty"`
 }
 
+// CanWriteLog is false while the node's disk fails or is stalled.
+func (s *Status) CanWriteLog() bool {
+	return s.StorageError == "" && !slices.ContainsFunc(s.Problems, func(problem Problem) bool { return problem.Kind == StalledDiskProblem })
+}
+
 // DiskSpace describes the file system of a node's data directory.
 type DiskSpace struct {
 	FreeBytes uint64 `json:"free_bytes"`
@@ -37,6 +44,8 @@ type GroupStatus struct {
 	Term         uint64 `json:"term"`
 	CommitIndex  uint64 `json:"commit_index"`
 	AppliedIndex uint64 `json:"applied_index"`
+	// LeaderCommitIndex is the highest commit index that another member has announced as the leader.
+	LeaderCommitIndex uint64 `json:"leader_commit_index,omitzero"`
 	// InDoubt counts unresolved transactions: reservations in a participant, undecided attempts in an order leader.
 	InDoubt int `json:"in_doubt"`
 	// OldestInDoubtMilliseconds is a lower bound on the age of the oldest of them.
