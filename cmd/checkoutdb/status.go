@@ -11,9 +11,10 @@ import (
 
 type statusCommand struct {
 	configFlag
-	JSON bool          `help:"Print every node, group and replica as JSON."`
-	All  bool          `help:"List every node and group of a large cluster instead of a summary."`
-	Wait time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up without a problem and every replica votes, and fail after this time. Use it between the steps of a rolling restart."`
+	JSON    bool          `help:"Print every node, group and replica as JSON."`
+	All     bool          `help:"List every node and group of a large cluster instead of a summary."`
+	Wait    time.Duration `placeholder:"TIMEOUT" help:"Wait until every node is up without a problem and every replica votes, or for the condition of --can-stop, and fail after this time."`
+	CanStop []string      `placeholder:"NAME" help:"Succeed only if every group keeps a quorum without these nodes, and all other running members vote and have caught up. Dead machines are tolerated. Use it before each step of a rolling restart."`
 }
 
 func (*statusCommand) Help() string {
@@ -25,6 +26,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, name := range c.CanStop {
+		if _, err := client.Config.FindNode(name); err != nil {
+			return fmt.Errorf("--can-stop: %w", err)
+		}
+	}
 	var report *operator.Report
 	if c.Wait > 0 {
 		waitCtx, cancel := context.WithTimeoutCause(ctx, c.Wait, fmt.Errorf("not healthy after %s", c.Wait))
@@ -34,16 +40,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 				client = followed
 			}
 			report = client.CollectStatus(ctx)
-			if err := report.CheckHealthy(); err != nil {
-				return err
-			}
-			return client.CheckPaths(waitCtx, report)
+			return c.checkReport(waitCtx, client, report)
 		})
 	} else {
 		report = client.CollectStatus(ctx)
-		if err = errors.Join(report.CheckLeaders(), report.CheckProblems()); err == nil {
-			err = client.CheckPaths(ctx, report)
-		}
+		err = c.checkReport(ctx, client, report)
 	}
 	if !c.JSON {
 		fmt.Print(report.FormatTable(c.All))
@@ -51,4 +52,19 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return printErr
 	}
 	return err
+}
+
+func (c *statusCommand) checkReport(ctx context.Context, client *operator.Client, report *operator.Report) (err error) {
+	switch {
+	case len(c.CanStop) > 0:
+		return client.CheckCanStop(ctx, report, c.CanStop)
+	case c.Wait > 0:
+		err = report.CheckHealthy()
+	default:
+		err = errors.Join(report.CheckLeaders(), report.CheckProblems())
+	}
+	if err != nil {
+		return err
+	}
+	return client.CheckPaths(ctx, report)
 }

@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
+
+// CheckCanStop returns nil if every group keeps a quorum without the named nodes. Unlike CheckHealthy it tolerates
+// unreachable nodes. Every other member must vote and have caught up, so a rolling restart waits for its previous step.
+func (c *Client) CheckCanStop(ctx context.Context, report *Report, names []string) error {
+	if err := report.checkQuorumsWithout(names); err != nil {
+		return err
+	}
+	remaining := slices.DeleteFunc(c.Config.ListActiveNodes(), func(node config.Node) bool {
+		return slices.Contains(names, node.Name) || report.Nodes[node.ID].Error != "" || len(c.Config.Layout.ListHostedGroups(node.ID)) == 0
+	})
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return RunInParallel(remaining, func(node config.Node) error {
+		return c.Call(ctx, node, http.MethodGet, "/readyz?voting=true", nil, nil)
+	})
+}
+
+func (r *Report) checkQuorumsWithout(names []string) error {
+	if err := r.CheckLeaders(); err != nil {
+		return err
+	}
+	isOut := map[string]bool{}
+	for _, node := range r.Nodes {
+		isOut[node.Name] = node.Error != "" || slices.Contains(names, node.Name)
+	}
+	for _, group := range r.Groups {
+		var outNames []string
+		for _, replica := range group.Replicas {
+			if isOut[replica.Node] {
+				outNames = append(outNames, replica.Node)
+			} else if !replica.IsHealthy() {
+				return fmt.Errorf("node %s does not vote in group %s; wait for it, or name it too", replica.Node, group.Name)
+			}
+		}
+		if len(outNames) > layout.ReplicaCount/2 {
+			return fmt.Errorf("group %s would have no quorum without %s", group.Name, joinNames(outNames))
+		}
+	}
+	return nil
+}
