@@ -76,6 +76,8 @@ type node struct {
 	log        monitoredLog
 	storeError atomic.Pointer[error]
 
+	apiReloads, peerReloads reloadRequests
+
 	problems   control.ProblemSet
 	readiness  readinessCache
 	isHolding  atomic.Bool
@@ -86,11 +88,13 @@ type node struct {
 // Run serves until ctx ends, and then transfers its leaderships and stops. SIGHUP reloads the configuration.
 // It returns ErrReplaced when it learns that another machine runs this node. A spare that is bound restarts its process.
 func Run(ctx context.Context, options Options) (err error) {
+	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}, apiReloads: make(reloadRequests), peerReloads: make(reloadRequests)}
 	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
-	apiReloader, peerReloader := newReloader(apiReloadProblem), newReloader(peerReloadProblem)
+	apiReloader, peerReloader := newReloader(apiReloadProblem, n.apiReloads), newReloader(peerReloadProblem, n.peerReloads)
 	defer apiReloader.close()
 	defer peerReloader.close()
-	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}}
+	stopReloads := n.serveReloads()
+	defer stopReloads()
 	if err := n.loadConfig(); err != nil {
 		return err
 	}

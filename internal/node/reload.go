@@ -23,14 +23,29 @@ const (
 	peerReloadProblem control.ProblemKind = "peer_reload_failed"
 )
 
-// reloader reloads one part of the configuration after each SIGHUP, including one that arrives before run.
+// reloadRequests carries the channels that wait for the result of a reload.
+type reloadRequests chan chan<- error
+
+// request waits for a reloader to run, and returns its result.
+func (r reloadRequests) request(ctx context.Context) error {
+	result := make(chan error, 1)
+	select {
+	case r <- result:
+		return <-result
+	case <-ctx.Done():
+		return errors.New("the node is stopping")
+	}
+}
+
+// reloader reloads one part of the configuration after each SIGHUP or request, including one that arrives before run.
 type reloader struct {
 	problemKind control.ProblemKind
 	hangups     chan os.Signal
+	requests    reloadRequests
 }
 
-func newReloader(problemKind control.ProblemKind) *reloader {
-	r := &reloader{problemKind, make(chan os.Signal, 1)}
+func newReloader(problemKind control.ProblemKind, requests reloadRequests) *reloader {
+	r := &reloader{problemKind, make(chan os.Signal, 1), requests}
 	signal.Notify(r.hangups, syscall.SIGHUP)
 	return r
 }
@@ -42,15 +57,17 @@ func (r *reloader) run(ctx context.Context, n *node, reload func() error) {
 	var retry <-chan time.Time
 	logger := n.Logger.With("part", strings.TrimSuffix(string(r.problemKind), "_reload_failed"))
 	for {
-		isRetry := false
+		isRetry, result := false, make(chan<- error, 1)
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.hangups:
+		case result = <-r.requests:
 		case <-retry:
 			isRetry = true
 		}
 		err := reload()
+		result <- err
 		if err == nil {
 			retry = nil
 			n.problems.Clear(r.problemKind, "")

@@ -95,7 +95,7 @@ func (s *startup) startServer() error {
 	}
 	scheduler.Start()
 	n, loop := s.node, scheduler.GetPrimaryLoop()
-	apiReloader := newReloader(apiReloadProblem)
+	apiReloader := newReloader(apiReloadProblem, n.apiReloads)
 	server, err := api.Listen(api.Options{
 		Loops: []*eventloop.Loop{loop}, ListenAddress: n.Listen.API,
 		Config: n.config, Node: n.self.ID, Backend: s, Logger: n.Logger, CoreCount: 1, ListGenerations: n.listStoredGenerations,
