@@ -7,7 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
 
-const distributionStep = "Copy each node's export-node output to its machine, and send the node SIGHUP."
+const distributionStep = "Copy each node's export-node output to its machine, and reload the node (systemctl reload checkoutdb, or SIGHUP)."
 
 type exportNodeCommand struct {
 	configFlag
@@ -47,7 +47,7 @@ func (c *replaceNodeCommand) Run() error {
 	if _, err := clusterConfig.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {
 		return err
 	}
-	fmt.Printf("Node %[1]s has new addresses, a new generation and a new certificate. Next:\n  1. %[2]s\n  2. Start %[1]s on the new machine with an empty data directory.\n", c.Name, distributionStep)
+	fmt.Printf("Node %[1]s has new addresses, a new generation and a new certificate. Next:\n  1. %[2]s\n  2. Copy api-bundle.pem to the storefronts, which then refuse the old key. If the file is missing, run trust-bundle.\n  3. Start %[1]s on the new machine with an empty data directory.\n", c.Name, distributionStep)
 	return nil
 }
 

@@ -36,5 +36,6 @@ func (c *initCommand) Run() error {
 	fmt.Printf("Wrote the configuration of %d nodes and %d groups to %s.\n", len(clusterConfig.Nodes), len(clusterConfig.Layout.Groups), c.Out)
 	fmt.Println("Give each machine the output of `checkoutdb export-node`, and run `checkoutdb node` there.")
 	fmt.Printf("Then run `checkoutdb bootstrap --config %s` once.\n", quoteForShell(c.Out))
+	fmt.Printf("Storefronts need storefront.token, and trust %s.\n", clusterConfig.GetTrustBundlePath())
 	return nil
 }

@@ -32,6 +32,7 @@ type commandLine struct {
 	FinalizeUpgrade finalizeUpgradeCommand `cmd:"" group:"Operate" help:"Activate the new cluster version after a rolling upgrade."`
 	ExportNode      exportNodeCommand      `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
 	ReplaceNode     replaceNodeCommand     `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`
+	TrustBundle     trustBundleCommand     `cmd:"" group:"Operate" help:"Remove retired machines from api-bundle.pem, which storefronts trust."`
 	Reload          reloadNodeCommand      `cmd:"" group:"Operate" help:"Reload the configuration of a node on this machine, and report the result."`
 	RotateToken     rotateTokenCommand     `cmd:"" group:"Operate" help:"Replace a bearer token without an outage."`
 	RecoverQuorum   recoverQuorumCommand   `cmd:"" group:"Operate" help:"Give up the disks of lost members, for which their groups wait. This can lose data."`

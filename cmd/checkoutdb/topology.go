@@ -122,6 +122,6 @@ func (c *addNodesCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(map[string]any{"nodes": names})
 	}
-	fmt.Printf("Registered %s. Next:\n  1. Copy each one's export-node output to its machine.\n  2. Start it there with an empty data directory.\n", strings.Join(names, ", "))
+	fmt.Printf("Registered %s. Next:\n  1. Copy each one's export-node output to its machine.\n  2. Copy api-bundle.pem to the storefronts.\n  3. Start each node with an empty data directory.\n", strings.Join(names, ", "))
 	return nil
 }

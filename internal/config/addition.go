@@ -74,6 +74,9 @@ func (a *Addition) Save() error {
 			return err
 		}
 	}
+	if err := a.planned.updateTrustBundle(a.uncertified...); err != nil {
+		return err
+	}
 	return a.planned.writeClusterFile(a.planned.Directory)
 }
 

@@ -60,6 +60,9 @@ func Create(directory string, topology Topology) (*Config, error) {
 			return nil, err
 		}
 	}
+	if _, _, err := config.RefreshTrustBundle(); err != nil {
+		return nil, err
+	}
 	for _, role := range tokenRoles {
 		if err := writeToken(config.getTokenPath(role), generateToken()); err != nil {
 			return nil, err
@@ -74,7 +77,7 @@ func Create(directory string, topology Topology) (*Config, error) {
 
 // listCreatedPaths returns the files that Create writes.
 func (c *Config) listCreatedPaths() []string {
-	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile), c.GetBootstrapPath())
+	paths := append(listClusterPaths(c.Directory), filepath.Join(c.Directory, authorityFile), c.GetBootstrapPath(), c.GetTrustBundlePath())
 	for _, role := range tokenRoles {
 		paths = append(paths, c.getTokenPath(role))
 	}

@@ -38,6 +38,9 @@ func (c *Config) ReplaceNode(name, peerAddress, apiAddress string) (*Config, err
 	if err := authority.issueNodeCertificate(c.Directory, node); err != nil {
 		return nil, err
 	}
+	if err := updated.updateTrustBundle(node); err != nil {
+		return nil, err
+	}
 	return &updated, updated.writeClusterFile(c.Directory)
 }
 
