@@ -131,7 +131,7 @@ func (t *table) checkRivals(c column, format NumberFormat) error {
 func (c column) isOtherValue(cell, rival string, format NumberFormat) bool {
 	if rival == "" || rival == cell {
 		return false
-	} else if c.field == nameField {
+	} else if c.field == nameField || hasUndecodableByte(rival) && strings.ContainsAny(rival, "0123456789") {
 		return true
 	}
 	rivalValue, rivalError := c.parse(&numberParser{NumberFormat: format}, rival)

@@ -95,3 +95,12 @@ func TestUpdateNeedsStockOnlyForNewSKUs(t *testing.T) {
 	}
 	importCase{input: "B,4,-2\nsku,price,stock\nA,4,1\n", storedName: "A", isUpdate: true, expectedError: "row 1 has values"}.check(t)
 }
+
+func TestRivalWithUndecodableByteIsRefused(t *testing.T) {
+	for _, cell := range []string{"9,90 \x80", "1\xa0090,00"} {
+		_, err := Read(strings.NewReader("sku;price;new price;stock\nA;12,90;"+cell+";5\n"), Options{Kind: SKUs, NumberFormat: NumberFormat{Decimals: new(2)}})
+		if !strings.Contains(fmt.Sprint(err), "could both be price") {
+			t.Errorf("%q gave the error %v, expected both headings", cell, err)
+		}
+	}
+}
