@@ -15,9 +15,9 @@ var (
 	pathPlaceholder = regexp.MustCompile(`DIR|FILE|PATH|BACKUP|DUMP`)
 )
 
-// remoteLocation matches "scheme://..." and "host:/...", also in a comma-separated list. The file system would take
-// either for a relative path, so a command would report success for data that never left the machine.
-var remoteLocation = regexp.MustCompile(`(^|,)[^/,]+:/`)
+// remoteLocation matches "scheme://..." and "host:path", also in a comma-separated list, but not a time such as 20:55. The file
+// system would take either for a relative path, so a command would report success for data that never left the machine.
+var remoteLocation = regexp.MustCompile(`(^|,)[^/,]*(@[^/,]+:|[^0-9/,]:|[0-9]:([^0-9]|$))`)
 
 // refuseURLsAsPaths is a kong.PostBuild function that covers the flags and positional arguments of all commands.
 func refuseURLsAsPaths(parser *kong.Kong) error {

@@ -74,6 +74,9 @@ func TestOnlyRemoteLocationsAreRefused(t *testing.T) {
 	for arguments, isRefused := range map[string]bool{
 		"backup --config . --out=GS://bucket":               true,
 		"backup --config . --out user@host:/backups":        true,
+		"backup --config . --out user@nas1:2027":            true,
+		"backup --config . --out nas:2027":                  true,
+		"backup --config . --out s3:bucket/x":               true,
 		"audit-merge local.json https://example.com/a.json": true,
 		"backup --config . --out ./s3://bucket":             false,
 		"backup --config . --out 2027-01-09T20:55/a":        false,
