@@ -46,7 +46,7 @@ func (c *Cluster) Backup(ctx context.Context, path string, progress *Progress) (
 			return nil, err
 		}
 	}
-	divergentIDs := b.listDivergentIDs()
+	divergentIDs := b.listDivergentIDs(ctx)
 	if err := d.AddPoint(b.manifest); err != nil {
 		return nil, err
 	}

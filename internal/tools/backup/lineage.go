@@ -40,12 +40,12 @@ func (b *backupRun) includePoint(m *backupfile.Manifest) {
 	}
 }
 
-// listDivergentIDs includes the points with the same content as the finished manifest, and returns the remaining heads.
-func (b *backupRun) listDivergentIDs() (ids []string) {
+// listDivergentIDs includes the points whose content the finished manifest has, and returns the remaining heads.
+func (b *backupRun) listDivergentIDs(ctx context.Context) (ids []string) {
 	for _, point := range b.points {
 		switch {
 		case !point.IsHead || slices.Contains(b.manifest.IncludedIDs, point.ID):
-		case point.Err == nil && point.Manifest.ComputeContentID() == b.manifest.ComputeContentID():
+		case point.Err == nil && b.directory.HasContentOf(ctx, b.manifest, point.Manifest):
 			b.includePoint(point.Manifest)
 		default:
 			ids = append(ids, point.ID)

@@ -32,3 +32,34 @@ func TestLegacyPointWithLostSaleOrRefundNeedsSalvage(t *testing.T) {
 		}
 	}
 }
+
+func newDeposit(sequence uint64, amount int64) []byte {
+	record := newRecord(sequence, 0, schema.Request{Operation: schema.Deposit, Amount: amount})
+	return record.Append(nil)
+}
+
+func TestLegacyPointWithTotalBelowItsTransfersNeedsSalvage(t *testing.T) {
+	d := createDirectory(t)
+	for name, test := range map[string]struct {
+		accounts []schema.Row
+		expected error
+	}{
+		"all deposits":    {[]schema.Row{{Quantity: 15, Supplied: 15}}, nil},
+		"initial balance": {[]schema.Row{{Quantity: 20, Supplied: 20}}, nil},
+		"wrapped total":   {[]schema.Row{{Quantity: schema.MaxAmount, Supplied: 2}}, nil},
+		"lost deposit":    {[]schema.Row{{Quantity: 10, Supplied: 10}}, ErrNeedsSalvage},
+		"lost account":    {nil, ErrNeedsSalvage},
+	} {
+		var rows [][]byte
+		for _, row := range test.accounts {
+			row.Name = testCustomer
+			rows = append(rows, row.Append(nil))
+		}
+		m := &Manifest{Version: 1, Parts: []*Part{
+			writePart(t, d, layout.Order, schema.RecordSection, newDeposit(1, 10), newDeposit(2, 5)), writePart(t, d, layout.Payment, schema.RowSection, rows...),
+		}}
+		if err := d.Verify(t.Context(), m); !errors.Is(err, test.expected) {
+			t.Errorf("%s: got the error %v, expected %v", name, err, test.expected)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package backupfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -62,7 +63,7 @@ func (d *Directory) Verify(ctx context.Context, m *Manifest) error {
 	case paymentDifference.Load() != 0 || len(m.AcceptedLosses) > 0: // Only the latest of the earlier releases recorded its losses.
 		return ErrNeedsSalvage
 	case m.Version == 1 || m.Version == 2:
-		return d.checkLegacyStock(m)
+		return cmp.Or(d.checkLegacyStock(m), d.checkLegacyTransfers(m))
 	}
 	return nil
 }
