@@ -10,16 +10,17 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/backup"
+	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 	"heathmoor.example/checkoutdb/internal/tools/history"
 )
 
 // pointStatesByFixture has the result of a backup into each fixture's backup directory, which the first release lacks.
-// Version 1 has no position that a later point could be compared with.
 var pointStatesByFixture = map[string][]string{
 	"format-1":  {"latest"},
-	"release-2": {"divergent", "divergent"},
+	"release-2": {"included", "latest"},
 	"release-3": {"included", "latest"},
 }
 
@@ -105,4 +106,22 @@ func TestRestoreRefusesOrderWithoutCharge(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
 	requireCommandError(t, c, "checkoutdb salvage --from", "restore", "--from", "testdata/backups/lost_charge")
 	requireDepositResult(t, c, "unchanged", "created_at")
+}
+
+func TestRestoreThatEarlierReleaseLeftUnfinishedIsNamed(t *testing.T) {
+	t.Parallel()
+	const path = "testdata/backups/refund_before_order"
+	directory, err := backupfile.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.Close()
+	c := clustertest.Start(t, singleGroups)
+	manifest, err := directory.SelectPoint("")
+	c.RequireNoError(err)
+	c.RequireCommand("stop-writes")
+	for _, group := range listGroupNames(c) {
+		sendMaintenance(t, c, group, schema.Maintenance{Action: schema.StartRestore, BackupID: manifest.LegacyID, Number: manifest.MaxTerm})
+	}
+	requireCommandError(t, c, "an earlier release began", "restore", "--from", path)
 }

@@ -175,6 +175,13 @@ func TestRetirementLosesNoWriteAndCanBeResumed(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "may have taken writes") {
 		t.Fatalf("the restore returned the error %v, expected one that names the writes", err)
 	}
+	requireCommandError(t, successor, "--retire", "restore", "--from", directory)
+	requireCommandError(t, successor, "--retire", "status")
+	requireCommandError(t, successor, "--retire", "bootstrap")
+	for _, group := range listGroupNames(successor) { // The groups refuse it too.
+		state := sendMaintenance(t, successor, group, schema.Maintenance{Action: schema.GetState})
+		sendMaintenance(t, successor, group, schema.Maintenance{Action: schema.FinishRestore, BackupID: state.BackupID, Number: state.ImportCount})
+	}
 	requireModes(t, old, schema.Serving, groups)
 	requireModes(t, successor, schema.Restoring, listGroupNames(successor))
 
@@ -191,6 +198,8 @@ func TestRetirementLosesNoWriteAndCanBeResumed(t *testing.T) {
 		return isLost, false
 	})
 	requireCommandError(t, old, "retired for good", "resume-writes")
+	successor.RequireNoError(successor.Restart(devcluster.RestartOptions{Graceful: true}, successor.ListNodes()...))
+	requireCommandError(t, successor, "--retire", "restore", "--from", directory)
 	requireModes(t, old, schema.ReadOnly, groups[1:])
 	requireModes(t, successor, schema.Restoring, listGroupNames(successor))
 

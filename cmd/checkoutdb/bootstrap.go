@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/tools/bootstrap"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
 )
@@ -28,6 +29,13 @@ func (c *bootstrapCommand) Run(ctx context.Context) error {
 	isCreated := false
 	if err := bootstrap.Run(ctx, client, bootstrap.Options{OnWait: printWaitCause, OnCreation: func() { isCreated = true }}); err != nil {
 		return err
+	}
+	for _, node := range client.CollectStatus(ctx).Nodes {
+		for _, problem := range node.Problems {
+			if problem.Kind == commit.RestoreIncomplete {
+				return fmt.Errorf("group %s does not serve: %s", problem.Group, problem.Detail)
+			}
+		}
 	}
 	switch {
 	case c.JSON:

@@ -18,12 +18,14 @@ import (
 // maxEpochIncrease keeps requests from exhausting the epochs of backups.
 const maxEpochIncrease = 1 << 20
 
-const maxSuccessorIDSize = 64
+const maxClusterIDSize = 64
+
+// RestoreIncomplete is the problem of a group that serves nothing until a restore has finished.
+const RestoreIncomplete control.ProblemKind = "restore_incomplete"
 
 const (
-	writesStopped     control.ProblemKind = "writes_stopped"
-	restoreIncomplete control.ProblemKind = "restore_incomplete"
-	clusterRetired    control.ProblemKind = "cluster_retired"
+	writesStopped  control.ProblemKind = "writes_stopped"
+	clusterRetired control.ProblemKind = "cluster_retired"
 )
 
 // Maintainer is the part of stopping writes, backups and restores that is the same in all groups.
@@ -62,7 +64,9 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 	case schema.ImportItemsWithEvents:
 		return action, false
 	case schema.Retire:
-		return action, len(action.Items) > 0 && len(action.Items) <= maxSuccessorIDSize
+		return action, len(action.Items) > 0 && len(action.Items) <= maxClusterIDSize
+	case schema.SetPredecessor:
+		return action, len(action.Items) <= maxClusterIDSize
 	case schema.FinishRestore:
 		return action, len(action.Items) == 0
 	}
@@ -147,12 +151,16 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 		m.setMode(schema.Reserved)
 	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && canSetMode:
 		m.setMode(schema.ReadOnly)
+		m.PredecessorID = ""
+	case action.Action == schema.SetPredecessor && m.Mode.IsInRestore() && canSetMode:
+		m.setMode(m.Mode)
+		m.PredecessorID = string(action.Items)
 	case action.Action == schema.StartRestore && m.Mode.CanStartRestore() && cmp.Or(action.ModeVersion, m.ModeVersion) == m.ModeVersion && isEmpty(m.reads.store, m.group.Kind):
 		m.setMode(schema.Restoring)
 		m.BackupID, m.RestoredTerm, m.ImportCount = action.BackupID, action.Number, 0
 	case (action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents) && m.isNextRestoreStep(&action):
 		m.ImportCount++
-	case action.Action == schema.FinishRestore && m.isNextRestoreStep(&action):
+	case action.Action == schema.FinishRestore && m.isNextRestoreStep(&action) && m.PredecessorID == "":
 		m.setMode(schema.Serving)
 	default:
 		return schema.Maintenance{}
@@ -172,7 +180,11 @@ func (m *Maintainer) AppendProblems(problems []control.Problem) []control.Proble
 	case schema.ReadOnly:
 		return append(problems, control.Problem{Kind: writesStopped, Group: m.group.Name, Detail: "an operator has stopped writes; run resume-writes to accept them again"})
 	case schema.Reserved, schema.Restoring:
-		return append(problems, control.Problem{Kind: restoreIncomplete, Group: m.group.Name, Detail: "a restore has not finished; if it was interrupted, run it again with the same backup"})
+		detail := "a restore has not finished; if it was interrupted, run it again with the same backup"
+		if m.PredecessorID != "" {
+			detail += ", and with --retire for the cluster_id " + m.PredecessorID
+		}
+		return append(problems, control.Problem{Kind: RestoreIncomplete, Group: m.group.Name, Detail: detail})
 	case schema.Retired:
 		return append(problems, control.Problem{Kind: clusterRetired, Group: m.group.Name, Detail: "the cluster_id " + m.SuccessorID + " has replaced this cluster; send its clients there, and stop its nodes"})
 	}

@@ -63,6 +63,8 @@ const (
 	ImportItems // BackupID, Section, Items; Number: the expected ImportCount
 	GetState    // Items: empty, or an earlier GroupState.HistoryPoint
 	Retire      // from ReadOnly; Number: the expected ModeVersion, which it keeps; Items: the SuccessorID
+	// SetPredecessor applies during a restore. Number: the expected ModeVersion; Items: the PredecessorID, or empty once it has retired.
+	SetPredecessor
 	actionEnd
 )
 
@@ -154,11 +156,21 @@ type MaintenanceState struct {
 	Barrier Barrier
 	// SuccessorID is the cluster_id of the cluster that has replaced a Retired one.
 	SuccessorID string
+	// PredecessorID, unless it is empty, is the cluster_id of a cluster that must retire before the restore can finish.
+	PredecessorID string
 }
+
+// predecessorFlag is set in an encoded Mode if a PredecessorID follows.
+const predecessorFlag = 1 << 6
 
 // Append appends the encoding of s.
 func (s *MaintenanceState) Append(buffer []byte) []byte {
-	for _, field := range []uint64{uint64(s.Mode), s.ModeVersion, s.BackupID, s.RestoredTerm, s.ImportCount} {
+	if s.PredecessorID == "" {
+		buffer = codec.AppendUint(buffer, uint64(s.Mode))
+	} else {
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(s.Mode|predecessorFlag)), []byte(s.PredecessorID))
+	}
+	for _, field := range []uint64{s.ModeVersion, s.BackupID, s.RestoredTerm, s.ImportCount} {
 		buffer = codec.AppendUint(buffer, field)
 	}
 	if buffer = s.Barrier.Append(buffer); s.Mode == Retired {
@@ -169,11 +181,12 @@ func (s *MaintenanceState) Append(buffer []byte) []byte {
 
 // ReadMaintenanceState reads a value written by MaintenanceState.Append.
 func ReadMaintenanceState(reader *codec.Reader) MaintenanceState {
-	s := MaintenanceState{
-		Mode: Mode(reader.ReadUint()), ModeVersion: reader.ReadUint(),
-		BackupID: reader.ReadUint(), RestoredTerm: reader.ReadUint(), ImportCount: reader.ReadUint(), Barrier: ReadBarrier(reader),
+	s := MaintenanceState{Mode: Mode(reader.ReadUint())}
+	if s.Mode&predecessorFlag != 0 {
+		s.Mode, s.PredecessorID = s.Mode&^predecessorFlag, string(reader.ReadBytes())
 	}
-	if s.Mode == Retired {
+	s.ModeVersion, s.BackupID, s.RestoredTerm, s.ImportCount = reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	if s.Barrier = ReadBarrier(reader); s.Mode == Retired {
 		s.SuccessorID = string(reader.ReadBytes())
 	}
 	return s

@@ -31,7 +31,7 @@ type restoreRun struct {
 	manifest  *backupfile.Manifest
 	// backupID identifies the manifest's content to the groups.
 	backupID uint64
-	// states has, by group ID, the state at the end of reserveGroups.
+	// states has, by group ID, the state on which the next change of a mode is conditional.
 	states []schema.GroupState
 	// batchCounts has, by group ID, the number of batches that the backup has for the group.
 	batchCounts []uint64
@@ -75,7 +75,8 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 }
 
 func (r *restoreRun) runSteps(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{r.reserveGroups, r.startGroups, r.loadGroups, r.retirePredecessor, r.finishGroups} {
+	steps := []func(context.Context) error{r.reserveGroups, r.bindPredecessor, r.startGroups, r.loadGroups, r.retirePredecessor, r.finishGroups}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -96,6 +97,9 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 	for id, state := range initial {
 		if state.Mode == schema.Restoring && state.BackupID != r.backupID {
 			return r.newOtherRestoreError(&r.layout.Groups[id], state.BackupID)
+		}
+		if err := r.checkSamePredecessor(state); err != nil {
+			return err
 		}
 		isStarted = isStarted || state.Mode == schema.Restoring
 	}
@@ -140,8 +144,13 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 func (r *restoreRun) newOtherRestoreError(group *layout.Group, backupID uint64) error {
 	points, _ := r.directory.ListPoints() // They only add to the message.
 	for _, point := range points {
-		if point.Err == nil && point.Manifest.ComputeContentID() == backupID {
+		switch {
+		case point.Err != nil:
+		case point.Manifest.ComputeContentID() == backupID:
 			return fmt.Errorf("%w. That backup is --point %s", newRestoringError(group), point.ID)
+		case point.Manifest.LegacyID == backupID:
+			return fmt.Errorf("an earlier release began the restore of group %s, which this one cannot continue; "+
+				"erase the data directories, start a cluster from a new init, and restore there. The backup has all of the data", group.Name)
 		}
 	}
 	return newRestoringError(group)
@@ -190,6 +199,9 @@ func (r *restoreRun) finishGroups(ctx context.Context) error {
 			expected := r.batchCounts[group.ID]
 			action := schema.Maintenance{Action: step.action, BackupID: r.backupID, Number: expected}
 			state, err := r.maintain(ctx, group, action)
+			if err == nil && state.PredecessorID != "" {
+				return newModeConflictError(group)
+			}
 			isRefused := step.action == schema.FinishRestore && state.Mode.IsInRestore()
 			if err == nil && (state.BackupID != r.backupID || state.ImportCount != expected || isRefused) {
 				return newMissingBatchError(group, state, expected)

@@ -10,7 +10,7 @@ import (
 
 // A move loses no write, and no two clusters answer differently, because it goes in this order: the old cluster stops its
 // writes, the backup records each group's ModeVersion, the new cluster loads it, each old group retires on the condition of
-// that version, and only then does the new cluster serve.
+// that version, and only then does the new cluster serve. The new groups store that they wait for it, so no other run skips it.
 
 // checkPredecessor returns an error unless the predecessor has had no write since the point, and has no other successor.
 func (r *restoreRun) checkPredecessor(ctx context.Context) error {
@@ -50,12 +50,53 @@ func (r *restoreRun) checkRetirable(group *layout.Group, state schema.GroupState
 	return nil
 }
 
-// retirePredecessor cannot be undone once the first group has retired.
-func (r *restoreRun) retirePredecessor(ctx context.Context) error {
-	old := r.Predecessor
-	if old == nil {
+// checkSamePredecessor takes the state of a new group.
+func (r *restoreRun) checkSamePredecessor(state schema.GroupState) error {
+	if state.PredecessorID == "" || r.Predecessor != nil && r.Predecessor.config.ClusterID == state.PredecessorID {
 		return nil
 	}
+	return fmt.Errorf("this restore was begun with --retire for the cluster_id %s, and needs that flag to continue. "+
+		"If that cluster is gone, erase this one's data directories and restore into a cluster from a new init", state.PredecessorID)
+}
+
+func (r *restoreRun) bindPredecessor(ctx context.Context) error {
+	if r.Predecessor == nil {
+		return nil
+	}
+	return r.setPredecessorID(ctx, r.Predecessor.config.ClusterID)
+}
+
+// setPredecessorID skips the groups that an interrupted run has finished.
+func (r *restoreRun) setPredecessorID(ctx context.Context, id string) error {
+	return runConcurrently(ctx, r.listAllGroups(), func(ctx context.Context, group *layout.Group) (err error) {
+		state := &r.states[group.ID]
+		if !state.Mode.IsInRestore() {
+			return nil
+		}
+		*state, err = r.maintain(ctx, group, schema.Maintenance{Action: schema.SetPredecessor, Number: state.ModeVersion, Items: []byte(id)})
+		if err == nil && (state.PredecessorID != id || id != "" && !state.Mode.IsInRestore()) {
+			return newModeConflictError(group)
+		}
+		return err
+	})
+}
+
+func (r *restoreRun) retirePredecessor(ctx context.Context) (err error) {
+	if r.Predecessor == nil {
+		return nil
+	}
+	if err := r.retireOldGroups(ctx); err != nil {
+		return err
+	}
+	if r.states, err = r.getStates(ctx); err != nil {
+		return err
+	}
+	return r.setPredecessorID(ctx, "")
+}
+
+// retireOldGroups cannot be undone once the first group has retired.
+func (r *restoreRun) retireOldGroups(ctx context.Context) error {
+	old := r.Predecessor
 	return old.runFirstGroupFirst(func(groups []*layout.Group) error {
 		return runConcurrently(ctx, groups, func(ctx context.Context, group *layout.Group) error {
 			action := schema.Maintenance{Action: schema.Retire, Number: r.manifest.Groups[group.ID].StoppedVersion, Items: []byte(r.config.ClusterID)}

@@ -73,7 +73,7 @@ func (c *Cluster) checkNoRestore(states []schema.GroupState) error {
 }
 
 func newRestoringError(group *layout.Group) error {
-	return fmt.Errorf("group %s has an unfinished restore; run restore again with the same backup, or erase the data directories and start a cluster from a new init", group.Name)
+	return fmt.Errorf("group %s has an unfinished restore; run restore again with the same flags, or erase the data directories and start a cluster from a new init", group.Name)
 }
 
 func newModeConflictError(group *layout.Group) error {
