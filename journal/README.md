@@ -23,6 +23,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [`PATCH` requires `If-Match`](decisions/api/patch-requires-if-match.md)
 - [Readiness and the status page's verdict](decisions/api/readiness.md)
 - [A refund has an `event_id` and a `refund_id`](decisions/api/refund-id.md)
+- [Storefronts trust a list of current certificates](decisions/api/trust-bundle.md)
 
 ### decisions/backup
 
@@ -104,6 +105,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/testing
 
+- [An expected failure fails when its bug is gone](decisions/testing/expected-failures.md)
 - [What random disk histories found](decisions/testing/random-disk-histories.md)
 - [Simulation](decisions/testing/simulation.md)
 - [Injecting slow machines](decisions/testing/slow-machine-faults.md)
@@ -113,6 +115,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [An import that guesses neither encodings nor columns](decisions/tools/import-without-guessing.md)
 - [Importing over existing rows](decisions/tools/import.md)
 - [The load generator and the audit](decisions/tools/load-generator.md)
+- [Gates for a rolling restart, and a reload with a result](decisions/tools/rolling-restart-gates.md)
 - [The status page's verdict comes from measured outcomes](decisions/tools/status-page-measures-outcomes.md)
 
 ### decisions/topology
