@@ -15,6 +15,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
 // diskIDFileName is a checksummed file in the data directory. Its random content tells one empty disk from another, so
@@ -27,8 +28,8 @@ func (n *node) loadDiskID(storedLogs map[layout.GroupID]raftlog.GroupLog) error 
 		if stored.State.Term > 0 {
 			continue
 		}
-		id, err := readChecksummedFile(filepath.Join(n.DataDirectory, diskIDFileName))
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errCorruptFile) {
+		id, err := nodefile.Read(filepath.Join(n.DataDirectory, diskIDFileName))
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, nodefile.ErrCorrupt) {
 			return n.drawDiskID()
 		}
 		n.diskID = string(id)
@@ -47,7 +48,7 @@ func (n *node) renewDiskID() error {
 
 func (n *node) drawDiskID() error {
 	n.diskID = rand.Text()
-	return n.directory.ReplaceFile(diskIDFileName, appendChecksum([]byte(n.diskID)))
+	return n.directory.ReplaceFile(diskIDFileName, nodefile.AppendChecksum([]byte(n.diskID)))
 }
 
 // CreateGroups implements api.Backend.

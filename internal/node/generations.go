@@ -10,6 +10,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
 // generationsFileName is a checksummed file in the data directory, with the highest known generation of each node, which
@@ -29,7 +30,7 @@ func listGenerations(config *config.Config) layout.Generations {
 func (n *node) mergeStoredGenerations() error {
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	stored, err := readGenerations(path)
-	isCorrupt := errors.Is(err, errCorruptFile)
+	isCorrupt := errors.Is(err, nodefile.ErrCorrupt)
 	if isCorrupt {
 		n.Logger.Error("replacing a corrupt file", "path", path, "error", err)
 	} else if err != nil {
@@ -58,7 +59,7 @@ func (n *node) listStoredGenerations() []uint32 {
 
 // readGenerations accepts any number of nodes, because nodes can be added.
 func readGenerations(path string) (generations layout.Generations, err error) {
-	content, err := readChecksummedFile(path)
+	content, err := nodefile.Read(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
@@ -71,7 +72,7 @@ func readGenerations(path string) (generations layout.Generations, err error) {
 		generations = make(layout.Generations, len(content)/8)
 		_, err = binary.Decode(content[1:], binary.LittleEndian, generations)
 	default:
-		err = errCorruptFile
+		err = nodefile.ErrCorrupt
 	}
 	return generations, err
 }
@@ -89,5 +90,5 @@ func (n *node) writeGenerations(generations layout.Generations) error {
 	if err != nil {
 		return err
 	}
-	return n.directory.ReplaceFile(generationsFileName, appendChecksum(content))
+	return n.directory.ReplaceFile(generationsFileName, nodefile.AppendChecksum(content))
 }

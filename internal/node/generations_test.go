@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 	"heathmoor.example/checkoutdb/internal/storage/watermark"
 )
@@ -76,7 +77,7 @@ func TestMergeStoredGenerations(t *testing.T) {
 
 func TestGenerationsOfEarlierReleasesAreRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), generationsFileName)
-	if err := os.WriteFile(path, appendChecksum([]byte{2, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0, 0}), 0o600); err != nil {
+	if err := os.WriteFile(path, nodefile.AppendChecksum([]byte{2, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0, 0}), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if generations, err := readGenerations(path); err != nil || !slices.Equal(generations, layout.Generations{2, 0, 257}) {

@@ -13,6 +13,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
 // settingsFileName is a checksummed file in the data directory, with the layout.Fingerprint of the data as JSON.
@@ -21,11 +22,11 @@ const settingsFileName = "settings"
 // checkStoredSettings returns an error if the data directory was written with other settings than the cluster file has.
 func (n *node) checkStoredSettings() error {
 	path := filepath.Join(n.DataDirectory, settingsFileName)
-	content, err := readChecksummedFile(path)
+	content, err := nodefile.Read(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case errors.Is(err, errCorruptFile):
+	case errors.Is(err, nodefile.ErrCorrupt):
 		n.Logger.Error("replacing a corrupt file; only the peers verify this node's settings", "path", path, "error", err)
 		return nil
 	case err != nil:
@@ -54,14 +55,14 @@ func (n *node) saveSettings() error {
 	if err := n.copyClusterFile(); err != nil {
 		n.Logger.Warn("cannot copy the cluster file into the data directory, so dump may need --config", "error", err)
 	}
-	if _, err := readChecksummedFile(filepath.Join(n.DataDirectory, settingsFileName)); err == nil {
+	if _, err := nodefile.Read(filepath.Join(n.DataDirectory, settingsFileName)); err == nil {
 		return nil
 	}
 	content, err := json.Marshal(n.config.ComputeDiskFingerprint(n.self))
 	if err != nil {
 		return err
 	}
-	return n.directory.ReplaceFile(settingsFileName, appendChecksum(content))
+	return n.directory.ReplaceFile(settingsFileName, nodefile.AppendChecksum(content))
 }
 
 // copyClusterFile lets dump read the data directory by itself. The stores do not record their groups' IDs and slots.

@@ -20,12 +20,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/version"
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
 const (
-	// topologyFileName is a checksummed file in the data directory, with the last layout.Topology that the node has
-	// adopted. A gateway has none. A node that loses it starts from its cluster file, and gets it again from its peers.
-	topologyFileName = "topology"
 	// changeTimeout exceeds the waits of a metadata.Request, unless its replica is blocked.
 	changeTimeout = 5 * time.Second
 
@@ -64,7 +62,7 @@ func (n *node) loadConfig() error {
 	if n.self, err = file.FindNode(n.Name); err != nil {
 		return err
 	}
-	path := filepath.Join(n.DataDirectory, topologyFileName)
+	path := filepath.Join(n.DataDirectory, nodefile.TopologyName)
 	stored, err := n.readTopology(path)
 	if err != nil {
 		return err
@@ -96,11 +94,11 @@ func (n *node) readTopology(path string) (*layout.Topology, error) {
 	if n.self.Role == config.RoleGateway {
 		return nil, nil
 	}
-	content, err := readChecksummedFile(path)
+	content, err := nodefile.Read(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
-	case errors.Is(err, errCorruptFile):
+	case errors.Is(err, nodefile.ErrCorrupt):
 		n.Logger.Error("replacing a corrupt file", "path", path, "error", err)
 		return nil, nil
 	case err != nil:
@@ -220,7 +218,7 @@ func (n *node) saveTopology(topology *layout.Topology) error {
 	if n.self.Role == config.RoleGateway {
 		return nil
 	}
-	return n.directory.ReplaceFile(topologyFileName, appendChecksum(topology.Encode()))
+	return n.directory.ReplaceFile(nodefile.TopologyName, nodefile.AppendChecksum(topology.Encode()))
 }
 
 // ChangeTopology implements api.TopologyChanger.

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"heathmoor.example/checkoutdb/internal/storage/nodefile"
 )
 
 // makeUnreadable replaces path by a link to this process's memory, whose unmapped first page returns EIO.
@@ -28,7 +30,7 @@ func TestUnreadableChecksummedFilesCountAsCorrupt(t *testing.T) {
 	}
 	path := filepath.Join(n.DataDirectory, generationsFileName)
 	makeUnreadable(t, path)
-	if _, err := readGenerations(path); !errors.Is(err, errCorruptFile) {
-		t.Errorf("readGenerations returned %v, expected %v", err, errCorruptFile)
+	if _, err := readGenerations(path); !errors.Is(err, nodefile.ErrCorrupt) {
+		t.Errorf("readGenerations returned %v, expected %v", err, nodefile.ErrCorrupt)
 	}
 }

@@ -49,6 +49,12 @@ func (o *OfflineDirectory) Close() error { return o.directory.lock.Close() }
 // GetLogDirectory returns the directory of the write-ahead log's segments.
 func (o *OfflineDirectory) GetLogDirectory() string { return o.directory.GetLogDirectory() }
 
+// HasStore reports whether the directory has the subdirectory of a group.
+func (o *OfflineDirectory) HasStore(groupName string) bool {
+	_, err := os.Stat(o.directory.getPath(stateDirectoryName, groupName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // ReadIdentity fails with ErrNewerFormat if this release cannot read the directory.
 func (o *OfflineDirectory) ReadIdentity() (Identity, error) {
 	path := o.directory.getPath(identityFileName)

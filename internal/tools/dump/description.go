@@ -17,10 +17,18 @@ type Description struct {
 	Node string `json:"node"`
 	// Layout has all groups of the cluster, by layout.GroupID.
 	Layout []Placement `json:"layout"`
-	Groups []*Group    `json:"groups"`
+	// Replacements has the members of Layout that the node knows spares to have replaced.
+	Replacements map[string]Replacement `json:"replacements,omitempty"`
+	Groups       []*Group               `json:"groups"`
 }
 
-// Placement is a group's slots and the names of its members.
+// Replacement is a spare that runs a member. A later one has a higher BindingNumber.
+type Replacement struct {
+	Node          string `json:"node"`
+	BindingNumber uint16 `json:"binding_number"`
+}
+
+// Placement is a group's slots and the names of its first members.
 type Placement struct {
 	Span    schema.GroupSpan `json:"span"`
 	Members []string         `json:"members"`
@@ -88,6 +96,9 @@ func (r *Report) FormatText() string {
 		for _, damage := range group.Damage {
 			fmt.Fprintf(&text, "    damage: %s\n", damage)
 		}
+	}
+	if len(r.Groups) == 0 {
+		text.WriteString("The disk has no group.\n")
 	}
 	if !r.IsIntact {
 		text.WriteString("The disk is damaged. The dump has what is intact; salvage takes the rest from other dumps or a backup.\n")

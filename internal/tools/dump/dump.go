@@ -15,7 +15,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/migration"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
-	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/store"
 	"heathmoor.example/checkoutdb/internal/storage/wal"
@@ -89,7 +88,8 @@ func (d *dumpRun) identifyNode() (node config.Node, err error) {
 }
 
 func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, error) {
-	groups := d.config.Layout.ListHostedGroups(node.ID)
+	replacements := d.readReplacements()
+	groups := d.listGroups(node, replacements)
 	var groupIDs []layout.GroupID
 	for _, group := range groups {
 		groupIDs = append(groupIDs, group.ID)
@@ -101,7 +101,7 @@ func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, er
 		logDamage = err
 	}
 	d.manifest = backupfile.Manifest{ClusterID: d.config.ClusterID, CreatedAt: time.Now().UTC()}
-	description := Description{Node: node.Name, Layout: listPlacements(d.config)}
+	description := Description{Node: node.Name, Layout: listPlacements(d.config), Replacements: replacements}
 	report := &Report{ClusterID: d.config.ClusterID, Node: node.Name, IsIntact: true}
 	for _, group := range groups {
 		dumped, itemCount, err := d.dumpGroup(ctx, group, logs[group.ID])
@@ -120,17 +120,6 @@ func (d *dumpRun) dumpGroups(ctx context.Context, node config.Node) (*Report, er
 		return nil, err
 	}
 	return report, d.output.AddPoint(&d.manifest)
-}
-
-func listPlacements(c *config.Config) (placements []Placement) {
-	for i := range c.Layout.Groups {
-		placement := Placement{Span: schema.NewGroupSpan(&c.Layout.Groups[i])}
-		for _, member := range c.Layout.Groups[i].Members {
-			placement.Members = append(placement.Members, c.Nodes[member].Name)
-		}
-		placements = append(placements, placement)
-	}
-	return placements
 }
 
 func (d *dumpRun) dumpGroup(ctx context.Context, group *layout.Group, log raftlog.GroupLog) (dumped *Group, itemCount int64, err error) {

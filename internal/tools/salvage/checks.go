@@ -1,10 +1,13 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"heathmoor.example/checkoutdb/internal/tools/dump"
 )
 
 // checkClusters sets r.reference, and requires that all sources but its ancestor are from its cluster.
@@ -44,14 +47,24 @@ func (r *salvageRun) checkMembers() error {
 	if r.reference.description == nil {
 		return nil
 	}
-	isAbsent := map[string]bool{}
+	isAbsent, wasMember, latest := map[string]bool{}, map[string]bool{}, map[string]dump.Replacement{}
+	for _, s := range r.sources {
+		if s.description == nil {
+			continue
+		}
+		for member, replacement := range s.description.Replacements {
+			if wasMember[replacement.Node] = true; replacement.BindingNumber > latest[member].BindingNumber {
+				latest[member] = replacement
+			}
+		}
+	}
 	for _, placement := range r.reference.description.Layout {
 		for _, member := range placement.Members {
-			isAbsent[member] = true
+			isAbsent[cmp.Or(latest[member].Node, member)], wasMember[member] = true, true
 		}
 	}
 	for _, name := range r.MissingNodes {
-		if !isAbsent[name] {
+		if !wasMember[name] {
 			return fmt.Errorf("--missing has %q, which is not a member of any group of cluster %s", name, r.reference.manifest.ClusterID)
 		}
 	}
