@@ -43,7 +43,7 @@ func (g *raftGroup) publishStatus() {
 	r := g.replica
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.SilentMembers = state, leader, waitingFor, unresponsiveMembers
+	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.UnresponsiveMembers = state, leader, waitingFor, unresponsiveMembers
 	r.status.IsEmpty, r.status.IsDamaged, r.status.LostMembers = g.isEmpty(), g.isDamaged(), g.listMemberNames(lostMembers)
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
 	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems

@@ -65,8 +65,8 @@ type GroupStatus struct {
 	LostMembers []string `json:"lost_members,omitempty"`
 	// ReturnedMembers names those that have left LostMembers since the process started.
 	ReturnedMembers []string `json:"returned_members,omitempty"`
-	// SilentMembers names the members from which a leader receives nothing.
-	SilentMembers []string `json:"silent_members,omitempty"`
+	// UnresponsiveMembers names the members from which a leader receives nothing.
+	UnresponsiveMembers []string `json:"silent_members,omitempty"`
 	// Problems holds the problems of this replica.
 	Problems []Problem `json:"problems,omitempty"`
 }

@@ -100,10 +100,10 @@ func (r ReplicaReport) getLeader() string {
 
 // findDisagreements needs g.Leader. A deposed leader, or a follower whose messages are lost, does not notice that itself.
 func (g *GroupReport) findDisagreements() {
-	var silentMembers []string
+	var unresponsiveMembers []string
 	for _, replica := range g.Replicas {
 		if replica.Node == g.Leader {
-			silentMembers = replica.SilentMembers
+			unresponsiveMembers = replica.UnresponsiveMembers
 		}
 	}
 	for i := range g.Replicas {
@@ -111,7 +111,7 @@ func (g *GroupReport) findDisagreements() {
 		case g.Leader == "" || replica.getLeader() == "":
 		case replica.getLeader() != g.Leader:
 			replica.Disagreement = "the majority follows " + g.Leader
-		case slices.Contains(silentMembers, replica.Node):
+		case slices.Contains(unresponsiveMembers, replica.Node):
 			replica.Disagreement = fmt.Sprintf("its leader %s receives nothing from it", g.Leader)
 		}
 	}
