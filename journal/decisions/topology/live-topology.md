@@ -1,0 +1,71 @@
+# A live topology that no checkout needs
+
+**Problem.** Placement was frozen at `init`. A dead machine stayed a missing member until an operator ran `replace-node`
+and distributed files, and every release stopped all checkouts, because peers had to have equal protocol versions.
+This entry extends [A replaced machine that still runs](node-replacement.md). The rejected options were rejected on paper.
+
+## A generation names its machine
+
+A spare takes over a member's ID, so Raft's configuration never changes, and it recovers as an empty disk does. That is safe
+only if two machines never run one member in the same generation, and if peers learn the binding before the spare's data.
+
+| Option | Result |
+|---|---|
+| Unix time, even for the controller and odd for `replace-node` | A clock that is behind lets a re-keyed spare tie with its old key. It also needs a second table, of bindings, that spreads by the same rules. |
+| The previous generation plus 2 | A metadata group on old disks gives the same number to another spare. |
+| Peers accept a binding only from the topology | A node with an old file and an empty disk refuses a set whose machines have all been replaced, and so never gets the topology. |
+| **64 bits: binding number, machine, certificate generation** | Chosen. No clock, no tie, and the three fencing rules spread the binding. A frame header grows from 25 to 29 bytes. |
+
+A spare's key can therefore claim a binding. It could already evict any node by announcing a generation. The keys of members
+and of retired machines cannot: a retired spare's own index gets the highest certificate generation.
+
+## The nodes' copies outlive the log
+
+The metadata group shares its disks with an order set, so it sees the same old, empty and restored disks. Reporting
+`rolled_back` and waiting for an operator would have added a procedure. Instead `Topology.Merge` is a join: settings come from
+the higher epoch, while machines, bindings and the cluster version never revert. Nodes exchange copies whenever their
+stamps differ, and the leader logs whatever its node has beyond the log. The stamp has a checksum, since old disks repeat epochs.
+
+The only command swaps the whole topology if the stamp is as expected. Decisions are pure functions in the leader, so
+replicas with different binaries cannot apply a change differently.
+
+**A wrong guess.** A leader that waits for a quorum of every set seemed enough. With all members on copies, the simulator
+showed it confirming epoch 2 one second before a spare reported epoch 3, which then won. It now also waits up to 4 s for
+the spares and gateways. If those are down too, a setting can still revert.
+
+## Independence
+
+The group is not in `Layout.Groups`, `Engine.Replicas` or its set's groups, and has a reserved ID. Code that routes, copies,
+confirms or scores therefore cannot depend on it by accident, and no loop over groups needed an exception.
+
+The shared log was a dependency that the design had missed. Segments are released in order, so one uncommitted entry of a
+leaderless metadata group kept all later ones: 512 after 41 simulated seconds, and growing. The group now rewrites its tail
+every 30 s, and discards a log that has lost its store.
+
+## Cost
+
+Ten nodes, 2 ms between zones, three alternating runs, counts for the whole cluster. The host was loaded, so no times are given.
+
+| Per second | Before | After |
+|---|---|---|
+| Messages, idle | 2,513; 2,526; 2,521 | 2,705; 2,725; 2,705 |
+| Log syncs, idle | 53; 56; 55 | 53; 56; 54 |
+| Messages at 5,000 checkouts/s | 14,290; 14,031; 14,002 | 14,403; 14,745; 14,164 |
+
+Members send heartbeats within their set, and one submits all five reports, so the metadata leader gets one message per set and second.
+Nothing was measured beyond 20 nodes.
+
+## What the next steps need
+
+- **The first gated change.** The node's `version.Gate` is not passed to the actors yet, and a new cluster starts at
+  `Supported.Min`. A format of replicated state needs a gated log command, so that replicas switch at one index. The simulator
+  has no active version, and mixes versions only in reports. `TestUpgradeRollsBothWaysUntilItIsFinalized` builds a binary
+  that merely claims version 2; it should use the previous release instead.
+- **Resharding.** `Topology.Groups` and its ranks are recorded, but nodes still take their `Layout` from the cluster file, and
+  peers compare its fingerprint. `Merge` takes groups and operations from the higher epoch, which is wrong for a finished
+  cutover: group states must become monotonic in it, or come from the sources' logs. New groups need IDs below
+  `MetadataGroupID`; `replication.CreateGroup` and the spare's restart exist. `transport` takes a node without neighbors for a spare.
+- **Leader placement.** Reports need speed and load, and probes must announce the topology's ranks.
+- **Replacement.** A new metadata leader restarts the timer, because it cannot know when a zone returned. A spare that
+  replaces the preferred leader thus delays a second replacement by another timeout. Missing: removal of a spare,
+  zone maintenance with an expiry, a revocation list for storefronts, and spares and operations on the status page.
