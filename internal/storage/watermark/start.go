@@ -64,9 +64,18 @@ func Open(start Start) (*Store, error) {
 	return store, nil
 }
 
+func formatName(start Start) string { return namePrefix + start.NodeName + "@" + start.ClusterID }
+
+// RemoveToken makes the node's next start count as a reboot if its last one had start.RunDirectory.
+func RemoveToken(start Start) error {
+	if err := os.Remove(filepath.Join(start.RunDirectory, formatName(start))); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 func (m machine) openStore(start Start) (*Store, error) {
-	name := namePrefix + start.NodeName + "@" + start.ClusterID
-	path := filepath.Join(m.parent, name)
+	path := filepath.Join(m.parent, formatName(start))
 	files, err := openPrivateDirectory(path, syscall.LOCK_SH)
 	for errors.Is(err, fs.ErrNotExist) {
 		if start.RunDirectory == "" {

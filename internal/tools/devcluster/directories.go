@@ -76,6 +76,20 @@ func prepareRunDirectory(configDirectory string, isRestarted bool) (string, erro
 	return directory, nil
 }
 
+// discardMarksOfCopies makes the node's next start a reboot if it has last run from a copy of the cluster's directory. Each
+// directory stands for its own machines, but all copies share one location for the node's high-water marks.
+func (c *Cluster) discardMarksOfCopies(nodeName string) error {
+	parent := filepath.Dir(c.runDirectory)
+	entries, err := os.ReadDir(parent)
+	for _, entry := range entries {
+		if other := filepath.Join(parent, entry.Name()); entry.IsDir() && other != c.runDirectory {
+			start := watermark.Start{ClusterID: c.GetConfig().ClusterID, NodeName: nodeName, RunDirectory: filepath.Join(other, nodeName)}
+			err = errors.Join(err, watermark.RemoveToken(start))
+		}
+	}
+	return err
+}
+
 // RemoveRunState frees the memory that the stopped nodes keep for their next start, which then counts as a reboot.
 func (c *Cluster) RemoveRunState() error {
 	defer watermark.RemoveObsoleteStores()

@@ -84,6 +84,9 @@ func (n *supervisedNode) start() error {
 	if err := errors.Join(os.MkdirAll(n.getRunDirectory(), 0o700), os.MkdirAll(n.cluster.GetDataDirectory(n.name), 0o700)); err != nil {
 		return err
 	}
+	if err := n.cluster.discardMarksOfCopies(n.name); err != nil {
+		return err
+	}
 	logFile, err := os.OpenFile(n.cluster.GetLogPath(n.name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
