@@ -69,6 +69,7 @@ type Gateway struct {
 	// responder answers the calls that this node relays.
 	responder  *rpc.Responder
 	waitSender *rpc.WaitSender
+	duplicates rpc.DuplicateFilter
 
 	// clock and now are the time of the current Receive or Flush.
 	epoch, clock time.Time
@@ -97,7 +98,7 @@ type Gateway struct {
 func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 	return &Gateway{
 		layout: l, self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
-		requester: rpc.NewRequester(outbox), round: round{requester: rpc.NewRequester(outbox)}, responder: rpc.NewResponder(outbox),
+		requester: rpc.NewRequester(outbox, random), round: round{requester: rpc.NewRequester(outbox, random)}, responder: rpc.NewResponder(outbox),
 		groups: make([]groupState, len(l.Groups)), clockOffsets: map[layout.NodeID]rpc.Timestamp{},
 		firstID: rpc.DrawFirstID(outbox.Self.Port, random), waitSender: rpc.NewWaitSender(outbox),
 		leaderResponseCounts: make([]atomic.Uint64, len(l.Groups)),
@@ -130,6 +131,9 @@ func (g *Gateway) setTime(now time.Time) {
 // Receive implements message.Actor.
 func (g *Gateway) Receive(now time.Time, m message.Message) {
 	g.setTime(now)
+	if !g.duplicates.Admit(now, m) {
+		return
+	}
 	switch event := m.Event.(type) {
 	case []*Submission:
 		for _, submission := range event {
@@ -274,6 +278,10 @@ func (g *Gateway) convertTime(deadline instant, node layout.NodeID) rpc.Timestam
 func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header rpc.ResponseHeader, response schema.Response) {
 	p.copyCount = max(p.copyCount-1, 0)
 	g.observePathDelay(p, response)
+	if header.Uptime < g.now-p.getStart() { // The sender's previous process may have executed a duplicate of this copy.
+		p.unrefusedCount++
+		p.hasOverlappingCopies = true
+	}
 	if response.Code == schema.NotLeader || response.Code == schema.Expired {
 		if from.Port != message.GatewayPort { // A relay has given up on its own copies, which may still be executed.
 			p.unrefusedCount--

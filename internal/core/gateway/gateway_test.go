@@ -37,6 +37,8 @@ type queueModel struct {
 	latency   time.Duration
 	started   []startedRequest
 	isStarted map[uint64]bool
+	// duplicatesResponses delivers each of the leader's messages twice.
+	duplicatesResponses bool
 
 	countsByCode                map[schema.Code]int
 	maxLatency                  time.Duration
@@ -52,7 +54,12 @@ func newQueueModel() *queueModel {
 		}
 	})}, rand.New(rand.NewPCG(1, 1)))
 	m.responder = rpc.NewResponder(message.Outbox{
-		Self: message.Address{Node: leaderNode}, Sender: senderFunc(func(sent message.Message) { m.gateway.Receive(m.now, sent) }),
+		Self: message.Address{Node: leaderNode}, Sender: senderFunc(func(sent message.Message) {
+			m.gateway.Receive(m.now, sent)
+			if m.duplicatesResponses {
+				m.gateway.Receive(m.now, sent)
+			}
+		}),
 	})
 	m.server = rpc.NewServer(&l.Groups[0], m.responder, func(now time.Time, request rpc.Request) {
 		if m.isStarted[request.Caller.ID] {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ func (r *bodyRecorder) Send(m message.Message) {
 	messageType, reader := m.Open()
 	if messageType == message.Responses {
 		ReadResponseHeader(&reader)
+	} else {
+		readFixedUint(&reader)
 	}
 	r.body = append(r.body, reader.PeekRest()...)
 }
@@ -41,7 +44,8 @@ func checkRoundTrip(f *testing.F, example []byte, forward func(*codec.Reader, me
 
 func FuzzReadRequests(f *testing.F) {
 	checkRoundTrip(f, []byte{0xac, 0x02, 1, 2, 9, 3, 'a', 'b', 'c', 7, 0, 9, 0, 0}, func(reader *codec.Reader, outbox message.Outbox) (items []string) {
-		requester := NewRequester(outbox)
+		requester := NewRequester(outbox, rand.New(rand.NewPCG(1, 1)))
+		*reader = codec.NewReader(append(make([]byte, messageIDSize), reader.PeekRest()...))
 		for request := range ReadRequests(0, reader) {
 			requester.Request(message.Address{}, request)
 			items = append(items, fmt.Sprint(request))

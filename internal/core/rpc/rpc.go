@@ -21,6 +21,11 @@ import (
 // maxMessageBytes is the size at which a message is sent without waiting for Flush.
 const maxMessageBytes = 256 << 10
 
+// messageIDSize is that of the ID after a message's type; see DuplicateFilter.
+const messageIDSize = 8
+
+var byteOrder = binary.LittleEndian
+
 // Caller identifies a request. A gateway that sends a request again keeps its ID.
 type Caller struct {
 	Node layout.NodeID
@@ -146,12 +151,38 @@ func (b *batcher) Flush() {
 	clear(b.indexes)
 }
 
+// numberMessages writes consecutive IDs into the accumulated messages, and returns the next one.
+func (b *batcher) numberMessages(id uint64) uint64 {
+	for i := range b.batches {
+		byteOrder.PutUint64(b.batches[i].payload[1:], id)
+		id++
+	}
+	return id
+}
+
+func readFixedUint(reader *codec.Reader) uint64 {
+	var encoded [8]byte
+	for i := range encoded {
+		encoded[i] = reader.ReadUint8()
+	}
+	return byteOrder.Uint64(encoded[:])
+}
+
 // Requester batches a gateway's requests.
-type Requester struct{ batcher }
+type Requester struct {
+	batcher
+	nextMessageID uint64
+}
 
 // NewRequester returns a Requester that sends through outbox.
-func NewRequester(outbox message.Outbox) *Requester {
-	return &Requester{batcher{outbox: outbox, header: []byte{byte(message.Requests)}}}
+func NewRequester(outbox message.Outbox, random *rand.Rand) *Requester {
+	return &Requester{batcher{outbox: outbox, header: []byte{byte(message.Requests), messageIDSize: 0}}, random.Uint64()}
+}
+
+// Flush sends the accumulated messages.
+func (r *Requester) Flush() {
+	r.nextMessageID = r.numberMessages(r.nextMessageID)
+	r.batcher.Flush()
 }
 
 // Request queues a request. Its Caller needs no Node.
@@ -169,6 +200,7 @@ func (r *Requester) Request(to message.Address, request Request) {
 // ReadRequests yields the requests of a Requests message, up to the first malformed one.
 func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 	return func(yield func(Request) bool) {
+		readFixedUint(reader) // the message's ID
 		for reader.HasMore() {
 			id, group, flags := reader.ReadUint(), layout.GroupID(reader.ReadUint()), reader.ReadUint8()
 			request := Request{
@@ -186,18 +218,29 @@ func ReadRequests(from layout.NodeID, reader *codec.Reader) iter.Seq[Request] {
 type Responder struct {
 	batcher
 	needsRelay bool
+	// startedAt is the time of the first Flush.
+	startedAt     time.Time
+	nextMessageID uint64
 }
+
+// NeedsRelayOffset is the position of ResponseHeader.NeedsRelay in a payload. The header's two numbers follow it.
+const NeedsRelayOffset = 1 + messageIDSize
 
 // NewResponder returns a Responder that sends through outbox.
 func NewResponder(outbox message.Outbox) *Responder {
-	header := binary.LittleEndian.AppendUint64([]byte{byte(message.Responses), 0}, 0)
+	header := []byte{byte(message.Responses), NeedsRelayOffset + 2*8: 0}
 	return &Responder{batcher: batcher{outbox: outbox, header: header}}
 }
 
 // Flush fills in the headers of the accumulated messages, and sends them.
 func (r *Responder) Flush(now time.Time) {
+	if r.startedAt.IsZero() { // An ID that an earlier process has used would only lose one message.
+		r.startedAt, r.nextMessageID = now, uint64(now.UnixNano())
+	}
+	r.nextMessageID = r.numberMessages(r.nextMessageID)
 	for i := range r.batches {
-		binary.LittleEndian.AppendUint64(codec.AppendBool(r.batches[i].payload[:1], r.needsRelay), uint64(NewTimestamp(now)))
+		header := codec.AppendBool(r.batches[i].payload[:NeedsRelayOffset], r.needsRelay)
+		byteOrder.AppendUint64(byteOrder.AppendUint64(header, uint64(NewTimestamp(now))), uint64(now.Sub(r.startedAt)))
 	}
 	r.batcher.Flush()
 }
@@ -229,16 +272,14 @@ type ResponseHeader struct {
 	// NeedsRelay asks the gateway to send its next requests through a follower.
 	NeedsRelay bool
 	Clock      Timestamp
+	// Uptime is at most the age of the sender's process. An earlier one may have executed a duplicate of an older request.
+	Uptime time.Duration
 }
 
 // ReadResponseHeader precedes ReadResponses.
 func ReadResponseHeader(reader *codec.Reader) ResponseHeader {
-	needsRelay := reader.ReadBool()
-	var encoded [8]byte
-	for i := range encoded {
-		encoded[i] = reader.ReadUint8()
-	}
-	return ResponseHeader{needsRelay, Timestamp(binary.LittleEndian.Uint64(encoded[:]))}
+	readFixedUint(reader) // the message's ID
+	return ResponseHeader{reader.ReadBool(), Timestamp(readFixedUint(reader)), time.Duration(readFixedUint(reader))}
 }
 
 // ReadResponses yields the request IDs and responses that follow the header, up to the first malformed one.

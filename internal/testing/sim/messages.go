@@ -125,20 +125,6 @@ func (s *Simulation) observeMessage(m message.Message) {
 	}
 }
 
-// canDuplicate excludes a PatchSKU, and the refusals that a gateway counts to learn that no copy of it has applied. Only
-// these rely on the transport never duplicating.
-func canDuplicate(m message.Message) bool {
-	if messageType, reader := m.Open(); messageType == message.Responses {
-		rpc.ReadResponseHeader(&reader)
-		for _, response := range rpc.ReadResponses(&reader) {
-			if response.Code == schema.NotLeader || response.Code == schema.Expired || response.Code == schema.PreconditionFailed {
-				return false
-			}
-		}
-	}
-	return !ContainsOperation(m, schema.PatchSKU)
-}
-
 func ContainsOperation(m message.Message, operation schema.Operation) bool {
 	if messageType, reader := m.Open(); messageType == message.Requests {
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
@@ -69,7 +70,7 @@ func (p *process) sendMessage(m message.Message) {
 		return
 	}
 	if p.needsRelays && message.Type(m.Payload[0]) == message.Responses {
-		m.Payload[1] = 1 // rpc.ResponseHeader.NeedsRelay
+		m.Payload[rpc.NeedsRelayOffset] = 1
 	}
 	p.observeMessage(m)
 	switch {
@@ -78,7 +79,7 @@ func (p *process) sendMessage(m message.Message) {
 		(&Packet{p.Node, m, p.Now}).Execute()
 	default:
 		p.Transmit(m)
-		if p.Now < p.Network.degradedUntil && p.DrawChance(p.Network.duplicatePercent) && canDuplicate(m) {
+		if p.Now < p.Network.degradedUntil && p.DrawChance(p.Network.duplicatePercent) {
 			p.Transmit(m)
 		}
 	}

@@ -50,6 +50,7 @@ type Coordinator struct {
 	maintainer *commit.Maintainer
 	outbox     message.Outbox
 	responder  *rpc.Responder
+	duplicates rpc.DuplicateFilter
 	tracker    *leaders.Tracker
 	random     *rand.Rand
 	clock      *grouptime.MajorityClock
@@ -223,6 +224,7 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 		c.state.Confirmation = event
 	}
 	switch messageType, reader := m.Open(); {
+	case !c.duplicates.Admit(now, m):
 	case messageType == message.Requests && c.getRefusal() == schema.OK:
 		c.leader.server.Receive(now, m.From.Node, &reader)
 	case messageType == message.Requests:

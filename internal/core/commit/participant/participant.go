@@ -40,6 +40,7 @@ type Participant struct {
 	index      *index.Writer
 	outbox     message.Outbox
 	responder  *rpc.Responder
+	duplicates rpc.DuplicateFilter
 	random     *rand.Rand
 	reads      *commit.ReadServer
 	maintainer *commit.Maintainer
@@ -147,6 +148,9 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:
+		if !p.duplicates.Admit(now, m) {
+			return
+		}
 		if p.leader != nil {
 			p.leader.server.Receive(now, m.From.Node, &reader)
 			return
