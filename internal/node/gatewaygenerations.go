@@ -22,7 +22,7 @@ func (n *node) loadGatewayGenerations() error {
 	}
 	if err := n.openDirectory(0); err != nil {
 		// Another gateway may own the directory. It replaces the file atomically, so reading needs no lock.
-		if stored, readError := readGenerations(path); readError == nil && n.generations.Covers(stored) {
+		if stored, readError := readGenerations(path); readError == nil && n.generations.Covers(omitBindings(stored)) {
 			return nil
 		}
 		return fmt.Errorf("%w; give this gateway the newest cluster file, or a directory of its own", err)
@@ -40,8 +40,20 @@ func (n *node) saveGatewayGenerations(generations layout.Generations) (err error
 	if err == nil {
 		return nil
 	}
-	if loaded, loadError := n.loadClusterFile(); loadError == nil && listGenerations(loaded).Covers(generations) {
+	if loaded, loadError := n.loadClusterFile(); loadError == nil && listGenerations(loaded).Covers(omitBindings(generations)) {
 		return nil
 	}
 	return err
+}
+
+// omitBindings keeps what a cluster file can have. A gateway is in no quorum and relays nothing, so it may forget a
+// binding, which its next handshake restores. Otherwise an automatic replacement would cut off a gateway without a directory.
+func omitBindings(generations layout.Generations) layout.Generations {
+	certificates := make(layout.Generations, len(generations))
+	for node, generation := range generations {
+		if generation < layout.RetiredGeneration {
+			certificates[node] = generation
+		}
+	}
+	return certificates
 }

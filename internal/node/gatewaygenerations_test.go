@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/config"
@@ -31,5 +32,17 @@ func TestGatewayStartsWithSharedDirectoryOnlyIfItsClusterFileIsUpToDate(t *testi
 		if err := owner.closeDisk(); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestGatewayWithoutUsableDirectoryAdoptsBindings(t *testing.T) {
+	n := newUnstartedNode(t, 1)
+	n.DataDirectory = filepath.Join(n.ConfigDirectory, config.FileName, "data")
+	generations := layout.Generations{0: layout.NewGeneration(2, 12, 0), 11: layout.RetiredGeneration}
+	if err := n.saveGenerations(generations); err != nil {
+		t.Errorf("with bindings, which no cluster file has: %v", err)
+	}
+	if generations[1] = 7; n.saveGenerations(generations) == nil {
+		t.Error("with a certificate that its cluster file lacks: expected an error")
 	}
 }

@@ -30,7 +30,7 @@ The only command swaps the whole topology if the stamp is as expected. Decisions
 replicas with different binaries cannot apply a change differently.
 
 **A wrong guess.** A leader that waits for a quorum of every set seemed enough. With all members on copies, the simulator
-showed it confirming epoch 2 one second before a spare reported epoch 3, which then won. It now also waits up to 4 s for
+showed it confirming a second epoch 2 while the spares had epoch 3, whose settings would win. It now also waits up to 4 s for
 the spares and gateways. If those are down too, a setting can still revert.
 
 ## Independence
@@ -41,6 +41,9 @@ confirms or scores therefore cannot depend on it by accident, and no loop over g
 The shared log was a dependency that the design had missed. Segments are released in order, so one uncommitted entry of a
 leaderless metadata group kept all later ones: 512 after 41 simulated seconds, and growing. The group now rewrites its tail
 every 30 s, and discards a log that has lost its store.
+
+A gateway without a writable directory relied on its cluster file for generations, and no file has bindings. It would
+have lost its links at the first replacement, so it now adopts them unsaved.
 
 ## Cost
 
