@@ -54,6 +54,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### decisions/network
 
+- [Receivers drop duplicated requests and responses](decisions/network/duplicated-requests-and-responses.md)
 - [Peer connections in the event loop](decisions/network/transport-event-loop.md)
 - [Peer transport](decisions/network/transport.md)
 - [Leaders that reached only their own database stopped all checkouts](decisions/network/two-relay-routes.md)
@@ -106,6 +107,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 ### decisions/testing
 
 - [An expected failure fails when its bug is gone](decisions/testing/expected-failures.md)
+- [Planted bugs are failpoints, and log commands have one registry](decisions/testing/failpoints.md)
 - [What random disk histories found](decisions/testing/random-disk-histories.md)
 - [Simulation](decisions/testing/simulation.md)
 - [Injecting slow machines](decisions/testing/slow-machine-faults.md)
@@ -121,6 +123,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 ### decisions/topology
 
 - [One group per replica set or several](decisions/topology/group-counts.md)
+- [A live topology that no checkout needs](decisions/topology/live-topology.md)
 - [A replaced machine that still runs](decisions/topology/node-replacement.md)
 - [Nodes whose settings differ](decisions/topology/settings-check.md)
 
@@ -339,6 +342,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A crash during the start from a copy needed trust-disk](bugs/recovery/crash-during-restored-start.md) (superseded)
 - [Damage in a new sstable was never reported](bugs/recovery/damage-before-commit.md)
 - [A group waited for `trust-disk` although every committed entry was on a disk](bugs/recovery/detached-log-beyond-other-logs.md)
+- [A copy of a dev directory disabled the original](bugs/recovery/dev-copy-marked-original.md)
 - [Nodes that all lacked their volumes formed a new cluster](bugs/recovery/empty-nodes-formed-new-cluster.md) (superseded)
 - [An order group that failed during `trust-disk` recorded no loss of restored writes](bugs/recovery/failed-order-group-omitted-restored-loss.md) (superseded)
 - [A failover just after `trust-disk` lost the consent](bugs/recovery/failover-lost-consent.md) (superseded)
