@@ -45,8 +45,8 @@ func summarizeHealth(replicas []*replication.Replica) metadata.Health {
 		status := replica.GetStatus(time.Time{})
 		health.IsVerified = health.IsVerified && status.State != "" && status.State != "recovering"
 		health.HasLeaders = health.HasLeaders && status.Leader != ""
-		health.HasProblem = health.HasProblem || slices.ContainsFunc(status.Problems, func(problem control.Problem) bool {
-			return problem.Kind == control.RolledBackProblem || problem.Kind == control.UnconfirmedProblem
+		health.HasProblem = health.HasProblem || !replica.IsHistoryConfirmed() || slices.ContainsFunc(status.Problems, func(problem control.Problem) bool {
+			return problem.Kind == control.RolledBackProblem
 		})
 	}
 	return health

@@ -25,7 +25,13 @@ type ReconciliationState struct {
 type publishedReconciliation struct {
 	reconciledTerm atomic.Uint64
 	hasLostCommits atomic.Bool
+	// isHistoryConfirmed is the Host's, as of its last tick.
+	isHistoryConfirmed atomic.Bool
 }
+
+// IsHistoryConfirmed reports whether the replica's stored state has neither a recovery that awaits its confirmation nor a
+// known loss. Unlike the problems in its status, it needs no leader. Any goroutine may call it.
+func (r *Replica) IsHistoryConfirmed() bool { return r.isHistoryConfirmed.Load() }
 
 func (r *Replica) publishReconciliation() {
 	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler {

@@ -27,6 +27,7 @@ func (g *raftGroup) tickKnownLoss() {
 			}
 		}
 	}
+	g.replica.isHistoryConfirmed.Store(!g.log.state.HasKnownLoss && !g.log.state.IsUnconfirmed())
 }
 
 // setKnownLoss stores false if the peers have confirmed the group's history since its last recovery without a leader.

@@ -90,3 +90,35 @@ func TestUpgradeIsFinalizedOnlyAfterLastNode(t *testing.T) {
 		sim.RequireEqual("the version", s.AwaitTopology(finalized.Epoch).ClusterVersion, 2)
 	})
 }
+
+// Only a leader reports a rollback, and only some time after its election.
+func TestHolderOfLostWritesIsNotReplacedAtLeaderChange(t *testing.T) {
+	sim.RunTopologyScenario(t, func(s *sim.Scenario) {
+		s.CommitSetting("dead_node_timeout", "10s")
+		old := s.CopyGroup(sim.PaymentGroup)
+		requireCheckout(s, "lost")
+		s.RunFor(time.Second)
+		holder, others := s.Nodes[9], s.Nodes[5:9]
+		holder.StopProcess(true)
+		restoreLatest := s.StopAndSaveDisks(others, true)
+		latestHistory := s.CopyRunningGroup(sim.PaymentGroup).History
+		s.HasSeveralHistories = true
+		for _, n := range others {
+			n.Disk.DiskImage = old.Images[n]
+			n.StartProcess()
+		}
+		s.RunRecoverQuorum(3*time.Second, holder)
+		s.RunFor(15 * time.Second)
+		for range 5 {
+			leader := s.GetLeader(sim.PaymentGroup)
+			leader.StopProcess(false)
+			s.RunFor(1300 * time.Millisecond)
+			leader.StartProcess()
+			s.RunFor(2 * time.Second)
+		}
+		sim.RequireEqual("the replacements", s.Counters["replacements"], 0)
+		s.Groups[sim.PaymentGroup] = latestHistory
+		s.HasSeveralHistories = false
+		restoreLatest()
+	})
+}
