@@ -49,7 +49,7 @@ func (n *node) ProbeReadiness() control.Readiness {
 	cache.checkedAt, cache.readiness = time.Now(), nil
 	for i, call := range calls {
 		probe := decodeProbe(n.layout, call.Group, call.Response)
-		probe.Leader = n.config.Nodes[sender.GetLeader(call.Group)].Name
+		probe.Leader = n.getConfig().Nodes[sender.GetLeader(call.Group)].Name
 		probe.IsLeaderSilent = !probe.IsAnswered && i < len(previousCounts) && sender.CountLeaderResponses(call.Group) == previousCounts[i]
 		cache.readiness = append(cache.readiness, probe)
 	}

@@ -43,7 +43,7 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 	for cause := range s.failedGroups {
 		s.failedGroups[cause] = nameSet{}
 	}
-	probeCount := 0
+	var probes []control.Probe
 	for i, node := range nodes {
 		report := node.getLatest()
 		if report == nil {
@@ -54,13 +54,27 @@ func (o *Overview) summarizeProbes(nodes []nodeState) *probeSummary {
 			continue
 		}
 		s.probingNodeCount++
-		probeCount += len(report.Readiness)
-		for _, probe := range report.Readiness {
-			s.addProbe(probe, causes)
+		probes = append(probes, report.Readiness...)
+	}
+	// Where a node has no answer from a healthy order group, another node's answer may name a participant that is down.
+	explainedProbes := map[string]control.Probe{}
+	for _, probe := range probes {
+		if hasKnownCause(probe.FailedParticipants, causes) {
+			explainedProbes[probe.Group] = probe
 		}
 	}
-	s.downShare /= float64(max(probeCount, 1))
+	for _, probe := range probes {
+		if explained, isExplained := explainedProbes[probe.Group]; isExplained && !probe.IsAnswered && causes[probe.Group] == lateGroup {
+			probe = explained
+		}
+		s.addProbe(probe, causes)
+	}
+	s.downShare /= float64(max(len(probes), 1))
 	return s
+}
+
+func hasKnownCause(failedGroups []string, causes map[string]failureCause) bool {
+	return slices.ContainsFunc(failedGroups, func(group string) bool { return causes[group] != lateGroup })
 }
 
 func (s *probeSummary) isPartlyDown() bool { return s.downShare > 0 && s.downShare < 1 }
@@ -73,7 +87,7 @@ func (s *probeSummary) addProbe(probe control.Probe, causes map[string]failureCa
 	for _, group := range groups {
 		s.failedGroups[causes[group]][group] = true
 	}
-	if slices.ContainsFunc(groups, func(group string) bool { return causes[group] != lateGroup }) {
+	if hasKnownCause(groups, causes) {
 		s.downShare += 1 - probe.WorkingShare
 	}
 }

@@ -98,6 +98,26 @@ func (m modelCluster) summarize() *Overview {
 	return summarize(clusterConfig, 0, nodes)
 }
 
+// The gateways of a set without a quorum refuse their own probes, although the order leaders respond to them.
+func TestUnansweredProbeHasCauseThatOtherNodesReport(t *testing.T) {
+	const firstPaymentSet = 9
+	verdict := modelCluster{
+		editProbe: func(set, _ int, probe *control.Probe) {
+			if probe.IsAnswered, probe.WorkingShare = set != firstPaymentSet, 0; probe.IsAnswered {
+				probe.FailedParticipants = []string{"payment-0"}
+			}
+		},
+		editReport: func(set int, latest *Report) {
+			if latest.Outcomes["unavailable"] = 5; set == firstPaymentSet {
+				latest.Status.Groups[0].Leader = ""
+			}
+		},
+	}.summarize().Verdict
+	if causes := fmt.Sprint(verdict.Causes); verdict.State != failing || !strings.HasPrefix(causes, "[No leader is known for payment group") || strings.Contains(causes, "order group") {
+		t.Errorf("the verdict is %+v, expected the state %s and only the payment group among its causes", verdict, failing)
+	}
+}
+
 func TestVerdictFollowsMeasuredOutcomes(t *testing.T) {
 	// With a WorkingShare of a half, as when the set has one of two inventory groups, no node is ready.
 	cutFirstSet := func(set, probedSet int, probe *control.Probe) {
