@@ -94,7 +94,7 @@ func TestRegisteredOperationIsIdempotentAcrossRestart(t *testing.T) {
 		first := submitReservation(s, "ann", "key", sku)()
 		sim.RequireEqual("the outcome", getOutcome(first), schema.OK)
 		s.RestartNodes(true, s.ListMembers(sim.OrderGroup)...)
-		s.ClearFaultsAndWaitForRecovery() // The group answers schema.Unavailable until its peers have confirmed it.
+		s.ClearFaultsAndWaitForRecovery() // A gateway gives no count of schema.CreateSKUs from a process that is younger than the call.
 		retry := submitReservation(s, "ann", "key", sku)()
 		sim.RequireEqual("whether the retry is a replay", retry.IsReplayed && bytes.Equal(retry.Body, first.Body), true)
 		sim.RequireEqual("the code of another request with the key", submitReservation(s, "ann", "key", sku, sku)().Code, schema.KeyReused)
