@@ -26,3 +26,5 @@ without one, the operator must copy it again.
 
 **Not changed.** A loss that a peer has proven ends when all peers match again, as when the other database returns to the same copy
 later. Making it permanent was rejected: a peer on disks of an abandoned history would then disable the latest disks for good.
+It takes a reboot of the peers onto the copy, after which the cluster equals one that returned to it at once; without the reboot their
+marks refuse it (`TestProvenLossEndsOnlyWithLastEvidenceOfLostWrites`).

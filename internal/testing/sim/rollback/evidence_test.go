@@ -138,7 +138,40 @@ func TestConfirmationOfLaterTermDoesNotCoverOldDisks(t *testing.T) {
 			n.StopProcess(false)
 		}
 		s.RestoreGroups(old)
-		requireRefusal(s, s.NewRead(sim.InventoryGroup))
+		requireUnconfirmedRefusal(s, sim.InventoryGroup)
+	})
+}
+
+// requireUnconfirmedRefusal also reads the stored state, because a read can be refused for want of a witness too.
+func requireUnconfirmedRefusal(s *sim.Scenario, group layout.GroupID) {
+	requireRefusal(s, s.NewRead(group))
+	sim.RequireEqual("whether the group has a leader", s.HasLeader(group), true)
+	sim.RequireEqual("whether the leader is confirmed", s.GetLeader(group).Process.Logs[group].IsConfirmed, false)
+}
+
+// The lagging member stays verified, so no recovery of its own lowers a confirmation that it has taken from a heartbeat.
+func TestLaggingMemberCarriesNoConfirmationToOldDisks(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		old, members := s.CopyGroup(sim.InventoryGroup), s.ListMembers(sim.InventoryGroup)
+		lagging, others := members[len(members)-1], members[:len(members)-1]
+		s.Network.SnapshotDelay = time.Hour
+		s.Network.Intercept = func(m message.Message) bool {
+			return m.From.Node == lagging.ID && sim.IsRaftMessage(m, sim.InventoryGroup, pb.MsgPreVote) ||
+				m.To.Node == lagging.ID && (sim.IsRaftMessage(m, sim.InventoryGroup, pb.MsgApp) || sim.HasType(m, message.ForwardedEntries))
+		}
+		s.RestartNodes(true, others...)
+		s.ExecuteCheckouts("lost", 1)
+		s.RunFor(time.Second)
+		for _, n := range s.ListMembers(sim.OrderGroup) {
+			n.StopProcess(false)
+		}
+		s.HasSeveralHistories = true
+		for _, n := range others {
+			swapDisk(n, old.Images[n], true)
+		}
+		s.RestartNodes(false, members...)
+		s.Network.Intercept, s.Network.SnapshotDelay = nil, 0
+		requireUnconfirmedRefusal(s, sim.InventoryGroup)
 	})
 }
 

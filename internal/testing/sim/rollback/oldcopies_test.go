@@ -92,6 +92,58 @@ func TestRecoverQuorumDoesNotOverrideFiveOldDisks(t *testing.T) {
 	})
 }
 
+// A mark shows only what its own disk lacks, so the four marks are the same whether the fifth disk is the latest or old.
+func TestPeersJudgeUnmarkedDiskBesideFourGivenUpOldOnes(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		sim.RunScript(t, func(s *sim.Scenario) {
+			old, members := s.CopyGroup(sim.PaymentGroup), s.ListMembers(sim.PaymentGroup)
+			s.ExecuteCheckouts("key", 1)
+			s.ClearFaultsAndWaitForRecovery()
+			s.HasSeveralHistories = isOld
+			for _, n := range members[1:] {
+				swapDisk(n, old.Images[n], false)
+			}
+			if members[0].StopProcess(true); isOld {
+				swapDisk(members[0], old.Images[members[0]], true)
+			}
+			s.HealFaults()
+			s.RunFor(2 * time.Second)
+			s.RequireWaitReason(sim.PaymentGroup, recovery.OldDisks)
+			s.RunRecoverQuorum(2*time.Second, members[1:]...)
+			if isOld {
+				requireRollbackReport(s, sim.PaymentGroup)
+				requireRefusal(s, s.NewRead(sim.PaymentGroup))
+			} else {
+				s.RequireSold(1)
+			}
+		})
+	}
+}
+
+// An operator returns to a consistent copy one database at a time. It serves once no disk and no mark shows a later write.
+func TestProvenLossEndsOnlyWithLastEvidenceOfLostWrites(t *testing.T) {
+	for _, isReboot := range []bool{false, true} {
+		sim.RunScriptOnSets(t, 1, func(s *sim.Scenario) {
+			copies := s.CopyCluster()
+			lost := s.AwaitOutcome(s.Send(s.NewCheckout("lost", 1)), schema.OK)
+			s.ClearFaultsAndWaitForRecovery()
+			s.RestoreGroups(copies[sim.OrderGroup], copies[sim.InventoryGroup])
+			requireRollbackReport(s, sim.OrderGroup)
+			s.RestoreDisks(isReboot, []sim.GroupCopy{copies[sim.PaymentGroup]})
+			if !isReboot {
+				for _, group := range sim.ScenarioGroups {
+					requireRefusal(s, s.NewRead(group))
+				}
+				return
+			}
+			s.RunUntil("the end of the problem", func() bool { return describeRollback(s, sim.OrderGroup) == "" })
+			order := s.AwaitOutcome(s.Send(s.NewCheckout("after", 1)), schema.OK)
+			sim.RequireEqual("whether the order has the lost order's ID", order.GetOrderID() == lost.GetOrderID(), false)
+			s.RequireSold(1)
+		})
+	}
+}
+
 // The inventory group has lost nothing, so its log on the old disks equals that on the latest ones.
 func TestLatestDisksReturnToRefusedCopyInAnyOrder(t *testing.T) {
 	for _, isReboot := range []bool{false, true} {
