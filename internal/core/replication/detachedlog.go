@@ -26,6 +26,7 @@ type detachedLog struct {
 	// source is the member that is asked until sourceExpiryTick.
 	source, sourceExpiryTick int
 	hasSourceAccepted        bool
+	isSaved                  bool
 }
 
 func (g *raftGroup) getDetachedTail() recovery.DetachedTail {

@@ -58,6 +58,8 @@ type raftGroup struct {
 	state        recovery.State
 	verification verification
 	detached     detachedLog
+	// saveSequence is that of the last log write with raftlog.Record.SavesFiles.
+	saveSequence uint64
 	// everLostMembers has each member that the status has listed as lost.
 	everLostMembers   layout.MemberSet
 	creationSequence  uint64 // the write with the group's creation, or 0

@@ -84,10 +84,16 @@ func (r *Replica) applyHistory(entry raftlog.Entry, encoded []byte) bool {
 // IsDiverged reports whether the replica's state may be from another history than its group's. Any goroutine may call it.
 func (r *Replica) IsDiverged() bool { return r.isDiverged.Load() || r.isContested.Load() }
 
-// IsContradictedBy reports whether snapshot has another history than this replica has committed. Any goroutine may call it.
+// IsContradictedBy reports whether snapshot has another history than this replica has committed, or one that has given up
+// the end of its log. Any goroutine may call it.
 func (r *Replica) IsContradictedBy(snapshot state.Snapshot) bool {
+	isContradicted, givesUpTail := r.compareSnapshot(snapshot)
+	return isContradicted || givesUpTail
+}
+
+func (r *Replica) compareSnapshot(snapshot state.Snapshot) (isContradicted, givesUpTail bool) {
 	chain := decodeMetadata(snapshot.GetIndex(), snapshot.GetMetadata()).chain
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
-	return chain.contradicts(r.committedPoint, snapshot.GetIndex())
+	return chain.contradicts(r.committedPoint, snapshot.GetIndex()), chain.givesUpTail(r.lastPosition)
 }

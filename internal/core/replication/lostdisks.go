@@ -39,6 +39,7 @@ func (g *raftGroup) giveUpDisks(nodes []layout.NodeID) {
 func (g *raftGroup) giveUpOwnDisk() {
 	if g.state == recovery.Detached {
 		g.logger.Warn("an operator has given up this replica's log, which no checkpoint has attached")
+		g.saveLogFiles()
 		g.discardDetachedLog()
 	}
 	if stored := &g.log.state; g.isDamaged() && !stored.IsGivenUp {
@@ -46,6 +47,15 @@ func (g *raftGroup) giveUpOwnDisk() {
 		stored.IsGivenUp = true
 		g.everLostMembers |= 1 << g.self
 		g.writeReplicaState()
+	}
+}
+
+// saveLogFiles precedes the removal of a detached log, which may have the last copy of acknowledged entries.
+func (g *raftGroup) saveLogFiles() {
+	if d := &g.detached; len(d.stored.Entries) > 0 && !d.isSaved {
+		d.isSaved, g.saveSequence = true, g.host.sentSequence+1
+		g.logger.Warn("saving the log's files as *.given-up-*; delete those copies when their writes are no longer needed")
+		g.host.records = append(g.host.records, raftlog.Record{Group: g.ID, State: g.log.state, SavesFiles: true})
 	}
 }
 
@@ -68,6 +78,12 @@ func (g *raftGroup) findGivenUpEpochs() (members layout.MemberSet) {
 // Its entries may have been acknowledged although no disk has stored their commit, so Raft must not replace them.
 func (g *raftGroup) isGivenUpTail(last HistoryPoint) bool {
 	return recovery.HasTermGap(last.Term, g.log.getLast().Term) && g.lacksEntry(last) && recovery.HasTermGap(last.Term, g.findNextTerm(last.Term))
+}
+
+// givesUpTail is isGivenUpTail for a checkpoint with this chain, which has a point for the first entry of each term.
+func (c historyChain) givesUpTail(last raftlog.Position) bool {
+	next := slices.IndexFunc(c, func(point HistoryPoint) bool { return point.Term > last.Term })
+	return next > 0 && c[next-1].Term != 0 && c[next].Index <= last.Index && recovery.HasTermGap(last.Term, c[next].Term)
 }
 
 // findNextTerm returns the first term after term in the group's history, which must have one.

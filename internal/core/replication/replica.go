@@ -108,8 +108,9 @@ type Replica struct {
 	inDoubtSince time.Time
 	// recoveryProblems are those of the Host. status has those of machine.
 	recoveryProblems []control.Problem
-	// committedPoint is that of the Host, as of its last tick.
+	// committedPoint and lastPosition are those of the Host's log, as of its last tick.
 	committedPoint HistoryPoint
+	lastPosition   raftlog.Position
 }
 
 // NewReplica returns a replica at the store's checkpoint.
@@ -332,6 +333,9 @@ func (r *Replica) installSnapshots() {
 		snapshot := raftlog.Position{Term: event.Snapshot.GetTerm(), Index: event.Snapshot.GetIndex()}
 		switch {
 		case !r.isInstalling && (r.isDiverged.Load() || r.IsContradictedBy(event.Snapshot)):
+			if _, givesUpTail := r.compareSnapshot(event.Snapshot); givesUpTail { // Unlike a conflict, no trailer shows this.
+				r.isDiverged.Store(true)
+			}
 			event.Snapshot.Discard()
 			event.LeaderTerm = 0 // Raft must not acknowledge it.
 		// A leader has every committed entry in its log, and its machine must see each one applied.

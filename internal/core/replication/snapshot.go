@@ -5,6 +5,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 )
@@ -22,7 +23,12 @@ const (
 
 func (g *raftGroup) setCheckpoint(checkpoint raftlog.Position) {
 	g.log.checkpoint = checkpoint
-	g.host.Outbox.Post(message.LogPort, logRelease{g.ID, checkpoint.Index})
+	if g.state == recovery.Detached && g.replica.getChain().givesUpTail(g.getDetachedTail().Last) {
+		g.saveLogFiles()
+	}
+	if g.host.syncedSequence >= g.saveSequence { // Otherwise truncateLog repeats the release.
+		g.host.Outbox.Post(message.LogPort, logRelease{g.ID, checkpoint.Index})
+	}
 }
 
 func (g *raftGroup) truncateLog() {

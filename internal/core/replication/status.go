@@ -48,7 +48,7 @@ func (g *raftGroup) publishStatus() {
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
 	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems
 	r.status.LeaderCommitIndex = g.election.leaderCommit
-	r.committedPoint = g.getCommittedPoint()
+	r.committedPoint, r.lastPosition = g.getCommittedPoint(), g.log.getLast()
 	r.status.Term, r.status.CommitIndex = max(g.log.state.Term, g.leaderTerm), g.log.state.Commit
 }
 

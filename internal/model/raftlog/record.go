@@ -26,6 +26,8 @@ type Record struct {
 	Entries []Entry
 	// State replaces the stored value.
 	State ReplicaState
+	// SavesFiles copies the log's files, for an operator, before the write that has this record. It is not stored.
+	SavesFiles bool
 }
 
 // GroupLog is the recovered log of one group. A group without any record has the zero value.

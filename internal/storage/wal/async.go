@@ -116,7 +116,7 @@ func (a *AsyncLog) endAppend(err error) error {
 func (a *AsyncLog) submitFrame(records []raftlog.Record) bool {
 	l := a.log
 	file, isDirect := l.file.(*writeThroughFile)
-	if !isDirect || l.needsSegment() {
+	if !isDirect || l.needsSegment() || savesFiles(records) {
 		return false
 	}
 	maxSize, err := l.validateRecords(records)

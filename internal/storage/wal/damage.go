@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -79,11 +78,7 @@ func (r *recovery) copyAside(name string) error {
 	if err != nil || len(data) <= files.GetBlockSize() {
 		return err
 	}
-	file, err := files.OpenFile(fmt.Sprintf("%s.%08x.damaged", name, crc32.ChecksumIEEE(data)), false)
-	if err != nil {
-		return err
-	}
-	return errors.Join(writeAndSync(file, data, 0), file.Close(), files.SyncDirectory())
+	return writeFileDurably(files, fmt.Sprintf("%s.%08x.damaged", name, crc32.ChecksumIEEE(data)), data)
 }
 
 // hasNextFrame reports whether the tail starts with a corrupt copy of the next frame, rather than with unused space.

@@ -66,6 +66,9 @@ type Log struct {
 	// isIncarnationUnsaved means that no header has the incarnation yet. The mark then stays provisional, or it would accuse this disk.
 	isIncarnationUnsaved bool
 
+	// savedSequence is the last frame of the latest complete copy by saveSegments.
+	savedSequence uint64
+
 	buffer      []byte
 	lastIndexes []uint64
 	isClosed    bool
@@ -83,6 +86,11 @@ func (l *Log) Append(records []raftlog.Record) error {
 	maxSize, err := l.validateRecords(records)
 	if err != nil {
 		return err
+	}
+	if savesFiles(records) {
+		if err := l.saveSegments(); err != nil {
+			return fmt.Errorf("save a copy of the log before its entries are discarded: %w", err)
+		}
 	}
 	if l.needsSegment() {
 		if err := l.startSegment(); err != nil {

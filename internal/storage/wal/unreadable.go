@@ -12,7 +12,10 @@ const maxUnreadableBlockCount = 256
 // readSegment is ReadFile, but returns zeros for bad sectors, so that they count like any other corruption.
 // It fails if the device itself seems to fail, because the data may then be readable later.
 func (r *recovery) readSegment(name string, maxSize int) ([]byte, error) {
-	files := r.options.Files
+	return readSegment(r.options.Files, name, maxSize, r.unreadableEnds)
+}
+
+func readSegment(files FileSystem, name string, maxSize int, unreadableEnds map[string]int) ([]byte, error) {
 	data, readError := files.ReadFile(name, maxSize)
 	if !errors.Is(readError, syscall.EIO) {
 		return data, readError
@@ -23,7 +26,7 @@ func (r *recovery) readSegment(name string, maxSize int) ([]byte, error) {
 		if errors.Is(err, syscall.EIO) && unreadableCount < maxUnreadableBlockCount {
 			clear(block)
 			size, unreadableCount = len(block), unreadableCount+1
-			r.unreadableEnds[name] = max(r.unreadableEnds[name], len(data)+size)
+			unreadableEnds[name] = max(unreadableEnds[name], len(data)+size)
 		} else if err != nil {
 			return nil, err
 		}

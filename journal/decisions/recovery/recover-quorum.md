@@ -33,7 +33,12 @@ A running member cannot use the bit: its own recovery raises the epoch at once. 
 - The first plan ignored the logs of named members. With three corrupt logs, all three must be named, and one of them may be the longest.
   A named member that runs therefore still reports. One with an intact log is left alone, so the checks for conflicting histories need no exception.
 - A named member without a store discards its detached log at once. Keeping it would leave the group without a third voter in some cases.
-  The command refuses while that member receives a checkpoint.
+  The command refuses while that member receives a checkpoint. The log's files are copied first, because they may have the last copy of
+  acknowledged entries. So are those of a detached log whose end a checkpoint has given up. The first version copied them after that
+  checkpoint had released their segments. Hard links would not do, because segments are overwritten in place.
+- Four disks that end before their marks, and a fifth without a mark, can be given up. That looked like an override of a proven loss. But
+  a mark counts the frames of its own disk, so the four are the same whether the fifth is the latest disk or old, and erasing them would give
+  the same command. The peers decide (`TestPeersJudgeUnmarkedDiskBesideFourGivenUpOldOnes`).
 - The group is unconfirmed afterwards, as after a reboot. Its peers' comparison decides whether it serves, and no consent reaches that layer.
 
 ## A named disk that returns
@@ -45,7 +50,8 @@ A stored term of the last recovery was the alternative; it would also exclude an
 Under load, a dead leader's disk usually stays out. That costs one erasure of a disk that the operator has already given up.
 
 A disk that returns between the decision and the first election passes that check, because no entry follows the gap yet. A follower
-therefore also refuses an append that would replace its entries across a gap. A snapshot in that window is not covered.
+therefore also refuses an append that would replace its entries across a gap. It refuses such a snapshot too, by the terms in the snapshot's
+history chain (`TestGivenUpDiskThatReturnsBeforeElectionRefusesSnapshot`).
 The first version applied that check to appends that Raft would reject. An independent tester (a model) found that it excluded an unnamed,
 deposed leader whose entries reached the index of the gap. 5,000 random disk histories had missed it, because none deposed a leader first;
 with that step, seed 11 failed (`TestUnnamedMemberWithDeposedLeadersEntriesRejoins`).

@@ -1,8 +1,12 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +16,9 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/storage/wal"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -309,12 +315,48 @@ func TestRecoverQuorumDiscardsDetachedLogsOfNamedMembers(t *testing.T) {
 		holdMessagesOfType(s, message.CheckpointRequest)
 		s.RunFor(3 * time.Second)
 		requireNoLeader(s, sim.PaymentGroup, recovery.Checkpoint)
+		expected := readEntries(lost[0], lost[0].Disk.LogFiles)
 		s.PostGiveUpDisks(lost...)
 		s.ExecuteCheckouts("after", 1)
 		s.Held = nil
 		s.ReleaseMessages()
 		s.RequireSold(checkpointedSaleCount + 2)
+		requireSavedEntries(s, lost[0], expected)
 	})
+}
+
+// The checkpoint that the returning disk receives is of the history that has given up its last entry.
+func TestCheckpointDestroysNoDetachedLogWithGivenUpTail(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		s.ExecuteCheckouts("truncated", checkpointedSaleCount)
+		returning, _ := appendUncommittedTail(s)
+		returning.StopProcess(true)
+		s.RunRecoverQuorum(time.Second, returning)
+		s.ExecuteCheckouts("after", checkpointedSaleCount)
+		returning.DamageDisk(sim.Intact, sim.Emptied)
+		expected := readEntries(returning, returning.Disk.LogFiles)
+		s.RequireSold(2 * checkpointedSaleCount)
+		requireSavedEntries(s, returning, expected)
+	})
+}
+
+func readEntries(n *sim.Node, files wal.FileSystem) []raftlog.Entry {
+	logs, damage, err := wal.ReadLogs(files, []layout.GroupID{sim.PaymentGroup})
+	sim.RequireEqual("the error of the log of "+n.String(), errors.Join(damage, err), nil)
+	return logs[sim.PaymentGroup].Entries
+}
+
+// requireSavedEntries restores the node's saved log as an operator would, after a power failure.
+func requireSavedEntries(s *sim.Scenario, n *sim.Node, expected []raftlog.Entry) {
+	s.RestartNodes(true, n)
+	restored := wal.NewMemoryFileSystem()
+	for _, name := range sim.MustDecode(n.Disk.LogFiles.ListFiles()) {
+		if segmentName, _, isSaved := strings.Cut(name, ".given-up-"); isSaved {
+			file := sim.MustDecode(restored.OpenFile(segmentName, false))
+			sim.MustDecode(file.WriteAt(sim.MustDecode(n.Disk.LogFiles.ReadFile(name, math.MaxInt)), 0))
+		}
+	}
+	sim.RequireEqual("whether the saved log has the discarded entries", len(expected) > 0 && reflect.DeepEqual(readEntries(n, restored), expected), true)
 }
 
 func TestTermGapWithoutEntriesAllowsCheckpoint(t *testing.T) {

@@ -237,16 +237,38 @@ func TestGivenUpDiskWithLongerLogIsNotOverwritten(t *testing.T) {
 	}
 }
 
-// The disk is verified by the others' reports, and then loses the election to a log that they chose without it.
+// returnBeforeElection has a given-up disk with the longest log verified by the others' reports, and keeps holding all campaigns.
+func returnBeforeElection(s *sim.Scenario) *sim.Node {
+	returning, _ := appendUncommittedTail(s)
+	s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) })
+	s.RunRecoverQuorum(time.Second, returning)
+	s.RestartNodes(true, returning)
+	s.HealFaults()
+	s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) })
+	s.RunUntil("the verification", func() bool { return !returning.IsRecovering() })
+	return returning
+}
+
+// The disk misses the election, and returns after the leader has truncated its log.
+func TestGivenUpDiskThatReturnsBeforeElectionRefusesSnapshot(t *testing.T) {
+	sim.RunScenario(t, func(s *sim.Scenario) {
+		const saleCount = 20
+		returning := returnBeforeElection(s)
+		s.SplitNetwork([]*sim.Node{returning}, s.Nodes, sim.Forever)
+		s.Held = nil
+		s.ReleaseMessages()
+		s.ExecuteCheckouts("after", saleCount)
+		s.RunFor(3 * time.Second)
+		s.HealFaults()
+		requireExclusionUntilErasure(s, returning)
+		s.RequireSold(saleCount)
+	})
+}
+
+// The disk loses the election to a log that the others chose without it.
 func TestGivenUpDiskThatReturnsBeforeElectionIsNotOverwritten(t *testing.T) {
 	sim.RunScenario(t, func(s *sim.Scenario) {
-		returning, _ := appendUncommittedTail(s)
-		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) })
-		s.RunRecoverQuorum(time.Second, returning)
-		s.RestartNodes(true, returning)
-		s.HealFaults()
-		s.HoldMessages(func(m message.Message) bool { return sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote) })
-		s.RunUntil("the verification", func() bool { return !returning.IsRecovering() })
+		returning := returnBeforeElection(s)
 		s.HoldMessages(func(m message.Message) bool {
 			return m.From.Node == returning.ID && sim.IsRaftMessage(m, sim.PaymentGroup, pb.MsgPreVote)
 		})
