@@ -22,6 +22,11 @@ The log stores the damage when it opens, before the node sends a message, so no 
 **Cost.** A copy serves only if at most two marks per replica set show its age, so it needs a reboot before its first start. After a start
 without one, the operator must copy it again.
 
+**Limit.** An independent tester (a model) found an order of returns that needs an erasure. Once a lagging member's latest disk leaves only two
+disks marked, the group equals one within the fault model and must elect a leader, whose entries that disk then commits. Discarding them
+automatically would overwrite a disk with committed entries that its group lacks, so `status` asks for an empty disk
+(`TestLaggingLatestDiskThatReturnsFirstNeedsErasureAsExpected`).
+
 **Stored logs.** A disk on which the previous release had verified such a copy, without its peers' confirmation, opens as rolled back.
 
 **Not changed.** A loss that a peer has proven ends when all peers match again, as when the other database returns to the same copy

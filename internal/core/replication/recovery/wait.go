@@ -54,7 +54,10 @@ const (
 const DivergenceMessage = "an operator: it has writes that the other members lack. " +
 	"To keep them, stop all members and start them from their latest disks; to give them up, erase its data directory"
 
-const salvageRemedy = "If they are gone, restore a backup into a new cluster, or stop all nodes and run dump and salvage"
+const (
+	newClusterRemedy = "restore a backup into a new cluster, or stop all nodes and run dump and salvage"
+	salvageRemedy    = "If they are gone, " + newClusterRemedy
+)
 
 // Wait is what a replica needs next.
 type Wait struct {
@@ -86,7 +89,8 @@ func (w Wait) Describe(formatMembers func(layout.MemberSet) string) string {
 	case UnstoredEpoch:
 		return fmt.Sprintf("%s to write to their disks", formatMembers(w.Members))
 	case OutdatedMembers:
-		return fmt.Sprintf("the latest disks of %s, or empty ones: the present ones were rolled back. %s", formatMembers(w.Members), salvageRemedy)
+		return fmt.Sprintf("the latest disks of %s, or empty ones: the present ones were rolled back, or have followed disks that were. "+
+			"Empty ones suffice if the other members have their latest disks; otherwise %s", formatMembers(w.Members), newClusterRemedy)
 	case ConflictingHistories:
 		return fmt.Sprintf("the latest disks: those of %s have committed different histories. "+
 			"To give up one history, stop its members and run recover-quorum for them", formatMembers(w.Members))

@@ -1,0 +1,47 @@
+package rollback
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
+	"heathmoor.example/checkoutdb/internal/testing/sim"
+)
+
+// With the lagging member's latest disk, only two disks are known to be old, so the group elects a leader. That disk then
+// has committed entries of the old disks' history.
+func TestLaggingLatestDiskThatReturnsFirstNeedsErasureAsExpected(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		old := s.CopyGroup(sim.PaymentGroup)
+		s.ExecuteCheckouts("everywhere", 1)
+		s.ClearFaultsAndWaitForRecovery()
+		members := s.CommitOnQuorum(sim.PaymentGroup, "key")
+		s.RunFor(time.Second)
+		s.HasSeveralHistories = true
+		others, lagging := members[:len(members)-1], members[len(members)-1]
+		latest := map[*sim.Node]sim.DiskImage{}
+		for index, n := range members {
+			latest[n] = swapDisk(n, old.Images[n], index < 2) // The reboots leave three marks.
+		}
+		s.HealFaults()
+		s.RunFor(2 * time.Second)
+		s.RequireWaitReason(sim.PaymentGroup, recovery.OldDisks)
+		for _, returning := range [][]*sim.Node{{lagging}, others} {
+			for _, n := range returning {
+				swapDisk(n, latest[n], false)
+			}
+			s.HealFaults()
+			s.RunFor(10 * time.Second)
+		}
+		isWaiting := !(&timeline{Scenario: s}).isServing(&s.Layout.Groups[sim.PaymentGroup])
+		if isWaiting {
+			s.RequireWaitingFor(sim.PaymentGroup, "Empty ones suffice")
+			sim.RequireEqual("whether the status advises an empty disk for the lagging member", lagging.IsExcluded(), true)
+			s.RestartOnEmptyDisks(lagging)
+			s.RunUntil("a healthy cluster", (&timeline{Scenario: s}).isHealthy)
+		}
+		sim.RequireEqual("the balance", sim.DecodeRowState(s.Execute(s.NewRead(sim.PaymentGroup))).Quantity, sim.InitialBalance-2*sim.UnitPrice)
+		knownissue.ExpectFailure(t, knownissue.Deterministic, isWaiting, "the latest disks served only after one of them was erased")
+	})
+}
