@@ -453,6 +453,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 ### bugs/testing
 
+- [No test detected the removal of the guards of `mergeConfirmation`](bugs/testing/confirmation-guards-were-untested.md)
 - [The test of a patch's FIN missed its bug](bugs/testing/fin-test-missed-its-bug.md) (superseded)
 - [Two overload tests passed only by their seed](bugs/testing/overload-tests-had-no-margin.md)
 - [A test of a leader that waits for CPU was removed without a replacement](bugs/testing/removed-cpu-wait-test.md)
