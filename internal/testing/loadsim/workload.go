@@ -169,7 +169,11 @@ func checkResponse(call gateway.Call) {
 	isCorrect := call.Response.Code == schema.OK
 	if isCorrect && schema.PeekOperation(call.Request) == schema.Checkout {
 		record, err := schema.DecodeRecord(call.Response.Body)
-		isCorrect = err == nil && (record.Code == schema.OK || isSoldOut(call.Request)) && bytes.Equal(record.Request, call.Request)
+		expectedCode := schema.OK
+		if isSoldOut(call.Request) {
+			expectedCode = schema.OutOfStock
+		}
+		isCorrect = err == nil && record.Code == expectedCode && bytes.Equal(record.Request, call.Request)
 	}
 	if !isCorrect {
 		panic(fmt.Sprintf("loadsim: the request %q has the wrong response %+v", call.Request, call.Response))

@@ -270,6 +270,20 @@ func TestWindows1252HeadingKeepsItsSymbols(t *testing.T) {
 	}
 }
 
+// The sign in the first heading may make its column a value or a share, so the file is refused, or only the second is read.
+func TestHeadingWithUnknownSignIsNotReadBesideAnother(t *testing.T) {
+	for _, header := range []string{"Stock \xa3,Qty", "Stock (\x80),Qty", "Stock \xa5,Qty", "Stock \x89,Qty", "Limit \xa3,Qty", "Price \x89,Qty", "Stock \xdb,Qty", "Stock #,Qty"} {
+		for _, priceHeading := range []string{"Price", "Price \xa3", "Price \xdb"} {
+			file, err := Read(strings.NewReader("sku,"+priceHeading+","+header+"\r\nA,1,5,7\r\n"), Options{Kind: SKUs})
+			expected := defaultValues
+			expected[priceField], expected[quantityField] = 1, 7
+			if err == nil && file.rows[0].values != expected {
+				t.Errorf("%q and %q gave the values %v, expected an error or %v", priceHeading, header, file.rows[0].values, expected)
+			}
+		}
+	}
+}
+
 // In Windows-1252, 0xD8 is the sign for an average. In code page 850, 0x9C is the pound sign.
 func TestLegacyHeadingBesideAnotherCandidateIsRefused(t *testing.T) {
 	for _, header := range []string{"Price,\xd8 Stock,Qty", "Price,Stock \x9c,Qty", "\xd8 Price,Unit price,Qty"} {
