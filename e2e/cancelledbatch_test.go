@@ -15,22 +15,41 @@ import (
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
-// The proxy delays a batch of two checkouts until one call has ended, and the SKU is off sale. It passes on a cancellation.
 func TestCancelledItemOfBatchStoresNoLaterDecline(t *testing.T) {
 	t.Parallel()
+	if isRetryDeclinedAfterCancellation(t, 2, 10*time.Second) {
+		t.Error("the retry got not_on_sale, although the SKU was on sale during both calls")
+	}
+}
+
+// A call returns at once, and the client closes its request only at a later sweep.
+func TestCancelledCallStoresLaterDeclineAsExpected(t *testing.T) {
+	t.Parallel()
+	for name, batchSize := range map[string]int{"single request": 0, "batch": 2} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the retry commits or gets not_on_sale"), isRetryDeclinedAfterCancellation(t, batchSize, 0),
+				"the retry got not_on_sale, although the SKU was on sale during both calls")
+		})
+	}
+}
+
+// isRetryDeclinedAfterCancellation delays a request in a proxy, which passes on a cancellation, until one call has ended and the SKU is off sale.
+// Before the patch, it waits up to closeTimeout for the client to close that request.
+func isRetryDeclinedAfterCancellation(t *testing.T, batchSize int, closeTimeout time.Duration) bool {
 	c := clustertest.Start(t, clustertest.Options{})
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
 	target, err := url.Parse(c.ListAPIURLs()[0])
 	c.RequireNoError(err)
 	received, released, answered := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	var firstBatch sync.Once
+	var firstRequest sync.Once
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPost {
 			return
 		}
-		firstBatch.Do(func() {
+		firstRequest.Do(func() {
 			defer close(answered)
 			body, _ := io.ReadAll(r.Body)
 			r.Body = io.NopCloser(bytes.NewReader(body))
@@ -43,28 +62,30 @@ func TestCancelledItemOfBatchStoresNoLaterDecline(t *testing.T) {
 		})
 	}))
 	t.Cleanup(proxy.Close)
-	batching, err := client.New(client.Config{
-		Endpoints: []string{proxy.URL}, Token: c.Tokens.Admin[0], DisableRouting: true, DisableHTTP2: true, BatchSize: 2, BatchDelay: time.Hour, AttemptTimeout: time.Hour,
+	store, err := client.New(client.Config{
+		Endpoints: []string{proxy.URL}, Token: c.Tokens.Admin[0], DisableRouting: true, DisableHTTP2: true, BatchSize: batchSize, BatchDelay: time.Hour, AttemptTimeout: time.Hour,
 	})
 	c.RequireNoError(err)
-	defer batching.Close()
+	defer store.Close()
 	newCheckout := func(key string) client.CheckoutRequest {
 		return client.CheckoutRequest{
 			CustomerID: "ann", IdempotencyKey: key, Lines: []client.Line{{SKU: "tent", Quantity: 1, UnitPrice: 1}}, Payment: client.Payment{Authorization: key, Amount: 1},
 		}
 	}
-	go func() { _, _ = batching.Checkout(t.Context(), newCheckout("waiting")) }()
+	if batchSize > 0 {
+		go func() { _, _ = store.Checkout(t.Context(), newCheckout("waiting")) }()
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		<-received
 		cancel()
 	}()
-	if _, err := batching.Checkout(ctx, newCheckout("cancelled")); !errors.Is(err, client.ErrOutcomeUnknown) {
+	if _, err := store.Checkout(ctx, newCheckout("cancelled")); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("the cancelled call returned %v, expected ErrOutcomeUnknown", err)
 	}
-	select { // The client notices a cancellation at its next sweep, as for a single request.
+	select {
 	case <-answered:
-	case <-time.After(10 * time.Second):
+	case <-time.After(closeTimeout):
 	}
 	requireCatalogWrite(t, c, patchTent, `{"on_sale":false}`)
 	close(released)
@@ -74,7 +95,8 @@ func TestCancelledItemOfBatchStoresNoLaterDecline(t *testing.T) {
 	direct, err := client.New(client.Config{Endpoints: c.ListAPIURLs(), Token: c.Tokens.Admin[0]})
 	c.RequireNoError(err)
 	defer direct.Close()
-	if _, err := direct.Checkout(t.Context(), newCheckout("cancelled")); err != nil {
-		t.Errorf("the retry returned %v, although the SKU was on sale during both calls", err)
+	if _, err = direct.Checkout(t.Context(), newCheckout("cancelled")); !errors.Is(err, client.NotOnSale) {
+		c.RequireNoError(err)
 	}
+	return err != nil
 }
