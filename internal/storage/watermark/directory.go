@@ -108,9 +108,9 @@ func (d *privateDirectory) removeFiles(firstName string) error {
 	return err
 }
 
-// addPath completes the errors of os.Root, which have only the file's name.
+// addPath completes the errors of os.Root, some of which have only the file's name.
 func (d *privateDirectory) addPath(err error) error {
-	if pathErr := (*fs.PathError)(nil); errors.As(err, &pathErr) {
+	if pathErr := (*fs.PathError)(nil); errors.As(err, &pathErr) && !filepath.IsAbs(pathErr.Path) {
 		pathErr.Path = filepath.Join(d.root.Name(), pathErr.Path)
 	}
 	return err

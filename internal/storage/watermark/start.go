@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -101,9 +102,12 @@ func (m machine) openStore(start Start) (*Store, error) {
 
 // recordStart changes the marks before the record, so that it can be interrupted at any step.
 func (m machine) recordStart(store *Store, files *privateDirectory, start Start) error {
-	last, err := m.readValidRecord(files)
+	last, err := m.readRecord(files)
 	if err != nil {
 		return err
+	}
+	if !hasToken(last, files) { // That is the equivalent of a reboot.
+		last = startRecord{}
 	}
 	current := startRecord{BootID: m.bootID, Generation: start.Generation, Token: cmp.Or(last.Token, rand.Text())}
 	if start.RunDirectory != "" {
@@ -152,18 +156,26 @@ func writeToken(path, token string) error {
 	return os.Rename(path+".tmp", path)
 }
 
-// readValidRecord returns the zero value if there is no record, or if a reboot or its equivalent has followed that start.
-func (m machine) readValidRecord(files *privateDirectory) (startRecord, error) {
+// readRecord returns the zero value if there is no record of this boot with a run directory.
+func (m machine) readRecord(files *privateDirectory) (startRecord, error) {
 	content, err := files.readFile(recordName)
 	var record startRecord
 	if err != nil || json.Unmarshal(content, &record) != nil || record.BootID != m.bootID || record.RunDirectory == "" {
 		return startRecord{}, err
 	}
-	// A run directory that this process cannot read, as in another mount namespace, counts as cleared.
-	if token, _ := os.ReadFile(getTokenPath(record, files)); len(token) == 0 || string(token) != record.Token {
-		return startRecord{}, nil
-	}
 	return record, nil
+}
+
+// hasToken is false if the run directory of record was cleared, or if this process cannot read it.
+func hasToken(record startRecord, files *privateDirectory) bool {
+	token, _ := os.ReadFile(getTokenPath(record, files))
+	return len(token) > 0 && string(token) == record.Token
+}
+
+// isObsolete judges only a run directory in m.parent. Any other may be intact in its own node's mount namespace.
+func (m machine) isObsolete(files *privateDirectory) bool {
+	record, err := m.readRecord(files)
+	return err == nil && (record == startRecord{} || strings.HasPrefix(record.RunDirectory, m.parent+"/") && !hasToken(record, files))
 }
 
 // RemoveObsoleteStores removes this user's stores that no process has open, and whose marks no start would accept.
@@ -181,7 +193,7 @@ func (m machine) removeObsoleteStores() {
 		if err != nil {
 			continue
 		}
-		if record, err := m.readValidRecord(files); err == nil && record == (startRecord{}) && files.removeFiles(recordName) == nil {
+		if m.isObsolete(files) && files.removeFiles(recordName) == nil {
 			_ = os.Remove(path)
 		}
 		_ = files.close()

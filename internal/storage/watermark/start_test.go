@@ -99,8 +99,7 @@ func TestDirectoryThatOthersControlIsRefused(t *testing.T) {
 func TestNewStoreRemovesOnlyObsoleteOnes(t *testing.T) {
 	m := newMachine(t)
 	for _, name := range []string{"running", "stopped", "deleted", "new"} {
-		start := newStart(t)
-		start.NodeName = name
+		start := Start{ClusterID: "cluster", NodeName: name, RunDirectory: filepath.Join(m.parent, "run", name)}
 		store, err := m.openStore(start)
 		requireNoError(t, err)
 		if name == "running" {
@@ -112,10 +111,22 @@ func TestNewStoreRemovesOnlyObsoleteOnes(t *testing.T) {
 			requireNoError(t, os.RemoveAll(start.RunDirectory))
 		}
 	}
-	paths, err := filepath.Glob(filepath.Join(m.parent, "*"))
+	paths, err := filepath.Glob(filepath.Join(m.parent, namePrefix+"*"))
 	if joined := strings.Join(paths, " "); err != nil || len(paths) != 3 || strings.Contains(joined, "deleted@") {
 		t.Errorf("the stores are %s with the error %v, expected all but the deleted one", joined, err)
 	}
+}
+
+// The other node shares the marks' parent, but not the mount namespace of the stopped node's run directory.
+func TestNewStoreKeepsMarksWhoseRunDirectoryItCannotSee(t *testing.T) {
+	var none HighWaterMark
+	m, stopped, other := newMachine(t), newStart(t), newStart(t)
+	other.NodeName = "other"
+	runProcess(t, m, stopped, none, false, servedMark)
+	requireNoError(t, os.Rename(stopped.RunDirectory, stopped.RunDirectory+".hidden"))
+	runProcess(t, m, other, none, false, none)
+	requireNoError(t, os.Rename(stopped.RunDirectory+".hidden", stopped.RunDirectory))
+	runProcess(t, m, stopped, servedMark, true, none)
 }
 
 func TestConcurrentFirstStartsKeepTheirMarks(t *testing.T) {

@@ -31,6 +31,8 @@ repeated-start-forgot-previous-mark, rollback-with-changed-run-directory, shared
 
 The token is random, so two containers with their own `/dev/shm` and one run directory invalidate each other's marks.
 A start that creates a directory removes those that are unlocked and invalid, which bounds what tests and deleted clusters leave.
+It trusts a missing token only in `/dev/shm`. The first version removed a stopped node's marks whose run directory was in another mount namespace.
+A namespace's number cannot tell the two cases apart, because the kernel reuses it. Other leftovers stay until a reboot.
 A log write still costs one `pwrite`. Marks of earlier releases are ignored, so an upgrade counts as a reboot.
 
 `TestEverySequenceOfStartsInOneBoot` runs all 729 sequences of three starts over three kinds of disk, two run directories and none.
