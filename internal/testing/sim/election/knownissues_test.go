@@ -7,7 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
-// About one seed of 2,000 fails, and a change of any message can move the bug to another.
+// About one seed of 3,000 fails, and a change of any message can move the bug to another.
 // Search with TestFailoverKeepsLatency -failover-seed-count 3000.
 func TestRareFailoverIsSlowAsExpected(t *testing.T) {
 	const seed = 1158
