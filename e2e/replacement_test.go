@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/config"
-	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
@@ -52,8 +51,8 @@ func (m machine) startNode() *clustertest.Program {
 func requireReplacedExit(t *testing.T, node *clustertest.Program) {
 	t.Helper()
 	node.WaitForOutput("was replaced by generation")
-	if exitCode := node.WaitForExit(); exitCode != control.ReplacedExitCode || strings.Contains(node.ReadOutput(), "panic") {
-		t.Fatalf("the replaced node has exit code %d; expected %d and no panic", exitCode, control.ReplacedExitCode)
+	if exitCode := node.WaitForExit(); exitCode != 1 || strings.Contains(node.ReadOutput(), "panic") {
+		t.Fatalf("the replaced node has exit code %d; expected 1, after which systemd restarts it, and no panic", exitCode)
 	}
 }
 

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -82,4 +84,23 @@ func TestStatusGatesRollingRebootWhileAnotherNodeIsDead(t *testing.T) {
 	c.restartNodes(dead)
 	c.healAndWait()
 	c.checkHistory()
+}
+
+func TestFollowerThatItsSetDoesNotHearIsNotReadyToVote(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	node, err := c.GetConfig().FindNode("payment-5")
+	c.RequireNoError(err)
+	getReadiness := func() error {
+		return c.GetOperator().Call(t.Context(), node, http.MethodGet, "/readyz?voting=true", nil, nil)
+	}
+	c.RequireNoError(c.PartitionOneWay(t.Context(), []string{node.Name}, []string{"payment-1", "payment-2", "payment-3", "payment-4"}))
+	clustertest.WaitUntil(t, "the node names the cause", func() error {
+		if err := getReadiness(); err == nil || !strings.Contains(err.Error(), "receives nothing from this node") {
+			return fmt.Errorf("the error is %w", err)
+		}
+		return nil
+	})
+	c.RequireNoError(c.Heal(t.Context()))
+	clustertest.WaitUntil(t, "the node votes", getReadiness)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
@@ -57,7 +59,11 @@ func TestSpareReplacesPausedLeaderThatLaterResumes(t *testing.T) {
 	c.RequireCommand("settings", "dead_node_timeout=1h")
 
 	c.RequireNoError(c.Resume(old.Name))
-	waitForLog(c, old.Name, "this machine has been replaced")
+	waitForLog(c, old.Name, "a spare has replaced this machine")
+	c.RequireNoError(c.Kill(old.Name))
+	if exitCode := detachMachine(c, old.Name).startNode().WaitForExit(); exitCode != control.RetiredExitCode {
+		t.Errorf("the retired node has the exit code %d, expected %d", exitCode, control.RetiredExitCode)
+	}
 	requireCommandOutput(c, "2/2 spares up", "status", "--wait", "2m")
 	requireCommandError(t, c.Cluster, "for good", "replace-node", "--name", old.Name, "--peer-address", old.PeerAddress, "--api-address", old.APIAddress)
 	if proxy := c.RequireCommand("haproxy"); strings.Contains(proxy, old.APIAddress) || !strings.Contains(proxy, spare) {
@@ -71,7 +77,19 @@ func TestSpareReplacesPausedLeaderThatLaterResumes(t *testing.T) {
 	c.restartNodes(others...)
 	c.RequireReady()
 
-	// An empty disk forgets the binding too.
+	clustertest.WaitUntil(t, "probes name the spare as the leader", func() error {
+		readiness, err := c.GetOperator().ProbeReadiness(t.Context(), c.GetConfig().Nodes[layout.ReplicaCount])
+		if err == nil && readiness[0].Leader != spare {
+			err = fmt.Errorf("the probe is %+v", readiness[0])
+		}
+		return err
+	})
+
+	// A corrupt topology file, and an empty disk, forget the binding.
+	c.RequireNoError(c.Stop(spare))
+	c.RequireNoError(os.WriteFile(filepath.Join(c.GetDataDirectory(spare), "topology"), []byte("corrupt"), 0o600))
+	c.restartNodes(spare)
+	c.RequireReady()
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{Disk: devcluster.EmptyDisk}, spare))
 	c.RequireReady()
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, c.ListNodes()...))
@@ -232,4 +250,50 @@ func TestUpgradeRollsBothWaysUntilItIsFinalized(t *testing.T) {
 	old.startNode().WaitForOutput("both need cluster version 2")
 	c.waitForProgress()
 	c.checkHistory()
+}
+
+// A gateway stores the generation of a binding, but no topology.
+func TestBindingThatOnlyGatewayKnowsPromotesItsSpare(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{GatewayNodeCount: 1, SparePaymentNodeCount: 1})
+	c.RequireCommand("settings", "dead_node_timeout=10s")
+	copied := c.ListOtherNodes("gateway-1")
+	c.RequireNoError(c.Stop(copied...))
+	c.RequireNoError(c.SaveDisk(copied...))
+	c.restartNodes(copied...)
+	c.RequireReady()
+	dead, err := c.GetConfig().FindNode("payment-4")
+	c.RequireNoError(err)
+	c.RequireNoError(c.Kill(dead.Name))
+	waitForReplacement(c, dead.ID)
+	waitForLog(c, "gateway-1", "a node was replaced")
+
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Disk: devcluster.OldDisk, Reboot: true}, c.ListOtherNodes("gateway-1", dead.Name)...))
+	c.restartNodes("gateway-1")
+	c.requireCommitted(c.newProbeCheckouts())
+	requireCommandOutput(c, "0/0 spares up", "status", "--wait", "2m")
+	c.checkHistory()
+}
+
+func TestDelayedSettingsRequestRevertsNothing(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{})
+	client := c.GetOperator()
+	first, err := client.ChangeTopology(t.Context(), control.TopologyChange{Settings: map[string]string{"dead_node_timeout": "10s"}})
+	c.RequireNoError(err)
+	c.RequireCommand("settings", "dead_node_timeout=2h")
+	delayed := control.TopologyChange{Settings: first.Settings.Format(), ExpectedEpoch: new(first.Epoch - 1)}
+	clustertest.WaitUntil(t, "the leader refuses the delayed request", func() (err error) {
+		for _, member := range c.GetConfig().Layout.Metadata.Members {
+			err = client.Call(t.Context(), c.GetConfig().Nodes[member], http.MethodPost, "/v1/topology/changes", delayed, nil)
+			if err == nil {
+				t.Fatal("the delayed request has succeeded")
+			} else if strings.Contains(err.Error(), "status 412") {
+				return nil
+			}
+		}
+		return err
+	})
+	requireCommandOutput(c, "dead_node_timeout=2h0m0s", "settings")
 }

@@ -67,13 +67,13 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Logger:               logger,
 		FlushLog:             flushLog,
 	})
-	if errors.Is(err, node.ErrReplaced) {
-		return replacedError{err}
+	if errors.Is(err, node.ErrRetired) {
+		return retiredError{err}
 	}
 	return err
 }
 
-// replacedError implements kong.ExitCoder.
-type replacedError struct{ error }
+// retiredError implements kong.ExitCoder.
+type retiredError struct{ error }
 
-func (replacedError) ExitCode() int { return control.ReplacedExitCode }
+func (retiredError) ExitCode() int { return control.RetiredExitCode }

@@ -42,6 +42,8 @@ func (e *exchange) handleChangeTopology() {
 		e.output = append(e.output, topology.Encode()...)
 	case metadata.IsTransient(err):
 		e.fail(render.Outcome(schema.Unavailable), err.Error())
+	case errors.Is(err, metadata.ErrEpochChanged):
+		e.fail(render.Outcome(schema.PreconditionFailed), err.Error())
 	default:
 		e.fail(render.Conflict, err.Error())
 	}
@@ -52,6 +54,14 @@ func decodeTopologyChange(body []byte) (metadata.Change, error) {
 	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
 		return nil, err
 	}
+	change, err := selectTopologyChange(&request)
+	if request.ExpectedEpoch != nil {
+		change = metadata.RequireEpoch(*request.ExpectedEpoch, change)
+	}
+	return change, err
+}
+
+func selectTopologyChange(request *control.TopologyChange) (metadata.Change, error) {
 	switch hasSettings, hasMachines := len(request.Settings) > 0, len(request.Machines) > 0; {
 	case hasSettings && hasMachines || request.FinalizeUpgrade && (hasSettings || hasMachines):
 		return nil, errors.New("the body must have at most one of settings, machines and finalize_upgrade")

@@ -18,11 +18,12 @@ type TopologyOptions struct {
 	// Configured is the topology of the cluster file. Stored is the last one that Adopt received, or nil.
 	Configured, Stored *layout.Topology
 	// See metadata.AgentOptions.
-	BindingNumber uint16
-	Versions      version.Range
-	Adopt         func(*layout.Topology)
-	// HasDamagedStore, unless it is nil, reports whether a store waits for its repair. It must not block.
-	HasDamagedStore func() bool
+	BindingNumber   uint16
+	Versions        version.Range
+	ListGenerations func() layout.Generations
+	Adopt           func(*layout.Topology)
+	// HasDiskProblem, unless it is nil, reports whether a store waits for its repair, or a spare cannot write. It must not block.
+	HasDiskProblem func() bool
 }
 
 func (e *Engine) addAgent(o *Options) {
@@ -30,9 +31,10 @@ func (e *Engine) addAgent(o *Options) {
 	agent := metadata.NewAgent(metadata.AgentOptions{
 		Layout: o.Layout, Outbox: o.newOutbox(message.TopologyPort), Random: o.newRandom(), Logger: o.Logger,
 		Topology: cmp.Or(t.Stored, t.Configured), BindingNumber: t.BindingNumber, Versions: t.Versions, Adopt: t.Adopt,
+		Configured: t.Configured.Machines, ListGenerations: t.ListGenerations,
 		GetHealth: func() metadata.Health {
 			health := summarizeHealth(e.Replicas)
-			health.HasProblem = health.HasProblem || t.HasDamagedStore != nil && t.HasDamagedStore()
+			health.HasProblem = health.HasProblem || t.HasDiskProblem != nil && t.HasDiskProblem()
 			return health
 		},
 	})

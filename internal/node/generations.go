@@ -37,7 +37,7 @@ func (n *node) mergeStoredGenerations() error {
 		return err
 	}
 	if own, generation := n.generations[n.self.ID], stored.Get(n.self.ID); generation > own {
-		return fmt.Errorf("%w: generation %v of node %s was replaced by generation %v, according to %s", ErrReplaced, own, n.Name, generation, path)
+		return n.markRetirement(fmt.Errorf("generation %v of node %s was replaced by generation %v, according to %s", own, n.Name, generation, path), generation)
 	}
 	if isCorrupt {
 		if err := n.marks.Revoke(); err != nil {

@@ -4,7 +4,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -86,7 +85,7 @@ type node struct {
 }
 
 // Run serves until ctx ends, and then transfers its leaderships and stops. SIGHUP reloads the configuration.
-// It returns ErrReplaced when it learns that another machine runs this node. A spare that is bound restarts its process.
+// It returns an error when it learns that another machine runs this node. A spare that is bound restarts its process.
 func Run(ctx context.Context, options Options) (err error) {
 	n := &node{Options: options, stores: map[layout.GroupID]*hostedStore{}, apiReloads: make(reloadRequests), peerReloads: make(reloadRequests)}
 	// Each part has its own goroutine, so a write of the generations that blocks delays no token's revocation.
@@ -124,7 +123,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	stopped, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
-	if err := n.listenForPeers(certificate, authority, func(cause error) { stop(fmt.Errorf("%w: %w", ErrReplaced, cause)) }); err != nil {
+	if err := n.listenForPeers(certificate, authority, stop); err != nil {
 		return err
 	}
 	n.router.start()
@@ -158,6 +157,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	case <-ctx.Done():
 	}
 	if err = context.Cause(stopped); err != nil && !errors.Is(err, errBound) {
+		err = n.markRetirement(err, n.router.transport.ListGenerations().Get(n.self.ID))
 		n.Logger.Error("this node cannot continue, and its peers refuse it", "error", err)
 	}
 	n.drain(server)

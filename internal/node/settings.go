@@ -31,6 +31,8 @@ func (n *node) checkStoredSettings() error {
 		return nil
 	case err != nil:
 		return err
+	case n.config.IsSpare(n.self): // It opens no data. If it has lost its topology file, it restarts as a member once it has another.
+		return nil
 	}
 	var stored layout.Fingerprint
 	if err := json.Unmarshal(content, &stored); err != nil {

@@ -31,8 +31,8 @@ const (
 )
 
 var (
-	// ErrReplaced means that another machine runs this one's node, for good.
-	ErrReplaced = errors.New("this machine has been replaced")
+	// ErrRetired means that no later start can succeed, unlike after replace-node, which may only have given it a new key.
+	ErrRetired = errors.New("a spare has replaced this machine")
 	// errBound ends the process of a spare, which then starts as a member.
 	errBound = errors.New("this spare replaces a member")
 )
@@ -80,13 +80,21 @@ func (n *node) loadConfig() error {
 	configured := n.self
 	n.self, _ = n.config.FindNode(n.Name)
 	if configured.IsRetired || n.self.IsRetired {
-		return fmt.Errorf("%w: node %s is retired; to use its machine again, add it under a new name, with an empty data directory", ErrReplaced, n.Name)
+		return fmt.Errorf("%w: node %s is retired; to use its machine again, add it under a new name, with an empty data directory", ErrRetired, n.Name)
 	}
 	if n.self.Generation > configured.Generation {
-		return fmt.Errorf("%w: generation %d of node %s was replaced by generation %d, according to %s", ErrReplaced, configured.Generation, n.Name, n.self.Generation, path)
+		return fmt.Errorf("generation %d of node %s was replaced by generation %d, according to %s", configured.Generation, n.Name, n.self.Generation, path)
 	}
 	n.topology.applied, n.topology.hasAdopted = stored, make(chan struct{}, 1)
 	return nil
+}
+
+// markRetirement adds ErrRetired to cause if the node's generation current is that of another machine.
+func (n *node) markRetirement(cause error, current layout.Generation) error {
+	if current == layout.RetiredGeneration || current.GetMachine(n.self.ID) != n.self.Machine {
+		return fmt.Errorf("%w: %w", ErrRetired, cause)
+	}
+	return cause
 }
 
 // readTopology returns nil without a usable file.
@@ -119,6 +127,7 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 	file, _ := n.config.ApplyTopology(nil)
 	return &core.TopologyOptions{
 		Configured: file.GetTopology(), Stored: n.topology.applied, BindingNumber: n.generations[n.self.ID].GetBindingNumber(), Versions: version.Supported,
+		ListGenerations: func() layout.Generations { return n.router.transport.ListGenerations() },
 		Adopt: func(topology *layout.Topology) {
 			n.topology.adopted.Store(topology)
 			select {
@@ -126,9 +135,10 @@ func (n *node) newTopologyOptions() *core.TopologyOptions {
 			default:
 			}
 		},
-		HasDamagedStore: func() bool {
+		HasDiskProblem: func() bool {
 			return slices.ContainsFunc(n.problems.List(), func(p control.Problem) bool {
-				return p.Kind == damagedStoreProblem && !p.IsRepaired && p.Group != layout.MetadataGroupName
+				return len(n.stores) == 0 && !p.IsRepaired && (p.Kind == unappliedTopologyProblem || p.Kind == unsavedGenerationProblem) ||
+					p.Kind == damagedStoreProblem && !p.IsRepaired && p.Group != layout.MetadataGroupName
 			})
 		},
 	}
@@ -165,7 +175,7 @@ func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop
 	self, _ := view.FindNode(n.Name)
 	isRebound := self.ID != n.self.ID && !self.IsRetired
 	if isRebound && len(n.stores) > 0 { // Two histories of the metadata group have bound this machine, and its disk is the other member's.
-		stop(fmt.Errorf("%w: epoch %d binds it to another member than the one that it runs", ErrReplaced, topology.Epoch))
+		stop(fmt.Errorf("%w: epoch %d binds it to another member than the one that it runs", ErrRetired, topology.Epoch))
 		return nil
 	}
 	if err := n.updateView(nil, topology, func(view *config.Config) error {
@@ -174,7 +184,7 @@ func (n *node) applyTopology(topology *layout.Topology, server *api.Server, stop
 	}); err != nil {
 		return err
 	}
-	if err := errors.Join(n.raiseGenerations(), n.saveTopology(topology)); err != nil {
+	if err := errors.Join(n.saveTopology(topology), n.raiseGenerations()); err != nil {
 		return err
 	}
 	if err := checkClusterVersion(topology); err != nil {

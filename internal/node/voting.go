@@ -58,6 +58,9 @@ func (n *node) CheckVoting() error {
 	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(catchUpPollInterval) {
 		for i, replica := range n.engine.Replicas {
 			errs[i] = checks[i].observeStatus(replica.GetStatus(time.Now()))
+			if errs[i] == nil && !replica.IsHeardByLeader() { // The leader sends appends without acknowledgements too.
+				errs[i] = fmt.Errorf("the leader of %s receives nothing from this node", replica.Group.Name)
+			}
 		}
 		if err := errors.Join(errs...); err == nil || time.Now().After(deadline) {
 			return err

@@ -29,6 +29,10 @@ type AgentOptions struct {
 	Logger *slog.Logger
 	// Topology is the node's stored one, or else that of its cluster file.
 	Topology *layout.Topology
+	// Configured has the machines of the cluster file.
+	Configured []layout.Machine
+	// ListGenerations, unless it is nil, returns those that the transport has.
+	ListGenerations func() layout.Generations
 	// BindingNumber is that of the process's generation.
 	BindingNumber uint16
 	Versions      version.Range
@@ -184,6 +188,11 @@ func (a *Agent) Flush(now time.Time) time.Time {
 	}
 	if a.tickCount == 1 && a.stamp.Epoch > 0 {
 		a.postToReplica(topologyAdopted{a.Topology})
+	}
+	if a.ListGenerations != nil && a.stamp.Epoch > 0 {
+		if adopted := a.Topology.AdoptBindings(a.ListGenerations(), a.Configured); adopted != a.Topology {
+			a.mergeTopology(adopted)
+		}
 	}
 	own := a.createReport()
 	reports, isSubmitter := []Report{own}, len(a.members) > 0 || a.tickCount%unassignedReportTicks == 1

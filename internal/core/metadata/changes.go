@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,19 @@ import (
 // Change edits a clone of the current topology, except for its epoch. An error discards the clone. A Change that has
 // already been made edits nothing, so its request can be repeated.
 type Change func(t *layout.Topology, reports Reports) error
+
+// ErrEpochChanged is the error of RequireEpoch.
+var ErrEpochChanged = errors.New("the topology has changed")
+
+// RequireEpoch makes change a compare-and-swap for its requester.
+func RequireEpoch(expected uint64, change Change) Change {
+	return func(t *layout.Topology, reports Reports) error {
+		if t.Epoch != expected {
+			return fmt.Errorf("%w: expected_epoch is %d, but the epoch is %d", ErrEpochChanged, expected, t.Epoch)
+		}
+		return change(t, reports)
+	}
+}
 
 // ChangeSettings sets each of values, or none.
 func ChangeSettings(values map[string]string) Change {

@@ -73,7 +73,8 @@ func startReplacement(t *layout.Topology, o observation) (obstacles error) {
 // selectSpare allows the dead member's own host, on which a spare makes the placement no worse.
 func (c *cluster) selectSpare(set replicaSet, dead *machine) (*machine, error) {
 	for _, m := range c.machines {
-		if m.State != layout.UnassignedMachine || m.Role != dead.Role || m.Zone != dead.Zone || m.report == nil || !m.report.Versions.Contains(c.ClusterVersion) {
+		if m.State != layout.UnassignedMachine || m.Role != dead.Role || m.Zone != dead.Zone ||
+			m.report == nil || m.report.HasProblem || !m.report.Versions.Contains(c.ClusterVersion) {
 			continue
 		}
 		host := m.GetHost()
@@ -81,7 +82,7 @@ func (c *cluster) selectSpare(set replicaSet, dead *machine) (*machine, error) {
 			return m, nil
 		}
 	}
-	return nil, fmt.Errorf("no running spare has the role %s, the zone %s, cluster version %d and a host outside the replica set", dead.Role, dead.Zone, c.ClusterVersion)
+	return nil, fmt.Errorf("no running spare has the role %s, the zone %s, cluster version %d, a writable disk and a host outside the replica set", dead.Role, dead.Zone, c.ClusterVersion)
 }
 
 func (c *cluster) checkSetHealth(set replicaSet, dead *machine) error {

@@ -48,6 +48,9 @@ func TestDeadMemberIsReplacedOnlyWithinLimits(t *testing.T) {
 		"spares of other roles and zones": {func(f *fixture, _ *observation) {
 			f.topology.Machines[12].Role, f.topology.Machines[13].Zone = "gateway", "a"
 		}, unreplaced, "no running spare has the role order, the zone b"},
+		"spare with a full disk": {func(f *fixture, _ *observation) {
+			f.editReports(func(r *Report) { r.HasProblem = true }, 12)
+		}, 13, ""},
 		"spare with another version": {func(f *fixture, _ *observation) {
 			f.editReports(func(r *Report) { r.Versions = version.Range{Min: 2, Max: 3} }, 12)
 		}, 13, ""},

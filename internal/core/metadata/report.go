@@ -13,7 +13,7 @@ import (
 type Health struct {
 	// IsVerified means that all of them vote, and HasLeaders that all know a leader.
 	IsVerified, HasLeaders bool
-	// HasProblem means that one is rolled back, unconfirmed or damaged.
+	// HasProblem means that one is rolled back, unconfirmed or damaged, or that a spare cannot write to its disk.
 	HasProblem bool
 }
 

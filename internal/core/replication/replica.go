@@ -109,8 +109,9 @@ type Replica struct {
 	// recoveryProblems are those of the Host. status has those of machine.
 	recoveryProblems []control.Problem
 	// committedPoint and lastPosition are those of the Host's log, as of its last tick.
-	committedPoint HistoryPoint
-	lastPosition   raftlog.Position
+	committedPoint  HistoryPoint
+	isHeardByLeader atomic.Bool
+	lastPosition    raftlog.Position
 }
 
 // NewReplica returns a replica at the store's checkpoint.

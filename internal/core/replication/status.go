@@ -41,6 +41,7 @@ func (g *raftGroup) publishStatus() {
 		problems = []control.Problem{{Kind: control.RolledBackProblem, Group: g.Name, Detail: g.Name + " was rolled back, and waits for " + waitingFor}}
 	}
 	r := g.replica
+	r.isHeardByLeader.Store(g.leaderID != raft.None && g.set.IsHeardBy(g.getSetMember(int(g.leaderID-1)), isolationTicks*TickInterval))
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status.State, r.status.Leader, r.status.WaitingFor, r.status.UnresponsiveMembers = state, leader, waitingFor, unresponsiveMembers
@@ -88,6 +89,9 @@ func (r *Replica) publishStatus() {
 	}
 	r.status.InDoubt, r.status.SnapshotCount, r.inDoubtSince = count, r.snapshotCount, since
 }
+
+// IsHeardByLeader reports whether the replica leads, or its messages reach its leader. Any goroutine may call it.
+func (r *Replica) IsHeardByLeader() bool { return r.isHeardByLeader.Load() }
 
 // GetAppliedIndex returns the index of the last applied entry. Any goroutine may call it.
 func (r *Replica) GetAppliedIndex() uint64 { return r.appliedIndex.Load() }

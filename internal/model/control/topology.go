@@ -2,8 +2,10 @@ package control
 
 import "heathmoor.example/checkoutdb/internal/model/layout"
 
-// TopologyChange is the body of POST /v1/topology/changes. It has at most one member; with none, the request only reads.
+// TopologyChange is the body of POST /v1/topology/changes. It has at most one change; with none, the request only reads.
 type TopologyChange struct {
+	// ExpectedEpoch, unless it is nil, must be the current epoch. A delayed request then reverts no later change.
+	ExpectedEpoch *uint64 `json:"expected_epoch,omitempty"`
 	// Settings has the new values by their names.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Machines has all tables of a cluster file, of which the cluster adds those that it lacks.
@@ -11,5 +13,5 @@ type TopologyChange struct {
 	FinalizeUpgrade bool             `json:"finalize_upgrade,omitzero"`
 }
 
-// ReplacedExitCode is the exit status of a node whose machine has been replaced. Another start cannot succeed.
-const ReplacedExitCode = 3
+// RetiredExitCode is the exit status of a node whose machine a spare has replaced. Another start cannot succeed.
+const RetiredExitCode = 3

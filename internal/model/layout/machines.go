@@ -91,3 +91,21 @@ func (t *Topology) ListGenerations() Generations {
 	}
 	return generations
 }
+
+// AdoptBindings returns t with the bindings that only generations has, or t itself. A generation can be stored and announced
+// without its topology, and fences the member's earlier machine. configured has the machines that t may lack.
+func (t *Topology) AdoptBindings(generations Generations, configured []Machine) *Topology {
+	adopted := t
+	for node, generation := range generations {
+		id := int(generation.GetMachine(NodeID(node)))
+		if generation.GetBindingNumber() == 0 || id >= max(len(adopted.Machines), len(configured)) || id < len(adopted.Machines) && adopted.Machines[id].Binding.Number > 0 {
+			continue
+		}
+		adopted = adopted.Clone()
+		if id >= len(adopted.Machines) {
+			adopted.Machines = append(adopted.Machines, configured[len(adopted.Machines):id+1]...)
+		}
+		adopted.Machines[id].Binding = Binding{Member: NodeID(node), Number: generation.GetBindingNumber()}
+	}
+	return adopted
+}

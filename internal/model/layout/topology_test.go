@@ -131,3 +131,17 @@ func TestSettingsRefuseInvalidValues(t *testing.T) {
 		}
 	}
 }
+
+func TestAdoptBindingsTakesThoseThatOnlyGenerationsHave(t *testing.T) {
+	bound, earlier := newTestTopology(), newTestTopology()
+	bound.Machines[6].Binding = Binding{Member: 2, Number: 3, Time: time.Date(2027, 1, 9, 0, 0, 0, 0, time.UTC)}
+	bound.Epoch, earlier.Epoch, earlier.Machines = 1, 1, earlier.Machines[:5]
+	generations := bound.ListGenerations()
+	if bound.AdoptBindings(generations, nil) != bound || earlier.AdoptBindings(generations, nil) != earlier {
+		t.Error("a known binding, or that of an unknown machine, has changed the topology")
+	}
+	adopted := earlier.AdoptBindings(generations, newTestTopology().Machines)
+	if adopted.ListGenerations()[2] != generations[2] || len(earlier.Machines) != 5 || adopted.Merge(bound).ComputeStamp() != bound.ComputeStamp() {
+		t.Errorf("the result is %s", adopted.Encode())
+	}
+}

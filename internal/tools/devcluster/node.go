@@ -98,7 +98,7 @@ func (n *supervisedNode) start() error {
 	go func() {
 		defer close(current.exited)
 		runProcess(current.command, n.cluster.cores, started)
-		if state := current.command.ProcessState; state != nil && !current.isExitExpected.Load() && state.ExitCode() != control.ReplacedExitCode {
+		if state := current.command.ProcessState; state != nil && !current.isExitExpected.Load() && state.ExitCode() != control.RetiredExitCode {
 			n.reportUnexpectedExit(state)
 		}
 	}()

@@ -75,6 +75,7 @@ func (c *Client) ChangeTopology(ctx context.Context, change control.TopologyChan
 	var result changeResult
 	err := WaitUntil(ctx, func() error {
 		if c, result.refusal = c.FollowTopology(ctx); result.refusal == nil {
+			change.ExpectedEpoch = new(c.Config.GetTopology().Epoch)
 			result = c.submitChange(ctx, change)
 		}
 		return result.failure
@@ -99,7 +100,7 @@ func (c *Client) submitChange(ctx context.Context, change control.TopologyChange
 	var failure error
 	for range layout.ReplicaCount {
 		result := <-results
-		if result.failure == nil {
+		if response, _ := errors.AsType[*ResponseError](result.failure); result.failure == nil || response != nil && response.StatusCode == http.StatusPreconditionFailed {
 			return result
 		}
 		if !errors.Is(result.failure, metadata.ErrNotLeader) {
@@ -115,7 +116,7 @@ func (c *Client) postChange(ctx context.Context, node config.Node, change contro
 	case !isResponse:
 	case response.Detail == metadata.ErrNotLeader.Error():
 		result.failure = metadata.ErrNotLeader
-	case response.StatusCode < http.StatusTooManyRequests:
+	case response.StatusCode < http.StatusTooManyRequests && response.StatusCode != http.StatusPreconditionFailed:
 		return changeResult{refusal: errors.New(cmp.Or(response.Detail, response.Error()))}
 	}
 	return result

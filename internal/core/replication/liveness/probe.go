@@ -130,6 +130,11 @@ func (d *Detector) ObserveSend(member int) { d.links[member].hasTraffic = true }
 // IsUp reports whether member has sent a probe since its process was last seen to end.
 func (d *Detector) IsUp(member int) bool { return d.links[member].isUp }
 
+// IsHeardBy reports whether a member's probes have echoed one of this node's within maxDelay.
+func (d *Detector) IsHeardBy(member int, maxDelay time.Duration) bool {
+	return member == d.self || d.links[member].unechoedTime <= maxDelay
+}
+
 // CountSilentTicks returns the Monitor's ticks since the last probe of member.
 func (d *Detector) CountSilentTicks(member int) int {
 	return d.monitor.tickCount - d.links[member].heardTick
