@@ -113,7 +113,7 @@ func (b *backupRun) copyAppendOnlyPart(ctx context.Context, p *backupfile.Part) 
 	// An empty part's boundary may precede a restore, which inserts items with earlier attempts.
 	if old := findPart(b.base, p.PartKey); old != nil && len(old.Chunks) > 0 && b.directory.CanReuse(old) {
 		position := b.base.Groups[p.Coordinator]
-		p.Chunks, p.FeedChecksum, action.From = slices.Clone(old.Chunks), old.FeedChecksum, position.Boundary
+		p.Chunks, p.Checksums, action.From = slices.Clone(old.Chunks), old.Checksums, position.Boundary
 		if p.GetTable().GetSpec().Scope == state.FeedScope {
 			cursor = binary.BigEndian.AppendUint64(nil, position.FeedIndex)
 		}

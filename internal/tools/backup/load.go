@@ -84,17 +84,19 @@ func (r *restoreRun) readBatches(ctx context.Context, group *layout.Group, batch
 			batch.fraction = float64(readCount) / float64(max(totalCount, readCount))
 			select {
 			case batches <- batch:
-				batch = importBatch{section: p.Section}
+				batch = importBatch{section: p.Section, items: make([]byte, 0, cap(batch.items))}
 				return nil
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}
 		}
+		isSplit := p.FirstSlot < group.FirstSlot || group.EndSlot < p.EndSlot
 		err := r.directory.VisitItems(p, func(item []byte) error {
 			readCount++
-			location, err := spec.Locate(item)
-			if err != nil || location.Slot < group.FirstSlot || group.EndSlot <= location.Slot {
-				return err
+			if isSplit {
+				if location, err := spec.Locate(item); err != nil || location.Slot < group.FirstSlot || group.EndSlot <= location.Slot {
+					return err
+				}
 			}
 			batch.items, batch.itemCount = codec.AppendBytes(batch.items, item), batch.itemCount+1
 			if len(batch.items) >= maxBatchBytes || spec.Scope == state.FeedScope && batch.itemCount == maxFeedBatchItemCount {

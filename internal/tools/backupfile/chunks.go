@@ -108,9 +108,7 @@ func (w *PartWriter) Add(item []byte) error {
 	if err != nil {
 		return err
 	}
-	if entry, hasEvent := findFeedEntry(w.table, item); hasEvent {
-		w.part.FeedChecksum += hashFeedEntry(entry)
-	}
+	w.part.addItem(w.table, location, item)
 	w.items, w.itemCount = codec.AppendBytes(w.items, item), w.itemCount+1
 	var isBoundary bool
 	if index := len(w.part.Chunks); !spec.Scope.IsAppendOnly() {

@@ -66,8 +66,7 @@ type GroupPosition struct {
 type Part struct {
 	PartKey
 	Chunks []Chunk `json:"chunks"`
-	// FeedChecksum is the sum over the events of a part of records or of the feed. It does not depend on their order.
-	FeedChecksum uint64 `json:"feed_checksum,omitempty,string"`
+	Checksums
 	// visitDerived replaces Chunks in a part that an earlier version does not store.
 	visitDerived func(d *Directory, visit func(item []byte) error) error
 }

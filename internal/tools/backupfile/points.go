@@ -107,11 +107,7 @@ func (d *Directory) findPoint(points []Point, id string) (Point, error) {
 
 // AddPoint makes m, whose parts are flushed, a durable point of a directory from Create. It sets m.ID.
 func (d *Directory) AddPoint(m *Manifest) error {
-	var difference uint64
-	for _, p := range m.Parts {
-		difference += signChecksum(p.GetTable(), p.FeedChecksum)
-	}
-	if difference != 0 && m.Dump == nil {
+	if sumChecksums(m.Parts).FeedChecksum != 0 && m.Dump == nil {
 		return errFeedMismatch
 	}
 	content, err := encodeManifest(m)
