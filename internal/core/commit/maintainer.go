@@ -32,14 +32,11 @@ const (
 type Maintainer struct {
 	// MaintenanceState is replicated.
 	schema.MaintenanceState
-	group *layout.Group
-	reads *ReadServer
-	// proposedBatch is the last batch of a restore that this replica has proposed.
-	proposedBatch batchProposal
-	pause         pause
+	group   *layout.Group
+	reads   *ReadServer
+	imports importWindow
+	pause   pause
 }
-
-type batchProposal struct{ term, backupID, number uint64 }
 
 // NewMaintainer returns the Maintainer of the store that reads serves.
 func NewMaintainer(group *layout.Group, reads *ReadServer) *Maintainer {
@@ -82,7 +79,7 @@ func (m *Maintainer) GetTable(action *schema.Maintenance) state.Table {
 	return table
 }
 
-// Propose executes an action. It omits copies of a batch, which would congest the links that made the original slow.
+// Propose executes an action.
 func (m *Maintainer) Propose(now time.Time, proposer *replication.Proposer, action *schema.Maintenance) {
 	switch action.Action {
 	case schema.GetState:
@@ -94,11 +91,8 @@ func (m *Maintainer) Propose(now time.Time, proposer *replication.Proposer, acti
 		m.endPause(now, proposer, action)
 		return
 	case schema.ImportItems:
-		batch := batchProposal{proposer.GetTerm(), action.BackupID, action.Number}
-		if !m.isNextRestoreStep(action) || batch == m.proposedBatch {
-			return
-		}
-		m.proposedBatch = batch
+		m.proposeBatch(proposer, action)
+		return
 	}
 	proposer.Propose(action.Append([]byte{command.Maintenance}))
 }
@@ -162,6 +156,7 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 		m.ImportCount++
 	case action.Action == schema.FinishRestore && m.isNextRestoreStep(&action) && m.PredecessorID == "":
 		m.setMode(schema.Serving)
+		m.imports = importWindow{}
 	default:
 		return schema.Maintenance{}
 	}

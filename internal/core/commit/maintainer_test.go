@@ -1,12 +1,10 @@
 package commit
 
 import (
-	"reflect"
+	"slices"
 	"testing"
-	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -49,23 +47,39 @@ func TestRestoreAppliesEachBatchOnceAndInOrder(t *testing.T) {
 	}
 }
 
-func TestLeaderProposesOnlyFirstCopyOfNextBatch(t *testing.T) {
-	proposeBatches := func(numbers ...uint64) *replication.Proposer {
-		m, proposer := newRestoringMaintainer(layout.Order), new(replication.Proposer)
-		for _, number := range numbers {
-			m.Propose(time.Time{}, proposer, &schema.Maintenance{Action: schema.ImportItems, BackupID: testBackupID, Number: number})
+type batchRecorder struct {
+	term    uint64
+	numbers []uint64
+}
+
+func (r *batchRecorder) GetTerm() uint64 { return r.term }
+func (*batchRecorder) EndEntry()         {}
+
+func (r *batchRecorder) Propose(command []byte) {
+	action, _ := schema.DecodeMaintenance(command[1:])
+	r.numbers = append(r.numbers, action.Number)
+}
+
+func TestLeaderProposesFirstCopyOfEachBatchInOrder(t *testing.T) {
+	m, recorder := newRestoringMaintainer(layout.Order), new(batchRecorder)
+	requireProposals := func(received, expected []uint64) {
+		t.Helper()
+		recorder.numbers = nil
+		for _, number := range received {
+			m.proposeBatch(recorder, &schema.Maintenance{Action: schema.ImportItems, BackupID: testBackupID, Number: number})
 		}
-		return proposer
-	}
-	expected := proposeBatches(0)
-	if reflect.DeepEqual(proposeBatches(), expected) {
-		t.Fatal("batch 0 was not proposed")
-	}
-	for _, numbers := range [][]uint64{{0, 0}, {1, 0}} {
-		if !reflect.DeepEqual(proposeBatches(numbers...), expected) {
-			t.Errorf("the batches %v gave other proposals than one copy of batch 0", numbers)
+		if !slices.Equal(recorder.numbers, expected) {
+			t.Errorf("the batches %v gave the proposals %v, expected %v", received, recorder.numbers, expected)
 		}
 	}
+	requireProposals([]uint64{2, 1, 1, 4, schema.ImportWindowSize}, nil)
+	requireProposals([]uint64{0, 0, 2}, []uint64{0, 1, 2})
+	if len(m.imports.early) != 1 {
+		t.Errorf("the leader holds %d batches, expected only batch 4", len(m.imports.early))
+	}
+	m.Apply((&schema.Maintenance{Action: schema.ImportItems, BackupID: testBackupID}).Append(nil))
+	recorder.term++ // Its later proposals are lost.
+	requireProposals([]uint64{0, 1, 2, 3}, []uint64{1, 2, 3})
 }
 
 func TestImportRefusesItemsThatWouldStopAReplica(t *testing.T) {

@@ -48,6 +48,13 @@ func (p *Proposer) Propose(command []byte) {
 	}
 }
 
+// EndEntry keeps the commands so far out of the entry of the next one.
+func (p *Proposer) EndEntry() {
+	if len(p.data) > 1 { // ConfirmRead's empty command alone needs no entry.
+		p.postProposal()
+	}
+}
+
 // ConfirmRead runs callback once the applied state includes every write that was acknowledged before this call.
 // The proof is the commit of the next entry in this term, which under load costs no extra message and needs no lease.
 func (p *Proposer) ConfirmRead(callback ReadCallback) {

@@ -60,13 +60,16 @@ const (
 	// StartPause and EndPause enclose a barrier, and are not logged. BackupID identifies the pause; Number: the epoch; Timeout.
 	StartPause
 	EndPause
-	ImportItems // BackupID, Section, Items; Number: the expected ImportCount
+	ImportItems // BackupID, Section, Items; Number: the ImportCount at which it applies
 	GetState    // Items: empty, or an earlier GroupState.HistoryPoint
 	Retire      // from ReadOnly; Number: the expected ModeVersion, which it keeps; Items: the SuccessorID
 	// SetPredecessor applies during a restore. Number: the expected ModeVersion; Items: the PredecessorID, or empty once it has retired.
 	SetPredecessor
 	actionEnd
 )
+
+// ImportWindowSize is how many batches a leader accepts from ImportCount on.
+const ImportWindowSize = 8
 
 // Section is the number of a table in exports and backups; see state.TableSpec.
 type Section uint8

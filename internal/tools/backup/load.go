@@ -21,7 +21,7 @@ const (
 	maxFeedBatchItemCount = 1 << 14
 )
 
-const queuedBatchCount = 8
+const queuedBatchCount = 4
 
 // importBatch is one log command of a restore, with the share of its group's source items that was read up to it.
 type importBatch struct {
@@ -47,20 +47,35 @@ func (r *restoreRun) loadGroup(ctx context.Context, group *layout.Group) error {
 		defer close(batches)
 		return r.readBatches(ctx, group, batches)
 	})
-	tasks.Go(func() (err error) {
+	tasks.Go(func() error {
+		var pending []*pendingBatch
+		// finishBatches waits until at most limit batches are pending.
+		finishBatches := func(limit int) (err error) {
+			for ; len(pending) > limit && err == nil; pending = pending[1:] {
+				if groupState, err = r.finishBatch(ctx, group, pending[0], groupState); err == nil {
+					r.progress.update(group.ID, pending[0].itemCount, pending[0].fraction)
+				}
+			}
+			return err
+		}
 		number := uint64(0)
 		for batch := range batches {
-			if number == groupState.ImportCount {
-				action := schema.Maintenance{Action: schema.ImportItems, BackupID: r.backupID, Number: number, Section: batch.section, Items: batch.items}
-				groupState, err = r.sendBatch(ctx, group, action)
-			}
-			number++
-			if err != nil {
+			if err := finishBatches(r.throttle.getWindowSize() - 1); err != nil {
 				return err
-			} else if groupState.ImportCount < number {
-				return newMissingBatchError(group, groupState, number)
 			}
-			r.progress.update(group.ID, batch.itemCount, batch.fraction)
+			next := &pendingBatch{importBatch: batch, number: number, done: make(chan struct{})}
+			if pending, number = append(pending, next), number+1; next.number >= groupState.ImportCount {
+				tasks.Go(func() error {
+					defer close(next.done)
+					r.sendBatch(ctx, group, next)
+					return nil
+				})
+			} else {
+				close(next.done)
+			}
+		}
+		if err := finishBatches(0); err != nil {
+			return err
 		}
 		r.progress.update(group.ID, 0, 1)
 		r.batchCounts[group.ID] = number
