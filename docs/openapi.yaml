@@ -434,6 +434,7 @@ paths:
               properties:
                 disk_id: {type: string, description: "That of the node's status; 409 otherwise"}
                 for_restore: {type: boolean, description: The groups serve nothing until a restore has finished}
+                predecessor_id: {type: string, description: "With for_restore, the cluster_id that must retire before the restore can finish"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OK"}}}}
         "409": {$ref: "#/components/responses/Conflict"}

@@ -65,7 +65,11 @@ func openFilteredCluster(t *testing.T, c *clustertest.Cluster, filter maintenanc
 		t.Cleanup(server.Close)
 		replacements = append(replacements, node.APIAddress, server.Listener.Addr().String())
 	}
-	cluster, err := backup.OpenCluster(copyCommandConfig(t, c, replacements...))
+	directory := copyCommandConfig(t, c, replacements...)
+	if record, err := os.ReadFile(c.GetConfig().GetBootstrapPath()); err == nil {
+		c.RequireNoError(os.WriteFile(filepath.Join(directory, filepath.Base(c.GetConfig().GetBootstrapPath())), record, 0o600))
+	}
+	cluster, err := backup.OpenCluster(directory)
 	c.RequireNoError(err)
 	return cluster
 }

@@ -212,3 +212,30 @@ func TestRetirementLosesNoWriteAndCanBeResumed(t *testing.T) {
 	}
 	successor.RequireCommand("audit")
 }
+
+func TestMoveNeedsRetireFromItsFirstChangeOn(t *testing.T) {
+	t.Parallel()
+	old, successor := startMove(t)
+	directory := t.TempDir()
+	old.RequireCommand("stop-writes")
+	takeBackup(old, directory)
+	requireRetireAfterInterruption := func(t *testing.T, target *clustertest.Cluster, before schema.Action) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		options := backup.RestoreOptions{Path: directory, Predecessor: openFilteredCluster(t, old, passMaintenance)}
+		_, err := openFilteredCluster(t, target, func(_ string, action *schema.Maintenance) (bool, bool) {
+			if action.Action == before {
+				cancel()
+			}
+			return action.Action == before, false
+		}).Restore(ctx, options, new(backup.Progress))
+		if !errors.Is(err, context.Canceled) {
+			t.Fatalf("the restore returned the error %v, expected its interruption", err)
+		}
+		requireCommandError(t, target, "begun with --retire", "restore", "--from", directory)
+	}
+	requireRetireAfterInterruption(t, successor, schema.GetState)
+	runStep(t, "bootstrapped", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
+		requireRetireAfterInterruption(t, c, schema.SetPredecessor)
+	})
+}

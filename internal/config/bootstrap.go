@@ -38,6 +38,8 @@ type BootstrapRecord struct {
 	State     BootstrapState `toml:"state"`
 	// IsForRestore means that the groups serve nothing until a restore has finished.
 	IsForRestore bool `toml:"for_restore"`
+	// PredecessorID is the cluster_id that the restore must retire first, if any.
+	PredecessorID string `toml:"predecessor_id,omitempty"`
 	// DiskIDs has the node names as keys.
 	DiskIDs map[string]string `toml:"disk_ids"`
 }

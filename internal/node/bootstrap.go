@@ -58,7 +58,7 @@ func (n *node) CreateGroups(request control.Bootstrap) error {
 	}
 	var firstCommand []byte
 	if request.IsForRestore {
-		firstCommand = (&schema.Maintenance{Action: schema.ReserveRestore}).Append([]byte{command.Maintenance})
+		firstCommand = (&schema.Maintenance{Action: schema.ReserveRestore, Items: []byte(request.PredecessorID)}).Append([]byte{command.Maintenance})
 	}
 	for _, replica := range n.engine.Replicas {
 		n.router.post(message.ReplicationPort, replication.CreateGroup{Group: replica.Group.ID, FirstCommand: firstCommand})

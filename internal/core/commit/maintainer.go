@@ -62,7 +62,7 @@ func (m *Maintainer) Decode(request *schema.Request) (action schema.Maintenance,
 		return action, false
 	case schema.Retire:
 		return action, len(action.Items) > 0 && len(action.Items) <= maxClusterIDSize
-	case schema.SetPredecessor:
+	case schema.ReserveRestore, schema.SetPredecessor:
 		return action, len(action.Items) <= maxClusterIDSize
 	case schema.FinishRestore:
 		return action, len(action.Items) == 0
@@ -143,6 +143,7 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 	case action.Action == schema.FinishBackup && action.Number == m.Barrier.Epoch:
 	case action.Action == schema.ReserveRestore && m.Mode != schema.Restoring && canSetMode:
 		m.setMode(schema.Reserved)
+		m.PredecessorID = cmp.Or(string(action.Items), m.PredecessorID)
 	case action.Action == schema.CancelRestore && m.Mode == schema.Reserved && canSetMode:
 		m.setMode(schema.ReadOnly)
 		m.PredecessorID = ""

@@ -77,6 +77,8 @@ type Bootstrap struct {
 	DiskID string `json:"disk_id"`
 	// IsForRestore makes the groups serve nothing until a restore has finished.
 	IsForRestore bool `json:"for_restore"`
+	// PredecessorID, with IsForRestore, is the cluster_id that must retire first.
+	PredecessorID string `json:"predecessor_id,omitempty"`
 }
 
 // RecoverQuorum is the body of POST /v1/recover-quorum.

@@ -55,8 +55,8 @@ const (
 	// ExportItems is the action of the operation Export: Section; Number: the epoch. The items of an append-only table are
 	// those of one Coordinator, from From to before To.
 	ExportItems
-	ReserveRestore // Number: the expected ModeVersion
-	CancelRestore  // the same; it leads from Reserved to ReadOnly
+	ReserveRestore // Number: the expected ModeVersion; Items: empty, or the PredecessorID
+	CancelRestore  // Number: the same; it leads from Reserved to ReadOnly
 	// StartPause and EndPause enclose a barrier, and are not logged. BackupID identifies the pause; Number: the epoch; Timeout.
 	StartPause
 	EndPause

@@ -63,7 +63,7 @@ func (c *Cluster) Restore(ctx context.Context, options RestoreOptions, progress 
 			return nil, err
 		}
 	}
-	if err := bootstrap.Run(ctx, c.client, bootstrap.Options{IsForRestore: true, OnWait: options.OnWait}); err != nil {
+	if err := bootstrap.Run(ctx, c.client, bootstrap.Options{IsForRestore: true, PredecessorID: r.getPredecessorID(), OnWait: options.OnWait}); err != nil {
 		return nil, err
 	}
 	if err := r.runSteps(ctx); err != nil {
@@ -107,7 +107,8 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 	// This first check spares a cluster that was named by mistake any interruption.
 	r.states = slices.Clone(initial)
 	if len(groups) > 0 && r.checkEmpty(groups) == nil {
-		if err := r.setModes(ctx, groups, r.states, schema.ReserveRestore, schema.Reserved); err != nil {
+		reserve := schema.Maintenance{Action: schema.ReserveRestore, Items: []byte(r.getPredecessorID())}
+		if err := r.setModes(ctx, groups, r.states, reserve, schema.Reserved); err != nil {
 			return err
 		}
 		if err := r.waitUntilAllIdle(ctx); err != nil {
@@ -126,7 +127,7 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 		return err
 	}
 	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return r.states[group.ID].Mode != schema.Reserved })
-	if cancelErr := r.setModes(ctx, groups, r.states, schema.CancelRestore, schema.ReadOnly); cancelErr != nil {
+	if cancelErr := r.setModes(ctx, groups, r.states, schema.Maintenance{Action: schema.CancelRestore}, schema.ReadOnly); cancelErr != nil {
 		return errors.Join(err, cancelErr)
 	}
 	// A restore leaves no group reserved, so such a group was rolled back. Its new writes would be lost when its latest disks return.
@@ -137,7 +138,7 @@ func (r *restoreRun) reserveGroups(ctx context.Context) error {
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(group *layout.Group) bool { return initial[group.ID].Mode == schema.ReadOnly })
-	return errors.Join(err, r.setModes(ctx, groups, r.states, schema.ResumeWrites, schema.Serving))
+	return errors.Join(err, r.setModes(ctx, groups, r.states, schema.Maintenance{Action: schema.ResumeWrites}, schema.Serving))
 }
 
 // newOtherRestoreError names the point that continues the restore with backupID, if the directory has it.

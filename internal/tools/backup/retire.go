@@ -50,20 +50,29 @@ func (r *restoreRun) checkRetirable(group *layout.Group, state schema.GroupState
 	return nil
 }
 
+// getPredecessorID returns "" without a Predecessor.
+func (r *restoreRun) getPredecessorID() string {
+	if r.Predecessor == nil {
+		return ""
+	}
+	return r.Predecessor.config.ClusterID
+}
+
 // checkSamePredecessor takes the state of a new group.
 func (r *restoreRun) checkSamePredecessor(state schema.GroupState) error {
-	if state.PredecessorID == "" || r.Predecessor != nil && r.Predecessor.config.ClusterID == state.PredecessorID {
+	if state.PredecessorID == "" || state.PredecessorID == r.getPredecessorID() {
 		return nil
 	}
 	return fmt.Errorf("this restore was begun with --retire for the cluster_id %s, and needs that flag to continue. "+
 		"If that cluster is gone, erase this one's data directories and restore into a cluster from a new init", state.PredecessorID)
 }
 
+// bindPredecessor is for a restore that was begun without one.
 func (r *restoreRun) bindPredecessor(ctx context.Context) error {
 	if r.Predecessor == nil {
 		return nil
 	}
-	return r.setPredecessorID(ctx, r.Predecessor.config.ClusterID)
+	return r.setPredecessorID(ctx, r.getPredecessorID())
 }
 
 // setPredecessorID skips the groups that an interrupted run has finished.

@@ -31,7 +31,9 @@ func (c *Cluster) switchWrites(ctx context.Context, action schema.Action, mode s
 	if err := checkNotRetired(states); err != nil {
 		return err
 	}
-	if err := c.runFirstGroupFirst(func(groups []*layout.Group) error { return c.setModes(ctx, groups, states, action, mode) }); err != nil {
+	if err := c.runFirstGroupFirst(func(groups []*layout.Group) error {
+		return c.setModes(ctx, groups, states, schema.Maintenance{Action: action}, mode)
+	}); err != nil {
 		return err
 	}
 	if mode == schema.ReadOnly {
@@ -82,11 +84,11 @@ func newModeConflictError(group *layout.Group) error {
 
 // setModes applies action, which leads to mode, and updates states. It includes the groups that already have mode: the new
 // ModeVersion keeps a delayed request of an abandoned command from applying afterwards.
-func (c *Cluster) setModes(ctx context.Context, groups []*layout.Group, states []schema.GroupState, action schema.Action, mode schema.Mode) error {
+func (c *Cluster) setModes(ctx context.Context, groups []*layout.Group, states []schema.GroupState, action schema.Maintenance, mode schema.Mode) error {
 	return runConcurrently(ctx, groups, func(ctx context.Context, group *layout.Group) (err error) {
 		state := &states[group.ID]
 		version := state.ModeVersion
-		*state, err = c.maintain(ctx, group, schema.Maintenance{Action: action, Number: version})
+		*state, err = c.maintain(ctx, group, schema.Maintenance{Action: action.Action, Number: version, Items: action.Items})
 		if err == nil && (state.Mode != mode || state.ModeVersion <= version) {
 			return newModeConflictError(group)
 		}

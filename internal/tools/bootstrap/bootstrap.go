@@ -24,6 +24,8 @@ const progressInterval = 5 * time.Second
 type Options struct {
 	// IsForRestore creates groups that serve nothing until a restore has finished.
 	IsForRestore bool
+	// PredecessorID is the cluster_id that the restore must retire first, if any.
+	PredecessorID string
 	// OnWait, unless it is nil, receives the cause of a long wait every few seconds.
 	OnWait func(cause error)
 	// OnCreation, unless it is nil, is called once if Run has groups to create, or an interrupted bootstrap to finish.
@@ -116,7 +118,7 @@ func (r *runner) recordDisks(ctx context.Context) error {
 	if disks.unreachableErr != nil {
 		return disks.unreachableErr
 	}
-	r.record.IsForRestore, r.record.DiskIDs = r.IsForRestore, map[string]string{}
+	r.record.IsForRestore, r.record.PredecessorID, r.record.DiskIDs = r.IsForRestore, r.PredecessorID, map[string]string{}
 	for _, node := range disks.listEmptyNodes() {
 		r.record.DiskIDs[node.Name] = disks.statuses[node.ID].DiskID
 	}
@@ -135,7 +137,7 @@ func (r *runner) createGroups(ctx context.Context) error {
 	}
 	return errors.Join(disks.unreachableErr, operator.RunInParallel(emptyNodes, func(node config.Node) error {
 		if disks.isRecorded(node.ID, r.record) {
-			request := control.Bootstrap{DiskID: r.record.DiskIDs[node.Name], IsForRestore: r.record.IsForRestore}
+			request := control.Bootstrap{DiskID: r.record.DiskIDs[node.Name], IsForRestore: r.record.IsForRestore, PredecessorID: r.record.PredecessorID}
 			if err := r.client.Call(ctx, node, http.MethodPost, "/v1/bootstrap", request, nil); err != nil {
 				return err
 			}
