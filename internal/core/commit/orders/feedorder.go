@@ -53,10 +53,7 @@ func (v View) findAttempt(e event) schema.AttemptID {
 
 // ImportRecord stores a record of another cluster without its event, whose position ImportEvent gives.
 func (t *Table) ImportRecord(encoded []byte) (createdAt int64) {
-	size := len(t.events)
-	createdAt = t.RestoreRecord(encoded)
-	t.events = t.events[:size]
-	return createdAt
+	return t.addRecord(encoded, importedRecord)
 }
 
 // ImportEvent appends an encoded schema.FeedEntry of another cluster to the feed.

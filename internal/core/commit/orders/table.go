@@ -19,8 +19,8 @@ type Table struct {
 	// events has the events of the entry that is being applied.
 	events []byte
 	key    []byte
-	// isRestoring means that the record being added is from another cluster.
-	isRestoring bool
+	// source is that of the record being added.
+	source recordSource
 	// CheckoutCount counts the orders that this Table has added, without restored ones.
 	CheckoutCount uint64
 }
@@ -46,16 +46,25 @@ func mustDecodeRequest(encoded []byte) (request schema.Request) {
 	return request
 }
 
+// recordSource decides the key of a record, and whether it makes an event.
+type recordSource uint8
+
+const (
+	ownRecord recordSource = iota
+	restoredRecord
+	// importedRecord is a restored one whose event arrives separately.
+	importedRecord
+)
+
 // AddRecord stores a decision with everything that derives from it.
-func (t *Table) AddRecord(encoded []byte) { t.addRecord(encoded, false) }
+func (t *Table) AddRecord(encoded []byte) { t.addRecord(encoded, ownRecord) }
 
 // RestoreRecord is AddRecord for a record of another cluster.
 func (t *Table) RestoreRecord(encoded []byte) (createdAt int64) {
-	t.addRecord(encoded, true)
-	return mustDecodeRecord(encoded).CreatedAt
+	return t.addRecord(encoded, restoredRecord)
 }
 
-func (t *Table) addRecord(encoded []byte, isRestored bool) {
+func (t *Table) addRecord(encoded []byte, source recordSource) (createdAt int64) {
 	cpucache.PrefetchAhead(encoded)
 	record := mustDecodeRecord(encoded)
 	stored, owner, key := schema.PeekKey(record.Request)
@@ -63,29 +72,33 @@ func (t *Table) addRecord(encoded []byte, isRestored bool) {
 	if !record.Code.IsOutcome() || spec == nil {
 		panic(fmt.Sprintf("committed record of attempt %v: unknown outcome %d or operation %d", record.Attempt, record.Code, stored))
 	}
-	t.key = index.AppendRowKey(t.key[:0], owner, record.Attempt, isRestored)
+	t.key = index.AppendRowKey(t.key[:0], owner, record.Attempt, source != ownRecord)
 	t.put(state.Outcomes, t.key, encoded)
 	if !spec.IsKeyed() {
-		return
+		return record.CreatedAt
 	}
 	ownerHash := t.HashName(owner)
 	t.Add(state.KeyIndex, t.HashKey(ownerHash, key), record.Attempt)
 	if record.Code == schema.OK && spec.Apply != nil {
-		t.isRestoring = isRestored
+		t.source = source
 		spec.Apply((*commitWriter)(t), operation.Commit{Attempt: record.Attempt, CreatedAt: record.CreatedAt, OwnerHash: ownerHash, Request: record.Request})
 	}
+	return record.CreatedAt
 }
 
 // commitWriter implements operation.Writer.
 type commitWriter Table
 
 func (w *commitWriter) AddOrder(order operation.Commit) {
-	if !w.isRestoring {
+	if w.source == ownRecord {
 		w.CheckoutCount++
 	}
 	w.Writer.AddOrder(order.OwnerHash, order.Attempt, order.Request)
-	e := event{order: schema.OrderID{Attempt: order.Attempt}, hasSlot: w.isRestoring}
-	if w.isRestoring {
+	if w.source == importedRecord {
+		return
+	}
+	e := event{order: schema.OrderID{Attempt: order.Attempt}, hasSlot: w.source == restoredRecord}
+	if e.hasSlot {
 		_, customer, _ := schema.PeekKey(order.Request)
 		e.order.Slot = layout.HashSlot(customer)
 	}
@@ -94,7 +107,9 @@ func (w *commitWriter) AddOrder(order operation.Commit) {
 
 func (w *commitWriter) AddRefund(refund schema.RefundRow) {
 	w.Writer.AddRefund(refund)
-	w.events = event{order: refund.Order, refund: refund.Attempt, isRefund: true, hasSlot: w.isRestoring}.append(w.events)
+	if w.source != importedRecord {
+		w.events = event{order: refund.Order, refund: refund.Attempt, isRefund: true, hasSlot: w.source == restoredRecord}.append(w.events)
+	}
 }
 
 func (w *commitWriter) Put(table state.Table, key, value []byte) { w.put(table, key, value) }

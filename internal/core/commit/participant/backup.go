@@ -176,29 +176,48 @@ func (p *Participant) applyMaintenance(encoded []byte) {
 	case schema.FinishBackup:
 		p.saved = savedRows{}
 	case schema.ImportItems, schema.ImportItemsWithEvents:
-		table := p.maintainer.GetTable(&action)
-		for reader := codec.NewReader(action.Items); reader.HasMore(); {
-			p.importItem(table, reader.ReadBytes())
+		p.importItems(p.maintainer.GetTable(&action), codec.NewReader(action.Items))
+	}
+}
+
+// importItems requires that the leader has decoded the items. A table in state.AttemptScope needs a case only for its indexes.
+func (p *Participant) importItems(table state.Table, items codec.Reader) {
+	for items.HasMore() {
+		switch table {
+		case state.Rows:
+			p.importRows(&items)
+		case state.Refunds:
+			refund, _ := schema.DecodeRefundRow(items.ReadBytes())
+			p.index.AddRefund(refund)
+		case state.Charges:
+			item := items.ReadBytes()
+			charge, _ := schema.DecodeCharge(item)
+			p.putImportedItem(table, state.Location{Origin: charge.GetOrderID()}, item)
+			p.payments.IndexCharge(&charge)
+		default:
+			item := items.ReadBytes()
+			location, _ := table.GetSpec().Locate(item)
+			p.putImportedItem(table, location, item)
 		}
 	}
 }
 
-// importItem requires that the leader has decoded item. A table in state.AttemptScope needs a case only for its indexes.
-func (p *Participant) importItem(table state.Table, item []byte) {
-	if spec := table.GetSpec(); spec.Scope == state.AttemptScope {
-		location, _ := spec.Locate(item)
-		p.buffer = index.AppendItemKey(p.buffer[:0], p.layout.FindGroup(layout.Order, location.Origin.Slot), location, true)
-		p.store.Put(table, p.buffer, item)
-	}
-	switch table {
-	case state.Charges:
-		charge, _ := schema.DecodeCharge(item)
-		p.payments.IndexCharge(&charge)
-	case state.Refunds:
-		refund, _ := schema.DecodeRefundRow(item)
-		p.index.AddRefund(refund)
-	case state.Rows:
-		row, _ := schema.DecodeRow(item)
-		p.storeRow(&row, new(state.NewRowHint(row.Name)))
+func (p *Participant) putImportedItem(table state.Table, location state.Location, item []byte) {
+	p.buffer = index.AppendItemKey(p.buffer[:0], p.layout.FindGroup(layout.Order, location.Origin.Slot), location, true)
+	p.store.Put(table, p.buffer, item)
+}
+
+// importRows takes the next rows together, so that their cache misses overlap.
+func (p *Participant) importRows(items *codec.Reader) {
+	rows, hints := make([]schema.Row, 0, maxChunkItemCount), make([]state.RowHint, 0, maxChunkItemCount)
+	for items.HasMore() {
+		for rows, hints = rows[:0], hints[:0]; items.HasMore() && len(rows) < cap(rows); {
+			row, _ := schema.DecodeRow(items.ReadBytes())
+			rows, hints = append(rows, row), append(hints, state.NewRowHint(row.Name))
+		}
+		p.store.PrefetchRows(hints, nil)
+		for i := range rows {
+			p.storeRow(&rows[i], &hints[i])
+		}
 	}
 }
