@@ -219,7 +219,7 @@ func TestMoveNeedsRetireFromItsFirstChangeOn(t *testing.T) {
 	directory := t.TempDir()
 	old.RequireCommand("stop-writes")
 	takeBackup(old, directory)
-	requireRetireAfterInterruption := func(t *testing.T, target *clustertest.Cluster, before schema.Action) {
+	requireRetireAfterInterruption := func(target *clustertest.Cluster, before schema.Action) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		options := backup.RestoreOptions{Path: directory, Predecessor: openFilteredCluster(t, old, passMaintenance)}
@@ -234,8 +234,8 @@ func TestMoveNeedsRetireFromItsFirstChangeOn(t *testing.T) {
 		}
 		requireCommandError(t, target, "begun with --retire", "restore", "--from", directory)
 	}
-	requireRetireAfterInterruption(t, successor, schema.GetState)
-	runStep(t, "bootstrapped", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
-		requireRetireAfterInterruption(t, c, schema.SetPredecessor)
-	})
+	requireRetireAfterInterruption(successor, schema.GetState)
+	bootstrapped := old.StartSuccessor(singleGroups)
+	bootstrapped.RequireCommand("bootstrap")
+	requireRetireAfterInterruption(bootstrapped, schema.SetPredecessor)
 }
