@@ -25,6 +25,8 @@ type Manifest struct {
 	ClusterID string `json:"cluster_id"`
 	// CreatedAt is a time before which every acknowledged write is in the point.
 	CreatedAt time.Time `json:"created_at"`
+	// Sequence exceeds that of the directory's earlier points. It orders those of one second.
+	Sequence uint64 `json:"sequence,omitempty"`
 	// MaxTerm is at least the term of every attempt.
 	MaxTerm uint64 `json:"max_term"`
 	// Epoch is that of the point's barrier, or 0 if it is unknown.

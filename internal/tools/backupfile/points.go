@@ -49,7 +49,7 @@ func (d *Directory) ListPoints() ([]Point, error) {
 	slices.SortFunc(points, func(a, b Point) int {
 		timeA, _, _ := strings.Cut(a.ID, "-")
 		timeB, _, _ := strings.Cut(b.ID, "-")
-		return cmp.Or(cmp.Compare(timeA, timeB), cmp.Compare(len(a.listIncludedIDs()), len(b.listIncludedIDs())))
+		return cmp.Or(cmp.Compare(timeA, timeB), cmp.Compare(a.getSequence(), b.getSequence()))
 	})
 	return points, nil
 }
@@ -60,6 +60,13 @@ func readPoint(path string) Point {
 		return Point{ID: strings.TrimSuffix(filepath.Base(path), manifestSuffix), Err: err, path: path}
 	}
 	return Point{ID: m.ID, Manifest: m, path: path}
+}
+
+func (p Point) getSequence() uint64 {
+	if p.Manifest == nil {
+		return 0
+	}
+	return p.Manifest.Sequence
 }
 
 func (p Point) listIncludedIDs() []string {
@@ -109,6 +116,13 @@ func (d *Directory) findPoint(points []Point, id string) (Point, error) {
 func (d *Directory) AddPoint(m *Manifest) error {
 	if sumChecksums(m.Parts).FeedChecksum != 0 && m.Dump == nil {
 		return errFeedMismatch
+	}
+	points, err := d.ListPoints()
+	if err != nil {
+		return err
+	}
+	for _, point := range points {
+		m.Sequence = max(m.Sequence, point.getSequence()+1)
 	}
 	content, err := encodeManifest(m)
 	if err != nil {

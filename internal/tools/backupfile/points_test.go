@@ -149,3 +149,14 @@ func TestFeedAndChargesMustMatchRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestPointsOfOneSecondAreListedInTheirOrder(t *testing.T) {
+	d := createDirectory(t)
+	first := addPoint(t, d, 1, []string{"a"})
+	expected := []string{first, addPoint(t, d, 1, []string{"b"}, first), addPoint(t, d, 1, []string{"c"})}
+	points, err := d.ListPoints()
+	requireNoError(t, err)
+	if !slices.EqualFunc(points, expected, func(point Point, id string) bool { return point.ID == id }) {
+		t.Errorf("the points are %v, expected %v", points, expected)
+	}
+}
