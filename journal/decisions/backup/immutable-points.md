@@ -24,8 +24,10 @@ The proof is each group's `HistoryPoint`, and an unknown answer counts as no. `H
 which suits rollback reports but was the cause of the 4,096-election case; `ProvesPoint` is the strict form. A manifest lists all points that it includes,
 not only its parent, because pruning a middle point would otherwise make its ancestor look divergent.
 
-The price is a false refusal: a version-1 point has no position, and a cluster that returns to a copy from just before a backup has lost only idle log entries.
-Points with equal chunks count as included, which covers the second case if nothing was written since.
+The price is a false refusal: a cluster that returns to a copy from just before a backup has lost only idle log entries. Points with equal chunks count as included, which covers that if nothing was written since.
+
+A version-1 point has no position, so every directory of the second release needed `--point`. It is now compared by contents: its items must be a subsequence of the new point's, and each row's total must have changed by exactly the new transfers.
+A SKU with other attributes still diverges. Its version is random, and the stored barrier does not say which backup set it, so nothing tells a later patch from a lost one.
 
 ## Continuing a point
 

@@ -18,6 +18,11 @@ A cluster with stopped writes is thus always current, and the mark is gone.
 | Open connections | Only the status; close them | With only the status, all retries of a client behind a TCP load balancer stayed at the old cluster until its timeout. The response now ends its connection. |
 | A second `--retire` | Idempotent; bound to the successor | It would restore the old state while the first successor has later writes, so the group stores that `cluster_id`. |
 
+**The flag is stored.** At first only the command knew of `--retire`, so a repeat without it finished the restore, as `status` advised, and both clusters answered.
+The new groups now store the predecessor, and refuse `FinishRestore` until the command has cleared it. Storing it just after the reservation was not enough: a kill between the groups'
+creation and that command reproduced the bug in three of three runs. It is now in `bootstrap.toml` and in each group's first command. Letting `--retire` follow a finished restore was
+rejected, because a staging copy could then retire production.
+
 A retired cluster still allows backups, so losing the successor and the backup together loses nothing.
 
 **Remaining.** An unreachable cluster cannot be told. A restore without `--retire` is the operator's statement that the old cluster is gone or independent.
