@@ -409,9 +409,9 @@ paths:
           application/json:
             schema:
               type: object
-              maxProperties: 1
-              description: An empty object reads the committed topology
+              description: At most one of settings, machines and finalize_upgrade. With none, the request reads the committed topology
               properties:
+                expected_epoch: {type: integer, description: "412 unless it is the current epoch, so that a delayed request reverts nothing"}
                 settings: {type: object, additionalProperties: {type: string}, description: "Durations by name, such as dead_node_timeout: 10m"}
                 machines: {type: array, items: {$ref: "#/components/schemas/Machine"}, description: All tables of cluster.toml; only for add-nodes}
                 finalize_upgrade: {type: boolean}
@@ -1001,6 +1001,7 @@ components:
               lost_members: {type: array, items: {type: string}, description: The members whose disks recover-quorum has given up}
               returned_members: {type: array, items: {type: string}, description: The members that have left lost_members since the process started}
               silent_members: {type: array, items: {type: string}, description: The members from which a leader receives nothing}
+              relayed_members: {type: array, items: {type: string}, description: The members that this one reaches only through another node}
               problems: {$ref: "#/components/schemas/NodeProblems"}
     NodeProblems:
       type: array

@@ -104,3 +104,13 @@ func TestFollowerThatItsSetDoesNotHearIsNotReadyToVote(t *testing.T) {
 	c.RequireNoError(c.Heal(t.Context()))
 	clustertest.WaitUntil(t, "the node votes", getReadiness)
 }
+
+func TestStatusRefusesToStopRelayBetweenCutZones(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.RequireNoError(c.Partition(t.Context(), c.RequireNodes("zone:a"), c.RequireNodes("zone:b")))
+	c.RequireCommand("status", "--wait", "2m", "--can-stop", "order-2")
+	requireCommandError(t, c, "would be cut in two without order-3", "status", "--can-stop", "order-3")
+	c.RequireNoError(c.Heal(t.Context()))
+	c.RequireCommand("status", "--wait", "2m", "--can-stop", "order-3")
+}

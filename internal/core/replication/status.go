@@ -48,9 +48,19 @@ func (g *raftGroup) publishStatus() {
 	r.status.IsEmpty, r.status.IsDamaged, r.status.LostMembers = g.isEmpty(), g.isDamaged(), g.listMemberNames(lostMembers)
 	r.status.ReturnedMembers = g.listMemberNames(g.everLostMembers &^ lostMembers)
 	r.status.WaitReason, r.recoveryProblems = string(wait.Reason), problems
-	r.status.LeaderCommitIndex = g.election.leaderCommit
+	r.status.LeaderCommitIndex, r.status.RelayedMembers = g.election.leaderCommit, g.listMemberNames(g.findRelayedMembers())
 	r.committedPoint, r.lastPosition = g.getCommittedPoint(), g.log.getLast()
 	r.status.Term, r.status.CommitIndex = max(g.log.state.Term, g.leaderTerm), g.log.state.Commit
+}
+
+// findRelayedMembers finds none before the first tick, when the node has no transport yet.
+func (g *raftGroup) findRelayedMembers() (members layout.MemberSet) {
+	for member, node := range g.Members {
+		if isRelayed := g.host.Sensors.IsRelayed; isRelayed != nil && g.host.tickCount > 0 && member != g.self && isRelayed(node) {
+			members |= 1 << member
+		}
+	}
+	return members
 }
 
 func (g *raftGroup) formatMembers(members layout.MemberSet) string {

@@ -67,6 +67,8 @@ type GroupStatus struct {
 	ReturnedMembers []string `json:"returned_members,omitempty"`
 	// UnresponsiveMembers names the members from which a leader receives nothing.
 	UnresponsiveMembers []string `json:"silent_members,omitempty"`
+	// RelayedMembers names the members that this one reaches only through another node.
+	RelayedMembers []string `json:"relayed_members,omitempty"`
 	// Problems holds the problems of this replica.
 	Problems []Problem `json:"problems,omitempty"`
 }

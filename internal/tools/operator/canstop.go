@@ -46,6 +46,23 @@ func (r *Report) checkQuorumsWithout(names []string) error {
 		if len(outNames) > layout.ReplicaCount/2 {
 			return fmt.Errorf("group %s would have no quorum without %s", group.Name, joinNames(outNames))
 		}
+		remaining := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica ReplicaReport) bool { return isOut[replica.Node] })
+		if !hasConnectedQuorum(remaining) {
+			return fmt.Errorf("group %s would be cut in two without %s: its other members lack direct links; repair the network first", group.Name, joinNames(outNames))
+		}
 	}
 	return nil
+}
+
+// hasConnectedQuorum reports whether one of replicas has direct links to enough of the others, for which it can relay.
+func hasConnectedQuorum(replicas []ReplicaReport) bool {
+	return slices.ContainsFunc(replicas, func(center ReplicaReport) bool {
+		linkedCount := 0
+		for _, other := range replicas {
+			if !slices.Contains(center.RelayedMembers, other.Node) && !slices.Contains(other.RelayedMembers, center.Node) {
+				linkedCount++
+			}
+		}
+		return linkedCount >= layout.QuorumSize
+	})
 }

@@ -37,12 +37,13 @@ func (c *Client) FollowTopology(ctx context.Context) (*Client, error) {
 			answers <- topology
 		}()
 	}
-	newest := c.Config.GetTopology()
+	var newest *layout.Topology
+	if known := c.Config.GetTopology(); known.Epoch > 0 {
+		newest = known
+	}
 	for received, usedCount := 0, 0; received < len(sources) && usedCount < topologyAnswerCount; received++ {
 		if topology := <-answers; topology != nil && topology.Epoch > 0 {
-			if usedCount++; topology.Epoch > newest.Epoch {
-				newest = topology
-			}
+			newest, usedCount = newest.Merge(topology), usedCount+1 // A binding can arrive within an epoch.
 		}
 	}
 	return c.applyTopology(newest)
@@ -50,7 +51,7 @@ func (c *Client) FollowTopology(ctx context.Context) (*Client, error) {
 
 func (c *Client) applyTopology(topology *layout.Topology) (_ *Client, err error) {
 	followed := *c
-	if topology.Epoch > 0 {
+	if topology != nil {
 		followed.Config, err = c.Config.ApplyTopology(topology)
 	}
 	return &followed, err

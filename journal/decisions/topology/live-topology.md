@@ -45,6 +45,14 @@ every 30 s, and discards a log that has lost its store.
 A gateway without a writable directory relied on its cluster file for generations, and no file has bindings. It would
 have lost its links at the first replacement, so it now adopts them unsaved.
 
+## What a separate test found
+
+- **Health came from status problems.** Only a leader lists `rolled_back`, and only some time after its election. At one
+  restart, a spare retired the only disk with the lost writes. Reports now have each member's stored recovery state.
+- **A generation is a binding too.** It can be stored without the topology, after a power failure or on a gateway. It then
+  fenced the member, and nothing promoted the spare. Agents now merge such bindings into the topology.
+- **A compare-and-swap in the log does not protect a requester.** A delayed request reverted a later setting, so requests have an expected epoch too.
+
 ## Cost
 
 Ten nodes, 2 ms between zones, three alternating runs, counts for the whole cluster. The host was loaded, so no times are given.
