@@ -30,6 +30,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Backup and restore](decisions/backup/backup.md)
 - [The feed's order is a section of the backup](decisions/backup/feed-section.md)
 - [Immutable backup points](decisions/backup/immutable-points.md)
+- [The speed of a restore](decisions/backup/restore-speed.md)
 - [A move retires the old cluster](decisions/backup/retiring-the-old-cluster.md)
 - [One registry of tables](decisions/backup/table-registry.md)
 
@@ -84,6 +85,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [A node's high-water marks have one location per machine](decisions/recovery/one-location-for-marks.md)
 - [An operator names the lost members](decisions/recovery/recover-quorum.md)
 - [Detecting a rollback of a whole group](decisions/recovery/rollback-detection.md)
+- [What counts as evidence in salvage](decisions/recovery/salvage-evidence.md)
 - [Salvage offline instead of serving after a loss](decisions/recovery/salvage.md)
 - [Two waits after a reboot that cannot be shortened](decisions/recovery/waits-after-reboot.md)
 - [A write is revealed only once other disks have its position](decisions/recovery/witnessed-writes.md)

@@ -26,7 +26,7 @@ The runs alternate; steal time was at most 1.1%.
 | Restore, s | 3.67, 3.69, 4.19 | 5.36, 5.13, 5.44 |
 | Size, MB | 69.2 | 75.7 |
 
-**A restore is about 40% slower.** In one traced run, an order group took 31 batches and 1.1 s for its events, after 46 batches of records: a batch costs a commit
+**A restore was about 40% slower**, until [its batches were pipelined](restore-speed.md). In one traced run, an order group took 31 batches and 1.1 s for its events, after 46 batches of records: a batch costs a commit
 whatever its size. Verification took 0.8 s. The events of one batch become one stored value, which each page of the feed decodes, so batches of 1 MiB would slow
 every consumer that reads the feed again. With 8,192 events per batch, the restore took 5.76, 5.03 and 6.40 s (2.9% steal); the table has 16,384. Sending events in the
 batches of records should remove their commits, and was not built.
