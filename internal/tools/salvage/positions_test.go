@@ -108,3 +108,35 @@ func TestRecordsWithOneIDAreTwoHistories(t *testing.T) {
 	r.requireQuantities(t, 98, 48)
 	r.requireKeys(t, RecordVoided, "first")
 }
+
+// A follower that had none of its history's own writes is a part of both histories.
+func TestLaggingReplicaDoesNotPreferTheOtherHistory(t *testing.T) {
+	shared := newShop()
+	shared.sell("alice", "shared", "tent", 1)
+	first, second := shared.fork(1), shared.fork(2)
+	first.sell("alice", "first", "tent", 2)
+	second.sell("alice", "second", "tent", 4)
+	preferred := []string{first.dumpKinds(t, nil, allKinds...), shared.dumpKinds(t, nil, allKinds...)}
+	r, err := runSalvage(t, Options{Sources: append(preferred[:2:2], second.dumpKinds(t, nil, allKinds...)), PreferredSources: preferred})
+	requireNoError(t, err)
+	r.requireQuantities(t, 97, 47)
+}
+
+// A killed replica may not have stored that its last entries are committed.
+func TestTailOfMajorityOrOfPreferredCopyIsNotOverwritten(t *testing.T) {
+	shared := newShop()
+	first, second := shared.fork(1), shared.fork(2)
+	first.sell("alice", "first", "tent", 2)
+	second.sell("alice", "second", "tent", 4)
+	sources := []string{second.dumpKinds(t, nil, layout.Order), shared.dumpKinds(t, nil, layout.Inventory, layout.Payment)}
+	for range 3 {
+		sources = append(sources, first.dumpKinds(t, func(_ *groupState, replica *dump.Group) {
+			replica.History.Committed = shared.getPoint(uint64(len(shared.writes)))
+		}, layout.Order))
+	}
+	requireSalvage(t, sources[:4]...).requireQuantities(t, 96, 46)
+	requireError(t, Options{Sources: sources}, ErrTwoHistories.Error())
+	r, err := runSalvage(t, Options{Sources: sources[:3], PreferredSources: sources[2:3]})
+	requireNoError(t, err)
+	r.requireQuantities(t, 98, 48)
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // Log positions decide which copies of a group are worth reading, and which has the latest patches. Whether two copies have
@@ -19,7 +20,10 @@ func selectCopies(sources []*source) []*groupCopy {
 	}
 	slices.SortStableFunc(copies, comparePositions)
 	// In this order, so that uncommitted writes give way only to a copy with other writes.
-	copies = dropRedundant(dropRedundant(copies, hasAllWrites), overwritesTail)
+	all := slices.Clone(copies)
+	copies = dropRedundant(dropRedundant(copies, hasAllWrites), func(a, b *groupCopy) bool {
+		return overwritesTail(a, b) && (a.isPreferred || !b.isPreferred) && !isTailOfMajority(all, a, b)
+	})
 	olderCounts := map[*groupCopy]int{}
 	for _, a := range copies {
 		for _, b := range copies {
@@ -60,17 +64,32 @@ func compareEntries(a, b replication.HistoryPoint) int {
 // dropRedundant removes, from the end, each dump's copy that an intact one replaces.
 func dropRedundant(copies []*groupCopy, replaces func(a, b *groupCopy) bool) []*groupCopy {
 	for i := len(copies) - 1; i >= 0; i-- {
-		b, isRedundant := copies[i], false
-		for _, a := range copies {
-			if a != b && a.replica != nil && b.replica != nil && a.span == b.span && !a.isDamaged() && replaces(a, b) {
-				a.isPreferred, isRedundant = a.isPreferred || b.isPreferred, true
+		b := copies[i]
+		replacements := slices.DeleteFunc(slices.Clone(copies), func(a *groupCopy) bool {
+			return a == b || a.replica == nil || b.replica == nil || a.span != b.span || a.isDamaged() || !replaces(a, b)
+		})
+		// A lagging replica can be a part of two histories, of which the operator has chosen one.
+		if b.isPreferred && !slices.ContainsFunc(replacements, func(a *groupCopy) bool { return a.isPreferred }) {
+			for _, a := range replacements {
+				a.isPreferred = true
 			}
 		}
-		if isRedundant {
+		if len(replacements) > 0 {
 			copies = slices.Delete(copies, i, i+1)
 		}
 	}
 	return copies
+}
+
+// isTailOfMajority reports whether enough copies have a write of b that a lacks for it to have been acknowledged.
+func isTailOfMajority(copies []*groupCopy, a, b *groupCopy) bool {
+	holderCount := 0
+	for _, c := range copies {
+		if c.replica != nil && c.span == b.span && (c == b || hasAllWrites(b, c)) && !hasAllWrites(a, c) {
+			holderCount++
+		}
+	}
+	return holderCount > layout.ReplicaCount/2
 }
 
 // hasAllWrites and overwritesTail take copies from dumps.

@@ -12,6 +12,9 @@ This refines [salvage](salvage.md). An independent test of the real programs fou
 
 A wrong guess: that reading both histories would be enough. The first release numbers attempts from 1 in each term, so both had the same IDs, and the first record of each hid the other.
 
+A loaded test run found one more. A dropped copy passed `--prefer` to every copy that replaced it, and a follower that lagged behind the fork is a part of both histories, so both became preferred.
+It now passes it on only if no preferred copy replaces it. Reading that code showed that a later term also dropped a tail that was preferred, or that a majority held without having stored its commit. Both are kept now.
+
 ## Matching sums at all
 
 Without any matching, every loss that the second release accepted at a participant stays wrong. With it, the result is wrong only if that release accepted an order group's loss, of exactly the opposite amount of the term's last transfers, with no sale.
