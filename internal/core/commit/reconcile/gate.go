@@ -103,9 +103,9 @@ func (g *Gate) ApplyWitnessed(now time.Time, index uint64) {
 // AppendState appends the replicated state.
 func (g *Gate) AppendState(buffer []byte) []byte { return codec.AppendUint(buffer, g.lastWriteIndex) }
 
-// ReadState reads a value written by AppendState.
+// ReadState reads a value written by AppendState. An index does not identify a history, so witnessedIndex ends with the replaced state.
 func (g *Gate) ReadState(reader *codec.Reader) {
-	g.lastWriteIndex = reader.ReadUint()
+	g.lastWriteIndex, g.witnessedIndex = reader.ReadUint(), 0
 	g.holdAllSubjects(g.lastWriteIndex)
 }
 

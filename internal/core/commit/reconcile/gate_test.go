@@ -113,6 +113,18 @@ func TestCheckpointWithUnwitnessedWriteHoldsEverySubject(t *testing.T) {
 	g.requireSent("2:ok")
 }
 
+func TestSnapshotDiscardsWitnessedIndexOfReplacedState(t *testing.T) {
+	source, g := newTestGate(t), newTestGate(t)
+	source.applyEntry(1)
+	g.applyEntry(2)
+	g.ObserveWitnessed(startTime, 11)
+	reader := codec.NewReader(source.AppendState(nil))
+	g.ReadState(&reader)
+	g.readSubject(1)
+	g.requireSent("")
+	g.requireRequiredIndex(11)
+}
+
 func TestWriteInFirstEntryAfterCheckpointIsHeld(t *testing.T) {
 	g := newTestGate(t).restoreGate()
 	g.AddWrite(1)
