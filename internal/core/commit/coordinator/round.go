@@ -10,7 +10,10 @@ var _ replication.BatchingMachine = (*Coordinator)(nil)
 
 // StartRound implements message.Batcher for a leader's streams.
 func (c *Coordinator) StartRound(now time.Time) (hasSent bool) {
-	return c.leader != nil && c.leader.attempts.StartRound(now)
+	if hasSent = c.leader != nil && c.leader.attempts.StartRound(now); hasSent {
+		c.leader.liveness.StartEarlyChecks(now)
+	}
+	return hasSent
 }
 
 // GetRoundDeadline implements message.Batcher for a leader's streams.

@@ -2,7 +2,8 @@
 //
 // A decline's cause must hold during a request, and a disconnect sends no message. So a decline is proposed only after a
 // gateway has confirmed that a request which arrived before the votes still waits after them. Otherwise the transaction
-// ends without an outcome, and the gateways send its remaining requests again. unstored.go covers shorter requests.
+// ends without an outcome, and the gateways send its remaining requests again. unstored.go covers shorter requests,
+// and early.go overlaps the check with the votes.
 //
 // A proxy that keeps its connection open after its own client has left defeats the check.
 package liveness
@@ -33,8 +34,11 @@ const (
 type Check struct {
 	// sentAt is relative to Checker.startedAt.
 	sentAt, timeout time.Duration
+	// expectedCause is nil unless the queries are early. They then confirm no other cause.
+	expectedCause *lineCause
 	// pendingCount is the number of awaited replies.
-	pendingCount           int32
+	pendingCount int32
+	// isStarted means that Start has run.
 	isStarted, isConfirmed bool
 }
 
@@ -58,7 +62,10 @@ type Checker struct {
 	roundTrips map[layout.NodeID]time.Duration
 	// unstored is keyed by the hash of the idempotency key.
 	unstored map[uint64]*unstoredDecline
-	buffer   []byte
+	// lineCauses has the last refusal of each line. unvisitedSequence is where StartEarlyChecks continues.
+	lineCauses        map[cartLine]*lineCause
+	unvisitedSequence uint64
+	buffer            []byte
 }
 
 // NewChecker returns a Checker for the attempts of a Manager.
@@ -89,31 +96,45 @@ type queryToken struct {
 	sentAt time.Duration
 	// keyHash is 0 unless the query is for an unstoredDecline.
 	keyHash uint64
+	isEarly bool
 }
 
-func (c *Checker) sendQuery(now time.Time, caller rpc.Caller, attempt schema.AttemptID, keyHash uint64) {
+func (c *Checker) sendQuery(now time.Time, caller rpc.Caller, attempt schema.AttemptID, keyHash uint64, isEarly bool) {
 	c.buffer = codec.AppendUint(attempt.Append(c.buffer[:0]), uint64(caller.Node))
-	c.buffer = codec.AppendUint(codec.AppendInt(c.buffer, int64(now.Sub(c.startedAt))), keyHash)
+	c.buffer = codec.AppendBool(codec.AppendUint(codec.AppendInt(c.buffer, int64(now.Sub(c.startedAt))), keyHash), isEarly)
 	c.sender.SendQuery(caller, c.self, c.buffer)
 }
 
 func readQueryToken(reader *codec.Reader) queryToken {
-	return queryToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint()}
+	return queryToken{schema.ReadAttemptID(reader), layout.NodeID(reader.ReadUint()), time.Duration(reader.ReadInt()), reader.ReadUint(), reader.ReadBool()}
 }
 
-// Start must follow the votes of a. Only its first call has an effect.
+// Start must follow the votes of a. It sends queries unless earlier ones apply to the current decision.
 func (c *Checker) Start(now time.Time, a *twophase.Attempt) {
-	if t, check := c.host.GetLivenessState(a); !check.isStarted {
+	t, check := c.host.GetLivenessState(a)
+	switch isEarlyCheckValid := check.expectedCause.isRepeatedBy(a); {
+	case check.isStarted && (check.expectedCause == nil || isEarlyCheckValid):
+		return
+	case isEarlyCheckValid:
+		check.isStarted, check.sentAt = true, now.Sub(c.startedAt) // Sweep measures how long the decision waits.
+	default:
+		c.recordLineCause(a)
+		c.restartCheck(now, a, t, check)
+	}
+	if check.pendingCount > 0 { // Sweep tolerates a repeated element.
 		c.sequences = append(c.sequences, a.Sequence)
-		c.sendQueries(now, a, t, check)
 	}
 }
 
-func (c *Checker) sendQueries(now time.Time, a *twophase.Attempt, t *scheduler.Transaction, check *Check) {
+func (c *Checker) restartCheck(now time.Time, a *twophase.Attempt, t *scheduler.Transaction, check *Check) {
 	*check = Check{sentAt: now.Sub(c.startedAt), isStarted: true}
+	c.sendQueries(now, a, t, check)
+}
+
+func (c *Checker) sendQueries(now time.Time, a *twophase.Attempt, t *scheduler.Transaction, check *Check) {
 	for _, w := range t.ListWaiters() {
 		if w.ArrivalSequence <= a.VoterSequence && orders.IsSameRequest(w.Request, a.Plan.Request) {
-			c.sendQuery(now, w.Caller, c.attempts.GetID(a), 0)
+			c.sendQuery(now, w.Caller, c.attempts.GetID(a), 0, check.expectedCause != nil)
 			check.pendingCount++
 			check.timeout = max(check.timeout, roundTripFactor*c.roundTrips[w.Caller.Node], minTimeout)
 		}
@@ -148,7 +169,7 @@ func (c *Checker) ConfirmDecline(now time.Time, a *twophase.Attempt) Result {
 
 // findPending returns nil unless the attempt with sequence awaits replies.
 func (c *Checker) findPending(sequence uint64) (*twophase.Attempt, *scheduler.Transaction, *Check) {
-	if a := c.attempts.Find(sequence); a != nil && a.GetPhase() == twophase.Concluded {
+	if a := c.attempts.Find(sequence); a != nil && a.GetPhase() <= twophase.Concluded {
 		if t, check := c.host.GetLivenessState(a); check.pendingCount > 0 {
 			return a, t, check
 		}
@@ -167,7 +188,7 @@ func (c *Checker) ReceiveReplies(now time.Time, reader *codec.Reader) {
 		c.roundTrips[token.node] = min(now.Sub(c.startedAt)-token.sentAt, scheduler.MaxCopyLifetime)
 		if token.keyHash != 0 && isWaiting {
 			c.confirmUnstoredDecline(token)
-		} else if a, _, check := c.findPending(token.attempt.Sequence); a != nil {
+		} else if a, _, check := c.findPending(token.attempt.Sequence); a != nil && token.isEarly == (check.expectedCause != nil) {
 			check.pendingCount--
 			if isWaiting || check.pendingCount == 0 {
 				c.finishCheck(a, check, isWaiting)
@@ -199,7 +220,7 @@ func (c *Checker) Sweep(now time.Time, mayRelease bool) {
 		case age >= check.timeout && (a.HasSuccessor() || len(t.ListWaiters()) > 1 || t.HasKeyReadAfter(a) || t.IsPastDeadline(now)):
 			c.finishCheck(a, check, false)
 		case age >= check.timeout: // The wait delays no other request.
-			c.sendQueries(now, a, t, check)
+			c.restartCheck(now, a, t, check)
 		case !mayRelease || !IsRequired(a.Code):
 		case age >= twophase.SweepInterval && !a.IsDelivered():
 			c.releaseReservations(now, a, t)
