@@ -60,7 +60,7 @@ const (
 	ProbeItem
 	// A LossItem is retired. It continues with a list of schema.AcceptedLoss.
 	LossItem
-	// A PositionItem continues with the coordinator's applied index, in the leadership of the stream's HistoryItem.
+	// A PositionItem continues with the result of Position.Pack.
 	PositionItem
 	// A WitnessedItem continues with a replication.HistoryPoint of the participant that a group on other disks has stored.
 	WitnessedItem
@@ -84,6 +84,25 @@ func (s StreamStart) Append(buffer []byte) []byte {
 func ReadStreamStart(reader *codec.Reader) StreamStart {
 	return StreamStart{replication.ReadHistoryPoint(reader), reader.ReadUint()}
 }
+
+// Position is the content of a PositionItem.
+type Position struct {
+	// Index is the coordinator's applied one, in the leadership of the stream's HistoryItem.
+	Index uint64
+	// HasSuccessor predicts a batch in the coordinator's next round, which can confirm the participant's reads.
+	HasSuccessor bool
+}
+
+// Pack returns p as one number.
+func (p Position) Pack() uint64 {
+	if p.HasSuccessor {
+		return p.Index<<1 | 1
+	}
+	return p.Index << 1
+}
+
+// UnpackPosition reverses Position.Pack.
+func UnpackPosition(packed uint64) Position { return Position{packed >> 1, packed&1 == 1} }
 
 // AppendDecision appends a CommitItem or an AbortItem.
 func AppendDecision(items []byte, id schema.AttemptID, isCommit bool) []byte {

@@ -31,6 +31,8 @@ type Proposer struct {
 	expiryAt      time.Time
 	// roundStart is that of the last round that had a proposal.
 	roundStart time.Time
+	// isCommandExpected is set from ExpectCommand until Propose.
+	isCommandExpected bool
 }
 
 func newProposer(group layout.GroupID, term uint64, outbox message.Outbox) *Proposer {
@@ -42,7 +44,7 @@ func (p *Proposer) GetTerm() uint64 { return p.term }
 
 // Propose copies a non-empty command into the next entry. If a command commits, so do all earlier ones of the term.
 func (p *Proposer) Propose(command []byte) {
-	p.data = codec.AppendBytes(p.data, command)
+	p.data, p.isCommandExpected = codec.AppendBytes(p.data, command), false
 	if len(p.data) >= maxEntryBytes {
 		p.postProposal()
 	}
@@ -54,6 +56,9 @@ func (p *Proposer) EndEntry() {
 		p.postProposal()
 	}
 }
+
+// ExpectCommand makes reads wait briefly for the next command, as they do while a transaction is in doubt.
+func (p *Proposer) ExpectCommand() { p.isCommandExpected = true }
 
 // ConfirmRead runs callback once the applied state includes every write that was acknowledged before this call.
 // The proof is the commit of the next entry in this term, which under load costs no extra message and needs no lease.
@@ -98,7 +103,7 @@ func (p *Proposer) expireReads(now time.Time) {
 // getReadDeadline returns until when the queued reads wait for a command, or the zero time. If commands are about to
 // arrive, an entry for reads alone would cost five syncs, and delay them by a round.
 func (p *Proposer) getReadDeadline(expectsCommands bool) time.Time {
-	if len(p.data) == 1 && expectsCommands { // ConfirmRead's empty command
+	if len(p.data) == 1 && (expectsCommands || p.isCommandExpected) { // ConfirmRead's empty command
 		return p.roundStart.Add(2 * message.RoundInterval)
 	}
 	return time.Time{}

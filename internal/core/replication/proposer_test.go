@@ -128,6 +128,21 @@ func TestRoundLastsUntilItsProposalIsApplied(t *testing.T) {
 	requireRound(readDeadline, true, 4, readDeadline.Add(message.RoundTimeout))
 }
 
+func TestReadWaitsForExpectedCommandOnlyOnce(t *testing.T) {
+	f := newProposerFixture()
+	f.Propose([]byte("first"))
+	f.startRound(testStart, false)
+	f.ExpectCommand()
+	if f.startRead("shared"); f.startRound(testStart, false) {
+		t.Fatal("a read got its own entry, expected it to wait for the command")
+	}
+	f.Propose([]byte("second"))
+	f.startRound(testStart, false)
+	if f.startRead("idle"); !f.startRound(testStart, false) {
+		t.Fatal("a read waits after the expected command, expected its own entry")
+	}
+}
+
 func TestLargeProposalIsCompressedAndDecodesToItsCommands(t *testing.T) {
 	f, command := newProposerFixture(), bytes.Repeat([]byte("checkout"), minCompressedBytes)
 	f.Propose(command)

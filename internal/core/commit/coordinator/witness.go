@@ -120,7 +120,8 @@ func (c *Coordinator) applyHeartbeat(now time.Time, reader *codec.Reader) {
 // appendPosition appends this group's applied index to the items of a batch. Only an open stream has named its leadership.
 func (s *outgoingStream) appendPosition(items []byte) []byte {
 	if index := s.leader.state.History.GetPosition().Index; s.IsOpen() && s.positions.sentIndex < index {
-		s.positions.sentIndex, items = index, codec.AppendUint(append(items, byte(commit.PositionItem)), index)
+		position := commit.Position{Index: index, HasSuccessor: s.IsPayment() && s.leader.attempts.IsMostlyDeclining()}
+		s.positions.sentIndex, items = index, codec.AppendUint(append(items, byte(commit.PositionItem)), position.Pack())
 	}
 	return items
 }

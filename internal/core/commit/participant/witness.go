@@ -65,10 +65,13 @@ func (p *Participant) getPositions(coordinator layout.GroupID) reconcile.Positio
 }
 
 // applyPosition executes a commit.PositionItem.
-func (p *Participant) applyPosition(coordinator layout.GroupID, index uint64) {
-	position := p.state.History.GetPeerPosition(coordinator)
-	position.Index = index
+func (p *Participant) applyPosition(coordinator layout.GroupID, packed uint64) {
+	received, position := commit.UnpackPosition(packed), p.state.History.GetPeerPosition(coordinator)
+	position.Index = received.Index
 	p.state.History.SetPeerPosition(coordinator, position)
+	if received.HasSuccessor && p.leader != nil {
+		p.leader.proposer.ExpectCommand()
+	}
 }
 
 // applyWitnessed executes a commit.WitnessedItem.

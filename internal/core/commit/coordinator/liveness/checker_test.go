@@ -72,9 +72,11 @@ func (f *fixture) takeQueries() (queries []rpc.WaitQuery) {
 }
 
 // answerQueries says that only the request with waitingID still waits.
-func (f *fixture) answerQueries(waitingID uint64) {
+func (f *fixture) answerQueries(waitingID uint64) { f.sendReplies(f.takeQueries(), waitingID) }
+
+func (f *fixture) sendReplies(queries []rpc.WaitQuery, waitingID uint64) {
 	gateway := rpc.NewWaitSender(f.Outbox)
-	for _, query := range f.takeQueries() {
+	for _, query := range queries {
 		gateway.SendReply(query, query.RequestID == waitingID)
 	}
 	gateway.Flush()

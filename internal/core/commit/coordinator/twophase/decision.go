@@ -91,6 +91,7 @@ func (m *Manager) FinishOldestProposal() (a *Attempt, isReusable bool) {
 	m.proposed[0], m.proposed = nil, m.proposed[1:]
 	a.phase, a.previousCommit, m.attempts[a.Sequence-m.firstSequence] = Applied, nil, nil
 	m.attemptCount--
+	m.countDecision(a.Code)
 	for len(m.attempts) > 0 && m.attempts[0] == nil {
 		m.attempts, m.firstSequence = m.attempts[1:], m.firstSequence+1
 	}

@@ -42,6 +42,8 @@ type Manager struct {
 	attempts      []*Attempt
 	firstSequence uint64
 	attemptCount  int
+	// declineSurplus is a saturating counter of the applied declines minus the commits.
+	declineSurplus int
 	// proposed has the attempts whose decisions are not yet applied, in log order.
 	proposed []*Attempt
 	// lastByCustomer and lastCommitByCustomer are keyed by the customer's hash; a collision only delays a commit.

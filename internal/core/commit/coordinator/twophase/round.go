@@ -4,11 +4,29 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
 // busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Rounds that end with their answers would
 // save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/decisions/performance/rounds.md).
 const busyAttemptCount = 12
+
+// maxDeclineSurplus bounds Manager.declineSurplus. A minority of declines does not reach half of it by chance.
+const maxDeclineSurplus = 64
+
+func (m *Manager) countDecision(code schema.Code) {
+	if code == schema.OK {
+		m.declineSurplus = max(m.declineSurplus-1, 0)
+	} else if code != AbortCode {
+		m.declineSurplus = min(m.declineSurplus+1, maxDeclineSurplus)
+	}
+}
+
+// IsMostlyDeclining reports whether attempts are in progress and most recent outcomes were declines, as in a sell-out.
+// A decline takes a third round for its witness, so rounds then end with their answers (journal/decisions/performance/sell-out-latency.md).
+func (m *Manager) IsMostlyDeclining() bool {
+	return m.attemptCount > 0 && m.declineSurplus >= maxDeclineSurplus/2
+}
 
 // StartRound is that of message.Batcher.
 func (m *Manager) StartRound(now time.Time) (hasSent bool) {
@@ -30,7 +48,7 @@ func (m *Manager) GetRoundDeadline() (deadline time.Time) {
 	for _, s := range m.streams {
 		if len(s.unanswered) > 0 {
 			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundTimeout))
-		} else if m.attemptCount >= busyAttemptCount {
+		} else if m.attemptCount >= busyAttemptCount && !m.IsMostlyDeclining() {
 			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundInterval))
 		}
 	}
