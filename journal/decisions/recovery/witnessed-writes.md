@@ -53,7 +53,7 @@ Each cell is the range of the three seeds, before and after.
 | The same, `-sold-out-percent 97` | 4,056-4,703 → 3,845-4,805 | 1,520-1,865 → 1,384-1,842 | 3.1 → 2.9-3.1 | 22-25 → 33-39 | 38-44 → 55-68 |
 
 Commits cost 0.1 to 0.4% more bytes and nothing else. A sell-out needs no more messages or syncs, because the 3% that commit already send a payment batch in each
-round. Its declines take one more round: 7.5 ms, or about 12 ms on the small machines, where their p99 now exceeds 50 ms. Shorter rounds are the remedy.
+round. Its declines take one more round: 7.5 ms, or about 12 ms on the small machines, where their p99 now exceeds 50 ms. [Fewer and shorter rounds](../performance/sell-out-latency.md) have since recovered most of that on fast machines.
 Cancellations, adjustments and catalog writes now need the payment database. On real processes, an idle node writes 45 KB/s instead of nothing.
 
 **Tests.** `TestRandomRollbacksKeepRevealedWrites` rolls back at the moment of any answer. It passed 10,000 seeds, and fails at seed 5 with the planted bug `RevealBeforeWitness`.
@@ -63,5 +63,7 @@ Cancellations, adjustments and catalog writes now need the payment database. On 
 - An open stream seemed to prove a participant's position, since it has every answered batch. A catalog write follows the last batch, so the
   coordinator's confirmation now names the position, and the participant checks it.
 - Only leaders seemed to need the subjects. A leadership that returned to its preferred member during a payment outage then stopped all SKU reads.
+- A snapshot seemed able to leave `Gate.witnessedIndex` too high. That index never exceeds the applied one, and a replica installs only a later snapshot that does not contradict its history.
+  The comparison covers only 8,192 points, though, so a snapshot now resets the index.
 - Participants seemed to need heartbeats of their own. Those of the coordinators advance their logs already.
 - About fifteen simulator tests cancelled, adjusted or patched while they held back payment batches, and then waited for the answer. Two compared exact indexes of an idle log.
