@@ -56,7 +56,7 @@ A sell-out on fast machines takes 8 to 16% more syncs. At 150,000/s on two cores
 
 ## What failed
 
-One seed each, before change 1, and with reads that always wait for a batch.
+One seed each. All but the last row are without change 1, and with reads that always wait for a batch or never delay one.
 
 | Option | Result |
 |---|---|
@@ -65,7 +65,7 @@ One seed each, before change 1, and with reads that always wait for a batch.
 | Change 2, and rounds that do not wait for the payment group | The best for declines: 23.8/33 on small machines. Commits miss a round: 15.8 against 11.4 ms at `-rate 15000`, and 2 ms slower than before at 50,000/s. |
 | Change 2, and rounds that wait for it for 6 ms | Small machines: 30/40, but commits take 26 ms instead of 22 |
 | Change 2, and rounds that wait only for payment batches with prepares | Entries fall out of phase: 18.4/28 against 16.9/19 |
-| Early queries on arrival instead of once per round | 8% more socket writes |
+| Early queries on arrival instead of once per round | 7% more socket writes at 50,000/s |
 
 ## Wrong guesses
 
