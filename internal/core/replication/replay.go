@@ -18,6 +18,11 @@ type ReplayedHistory struct {
 	// Last is the last entry, and Committed the last one that the replica knew to be committed.
 	Last      HistoryPoint `json:"last"`
 	Committed HistoryPoint `json:"committed"`
+	// ServedTerm is the last term whose leader is known to have matched all its peers and been confirmed, or 0.
+	// A rolled-back group elects leaders too, but they never get that far.
+	ServedTerm uint64 `json:"served_term,omitempty"`
+	// PeerPositions has the last known entry of each peer's log. Only a leader that serves sends one.
+	PeerPositions map[layout.GroupID]HistoryPoint `json:"peer_positions,omitempty"`
 }
 
 // MayContain reports whether h reaches the index of point, and has no other entry there as far as Chain shows.
@@ -73,5 +78,10 @@ func ReplayLog(
 	history.Chain = r.getChain()
 	history.Last = HistoryPoint{Index: r.applied.Index, ID: history.FindPoint(r.applied.Index).ID, Term: r.applied.Term}
 	history.Committed = history.FindPoint(min(max(log.State.Commit, checkpoint.Index), r.applied.Index))
+	r.publishReconciliation()
+	history.ServedTerm, history.PeerPositions = r.reconciledTerm.Load(), r.peerPositions
+	if log.State.IsUnconfirmed() {
+		history.ServedTerm = min(history.ServedTerm, log.State.ConfirmedTerm)
+	}
 	return history, skipped, nil
 }

@@ -40,6 +40,8 @@ type Group struct {
 	History replication.ReplayedHistory `json:"history"`
 	// No entry after LastWrite has changed a table.
 	LastWrite replication.HistoryPoint `json:"last_write"`
+	// UncommittedRecords are those of an order group's entries after History.Committed.
+	UncommittedRecords []LoggedRecord `json:"uncommitted_records,omitempty"`
 	// BackupID and RestoredTerm are those of schema.MaintenanceState.
 	BackupID     uint64 `json:"backup_id,omitempty,string"`
 	RestoredTerm uint64 `json:"restored_term,omitempty"`
@@ -51,6 +53,12 @@ type Group struct {
 	// Damage says what is not in the dump. DamagedSections lack some of their items.
 	Damage          []string         `json:"damage,omitempty"`
 	DamagedSections []schema.Section `json:"damaged_sections,omitempty"`
+}
+
+// LoggedRecord has the index of the log entry that has stored the record of Attempt.
+type LoggedRecord struct {
+	Attempt schema.AttemptID `json:"attempt"`
+	Index   uint64           `json:"index"`
 }
 
 // maxDamageCount bounds the description of a disk on which most blocks are bad.

@@ -20,9 +20,10 @@ type overlay struct {
 	sortedKeys [state.TableCount][]string
 	// lostRows are the accounts or SKUs whose stored value is unreadable, and whose changes are therefore dropped.
 	lostRows map[string]bool
-	// hasWrite is set by each Put.
-	hasWrite bool
-	onDamage func(state.Table, error)
+	// hasWrite is set by each Put, and newRecords is extended by each one to state.Outcomes.
+	hasWrite   bool
+	newRecords [][]byte
+	onDamage   func(state.Table, error)
 	// err is the first failure of a scan that is not damage.
 	err error
 }
@@ -46,6 +47,9 @@ func (o *overlay) Put(table state.Table, key, value []byte) {
 	o.hasWrite = true
 	if table.GetSpec().Scope != state.DerivedScope && (table != state.Rows || !o.lostRows[string(key)]) {
 		o.written[table][string(key)], o.sortedKeys[table] = bytes.Clone(value), nil
+	}
+	if table == state.Outcomes {
+		o.newRecords = append(o.newRecords, o.written[table][string(key)])
 	}
 }
 

@@ -49,6 +49,13 @@ func replayReplica(l *layout.Layout, group *layout.Group, checkpoint *store.Offl
 		if r.store.hasWrite {
 			lastWrite, r.store.hasWrite = index, false
 		}
+		if index > log.State.Commit {
+			for _, encoded := range r.store.newRecords {
+				record, _ := schema.DecodeRecord(encoded) // The state machine has decoded it.
+				r.UncommittedRecords = append(r.UncommittedRecords, LoggedRecord{record.Attempt, index})
+			}
+		}
+		r.store.newRecords = r.store.newRecords[:0]
 	})
 	if err != nil {
 		return nil, err

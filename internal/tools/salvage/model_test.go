@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -62,6 +63,10 @@ type history struct {
 	writes            []*write
 	forkIndex, forkID uint64
 	clusterID         string
+	// isServed means that the leaders from forkIndex on have served, unlike those of a rolled-back group.
+	isServed bool
+	// nodeName is that of the dumps, if it is set.
+	nodeName string
 }
 
 func (h *history) add(request schema.Request) *write {
@@ -274,6 +279,12 @@ func (h *history) describeGroup(g *groupState, writeCount int) *dump.Group {
 	last := h.getPoint(uint64(writeCount))
 	replica := &dump.Group{ID: g.group.ID, LastWrite: h.getPoint(g.lastWrite), CommitCounts: g.commitCounts}
 	replica.History = replication.ReplayedHistory{Chain: []replication.HistoryPoint{h.getPoint(0), h.getPoint(h.forkIndex)}, Last: last, Committed: last}
+	if h.isServed {
+		replica.History.ServedTerm, replica.History.PeerPositions = last.Term, map[layout.GroupID]replication.HistoryPoint{}
+		for _, peer := range testLayout.ListPeers(g.group.ID) {
+			replica.History.PeerPositions[peer] = last
+		}
+	}
 	for _, coordinator := range slices.Sorted(maps.Keys(g.streams)) {
 		g.streams[coordinator].CommitCount = g.commitCounts[coordinator]
 		replica.Streams = append(replica.Streams, *g.streams[coordinator])
@@ -313,7 +324,7 @@ func writeSource(t *testing.T, manifest *backupfile.Manifest, groups []*groupSta
 // writeDump writes the dump of the node "n1", which has each group of writeCounts after that many writes. edit may change a group first.
 func (h *history) writeDump(t *testing.T, writeCounts map[layout.GroupID]int, edit func(*groupState, *dump.Group)) string {
 	t.Helper()
-	description := dump.Description{Node: "n1"}
+	description := dump.Description{Node: cmp.Or(h.nodeName, "n1")}
 	var groups []*groupState
 	for i := range testLayout.Groups {
 		group := &testLayout.Groups[i]
@@ -330,6 +341,18 @@ func (h *history) writeDump(t *testing.T, writeCounts map[layout.GroupID]int, ed
 	encoded, err := json.Marshal(description)
 	requireNoError(t, err)
 	return writeSource(t, &backupfile.Manifest{ClusterID: h.clusterID, MaxTerm: 1 + h.forkID, Dump: encoded}, groups)
+}
+
+// markUncommitted returns an edit for writeDump after which only the first committedCount writes are known to be committed.
+func (h *history) markUncommitted(committedCount int) func(*groupState, *dump.Group) {
+	return func(g *groupState, replica *dump.Group) {
+		replica.History.Committed = h.getPoint(uint64(committedCount))
+		for i, w := range h.writes {
+			if i >= committedCount && g.group.Kind == layout.Order && ownsName(g.group, w.request.Owner) {
+				replica.UncommittedRecords = append(replica.UncommittedRecords, dump.LoggedRecord{Attempt: w.attempt, Index: uint64(i + 1)})
+			}
+		}
+	}
 }
 
 // dumpKinds is writeDump for the groups of some kinds, after all writes so far.
@@ -355,8 +378,11 @@ func (h *history) writeBackup(t *testing.T, writeCount int, losses ...schema.Acc
 		groups = append(groups, h.replayGroup(&testLayout.Groups[i], writeCount))
 		barrier := h.getPoint(uint64(writeCount)).Append(nil)
 		position := backupfile.GroupPosition{HistoryPoint: h.getPoint(uint64(writeCount) + h.backupEntryCount).Append(nil)}
-		if testLayout.Groups[i].Kind == layout.Inventory {
+		switch testLayout.Groups[i].Kind {
+		case layout.Inventory:
 			position.BeforeBarrier, position.AfterBarrier = barrier, barrier
+		case layout.Order:
+			position.Boundary = schema.AttemptID{Term: h.getPoint(uint64(writeCount)).Term, Sequence: schema.MinSequence + uint64(writeCount) + 1}
 		}
 		manifest.Groups = append(manifest.Groups, position)
 	}

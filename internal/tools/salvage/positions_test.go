@@ -129,7 +129,7 @@ func TestTailOfMajorityOrOfPreferredCopyIsNotOverwritten(t *testing.T) {
 	first.sell("alice", "first", "tent", 2)
 	second.sell("alice", "second", "tent", 4)
 	sources := []string{second.dumpKinds(t, nil, layout.Order), shared.dumpKinds(t, nil, layout.Inventory, layout.Payment)}
-	for range 3 {
+	for _, first.nodeName = range []string{"n1", "n2", "n3"} {
 		sources = append(sources, first.dumpKinds(t, func(_ *groupState, replica *dump.Group) {
 			replica.History.Committed = shared.getPoint(uint64(len(shared.writes)))
 		}, layout.Order))

@@ -18,11 +18,15 @@ import (
 var seedCount = flag.Uint64("seeds", 100, "number of histories in TestRandomHistoriesWithRandomCuts")
 
 // generateHistory returns writes that a cluster could have made. The first legacyCount are from an earlier release.
-func generateHistory(random *rand.Rand, writeCount, legacyCount int) *history {
-	h := &history{clusterID: "cluster"}
+// New leaders make those after the first failoverCount.
+func generateHistory(random *rand.Rand, writeCount, legacyCount, failoverCount int) *history {
+	h := &history{clusterID: "cluster", isServed: true}
 	quantities, prices := map[string]int64{}, map[string]int64{}
 	var unrefunded []*write
 	for len(h.writes) < writeCount {
+		if len(h.writes) == failoverCount {
+			h.forkIndex, h.forkID = uint64(failoverCount+1), 1
+		}
 		customer, sku, key := fmt.Sprint("customer-", random.IntN(8)), fmt.Sprint("sku-", random.IntN(5)), fmt.Sprint("key-", len(h.writes))
 		_, hasAccount := quantities[customer]
 		amount, choice := 1+random.Int64N(20), random.IntN(12)
@@ -243,6 +247,43 @@ func removeItems(random *rand.Rand, g *groupState, replica *dump.Group) {
 	replica.Damage, replica.DamagedSections = []string{"bad block"}, []schema.Section{section}
 }
 
+// generateTail returns the history of a leader of group that was deposed at the failover of h, with writes that it never replicated.
+// Salvage can tell that from lost writes only if some source is from after the failover: a copy of the group, or the participant of
+// a commit. dumpCounts has the highest number of writes in the dumps of each group.
+func generateTail(random *rand.Rand, h *history, group *layout.Group, dumpCounts map[layout.GroupID]int, backupCount int) *history {
+	failoverCount := int(h.forkIndex - 1)
+	deposed := &history{writes: slices.Clone(h.writes[:failoverCount]), clusterID: h.clusterID, isServed: true}
+	hasSuccessor := max(dumpCounts[group.ID], backupCount) > failoverCount
+	for i := range 6 {
+		earlier, key, kind := deposed.writes[random.IntN(failoverCount)], fmt.Sprint("key-", failoverCount+i), layout.Payment
+		owner := earlier.request.Owner
+		isRefunded := slices.ContainsFunc(deposed.writes, func(w *write) bool { return w.order == earlier })
+		isOfSKU := earlier.isCatalogWrite() || earlier.request.Operation == schema.Adjustment
+		if isOfSKU {
+			kind = layout.Inventory
+		}
+		switch {
+		case !ownsName(group, owner):
+		case group.Kind == layout.Inventory:
+			if isOfSKU && dumpCounts[group.ID] > failoverCount {
+				deposed.patchPrice(string(owner), 99)
+			}
+		case !hasSuccessor && dumpCounts[testLayout.FindGroup(kind, layout.HashSlot(owner))] <= failoverCount:
+		case isOfSKU:
+			deposed.transfer(schema.Adjustment, string(owner), key, 7)
+		case hasSuccessor && i == 0:
+			deposed.transfer(schema.Withdrawal, string(owner), key, 1000).code = schema.InsufficientFunds
+		case earlier.request.Operation != schema.Checkout:
+			deposed.transfer([]schema.Operation{schema.Deposit, schema.Withdrawal}[i%2], string(owner), key, 1)
+		case earlier.code == schema.OK && !isRefunded && i%2 == 0:
+			deposed.refund(earlier, key, true)
+		default:
+			deposed.sell(string(owner), key, string(earlier.request.Cart.Lines[0].SKU), 1)
+		}
+	}
+	return deposed
+}
+
 func TestRandomHistoriesWithRandomCuts(t *testing.T) {
 	const writeCount = 150
 	for seed := range *seedCount {
@@ -250,7 +291,8 @@ func TestRandomHistoriesWithRandomCuts(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			legacyCount := random.IntN(2) * random.IntN(writeCount)
-			h := generateHistory(random, writeCount, legacyCount)
+			failoverCount := max(legacyCount, 1+random.IntN(writeCount-1), random.IntN(2)*(writeCount-1-random.IntN(5)))
+			h := generateHistory(random, writeCount, legacyCount, failoverCount)
 			var sources []string
 			surviving := map[layout.GroupID]int{}
 			for dumpIndex := range 1 + random.IntN(3) {
@@ -267,11 +309,18 @@ func TestRandomHistoriesWithRandomCuts(t *testing.T) {
 					sources = append(sources, h.writeDump(t, writeCounts, func(g *groupState, replica *dump.Group) { removeItems(random, g, replica) }))
 				}
 			}
+			dumpCounts, backupCount := maps.Clone(surviving), 0
 			for range random.IntN(3) {
 				count := 1 + random.IntN(writeCount)
-				sources = append(sources, h.writeBackup(t, count))
-				for id := range surviving {
-					surviving[id] = max(surviving[id], count)
+				sources, backupCount = append(sources, h.writeBackup(t, count)), max(backupCount, count)
+			}
+			for i := range testLayout.Groups {
+				group := &testLayout.Groups[i]
+				surviving[group.ID] = max(surviving[group.ID], backupCount)
+				if group.Kind != layout.Payment && random.IntN(2) == 0 {
+					deposed := generateTail(random, h, group, dumpCounts, backupCount)
+					sources = append(sources, deposed.writeDump(t, map[layout.GroupID]int{group.ID: len(deposed.writes)}, deposed.markUncommitted(failoverCount)))
+					surviving[group.ID] = max(surviving[group.ID], failoverCount)
 				}
 			}
 			random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })

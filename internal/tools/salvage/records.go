@@ -9,6 +9,7 @@ import (
 )
 
 func (s *slotMerge) reconcile() {
+	s.voidAbortedRecords()
 	s.compareCopies()
 	s.selectRecords()
 	slices.SortFunc(s.attempts, func(a, b *attempt) int { return a.id.Attempt.Compare(b.id.Attempt) })
@@ -39,7 +40,7 @@ func (a *attempt) getIdempotencyKey() idempotencyKey {
 }
 
 // selectRecords keeps the records of the order groups, and then the transfers that only participants have. A later one gives
-// way if an earlier one has its key: a client has then retried the write in another history.
+// way if an earlier one has its key: a client has then retried the write in another history. So does a decline in a tail.
 func (s *slotMerge) selectRecords() {
 	var usable copySet
 	for i, c := range s.copiesByKind[layout.Order] {
@@ -47,7 +48,7 @@ func (s *slotMerge) selectRecords() {
 			usable |= 1 << i
 		}
 	}
-	var recovered, undecided []*attempt
+	var recovered, tailDeclines, undecided []*attempt
 	first, byKey := usable&-usable, map[idempotencyKey]*attempt{}
 	isFromOneCopy := !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.encoded != nil && a.recordHolders&first == 0 })
 	keep := func(a *attempt) {
@@ -63,7 +64,11 @@ func (s *slotMerge) selectRecords() {
 		switch {
 		case a.encoded == nil:
 		case a.recordHolders&usable != 0:
-			keep(a)
+			if _, holder := s.findTailEntry(a); holder != nil && a.record.Code != schema.OK {
+				tailDeclines = append(tailDeclines, a)
+			} else {
+				keep(a)
+			}
 		case len(a.transferHolders) > 0 || a.isSupplyChange() && s.isInAnyBackup(a):
 			recovered = append(recovered, a)
 		case a.recordHolders != 0:
@@ -78,6 +83,9 @@ func (s *slotMerge) selectRecords() {
 		if s.linkRefunds([]*attempt{a}); a.isKept {
 			s.corrections.add(RecordRecovered, s.newCorrection(a), "%s was only in a participant, and its key replays again", s.describeRecord(a))
 		}
+	}
+	for _, a := range tailDeclines {
+		keep(a)
 	}
 	for _, a := range undecided {
 		if byKey[a.getIdempotencyKey()] == nil {

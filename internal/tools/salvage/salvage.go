@@ -37,8 +37,8 @@ type salvageRun struct {
 	missingNodes []string
 	// restoredTerm is the highest term of the backup that the dumps' cluster was restored from, or 0.
 	restoredTerm uint64
-	// copies is the result of selectCopies.
-	copies []*groupCopy
+	// allCopies are those of all sources, and copies is the result of selectCopies.
+	allCopies, copies []*groupCopy
 	// knownChargeRanges is from an earlier pass, or nil. isOrderKnownLost means that it has found a charge without an order.
 	knownChargeRanges chargeRanges
 	isOrderKnownLost  bool
@@ -69,7 +69,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			return nil, err
 		}
 	}
-	r.copies = selectCopies(r.sources)
+	for _, s := range r.sources {
+		r.allCopies = append(r.allCopies, s.copies...)
+	}
+	r.copies = selectCopies(r.allCopies)
 	var err error
 	if r.output, err = backupfile.CreateNew(options.OutputDirectory, paths...); err != nil {
 		return nil, err

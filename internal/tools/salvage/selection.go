@@ -13,19 +13,21 @@ import (
 // entries of its own, even if it never serves.
 
 // selectCopies returns the copies to read: those of order groups first, and of each group the most advanced one first.
-func selectCopies(sources []*source) []*groupCopy {
-	var copies []*groupCopy
-	for _, s := range sources {
-		copies = append(copies, s.copies...)
+func selectCopies(all []*groupCopy) []*groupCopy {
+	for _, c := range all {
+		c.servedTerm = findServedTerm(all, c)
 	}
-	slices.SortStableFunc(copies, comparePositions)
-	// In this order, so that uncommitted writes give way only to a copy with other writes.
-	all := slices.Clone(copies)
-	copies = dropRedundant(dropRedundant(copies, hasAllWrites), func(a, b *groupCopy) bool {
+	replacesTail := func(a, b *groupCopy) bool {
 		return overwritesTail(a, b) && (a.isPreferred || !b.isPreferred) && !isTailOfMajority(all, a, b)
+	}
+	// In this order, so that uncommitted writes give way only to a leader that has served, or to a copy with other writes.
+	copies := dropRedundant(slices.SortedStableFunc(slices.Values(all), comparePositions), func(a, b *groupCopy) bool {
+		return hasServedAfter(a, b) && replacesTail(a, b)
 	})
+	copies = dropRedundant(dropRedundant(copies, hasAllWrites), replacesTail)
 	olderCounts := map[*groupCopy]int{}
 	for _, a := range copies {
+		a.tailRecords = findTailRecords(all, a)
 		for _, b := range copies {
 			if a != b && a.overlaps(b) && (isAsRecent(a, b) || seemsAsRecent(a, b)) {
 				olderCounts[a]++
@@ -83,16 +85,44 @@ func dropRedundant(copies []*groupCopy, replaces func(a, b *groupCopy) bool) []*
 
 // isTailOfMajority reports whether enough copies have a write of b that a lacks for it to have been acknowledged.
 func isTailOfMajority(copies []*groupCopy, a, b *groupCopy) bool {
-	holderCount := 0
-	for _, c := range copies {
-		if c.replica != nil && c.span == b.span && (c == b || hasAllWrites(b, c)) && !hasAllWrites(a, c) {
-			holderCount++
-		}
-	}
-	return holderCount > layout.ReplicaCount/2
+	return isMajority(copies, func(c *groupCopy) bool {
+		return c.span == b.span && (c == b || hasAllWrites(b, c)) && !hasAllWrites(a, c)
+	})
 }
 
-// hasAllWrites and overwritesTail take copies from dumps.
+// isMajority reports whether the dumps of most of a group's members satisfy isHolder. A node can have several dumps.
+func isMajority(copies []*groupCopy, isHolder func(*groupCopy) bool) bool {
+	nodes := map[string]bool{}
+	for _, c := range copies {
+		if c.replica != nil && isHolder(c) {
+			nodes[c.source.description.Node] = true
+		}
+	}
+	return len(nodes) > layout.ReplicaCount/2
+}
+
+// findServedTerm returns the last term in the log of c whose leader is known to have served. A leader that one of its peers
+// has never answered is not reconciled, but the other peers have its position.
+func findServedTerm(copies []*groupCopy, c *groupCopy) (term uint64) {
+	if c.replica == nil {
+		return 0
+	}
+	history := &c.replica.History
+	for _, peer := range copies {
+		if peer.replica == nil {
+			continue
+		}
+		position := peer.replica.History.PeerPositions[c.replica.ID]
+		if position.Index = min(position.Index, history.Last.Index); history.Proves(position) {
+			term = max(term, position.Term)
+		}
+	}
+	return max(term, history.ServedTerm)
+}
+
+// hasServedAfter, hasAllWrites and overwritesTail take copies from dumps.
+func hasServedAfter(a, b *groupCopy) bool { return a.servedTerm > b.replica.History.Last.Term }
+
 func hasAllWrites(a, b *groupCopy) bool {
 	write, history := b.replica.LastWrite, &b.replica.History
 	if len(history.Chain) > 0 && write.Index < history.Chain[0].Index { // The write's own ID is unknown.
@@ -102,8 +132,10 @@ func hasAllWrites(a, b *groupCopy) bool {
 }
 
 // overwritesTail reports whether a leader with the log of a would replace the other entries of b, none of which is known to be committed.
+// A leader that has neither served nor written may be from old disks, and then replaces nothing.
 func overwritesTail(a, b *groupCopy) bool {
-	return a.replica.History.Proves(b.replica.History.Committed) && a.replica.History.Last.Term > b.replica.History.Last.Term && !hasAllWrites(b, a)
+	return a.replica.History.Proves(b.replica.History.Committed) && a.replica.History.Last.Term > b.replica.History.Last.Term &&
+		(hasServedAfter(a, b) || !hasAllWrites(b, a))
 }
 
 // isAsRecent reports whether the positions show that a has the writes of b.

@@ -42,6 +42,11 @@ type groupCopy struct {
 	// replica is nil in a backup. It then has every patch before startPoint, and none after endPoint. Either may be zero for unknown.
 	replica              *dump.Group
 	startPoint, endPoint replication.HistoryPoint
+	// boundary follows the attempts of an order group in a backup. It is otherwise zero.
+	boundary schema.AttemptID
+	// servedTerm and tailRecords are the results of findServedTerm and findTailRecords.
+	servedTerm  uint64
+	tailRecords map[schema.AttemptID]replication.HistoryPoint
 	// damagedSections lack some of their items.
 	damagedSections []schema.Section
 	// isPreferred is the operator's choice. isRejected marks the other history of an order group, whose records are left out.
@@ -140,6 +145,7 @@ func (c *groupCopy) readPosition(id layout.GroupID) error {
 			readPoint := func(encoded []byte) replication.HistoryPoint {
 				return replication.ReadHistoryPoint(new(codec.NewReader(encoded)))
 			}
+			c.boundary = positions[id].Boundary
 			c.startPoint, c.endPoint = readPoint(positions[id].BeforeBarrier), cmp.Or(readPoint(positions[id].AfterBarrier), readPoint(positions[id].HistoryPoint))
 		}
 		return nil

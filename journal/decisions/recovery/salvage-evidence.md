@@ -29,3 +29,16 @@ A total below the sum of its transfers would need a negative initial quantity, s
 
 **The key of an earlier release's transfer that its order group lost.** Its prepare had only the row and the amount, and the digest is a sum of hashes of attempt IDs, so no remaining byte depends on the key. Refusing a later transfer of the same amount would refuse real ones.
 `TestEarlierDepositThatOrderGroupLostHasNoKeyAsExpected` shows it. Any backup from after the transfer has the key.
+
+## Uncommitted tails
+
+A dump applies its whole log, because a killed replica may not have stored that its last entries are committed. That tail gave way only to a later term *with other writes*, since a rolled-back group elects leaders too.
+So a crashed leader's checkout came back from ten intact disks, although its successor had aborted it and another order group had sold the unit again. The randomized test had no tails at all; with them, 23 of its 100 seeds failed.
+
+Writes were a poor proxy for what matters: whether the later leader *served*. The dumps now show that directly, by its reconciled and confirmed term, or by its position in a peer, which only a serving leader sends.
+A stream's term was rejected again, for the reason in the table above, and so were equal commit counts, which a group that was rolled back with its participant has too.
+
+Without a copy of the successor, each record of the tail is judged alone. It is left out if a backup's boundary has passed it, or if its participant has followed a later leader and has neither the commit nor the prepare.
+If only an inventory group shows the later leader, a sale stays, because that group stores nothing by attempt.
+
+The majority that protects a tail also counted dumps, so three copies of one disk made one. It now counts nodes.

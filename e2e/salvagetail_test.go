@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/tools/devcluster"
+	"heathmoor.example/checkoutdb/internal/tools/salvage"
+)
+
+// crashLeaderWithDecision leaves the commit of a checkout on the disk of order-0's leader alone, which stays stopped.
+func crashLeaderWithDecision(s shop, key string) (leader string, followers []string) {
+	c, ctx := s.c, s.t.Context()
+	leader = c.RequireLeader("order-0")
+	followers = slices.DeleteFunc(c.RequireNodes("group:order-0"), func(name string) bool { return name == leader })
+	c.RequireNoError(c.HoldDecisions(ctx))
+	requestContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { _, _ = s.Checkout(requestContext, newTentCheckout(key, 1)) }() // It gets no answer.
+	clustertest.WaitUntil(s.t, "the checkout is prepared", func() error {
+		for _, group := range c.CollectStatus(ctx).Groups {
+			if group.InDoubt == 0 {
+				return errors.New(group.Name + " has no transaction in doubt")
+			}
+		}
+		return nil
+	})
+	c.RequireNoError(c.StallDisk(ctx, followers...))
+	c.RequireNoError(c.ReleaseDecisions(ctx))
+	time.Sleep(300 * time.Millisecond)
+	cancel()
+	c.RequireNoError(c.Kill(c.ListNodes()...))
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListOtherNodes(leader)...))
+	return leader, followers
+}
+
+func TestSalvageLeavesOutCheckoutThatSuccessorAborted(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	var dumps dumpSet
+	var leader string
+	var followers []string
+	runStep(t, "source", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
+		createShop(t, c, 1, 1000)
+		s := openShop(t, c)
+		s.requireTotals(1, 1000)
+		leader, followers = crashLeaderWithDecision(s, "aborted")
+		clustertest.WaitUntil(t, "the participants have aborted the checkout", func() error {
+			_, skuErr := s.GetSKU(t.Context(), "tent")
+			_, accountErr := s.GetAccount(t.Context(), "alice")
+			return errors.Join(skuErr, accountErr)
+		})
+		s.requireTotals(1, 1000)
+		dumps = killAndDump(t, c, directory)
+	})
+	all := runSalvage(t, mixDumps(dumps, nil)...)
+	if len(all.Corrections) > 0 {
+		t.Errorf("the dumps of all disks need the corrections %+v, expected none", all.Corrections)
+	}
+	withoutSuccessor := runSalvage(t, append(dumps[layout.Payment], filepath.Join(directory, leader), "--missing", strings.Join(followers, ","))...)
+	withoutSuccessor.requireListed(t, salvage.RecordVoided, "aborted")
+	for _, result := range []*salvaged{all, withoutSuccessor} {
+		result.restore(t, func(s shop) { s.requireTotals(1, 1000) })
+	}
+}

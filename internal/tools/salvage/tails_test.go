@@ -1,0 +1,83 @@
+package salvage
+
+import (
+	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/dump"
+)
+
+// newFailover returns a leader's history with an uncommitted sale and deposit, and that of a successor that has served without a write.
+func newFailover() (deposed, successor *history, markTail func(*groupState, *dump.Group)) {
+	deposed = newShop()
+	successor, markTail = deposed.fork(1), deposed.markUncommitted(len(deposed.writes))
+	successor.isServed = true
+	successor.createSKU("unused", 0).code = schema.NotFound
+	deposed.sell("alice", "sale", "tent", 2)
+	deposed.transfer(schema.Deposit, "alice", "deposit", 10)
+	return deposed, successor, markTail
+}
+
+func TestTailThatSuccessorAbortedIsLeftOut(t *testing.T) {
+	deposed, successor, markTail := newFailover()
+	tail, older := deposed.dumpKinds(t, markTail, layout.Order), newShop().dumpKinds(t, nil, layout.Inventory, layout.Payment)
+	unreconciled := successor.dumpKinds(t, func(_ *groupState, replica *dump.Group) { replica.History.ServedTerm = 0 }, layout.Order)
+	for name, sources := range map[string][]string{
+		"successor":                 {successor.dumpKinds(t, nil, layout.Order)},
+		"successor and inventory":   {unreconciled, successor.dumpKinds(t, nil, layout.Inventory)},
+		"payment group":             {successor.dumpKinds(t, nil, layout.Payment)},
+		"backup":                    {successor.writeBackup(t, len(successor.writes))},
+		"three dumps of one leader": {successor.dumpKinds(t, nil, layout.Order), deposed.dumpKinds(t, markTail, layout.Order), deposed.dumpKinds(t, markTail, layout.Order)},
+	} {
+		t.Run(name, func(t *testing.T) { requireSalvage(t, append(sources, tail, older)...).requireQuantities(t, 100, 50) })
+	}
+	requireSalvage(t, tail, older, successor.dumpKinds(t, nil, layout.Payment)).requireKeys(t, RecordVoided, "deposit", "sale")
+}
+
+func TestTailThatMayBeAcknowledgedIsKept(t *testing.T) {
+	deposed, successor, markTail := newFailover()
+	tail, participants := deposed.dumpKinds(t, markTail, layout.Order), successor.dumpKinds(t, nil, layout.Inventory, layout.Payment)
+	undecided := successor.dumpKinds(t, func(g *groupState, replica *dump.Group) {
+		if g.group.Kind == layout.Payment && len(replica.Streams) > 0 {
+			replica.Streams[0].Undecided = []schema.Record{{Attempt: deposed.writes[2].attempt}, deposed.writes[3].getRecord()}
+		}
+	}, layout.Inventory, layout.Payment)
+	majority := []string{participants}
+	for _, deposed.nodeName = range []string{"n2", "n3"} {
+		majority = append(majority, deposed.dumpKinds(t, markTail, layout.Order))
+	}
+	deposed.nodeName = ""
+	for name, options := range map[string]Options{
+		"still prepared":          {Sources: []string{undecided}},
+		"in a participant":        {Sources: []string{participants, deposed.dumpKinds(t, nil, layout.Payment)}},
+		"committed in other copy": {Sources: []string{participants, deposed.dumpKinds(t, nil, layout.Order)}},
+		"in a majority":           {Sources: majority},
+		"preferred":               {Sources: []string{participants}, PreferredSources: []string{tail}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options.Sources = append([]string{tail}, options.Sources...)
+			r, err := runSalvage(t, options)
+			requireNoError(t, err)
+			r.requireQuantities(t, 98, 58)
+		})
+	}
+}
+
+func TestUncommittedDeclineGivesWayToTransferWithItsKey(t *testing.T) {
+	deposed := newShop()
+	successor, markTail := deposed.fork(1), deposed.markUncommitted(len(deposed.writes))
+	deposed.transfer(schema.Withdrawal, "alice", "withdrawal", 60).code = schema.InsufficientFunds
+	successor.transfer(schema.Deposit, "alice", "deposit", 10)
+	successor.transfer(schema.Withdrawal, "alice", "withdrawal", 60)
+	requireSalvage(t, deposed.dumpKinds(t, markTail, layout.Order), successor.dumpKinds(t, nil, layout.Inventory, layout.Payment)).requireQuantities(t, 100, 0)
+}
+
+func TestPatchThatSuccessorOverwroteIsLeftOut(t *testing.T) {
+	deposed, successor, markTail := newFailover()
+	deposed.writes = deposed.writes[:2]
+	deposed.patchPrice("tent", 9)
+	if price := requireSalvage(t, deposed.dumpKinds(t, markTail, layout.Inventory), successor.dumpKinds(t, nil, allKinds...)).rows["tent"].Price; price != 1 {
+		t.Errorf("the price is %d, expected 1", price)
+	}
+}
