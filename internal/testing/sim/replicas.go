@@ -81,10 +81,16 @@ func (p *process) deliverToReplica(now time.Time, replica *replication.Replica, 
 }
 
 func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry) {
-	if p.HasOtherHistory || p.HasSeveralHistories {
+	if p.HasOtherHistory {
 		return
 	}
 	h := &p.Groups[group]
+	if p.HasSeveralHistories {
+		if entry.Index == uint64(len(h.Committed))+1 { // A gap would misplace the later entries if the checks resume.
+			h.Committed = append(h.Committed, entry)
+		}
+		return
+	}
 	if entry.Index <= uint64(len(h.Committed)) {
 		if first := h.Committed[entry.Index-1]; first.Term != entry.Term || !bytes.Equal(first.Data, entry.Data) {
 			Failf("lost commit: node %d applies an entry of term %d at index %d of group %d, where one of term %d was committed",
