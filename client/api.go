@@ -20,6 +20,9 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 	}
 	finished, err := c.perform(ctx, r)
 	if err != nil {
+		if errors.Is(err, ErrOutcomeUnknown) {
+			c.closeAbandonedRequests()
+		}
 		return nil, err
 	}
 	defer finished.release()

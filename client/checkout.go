@@ -69,7 +69,7 @@ func (s *Submission) receive(response httpclient.Response, err error) {
 func (c *Client) Checkout(ctx context.Context, checkout CheckoutRequest) (*Order, error) {
 	replies := make(chan indexedReply, 1)
 	c.submit(ctx, newSubmission(checkout, 0, replies), nil, c.isBatching())
-	result := collectResults(ctx, replies)[0]
+	result := c.collectResults(ctx, replies)[0]
 	return result.Order, result.Err
 }
 
@@ -87,7 +87,7 @@ func (c *Client) CheckoutBatch(ctx context.Context, checkouts []CheckoutRequest)
 	for target := range targets {
 		target.flushBatch()
 	}
-	return collectResults(ctx, replies)
+	return c.collectResults(ctx, replies)
 }
 
 type indexedReply struct {
@@ -103,15 +103,21 @@ func newSubmission(checkout CheckoutRequest, index int, replies chan<- indexedRe
 }
 
 // collectResults decodes cap(replies) replies. Those that have not arrived when ctx ends have an unknown outcome.
-func collectResults(ctx context.Context, replies chan indexedReply) []CheckoutResult {
+func (c *Client) collectResults(ctx context.Context, replies chan indexedReply) []CheckoutResult {
 	results := make([]CheckoutResult, cap(replies))
+	answerCount := 0
 	for count := 0; count < len(results) && (len(replies) > 0 || ctx.Err() == nil); {
 		select {
 		case received := <-replies:
 			results[received.index].Order, results[received.index].Err = received.reply.Decode()
-			count++
+			if count++; received.reply.Err == nil {
+				answerCount++
+			}
 		case <-ctx.Done():
 		}
+	}
+	if answerCount < len(results) {
+		c.closeAbandonedRequests()
 	}
 	for i := range results {
 		if results[i].Order == nil && results[i].Err == nil {

@@ -72,7 +72,8 @@ type Client struct {
 	isClosed, isMonitorIdle atomic.Bool
 	monitorWakeups          chan struct{}
 	// unrouted has no members. It has the calls that go to any endpoint.
-	unrouted replicaGroup
+	unrouted   replicaGroup
+	closeScans closeScans
 
 	// mutex guards the fields below. The slices only grow.
 	mutex            sync.Mutex

@@ -15,30 +15,20 @@ import (
 
 	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
-	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 func TestCancelledItemOfBatchStoresNoLaterDecline(t *testing.T) {
 	t.Parallel()
-	if isRetryDeclinedAfterCancellation(t, 2, 10*time.Second) {
-		t.Error("the retry got not_on_sale, although the SKU was on sale during both calls")
-	}
+	requireCommitAfterCancellation(t, 2)
 }
 
-// A call returns at once, and the client closes its request only at a later sweep.
-func TestCancelledCallStoresLaterDeclineAsExpected(t *testing.T) {
+func TestCancelledCallStoresNoLaterDecline(t *testing.T) {
 	t.Parallel()
-	for name, batchSize := range map[string]int{"single request": 0, "batch": 2} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, knownissue.DependsOnTiming("the retry commits or gets not_on_sale"), isRetryDeclinedAfterCancellation(t, batchSize, 0),
-				"the retry got not_on_sale, although the SKU was on sale during both calls")
-		})
-	}
+	requireCommitAfterCancellation(t, 0)
 }
 
-// isRetryDeclinedAfterCancellation delays a request in a proxy, which passes on a cancellation, until one call has ended and the SKU is off sale.
-// Before the patch, it waits up to closeTimeout for the client to close that request.
-func isRetryDeclinedAfterCancellation(t *testing.T, batchSize int, closeTimeout time.Duration) bool {
+// requireCommitAfterCancellation delays a request in a proxy, which passes on a cancellation, until one call has ended and the SKU is off sale.
+func requireCommitAfterCancellation(t *testing.T, batchSize int) {
 	c := clustertest.Start(t, clustertest.Options{})
 	requireCatalogWrite(t, c, "POST /v1/skus", `{"skus":[{"sku":"tent","price":1,"stock":5}]}`)
 	target, err := url.Parse(c.ListAPIURLs()[0])
@@ -83,10 +73,6 @@ func isRetryDeclinedAfterCancellation(t *testing.T, batchSize int, closeTimeout 
 	if _, err := store.Checkout(ctx, newCheckout("cancelled")); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("the cancelled call returned %v, expected ErrOutcomeUnknown", err)
 	}
-	select {
-	case <-answered:
-	case <-time.After(closeTimeout):
-	}
 	requireCatalogWrite(t, c, patchTent, `{"on_sale":false}`)
 	close(released)
 	<-answered
@@ -95,8 +81,7 @@ func isRetryDeclinedAfterCancellation(t *testing.T, batchSize int, closeTimeout 
 	direct, err := client.New(client.Config{Endpoints: c.ListAPIURLs(), Token: c.Tokens.Admin[0]})
 	c.RequireNoError(err)
 	defer direct.Close()
-	if _, err = direct.Checkout(t.Context(), newCheckout("cancelled")); !errors.Is(err, client.NotOnSale) {
-		c.RequireNoError(err)
+	if _, err := direct.Checkout(t.Context(), newCheckout("cancelled")); err != nil {
+		t.Errorf("the retry returned %v, although the SKU was on sale during both calls", err)
 	}
-	return err != nil
 }

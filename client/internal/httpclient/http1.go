@@ -45,6 +45,8 @@ type http1Connection struct {
 	mutex    sync.Mutex
 	exchange *Exchange
 	isClosed bool
+	// closure is set once an exchange has ended without its response.
+	closure *Closure
 }
 
 // send returns false if the connection has closed. The caller has taken it from Host.idle, or is its reader.
@@ -54,6 +56,12 @@ func (c *http1Connection) send(e *Exchange) bool {
 	if c.isClosed {
 		c.mutex.Unlock()
 		return false
+	}
+	if err := e.checkCancellation(); err != nil {
+		c.cancelExchange()
+		c.mutex.Unlock()
+		e.fail(err)
+		return true
 	}
 	c.exchange, e.sentAt = e, Now()
 	c.inspectAt.Store(int64(e.sentAt + min(e.Timeout, StallThreshold)))

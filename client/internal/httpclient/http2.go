@@ -63,6 +63,8 @@ type http2Connection struct {
 	silence         silenceDetector
 	markers         transferMarkers
 	backlog         backlogProbe
+	// bufferedReset covers the resets in output, and lastReset the last one. Either can be nil.
+	bufferedReset, lastReset *Closure
 
 	http2Reader
 }
@@ -100,7 +102,7 @@ func (c *http2Connection) exchangePrefaces() error {
 	return c.handleSettings(settings)
 }
 
-// takeArrivals appends the arrivals to the queue. The caller holds the mutex, as for the next four methods.
+// takeArrivals appends the arrivals to the queue. The caller holds the mutex, as for the next three methods.
 func (c *http2Connection) takeArrivals() {
 	c.arrivalMutex.Lock()
 	defer c.arrivalMutex.Unlock()
@@ -135,12 +137,6 @@ func (c *http2Connection) removeStream(id uint32) *Exchange {
 		c.wakeWriter()
 	}
 	return e
-}
-
-func (c *http2Connection) cancelStream(id uint32) {
-	_ = c.writer.WriteRSTStream(id, http2.ErrCodeCancel)
-	c.wakeWriter()
-	c.removeStream(id)
 }
 
 func (c *http2Connection) isAtStreamLimit() bool {

@@ -85,12 +85,18 @@ func (c *http2Connection) runWriter() {
 		c.startStreams()
 		isExhausted := c.nextStreamID > maxStreamID
 		frames, c.output = c.output, frames
+		reset := c.bufferedReset
+		c.bufferedReset = nil
 		c.mutex.Unlock()
 		cancelled.notifyHandlers()
 		if isExhausted {
 			c.drain(maxStreamID, errStreamIDsExhausted)
 		}
-		if _, err := frames.WriteTo(c.socket); err != nil {
+		_, err := frames.WriteTo(c.socket)
+		if reset != nil {
+			close(reset.done)
+		}
+		if err != nil {
 			c.drain(maxStreamID, err) // The reader still gets the responses that have arrived.
 			return
 		}
