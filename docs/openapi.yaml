@@ -969,7 +969,7 @@ components:
         version: {type: string}
         generation: {type: integer, description: That of the node's peer certificate}
         storage_error: {type: string}
-        disk_id: {type: string, description: Identifies a data directory that had an empty replica at the node's start}
+        disk_id: {type: string, description: "Identifies a data directory that had an empty replica at the node's start, unless the node has served from another one since its reboot"}
         disk:
           type: object
           description: The file system of the data directory

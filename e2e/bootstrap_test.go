@@ -14,6 +14,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/tools/bootstrap"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 	"heathmoor.example/checkoutdb/internal/tools/operator"
@@ -84,13 +85,19 @@ func (c *bootstrapCluster) requireOutput(expected string) {
 // swapDisks restarts nodes on the data directories that the previous call has removed, or on empty ones.
 func (c *bootstrapCluster) swapDisks(names ...string) {
 	c.t.Helper()
+	c.swapDirectories(names...)
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, names...))
+}
+
+// swapDirectories is swapDisks without the restart.
+func (c *bootstrapCluster) swapDirectories(names ...string) {
+	c.t.Helper()
 	c.RequireNoError(c.Kill(names...))
 	for _, name := range names {
 		current := c.GetDataDirectory(name)
 		c.RequireNoError(errors.Join(os.MkdirAll(current+".other", 0o700),
 			os.Rename(current, current+".swap"), os.Rename(current+".other", current), os.Rename(current+".swap", current+".other")))
 	}
-	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, names...))
 }
 
 // interruptBootstrap leaves the state of a command that has recorded the disks, and has created the groups only on names.
@@ -146,6 +153,44 @@ func TestBootstrapWithStaleDirectoryCreatesNothingBesideOneOriginalDisk(t *testi
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, "payment-5"))
 	c.requireRefusal("already bootstrapped on other disks")
 	c.requireEmptyGroups(emptyNames[:5]...)
+}
+
+// startWithStaleDirectory returns a cluster with an account, whose directory is a copy from before its bootstrap.
+func startWithStaleDirectory(t *testing.T) *bootstrapCluster {
+	c := startEmptyNodes(t)
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{}, c.ListNodes()...)) // Marks of empty logs are no evidence.
+	c.requireOutput("Created")
+	c.RequireNoError(c.createAccount())
+	c.RequireNoError(c.GetConfig().SaveBootstrapRecord(config.BootstrapRecord{State: config.BootstrapNew}))
+	return c
+}
+
+func TestBootstrapWithStaleDirectoryCreatesNothingBesideOneHighWaterMark(t *testing.T) {
+	c := startWithStaleDirectory(t)
+	names := c.ListNodes()
+	c.swapDirectories(names...)
+	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, slices.DeleteFunc(c.ListNodes(), func(name string) bool { return name == "payment-5" })...))
+	for range 2 { // The first start on the empty disk must keep the evidence.
+		c.RequireNoError(c.Restart(devcluster.RestartOptions{}, "payment-5"))
+	}
+	c.requireRefusal("already bootstrapped on other disks")
+	c.requireEmptyGroups(names...)
+
+	c.swapDisks(names...)
+	c.requireOutput("already bootstrapped")
+	c.requireAccount()
+}
+
+// Every disk, every machine's memory and the directory then equal those of a first start.
+func TestStaleDirectoryBootstrapsRebootedEmptyMachinesAsExpected(t *testing.T) {
+	c := startWithStaleDirectory(t)
+	c.swapDisks(c.ListNodes()...)
+	output, err := c.RunCommand("bootstrap")
+	knownissue.ExpectFailure(t, knownissue.Deterministic, err == nil && strings.Contains(output, "Created"), "bootstrap has created a second cluster")
+	c.requireStatusCode(http.StatusNotFound, c.callNode("order-1", http.MethodGet, "/v1/customers/ann/account", nil, nil))
+
+	c.swapDisks(c.ListNodes()...)
+	c.requireAccount()
 }
 
 func TestBootstrapFailsAtNodesOfAnotherCluster(t *testing.T) {

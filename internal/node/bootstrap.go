@@ -22,8 +22,12 @@ import (
 // that a repeated bootstrap cannot create groups on disks that have replaced the original ones.
 const diskIDFileName = "disk-id"
 
-// loadDiskID sets n.diskID if a group is empty.
+// loadDiskID sets n.diskID if a group is empty, unless this node has served from another disk. Then the cluster is not new.
 func (n *node) loadDiskID(storedLogs map[layout.GroupID]raftlog.GroupLog) error {
+	if hasServed, err := n.marks.HasRevokedMark(); err != nil || hasServed {
+		n.diskID = ""
+		return err
+	}
 	for _, stored := range storedLogs {
 		if stored.State.Term > 0 {
 			continue

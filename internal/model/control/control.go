@@ -16,7 +16,8 @@ type Status struct {
 	StorageError string `json:"storage_error,omitempty"`
 	// Disk is nil on a gateway node.
 	Disk *DiskSpace `json:"disk,omitempty"`
-	// DiskID identifies a data directory that had an empty replica at the node's start.
+	// DiskID identifies a data directory that had an empty replica at the node's start. It is empty if the node's
+	// high-water mark shows that it has served from another one.
 	DiskID string `json:"disk_id,omitempty"`
 	// Problems holds all problems of the node, including those in Groups.
 	Problems []Problem `json:"problems,omitempty"`

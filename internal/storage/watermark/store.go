@@ -48,6 +48,15 @@ func (s *Store) SelectMark(incarnation LogIncarnation) (mark *HighWaterMark, can
 	return revoked, false, err
 }
 
+// HasRevokedMark reports whether an earlier incarnation may have served clients since this machine's boot.
+func (s *Store) HasRevokedMark() (bool, error) {
+	if s == nil {
+		return false, nil
+	}
+	revoked, err := s.readMark(revokedMarkName)
+	return revoked != nil, err
+}
+
 // SaveMark replaces the current mark, with one system call.
 func (s *Store) SaveMark(mark HighWaterMark) error {
 	if s == nil {

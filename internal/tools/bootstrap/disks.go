@@ -74,10 +74,11 @@ func (d *clusterDisks) listEmptyNodes() []config.Node {
 	})
 }
 
+// hasCreatedGroup also counts an empty disk without an ID, whose node's high-water mark shows an earlier disk.
 func (d *clusterDisks) hasCreatedGroup() bool {
 	return slices.ContainsFunc(d.config.Layout.Groups, func(group layout.Group) bool {
-		created, _ := d.listMembers(&group)
-		return len(created) > 0
+		created, empty := d.listMembers(&group)
+		return len(created) > 0 || slices.ContainsFunc(empty, func(member layout.NodeID) bool { return d.statuses[member].DiskID == "" })
 	})
 }
 

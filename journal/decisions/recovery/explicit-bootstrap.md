@@ -40,7 +40,14 @@ A request between the creation and the restore's first command would be stored, 
 
 ## What remains
 
-A complete copy of the directory from before the bootstrap, together with empty disks on every node, is a first start to every participant.
+A complete copy of the directory from before the bootstrap, together with empty disks on every node, is a first start to every participant, once every machine has rebooted.
+The command and the nodes can read three things: the directory, the disks and the machines' memory. All then equal those of a first start, which must create the groups.
+Evidence elsewhere would have to be outside the volumes and survive a new machine, so in an external service. An expiry of the authorization would only shorten the window,
+and refuse a first start that was prepared early. `TestStaleDirectoryBootstrapsRebootedEmptyMachinesAsExpected` shows the case.
+
+At first this entry omitted the reboot, and the command ignored the memory: it created nine groups beside a node whose high-water mark showed that it had served.
+Such a node now reports no disk ID, so no request can create its groups, and the command counts it like an original disk. The mark of a log that never served
+is provisional and counts for nothing, so restarts before the bootstrap are harmless (`TestBootstrapWithStaleDirectoryCreatesNothingBesideOneHighWaterMark`).
 
 `dev` used to start an empty cluster after its data was removed. It now refuses, like the command: the data may be an unmounted volume.
 
