@@ -13,7 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
 )
 
-// Each fixture is a cluster whose trust-disk continued without alice's payments for lost-deposit, lost-sale and lost-card-sale,
+// Each fixture release-N is a cluster whose trust-disk continued without alice's payments for lost-deposit, lost-sale and lost-card-sale,
 // which used auth-1. Only the third release recorded that. She also has the orders kept-sale and later-sale.
 const (
 	acceptedLossDirectory = "testdata/acceptedloss"
@@ -96,7 +96,41 @@ func TestClusterWithAcceptedLossOpensOnlyForReadsBackupAndSalvage(t *testing.T) 
 	}
 }
 
-// Card checkouts and refunds wait until an upgraded group has found its orders and charges equal.
+func requireNoSaleOfExcess(t *testing.T, c *clustertest.Cluster) {
+	for _, customer := range []string{"carol", "alice"} { // In a fixture, the order group of carol has no order.
+		requireSalvageRefusal(t, c, http.MethodPost, "/v1/customers/"+customer+"/checkouts", "excess",
+			`{"lines": [{"sku": "tent", "quantity": 8, "unit_price": 100}], "payment": {"authorization": "auth-1", "amount": 800}}`)
+	}
+	requireSalvageRefusal(t, c, http.MethodPost, "/v1/skus/tent/adjustments", "excess", `{"delta": -8}`)
+}
+
+// In each fixture, alice has bought three of ten tents, and the replica set of their inventory group has returned to copies
+// from before the second sale. Her orders and charges are on other disks, and no group has a record of the loss.
+func TestClusterWithUnrecordedLossOfStockSellsNothingUntilSalvage(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"stock-release-1", "stock-release-2"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory, backupDirectory := openFixtureDirectory(t, filepath.Join(acceptedLossDirectory, name+fixtureSuffix)), t.TempDir()
+			t.Run("upgraded", func(t *testing.T) {
+				c := clustertest.StartWithoutBootstrap(t, clustertest.Options{Directory: directory})
+				requireNoSaleOfExcess(t, c)
+				takeBackup(c, backupDirectory)
+			})
+			runStep(t, "restored without salvage", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
+				c.RequireCommand("restore", "--from", backupDirectory)
+				requireNoSaleOfExcess(t, c)
+			})
+			dumps, _ := dumpFixture(t, directory)
+			runSalvage(t, dumps...).restore(t, func(s shop) {
+				s.requireTotals(7, 700)
+				s.buy("salvaged", 7, "")
+			})
+		})
+	}
+}
+
+// Checkouts wait until an upgraded cluster has found its orders equal to its charges and its stock.
 func TestReleaseFixturesWithoutLossPassVerification(t *testing.T) {
 	t.Parallel()
 	paths, _ := filepath.Glob(filepath.Join(fixtureDirectory, "*"+fixtureSuffix)) // TestReleaseFixturesReplayTheirKeys requires some.

@@ -73,7 +73,8 @@ func createFixtureConfig(t *testing.T, directory string) error {
 	if err != nil {
 		return err
 	}
-	topology, err := devcluster.BuildTopology(devcluster.Options{BasePort: clustertest.ReservePorts(t, len(stored.Nodes)*devcluster.PortsPerNode)})
+	orderNodes := slices.DeleteFunc(slices.Clone(stored.Nodes), func(node config.Node) bool { return node.Role != config.RoleOrder })
+	topology, err := devcluster.BuildTopology(devcluster.Options{OrderNodeCount: len(orderNodes), BasePort: clustertest.ReservePorts(t, len(stored.Nodes)*devcluster.PortsPerNode)})
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Batch intervals](decisions/performance/pacing.md)
 - [Rounds](decisions/performance/rounds.md)
 - [Event loops that share a thread](decisions/performance/runtime.md)
+- [A decline takes three rounds, with its witness](decisions/performance/sell-out-latency.md)
 
 ### decisions/recovery
 
@@ -87,6 +88,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Detecting a rollback of a whole group](decisions/recovery/rollback-detection.md)
 - [What counts as evidence in salvage](decisions/recovery/salvage-evidence.md)
 - [Salvage offline instead of serving after a loss](decisions/recovery/salvage.md)
+- [The one-time comparison includes the stock](decisions/recovery/stock-verification.md)
 - [Two waits after a reboot that cannot be shortened](decisions/recovery/waits-after-reboot.md)
 - [A write is revealed only once other disks have its position](decisions/recovery/witnessed-writes.md)
 
@@ -110,6 +112,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [An expected failure fails when its bug is gone](decisions/testing/expected-failures.md)
 - [Planted bugs are failpoints, and log commands have one registry](decisions/testing/failpoints.md)
+- [Test the faults that other systems have shipped](decisions/testing/faults-of-other-systems.md)
 - [What random disk histories found](decisions/testing/random-disk-histories.md)
 - [Simulation](decisions/testing/simulation.md)
 - [Injecting slow machines](decisions/testing/slow-machine-faults.md)
@@ -140,9 +143,11 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [CPU per checkout](experiments/performance/cpu-cost.md)
 - [Fan-in at leaders](experiments/performance/fan-in.md)
 - [Scaling out](experiments/performance/scaling.md)
+- [Storage costs of the first and second releases](experiments/performance/storage-costs.md)
 
 ### experiments/replication
 
+- [Failure scenarios on six to twelve cores](experiments/replication/scenarios-on-few-cores.md)
 - [A returning zone delays healthy nodes on shared cores (open)](experiments/replication/zone-return-on-shared-cores.md)
 - [Waits at a zone's return](experiments/replication/zone-return.md)
 
@@ -244,6 +249,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [An applied patch matched `PreconditionFailed`](bugs/client/applied-patch-matched-412.md)
 - [The timeout of batched checkouts never grew](bugs/client/batch-timeout-never-grew.md)
+- [A cancelled call returned before its request was closed](bugs/client/call-returned-before-close.md)
 - [A batch outlived its calls, and stored a decline](bugs/client/cancelled-batch-stored-decline.md) (superseded)
 - [The Go client stayed at a name's old address](bugs/client/client-kept-old-address-of-name.md)
 - [The Go client falls short of two statements of its manual](bugs/client/client-lacks-operator-calls.md)

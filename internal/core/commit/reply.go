@@ -24,8 +24,12 @@ const (
 	Dequeued
 	// WitnessRequest is unsolicited. It continues with reconcile.Positions.
 	WitnessRequest
-	// PaymentDigest answers a message.PaymentDigestQuery, which is only a Header. It continues with the digest of a reconcile.PaymentScan.
+	// PaymentDigest answers a message.PaymentDigestQuery, which is only a Header. It continues with the digest of a reconcile.SalesScan.
 	PaymentDigest
+	// StockVerified and StockDiffers answer a message.StockQuery, which is a Header, the ID of the coordinator's restored
+	// backup or 0, and the digest of its reconcile.SalesScan.
+	StockVerified
+	StockDiffers
 )
 
 // Opening is a participant's state when it has fenced a coordinator's earlier terms.

@@ -31,8 +31,9 @@ const (
 	GroupTime byte = 10
 	// Heartbeat has the highest index of this log that a payment group is known to have stored.
 	Heartbeat byte = 20
-	// PaymentsVerified says that the payment groups had the charge and the refund of each order, and no others.
-	PaymentsVerified byte = 21
+	// SalesVerified says that the payment groups had the charge and the refund of each order, and no others, and that every
+	// inventory group has applied StockVerified.
+	SalesVerified byte = 21
 	// SalvageRequired sets reconcile.State.NeedsSalvage.
 	SalvageRequired byte = 22
 )
@@ -51,6 +52,8 @@ const (
 	BatchWithRows byte = 162
 	// Refusals has pairs of a coordinator's group and a schema.AttemptID.
 	Refusals byte = 170
+	// StockVerified says that the units that had left the SKUs were those of the unrefunded orders of all order groups.
+	StockVerified byte = 171
 )
 
 // Commands of order, inventory and payment groups.

@@ -39,7 +39,7 @@ var registry = []Definition{
 	{Type: DataLossAcknowledgement, Name: "DataLossAcknowledgement", Kinds: orderKinds, Since: version.Initial, IsRetired: true},
 	{Type: GroupTime, Name: "GroupTime", Kinds: orderKinds, Since: version.Initial},
 	{Type: Heartbeat, Name: "Heartbeat", Kinds: orderKinds, Since: version.Initial},
-	{Type: PaymentsVerified, Name: "PaymentsVerified", Kinds: orderKinds, Since: version.Initial},
+	{Type: SalesVerified, Name: "SalesVerified", Kinds: orderKinds, Since: version.Initial},
 	{Type: SalvageRequired, Name: "SalvageRequired", Kinds: orderKinds, Since: version.Initial},
 
 	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
@@ -48,6 +48,7 @@ var registry = []Definition{
 	{Type: ParticipantReconciled, Name: "ParticipantReconciled", Kinds: participantKinds, Since: version.Initial},
 	{Type: BatchWithRows, Name: "BatchWithRows", Kinds: participantKinds, Since: version.Initial},
 	{Type: Refusals, Name: "Refusals", Kinds: inventoryKinds, Since: version.Initial},
+	{Type: StockVerified, Name: "StockVerified", Kinds: inventoryKinds, Since: version.Initial},
 
 	{Type: Maintenance, Name: "Maintenance", Kinds: dataKinds, Since: version.Initial},
 	{Type: RollbackReport, Name: "RollbackReport", Kinds: dataKinds, Since: version.Initial, IsRetired: true},

@@ -40,6 +40,7 @@ const (
 	ClockReading
 	// commit
 	PaymentDigestQuery
+	StockQuery
 )
 
 // Open returns the type of a payload, or 0 for an event, and a reader of the remaining bytes.

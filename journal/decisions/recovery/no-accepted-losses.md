@@ -32,7 +32,7 @@ Each side sums hashes over the attempts of earlier terms, which cannot change, s
 for the result, since only their outcomes depend on old charges. A new cluster runs the same code on empty stores, so there is no upgrade flag.
 With 4 million orders of the third release in the page cache, the first card checkout was answered 1.7 s after the start, and the first other one after 1.3 s (one run).
 
-An unrecorded loss of only stock, or of only deposits and withdrawals, is not found. `audit` shows the first, and no disk has evidence of the second.
+The stock is [now compared too](stock-verification.md). No disk has evidence of an unrecorded loss of only deposits, withdrawals or adjustments.
 
 **Wrong guess.** Deleting the payment group's check that a refunded charge exists looked like part of deleting the loss records. It read no record, and was the only protection
 of clusters with an unrecorded loss: without the comparison, their refunds would have created money again.

@@ -107,8 +107,8 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 		c.state.History.SetPeerPosition(layout.GroupID(reader.ReadUint()), replication.ReadHistoryPoint(&reader))
 	case command.Heartbeat:
 		c.applyHeartbeat(now, &reader)
-	case command.PaymentsVerified:
-		c.arePaymentsVerified = true
+	case command.SalesVerified:
+		c.areSalesVerified = true
 	case command.SalvageRequired:
 		c.state.NeedsSalvage = true
 	case command.AcceptedLoss:

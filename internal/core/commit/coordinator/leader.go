@@ -97,7 +97,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.scheduler.StartParked(now)
 	l.attempts.TakeFollowedAttempts(l.ContinueVoting)
 	l.liveness.Flush()
-	wakeAt = message.GetEarlier(wakeAt, message.GetEarlier(l.flushPositions(now), l.verifyPayments(now)))
+	wakeAt = message.GetEarlier(wakeAt, message.GetEarlier(l.flushPositions(now), l.verifySales(now)))
 	batchAt, needsSweep := l.attempts.GetWakeTime(now)
 	if needsSweep || attemptCount > 0 || l.scheduler.NeedsSweep() {
 		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)

@@ -115,6 +115,7 @@ func (c *Coordinator) applyMaintenance(now time.Time, encoded []byte) {
 			c.leader.advanceTerm(c.proposer.GetTerm() + c.termOffset + 1)
 		}
 	case action.Action == schema.FinishRestore:
+		c.areSalesVerified = false // The backup can have a loss that no release recorded.
 		reader := codec.NewReader(action.Items)
 		c.addLosses(schema.ReadAcceptedLosses(&reader))
 	case action.Action == schema.ImportItems || action.Action == schema.ImportItemsWithEvents:

@@ -19,16 +19,16 @@ type metadata struct {
 	termOffset uint64
 	groupTime  grouptime.State
 	digests    reconcile.PeerDigests
-	// arePaymentsVerified is set by command.PaymentsVerified.
-	arePaymentsVerified bool
-	losses              []schema.AcceptedLoss
+	// areSalesVerified is set by command.SalesVerified, until a restore.
+	areSalesVerified bool
+	losses           []schema.AcceptedLoss
 }
 
 // EncodeMetadata implements replication.StateMachine.
 func (c *Coordinator) EncodeMetadata() []byte {
 	buffer := c.state.Append(codec.AppendUint([]byte{metadataVersion}, c.termOffset))
 	buffer = c.gate.AppendState(c.digests.Append(c.groupTime.Append(buffer)))
-	buffer = c.maintainer.Append(codec.AppendBool(buffer, c.arePaymentsVerified))
+	buffer = c.maintainer.Append(codec.AppendBool(buffer, c.areSalesVerified))
 	return schema.AppendAcceptedLosses(buffer, c.losses...)
 }
 
@@ -47,7 +47,7 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	if c.state.Read(&reader, version <= 3); version > 3 {
 		c.groupTime, c.digests = grouptime.ReadState(&reader), reconcile.ReadPeerDigests(&reader)
 		c.gate.ReadState(&reader)
-		c.arePaymentsVerified = reader.ReadBool()
+		c.areSalesVerified = reader.ReadBool()
 	} else {
 		for _, participant := range c.layout.ListPeers(c.group.ID) {
 			*c.digests.GetDigest(participant) = reconcile.ReadCommitDigest(&reader)

@@ -27,6 +27,8 @@ type outgoingStream struct {
 	positions streamPositions
 	// paymentDigest is the answer to a message.PaymentDigestQuery, or nil.
 	paymentDigest *reconcile.CommitDigest
+	// stockStatus is the answer to a message.StockQuery, or 0.
+	stockStatus commit.Status
 	// lostSince is when the participant began to ask for an answered batch, or zero.
 	lostSince time.Time
 }
@@ -87,6 +89,8 @@ func (l *leader) receiveReply(now time.Time, from message.Address, reader *codec
 		if digest := reconcile.ReadCommitDigest(reader); reader.Err() == nil {
 			s.paymentDigest = &digest
 		}
+	case status == commit.StockVerified || status == commit.StockDiffers:
+		s.stockStatus = status
 	case status == commit.Dequeued || status == commit.WitnessRequest:
 		s.receiveVotes(now, reader)
 	case header.Number == commit.OpeningNumber:

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
@@ -12,19 +13,19 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// This file stops the writes of a cluster in which an earlier release has accepted a loss; see reconcile.PaymentScan.
+// This file stops the writes of a cluster in which an earlier release has accepted a loss; see reconcile.SalesScan.
 
 const (
 	digestQueryInterval = 20 * time.Millisecond
 	// overdueVerificationTime is that after which the status reports a verification.
 	overdueVerificationTime                     = 3 * time.Second
-	verifyingProblem        control.ProblemKind = "verifying_payments"
+	verifyingProblem        control.ProblemKind = "verifying_sales"
 )
 
-// verification is a leader's comparison of its orders with its payment groups' charges.
+// verification is a leader's comparison of its orders with its participants' charges and stock.
 type verification struct {
 	// scan is nil until it starts, at startedAt.
-	scan               *reconcile.PaymentScan
+	scan               *reconcile.SalesScan
 	startedAt, queryAt time.Time
 	// isProposed is set with either result.
 	isProposed bool
@@ -41,15 +42,15 @@ func (c *Coordinator) getWriteRefusal() schema.Code {
 	return schema.OK
 }
 
-// awaitsVerification reports whether a lost charge or refund would give plan a wrong outcome.
+// awaitsVerification reports whether a lost sale or refund could give plan a wrong outcome, or plan could disturb a reconcile.NewStockScan.
 func (c *Coordinator) awaitsVerification(plan *operation.Plan) bool {
-	return !c.arePaymentsVerified && (len(plan.Authorization) > 0 || plan.Order != schema.OrderID{})
+	return !c.areSalesVerified && (len(plan.ListLines()) > 0 || plan.Order != schema.OrderID{})
 }
 
-// verifyPayments has the result of Flush.
-func (l *leader) verifyPayments(now time.Time) (wakeAt time.Time) {
+// verifySales has the result of Flush.
+func (l *leader) verifySales(now time.Time) (wakeAt time.Time) {
 	v := &l.verification
-	if l.arePaymentsVerified || l.state.NeedsSalvage || v.isProposed || l.maintainer.Mode.IsInRestore() {
+	if l.areSalesVerified || l.state.NeedsSalvage || v.isProposed || l.maintainer.Mode.IsInRestore() {
 		return time.Time{}
 	}
 	if v.scan == nil {
@@ -60,28 +61,38 @@ func (l *leader) verifyPayments(now time.Time) (wakeAt time.Time) {
 		v.queryAt = now.Add(digestQueryInterval)
 		v.scan.Resume()
 	}
-	isComplete, isMatch := v.scan.IsFinished(), true
+	isComplete, hasDifference := true, false
 	for _, s := range l.streams {
-		switch {
-		case !s.IsPayment():
-		case s.paymentDigest != nil:
-			isMatch = isMatch && *s.paymentDigest == *v.scan.Digests.GetDigest(s.group)
+		switch digest := *v.scan.Digests.GetDigest(s.group); {
+		case s.paymentDigest != nil && v.scan.IsFinished():
+			hasDifference = hasDifference || *s.paymentDigest != digest
+		case s.stockStatus != 0:
+			hasDifference = hasDifference || s.stockStatus == commit.StockDiffers
 		default:
 			if isComplete = false; isQueryDue && s.IsOpen() {
-				l.outbox.Send(l.tracker.GetLeader(s.group), commit.Header{Group: l.group.ID, Term: l.term}.NewPayload(message.PaymentDigestQuery, 0))
+				l.sendVerificationQuery(s, digest)
 			}
 		}
 	}
 	switch {
-	case !isComplete:
-		return v.queryAt
-	case isMatch:
-		v.isProposed = true
-		l.proposer.Propose([]byte{command.PaymentsVerified})
-	default:
+	case hasDifference:
 		l.proposeSalvage()
+	case isComplete:
+		v.isProposed = true
+		l.proposer.Propose([]byte{command.SalesVerified})
+	default:
+		return v.queryAt
 	}
 	return time.Time{}
+}
+
+func (l *leader) sendVerificationQuery(s *outgoingStream, digest reconcile.CommitDigest) {
+	switch header := (commit.Header{Group: l.group.ID, Term: l.term}); {
+	case s.IsPayment() && s.paymentDigest == nil:
+		l.outbox.Send(l.tracker.GetLeader(s.group), header.NewPayload(message.PaymentDigestQuery, 0))
+	case !s.IsPayment() && l.verification.scan.IsFinished():
+		l.outbox.Send(l.tracker.GetLeader(s.group), digest.Append(codec.AppendUint(header.NewPayload(message.StockQuery, 0), l.maintainer.BackupID)))
+	}
 }
 
 func (l *leader) proposeSalvage() {
@@ -112,5 +123,5 @@ func (l *leader) appendVerificationProblem(problems []control.Problem) []control
 		return problems
 	}
 	return append(problems, control.Problem{Kind: verifyingProblem, Group: l.group.Name,
-		Detail: "it compares all its orders with their charges, once, and refuses card checkouts and refunds until then. That needs a leader in each of its payment groups"})
+		Detail: "it compares all its orders with their charges and the stock, once, and refuses checkouts, refunds and adjustments until then. That needs a leader in every group"})
 }

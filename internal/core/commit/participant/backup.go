@@ -175,6 +175,8 @@ func (p *Participant) applyMaintenance(encoded []byte) {
 	switch action := p.maintainer.Apply(encoded); action.Action {
 	case schema.FinishBackup:
 		p.saved = savedRows{}
+	case schema.FinishRestore:
+		p.isStockVerified = false
 	case schema.ImportItems, schema.ImportItemsWithEvents:
 		p.importItems(p.maintainer.GetTable(&action), codec.NewReader(action.Items))
 	}

@@ -29,7 +29,7 @@ const (
 func (p *Participant) EncodeMetadata() []byte {
 	buffer := make([]byte, 0, typicalPrepareSize*p.prepares.all.CountReservations())
 	buffer = p.state.Append(codec.AppendUint(buffer, versionBase+metadataVersion))
-	buffer = p.gate.AppendState(p.maintainer.Append(buffer))
+	buffer = codec.AppendBool(p.gate.AppendState(p.maintainer.Append(buffer)), p.isStockVerified)
 	for _, group := range slices.Sorted(maps.Keys(p.prepares.sources)) {
 		s := p.prepares.sources[group]
 		for _, field := range []uint64{uint64(group), s.term, s.position} {
@@ -64,8 +64,9 @@ func (p *Participant) Restore(metadata []byte) error {
 	if version > metadataVersion {
 		return fmt.Errorf("unknown metadata version %d", version)
 	}
-	if version > 3 {
+	if p.isStockVerified = false; version > 3 {
 		p.gate.ReadState(&reader)
+		p.isStockVerified = reader.ReadBool()
 	}
 	for reader.HasMore() {
 		s := p.prepares.getSource(layout.GroupID(reader.ReadUint()))

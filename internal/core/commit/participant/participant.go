@@ -50,6 +50,8 @@ type Participant struct {
 	state      reconcile.State
 	gate       reconcile.Gate
 	leader     *leadership // nil on a follower
+	// isStockVerified is set by command.StockVerified, until a restore.
+	isStockVerified bool
 	// book is empty on a follower.
 	book   escrow.Book
 	rules  escrow.Rules
@@ -89,6 +91,8 @@ type leadership struct {
 	queuesBySKU map[string]*prepareQueue
 	// refusalsProposedAt is the time of the last search for refused prepares.
 	refusalsProposedAt time.Time
+	// stockVerification is nil until the first message.StockQuery.
+	stockVerification *stockVerification
 }
 
 // New returns the state machine of a payment or inventory group.
@@ -145,6 +149,8 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 		p.receiveComparison(&reader)
 	case message.PaymentDigestQuery:
 		p.receiveDigestQuery(m.From, &reader)
+	case message.StockQuery:
+		p.receiveStockQuery(m.From, &reader)
 	case message.StreamBatch:
 		p.receiveBatch(m, &reader)
 	case message.Requests:
@@ -175,6 +181,8 @@ func (p *Participant) Apply(now time.Time, encoded []byte) {
 	case command.RollbackReport:
 	case command.ParticipantReconciled:
 		p.state.ReconciledTerm = reader.ReadUint()
+	case command.StockVerified:
+		p.isStockVerified = true
 	case command.Refusals:
 		err = p.applyRefusals(&reader)
 	case command.CatalogWrite:

@@ -13,7 +13,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 const comparisonRequestInterval = 100 * time.Millisecond
@@ -71,31 +70,6 @@ func (p *Participant) receiveComparison(reader *codec.Reader) {
 	}
 	if p.leader.reconciliation.AddComparison(header.Group, comparison) {
 		p.leader.proposer.Propose(codec.AppendUint([]byte{command.ParticipantReconciled}, p.leader.proposer.GetTerm()))
-	}
-}
-
-// receiveDigestQuery starts a scan once the coordinator's earlier terms are resolved, and answers once that has finished.
-func (p *Participant) receiveDigestQuery(from message.Address, reader *codec.Reader) {
-	header, leader := commit.ReadHeader(reader), p.leader
-	if leader == nil || reader.Err() != nil || leader.reconciliation.GetRefusal() != schema.OK || p.maintainer.Mode.IsInRestore() {
-		return
-	}
-	s, view := p.prepares.peekSource(header.Group), p.getStreamView(header.Group)
-	if s.term != header.Term || !s.isResolvedBefore(0, schema.AttemptID{Term: header.Term}) {
-		return
-	}
-	if view.scanTerm != header.Term {
-		view.scanTerm = header.Term
-		view.scan = reconcile.NewChargeScan(p.layout, header.Group, header.Term, func(read func(state.Reader), done func(bool)) {
-			p.store.StartRead(read, func(isComplete bool) {
-				if p.leader == leader && view.scanTerm == header.Term {
-					done(isComplete)
-				}
-			})
-		})
-	}
-	if view.scan.Resume(); view.scan.IsFinished() {
-		p.sendReply(from, header.Term, 0, commit.PaymentDigest, view.scan.Digests.GetDigest(p.group.ID).Append(nil))
 	}
 }
 

@@ -22,7 +22,7 @@ type streamView struct {
 	// knownPosition is this group's last position that the coordinator has named, in or after its last opening batch.
 	knownPosition replication.HistoryPoint
 	// scan is for the last message.PaymentDigestQuery, which had scanTerm.
-	scan     *reconcile.PaymentScan
+	scan     *reconcile.SalesScan
 	scanTerm uint64
 }
 

@@ -18,55 +18,86 @@ func hasProblem(s *sim.Scenario, group layout.GroupID, kind control.ProblemKind)
 	return slices.ContainsFunc(s.GetLeader(group).GetStatus(group).Problems, func(problem control.Problem) bool { return problem.Kind == kind })
 }
 
-// startUnverifiedCluster returns the order of a cluster that has yet to compare its orders and charges, as after an upgrade.
-func startUnverifiedCluster(s *sim.Scenario) schema.Record {
-	startNewCluster(s)
-	s.Network.Intercept = func(m message.Message) bool { return sim.HasType(m, message.PaymentDigestQuery) }
-	s.RunFor(2 * time.Second)
-	s.Execute(s.NewSKUCreation(schema.Row{Name: sim.SKUName, Quantity: sim.InitialStock, Price: sim.UnitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
-	deposit := s.NewKeyed(schema.Deposit, "deposit")
-	deposit.Amount = sim.InitialBalance
-	s.AwaitOutcome(s.Send(deposit), schema.OK)
-	return s.AwaitOutcome(s.Send(s.NewCheckout("order", 1)), schema.OK)
+func isVerificationQuery(m message.Message) bool {
+	return sim.HasType(m, message.PaymentDigestQuery) || sim.HasType(m, message.StockQuery)
 }
 
-func TestCardCheckoutsAndRefundsWaitForVerification(t *testing.T) {
-	sim.RunScript(t, func(s *sim.Scenario) {
-		order := startUnverifiedCluster(s)
-		refund := s.NewKeyed(schema.Refund, "refund")
-		refund.Order = order.GetOrderID()
-		card := s.NewCardCheckout("card", sim.AvailableLine)
-		requireRefusal(s, refund)
-		requireRefusal(s, card)
-		sim.RequireEqual("whether the status names the verification", hasProblem(s, sim.OrderGroup, "verifying_payments"), true)
+// startUnverifiedCluster loses the queries that match isLost, so the cluster has yet to compare its orders, as after an upgrade.
+func startUnverifiedCluster(s *sim.Scenario, isLost func(message.Message) bool) (deposit *sim.ClientRequest) {
+	startNewCluster(s)
+	s.Network.Intercept = isLost
+	s.RunFor(2 * time.Second)
+	s.Execute(s.NewSKUCreation(schema.Row{Name: sim.SKUName, Quantity: sim.InitialStock, Price: sim.UnitPrice, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}))
+	deposit = s.NewKeyed(schema.Deposit, "deposit")
+	deposit.Amount = sim.InitialBalance
+	s.AwaitOutcome(s.Send(deposit), schema.OK)
+	return deposit
+}
 
-		// The next leader's scan includes a checkout that the payment group has only prepared.
-		s.Network.Intercept = func(m message.Message) bool {
-			return sim.HasType(m, message.PaymentDigestQuery) || sim.HasItem(m, commit.CommitItem)
+func TestCheckoutsWaitForVerification(t *testing.T) {
+	for name, isLost := range map[string]func(message.Message) bool{
+		"charges": func(m message.Message) bool { return sim.HasType(m, message.PaymentDigestQuery) },
+		"stock":   func(m message.Message) bool { return sim.HasType(m, message.StockQuery) },
+	} {
+		t.Run(name, func(t *testing.T) { requireWaitForVerification(t, isLost) })
+	}
+}
+
+func requireWaitForVerification(t *testing.T, isLost func(message.Message) bool) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		startUnverifiedCluster(s, isLost)
+		checkouts := []*sim.ClientRequest{s.NewCheckout("order", 1), s.NewCardCheckout("card", sim.AvailableLine)}
+		for _, checkout := range checkouts {
+			requireRefusal(s, checkout)
 		}
-		s.ExecuteCheckouts("undelivered", 1)
+		sim.RequireEqual("whether the status names the verification", hasProblem(s, sim.OrderGroup, "verifying_sales"), true)
 		replaceLeader(s, sim.OrderGroup)
-		s.Network.Intercept = func(m message.Message) bool { return sim.HasItem(m, commit.CommitItem) }
-		s.RunFor(time.Second)
 		s.Network.Intercept = nil
-		s.AwaitOutcome(s.Send(refund), schema.OK)
-		s.AwaitOutcome(s.Send(card), schema.OK)
+		for _, checkout := range checkouts {
+			s.AwaitOutcome(s.Send(checkout), schema.OK)
+		}
 
 		s.RunFor(5 * time.Second)
-		s.HoldMessages(func(m message.Message) bool { return sim.HasType(m, message.PaymentDigestQuery) })
+		s.HoldMessages(isVerificationQuery)
 		s.RestartNodes(false, s.Nodes...)
 		s.ExecuteCheckouts("later", 1)
 		sim.RequireEqual("the number of queries after the verification", len(s.Held), 0)
 	})
 }
 
+// One order group sells while the other has not learned the result, which a new inventory leader must not compute again.
+func TestStockVerificationOutlastsRestartsAndLaterSales(t *testing.T) {
+	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(s *sim.Scenario) {
+		early := s.Layout.FindGroup(layout.Order, layout.HashSlot(s.NewCheckout("order", 1).Owner))
+		late := 1 - early
+		startUnverifiedCluster(s, func(m message.Message) bool {
+			return sim.HasType(m, message.StockQuery) && m.From.Port == message.GetGroupPort(late)
+		})
+		requireRefusal(s, s.NewCheckout("order", 1))
+		s.Network.Intercept = func(m message.Message) bool {
+			return hasReplyStatus(m, commit.StockVerified) && m.To.Port == message.GetGroupPort(late)
+		}
+		s.AwaitOutcome(s.Send(s.NewCheckout("order", 1)), schema.OK)
+		s.RunFor(20 * time.Second)
+		sim.RequireEqual("whether the other order group still waits", hasProblem(s, late, "verifying_sales"), true)
+		s.RestartNodes(false, s.Nodes...)
+		s.Network.Intercept = nil
+		s.AwaitOutcome(s.Send(s.NewCart(s.FindName("buyer", late), sim.SKUName)), schema.PriceChanged) // Its price is 0.
+	})
+}
+
+func hasReplyStatus(m message.Message, status commit.Status) bool {
+	messageType, reader := m.Open()
+	commit.ReadHeader(&reader)
+	return messageType == message.StreamReply && commit.Status(reader.ReadUint8()) == status
+}
+
 func TestDifferentChargesStopWritesOfEveryGroupForGood(t *testing.T) {
 	sim.RunScriptOnGroups(t, 2, [3]int{2, 1, 1}, func(s *sim.Scenario) {
-		startUnverifiedCluster(s)
+		deposit := startUnverifiedCluster(s, isVerificationQuery)
 		s.Network.Intercept = func(m message.Message) bool {
-			messageType, reader := m.Open()
-			if commit.ReadHeader(&reader); messageType == message.StreamReply && commit.Status(reader.ReadUint8()) == commit.PaymentDigest && m.To.Port == message.GetGroupPort(0) {
-				reader.PeekRest()[0]++ // the count
+			if hasReplyStatus(m, commit.PaymentDigest) && m.To.Port == message.GetGroupPort(0) {
+				m.Payload[len(m.Payload)-1]++ // the checksum
 			}
 			return false
 		}
@@ -81,7 +112,7 @@ func TestDifferentChargesStopWritesOfEveryGroupForGood(t *testing.T) {
 				write.ExpectedRefusal = schema.SalvageRequired
 				sim.RequireEqual("the code of "+write.String(), s.Execute(write).Code, schema.SalvageRequired)
 			}
-			s.AwaitOutcome(s.Send(s.NewCheckout("order", 1)), schema.OK)
+			s.AwaitOutcome(s.Send(deposit), schema.OK)
 			s.Execute(listSKUReads(s, sim.SKUName)[0])
 			s.Network.Intercept = nil
 			s.RestartNodes(isReboot, s.Nodes...)

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
@@ -18,6 +19,8 @@ type testStores struct {
 	byGroup map[layout.GroupID]*state.MemoryStore
 	// sequence is that of the last attempt.
 	sequence uint64
+	// isRestored selects the keys of restored records.
+	isRestored bool
 }
 
 func newTestStores() *testStores {
@@ -38,7 +41,7 @@ func (s *testStores) addWrite(term uint64, request schema.Request, code schema.C
 	id := schema.NewOrderID(request.Owner, schema.AttemptID{Term: term, Sequence: s.sequence})
 	coordinator, payments := s.layout.FindGroup(layout.Order, id.Slot), s.byGroup[s.layout.FindGroup(layout.Payment, id.Slot)]
 	if record := (schema.Record{Attempt: id.Attempt, Code: code, Request: request.Append(nil)}); stored.hasOrder {
-		s.byGroup[coordinator].Put(state.Outcomes, id.Attempt.AppendKey(nil), record.Append(nil))
+		s.byGroup[coordinator].Put(state.Outcomes, index.AppendRowKey(nil, request.Owner, id.Attempt, s.isRestored), record.Append(nil))
 	}
 	if charge := (schema.Charge{Attempt: id.Attempt, Customer: request.Owner}); stored.hasPayment && request.Operation == schema.Checkout {
 		payments.Put(state.Charges, id.Attempt.AppendKey(index.AppendCoordinatorPrefix(nil, coordinator)), charge.Append(nil))
@@ -58,7 +61,7 @@ func (s *testStores) addRefundedCheckout(refundTerm uint64, customer string, ref
 }
 
 // finishScan fails every second read of scan.
-func finishScan(store *state.MemoryStore, createScan func(StartReadFunc) *PaymentScan) *PeerDigests {
+func finishScan(store *state.MemoryStore, createScan func(StartReadFunc) *SalesScan) *PeerDigests {
 	isComplete := true
 	scan := createScan(func(read func(state.Reader), done func(bool)) {
 		read(store)
@@ -73,9 +76,9 @@ func finishScan(store *state.MemoryStore, createScan func(StartReadFunc) *Paymen
 
 func (s *testStores) countMismatches() (count int) {
 	for _, coordinator := range []layout.GroupID{firstOrder, secondOrder} {
-		orders := finishScan(s.byGroup[coordinator], func(start StartReadFunc) *PaymentScan { return NewOrderScan(s.layout, endTerm, start) })
+		orders := finishScan(s.byGroup[coordinator], func(start StartReadFunc) *SalesScan { return NewOrderScan(s.layout, endTerm, start) })
 		for _, payment := range []layout.GroupID{firstPayment, secondPayment} {
-			charges := finishScan(s.byGroup[payment], func(start StartReadFunc) *PaymentScan { return NewChargeScan(s.layout, coordinator, endTerm, start) })
+			charges := finishScan(s.byGroup[payment], func(start StartReadFunc) *SalesScan { return NewChargeScan(s.layout, coordinator, endTerm, start) })
 			if *orders.GetDigest(payment) != *charges.GetDigest(payment) {
 				count++
 			}
@@ -124,8 +127,45 @@ func TestPaymentScanCountsEachRowOfSeveralPagesOnce(t *testing.T) {
 	for range orderCount {
 		slot = s.addCheckout(1, "a", sides{hasOrder: true}).Slot
 	}
-	digests := finishScan(s.byGroup[s.layout.FindGroup(layout.Order, slot)], func(start StartReadFunc) *PaymentScan { return NewOrderScan(s.layout, endTerm, start) })
+	digests := finishScan(s.byGroup[s.layout.FindGroup(layout.Order, slot)], func(start StartReadFunc) *SalesScan { return NewOrderScan(s.layout, endTerm, start) })
 	if count := digests.GetDigest(s.layout.FindGroup(layout.Payment, slot)).Count; count != orderCount {
 		t.Errorf("the scan has counted %d orders, expected %d", count, orderCount)
+	}
+}
+
+func TestStockIsConservedExactlyIfItMatchesUnrefundedOrdersOfAllGroups(t *testing.T) {
+	s := newTestStores()
+	cart := schema.Cart{Lines: []schema.Line{{SKU: []byte("tent"), Quantity: 2}, {SKU: []byte("stove"), Quantity: 1}, {SKU: []byte("tent"), Quantity: 1}}}
+	for i := range 16 { // Eight orders remain, four are restocked, and four are written off.
+		customer := []byte(fmt.Sprint("customer-", i))
+		s.isRestored = i%2 == 0
+		s.addWrite(1, schema.Request{Operation: schema.Checkout, Owner: customer, Cart: cart}, schema.OutOfStock, sides{hasOrder: true})
+		if order := s.addWrite(1, schema.Request{Operation: schema.Checkout, Owner: customer, Cart: cart}, schema.OK, bothSides); i < 8 {
+			s.addWrite(2, schema.Request{Operation: schema.Refund, Owner: customer, Order: order, Restock: i < 4}, schema.OK, bothSides)
+		}
+	}
+	var orderDigests []CommitDigest
+	for _, coordinator := range []layout.GroupID{firstOrder, secondOrder} {
+		digests := finishScan(s.byGroup[coordinator], func(start StartReadFunc) *SalesScan { return NewOrderScan(s.layout, endTerm, start) })
+		orderDigests = append(orderDigests, *digests.GetDigest(inventory))
+	}
+	decodeValue := func(row *schema.Row, value []byte) { *row, _ = schema.DecodeRow(value) }
+	for name, test := range map[string]struct {
+		tents, stoves schema.Row
+		isConserved   bool
+	}{
+		"no loss":                     {schema.Row{Supplied: 100, WrittenOff: 12, Quantity: 64}, schema.Row{Supplied: 20, WrittenOff: 4, Quantity: 8}, true},
+		"wrapped supply":              {schema.Row{Supplied: 35, WrittenOff: 12, Quantity: schema.MaxAmount}, schema.Row{Supplied: 20, WrittenOff: 4, Quantity: 8}, true},
+		"lost sale":                   {schema.Row{Supplied: 100, WrittenOff: 12, Quantity: 67}, schema.Row{Supplied: 20, WrittenOff: 4, Quantity: 9}, false},
+		"lost write-off":              {schema.Row{Supplied: 100, WrittenOff: 9, Quantity: 64}, schema.Row{Supplied: 20, WrittenOff: 3, Quantity: 8}, false},
+		"opposite errors in two SKUs": {schema.Row{Supplied: 100, WrittenOff: 12, Quantity: 65}, schema.Row{Supplied: 20, WrittenOff: 4, Quantity: 7}, false},
+	} {
+		store := state.NewMemoryStore()
+		store.Put(state.Rows, []byte("tent"), test.tents.Append(nil))
+		store.Put(state.Rows, []byte("stove"), test.stoves.Append(nil))
+		stock := finishScan(store, func(start StartReadFunc) *SalesScan { return NewStockScan(s.layout, decodeValue, start) })
+		if actual := IsStockConserved(*stock.GetDigest(inventory), slices.Values(orderDigests)); actual != test.isConserved {
+			t.Errorf("%s: IsStockConserved returned %t, expected %t", name, actual, test.isConserved)
+		}
 	}
 }
