@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
 
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
+	"heathmoor.example/checkoutdb/internal/base/retrybudget"
 )
 
 // maxFailoverCount is the number of a call's retries that can bypass the budget, because they replace a failed node
@@ -143,7 +145,7 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 	isAnswer := err == nil && !isRetryable(response.StatusCode)
 	if isAnswer && (!c.mayHaveExecuted || settlesWrite(response.StatusCode, response.Body)) {
 		c.node.recordAnswer(response.ReceivedAt)
-		c.group.budget.recordAnswer(c)
+		c.group.budget.RecordAnswer(c.attemptCount)
 		c.receiver.receive(response, nil)
 		return
 	}
@@ -169,8 +171,19 @@ func (c *call) HandleResponse(response httpclient.Response, err error) {
 			return
 		}
 	}
-	c.group.budget.add(now, c, isShed)
+	client := c.client // Another goroutine may reuse c as soon as the budget has it.
+	if !c.group.budget.Add(now, c, retrybudget.Failure{AttemptCount: c.attemptCount, IsShed: isShed, Jitter: rand.Float64()}) {
+		c.fail(ErrClosed)
+		return
+	}
+	client.wakeMonitor()
 }
+
+// GetDeadline implements retrybudget.Call.
+func (c *call) GetDeadline() time.Duration { return c.deadline }
+
+// IsCancelled implements retrybudget.Call.
+func (c *call) IsCancelled() bool { return c.checkCancellation() != nil }
 
 func (c *call) isRouteStale(response httpclient.Response) bool {
 	return response.StatusCode == http.StatusMisdirectedRequest && !c.node.isEndpoint

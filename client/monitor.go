@@ -108,7 +108,7 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 	groups, refreshCount := c.listGroups(), 0
 	for i := range groups {
 		group := groups[(i+tick*maxRefreshesPerTick)%len(groups)]
-		isBusy = isBusy || group.budget.hasCalls.Load()
+		isBusy = isBusy || group.budget.HasCalls()
 		c.retryCalls(now, group, isClosed)
 		if isClosed || c.config.DisableRouting || refreshCount == maxRefreshesPerTick {
 			continue
@@ -122,7 +122,7 @@ func (c *Client) runTick(tick int, isClosed bool) (isBusy bool) {
 }
 
 func (c *Client) retryCalls(now time.Duration, group *replicaGroup, isClosed bool) {
-	retried, ended := group.budget.takeCalls(now, isClosed)
+	retried, ended := group.budget.TakeCalls(now, isClosed)
 	for _, call := range retried {
 		call.startAttempt(c.selectTarget(group, call.node))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
+	"heathmoor.example/checkoutdb/internal/base/retrybudget"
 )
 
 const (
@@ -74,7 +75,7 @@ type replicaGroup struct {
 	term      uint64
 	termAt    time.Duration
 	refreshes pollSchedule
-	budget    retryBudget
+	budget    retrybudget.Budget[*call]
 }
 
 func (g *replicaGroup) listMembers() []*node {

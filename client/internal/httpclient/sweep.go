@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/base/retrybudget"
 )
 
 const (
-	// SweepInterval is the resolution of timeouts and cancellations.
-	SweepInterval = 20 * time.Millisecond
+	// SweepInterval is the resolution of timeouts, cancellations and retries.
+	SweepInterval = retrybudget.TickInterval
 	// StallThreshold is the age at which an exchange counts as stalled: twice the p99 of a healthy cluster.
 	StallThreshold = 100 * time.Millisecond
 	// A sweep stops after maxInspectedWaiting exchanges that keep waiting, since the rest are younger. A scan of a whole

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/retrybudget"
 	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -22,7 +23,7 @@ const (
 	requestBytes, responseBytes = 250, 400
 )
 
-// Load is the traffic of all generators. Clients retry without a budget.
+// Load is the traffic of all generators. Clients retry without a budget, unless HasRetryBudget is set.
 type Load struct {
 	// Rate is the number of checkouts per second of the standard workload, in an open loop.
 	Rate float64
@@ -34,6 +35,8 @@ type Load struct {
 	IsBench bool
 	// IsDirect makes that client ignore whether a leader is busy, as a proxy does.
 	IsDirect bool
+	// HasRetryBudget makes clients leave a silent node and retry as the Go client does.
+	HasRetryBudget bool
 	// MaxAttemptCount is unlimited if it is 0.
 	MaxAttemptCount int
 	// Each of these clients repeats the largest request of its kind at a random node, without a pause unless it is refused.
@@ -67,6 +70,9 @@ type generator struct {
 	written                  []layout.NodeID
 	// attempts is in the order of their timeouts.
 	attempts []*attempt
+	// budgets is by group.
+	budgets []retrybudget.Budget[*operation]
+	sweepAt time.Duration
 
 	records []record
 	// shedTimes and timeoutTimes have an element for each failed attempt of the standard workload.
@@ -79,6 +85,7 @@ type operation struct {
 	kind                      operationKind
 	calls                     []gateway.Call
 	recordIndex, attemptCount int
+	scheduledAt               time.Duration
 }
 
 // attempt is one HTTP request. Its Submission belongs to the node until the response arrives.
@@ -89,6 +96,8 @@ type attempt struct {
 	node                      layout.NodeID
 	sentAt                    time.Duration
 	isMultiplexed, isFinished bool
+	// wasLeader is set if node led the group at sentAt.
+	wasLeader bool
 }
 
 func newGenerator(c *Cluster, index int) *generator {
@@ -97,6 +106,7 @@ func newGenerator(c *Cluster, index int) *generator {
 		answeredAt: make([]time.Duration, len(c.Nodes)), avoidedUntil: make([]time.Duration, len(c.Nodes)), output: make([][]frame, len(c.Nodes)),
 	}
 	g.tunnel, g.connections = tunnel{timeline: g.timeline, costs: &c.Costs}, make([]clientConnection, len(c.Nodes))
+	g.budgets = make([]retrybudget.Budget[*operation], len(c.Layout.Groups))
 	g.skuRanks = rand.NewZipf(g.random, 1.0001, 1, uint64(c.SKUCount-2))
 	g.schedule(time.Duration(g.random.Int64N(int64(tickInterval))), g.tick)
 	return g
@@ -118,6 +128,11 @@ func (g *generator) tick() {
 	g.expireAttempts()
 	if g.now-g.routedAt >= routingLifetime {
 		g.refreshRouting()
+	}
+	if g.load.HasRetryBudget && g.now >= g.sweepAt {
+		g.sweepAt = g.now + retrybudget.TickInterval
+		g.moveStalledAttempts()
+		g.retryCalls()
 	}
 	g.startArrivals()
 	g.written = slices.DeleteFunc(g.written, g.flushOutput)
@@ -177,6 +192,10 @@ func (g *generator) failAttempt(a *attempt) {
 	if g.routedAt < g.now {
 		g.refreshRouting()
 	}
+	if g.load.HasRetryBudget && (a.operation.attemptCount > maxFailoverCount || !g.shouldLeaveNode(a)) {
+		g.addToBudget(a.operation, false)
+		return
+	}
 	g.sendAttempt(a.operation)
 }
 
@@ -206,7 +225,7 @@ func (g *generator) selectNode(o *operation) layout.NodeID {
 func (g *generator) startOperation(kind operationKind, scheduledAt time.Duration, calls ...gateway.Call) {
 	g.activeCounts[kind]++
 	g.records = append(g.records, record{kind: kind, scheduledAt: scheduledAt})
-	g.sendAttempt(&operation{kind: kind, calls: calls, recordIndex: len(g.records) - 1})
+	g.sendAttempt(&operation{kind: kind, calls: calls, scheduledAt: scheduledAt, recordIndex: len(g.records) - 1})
 }
 
 func (g *generator) sendAttempt(o *operation) {
@@ -215,7 +234,7 @@ func (g *generator) sendAttempt(o *operation) {
 		return
 	}
 	a := &attempt{operation: o, generator: g, node: g.selectNode(o), sentAt: g.now, isMultiplexed: !g.load.IsUnrouted || g.load.KeepsHTTP2}
-	a.Calls = slices.Clone(o.calls)
+	a.Calls, a.wasLeader = slices.Clone(o.calls), a.node == g.leaders[o.calls[0].Group].Node
 	if o.attemptCount == 0 {
 		g.records[o.recordIndex].firstNode = a.node
 	}
@@ -264,11 +283,16 @@ func (g *generator) receiveResponse(a *attempt) {
 	}
 	a.operation.calls = refused
 	if len(refused) == 0 {
+		g.budgets[a.Calls[0].Group].RecordAnswer(a.operation.attemptCount)
 		g.finishOperation(a.operation, answered)
 		return
 	}
 	if a.operation.kind.isStandard() {
 		g.shedTimes = append(g.shedTimes, g.now)
+	}
+	if g.load.HasRetryBudget {
+		g.addToBudget(a.operation, refused[0].Response.Code == schema.Overloaded)
+		return
 	}
 	g.schedule(max(g.now, a.sentAt+AttemptTimeout), func() { g.sendAttempt(a.operation) })
 }

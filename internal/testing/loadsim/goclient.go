@@ -3,6 +3,7 @@ package loadsim
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/retrybudget"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -13,6 +14,9 @@ const (
 	latencySmoothing                  = 16
 	busyPercent, idlePercent          = 25, 10
 	utilizationWindow                 = 250 * time.Millisecond
+	stallThreshold, electionTimeout   = 100 * time.Millisecond, 240 * time.Millisecond
+	maxFailoverCount                  = 2
+	retryTimeout                      = 30 * time.Second
 )
 
 // clientConnection combines the requests of one generator to one node.
@@ -45,6 +49,56 @@ func (g *generator) selectByLoad(group *layout.Group, leader layout.NodeID) layo
 	}
 	return leader
 }
+
+// moveStalledAttempts ends the attempts that another node is likely to answer sooner.
+func (g *generator) moveStalledAttempts() {
+	for _, a := range g.attempts {
+		age := g.now - a.sentAt
+		if age < stallThreshold {
+			return
+		}
+		if a.isFinished {
+			continue
+		}
+		if g.routedAt < g.now {
+			g.refreshRouting()
+		}
+		if m := g.cluster.machines[a.node]; (m.isOff || m.isCutFromClients) && (!a.wasLeader || age >= electionTimeout) {
+			g.avoidedUntil[a.node] = g.now + routingLifetime
+		}
+		if a.operation.attemptCount <= maxFailoverCount && g.shouldLeaveNode(a) {
+			a.isFinished = true
+			g.writeFrame(a.node, frame{a, true})
+			g.sendAttempt(a.operation)
+		}
+	}
+}
+
+func (g *generator) shouldLeaveNode(a *attempt) bool {
+	return g.isAvoided(a.node) || a.wasLeader && a.node != g.leaders[a.Calls[0].Group].Node
+}
+
+func (g *generator) addToBudget(o *operation, isShed bool) {
+	g.budgets[o.calls[0].Group].Add(g.now, o, retrybudget.Failure{AttemptCount: o.attemptCount, IsShed: isShed, Jitter: g.random.Float64()})
+}
+
+func (g *generator) retryCalls() {
+	for group := range g.budgets {
+		retried, ended := g.budgets[group].TakeCalls(g.now, false)
+		for _, o := range retried {
+			g.sendAttempt(o)
+		}
+		for _, o := range ended {
+			g.finishOperation(o, failed)
+		}
+	}
+}
+
+// GetDeadline implements retrybudget.Call.
+func (o *operation) GetDeadline() time.Duration { return o.scheduledAt + retryTimeout }
+
+// IsCancelled implements retrybudget.Call.
+func (o *operation) IsCancelled() bool { return false }
 
 // sampleUtilization runs once per utilizationWindow.
 func (m *machine) sampleUtilization() {

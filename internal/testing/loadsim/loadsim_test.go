@@ -20,6 +20,9 @@ var (
 	nodeCount       = flag.Int("nodes", 0, "the number of nodes of TestPrediction, a multiple of 5; 0 skips it")
 	paymentCount    = flag.Int("payment-nodes", 0, "how many of them are payment nodes; 0 means half")
 	inventoryGroups = flag.Int("inventory-groups", 0, "the number of inventory groups; 0 means the default")
+	orderGroups     = flag.Int("order-groups", 0, "the number of order groups; 0 means the default")
+	orderSlowdown   = flag.Float64("order-slowdown", 0, "multiplies the CPU times of all order nodes")
+	hasRetryBudget  = flag.Bool("retry-budget", false, "leave silent nodes and retry as the Go client does")
 	coreCount       = flag.Int("cores", 2, "cores per machine")
 	sharedCoreCount = flag.Int("shared-cores", 0, "the cores of one machine that has all nodes; 0 means a machine each")
 	generatorCount  = flag.Int("generators", 1, "the number of client machines")
@@ -52,7 +55,7 @@ func TestPrediction(t *testing.T) {
 	}
 	options := Options{
 		Seed: *seed, Costs: NewLoopbackCosts(), PaymentNodeCount: cmp.Or(*paymentCount, *nodeCount/10*5), CoreCount: *coreCount, GeneratorCount: *generatorCount,
-		GatewayNodeCount: *gatewayCount, SharedCoreCount: *sharedCoreCount, GroupCounts: config.GroupCounts{InventoryGroups: *inventoryGroups},
+		GatewayNodeCount: *gatewayCount, SharedCoreCount: *sharedCoreCount, GroupCounts: config.GroupCounts{OrderGroups: *orderGroups, InventoryGroups: *inventoryGroups},
 	}
 	options.OrderNodeCount = *nodeCount - options.PaymentNodeCount - *gatewayCount
 	if *isSmallVM {
@@ -70,9 +73,15 @@ func TestPrediction(t *testing.T) {
 	if m := c.machines[c.GetLeader(c.GetHotSKUGroup())]; *isMeasuredVM && *hotQuantile > 0 {
 		m.processor = newProcessor(m.costs, m.random, *hotQuantile)
 	}
+	c.SetConditions(Conditions{Slowdown: *orderSlowdown}, c.SelectNodes(config.RoleOrder)...)
+	load := Load{IsUnrouted: *isUnrouted, IsBench: *isMeasuredVM, IsDirect: *isDirect, HasRetryBudget: *hasRetryBudget, SoldOutPercent: *soldOutPercent}
+	if !load.HasRetryBudget {
+		load.MaxAttemptCount = 6
+	}
 	const stepCount = 10
 	for step := 1.0; step <= stepCount; step++ {
-		c.SetLoad(Load{Rate: *rate * step / stepCount, IsUnrouted: *isUnrouted, IsBench: *isMeasuredVM, IsDirect: *isDirect, MaxAttemptCount: 6, SoldOutPercent: *soldOutPercent})
+		load.Rate = *rate * step / stepCount
+		c.SetLoad(load)
 		c.Run(*rampUp / stepCount)
 	}
 	tunnelTime := c.generators[0].tunnel.cpuTime

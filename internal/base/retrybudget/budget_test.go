@@ -1,4 +1,4 @@
-package client
+package retrybudget
 
 import (
 	"math/rand/v2"
@@ -7,28 +7,33 @@ import (
 	"time"
 )
 
+// testCall is its own deadline.
+type testCall time.Duration
+
+func (c testCall) GetDeadline() time.Duration { return time.Duration(c) }
+func (c testCall) IsCancelled() bool          { return false }
+
 func TestBudgetReleasesByAgeAtTheRateOfAnswers(t *testing.T) {
 	const callsPerTick = int(tickCredit / retryCost)
-	owner, calls := new(Client), make([]*call, 100*callsPerTick)
+	calls := make([]testCall, 100*callsPerTick)
 	for i := range calls {
-		calls[i] = &call{client: owner, deadline: time.Hour + time.Duration(i), attemptCount: 1}
-		calls[i].exchange.Context = t.Context()
+		calls[i] = testCall(time.Hour + time.Duration(i))
 	}
-	var budget retryBudget
+	var budget Budget[testCall]
 	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(calls)) {
-		budget.add(0, calls[i], true)
+		budget.Add(0, calls[i], Failure{AttemptCount: 1, IsShed: true})
 	}
 	for _, tick := range []struct{ answerCount, attemptCount, expectedExtraCount int }{{0, 0, 0}, {40, 1, 10}, {40, 2, 40}, {0, 0, 0}} {
 		for range tick.answerCount {
-			budget.recordAnswer(&call{attemptCount: tick.attemptCount})
+			budget.RecordAnswer(tick.attemptCount)
 		}
 		expected := calls[:callsPerTick+tick.expectedExtraCount]
-		if actual, _ := budget.takeCalls(time.Minute, false); !slices.Equal(actual, expected) {
+		if actual, _ := budget.TakeCalls(time.Minute, false); !slices.Equal(actual, expected) {
 			t.Fatalf("%+v: %d calls were released, expected exactly the oldest %d", tick, len(actual), len(expected))
 		}
 		calls = calls[len(expected):]
 	}
-	if retried, ended := budget.takeCalls(2*time.Hour, false); len(retried) > 0 || !slices.Equal(ended, calls) {
+	if retried, ended := budget.TakeCalls(2*time.Hour, false); len(retried) > 0 || !slices.Equal(ended, calls) {
 		t.Fatalf("%d calls were retried and %d ended after their deadline, expected 0 and %d", len(retried), len(ended), len(calls))
 	}
 }

@@ -1,0 +1,148 @@
+// Package retrybudget decides when the Go client retries a call. The load simulator's clients use it too.
+//
+// Backoff alone does not bound the retries of a client with thousands of failed calls, and it makes the oldest wait
+// longest. A group's calls are therefore retried oldest first, at a rate that its answers set (journal/experiments/performance/scaling.md).
+package retrybudget
+
+import (
+	"container/heap"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// TickInterval is the period at which the owner of a Budget calls TakeCalls.
+	TickInterval = 20 * time.Millisecond
+	// An answer to a first attempt allows a quarter of a retry. An answer to a retry allows a whole one, so that a backlog
+	// also drains without new calls.
+	firstAnswerCredit, retryCost = 1, 4
+	// Each tick adds tickCredit, whatever the answers: 1,600 retries per second.
+	tickCredit = int64(1600 * retryCost * TickInterval / time.Second)
+	maxCredit  = 4000 * retryCost
+	// progressTimeout is the time without an answer after which the backoff grows.
+	progressTimeout = 300 * time.Millisecond
+)
+
+// Call is a request between its attempts.
+type Call interface {
+	// GetDeadline returns the time from which it is not retried.
+	GetDeadline() time.Duration
+	IsCancelled() bool
+}
+
+// Failure describes a Call's last attempt.
+type Failure struct {
+	AttemptCount int
+	IsShed       bool
+	// Jitter is a random number in [0, 1).
+	Jitter float64
+}
+
+// Budget holds one group's calls between their attempts. It is safe for concurrent use.
+type Budget[T Call] struct {
+	// hasCalls changes under mutex.
+	hasCalls atomic.Bool
+	// earnedCredit is from the answers since the last tick.
+	earnedCredit atomic.Int64
+
+	mutex sync.Mutex
+	// delayed is ordered by the end of the backoff, and due by the call's deadline.
+	delayed, due callHeap[T]
+	credit       int64
+	// progressUntil is progressTimeout after the last tick that had an answer.
+	progressUntil time.Duration
+	isClosed      bool
+}
+
+// HasCalls reports whether a call waits.
+func (b *Budget[T]) HasCalls() bool { return b.hasCalls.Load() }
+
+// RecordAnswer takes a call that was answered at its attempt number attemptCount.
+func (b *Budget[T]) RecordAnswer(attemptCount int) {
+	switch {
+	case !b.hasCalls.Load():
+	case attemptCount == 1:
+		b.earnedCredit.Add(firstAnswerCredit)
+	default:
+		b.earnedCredit.Add(retryCost)
+	}
+}
+
+// Add queues a call, and returns false if TakeCalls has closed b.
+func (b *Budget[T]) Add(now time.Duration, call T, failure Failure) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed {
+		return false
+	}
+	if now < b.progressUntil {
+		failure.AttemptCount = 1
+	}
+	b.delayed.addCall(call, min(now+failure.getBackoff(), call.GetDeadline()))
+	b.hasCalls.Store(true)
+	return true
+}
+
+func (f Failure) getBackoff() time.Duration {
+	limit := 10 * time.Millisecond << min(f.AttemptCount-1, 5)
+	if f.IsShed {
+		limit = 100 * time.Millisecond << min(f.AttemptCount-1, 4)
+	}
+	return time.Duration(float64(limit/2) * (1 + f.Jitter))
+}
+
+// TakeCalls returns the calls that this tick's credit covers, and those that get no further attempt.
+// A last attempt at the deadline, outside the budget, would double the load.
+func (b *Budget[T]) TakeCalls(now time.Duration, isClosed bool) (retried, ended []T) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isClosed = isClosed
+	earnedCredit := b.earnedCredit.Swap(0)
+	if earnedCredit > 0 {
+		b.progressUntil = now + progressTimeout
+	}
+	b.credit = min(b.credit+earnedCredit+tickCredit, maxCredit)
+	for len(b.delayed) > 0 && (b.delayed[0].key <= now || isClosed) {
+		call := b.delayed.popFirst()
+		b.due.addCall(call, call.GetDeadline())
+	}
+	for len(b.due) > 0 {
+		if oldest := b.due[0]; now >= oldest.key || oldest.call.IsCancelled() {
+			ended = append(ended, b.due.popFirst())
+		} else if b.credit >= retryCost {
+			b.credit -= retryCost
+			retried = append(retried, b.due.popFirst())
+		} else {
+			break
+		}
+	}
+	if len(b.delayed)+len(b.due) == 0 {
+		b.credit = 0
+		b.hasCalls.Store(false)
+	}
+	return retried, ended
+}
+
+// callHeap implements heap.Interface. It holds the keys itself, because reading each from its call is a cache miss.
+type callHeap[T any] []heapEntry[T]
+
+type heapEntry[T any] struct {
+	key  time.Duration
+	call T
+}
+
+func (h callHeap[T]) Len() int           { return len(h) }
+func (h callHeap[T]) Less(i, j int) bool { return h[i].key < h[j].key }
+func (h callHeap[T]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *callHeap[T]) Push(entry any)    { *h = append(*h, entry.(heapEntry[T])) } //nolint:errcheck // The heap holds one type.
+func (h *callHeap[T]) popFirst() T       { return heap.Pop(h).(T) }                //nolint:errcheck // The heap holds one type.
+
+func (h *callHeap[T]) addCall(call T, key time.Duration) { heap.Push(h, heapEntry[T]{key, call}) }
+
+func (h *callHeap[T]) Pop() any {
+	last := len(*h) - 1
+	call := (*h)[last].call
+	(*h)[last], *h = heapEntry[T]{}, (*h)[:last]
+	return call
+}
