@@ -16,7 +16,9 @@ const (
 	// maxDefaultInventoryGroups bounds the streams of each order group.
 	maxDefaultInventoryGroups = 16
 	// minSetsToDedicate is the number of order replica sets from which inventory groups have sets of their own.
-	minSetsToDedicate = 10
+	// On a small machine, a leader of both kinds is the first to saturate, and its order group then cannot drain the backlog
+	// of a failover. Fewer sets cannot spare one (journal/decisions/overload/backlog-after-failure.md).
+	minSetsToDedicate = 4
 )
 
 type replicaSet [layout.ReplicaCount]layout.NodeID

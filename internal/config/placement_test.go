@@ -96,8 +96,10 @@ func TestPaymentLeadersAreInTheZonesOfTheirOrderLeaders(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i, group := range layout.New(groups, 0).ListGroups(layout.Payment) {
-		if zone, expected := nodes[group.GetPreferredLeader()].Zone, nodes[groups[i].GetPreferredLeader()].Zone; zone != expected {
+	placement := layout.New(groups, 0)
+	for _, group := range placement.ListGroups(layout.Payment) {
+		orderGroup := &groups[placement.FindGroup(layout.Order, group.FirstSlot)]
+		if zone, expected := nodes[group.GetPreferredLeader()].Zone, nodes[orderGroup.GetPreferredLeader()].Zone; zone != expected {
 			t.Errorf("group %s is led from zone %s, expected %s", group.Name, zone, expected)
 		}
 	}
@@ -116,6 +118,22 @@ func TestInventoryGroupsUseDifferentReplicaSets(t *testing.T) {
 	}
 	if len(members) != 25 {
 		t.Errorf("5 inventory groups use %d nodes; expected 25", len(members))
+	}
+}
+
+func TestInventoryGroupsHaveOwnSetsFromFourOrderSets(t *testing.T) {
+	for setCount := 2; setCount <= 12; setCount++ {
+		nodes := buildTestTopology(setCount*layout.ReplicaCount, layout.ReplicaCount, 1).Nodes
+		groups, err := placeGroups(nodes, GroupCounts{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		placement := layout.New(groups, 0)
+		for _, group := range placement.ListGroups(layout.Inventory) {
+			if count := len(placement.ListHostedGroups(group.GetPreferredLeader())); (count == 1) != (setCount >= 4) {
+				t.Errorf("with %d order sets, the leader of %s hosts %d groups", setCount, group.Name, count)
+			}
+		}
 	}
 }
 

@@ -1,0 +1,87 @@
+# The backlog after a failure at peak
+
+**Problem.** On 40 machines of 2 cores (six order sets) at 250,000/s, a zone's cut of 15 s caused waits of 23 s, although elections took 0.4 s.
+The backlog outlived the cut and the load, and its last 385,000 checkouts drained at 38,000/s from an otherwise idle cluster.
+
+**Cause in the simulator.** Below ten sets, `order-0` shared its set with `inventory-0`, and one node leads all groups of a set. That node has a sixth of the orders and all
+of the stock. If its machine is slow, `order-0` commits less than its 41,700/s, and its backlog grows for as long as the load lasts. The tail is then one group at its capacity,
+while five are idle. The real run has no trace by group, so this is a reproduction of its symptoms, and no proof.
+
+**Decision.** Inventory groups have sets of their own from four order sets.
+
+Unless stated, figures are from the load simulator with the [calibrated costs](../../experiments/testing/simulator-costs.md) and equal machines, one seed each.
+The simulator's clients had no retry budget, so they now use the Go client's (`base/retrybudget`), and model its moves away from a silent node.
+
+## The suspects
+
+The same 40 machines and rate. With nodes of the calibrated speed, the backlog was gone after 2 s. These runs slow the inventory set down from the cut on, for 6 s.
+
+| Slowdown | Clients | Longest wait | 429s | The last 2 s of the drain |
+|---|---|--:|--:|---|
+| 1.6 | Go client | 1.3 s | 47,000 | No backlog |
+| 2.8 | Go client | 7.3 s | 1.1 million | 23,000 to 41,000/s |
+| 2.8 | Retries every 500 ms | Over 10.9 s | 5.6 million | 15,000 to 46,000/s |
+
+So the tail needs neither the budget nor `bench`. With every order node 1.8 times slower, and a cut of 4 s:
+
+| Order groups | Longest wait | 429s | p99 3 s after the loss |
+|---|--:|--:|--:|
+| 6, one of them on the inventory set | 3.6 s | 209,000 | 1,828 ms |
+| **5** | 0.49 s | 0 | 57 ms |
+
+```sh
+go test ./internal/testing/loadsim -v -run TestPrediction -nodes 40 -payment-nodes 10 -generators 4 -measured-vm -costs '{"SpeedRatio":0}' \
+  -order-slowdown 1.8 -retry-budget -rate 250000 -ramp-up 1s -fault cut -fault-seconds 4 -order-groups 6
+```
+
+That command has the same cluster and fault as the table, with other row counts and phases.
+
+**Wrong guess:** four generators × six groups × the budget's 1,600 retries per second is 38,400/s. That is a coincidence, since each answered retry allows another.
+The other suspects were tried on ten nodes of 1 core at 45,000/s, with the election delayed to over 1 s:
+
+| Change, by itself | Longest wait | 429s | Kept |
+|---|--:|--:|---|
+| None | 2.05 s | 2,600 | |
+| An answered retry allows two | 2.06 s | 1,200 | No |
+| Timeouts do not limit a gateway's credit | 2.05 s | 2,600 | No |
+| Gateways do not resend because a later call was answered | 2.07 s | 1,200 | No, although it saves 35,000 of 51,000 resends |
+| The client waits another 500 ms at a node that answers other calls | 2.07 s | 0 | No. After a shorter stall it gave 775 ms instead of 855, but it breaks `AttemptTimeout`. |
+| No budget: retries every 500 ms | 1.66 s | 11,600 | No |
+
+**Not built:** new calls wait behind the client's backlog, under one window per group. That would bound the oldest wait, but a lasting overload would make every call late,
+and calls to one unavailable inventory group would block all others.
+
+## What a set for the inventory gains and costs
+
+The highest rate with a p99 of at most 100 ms, in thousands per second, on a ramp of 10% per 0.6 s. Order nodes are three times slower, which keeps the runs short.
+
+| Order sets | 1 core: shared | Own set | 2 cores: shared | Own set | 8 cores: shared | Own set |
+|---|--:|--:|--:|--:|--:|--:|
+| 2 | 51 | 42 | 83 | 56 | 117 | 60 |
+| 3 | 63 | 83 | 103 | 124 | 175 | 120 |
+| **4** | 76 | **122** | 137 | **165** | 234 | **176** |
+| **6** | 78 | **138** | 169 | **205** | 218 | **218** |
+| **7**, with two inventory groups | | | Under 140 | **225** | | |
+
+- With 8 cores each group has a thread, so sharing is free, and a set without an order group is lost capacity. `init` cannot know the cores. Three sets would lose a third there, so they still share;
+  four lose a sixth to a quarter, and `order_groups` restores the earlier placement.
+- With as many payment sets as order sets, a payment group now hears from two coordinators. With 20 + 20 nodes at 15,000/s, all nodes used 11.3 cores instead of 10.0, and p50 was 18.0 ms instead of 18.8.
+- Existing clusters keep their groups.
+
+**Failed:** another member of the shared set leads the inventory group. With four sets that held 76,000/s on 1 core and 110,000/s on 2, no more than before.
+A guess: each member still applies both logs, and the followers do the HTTP work of a busy leader.
+
+## Still open
+
+- `TestZoneFailureAtPeakLeavesNoBacklog` runs at 70,000/s, 57% of the table's rate. At 80,000/s the Go client waits at most 476 ms, but clients that retry every 500 ms wait 4.3 s, on
+  nodes that are 93% busy during the cut. Even at 70,000/s they wait 1.3 s, but under 1 s unless their first attempt went to the lost zone.
+- The smallest cluster has the burst of a [returning zone](../../experiments/replication/zone-return.md). Ten nodes of 1 core at 55,000/s, after a cut of 8 s:
+
+  | Append, window, unpaced lag in KiB | Longest wait | 429s |
+  |---|--:|--:|
+  | 512, 2,048, 4,096: the smallest cluster's | 1,782 ms | 47,000 |
+  | 64, 2,048, 4,096 | 1,305 ms | 16,000 |
+  | 64, 2,048, 512 | 1,906 ms | 55,000 |
+  | 64, 512, 512: a scaled-out cluster's | 379 ms | 0 |
+
+  Only the small window helps, and it also limits healthy replication to 512 KiB per round trip. Pacing the appends instead of the acknowledgements would not.
