@@ -7,7 +7,9 @@ const (
 	overloadIntervalCount = 3
 	// An overload begins with a queue of overloadFactor times the wait that is then kept.
 	overloadFactor = 3
-	// overloadMemory is how long limits stay in force after the last shed request. It exceeds a client's wait for its retry.
+	// It ends after idleFactor times that wait without a queue. A shorter gap can be that of a gateway whose Credit has just fallen.
+	idleFactor = 2
+	// overloadMemory is the longest that limits stay in force after the last shed request. It exceeds a client's wait for its retry.
 	overloadMemory = 2 * time.Second
 )
 
@@ -20,11 +22,25 @@ type overloadDetector struct {
 	// growingCount counts the consecutive intervals in which a long queue did not shrink.
 	growingCount    int
 	overloadedUntil time.Time
+	// busyAt is when a request last waited or was shed.
+	busyAt time.Time
 }
 
 func (d *overloadDetector) isOverloaded(now time.Time) bool { return now.Before(d.overloadedUntil) }
 
-func (d *overloadDetector) markOverloaded(now time.Time) { d.overloadedUntil = now.Add(overloadMemory) }
+func (d *overloadDetector) markOverloaded(now time.Time) {
+	d.overloadedUntil, d.busyAt = now.Add(overloadMemory), now
+}
+
+// observeQueue ends an overload once no request has waited for a while. Requests that were shed together return together,
+// and would otherwise be shed again and renew the overload, with an idle leader in between.
+func (d *overloadDetector) observeQueue(now time.Time, queueTime time.Duration, queuedWork Work) {
+	if queuedWork > 0 {
+		d.busyAt = now
+	} else if now.Sub(d.busyAt) >= idleFactor*queueTime {
+		d.overloadedUntil = time.Time{}
+	}
+}
 
 // observe counts completed work.
 func (d *overloadDetector) observe(now time.Time, queueTime time.Duration, completedWork, queuedWork Work) {

@@ -102,6 +102,7 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 			}
 			stepWork += q.startOldest(now, priority)
 		}
+		l.detector.observeQueue(now, delays[priority].queueTime, l.queuedWork)
 		switch {
 		case l.queuedWork == 0:
 		case stepWork >= maxStepWork:

@@ -64,7 +64,7 @@ The highest rate with a p99 of at most 100 ms, in thousands per second, on a ram
 | **7**, with two inventory groups | | | Under 140 | **225** | | |
 
 - With 8 cores each group has a thread, so sharing is free, and a set without an order group is lost capacity. `init` cannot know the cores. Three sets would lose a third there, so they still share;
-  four lose a sixth to a quarter, and `order_groups` restores the earlier placement.
+  four lose a quarter, and `order_groups` restores the earlier placement.
 - With as many payment sets as order sets, a payment group now hears from two coordinators. With 20 + 20 nodes at 15,000/s, all nodes used 11.3 cores instead of 10.0, and p50 was 18.0 ms instead of 18.8.
 - Existing clusters keep their groups.
 
