@@ -7,7 +7,9 @@ The backlog outlived the cut and the load, and its last 385,000 checkouts draine
 of the stock. If its machine is slow, `order-0` commits less than its 41,700/s, and its backlog grows for as long as the load lasts. The tail is then one group at its capacity,
 while five are idle. The real run has no trace by group, so this is a reproduction of its symptoms, and no proof.
 
-**Decision.** Inventory groups have sets of their own from four order sets.
+**A second cause**, with clients that have no budget: an overload renewed itself with each 429, at a leader that was often idle.
+
+**Decision.** Inventory groups have sets of their own from four order sets. An overload ends once no request has waited for 200 ms.
 
 Unless stated, figures are from the load simulator with the [calibrated costs](../../experiments/testing/simulator-costs.md) and equal machines, one seed each.
 The simulator's clients had no retry budget, so they now use the Go client's (`base/retrybudget`), and model its moves away from a silent node.
@@ -71,10 +73,36 @@ The highest rate with a p99 of at most 100 ms, in thousands per second, on a ram
 **Failed:** another member of the shared set leads the inventory group. With four sets that held 76,000/s on 1 core and 110,000/s on 2, no more than before.
 A guess: each member still applies both logs, and the followers do the HTTP work of a busy leader.
 
+On real processes the gain was smaller. With 20 + 5 nodes, a core each and loopback, the busiest order node used 62% of its core with a shared set and 56% without at 110,000/s,
+and 85 and 75% at 160,000/s (one run each, 0.1% steal time). Their waits say nothing about the loss, since the paused zone had the inventory leader only in the new placement.
+At 160,000/s both stalled 2 to 3 s after its return, for up to 1.5 s with a shared set and 3.6 s without. That cause was not found.
+
+## An overload that renewed itself
+
+The new test passed with 20 order nodes at 70,000/s. With 30 at 85,000/s, only 62% of the table's rate, clients without a budget still waited 4.6 s. Counters showed one group that shed
+7,000 requests every 500 ms, indefinitely. The requests that were shed together came back together. An overloaded leader accepts 150 ms of what it has recently completed, so it shed most of the burst,
+along with the new requests that arrived during it. Each 429 kept it overloaded for another 2 s, although its queue was empty between the bursts.
+
+| An overload ends | Longest wait in s; seeds 1, 2 and 5 | Threefold overload, thousand commits/s; seeds 1 to 8 |
+|---|---|---|
+| 2 s after the last 429 | Over 5 in each: the bursts lasted until the load ended | 55, 62, 64, 63, 64, 61, 65, 63 |
+| Also after 100 ms without a queue | 2.7, 2.6, 2.3 | 55, 57, 64, 58, 64, 62, 65, 62 |
+| **Also after 200 ms without a queue** | 2.7, 3.2, 2.3 | 55, 64, 64, 63, 64, 61, 65, 63 |
+
+Seeds 3 and 4 shed nothing and waited 1.25 s. Removing the gateway's limit after timeouts, or its resends, did not end the bursts.
+On real processes, in three alternating pairs with at most 0.1% steal time, the cost is within a wide noise:
+
+| Scenario, with 300,000 accounts | Before | After |
+|---|---|---|
+| `retries --capacity 27000` | 107, 199, 130% | 139, 121, 100% |
+| `overload --capacity 45000` | 59, 113, 114% | 105, 113, 91% |
+
+The bursts themselves were seen only in the simulator.
+
 ## Still open
 
-- `TestZoneFailureAtPeakLeavesNoBacklog` runs at 70,000/s, 57% of the table's rate. At 80,000/s the Go client waits at most 476 ms, but clients that retry every 500 ms wait 4.3 s, on
-  nodes that are 93% busy during the cut. Even at 70,000/s they wait 1.3 s, but under 1 s unless their first attempt went to the lost zone.
+- Clients without a budget miss the longest wait of 1 s. Two of their attempts can time out in the lost zone, and each 429 costs another 500 ms. `TestZoneFailureAtPeakLeavesNoBacklog` allows them 3 s, which seed 2 of the table exceeds.
+  Before the second change, 20 order nodes at 80,000/s, which were 93% busy during the cut, made them wait 4.3 s.
 - The smallest cluster has the burst of a [returning zone](../../experiments/replication/zone-return.md). Ten nodes of 1 core at 55,000/s, after a cut of 8 s:
 
   | Append, window, unpaced lag in KiB | Longest wait | 429s |
