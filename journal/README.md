@@ -88,6 +88,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Detecting a rollback of a whole group](decisions/recovery/rollback-detection.md)
 - [What counts as evidence in salvage](decisions/recovery/salvage-evidence.md)
 - [Salvage offline instead of serving after a loss](decisions/recovery/salvage.md)
+- [The wait after a reboot stays; a receipt can end it for planned reboots](decisions/recovery/shutdown-receipt.md)
 - [The one-time comparison includes the stock](decisions/recovery/stock-verification.md)
 - [Two waits after a reboot that cannot be shortened](decisions/recovery/waits-after-reboot.md)
 - [A write is revealed only once other disks have its position](decisions/recovery/witnessed-writes.md)
