@@ -282,18 +282,27 @@ func TestDelayedSettingsRequestRevertsNothing(t *testing.T) {
 	client := c.GetOperator()
 	first, err := client.ChangeTopology(t.Context(), control.TopologyChange{Settings: map[string]string{"dead_node_timeout": "10s"}})
 	c.RequireNoError(err)
-	c.RequireCommand("settings", "dead_node_timeout=2h")
-	delayed := control.TopologyChange{Settings: first.Settings.Format(), ExpectedEpoch: new(first.Epoch - 1)}
-	clustertest.WaitUntil(t, "the leader refuses the delayed request", func() (err error) {
-		for _, member := range c.GetConfig().Layout.Metadata.Members {
-			err = client.Call(t.Context(), c.GetConfig().Nodes[member], http.MethodPost, "/v1/topology/changes", delayed, nil)
-			if err == nil {
-				t.Fatal("the delayed request has succeeded")
-			} else if strings.Contains(err.Error(), "status 412") {
-				return nil
+	requireRefusal := func(epoch uint64) {
+		delayed := control.TopologyChange{Settings: first.Settings.Format(), ExpectedEpoch: &epoch}
+		clustertest.WaitUntil(t, "the leader refuses the delayed request", func() (err error) {
+			for _, member := range c.GetConfig().Layout.Metadata.Members {
+				err = client.Call(t.Context(), c.GetConfig().Nodes[member], http.MethodPost, "/v1/topology/changes", delayed, nil)
+				if err == nil {
+					t.Fatalf("the delayed request for epoch %d has succeeded", epoch)
+				} else if strings.Contains(err.Error(), "status 412") {
+					return nil
+				}
 			}
-		}
-		return err
-	})
-	requireCommandOutput(c, "dead_node_timeout=2h0m0s", "settings")
+			return err
+		})
+		requireCommandOutput(c, "dead_node_timeout=2h0m0s", "settings")
+	}
+	c.RequireCommand("settings", "dead_node_timeout=2h")
+	requireRefusal(first.Epoch - 1)
+
+	// An operator who has interrupted a command confirms the current value.
+	current, err := client.ChangeTopology(t.Context(), control.TopologyChange{})
+	c.RequireNoError(err)
+	c.RequireCommand("settings", "dead_node_timeout=2h")
+	requireRefusal(current.Epoch)
 }

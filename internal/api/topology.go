@@ -56,6 +56,10 @@ func decodeTopologyChange(body []byte) (metadata.Change, error) {
 	}
 	change, err := selectTopologyChange(&request)
 	if request.ExpectedEpoch != nil {
+		// A setting that is confirmed at its current value must outlast a delayed request too. The other changes cannot be reverted.
+		if len(request.Settings) > 0 {
+			change = metadata.RaiseEpoch(change)
+		}
 		change = metadata.RequireEpoch(*request.ExpectedEpoch, change)
 	}
 	return change, err

@@ -10,8 +10,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
-// Change edits a clone of the current topology, except for its epoch. An error discards the clone. A Change that has
-// already been made edits nothing, so its request can be repeated.
+// Change edits a clone of the current topology, which gets the next epoch if it differs in any way. An error discards the clone.
+// A Change that has already been made edits nothing, so its request can be repeated.
 type Change func(t *layout.Topology, reports Reports) error
 
 // ErrEpochChanged is the error of RequireEpoch.
@@ -23,6 +23,14 @@ func RequireEpoch(expected uint64, change Change) Change {
 		if t.Epoch != expected {
 			return fmt.Errorf("%w: expected_epoch is %d, but the epoch is %d", ErrEpochChanged, expected, t.Epoch)
 		}
+		return change(t, reports)
+	}
+}
+
+// RaiseEpoch makes change start an epoch even if it edits nothing, after which no earlier request passes RequireEpoch.
+func RaiseEpoch(change Change) Change {
+	return func(t *layout.Topology, reports Reports) error {
+		t.Epoch++
 		return change(t, reports)
 	}
 }

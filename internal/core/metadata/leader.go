@@ -145,7 +145,7 @@ func (l *leader) proposeChange(change Change, onDone func(*layout.Topology, erro
 	if changeErr != nil || next.ComputeStamp() == l.stamp {
 		next = l.topology
 	} else {
-		next.Epoch++
+		next.Epoch = l.topology.Epoch + 1
 	}
 	l.proposeTopology(next, func(committed *layout.Topology, err error) {
 		if err == nil && changeErr != nil {
