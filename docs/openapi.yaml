@@ -411,7 +411,7 @@ paths:
               type: object
               description: At most one of settings, machines and finalize_upgrade. With none, the request reads the committed topology
               properties:
-                expected_epoch: {type: integer, description: "412 unless it is the current epoch, so that a delayed request reverts nothing"}
+                expected_epoch: {type: integer, description: "412 unless it is the current epoch, so that a delayed request reverts nothing. With it, settings raise the epoch even if they keep their values"}
                 settings: {type: object, additionalProperties: {type: string}, description: "Durations by name, such as dead_node_timeout: 10m"}
                 machines: {type: array, items: {$ref: "#/components/schemas/Machine"}, description: All tables of cluster.toml; only for add-nodes}
                 finalize_upgrade: {type: boolean}

@@ -63,6 +63,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 ### decisions/overload
 
 - [One admission mechanism](decisions/overload/admission.md)
+- [The backlog after a failure at peak](decisions/overload/backlog-after-failure.md)
 - [Load shedding](decisions/overload/overload.md)
 
 ### decisions/performance
