@@ -128,8 +128,7 @@ func (c *http1Connection) sweepExchange(s *sweep) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.exchange != nil && s.inspect(c.exchange, false) {
-		c.exchange = nil
-		go closeSocket(c.socket) // Close waits until the reader has run.
+		c.cancelExchange()
 	}
 }
 
