@@ -226,6 +226,7 @@ func TestInterruptedBootstrapRefusesOtherDisks(t *testing.T) {
 		c.RequireNoError(errors.Join(os.RemoveAll(filepath.Join(c.GetDataDirectory(name), "wal")), os.RemoveAll(filepath.Join(c.GetDataDirectory(name), "state"))))
 	}
 	c.RequireNoError(c.Restart(devcluster.RestartOptions{Reboot: true}, names...))
+	c.RequireNoError(c.WaitForListeners(t.Context(), names...))
 	c.requireRefusal("has started on other disks")
 	c.requireStatusCode(http.StatusConflict, c.callNode("order-1", http.MethodPost, "/v1/bootstrap", control.Bootstrap{DiskID: record.DiskIDs["order-1"]}, nil))
 	c.requireEmptyGroups(names...)
