@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/client"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/testing/clustertest"
 	"heathmoor.example/checkoutdb/internal/tools/devcluster"
@@ -69,4 +70,28 @@ func TestSalvageLeavesOutCheckoutThatSuccessorAborted(t *testing.T) {
 	for _, result := range []*salvaged{all, withoutSuccessor} {
 		result.restore(t, func(s shop) { s.requireTotals(1, 1000) })
 	}
+}
+
+func TestSalvageKeepsAcknowledgedWritesThatWereNotDelivered(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	var dumps dumpSet
+	runStep(t, "source", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
+		createShop(t, c, 10, 1000)
+		s := openShop(t, c)
+		s.requireTotals(10, 1000)
+		c.RequireNoError(c.HoldDelivery(t.Context()))
+		_, err := s.CreateAccounts(t.Context(), []client.NewAccount{{CustomerID: "alice", Balance: 5}, {CustomerID: "bob", Balance: 7}})
+		c.RequireNoError(err)
+		s.buy("sale", 2, "")
+		dumps = killAndDump(t, c, directory)
+	})
+	result := runSalvage(t, mixDumps(dumps, nil)...)
+	result.requireListed(t, salvage.RowRecovered, "bob")
+	result.restore(t, func(s shop) {
+		s.requireTotals(8, 800)
+		if account, err := s.GetAccount(s.t.Context(), "bob"); err != nil || account.Balance != 7 {
+			s.t.Errorf("the account is %+v with the error %v, expected the balance 7", account, err)
+		}
+	})
 }

@@ -120,7 +120,8 @@ func (k PartKey) locateItem(spec *state.TableSpec, item []byte) (state.Location,
 	if err != nil {
 		return location, fmt.Errorf("the %s have the invalid item %x: %w", spec.Name, item, err)
 	}
-	if location.Slot < k.FirstSlot || location.Slot >= k.EndSlot {
+	// Only a dump has the values that a backup leaves out, which have no slot.
+	if (location.Slot < k.FirstSlot || location.Slot >= k.EndSlot) && (spec.IsExported == nil || spec.IsExported(item)) {
 		return location, fmt.Errorf("the %s group of the slots %d to %d has an item of slot %d, so the backup's configuration was not the cluster's",
 			k.Kind, k.FirstSlot, k.EndSlot-1, location.Slot)
 	}

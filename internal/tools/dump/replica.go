@@ -82,20 +82,19 @@ func replayReplica(l *layout.Layout, group *layout.Group, checkpoint *store.Offl
 }
 
 // exportTable passes add each intact item of table. state.Outcomes must precede state.Events.
+// Unlike a backup, a dump has the records of account creations, because their decisions may not have been delivered.
 func (r *replica) exportTable(ctx context.Context, table state.Table, add func(item []byte) error) (err error) {
 	if table == state.Events {
 		return r.exportFeed(ctx, add)
 	}
 	var item []byte
 	r.store.Scan(table, nil, func(key, value []byte) bool {
-		switch isExported := table.GetSpec().IsExported; {
-		case table == state.Rows:
+		if table == state.Rows {
 			row := participant.DecodeStoredRow(key, value)
 			item = row.Append(item[:0])
-			err = add(item)
-		case isExported == nil || isExported(value):
-			err = add(value)
+			value = item
 		}
+		err = add(value)
 		return err == nil && ctx.Err() == nil
 	})
 	return cmp.Or(err, r.store.err, context.Cause(ctx))

@@ -15,8 +15,13 @@ import (
 	"heathmoor.example/checkoutdb/internal/tools/backupfile"
 )
 
-// undecidedSection has the schema.Record of each transfer that a participant has prepared, but no decision for.
-const undecidedSection schema.Section = 255
+const (
+	// undecidedSection has the schema.Record of each transfer that a participant has prepared, but no decision for.
+	undecidedSection schema.Section = 255 - iota
+	// createdRowSection and undecidedRowSection have each schema.Row of a prepared creation, with and without a commit.
+	createdRowSection
+	undecidedRowSection
+)
 
 // newInputKey keeps the items of a slot in the order of m.copies, and of their parts.
 func newInputKey(slot layout.Slot, copyIndex int, section schema.Section) sortKey {
@@ -33,6 +38,12 @@ func (m *merger) sortInput(ctx context.Context) error {
 				location, err := spec.Locate(item)
 				if err != nil {
 					return fmt.Errorf("%s in %s has the invalid item %x among its %s: %w", c.span.Name, c.source.name, item, spec.Name, err)
+				}
+				if part.Section == schema.RecordSection && c.replica != nil {
+					if record, _ := schema.DecodeRecord(item); isCreation(&record) {
+						m.addCreationRecord(c, &record)
+						return nil
+					}
 				}
 				if spec.Scope != state.RowScope {
 					location.Slot = location.Origin.Slot
@@ -51,13 +62,13 @@ func (m *merger) sortInput(ctx context.Context) error {
 		}
 		for _, s := range m.streams[c] {
 			for _, record := range s.Undecided {
-				if len(record.Request) > 0 {
+				if len(record.Request) > 0 && !isCreation(&record) {
 					m.input.add(newInputKey(record.GetOrderID().Slot, index, undecidedSection), record.Append(nil))
 				}
 			}
 		}
 	}
-	return nil
+	return m.sortCreations()
 }
 
 // visitIntactItems reports and skips the chunks that are missing or damaged.
@@ -229,6 +240,12 @@ func (s *slotMerge) addItem(copyIndex int, section schema.Section, item []byte) 
 	case schema.RowSection:
 		row, _ := schema.DecodeRow(item)
 		s.addRow(c, &row)
+	case createdRowSection:
+		row, _ := schema.DecodeRow(item)
+		s.getAccount(row.Name).createdQuantity = new(row.Quantity)
+	case undecidedRowSection:
+		row, _ := schema.DecodeRow(item)
+		s.getAccount(row.Name).undecidedQuantity = new(row.Quantity)
 	default:
 		return errors.New("salvage has no rule for that section")
 	}

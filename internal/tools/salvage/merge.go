@@ -24,6 +24,8 @@ type merger struct {
 	skus map[string]*ledger
 	// streams has what each participant's dump says about each order group.
 	streams map[*groupCopy][]*stream
+	// creations are those that some copy has prepared.
+	creations map[creationID]*creation
 	// restoredLosses are those of the backup that the cluster was restored from.
 	restoredLosses []schema.AcceptedLoss
 	// chargeRanges is what this pass finds. The two flags mean that it could change a result.
@@ -57,6 +59,7 @@ func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (r
 	defer m.corrections.file.Close()
 	m.describeSources()
 	m.indexStreams()
+	m.indexCreations()
 	if err := m.sortInput(ctx); err != nil {
 		return nil, err
 	}

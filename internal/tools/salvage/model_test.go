@@ -67,6 +67,8 @@ type history struct {
 	isServed bool
 	// nodeName is that of the dumps, if it is set.
 	nodeName string
+	// preparedCreation is undecided in the dumps of its payment group, if it is set.
+	preparedCreation *write
 }
 
 func (h *history) add(request schema.Request) *write {
@@ -162,8 +164,11 @@ func (g *groupState) applyWrite(w *write) (isChanged bool) {
 	request, record := &w.request, w.getRecord()
 	switch kind := g.group.Kind; {
 	case kind == layout.Order:
-		if !request.Operation.IsKeyed() || !ownsName(g.group, request.Owner) {
+		if w.isCatalogWrite() || !ownsName(g.group, request.Owner) {
 			return false
+		}
+		if request.Operation == schema.CreateAccounts {
+			record.Request = (&schema.Request{Operation: schema.CreateAccounts}).Append(nil)
 		}
 		g.addItem(schema.RecordSection, record.Append(nil))
 		if entry, hasEvent := schema.NewFeedEntry(&record); hasEvent {
@@ -257,6 +262,14 @@ func (g *groupState) getStream(w *write) *participant.StreamSummary {
 	return g.streams[coordinator]
 }
 
+// addPrepare gives the payment group of a creation its prepare.
+func (g *groupState) addPrepare(w *write) {
+	if g.group.Kind == layout.Payment && ownsName(g.group, w.request.Owner) {
+		stream := g.getStream(w)
+		stream.Undecided = append(stream.Undecided, w.getRecord())
+	}
+}
+
 func (g *groupState) recordTransfer(w *write, rowName []byte) {
 	switch stream := g.getStream(w); {
 	case w.isLegacy:
@@ -331,6 +344,9 @@ func (h *history) writeDump(t *testing.T, writeCounts map[layout.GroupID]int, ed
 		description.Layout = append(description.Layout, dump.Placement{Span: schema.NewGroupSpan(group), Members: []string{"n1"}})
 		if writeCount, isHosted := writeCounts[group.ID]; isHosted {
 			g := h.replayGroup(group, writeCount)
+			if h.preparedCreation != nil {
+				g.addPrepare(h.preparedCreation)
+			}
 			replica := h.describeGroup(g, writeCount)
 			if edit != nil {
 				edit(g, replica)
@@ -375,7 +391,9 @@ func (h *history) writeBackup(t *testing.T, writeCount int, losses ...schema.Acc
 	}
 	var groups []*groupState
 	for i := range testLayout.Groups {
-		groups = append(groups, h.replayGroup(&testLayout.Groups[i], writeCount))
+		g := h.replayGroup(&testLayout.Groups[i], writeCount)
+		g.items[schema.RecordSection] = slices.DeleteFunc(g.items[schema.RecordSection], func(item []byte) bool { return !state.Outcomes.GetSpec().IsExported(item) })
+		groups = append(groups, g)
 		barrier := h.getPoint(uint64(writeCount)).Append(nil)
 		position := backupfile.GroupPosition{HistoryPoint: h.getPoint(uint64(writeCount) + h.backupEntryCount).Append(nil)}
 		switch testLayout.Groups[i].Kind {

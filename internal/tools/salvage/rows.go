@@ -28,6 +28,8 @@ type ledger struct {
 	// oldestBackup is the last backup after base that has the row, or nil. oldestSupplied is its value there.
 	oldestBackup   *groupCopy
 	oldestSupplied int64
+	// createdQuantity and undecidedQuantity are nil, or the balance in a prepared creation with and without a commit.
+	createdQuantity, undecidedQuantity *int64
 	// lastPrice is that of a SKU's latest sale.
 	lastPrice, lastSoldAt int64
 }
@@ -118,9 +120,13 @@ func (s *slotMerge) finishSlotRows() {
 		l.transfers = nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.accounts)) {
-		if l := s.accounts[name]; l.base != nil || l.isReferenced {
+		l := s.accounts[name]
+		if l.base == nil {
+			s.applyCreation(l)
+		}
+		if l.base != nil || l.isReferenced {
 			s.settleTransfers(l)
-			if l.base == nil {
+			if l.base == nil && l.createdQuantity == nil {
 				s.corrections.add(RowRecovered, l.newCorrection(0), "no source has the account %q, which records name; it lacks its initial balance, if it had one", name)
 			}
 			s.finishRow(l)

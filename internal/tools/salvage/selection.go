@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -132,9 +133,11 @@ func hasAllWrites(a, b *groupCopy) bool {
 }
 
 // overwritesTail reports whether a leader with the log of a would replace the other entries of b, none of which is known to be committed.
-// A leader that has neither served nor written may be from old disks, and then replaces nothing.
+// A leader that has neither served nor written may be from old disks, and then replaces nothing. Nor does one after recover-quorum,
+// which may have given up acknowledged entries.
 func overwritesTail(a, b *groupCopy) bool {
-	return a.replica.History.Proves(b.replica.History.Committed) && a.replica.History.Last.Term > b.replica.History.Last.Term &&
+	term, tailTerm := a.replica.History.Last.Term, b.replica.History.Last.Term
+	return a.replica.History.Proves(b.replica.History.Committed) && term > tailTerm && !recovery.HasTermGap(tailTerm, term) &&
 		(hasServedAfter(a, b) || !hasAllWrites(b, a))
 }
 

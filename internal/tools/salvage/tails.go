@@ -60,22 +60,27 @@ func (s *slotMerge) voidAbortedRecords() {
 		})
 		if i >= 0 {
 			a.recordHolders, a.isUndecided = 0, false
-			s.voidRecord(a, "it was never committed, and "+s.allCopies[i].source.name+" shows that it was aborted")
+			s.voidRecord(a, "no source knows it to be committed, and "+s.allCopies[i].source.name+" has continued without it")
 		}
 	}
 }
 
-// hasAborted reports whether c is a participant of the commit a that has followed a later leader of coordinator, and has since
-// released a's prepare. No source has a charge or a transfer for a.
+// hasResolved reports whether the participant c has followed a leader of coordinator from after entry, and has no prepare of id.
+func hasResolved(c *groupCopy, coordinator layout.GroupID, id schema.AttemptID, entry replication.HistoryPoint) bool {
+	return c.replica != nil && c.replica.History.PeerPositions[coordinator].Term > entry.Term &&
+		!slices.ContainsFunc(c.replica.Streams, func(stream participant.StreamSummary) bool {
+			return stream.Coordinator == coordinator && slices.ContainsFunc(stream.Undecided, func(record schema.Record) bool { return record.Attempt == id })
+		})
+}
+
+// hasAborted reports whether c is a participant of the commit a that has resolved it. No source has a charge or a transfer for a.
 func (s *slotMerge) hasAborted(c *groupCopy, a *attempt, coordinator layout.GroupID, entry replication.HistoryPoint) bool {
-	if c.replica == nil || c.span.Kind != a.getRowKind() || !a.isCommit(a.operation) || a.operation == schema.Cancel ||
-		c.replica.History.PeerPositions[coordinator].Term <= entry.Term || s.mayBeUnrecordedRefund(a) {
+	if c.span.Kind != a.getRowKind() || a.record.Code != schema.OK || !hasResolved(c, coordinator, a.id.Attempt, entry) || s.mayBeUnrecordedRefund(a) {
 		return false
 	}
 	return !slices.ContainsFunc(c.replica.Streams, func(stream participant.StreamSummary) bool {
-		isPrepared := slices.ContainsFunc(stream.Undecided, func(record schema.Record) bool { return record.Attempt == a.id.Attempt })
 		mayBeUnrecorded := a.isSupplyChange() && a.id.Attempt.Compare(stream.LastUnrecordedTransfer) <= 0
-		return stream.Coordinator == coordinator && (isPrepared || mayBeUnrecorded || isLost(stream.Losses, a))
+		return stream.Coordinator == coordinator && (mayBeUnrecorded || isLost(stream.Losses, a))
 	})
 }
 

@@ -64,6 +64,20 @@ func TestTailThatMayBeAcknowledgedIsKept(t *testing.T) {
 	}
 }
 
+// The tail of a disk that recover-quorum gave up may have been acknowledged, although its successor served.
+func TestTailOfGivenUpDiskIsNeverLeftOutSilently(t *testing.T) {
+	givenUp, _, markTail := newFailover()
+	successor := newShop().fork(8192)
+	successor.isServed = true
+	successor.createSKU("unused", 0).code = schema.NotFound
+	options := Options{Sources: []string{givenUp.dumpKinds(t, markTail, layout.Order), successor.dumpKinds(t, nil, allKinds...)}}
+	requireSalvage(t, options.Sources...).requireKeys(t, RecordVoided, "deposit", "sale")
+	options.PreferredSources = options.Sources[:1]
+	r, err := runSalvage(t, options)
+	requireNoError(t, err)
+	r.requireQuantities(t, 98, 58)
+}
+
 func TestUncommittedDeclineGivesWayToTransferWithItsKey(t *testing.T) {
 	deposed := newShop()
 	successor, markTail := deposed.fork(1), deposed.markUncommitted(len(deposed.writes))

@@ -42,3 +42,8 @@ Without a copy of the successor, each record of the tail is judged alone. It is 
 If only an inventory group shows the later leader, a sale stays, because that group stores nothing by attempt.
 
 The majority that protects a tail also counted dumps, so three copies of one disk made one. It now counts nodes.
+
+## Undelivered creations
+
+A crash during an import lost acknowledged accounts without a line in the report: the order group's record has no rows and was not dumped, and the dump of a prepare had only a transfer's request.
+Dumps now have both halves, and salvage joins them while it streams the records, so its memory grows only with the prepares. Listing all creations in the manifest was rejected, since there can be millions.

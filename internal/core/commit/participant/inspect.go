@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -19,7 +20,8 @@ type StreamSummary struct {
 	LastRecordedTransfer schema.AttemptID `json:"last_recorded_transfer"`
 	// CommitCount is the number of the coordinator's commits that the participant has applied.
 	CommitCount uint64 `json:"commit_count,omitempty"`
-	// Undecided has the attempts that are prepared here. Only a transfer has its Request, unless an earlier release prepared it.
+	// Undecided has the attempts that are prepared here. A creation of accounts has its Request, and so does a transfer,
+	// unless an earlier release prepared it.
 	Undecided []schema.Record `json:"undecided,omitempty"`
 	// Losses are those that an earlier release accepted.
 	Losses []schema.AcceptedLoss `json:"losses,omitempty"`
@@ -35,11 +37,23 @@ func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []
 		}
 		for _, pending := range s.listPending() {
 			prepare := p.mustDecode(pending)
-			stream.Undecided = append(stream.Undecided, schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request})
+			record := schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request}
+			if len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Create {
+				record.Request = encodeCreation(prepare.Changes)
+			}
+			stream.Undecided = append(stream.Undecided, record)
 		}
 		streams = append(streams, stream)
 	}
 	return p.maintainer.MaintenanceState, streams
+}
+
+func encodeCreation(changes []commit.Change) []byte {
+	request := schema.Request{Operation: schema.CreateAccounts}
+	for _, change := range changes {
+		request.Rows = append(request.Rows, schema.Row{Name: change.Name, Quantity: change.Amount})
+	}
+	return request.Append(nil)
 }
 
 // DecodeStoredRow decodes a key and a value of state.Rows.
