@@ -99,6 +99,20 @@ On real processes, in three alternating pairs with at most 0.1% steal time, the 
 
 The bursts themselves were seen only in the simulator.
 
+## Ten nodes with a core each
+
+Real processes on an idle machine without steal time, the standard workload, and the leaders' zone paused for 15 s. The placement of ten nodes is unchanged, and the Go client's retries have jitter,
+so neither change is expected to show here.
+
+| Load | Longest wait, ms | p99 |
+|---|---|---|
+| 60,000/s, no fault | 6,862; 285; 130 | 6,160; 201; 90 ms over the run, so this rate is not held |
+| 45,000/s | 962; 474; 513 | Worst second from 3 s after the loss and the return: 164, under 100, and 112 ms |
+
+The held rate was not searched for, so 45,000/s is more than 75% of it. In three shorter runs at 45,000 and 60,000/s,
+the elections took 0.27 s, and the groups returned to their preferred leaders 2.4 to 6.2 s after the zone. At 60,000/s that transfer was followed by a p99 of 225 ms in one run, and of 2.1 s in
+another, which was before these changes. A fourth run stalled for seconds, also before the fault, as did the first run of the table; the cause was not found. Why a transfer stalls that long is unknown. On a busy host, the election of a paused leader that was saturated took 0.75 and 0.9 s.
+
 ## Still open
 
 - Clients without a budget miss the longest wait of 1 s. Two of their attempts can time out in the lost zone, and each 429 costs another 500 ms. `TestZoneFailureAtPeakLeavesNoBacklog` allows them 3 s, which seed 2 of the table exceeds.
