@@ -76,3 +76,25 @@ have equal speeds; among its 100, the hot SKU's leader is slow (`-hot-quantile 0
 **Near saturation, real tails are 1.7 to 2.5 times as long.** Checkpoints, compaction and garbage collection are the presumed cause, and matter most on one core.
 Ten nodes at 60,000/s are the exception: the model is too slow there, for an unknown reason.
 The cost of a packet in a saturated tunnel is the least certain constant, since wake-ups dominate all these runs.
+
+## Predictions for the second release
+
+```sh
+predict() { go test ./internal/testing/loadsim -v -run TestPrediction -measured-vm -ramp-up 1s -seconds 1 "$@"; }
+predict_100() { predict -nodes 100 -payment-nodes 25 -generators 6 "$@"; }
+predict_300() { predict -nodes 300 -payment-nodes 75 -generators 24 "$@"; }
+predict_950() { predict -nodes 950 -cores 1 -payment-nodes 630 -inventory-groups 16 -generators 50 -ramp-up 750ms -seconds 0.5 -interval 500ms "$@"; }
+```
+
+| Command | Simulated checkouts |
+|---|---|
+| `predict_100 -hot-quantile 0.85` | p99 41 ms |
+| `predict_100 -hot-quantile 0.85 -rate 450000` | p99 52 ms |
+| `predict_100 -rate 150000 -unrouted -generators 24` | p99 about 65 ms |
+| `predict_100 -rate 270000 -ramp-up 500ms -fault cut -seconds 2 -fault-seconds 4` | Longest wait 321 ms; 84 ms at the return |
+| `predict_300` | p99 41 ms |
+| `predict_300 -hot-quantile 0.5 -rate 1350000 -ramp-up 600ms -seconds 0.5 -interval 500ms` | p99 56 ms |
+| `predict_950 -payment-nodes 670 -seconds 1 -interval 1s` | p99 45 ms |
+| `predict_950 -hot-quantile 0.5 -rate 1500000` | p99 72 ms; 123 ms with `-hot-quantile 0.85` |
+| `predict_950 -hot-quantile 0.5 -rate 1500000 -fault degraded -fault-seconds 2` | p99 70 ms again after 1 s |
+| `predict_950 -payment-nodes 670 -rate 900000 -ramp-up 500ms -fault cut -seconds 1 -fault-seconds 2` | Longest wait 459 ms; 136 ms at the return |
