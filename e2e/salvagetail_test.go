@@ -76,6 +76,8 @@ func TestSalvageKeepsAcknowledgedWritesThatWereNotDelivered(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	var dumps dumpSet
+	var orderNodes []string
+	var sale, cardSale *client.Order
 	runStep(t, "source", singleGroups, func(t *testing.T, c *clustertest.Cluster) {
 		createShop(t, c, 10, 1000)
 		s := openShop(t, c)
@@ -83,13 +85,25 @@ func TestSalvageKeepsAcknowledgedWritesThatWereNotDelivered(t *testing.T) {
 		c.RequireNoError(c.HoldDelivery(t.Context()))
 		_, err := s.CreateAccounts(t.Context(), []client.NewAccount{{CustomerID: "alice", Balance: 5}, {CustomerID: "bob", Balance: 7}})
 		c.RequireNoError(err)
-		s.buy("sale", 2, "")
-		dumps = killAndDump(t, c, directory)
+		sale, cardSale = s.buy("sale", 2, ""), s.buy("card-sale", 1, "auth-1")
+		dumps, orderNodes = killAndDump(t, c, directory), c.RequireNodes("group:order-0")
 	})
+	withoutOrders := runSalvage(t, append(dumps[layout.Payment], "--missing", strings.Join(orderNodes, ","))...)
+	withoutOrders.requireListed(t, salvage.UndecidedCreation, "bob")
+	for _, expected := range []salvage.Correction{{OrderID: sale.OrderID, Amount: 200}, {OrderID: cardSale.OrderID, Amount: 100, Detail: "auth-1"}} {
+		if !slices.ContainsFunc(withoutOrders.Corrections, func(c salvage.Correction) bool {
+			return c.Kind == salvage.UndecidedCharge && c.OrderID == expected.OrderID && c.Amount == expected.Amount && strings.Contains(c.Detail, expected.Detail)
+		}) {
+			t.Errorf("the report has %+v, expected a %s like %+v", withoutOrders.Corrections, salvage.UndecidedCharge, expected)
+		}
+	}
 	result := runSalvage(t, mixDumps(dumps, nil)...)
+	if slices.ContainsFunc(result.Corrections, func(c salvage.Correction) bool { return strings.HasPrefix(string(c.Kind), "undecided") }) {
+		t.Errorf("the report has %+v, expected no undecided write", result.Corrections)
+	}
 	result.requireListed(t, salvage.RowRecovered, "bob")
 	result.restore(t, func(s shop) {
-		s.requireTotals(8, 800)
+		s.requireTotals(7, 800)
 		if account, err := s.GetAccount(s.t.Context(), "bob"); err != nil || account.Balance != 7 {
 			s.t.Errorf("the account is %+v with the error %v, expected the balance 7", account, err)
 		}

@@ -21,6 +21,8 @@ const (
 	// createdRowSection and undecidedRowSection have each schema.Row of a prepared creation, with and without a commit.
 	createdRowSection
 	undecidedRowSection
+	// undecidedChargeSection has the schema.Charge of each checkout that a payment group has prepared, but no decision for.
+	undecidedChargeSection
 )
 
 // newInputKey keeps the items of a slot in the order of m.copies, and of their parts.
@@ -61,6 +63,9 @@ func (m *merger) sortInput(ctx context.Context) error {
 			}
 		}
 		for _, s := range m.streams[c] {
+			for _, charge := range s.UndecidedCharges {
+				m.input.add(newInputKey(charge.GetOrderID().Slot, index, undecidedChargeSection), charge.Append(nil))
+			}
 			for _, record := range s.Undecided {
 				if len(record.Request) > 0 && !isCreation(&record) {
 					m.input.add(newInputKey(record.GetOrderID().Slot, index, undecidedSection), record.Append(nil))
@@ -109,6 +114,8 @@ type attempt struct {
 	// charge is the payment groups' row, and isChargeRefunded whether one of them has its refund.
 	charge           []byte
 	isChargeRefunded bool
+	// undecidedCharge is that of a payment group's prepare, or nil.
+	undecidedCharge []byte
 	// transferHolders are the participants' copies that store the transfer.
 	transferHolders []*groupCopy
 	isUndecided     bool
@@ -222,6 +229,9 @@ func (s *slotMerge) addItem(copyIndex int, section schema.Section, item []byte) 
 		if a.chargeHolders |= s.getCopySet(c); a.charge == nil {
 			a.charge = bytes.Clone(item)
 		}
+	case undecidedChargeSection:
+		charge, _ := schema.DecodeCharge(item)
+		s.getAttempt(charge.Attempt).undecidedCharge = bytes.Clone(item)
 	case schema.RefundSection:
 		refund, _ := schema.DecodeRefundRow(item)
 		s.getAttempt(refund.Order.Attempt).isChargeRefunded = true

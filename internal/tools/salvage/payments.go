@@ -23,6 +23,8 @@ func (s *slotMerge) deriveFromRecords() {
 			s.postRefund(a)
 		case a.charge != nil:
 			s.reportVoidedCharge(a)
+		case a.undecidedCharge != nil && a.encoded == nil:
+			s.reportUndecidedCharge(a)
 		}
 	}
 }
@@ -82,6 +84,13 @@ func (s *slotMerge) postRefund(a *attempt) {
 	if !a.order.isChargeRefunded {
 		s.corrections.add(RefundRecovered, s.newCorrection(a), "the charge lacked %s", s.describeRecord(a))
 	}
+}
+
+func (s *slotMerge) reportUndecidedCharge(a *attempt) {
+	charge, _ := schema.DecodeCharge(a.undecidedCharge) // sortInput has encoded it.
+	s.corrections.add(UndecidedCharge, Correction{CustomerID: string(charge.Customer), OrderID: a.id.String(), Amount: charge.Amount},
+		"the charge of %d for %q (order %s, authorization %q) was prepared, but no source has its decision, so there is no such order; check whether it was acknowledged",
+		charge.Amount, charge.Customer, a.id, charge.Authorization)
 }
 
 func (s *slotMerge) reportVoidedCharge(a *attempt) {

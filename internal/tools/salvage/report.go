@@ -47,6 +47,7 @@ const (
 // These kinds change nothing, and need an operator's review.
 const (
 	UndecidedTransfer   Kind = "undecided_transfer"
+	UndecidedCharge     Kind = "undecided_charge"
 	UndecidedCreation   Kind = "undecided_creation"
 	UnverifiedTransfer  Kind = "unverified_transfer"
 	UnidentifiedSupply  Kind = "unidentified_supply"

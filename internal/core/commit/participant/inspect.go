@@ -23,6 +23,8 @@ type StreamSummary struct {
 	// Undecided has the attempts that are prepared here. A creation of accounts has its Request, and so does a transfer,
 	// unless an earlier release prepared it.
 	Undecided []schema.Record `json:"undecided,omitempty"`
+	// UndecidedCharges has what a payment group would store for the checkouts among them.
+	UndecidedCharges []schema.Charge `json:"undecided_charges,omitempty"`
 	// Losses are those that an earlier release accepted.
 	Losses []schema.AcceptedLoss `json:"losses,omitempty"`
 }
@@ -38,8 +40,15 @@ func (p *Participant) Inspect() (maintenance schema.MaintenanceState, streams []
 		for _, pending := range s.listPending() {
 			prepare := p.mustDecode(pending)
 			record := schema.Record{Attempt: pending.id, CreatedAt: prepare.CreatedAt, Request: prepare.Request}
-			if len(prepare.Changes) > 0 && prepare.Changes[0].Kind == commit.Create {
-				record.Request = encodeCreation(prepare.Changes)
+			if len(prepare.Changes) > 0 && p.group.Kind == layout.Payment {
+				switch change := prepare.Changes[0]; change.Kind {
+				case commit.Create:
+					record.Request = encodeCreation(prepare.Changes)
+				case commit.Purchase, commit.CardPurchase:
+					stream.UndecidedCharges = append(stream.UndecidedCharges, schema.Charge{
+						Attempt: pending.id, Customer: change.Name, Amount: change.Amount, CreatedAt: prepare.CreatedAt, Authorization: prepare.Authorization,
+					})
+				}
 			}
 			stream.Undecided = append(stream.Undecided, record)
 		}
