@@ -38,7 +38,12 @@ func (g *raftGroup) raiseDiskEpoch(member int, epoch raftlog.DiskEpoch) {
 	if !known.IsBefore(epoch) {
 		return
 	}
-	*known, p.epochSequence, p.disk = epoch, g.host.sentSequence+1, peerDisk{}
+	if known.IsGivenUp() {
+		p.givenUpEpoch = *known
+	} else if g.host.syncedSequence >= p.epochSequence {
+		p.givenUpEpoch = 0
+	}
+	*known, p.epochSequence, p.isEpochSaved, p.disk = epoch, g.host.sentSequence+1, false, peerDisk{}
 	if epoch.IsGivenUp() {
 		g.verification.round.reports[member] = nil
 	}
@@ -48,14 +53,18 @@ func (g *raftGroup) raiseDiskEpoch(member int, epoch raftlog.DiskEpoch) {
 // storePendingEpoch lets a replica with a full or stalled disk count as one of the three that have stored member's epoch.
 func (g *raftGroup) storePendingEpoch(member int) {
 	h, p := g.host, &g.peers[member]
-	if h.SaveDiskEpochs == nil || h.syncedSequence >= p.epochSequence || h.countStalledTicks() < epochStallTicks {
+	if h.SaveDiskEpochs == nil || p.isEpochSaved || h.syncedSequence >= p.epochSequence || h.countStalledTicks() < epochStallTicks {
 		return
 	}
 	epochs := g.log.state.DiskEpochs
 	epochs[g.self] = 0 // It may be that of a recovery whose start the log lacks.
-	if h.SaveDiskEpochs(g.ID, epochs) == nil {
-		p.epochSequence = 0
+	for other := range g.peers {
+		// The next process would treat a saved return as one that the log has.
+		if givenUpEpoch := g.peers[other].givenUpEpoch; givenUpEpoch != 0 && !epochs[other].IsGivenUp() {
+			epochs[other] = givenUpEpoch
+		}
 	}
+	p.isEpochSaved = h.SaveDiskEpochs(g.ID, epochs) == nil
 }
 
 func (g *raftGroup) isStale(member int, t *trailer) bool {

@@ -90,6 +90,10 @@ type peer struct {
 	// epochSequence is the write that stores its disk epoch. voteEpoch was that epoch at its vote in voteTerm.
 	epochSequence, voteTerm uint64
 	voteEpoch               raftlog.DiskEpoch
+	// isEpochSaved means that the DiskEpochSaver has its disk epoch.
+	isEpochSaved bool
+	// givenUpEpoch is the epoch that its return has superseded. It is zero again at the first new epoch after the log has that return.
+	givenUpEpoch raftlog.DiskEpoch
 }
 
 // peerDisk is what is known of a member's log since its disk epoch last rose.

@@ -74,6 +74,17 @@ func (g *raftGroup) findGivenUpEpochs() (members layout.MemberSet) {
 	return members
 }
 
+// findReturningMembers returns the members that are given up, or were until their latest recovery began.
+func (g *raftGroup) findReturningMembers() layout.MemberSet {
+	members := g.findGivenUpEpochs()
+	for member := range g.peers {
+		if g.peers[member].givenUpEpoch != 0 {
+			members |= 1 << member
+		}
+	}
+	return members
+}
+
 // isGivenUpTail reports whether a log that ends at last is longer than the one from which the group continued without it.
 // Its entries may have been acknowledged although no disk has stored their commit, so Raft must not replace them.
 func (g *raftGroup) isGivenUpTail(last HistoryPoint) bool {

@@ -53,7 +53,8 @@ func (g *raftGroup) answerRecoveryRequest(now time.Time, member int, reader *cod
 
 func (g *raftGroup) sendReport(member int, nonce uint64) {
 	report, p := g.createReport(), &g.peers[member]
-	report.IsEpochPending = g.host.syncedSequence < p.epochSequence
+	report.LogLacksEpoch = g.host.syncedSequence < p.epochSequence
+	report.IsEpochPending = report.LogLacksEpoch && !p.isEpochSaved
 	report.LacksWrites = g.lacksEntry(p.disk.committed) || g.hasMissedTail(member)
 	g.sendToMember(member, report.Append(newPayload(message.RecoveryReport, g.ID, 64, nonce)))
 }
@@ -65,7 +66,7 @@ func (g *raftGroup) createReport() *recovery.Report {
 	report := &recovery.Report{
 		Incarnation: g.host.incarnation, Term: stored.Term, Last: g.log.getLast(), Commit: stored.Commit, IsLeader: g.isLeader(),
 		IsVerified: stored.IsVerified, Damage: stored.Damage, HasKnownLoss: stored.HasKnownLoss, HasRolledBackDisk: g.set.hasKnownLoss(),
-		IsGivenUp: stored.IsGivenUp, Conflicts: conflicts, RecoveryTerm: stored.RecoveryTerm,
+		IsGivenUp: stored.IsGivenUp, Conflicts: conflicts, Returning: g.findReturningMembers(), RecoveryTerm: stored.RecoveryTerm,
 	}
 	if g.state == recovery.Detached {
 		report.IsVerified, report.Damage, report.Detached = false, raftlog.Corrupt, g.getDetachedTail()

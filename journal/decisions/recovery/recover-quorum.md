@@ -59,6 +59,25 @@ with that step, seed 11 failed (`TestUnnamedMemberWithDeposedLeadersEntriesRejoi
 `trust-disk` added 4,096 at each member and each repeat, and the election's backoff counted those terms as failed rounds. The term
 is now a multiple of 4,096, is reused until an entry follows it, and does not count toward the backoff.
 
+## A return beside a full disk
+
+The [exhaustive model](shutdown-receipt.md#wrong-guesses) showed that two returning members counted each other among the three that store an epoch.
+Two old disks and a full one then had both as given up, and continued without their writes.
+
+| Option | Result |
+|---|---|
+| The replica notes who is given up when its recovery begins | Its disk is old or empty, so it does not know. |
+| Never count a returning member | Three or four replacements would wait for each other. |
+| Do not count one while any member has yet to store the epoch | Not enough. After 40 ticks the full member saves the epoch beside its mark and counts, but a reboot loses that. This needs only one returning member. |
+| **That, and only logs count for a returning member** | Chosen. Each report names the members that its sender has seen return. |
+
+The first three were judged on paper. A full member saves the given-up epoch beside its mark instead of the new one, so that its next process sees the return again.
+The cost: with two members given up and a third one full, the group waits for space, where their return used to make it serve.
+`TestReturnOfGivenUpMembersBesideFullDiskIsNotForgotten` fails without the fix.
+
+**Still open.** A member knows of a return only in memory, or from a given-up epoch in its log. If the full member never logged the decision and all reboot
+during the return, nobody knows (`TestReturnAfterUnstoredDecisionIsForgottenAsExpected`). The members would have to log the return with the epoch, which changes the log's format.
+
 ## Repeats
 
 The first version refused a repeat once a named replacement had caught up, because it then ran with an intact log. A process now

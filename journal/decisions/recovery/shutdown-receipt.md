@@ -135,6 +135,6 @@ The last needs care: a disk can store a peer's epoch, return to its copy from th
 - A grant seemed to prove that the disk is the latest. The member may have recovered and served without the holder, so only the unchanged epoch keeps that disk out.
 - Exclusions by the product's rules seemed safe, and were with three faults. With four: C and D are given up. C recovers from reports; A, B and D store its epoch, and E, whose log is stalled, does not.
   ABC commit. A and B return to old disks, E reboots, and C and D are silent. All three still have C and D as given up, and continue without the write.
-  The model's exclusions therefore do not count a given-up member among the three that store an epoch. **The product counts one whose own recovery has begun**, and the simulator
-  reproduces this after a `recover-quorum` for two members (`TestReturnOfTwoGivenUpMembersIsForgottenAsExpected`). The peers' comparison then refuses the group, which should have waited and healed.
-  That disproves a claim of [recover-quorum](recover-quorum.md), that one report always shows a member's return. The fix is not built: a recovery must not count a member that was given up when it began.
+  The model's exclusions therefore do not count a given-up member among the three that store an epoch. **The product counted one whose own recovery had begun**, and the simulator
+  reproduced this after a `recover-quorum` for two members. The peers' comparison then refused the group, which should have waited and healed.
+  That disproves a claim of [recover-quorum](recover-quorum.md), that one report always shows a member's return. That entry has [the fix](recover-quorum.md#a-return-beside-a-full-disk).

@@ -61,7 +61,7 @@ func (s *summary) findWait(round *Round) Wait {
 		return Wait{Reason: OutdatedMembers, Members: s.withKnownLoss}
 	case s.contested != 0:
 		return Wait{Reason: ConflictingHistories, Members: s.contested}
-	case s.pendingEpoch != 0 && (s.pendingEpoch|s.absent).Count() > layout.ReplicaCount-1-layout.QuorumSize:
+	case s.pendingEpoch != 0 && s.uncounted.Count() > layout.ReplicaCount-1-layout.QuorumSize:
 		return Wait{Reason: UnstoredEpoch, Members: s.pendingEpoch}
 	case s.hasExcessDamage():
 		return s.findDamageWait()

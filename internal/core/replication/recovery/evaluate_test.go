@@ -85,6 +85,11 @@ func setEpochPending(members layout.MemberSet) change {
 	return editReports(members, func(report *Report) { report.IsEpochPending = true })
 }
 
+// setReturning puts members into the report of member 3 only.
+func setReturning(members layout.MemberSet) change {
+	return editReports(0b01000, func(report *Report) { report.Returning = members })
+}
+
 // detachLogs gives members an empty store, and a log that continues from minCheckpointIndex to beyond all others.
 func detachLogs(members layout.MemberSet, minCheckpointIndex uint64, isIntact bool) change {
 	return editReports(members, func(report *Report) {
@@ -126,9 +131,16 @@ func TestEvaluateWaits(t *testing.T) {
 		"two running members":                 {[]change{giveUpSilent(0b11100)}, Wait{Reason: TooFewMembers, Members: 0b11100}},
 		"two unstored epochs":                 {[]change{setEpochPending(0b00110)}, Wait{Reason: UnstoredEpoch, Members: 0b00110}},
 		"unstored epoch beside absent member": {[]change{setEpochPending(0b00010), giveUpSilent(0b10000)}, Wait{Reason: UnstoredEpoch, Members: 0b00010}},
-		"undecided conflict":                  {[]change{setConflicts(0b00110, 0b11000)}, Wait{Reason: ConflictingHistories, Members: 0b11110}},
-		"conflict with a quorum":              {[]change{setConflicts(0b01110, 0b00001)}, Wait{Reason: DivergedHistory}},
-		"conflict with the leader":            {[]change{electMember1, setConflicts(0b00010, 0b00001)}, Wait{Reason: DivergedHistory}},
+		"unstored epoch beside second returning member": {
+			[]change{setEpochPending(0b00010), setReturning(0b10001)}, Wait{Reason: UnstoredEpoch, Members: 0b00010},
+		},
+		"return outside two logs": {
+			[]change{editReports(0b00110, func(report *Report) { report.LogLacksEpoch = true }), setReturning(0b00001)},
+			Wait{Reason: UnstoredEpoch, Members: 0b00110},
+		},
+		"undecided conflict":       {[]change{setConflicts(0b00110, 0b11000)}, Wait{Reason: ConflictingHistories, Members: 0b11110}},
+		"conflict with a quorum":   {[]change{setConflicts(0b01110, 0b00001)}, Wait{Reason: DivergedHistory}},
+		"conflict with the leader": {[]change{electMember1, setConflicts(0b00010, 0b00001)}, Wait{Reason: DivergedHistory}},
 		"commit beyond a verified quorum": {
 			[]change{setVerified(0b01110), func(round *Round) { round.Committed = raftlog.Position{Term: testTerm, Index: 101} }}, Wait{Reason: DivergedHistory},
 		},

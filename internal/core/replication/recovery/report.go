@@ -24,6 +24,10 @@ type Report struct {
 	Conflicts layout.MemberSet
 	// IsEpochPending means that the member has not yet stored the receiver's disk epoch.
 	IsEpochPending bool
+	// LogLacksEpoch is also true if the member has stored that epoch only until its next reboot.
+	LogLacksEpoch bool
+	// Returning has the members that it knows to be given up, or to have been until their latest recovery began.
+	Returning layout.MemberSet
 	// LacksWrites means that its log lacks entries of the receiver that are or may be committed.
 	LacksWrites bool
 	Detached    DetachedTail
@@ -43,7 +47,7 @@ type DetachedTail struct {
 // Append appends the encoding of r.
 func (r *Report) Append(buffer []byte) []byte {
 	for _, field := range [...]uint64{
-		r.Incarnation, r.Term, r.Last.Term, r.Last.Index, r.Commit, uint64(r.Damage), uint64(r.Conflicts),
+		r.Incarnation, r.Term, r.Last.Term, r.Last.Index, r.Commit, uint64(r.Damage), uint64(r.Conflicts), uint64(r.Returning),
 		r.Detached.Last.Term, r.Detached.Last.Index, r.Detached.MinCheckpointIndex,
 	} {
 		buffer = codec.AppendUint(buffer, field)
@@ -58,7 +62,7 @@ func (r *Report) Append(buffer []byte) []byte {
 func ReadReport(reader *codec.Reader) *Report {
 	r := &Report{
 		Incarnation: reader.ReadUint(), Term: reader.ReadUint(), Last: readPosition(reader), Commit: reader.ReadUint(),
-		Damage: raftlog.Damage(reader.ReadUint8()), Conflicts: layout.MemberSet(reader.ReadUint8()),
+		Damage: raftlog.Damage(reader.ReadUint8()), Conflicts: layout.MemberSet(reader.ReadUint8()), Returning: layout.MemberSet(reader.ReadUint8()),
 		Detached: DetachedTail{Last: readPosition(reader), MinCheckpointIndex: reader.ReadUint()},
 	}
 	for _, flag := range r.listFlags() {
@@ -68,7 +72,10 @@ func ReadReport(reader *codec.Reader) *Report {
 }
 
 func (r *Report) listFlags() []*bool {
-	return []*bool{&r.IsLeader, &r.IsVerified, &r.IsGivenUp, &r.HasKnownLoss, &r.HasRolledBackDisk, &r.IsEpochPending, &r.LacksWrites, &r.Detached.IsIntact}
+	return []*bool{
+		&r.IsLeader, &r.IsVerified, &r.IsGivenUp, &r.HasKnownLoss, &r.HasRolledBackDisk, &r.IsEpochPending, &r.LogLacksEpoch, &r.LacksWrites,
+		&r.Detached.IsIntact,
+	}
 }
 
 func readPosition(reader *codec.Reader) raftlog.Position {

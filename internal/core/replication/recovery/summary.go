@@ -26,8 +26,10 @@ type summary struct {
 	// missingCommits have the target, but lack writes of this replica. Their leader was elected by old disks.
 	missingCommits layout.MemberSet
 	// awaitedDetached have a detached log that the target must cover, and does not.
-	awaitedDetached                 layout.MemberSet
-	leaders, verified, pendingEpoch layout.MemberSet
+	awaitedDetached layout.MemberSet
+	// pendingEpoch have yet to store this replica's disk epoch. uncounted includes them, and the others whose copy does not count.
+	pendingEpoch, uncounted layout.MemberSet
+	leaders, verified       layout.MemberSet
 }
 
 func summarizeRound(r *Round) *summary {
@@ -40,7 +42,7 @@ func summarizeRound(r *Round) *summary {
 	}
 	s.leaders = selectComparable(func(report *Report) bool { return report.IsLeader })
 	s.verified = selectComparable(func(report *Report) bool { return report.IsVerified })
-	s.pendingEpoch = selectComparable(func(report *Report) bool { return report.IsEpochPending })
+	s.classifyEpochCopies(r)
 	s.missingCommits = selectComparable(func(report *Report) bool { return report.LacksWrites && report.Last == s.target })
 	s.awaitedDetached = selectComparable(s.isDetachedLogAwaited) &^ s.givenUp
 	s.withKnownLoss = r.selectMembers(func(report *Report) bool { return report.HasRolledBackDisk })
@@ -84,6 +86,23 @@ func (s *summary) classifyDamage(r *Round) {
 	s.damaged = layout.AllMembers &^ (s.unresponsive | s.absent | intact)
 	s.empty = s.damaged & s.comparable & r.selectMembers(func(report *Report) bool { return report.Damage == raftlog.Empty })
 	s.belowHighWaterMark = s.comparable & r.selectMembers(func(report *Report) bool { return report.Damage == raftlog.RolledBack })
+}
+
+// classifyEpochCopies is stricter for a replica that was given up. A later round that still has it as given up awaits
+// neither it nor the other given-up members, so three logs of the rest must show its return, of which two may be old.
+func (s *summary) classifyEpochCopies(r *Round) {
+	var returning layout.MemberSet
+	for member, report := range r.Reports {
+		if s.comparable.Contains(member) {
+			returning |= report.Returning
+		}
+	}
+	isReturning := returning.Contains(r.Self)
+	s.pendingEpoch = s.comparable & r.selectMembers(func(report *Report) bool { return report.IsEpochPending || isReturning && report.LogLacksEpoch })
+	s.uncounted = s.pendingEpoch | s.absent
+	if isReturning {
+		s.uncounted |= returning &^ s.verified &^ (1 << r.Self)
+	}
 }
 
 // isDetachedLogAwaited is false for a damaged log that no member's checkpoint can attach. That is one of the tolerated disks.
