@@ -40,6 +40,14 @@ func (c *Config) GetTopology() *layout.Topology {
 	return layout.NewTopology(c.Layout, machines)
 }
 
+// DescribeOperations returns a line for each running operation of the topology.
+func (c *Config) DescribeOperations() (lines []string) {
+	for _, operation := range c.GetTopology().Operations {
+		lines = append(lines, fmt.Sprintf("%s: %s joins its replica set", operation.Kind, c.Nodes[operation.Member].Name))
+	}
+	return lines
+}
+
 // ApplyTopology returns the live view of a cluster file. In its Nodes, each member has the machine that is bound to it,
 // and the retired machines have the indexes that those spares have left. The file's addresses apply unless the
 // topology has a later certificate, so an operator can still edit them. topology may be nil.

@@ -32,6 +32,7 @@ type Overview struct {
 	HotSKUs        []HotSKU                `json:"hot_skus"`
 	Groups         []GroupOverview         `json:"groups"`
 	Nodes          []NodeOverview          `json:"nodes"`
+	Topology       TopologyOverview        `json:"topology"`
 	abandonedRate  float64
 }
 
@@ -76,6 +77,9 @@ type NodeOverview struct {
 	Zone     string   `json:"zone"`
 	State    string   `json:"state"`
 	Problems []string `json:"problems"`
+	IsSpare  bool     `json:"spare"`
+	// Release is empty unless the node has reported.
+	Release string `json:"release"`
 	// LedGroups describes the groups that the node leads.
 	LedGroups string `json:"led_groups"`
 }
@@ -91,6 +95,7 @@ const (
 
 func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Overview {
 	overview := &Overview{Node: config.Nodes[self].Name, OutcomeRates: map[string]float64{}, OutcomeClasses: map[string]outcomeClass{}}
+	overview.Topology = summarizeTopology(config)
 	for _, bound := range metrics.LatencyBounds {
 		overview.Latency = append(overview.Latency, LatencyBucket{MaxMilliseconds: new(float64(bound.Microseconds()) / 1000)})
 	}
@@ -112,7 +117,7 @@ func summarize(config *config.Config, self layout.NodeID, nodes []nodeState) *Ov
 		}
 		activeNodes = append(activeNodes, node)
 		ledGroups, latest := groupsByLeader[config.Nodes[i].Name], node.getLatest()
-		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], &node, ledGroups))
+		overview.Nodes = append(overview.Nodes, overview.summarizeNode(config.Nodes[i], config.IsSpare(config.Nodes[i]), &node, ledGroups))
 		if latest == nil {
 			continue
 		}
@@ -157,14 +162,14 @@ func (o *Overview) addRates(previous, latest *Report, ledGroups nameSet) {
 	}
 }
 
-func (o *Overview) summarizeNode(node config.Node, state *nodeState, ledGroups nameSet) NodeOverview {
-	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: up}
+func (o *Overview) summarizeNode(node config.Node, isSpare bool, state *nodeState, ledGroups nameSet) NodeOverview {
+	overview := NodeOverview{Name: node.Name, Role: node.Role, Zone: node.Zone, State: up, IsSpare: isSpare}
 	if len(ledGroups) > 0 {
 		overview.LedGroups = o.describeGroups(ledGroups)
 	}
 	latest := state.getLatest()
 	if latest != nil {
-		overview.Problems = o.listNodeProblems(&latest.Status)
+		overview.Problems, overview.Release = o.listNodeProblems(&latest.Status), latest.Status.Version
 	}
 	switch {
 	case state.err != nil:

@@ -24,9 +24,7 @@ func (r *Report) summarizeTopology(clusterConfig *config.Config, statuses []cont
 	topology := clusterConfig.GetTopology()
 	r.Topology = TopologyReport{
 		Epoch: topology.Epoch, ClusterVersion: topology.ClusterVersion, MetadataGroup: r.summarizeGroup(clusterConfig.Layout.Metadata, statuses),
-	}
-	for _, operation := range topology.Operations {
-		r.Topology.Operations = append(r.Topology.Operations, fmt.Sprintf("%s: %s joins its replica set", operation.Kind, clusterConfig.Nodes[operation.Member].Name))
+		Operations: clusterConfig.DescribeOperations(),
 	}
 }
 

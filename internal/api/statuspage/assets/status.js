@@ -4,10 +4,12 @@
  * @typedef {{max_ms: number | null, rate: number}} LatencyBucket
  * @typedef {{sku: string, lines_per_second: number, stock: {min: number, max: number} | null}} HotSKU
  * @typedef {{group: string, kind: string, leader: string, reporting_replicas: number, in_doubt: number, oldest_in_doubt_ms: number}} Group
- * @typedef {{name: string, role: string, zone: string, state: string, problems: string[], led_groups: string}} ClusterNode
+ * @typedef {{name: string, role: string, zone: string, state: string, problems: string[], spare: boolean, release: string, led_groups: string}} ClusterNode
+ * @typedef {{epoch: number, cluster_version: number, operations: string[], retired_nodes: string[]}} Topology
  * @typedef {{state: string, headline: string, causes: string[], warnings: string[]}} Verdict
  * @typedef {{node: string, verdict: Verdict, has_rates: boolean, commit_rate: number, arrival_rate: number,
- *   outcome_rates: Record<string, number>, outcome_classes: Record<string, string>, replay_rate: number, latency: LatencyBucket[], hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[]}} Overview
+ *   outcome_rates: Record<string, number>, outcome_classes: Record<string, string>, replay_rate: number, latency: LatencyBucket[], hot_skus: HotSKU[], groups: Group[], nodes: ClusterNode[],
+ *   topology: Topology}} Overview
  */
 
 const POLL_INTERVAL_MS = 1000;
@@ -157,10 +159,35 @@ function renderZones({ nodes }) {
     card.children[0].textContent = `Zone ${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} nodes healthy`;
     members.sort((a, b) => NODE_STATE_ORDER.indexOf(a.state) - NODE_STATE_ORDER.indexOf(b.state));
     card.children[1].replaceChildren(...members.map((node) => {
-      const details = [node.state !== "up" && node.state.replace("-", " "), ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
+      const details = [node.spare && "spare", node.state !== "up" && node.state.replace("-", " "), ...node.problems, node.led_groups && `leads ${node.led_groups}`].filter(Boolean);
       return createElement("div", `node ${node.state}`, node.name, createElement("span", "", details.join(" · ")));
     }));
   });
+}
+
+/** @param {string} term @param {string[]} lines @param {string} [className] */
+const createDefinition = (term, lines, className = "") =>
+  createElement("div", "", createElement("dt", "", term), ...(lines.length > 0 ? lines : ["none"]).map((line) => createElement("dd", className, line)));
+
+/** @param {string} term @param {ClusterNode[]} spares */
+function createSpareDefinition(term, spares) {
+  const healthyCount = spares.filter((node) => node.state === "up").length;
+  const hasFault = spares.some((node) => node.state !== "up" && node.state !== "pending");
+  return createDefinition(term, spares.length > 0 ? [`${healthyCount} of ${spares.length} healthy`] : [], hasFault ? "failed" : "");
+}
+
+/** @param {Overview} overview */
+function renderTopology({ nodes, topology }) {
+  const releases = [...Map.groupBy(nodes.filter((node) => node.release), (node) => node.release)].sort(([a], [b]) => a.localeCompare(b));
+  getElement("topology").replaceChildren(
+    createDefinition("Topology epoch", topology.epoch > 0 ? [String(topology.epoch)] : []),
+    createDefinition("Cluster version", [String(topology.cluster_version)]),
+    createDefinition("Releases", releases.map(([release, { length }]) => `${release} on ${length} ${length === 1 ? "node" : "nodes"}`)),
+    createSpareDefinition("Order spares", nodes.filter((node) => node.spare && node.role === "order")),
+    createSpareDefinition("Payment spares", nodes.filter((node) => node.spare && node.role === "payment")),
+    createDefinition("Operations", topology.operations, topology.operations.length > 0 ? "running" : ""),
+    createDefinition("Retired", topology.retired_nodes),
+  );
 }
 
 /** @param {Overview} overview */
@@ -172,6 +199,7 @@ function renderOverview(overview) {
   renderHotSKUs(overview.hot_skus);
   renderInDoubt(overview.groups);
   renderZones(overview);
+  renderTopology(overview);
 }
 
 /** @param {string} message Empty to clear the error. */
