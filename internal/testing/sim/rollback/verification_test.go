@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -62,6 +63,70 @@ func requireWaitForVerification(t *testing.T, isLost func(message.Message) bool)
 		s.RestartNodes(false, s.Nodes...)
 		s.ExecuteCheckouts("later", 1)
 		sim.RequireEqual("the number of queries after the verification", len(s.Held), 0)
+	})
+}
+
+// After an upgrade such an attempt can be a checkout, whose charge the scan would miss. Here only a deposit can start.
+func TestScanWaitsForDecisionsOfEarlierTerms(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		startUnverifiedCluster(s, isVerificationQuery)
+		s.RunFor(time.Second)
+		s.Network.Intercept = func(m message.Message) bool { return isVerificationQuery(m) || sim.HasItem(m, commit.CommitItem) }
+		s.AwaitOutcome(s.Send(s.NewKeyed(schema.Deposit, "undelivered")), schema.OK)
+		replaceLeader(s, sim.OrderGroup)
+		var queryCount, replyCount int
+		s.Network.Intercept = func(m message.Message) bool {
+			if sim.HasType(m, message.PaymentDigestQuery) {
+				queryCount++
+			} else if hasReplyStatus(m, commit.PaymentDigest) {
+				replyCount++
+			}
+			return sim.HasItem(m, commit.CommitItem)
+		}
+		s.RunFor(2 * time.Second)
+		sim.RequireEqual("whether the new leader has sent a query", queryCount > 0, true)
+		sim.RequireEqual("the number of digests before the decision", replyCount, 0)
+		s.Network.Intercept = nil
+		s.ExecuteCheckouts("verified", 1)
+	})
+}
+
+// restoreOrder loads a backup with order, of one unit, into an empty cluster.
+func restoreOrder(s *sim.Scenario, order schema.Record) {
+	const backupID = 7
+	charge := schema.Charge{Attempt: order.Attempt, Customer: sim.CustomerName, Amount: sim.UnitPrice, CreatedAt: order.CreatedAt}
+	sku, account := schema.Row{Name: sim.SKUName, Supplied: 1}, schema.Row{Name: sim.CustomerName, Supplied: sim.UnitPrice}
+	for _, group := range sim.ScenarioGroups {
+		s.Maintain(group, schema.Maintenance{Action: schema.StopWrites})
+		s.Maintain(group, schema.Maintenance{Action: schema.StartRestore, BackupID: backupID, Number: order.Attempt.Term})
+	}
+	itemCounts := map[layout.GroupID]uint64{}
+	importItem := func(group layout.GroupID, section schema.Section, item []byte) {
+		s.Maintain(group, schema.Maintenance{Action: schema.ImportItems, BackupID: backupID, Number: itemCounts[group], Section: section, Items: codec.AppendBytes(nil, item)})
+		itemCounts[group]++
+	}
+	importItem(sim.OrderGroup, schema.RecordSection, order.Append(nil))
+	importItem(sim.InventoryGroup, schema.RowSection, sku.Append(nil))
+	importItem(sim.PaymentGroup, schema.RowSection, account.Append(nil))
+	importItem(sim.PaymentGroup, schema.ChargeSection, charge.Append(nil))
+	for _, group := range []layout.GroupID{sim.InventoryGroup, sim.PaymentGroup, sim.OrderGroup} {
+		finish := schema.Maintenance{Action: schema.FinishRestore, BackupID: backupID, Number: itemCounts[group]}
+		sim.RequireEqual("the mode after the restore", s.Maintain(group, finish).Mode, schema.Serving)
+	}
+}
+
+func TestRefundOfRestoredOrderWaitsForVerification(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		order := s.AwaitOutcome(s.Send(s.NewCheckout("order", 1)), schema.OK)
+		startNewCluster(s)
+		s.ClearFaultsAndWaitForRecovery()
+		s.Network.Intercept = isVerificationQuery
+		restoreOrder(s, order)
+		refund := s.NewKeyed(schema.Refund, "refund")
+		refund.Order = order.GetOrderID()
+		requireRefusal(s, refund)
+		s.Network.Intercept = nil
+		s.AwaitOutcome(s.Send(refund), schema.OK)
 	})
 }
 
