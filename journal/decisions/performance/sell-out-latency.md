@@ -67,6 +67,19 @@ One seed each. All but the last row are without change 1, and with reads that al
 | Change 2, and rounds that wait only for payment batches with prepares | Entries fall out of phase: 18.4/28 against 16.9/19 |
 | Early queries on arrival instead of once per round | 7% more socket writes at 50,000/s |
 
+## The sell-out at 50,000/s afterwards
+
+Three alternating runs of 30 s on a 32-vCPU machine with nothing else running, but on a busier host than before. Each had 12,000 to 37,000 errors, in both builds, so none holds the rate.
+
+| Build | p50/p99 in ms, and steal time |
+|---|---|
+| 47213b0 | 31.5/74, 5.2%; 30.2/86, 3.0%; 28.2/52, 1.2% |
+| 4fa104c | 38.4/77, 6.7%; 30.5/62, 0.2%; 30.0/86, 0.2% |
+
+In the runs with little steal time, the median is about 2 ms above the release's, where it was 10 ms above. The tails decide nothing.
+The standard workload at 50,000/s with one core per node, in the same series, had 36.9/1,507, 36.9/113 and 28.7/85 ms on 47213b0, and 38.4/104, 32.3/258 and 33.3/103 ms on 4fa104c,
+with at most 0.1% steal time. So the release, too, stalls without a fault at that rate.
+
 ## Wrong guesses
 
 - The position's wait for the next round seemed to be the main loss. It is 2.3 ms; the liveness check cost a whole round, and had done so before there were witnesses.

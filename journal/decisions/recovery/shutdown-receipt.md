@@ -104,7 +104,7 @@ and two old disks at a time. The real `recovery.Evaluate` judges each round of r
 |---|---|---|---|
 | Today's | 14,270 | 233,332 | 3,519,784 |
 | Exclusions | 26,838 | 532,367 | 9,897,833 |
-| Receipts | 39,283 | 1,024,498 | Not run |
+| Receipts | 39,283 | 1,024,498 | 25,293,617 |
 
 It detects 16 planted defects. In the shortest counterexamples below, A is the member, B its holder, and *the loss* is: ABC commit, A returns to its copy, and ADE commit.
 
