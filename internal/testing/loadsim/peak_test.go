@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 )
 
 // These nodes would be at their capacity with an order group on the inventory group's set. Without a budget, the retries of
@@ -38,6 +39,9 @@ func TestZoneFailureAtPeakLeavesNoBacklog(t *testing.T) {
 			for phaseName, phase := range map[string]Phase{"the loss": loss, "the return": zoneReturn} {
 				s := phase.Summarize()
 				expectSummary(t, phaseName, s, s.Max <= test.maxWait)
+			}
+			if longestWait := loss.Summarize().Max; !test.load.HasRetryBudget {
+				knownissue.ExpectFailure(t, knownissue.Deterministic, longestWait > time.Second, "without a retry budget, a checkout waits for %v, expected at most 1 s", longestWait)
 			}
 			for phaseName, phase := range map[string]Phase{"3 s after the loss": afterLoss, "3 s after the return": afterReturn} {
 				s := phase.Summarize()
