@@ -57,8 +57,10 @@ func (n *node) CheckVoting() error {
 	checks, errs := make([]catchUpCheck, len(n.engine.Replicas)), make([]error, len(n.engine.Replicas))
 	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(catchUpPollInterval) {
 		for i, replica := range n.engine.Replicas {
-			errs[i] = checks[i].observeStatus(replica.GetStatus(time.Now()))
-			if errs[i] == nil && !replica.IsHeardByLeader() { // The leader sends appends without acknowledgements too.
+			status := replica.GetStatus(time.Now())
+			errs[i] = checks[i].observeStatus(status)
+			// A leader without acknowledgements may keep sending appends, or pause them. Either way this is the cause.
+			if isFollowing := status.State == "follower" && status.Leader != ""; (errs[i] == nil || isFollowing) && !replica.IsHeardByLeader() {
 				errs[i] = fmt.Errorf("the leader of %s receives nothing from this node", replica.Group.Name)
 			}
 		}
