@@ -142,3 +142,21 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its client connections"}
+
+      - alert: CheckoutdbSparesUsedUp
+        expr: min by (role, zone) (checkoutdb_topology_spares) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Zone {{ $labels.zone }} has no {{ $labels.role }} spare left"}
+
+      - alert: CheckoutdbOperationSlow
+        expr: max(checkoutdb_topology_operations) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A change of the topology has run for 30 minutes"}
+
+      - alert: CheckoutdbUpgradeNotFinalized
+        expr: max(checkoutdb_supported_cluster_version) > max(checkoutdb_cluster_version)
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "A binary has supported cluster version {{ $value }} for a day, but it is not active"}

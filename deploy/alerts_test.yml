@@ -225,3 +225,31 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a uses 95% of its client connections"}
+
+  - name: a slow replacement uses the last spare of a zone, and an upgrade stays unfinished
+    interval: 5m
+    input_series:
+      - {series: 'checkoutdb_topology_spares{instance="a",role="order",zone="a"}', values: 1 0x20}
+      - {series: 'checkoutdb_topology_spares{instance="a",role="order",zone="healthy"}', values: 1x20}
+      - {series: 'checkoutdb_topology_operations{instance="a"}', values: 0 1x20}
+      - {series: 'checkoutdb_supported_cluster_version{instance="a"}', values: 1 2x300}
+      - {series: 'checkoutdb_cluster_version{instance="a"}', values: 1x300}
+    alert_rule_test:
+      - {alertname: CheckoutdbSparesUsedUp, eval_time: 4m}
+      - alertname: CheckoutdbSparesUsedUp
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: order, zone: a}
+            exp_annotations: {summary: "Zone a has no order spare left"}
+      - {alertname: CheckoutdbOperationSlow, eval_time: 30m}
+      - alertname: CheckoutdbOperationSlow
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A change of the topology has run for 30 minutes"}
+      - {alertname: CheckoutdbUpgradeNotFinalized, eval_time: 24h}
+      - alertname: CheckoutdbUpgradeNotFinalized
+        eval_time: 24h10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A binary has supported cluster version 2 for a day, but it is not active"}

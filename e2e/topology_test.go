@@ -276,6 +276,43 @@ func TestBindingThatOnlyGatewayKnowsPromotesItsSpare(t *testing.T) {
 	c.checkHistory()
 }
 
+func TestRemovedSparesAndGatewayAreRetired(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{GatewayNodeCount: 1, SpareOrderNodeCount: 3})
+	c.startWorkload()
+	c.RequireNoError(c.Kill("spare-order-1"))
+	requireCommandError(t, c.Cluster, "order-1 has replicas", "remove-nodes", "spare-order-3", "order-1")
+	for range 2 {
+		c.RequireCommand("remove-nodes", "spare-order-1", "spare-order-2", "gateway-1")
+	}
+	waitForLog(c, "spare-order-2", "remove-nodes has removed it")
+	waitForLog(c, "gateway-1", "remove-nodes has removed it")
+	if exitCode := detachMachine(c, "spare-order-1").startNode().WaitForExit(); exitCode != control.RetiredExitCode {
+		t.Errorf("the removed node has the exit code %d, expected %d", exitCode, control.RetiredExitCode)
+	}
+	requireCommandOutput(c, "1/1 spares up", "status", "--wait", "2m")
+	requireCommandOutput(c, "Removed the retired machines gateway-1, spare-order-1, spare-order-2.", "trust-bundle")
+	c.waitForProgress()
+	c.checkHistory()
+}
+
+func TestNewClusterStartsAtHighestVersionOfItsBinary(t *testing.T) {
+	t.Parallel()
+	c := startCheckedCluster(t, clustertest.Options{})
+	topologyPath, directory := filepath.Join(t.TempDir(), "topology.toml"), filepath.Join(t.TempDir(), "config")
+	var tables []byte
+	for _, node := range c.GetConfig().Nodes {
+		tables = fmt.Appendf(tables, "[[nodes]]\nname = %q\nrole = %q\nzone = %q\npeer_address = %q\napi_address = %q\n", node.Name, node.Role, node.Zone, node.PeerAddress, node.APIAddress)
+	}
+	c.RequireNoError(os.WriteFile(topologyPath, tables, 0o600))
+	_, err := clustertest.RunProgram(t.Context(), "", buildNextRelease(t), "init", "--topology", topologyPath, "--out", directory)
+	c.RequireNoError(err)
+	_, err = clustertest.RunCommand(t, "node", "--config", directory, "--name", "order-1", "--data", t.TempDir())
+	if expected := "cluster.toml: cluster version 2 is active, but this binary supports version 1"; !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("the error is %v, expected %q", err, expected)
+	}
+}
+
 func TestDelayedSettingsRequestRevertsNothing(t *testing.T) {
 	t.Parallel()
 	c := startCheckedCluster(t, clustertest.Options{})

@@ -41,7 +41,7 @@ func (c *replaceNodeCommand) Run() error {
 	}
 	if access, err := operator.LoadAdminAccess(c.Config); err == nil {
 		if node, _ := access.Config.FindNode(c.Name); node.IsRetired {
-			return fmt.Errorf("a spare has replaced node %s for good; use add-nodes to register the new machine as a spare", c.Name)
+			return fmt.Errorf("node %s is retired for good; use add-nodes to register the new machine as a spare", c.Name)
 		}
 	}
 	if _, err := clusterConfig.ReplaceNode(c.Name, c.PeerAddress, c.APIAddress); err != nil {

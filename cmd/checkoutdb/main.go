@@ -29,6 +29,7 @@ type commandLine struct {
 	HAProxy         haproxyCommand         `cmd:"" name:"haproxy" group:"Operate" help:"Print an HAProxy configuration that routes to the leaders and retries safely."`
 	Settings        settingsCommand        `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
 	AddNodes        addNodesCommand        `cmd:"" group:"Operate" help:"Register spares or gateways in a running cluster, and write their certificates."`
+	RemoveNodes     removeNodesCommand     `cmd:"" group:"Operate" help:"Retire spares or gateways for good."`
 	FinalizeUpgrade finalizeUpgradeCommand `cmd:"" group:"Operate" help:"Activate the new cluster version after a rolling upgrade."`
 	ExportNode      exportNodeCommand      `cmd:"" group:"Operate" help:"Write the configuration that one node needs, with no other node's key."`
 	ReplaceNode     replaceNodeCommand     `cmd:"" group:"Operate" help:"Move a node to a machine with a new address."`

@@ -125,3 +125,27 @@ func (c *addNodesCommand) Run(ctx context.Context) error {
 	fmt.Printf("Registered %s. Next:\n  1. Copy each one's export-node output to its machine.\n  2. Copy api-bundle.pem to the storefronts.\n  3. Start each node with an empty data directory.\n", strings.Join(names, ", "))
 	return nil
 }
+
+type removeNodesCommand struct {
+	changeFlags
+	Names []string `arg:"" name:"name" help:"The spares and gateways to remove."`
+}
+
+func (*removeNodesCommand) Help() string {
+	return "A removed node may be dead or running. The cluster refuses its key from then on, and its process exits."
+}
+
+func (c *removeNodesCommand) Run(ctx context.Context) error {
+	client, err := operator.NewClient(c.Config)
+	if err != nil {
+		return err
+	}
+	if _, err := c.changeTopology(ctx, client, control.TopologyChange{RemovedMachines: c.Names}); err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(map[string]any{"nodes": c.Names})
+	}
+	fmt.Printf("Removed %s. Next:\n  1. Run trust-bundle, and copy api-bundle.pem to the storefronts.\n  2. Write the HAProxy file again, if you use one.\n", strings.Join(c.Names, ", "))
+	return nil
+}

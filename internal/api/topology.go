@@ -66,14 +66,22 @@ func decodeTopologyChange(body []byte) (metadata.Change, error) {
 }
 
 func selectTopologyChange(request *control.TopologyChange) (metadata.Change, error) {
-	switch hasSettings, hasMachines := len(request.Settings) > 0, len(request.Machines) > 0; {
-	case hasSettings && hasMachines || request.FinalizeUpgrade && (hasSettings || hasMachines):
-		return nil, errors.New("the body must have at most one of settings, machines and finalize_upgrade")
-	case request.FinalizeUpgrade:
-		return metadata.FinalizeUpgrade, nil
-	case hasMachines:
-		return metadata.RegisterMachines(request.Machines), config.ValidateMachines(request.Machines)
+	var changes []metadata.Change
+	if len(request.Machines) > 0 {
+		changes = append(changes, metadata.RegisterMachines(request.Machines))
 	}
-	change := metadata.ChangeSettings(request.Settings)
-	return change, change(new(layout.Topology), nil)
+	if len(request.RemovedMachines) > 0 {
+		changes = append(changes, metadata.RemoveMachines(request.RemovedMachines))
+	}
+	if request.FinalizeUpgrade {
+		changes = append(changes, metadata.FinalizeUpgrade)
+	}
+	changeSettings := metadata.ChangeSettings(request.Settings)
+	if len(request.Settings) > 0 || len(changes) == 0 {
+		changes = append(changes, changeSettings)
+	}
+	if len(changes) > 1 {
+		return nil, errors.New("the body must have at most one of settings, machines, removed_machines and finalize_upgrade")
+	}
+	return changes[0], errors.Join(config.ValidateMachines(request.Machines), changeSettings(new(layout.Topology), nil))
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // Config is the validated content of a cluster file, or a live view of it.
@@ -25,6 +26,8 @@ type Config struct {
 	Layout *layout.Layout
 
 	isAPITLSDisabled bool
+	// firstClusterVersion is that of the cluster's creation, or 0 in the file of an earlier release.
+	firstClusterVersion version.Version
 	// file, topology and machines are nil unless this is a live view; see ApplyTopology.
 	file     *Config
 	topology *layout.Topology
@@ -42,11 +45,12 @@ func Create(directory string, topology Topology) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{
-		Directory:        directory,
-		ClusterID:        hex.EncodeToString(generateRandomBytes(16)),
-		Nodes:            nodes,
-		Layout:           layout.New(groups, binary.LittleEndian.Uint64(generateRandomBytes(8))),
-		isAPITLSDisabled: topology.APITLS != nil && !*topology.APITLS,
+		firstClusterVersion: version.Supported.Max,
+		Directory:           directory,
+		ClusterID:           hex.EncodeToString(generateRandomBytes(16)),
+		Nodes:               nodes,
+		Layout:              layout.New(groups, binary.LittleEndian.Uint64(generateRandomBytes(8))),
+		isAPITLSDisabled:    topology.APITLS != nil && !*topology.APITLS,
 	}
 	if err := checkAbsent(config.listCreatedPaths()); err != nil {
 		return nil, err

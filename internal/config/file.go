@@ -10,6 +10,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 const (
@@ -27,6 +28,8 @@ var kinds = []layout.Kind{layout.Order, layout.Inventory, layout.Payment}
 type clusterFile struct {
 	FormatVersion int    `toml:"format_version"`
 	ClusterID     string `toml:"cluster_id"`
+	// FirstClusterVersion lets a new cluster use all features of its binary without finalize-upgrade.
+	FirstClusterVersion version.Version `toml:"first_cluster_version,omitzero"`
 	// HashSeed is hexadecimal, because TOML integers are signed.
 	HashSeed string       `toml:"hash_seed"`
 	APITLS   *bool        `toml:"api_tls"`
@@ -69,7 +72,7 @@ func (f *clusterFile) buildConfig(directory string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("hash_seed %q must be a 64-bit hexadecimal number", f.HashSeed)
 	}
-	config := &Config{Directory: directory, ClusterID: f.ClusterID, Nodes: f.Nodes, isAPITLSDisabled: f.APITLS != nil && !*f.APITLS}
+	config := &Config{Directory: directory, ClusterID: f.ClusterID, Nodes: f.Nodes, isAPITLSDisabled: f.APITLS != nil && !*f.APITLS, firstClusterVersion: f.FirstClusterVersion}
 	nodesByName, err := indexNodes(config.Nodes)
 	if err != nil {
 		return nil, err
@@ -139,11 +142,12 @@ func (t groupTable) buildGroup(nodesByName map[string]Node) (layout.Group, error
 // writeClusterFile writes the cluster file into directory.
 func (c *Config) writeClusterFile(directory string) error {
 	file := clusterFile{
-		FormatVersion: formatVersion,
-		ClusterID:     c.ClusterID,
-		HashSeed:      fmt.Sprintf("%016x", c.Layout.HashSeed),
-		APITLS:        new(!c.isAPITLSDisabled),
-		Nodes:         c.Nodes,
+		FormatVersion:       formatVersion,
+		ClusterID:           c.ClusterID,
+		FirstClusterVersion: c.firstClusterVersion,
+		HashSeed:            fmt.Sprintf("%016x", c.Layout.HashSeed),
+		APITLS:              new(!c.isAPITLSDisabled),
+		Nodes:               c.Nodes,
 	}
 	for _, group := range c.Layout.Groups {
 		table := groupTable{Name: group.Name, Kind: group.Kind.String(), FirstSlot: int(group.FirstSlot), EndSlot: int(group.EndSlot)}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // ListMachines returns the machines in the order of the cluster file, each with the ID of its own table.
@@ -37,7 +38,9 @@ func (c *Config) GetTopology() *layout.Topology {
 			Name: node.Name, Role: node.Role, Zone: node.Zone, PeerAddress: node.PeerAddress, APIAddress: node.APIAddress, Generation: node.Generation,
 		}
 	}
-	return layout.NewTopology(c.Layout, machines)
+	topology := layout.NewTopology(c.Layout, machines)
+	topology.ClusterVersion = max(c.firstClusterVersion, version.Initial)
+	return topology
 }
 
 // DescribeOperations returns a line for each running operation of the topology.
@@ -68,8 +71,7 @@ func (c *Config) ApplyTopology(topology *layout.Topology) (*Config, error) {
 			return nil, fmt.Errorf("%s has %s as [[nodes]] table %d, but the cluster has %s there", FileName, machine.Name, id+1, known.Name)
 		}
 		if machine.Generation >= known.Generation {
-			machine.Binding = known.Binding
-			*known = machine
+			known.Renew(machine)
 		}
 	}
 	if err := t.Validate(); err != nil {

@@ -38,7 +38,7 @@ type Node struct {
 	APIAddress  string           `toml:"api_address"`
 	// Generation identifies the node's current machine. ReplaceNode raises it.
 	Generation uint32 `toml:"generation,omitzero"`
-	// IsRetired means that a spare has replaced the machine.
+	// IsRetired means that the machine was replaced or removed.
 	IsRetired bool `toml:"retired,omitempty"`
 }
 

@@ -2,9 +2,12 @@ package node
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
+	"heathmoor.example/checkoutdb/internal/config"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
@@ -33,6 +36,7 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 	} {
 		metrics.WriteScalar(output, "checkoutdb_"+metric.name, metric.metricType, metric.help, metric.value)
 	}
+	writeSpareCounts(output, n.getConfig())
 	family := metrics.StartFamily(output, "checkoutdb_group_busy_seconds_total", "counter", "Time that a replica has spent working. A rate near 1 means that the group is the bottleneck.")
 	for _, replica := range n.engine.Replicas {
 		busy := n.router.drivers[message.GetGroupPort(replica.Group.ID)].loop.GetBusyTime()
@@ -41,6 +45,23 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 	family = metrics.StartFamily(output, "checkoutdb_group_store_runs", "gauge", "Files that a lookup in a replica's store must consider.")
 	for _, replica := range n.engine.Replicas {
 		family.WriteSample(n.stores[replica.Group.ID].CountRuns(), metrics.FormatLabel("group", replica.Group.Name))
+	}
+}
+
+// writeSpareCounts covers each role and zone that has had a spare, so 0 means that a replacement has used the last one.
+func writeSpareCounts(output *bytes.Buffer, view *config.Config) {
+	counts, topology := map[string]int{}, view.GetTopology()
+	for _, node := range view.ListActiveNodes() {
+		labels := metrics.FormatLabel("role", node.Role) + "," + metrics.FormatLabel("zone", node.Zone)
+		if view.IsSpare(node) {
+			counts[labels]++
+		} else if _, exists := counts[labels]; !exists && topology.Machines[node.Machine].Binding.Number > 0 {
+			counts[labels] = 0
+		}
+	}
+	family := metrics.StartFamily(output, "checkoutdb_topology_spares", "gauge", "Registered spares, in each role and zone that has had one.")
+	for _, labels := range slices.Sorted(maps.Keys(counts)) {
+		family.WriteSample(counts[labels], labels)
 	}
 }
 

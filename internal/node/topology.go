@@ -32,7 +32,7 @@ const (
 
 var (
 	// ErrRetired means that no later start can succeed, unlike after replace-node, which may only have given it a new key.
-	ErrRetired = errors.New("a spare has replaced this machine")
+	ErrRetired = errors.New("a spare has replaced this machine, or remove-nodes has removed it")
 	// errBound ends the process of a spare, which then starts as a member.
 	errBound = errors.New("this spare replaces a member")
 )
@@ -67,12 +67,15 @@ func (n *node) loadConfig() error {
 	if err != nil {
 		return err
 	}
-	if stored != nil {
-		if err := checkClusterVersion(stored); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		n.topology.gate.Activate(stored.ClusterVersion)
+	latest, source := stored, path
+	if stored == nil {
+		latest, source = file.GetTopology(), config.FileName
 	}
+	// The file has the cluster's first version, which may since have been raised.
+	if err := checkClusterVersion(latest); err != nil && (stored != nil || latest.ClusterVersion > version.Supported.Max) {
+		return fmt.Errorf("%s: %w", source, err)
+	}
+	n.topology.gate.Activate(latest.ClusterVersion)
 	if n.config, err = file.ApplyTopology(stored); err != nil {
 		n.config = file
 		return cmp.Or(n.checkStoredSettings(), fmt.Errorf("%w, according to %s", err, path))

@@ -52,7 +52,7 @@ func ChangeSettings(values map[string]string) Change {
 func RegisterMachines(machines []layout.Machine) Change {
 	return func(t *layout.Topology, _ Reports) error {
 		for id, machine := range machines {
-			machine.Binding = layout.Binding{}
+			machine.Binding, machine.IsRemoved = layout.Binding{}, false
 			if id == len(t.Machines) {
 				t.Machines = append(t.Machines, machine)
 			}
@@ -62,11 +62,29 @@ func RegisterMachines(machines []layout.Machine) Change {
 					id+1, known.Name, known.Role, known.Zone, machine.Name, machine.Role, machine.Zone)
 			}
 			if machine.Generation > known.Generation {
-				machine.Binding = known.Binding
-				*known = machine
+				known.Renew(machine)
 			}
 		}
 		return t.Validate()
+	}
+}
+
+// RemoveMachines retires the named spares and gateways for good, or none of them.
+func RemoveMachines(names []string) Change {
+	return func(t *layout.Topology, _ Reports) error {
+		assignments := t.ListAssignments()
+		for _, name := range names {
+			id := slices.IndexFunc(t.Machines, func(m layout.Machine) bool { return m.Name == name })
+			switch {
+			case id < 0:
+				return fmt.Errorf("the cluster has no node with the name %q", name)
+			case assignments[id].State == layout.MemberMachine:
+				return fmt.Errorf("node %s has replicas; only a spare or a gateway can be removed", name)
+			case assignments[id].State == layout.UnassignedMachine:
+				t.Machines[id].IsRemoved = true
+			}
+		}
+		return nil
 	}
 }
 

@@ -62,3 +62,28 @@ func TestRegisterMachinesOnlyAddsAndRenews(t *testing.T) {
 		t.Errorf("error = %v, expected a conflict for node 21", err)
 	}
 }
+
+func TestRemovalOutlastsRenewalAndMerge(t *testing.T) {
+	f := newFixture(2)
+	for name, expected := range map[string]string{"n3": "n3 has replicas", "absent": `no node with the name "absent"`} {
+		if err := RemoveMachines([]string{name})(f.topology.Clone(), nil); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("the removal of %s has the error %v, expected %q", name, err, expected)
+		}
+	}
+	other := f.topology.Clone()
+	other.Epoch, other.Machines[10].Generation = 9, 7
+	for _, change := range []Change{RemoveMachines([]string{"n10", "n11"}), RegisterMachines(other.Machines), RemoveMachines([]string{"n10"})} {
+		if err := change(f.topology, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.topology = f.topology.Merge(other)
+	if generation := f.topology.ListGenerations()[10]; generation != layout.RetiredGeneration {
+		t.Errorf("the removed spare has generation %v, expected the retired one", generation)
+	}
+	f.killMembers(0)
+	observation := f.newObservation()
+	if err := startReplacement(f.topology, observation); !strings.Contains(fmt.Sprint(err), "no running spare") {
+		t.Errorf("the obstacle is %v, expected the lack of a spare", err)
+	}
+}

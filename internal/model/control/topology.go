@@ -9,9 +9,11 @@ type TopologyChange struct {
 	// Settings has the new values by their names.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Machines has all tables of a cluster file, of which the cluster adds those that it lacks.
-	Machines        []layout.Machine `json:"machines,omitempty"`
-	FinalizeUpgrade bool             `json:"finalize_upgrade,omitzero"`
+	Machines []layout.Machine `json:"machines,omitempty"`
+	// RemovedMachines has the names of spares and gateways to retire.
+	RemovedMachines []string `json:"removed_machines,omitempty"`
+	FinalizeUpgrade bool     `json:"finalize_upgrade,omitzero"`
 }
 
-// RetiredExitCode is the exit status of a node whose machine a spare has replaced. Another start cannot succeed.
+// RetiredExitCode is the exit status of a node whose machine was replaced or removed. Another start cannot succeed.
 const RetiredExitCode = 3

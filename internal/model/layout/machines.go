@@ -19,6 +19,8 @@ type Machine struct {
 	// Generation is that of its certificate.
 	Generation uint32  `json:"generation,omitzero"`
 	Binding    Binding `json:"binding,omitzero"`
+	// IsRemoved retires a spare or a gateway. Only a merge of two histories gives a member this mark, which then has no effect.
+	IsRemoved bool `json:"removed,omitzero"`
 }
 
 // Binding makes a spare run a member of a replica set. A machine is bound at most once; until then Number is 0.
@@ -34,6 +36,12 @@ func (m *Machine) GetHost() string {
 	return m.PeerAddress[:max(strings.LastIndexByte(m.PeerAddress, ':'), 0)]
 }
 
+// Renew takes the addresses and the certificate of configured, and keeps what only the metadata group changes.
+func (m *Machine) Renew(configured Machine) {
+	configured.Binding, configured.IsRemoved = m.Binding, m.IsRemoved
+	*m = configured
+}
+
 // MachineState is what a machine does for its cluster.
 type MachineState string
 
@@ -42,7 +50,7 @@ const (
 	MemberMachine MachineState = "member"
 	// UnassignedMachine is a spare or a gateway.
 	UnassignedMachine MachineState = "unassigned"
-	// RetiredMachine has been replaced, for good.
+	// RetiredMachine has been replaced or removed, for good.
 	RetiredMachine MachineState = "retired"
 )
 
@@ -70,6 +78,8 @@ func (t *Topology) ListAssignments() []Assignment {
 			a.State = RetiredMachine
 		case isMember[a.Node]:
 			a.State = MemberMachine
+		case t.Machines[id].IsRemoved:
+			a.State = RetiredMachine
 		default:
 			a.State = UnassignedMachine
 		}

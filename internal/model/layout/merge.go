@@ -9,8 +9,8 @@ import (
 // Merge returns the topology that a holder of t adopts when it learns of other. Either may be nil.
 //
 // Within one history, that is the one with the higher epoch. After a rollback of the metadata group, each can have changes
-// that the other lacks. The result then keeps those that nodes cannot undo: the cluster version, machines, certificates
-// and bindings. The order and grouping of merges do not matter, so all nodes converge.
+// that the other lacks. The result then keeps those that nodes cannot undo: the cluster version, machines, certificates,
+// bindings and removals. The order and grouping of merges do not matter, so all nodes converge.
 func (t *Topology) Merge(other *Topology) *Topology {
 	if t == nil || other == nil {
 		return cmp.Or(t, other)
@@ -46,7 +46,8 @@ func mergeMachines(a, b Machine) Machine {
 	binding := slices.MaxFunc([]Binding{a.Binding, b.Binding}, func(a, b Binding) int {
 		return cmp.Or(cmp.Compare(a.Number, b.Number), compareEncodings(a, b))
 	})
-	a.Binding, b.Binding = binding, binding
+	isRemoved := a.IsRemoved || b.IsRemoved
+	a.Binding, b.Binding, a.IsRemoved, b.IsRemoved = binding, binding, isRemoved, isRemoved
 	if cmp.Or(cmp.Compare(a.Generation, b.Generation), compareEncodings(a, b)) < 0 {
 		return b
 	}

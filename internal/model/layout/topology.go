@@ -56,7 +56,7 @@ type Operation struct {
 
 // NewTopology returns epoch 0 of a cluster.
 func NewTopology(l *Layout, machines []Machine) *Topology {
-	t := &Topology{ClusterVersion: version.Supported.Min, Machines: machines, Settings: defaultSettings}
+	t := &Topology{ClusterVersion: version.Initial, Machines: machines, Settings: defaultSettings}
 	for _, g := range l.Groups {
 		t.Groups = append(t.Groups, PlacedGroup{g.ID, g.Name, g.Kind.String(), ActiveGroup, g.Members, g.LeaderRanks, g.FirstSlot, g.EndSlot})
 	}

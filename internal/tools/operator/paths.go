@@ -39,7 +39,7 @@ func (c *Client) CheckPaths(ctx context.Context, report *Report) error {
 	}
 	err := c.checkPathsFrom(ctx, report, index)
 	for i, node := range report.Nodes {
-		if err == nil && node.Role == config.RoleGateway && node.Error == "" {
+		if err == nil && node.Role == config.RoleGateway && node.Error == "" && !node.IsRetired {
 			err = c.checkPathsFrom(ctx, report, i)
 		}
 	}

@@ -34,7 +34,7 @@ type NodeReport struct {
 	Zone       string `json:"zone"`
 	APIAddress string `json:"api_address"`
 	IsSpare    bool   `json:"spare,omitzero"`
-	// IsRetired means that a spare has replaced the machine, which is then not queried.
+	// IsRetired means that the machine was replaced or removed, and is not queried.
 	IsRetired   bool   `json:"retired,omitzero"`
 	Version     string `json:"version,omitempty"`
 	LeaderCount int    `json:"leader_count"`
