@@ -17,6 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/raftlog"
 	"heathmoor.example/checkoutdb/internal/model/state"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // Options is everything that an Engine needs from its environment.
@@ -40,6 +41,8 @@ type Options struct {
 	Sensors                              liveness.Sensors
 	SaveDiskEpochs                       replication.DiskEpochSaver
 	CheckpointInterval                   time.Duration
+	// VersionGate is nil without a Topology, and then allows every version of this binary.
+	VersionGate *version.Gate
 	// Topology is nil in simulations without a metadata group.
 	Topology *TopologyOptions
 }
@@ -62,6 +65,10 @@ type Engine struct {
 // New restores the node's replicas and connects the actors.
 func New(o Options) (*Engine, error) {
 	e := new(Engine)
+	if o.VersionGate == nil {
+		o.VersionGate = new(version.Gate)
+		o.VersionGate.Activate(version.Supported.Max)
+	}
 	if o.Topology != nil {
 		e.addAgent(&o)
 	}
@@ -123,7 +130,7 @@ func (o *Options) newStateMachine(group *layout.Group, store state.Store, outbox
 }
 
 func (o *Options) newOutbox(port message.Port) message.Outbox {
-	return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port)}
+	return message.Outbox{Self: message.Address{Node: o.Node, Port: port}, Sender: o.GetSender(port), VersionGate: o.VersionGate}
 }
 
 func (o *Options) newRandom() *rand.Rand {

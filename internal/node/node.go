@@ -173,6 +173,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 	options := core.Options{
+		VersionGate: &n.topology.gate,
 		Sensors: liveness.Sensors{
 			CountSegments:    func(peer layout.NodeID) (uint64, uint64) { return n.router.transport.CountSegments(peer) },
 			IsUnreachable:    func(peer layout.NodeID) bool { return n.router.transport.IsUnreachable(peer) },

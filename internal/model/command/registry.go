@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -66,4 +67,15 @@ func Find(kind layout.Kind, commandType byte) (definition Definition, exists boo
 		}
 	}
 	return Definition{}, false
+}
+
+// CheckProposal returns an error unless a leader may propose the command type while the cluster version active holds.
+func CheckProposal(kind layout.Kind, commandType byte, active version.Version) error {
+	switch d, exists := Find(kind, commandType); {
+	case !exists || d.IsRetired:
+		return fmt.Errorf("the type %d is retired or not of its kind", commandType)
+	case d.Since > active:
+		return fmt.Errorf("%s needs cluster version %d, but %d is active", d.Name, d.Since, active)
+	}
+	return nil
 }

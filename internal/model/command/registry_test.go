@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 func TestTypesAreUniqueWithinKind(t *testing.T) {
@@ -52,5 +55,27 @@ func TestRegistryMatchesGoldenFile(t *testing.T) {
 	}
 	if actual.String() != string(expected) {
 		t.Errorf("the registry differs from %s:\n%s", path, &actual)
+	}
+}
+
+func TestProposalNeedsItsClusterVersion(t *testing.T) {
+	const laterType, laterVersion = 200, version.Initial + 1
+	original := registry
+	t.Cleanup(func() { registry = original })
+	registry = append(slices.Clip(registry), Definition{Type: laterType, Name: "Later", Kinds: orderKinds, Since: laterVersion})
+	for _, test := range []struct {
+		kind        layout.Kind
+		commandType byte
+		active      version.Version
+		isAllowed   bool
+	}{
+		{layout.Order, laterType, laterVersion, true},
+		{layout.Order, laterType, version.Initial, false},
+		{layout.Payment, laterType, laterVersion, false},
+		{layout.Order, AcceptedLoss, laterVersion, false},
+	} {
+		if err := CheckProposal(test.kind, test.commandType, test.active); (err == nil) != test.isAllowed {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 // Type is the first byte of a payload. The values are part of the wire format.
@@ -64,6 +65,8 @@ type Actor interface {
 type Outbox struct {
 	Self   Address
 	Sender Sender
+	// VersionGate says which messages and log commands the node may use.
+	VersionGate *version.Gate
 }
 
 // Send sends a payload to any node.

@@ -54,6 +54,9 @@ func (p *Packet) Execute() {
 	if n.Process == nil || (p.SentAt < n.Process.startedAt && n.Now > n.Process.startedAt+maxDelayAfterRestart) {
 		return
 	}
+	if n.hasTopology && !n.acceptsVersionsOf(p.Message.From.Node) {
+		return
+	}
 	if n.Trace != nil {
 		n.Tracef("%s, sent at %.6f", describeMessage(p.Message), p.SentAt.Seconds())
 	}

@@ -41,6 +41,8 @@ type process struct {
 	replicas []*replication.Replica
 	Stores   []*observedStore
 	Logs     []logView
+	// versionGate is unused without a topology.
+	versionGate version.Gate
 }
 
 func NewNode(s *Simulation, id layout.NodeID) *Node {
@@ -66,7 +68,7 @@ func (s *Simulation) GetTrueTime() time.Time { return clockEpoch.Add(s.Now) }
 
 // StartProcess does nothing if the node is running.
 func (n *Node) StartProcess() {
-	if n.Process != nil || n.isPromoted {
+	if n.Process != nil || n.isPromoted || !n.checkBinary() {
 		return
 	}
 	n.Tracef("start n%d", n.ID)
@@ -84,6 +86,8 @@ func (n *Node) StartProcess() {
 	}
 	if n.hasTopology {
 		p.drivers, options.Topology = make([]*driver, int(message.TopologyPort)+1), p.newTopologyOptions()
+		options.VersionGate = &p.versionGate
+		p.versionGate.Activate(n.getStoredVersion())
 	}
 	if err := p.openDisk(&options); errors.Is(err, syscall.ENOSPC) {
 		n.scheduleRepair(100*time.Millisecond, n.StartProcess)

@@ -101,19 +101,19 @@ func (p *process) checkCommittedEntry(group layout.GroupID, entry raftlog.Entry)
 	if count := bits.OnesCount32(h.holders[[2]uint64{entry.Term, entry.Index}]); count < QuorumSize {
 		Failf("commit without a durable quorum: entry %d of term %d in group %d has been on %d disks", entry.Index, entry.Term, group, count)
 	}
-	checkCommandTypes(p.Layout.FindGroupByID(group), entry)
+	p.checkCommandTypes(p.Layout.FindGroupByID(group), entry)
 	h.Committed = append(h.Committed, entry)
 }
 
 // checkCommandTypes keeps the registry of commands true. It skips the rare compressed entry, which starts with an overlong 0.
-func checkCommandTypes(group *layout.Group, entry raftlog.Entry) {
+func (s *Simulation) checkCommandTypes(group *layout.Group, entry raftlog.Entry) {
 	if bytes.HasPrefix(entry.Data, []byte{0x80, 0}) {
 		return
 	}
 	for reader := codec.NewReader(entry.Data); reader.HasMore(); {
 		if encoded := reader.ReadBytes(); len(encoded) > 0 {
-			if definition, exists := command.Find(group.Kind, encoded[0]); !exists || definition.IsRetired {
-				Failf("unregistered command: group %s has committed the type %d, which is retired or not of its kind", group.Name, encoded[0])
+			if err := command.CheckProposal(group.Kind, encoded[0], s.getClusterVersion()); err != nil {
+				Failf("unregistered command: in group %s, %v", group.Name, err)
 			}
 		}
 	}

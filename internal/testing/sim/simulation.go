@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
 const (
@@ -41,6 +42,7 @@ type Simulation struct {
 	Layout *layout.Layout
 	// configuredTopology is nil without hasTopology.
 	configuredTopology *layout.Topology
+	storedVersion      version.Version
 	Nodes              []*Node
 	Network            network
 	Groups             []groupHistory

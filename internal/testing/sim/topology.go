@@ -23,6 +23,8 @@ type machineState struct {
 	// Versions are those of its binary.
 	Versions      version.Range
 	bindingNumber uint16
+	// hasRunNextBinary stays set after a return to the current one.
+	hasRunNextBinary bool
 	// isPromoted marks the node that a spare has left.
 	isPromoted bool
 }
@@ -64,7 +66,7 @@ func (n *Node) storeTopology(topology *layout.Topology) {
 		return // The save of a later one has passed this one.
 	}
 	n.Tracef("n%d stores epoch %d", n.ID, topology.Epoch)
-	n.Disk.Topology = topology
+	n.activateVersion(topology)
 	if binding := topology.Machines[n.ID].Binding; binding.Number > 0 && len(n.Hosted) == 0 {
 		n.StopProcess(false)
 		n.isPromoted = true
@@ -73,7 +75,7 @@ func (n *Node) storeTopology(topology *layout.Topology) {
 			Failf("unsafe replacement: node %d loses its disk while two other members have damaged ones", member.ID)
 		}
 		member.StopProcess(true)
-		member.Disk, member.machineState = NewDisk(member.Hosted), machineState{Versions: n.Versions, bindingNumber: binding.Number}
+		member.Disk, member.machineState = NewDisk(member.Hosted), machineState{Versions: n.Versions, hasRunNextBinary: n.hasRunNextBinary, bindingNumber: binding.Number}
 		member.Disk.Topology = topology
 		member.StartProcess()
 		n.Counters["replacements"]++
@@ -140,7 +142,7 @@ func RunTopologyScenario(t *testing.T, script func(s *Scenario)) {
 	})
 }
 
-// RunWithTopology is Run with a metadata group. Settings change during the faults, and in half of the runs a member then
+// RunWithTopology is Run with a metadata group. Settings and binaries change during the faults, and in half of the runs a member then
 // dies for good and is replaced under further faults.
 func RunWithTopology(seed uint64) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
@@ -148,7 +150,7 @@ func RunWithTopology(seed uint64) Result {
 	config.hasTopology, config.roundCount = true, min(config.roundCount, 8)
 	s := NewSimulation(random, config, GetTraceWriter())
 	return s.RunProtected(func() {
-		w, changes := newWorkload(s), &changeHistory{Simulation: s}
+		w, changes, upgrade := newWorkload(s), &changeHistory{Simulation: s}, &rollingUpgrade{Simulation: s}
 		w.createRows()
 		s.RunUntil("the initial rows", s.History.IsAnswered)
 		s.CommitSetting("dead_node_timeout", "1h")
@@ -156,8 +158,10 @@ func RunWithTopology(seed uint64) Result {
 			for range s.roundCount {
 				w.startRound()
 				changes.submitChange()
+				upgrade.advance()
 				s.injectRound(w)
 			}
+			upgrade.settle()
 			s.ClearFaultsAndWaitForRecovery()
 		}
 		if injectRounds(); s.DrawChance(50) {
@@ -168,6 +172,7 @@ func RunWithTopology(seed uint64) Result {
 			injectRounds()
 		}
 		changes.check()
+		upgrade.check()
 		w.startProbes()
 		s.CheckGuarantees()
 	})

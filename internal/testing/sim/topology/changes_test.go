@@ -16,7 +16,7 @@ var seedCount = flag.Uint64("topology-seed-count", 40, "the number of seeds of T
 
 func TestRandomFaultsWithTopology(t *testing.T) {
 	counters := sim.RunSeedsWith(t, sim.RunWithTopology, *sim.FirstSeed, *seedCount, "-topology-seed-count")
-	for _, name := range []string{"replacements", "topology changes during faults", "damaged disks"} {
+	for _, name := range []string{"replacements", "topology changes during faults", "damaged disks", "messages between versions", "finalized upgrades", "refused finalizations"} {
 		if *seedCount >= 40 && counters[name] == 0 {
 			t.Errorf("the seeds never reached %q", name)
 		}
