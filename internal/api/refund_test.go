@@ -14,7 +14,7 @@ func TestEveryRefundEventAndOnlyNewResponsesHaveRefundID(t *testing.T) {
 	order := newRecord(schema.OK, &schema.Request{Operation: schema.Checkout, Owner: []byte("c"), Cart: cart})
 	orderID := order.GetOrderID().String()
 	members := `"refund_id":"rf-` + orderID[:4] + `00000007000000000009","amount":103,"lines":[{"sku":"s","quantity":2},{"sku":"t","quantity":1}],`
-	for expectedMembers, refunded := range map[string]*schema.RefundedPart{"": nil, members: schema.NewWholeRefund(&cart)} {
+	for expectedMembers, refunded := range map[string]*schema.RefundedPart{"": nil, members: new(schema.RefundStatus).GetRemainder(&cart)} {
 		refund := newRecord(schema.OK, &schema.Request{
 			Operation: schema.Refund, Owner: []byte("c"), Key: []byte("k"), Order: order.GetOrderID(), Restock: true, Refunded: refunded,
 		})

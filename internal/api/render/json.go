@@ -42,7 +42,12 @@ func appendTimestamp(buffer []byte, prefix string, unixMilliseconds int64) []byt
 	return append(buffer[:len(buffer)-len("Z")], '.', byte('0'+fraction/100), byte('0'+fraction/10%10), byte('0'+fraction%10), 'Z', '"')
 }
 
-func appendStatus(buffer []byte, status schema.RefundStatus) []byte {
+// appendStatus takes a nil status for the response to a checkout, whose replay must equal an earlier release's response.
+func appendStatus(buffer []byte, status *schema.RefundStatus, total int64) []byte {
+	if status == nil {
+		return append(buffer, `,"status":"committed"`...)
+	}
+	buffer = AppendInteger(buffer, `,"refunded_amount":`, status.GetRefundedAmount(total))
 	if !status.IsRefunded {
 		return append(buffer, `,"status":"committed"`...)
 	}

@@ -28,7 +28,7 @@ func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, e
 		return appendDecline(buffer, record), nil
 	}
 	if schema.PeekOperation(record.Request) == schema.Checkout {
-		return r.appendOrder(buffer, record, schema.RefundStatus{})
+		return r.appendOrder(buffer, record, nil)
 	}
 	request := &r.request
 	if err := request.Decode(record.Request); err != nil {
@@ -50,18 +50,6 @@ func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, e
 	}
 	buffer = appendString(buffer, `,"idempotency_key":`, request.Key)
 	return append(appendTimestamp(buffer, `,"created_at":`, record.CreatedAt), '}'), nil
-}
-
-func appendRefundMembers(buffer []byte, id schema.RefundID, part *schema.RefundedPart) []byte {
-	buffer, _ = id.AppendText(append(buffer, `"refund_id":"`...)) // AppendText never fails.
-	buffer = append(AppendInteger(buffer, `","amount":`, part.Amount), `,"lines":[`...)
-	for i, line := range part.Lines {
-		if i > 0 {
-			buffer = append(buffer, ',')
-		}
-		buffer = append(AppendInteger(appendString(buffer, `{"sku":`, line.SKU), `,"quantity":`, line.Quantity), '}')
-	}
-	return append(buffer, ']')
 }
 
 func appendDecline(buffer []byte, record *schema.Record) []byte {
@@ -111,10 +99,10 @@ func (r *Renderer) AppendOrder(buffer, item []byte) ([]byte, error) {
 	if err != nil {
 		return buffer, err
 	}
-	return r.appendOrder(buffer, &view.Record, view.RefundStatus)
+	return r.appendOrder(buffer, &view.Record, &view.RefundStatus)
 }
 
-func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status schema.RefundStatus) ([]byte, error) {
+func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status *schema.RefundStatus) ([]byte, error) {
 	if err := r.request.Decode(record.Request); err != nil {
 		return buffer, err
 	}
@@ -146,42 +134,10 @@ func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status sche
 		buffer = append(AppendInteger(buffer, `,"amount":`, cart.Payment.Amount), '}')
 	}
 	buffer = appendTimestamp(buffer, `,"created_at":`, record.CreatedAt)
-	return append(appendStatus(buffer, status), '}'), nil
-}
-
-// AppendEvent appends an encoded Event. Its order has the status that the event gave it. Its event_id depends only on the
-// order, so that a card processor refunds once even if a restore loses the refund and it is repeated.
-func (r *Renderer) AppendEvent(buffer, item []byte) ([]byte, error) {
-	event, err := schema.DecodeEvent(item)
-	if err != nil {
-		return buffer, err
+	if status != nil && len(status.Progress.Quantities) > 0 {
+		buffer = appendRefundedLines(buffer, cart, status)
 	}
-	id := event.Order.GetOrderID()
-	buffer, _ = id.AppendText(append(buffer, `{"event_id":"`...)) // AppendText never fails.
-	if event.Refund != nil {
-		buffer = append(buffer, `-refunded","type":"order.refunded"`...)
-	} else {
-		buffer = append(buffer, `-committed","type":"order.committed"`...)
-	}
-	buffer = append(appendOrderID(buffer, `,"order_id":`, id), `,"order":`...)
-	buffer, err = r.appendOrder(buffer, &event.Order, event.GetStatus())
-	if err == nil && event.Refund != nil {
-		buffer, err = r.appendEventRefund(buffer, &event)
-	}
-	return append(buffer, '}'), err
-}
-
-func (r *Renderer) appendEventRefund(buffer []byte, event *schema.Event) ([]byte, error) {
-	refund := &r.request
-	err := refund.Decode(event.Refund.Request)
-	if err == nil && refund.Refunded == nil { // An earlier release stored it.
-		err = refund.ResolveRefund(&event.Order)
-	}
-	if err != nil {
-		return buffer, err
-	}
-	buffer = appendRefundMembers(append(buffer, `,"refund":{`...), event.Refund.GetRefundID(), refund.Refunded)
-	return append(AppendBool(buffer, `,"restock":`, refund.Restock), '}'), nil
+	return append(appendStatus(buffer, status, cart.GetTotal()), '}'), nil
 }
 
 // AppendCharge appends an encoded Charge.
@@ -192,7 +148,7 @@ func (*Renderer) AppendCharge(buffer, item []byte) ([]byte, error) {
 	if len(charge.Authorization) > 0 {
 		buffer = appendString(buffer, `,"authorization":`, charge.Authorization)
 	}
-	return append(appendStatus(buffer, charge.RefundStatus), '}'), err
+	return append(appendStatus(buffer, &charge.RefundStatus, charge.Amount), '}'), err
 }
 
 // AppendAccount appends an encoded Row of a payment group.

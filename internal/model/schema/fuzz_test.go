@@ -41,7 +41,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	}
 	addWithTruncations(f, newExampleRequest(Checkout).Append(nil))
 	refund := newExampleRequest(Refund)
-	refund.Refunded = NewWholeRefund(&refund.Cart)
+	refund.Refunded = new(RefundStatus).GetRemainder(&refund.Cart)
 	addWithTruncations(f, refund.Append(nil))
 	f.Add([]byte{byte(CreateSKUs), 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, data []byte) {

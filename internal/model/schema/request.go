@@ -23,7 +23,7 @@ const (
 	Deposit                         // Owner (customer), Key, Amount
 	Withdrawal                      // Owner (customer), Key, Amount
 	Adjustment                      // Owner (SKU), Key, Amount (signed)
-	Refund                          // Order, Key, Restock; the coordinator sets Owner and Refunded
+	Refund                          // Order, Key, Restock, and Refunded for a part; the coordinator sets Owner, and completes Refunded
 	Cancel                          // Owner (customer), Key; the Record is that of whichever request used the key
 
 	// Rows must have distinct names. The Body is a varint, the number of rows created.
@@ -49,6 +49,9 @@ const (
 	Export   // any group: Argument, Cursor, Limit; Page
 
 	GetAdjustment // order group: Owner (SKU), Key; Record
+
+	ListAvailability // inventory group: Names, Limit; one Page of Availability
+	WatchEvents      // order group: Cursor, which is empty or a FeedChange.Token; FeedChange
 	operationEnd
 )
 
@@ -67,13 +70,15 @@ type Request struct {
 	Amount    int64
 	Order     OrderID
 	Restock   bool
-	// Refunded is nil in a client's refund, and in the record of one that an earlier release stored.
+	// Refunded is nil in a client's refund of all that remains, and in the record of one that an earlier release stored.
 	Refunded *RefundedPart
 	Rows     []Row
 	Patch    Patch
 	// Cursor is empty for the first page, and otherwise a Page.Cursor from the same group.
 	Cursor []byte
 	Limit  int
+	// Filter, unless it is nil, restricts ListEvents, and a whole group's ListOrders or ListCharges.
+	Filter *ListFilter
 	// Names restricts ListRows to one page with those of these rows that exist. It has at most Limit elements.
 	Names [][]byte
 	// Argument is an encoded Maintenance.
@@ -187,8 +192,11 @@ func (r *Request) Append(buffer []byte) []byte {
 			buffer = codec.AppendUint(buffer, uint64(version))
 		}
 		buffer = codec.AppendBool(buffer, p.OmitsStock)
-	case ListOrders, ListCharges, ListRows, ListEvents, Export:
+	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, Export:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
+		if r.Filter != nil {
+			buffer = r.Filter.append(buffer)
+		}
 		for _, name := range r.Names {
 			buffer = codec.AppendBytes(buffer, name)
 		}
@@ -235,9 +243,12 @@ func (r *Request) Decode(data []byte) error {
 			}
 		}
 		r.Patch.OmitsStock = reader.HasMore() && reader.ReadBool()
-	case ListOrders, ListCharges, ListRows, ListEvents, Export:
+	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, Export:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
-		for r.Operation == ListRows && reader.HasMore() && len(r.Names) < r.Limit {
+		if r.Operation.hasFilter() && reader.HasMore() {
+			r.Filter = readListFilter(&reader)
+		}
+		for (r.Operation == ListRows || r.Operation == ListAvailability) && reader.HasMore() && len(r.Names) < r.Limit {
 			r.Names = append(r.Names, reader.ReadBytes())
 		}
 	default:

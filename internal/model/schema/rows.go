@@ -39,13 +39,6 @@ func DecodeRecord(data []byte) (Record, error) {
 	return record, reader.Err()
 }
 
-// RefundStatus is that of an order or a charge.
-type RefundStatus struct {
-	IsRefunded bool
-	// RefundedAt is the refund's CreatedAt. It is 0 for a charge that was refunded in format 1.
-	RefundedAt int64
-}
-
 // OrderView is a committed checkout with its refund status.
 type OrderView struct {
 	RefundStatus
@@ -55,34 +48,16 @@ type OrderView struct {
 // AppendOrderView appends an OrderView, given its encoded Record.
 func AppendOrderView(buffer []byte, status RefundStatus, record []byte) []byte {
 	buffer = slices.Grow(buffer, len(record)+8)
-	return append(codec.AppendInt(codec.AppendBool(buffer, status.IsRefunded), status.RefundedAt), record...)
+	buffer = codec.AppendInt(codec.AppendBool(buffer, status.IsRefunded), status.RefundedAt)
+	return append(status.Progress.append(buffer), record...)
 }
 
 // DecodeOrderView decodes the output of AppendOrderView.
 func DecodeOrderView(data []byte) (view OrderView, err error) {
 	reader := codec.NewReader(data)
-	view.IsRefunded, view.RefundedAt = reader.ReadBool(), reader.ReadInt()
+	view.RefundStatus = RefundStatus{IsRefunded: reader.ReadBool(), RefundedAt: reader.ReadInt(), Progress: readRefundProgress(&reader)}
 	view.Record, err = DecodeRecord(reader.PeekRest())
 	return view, err
-}
-
-// RefundRow is the stored refund of an order. Attempt and CreatedAt are zero for a charge that was refunded in format 1.
-type RefundRow struct {
-	Attempt   AttemptID
-	Order     OrderID
-	CreatedAt int64
-}
-
-// Append appends the encoding of r.
-func (r *RefundRow) Append(buffer []byte) []byte {
-	return codec.AppendInt(r.Order.append(r.Attempt.Append(buffer)), r.CreatedAt)
-}
-
-// DecodeRefundRow decodes the output of RefundRow.Append.
-func DecodeRefundRow(data []byte) (RefundRow, error) {
-	reader := codec.NewReader(data)
-	refund := RefundRow{Attempt: ReadAttemptID(&reader), Order: readOrderID(&reader), CreatedAt: reader.ReadInt()}
-	return refund, reader.Err()
 }
 
 // Charge is the payment database's row for an order.
@@ -96,7 +71,7 @@ type Charge struct {
 }
 
 // The flags of an encoded Charge say which optional fields follow.
-const refundedFlag, authorizationFlag = 1, 2
+const refundedFlag, authorizationFlag, progressFlag = 1, 2, 4
 
 // GetOrderID returns the ID of the charge's order.
 func (c *Charge) GetOrderID() OrderID {
@@ -116,6 +91,10 @@ func (c *Charge) Append(buffer []byte) []byte {
 		buffer[flagsIndex] |= authorizationFlag
 		buffer = codec.AppendBytes(buffer, c.Authorization)
 	}
+	if !c.Progress.IsWhole() {
+		buffer[flagsIndex] |= progressFlag
+		buffer = c.Progress.append(buffer)
+	}
 	return buffer
 }
 
@@ -133,7 +112,10 @@ func DecodeCharge(data []byte) (Charge, error) {
 	if flags&authorizationFlag != 0 {
 		charge.Authorization = reader.ReadBytes()
 	}
-	if flags&^(refundedFlag|authorizationFlag) != 0 {
+	if flags&progressFlag != 0 {
+		charge.Progress = readRefundProgress(&reader)
+	}
+	if flags&^(refundedFlag|authorizationFlag|progressFlag) != 0 {
 		reader.Fail()
 	}
 	return charge, reader.Err()

@@ -38,6 +38,7 @@ type leader struct {
 	// searches is in the order of their starts.
 	searches         []authorizationSearch
 	deferredKeyReads []*deferredKeyReads
+	orderLocks       orderLocks
 	// heldAttempts and heldDeliveries are stopped by a DecisionFailpoint, the former also by a backup's pause.
 	heldAttempts, heldDeliveries []*attempt
 
@@ -92,6 +93,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	if !now.Before(l.sweepAt) {
 		l.sweep(now)
 	}
+	l.grantOrderLocks(now)
 	l.scheduler.StartUnblocked(now)
 	attemptCount, _ := l.attempts.CountUnapplied()
 	l.scheduler.StartParked(now)
@@ -99,7 +101,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	l.liveness.Flush()
 	wakeAt = message.GetEarlier(wakeAt, message.GetEarlier(l.flushPositions(now), l.verifySales(now)))
 	batchAt, needsSweep := l.attempts.GetWakeTime(now)
-	if needsSweep || attemptCount > 0 || l.scheduler.NeedsSweep() {
+	if needsSweep || attemptCount > 0 || l.scheduler.NeedsSweep() || len(l.orderLocks.waiting) > 0 {
 		wakeAt = message.GetEarlier(wakeAt, l.sweepAt)
 	}
 	wakeAt = message.GetEarlier(message.GetEarlier(wakeAt, batchAt), l.scheduler.GetRetryTime())
@@ -114,6 +116,7 @@ func (l *leader) sweep(now time.Time) {
 	l.liveness.Sweep(now, !l.failpoint.isActive())
 	l.abortAttemptsBehindSlowSearches(now)
 	l.scheduler.Sweep(now)
+	l.orderLocks.needsScan = true
 	for _, s := range l.streams {
 		s.Sweep(now)
 	}

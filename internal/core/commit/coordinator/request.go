@@ -95,6 +95,14 @@ func (l *leader) startKeyed(now time.Time, w *scheduler.Waiter, spec *operation.
 
 // startTransaction runs a transaction whose key has no outcome.
 func (l *leader) startTransaction(now time.Time, t *transaction, request *schema.Request, subject []byte) {
+	if t.Plan.Spec.LocksOrder {
+		l.startWithOrderLock(t, request.Order)
+	} else {
+		l.planTransaction(now, t, request, subject)
+	}
+}
+
+func (l *leader) planTransaction(now time.Time, t *transaction, request *schema.Request, subject []byte) {
 	t.Plan.Build(l.layout, request, subject)
 	switch {
 	case l.getWriteRefusal() != schema.OK:

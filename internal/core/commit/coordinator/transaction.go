@@ -95,6 +95,7 @@ func (l *leader) removeTransaction(t *transaction) {
 		l.creations = slices.DeleteFunc(l.creations, func(other *transaction) bool { return other == t })
 		return
 	}
+	l.orderLocks.release(t)
 	l.limits.RemoveCart(&t.cart, t.Plan.OwnerHash)
 	l.transactions.Remove(t.Plan.KeyHash, t)
 }

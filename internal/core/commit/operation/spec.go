@@ -71,6 +71,9 @@ type Spec struct {
 	// IsInventoryOnly means that no plan changes an account. No payment group then has evidence of a commit, so one must
 	// witness it before it is revealed.
 	IsInventoryOnly bool
+	// LocksOrder runs the transactions with one Request.Order one at a time. Each one's Plan gets a subject that has the
+	// earlier ones' commits, and that cannot change until its own outcome.
+	LocksOrder bool
 
 	// FindSubject returns the stored row that a request acts on, with the restrictions of state.Store's StartRead. If that is
 	// nil, the response is schema.NotFound. Otherwise Resolve sets the fields that the client does not send, such as Owner.

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
-	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -89,8 +88,7 @@ func (v View) findRefundRecord(e event) []byte {
 	if !e.isRefund {
 		return nil
 	}
-	refund, _ := index.FindRefund(v.Reader, v.getOrderID(e)) // An event of format 1 lacks the attempt.
-	return bytes.Clone(v.getRecord(schema.OrderID{Slot: refund.Order.Slot, Attempt: refund.Attempt}))
+	return bytes.Clone(v.getRecord(schema.OrderID{Slot: v.getOrderID(e).Slot, Attempt: v.findAttempt(e)}))
 }
 
 // FinishEntry stores the events of the records that were added since the last call.

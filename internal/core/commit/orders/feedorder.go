@@ -45,7 +45,7 @@ func (v View) findAttempt(e event) schema.AttemptID {
 	case !e.isRefund:
 		return e.order.Attempt
 	case e.isFromFormat1():
-		refund, _ := index.FindRefund(v.Reader, v.getOrderID(e))
+		refund, _ := index.FindRefund(v.Reader, v.getOrderID(e), 0)
 		return refund.Attempt
 	}
 	return e.refund

@@ -45,7 +45,7 @@ func Replay(request, encoded []byte) schema.Response {
 	return schema.Response{Code: schema.KeyReused}
 }
 
-// IsSameRequest ignores the order of a cart's lines, and the Refunded of a refund, which older records lack.
+// IsSameRequest ignores the order of lines, and what the coordinator adds to a refund.
 func IsSameRequest(a, b []byte) bool {
 	return bytes.Equal(a, b) || (len(a) == len(b) || schema.PeekOperation(a) == schema.Refund) && bytes.Equal(normalizeRequest(a), normalizeRequest(b))
 }
@@ -55,8 +55,13 @@ func normalizeRequest(encoded []byte) []byte {
 	if request.Decode(encoded) != nil {
 		return encoded
 	}
-	request.Refunded = nil
-	slices.SortFunc(request.Cart.Lines, func(a, b schema.Line) int {
+	lines := request.Cart.Lines
+	if part := request.Refunded; part != nil && part.IsRequested {
+		lines, part.Progress = part.Lines, schema.RefundProgress{}
+	} else {
+		request.Refunded = nil
+	}
+	slices.SortFunc(lines, func(a, b schema.Line) int {
 		return cmp.Or(bytes.Compare(a.SKU, b.SKU), cmp.Compare(a.Quantity, b.Quantity), cmp.Compare(a.UnitPrice, b.UnitPrice))
 	})
 	return request.Append(nil)

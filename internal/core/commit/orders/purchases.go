@@ -29,7 +29,7 @@ func (c Count) Exceeds(limit int64) bool {
 	return difference.high > 0 || difference.high == 0 && difference.low > 0
 }
 
-// Purchases is the number of units of one SKU in a customer's unrefunded orders.
+// Purchases is the number of units of one SKU in a customer's orders that no refund has returned.
 type Purchases struct {
 	Count
 	// IsLowerBound means that some orders were not counted.
@@ -46,25 +46,34 @@ func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (
 			purchases.IsLowerBound = true
 			break
 		}
-		id := schema.NewOrderID(customer, attempt)
-		if quantity := sumQuantity(v.getRecord(id), customer, sku); quantity > 0 && !index.GetRefundStatus(v.Reader, id).IsRefunded {
-			purchases.Count = purchases.Add(quantity)
-		}
+		purchases.Count = purchases.Add(v.countUnrefundedUnits(schema.NewOrderID(customer, attempt), customer, sku))
 	}
 	return purchases, len(candidates) + visitedCount/entriesPerRead
 }
 
-// sumQuantity returns 0 for a nil record and for another customer's.
-func sumQuantity(record, customer, sku []byte) (quantity int64) {
+func (v View) countUnrefundedUnits(id schema.OrderID, customer, sku []byte) int64 {
+	quantity := sumQuantity(v.getRecord(id), customer, sku, &schema.RefundStatus{})
+	if quantity == 0 {
+		return 0
+	}
+	if status := index.GetRefundStatus(v.Reader, id); status.CountRefunds() > 0 {
+		return sumQuantity(v.getRecord(id), customer, sku, &status)
+	}
+	return quantity
+}
+
+// sumQuantity omits refunded units. It returns 0 for a nil record and for another customer's.
+func sumQuantity(record, customer, sku []byte, status *schema.RefundStatus) (quantity int64) {
 	if record == nil {
 		return 0
 	}
-	request := mustDecodeRecord(record).Request
+	request, lineIndex := mustDecodeRecord(record).Request, 0
 	_, owner, _ := schema.PeekKey(request)
 	for line := range schema.PeekLines(request) {
 		if bytes.Equal(line.SKU, sku) && bytes.Equal(owner, customer) {
-			quantity += line.Quantity
+			quantity += line.Quantity - status.GetRefundedQuantity(lineIndex, line.Quantity)
 		}
+		lineIndex++
 	}
 	return quantity
 }

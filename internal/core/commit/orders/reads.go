@@ -89,7 +89,9 @@ func (v View) listOrders(request *schema.Request) schema.Response {
 		})
 	}
 	var page schema.PageBuilder
-	pairs, next := state.ScanPage(v.Reader, state.Outcomes, request.Cursor, request.Limit, isOrder)
+	pairs, next := state.ScanPage(v.Reader, state.Outcomes, request.Cursor, request.Limit, func(encoded []byte) bool {
+		return request.Filter.ContainsTime(mustDecodeRecord(encoded).CreatedAt) && isOrder(encoded)
+	})
 	for _, pair := range pairs {
 		item = v.appendOrderView(item[:0], pair.Value)
 		page.Add(item)

@@ -65,6 +65,17 @@ func (p *scanPage) addLines(order *schema.Record, sign int64) {
 	}
 }
 
+func (p *scanPage) addRefundedLines(refund *schema.Record) {
+	_ = p.request.Decode(refund.Request) // As in NewOrderScan.
+	if p.request.Refunded == nil {
+		p.refundedOrders = append(p.refundedOrders, p.request.Order)
+		return
+	}
+	for _, line := range p.request.Refunded.Lines {
+		p.addUnits(line.SKU, -line.Quantity)
+	}
+}
+
 // NewOrderScan returns a scan of an order group's store.
 func NewOrderScan(l *layout.Layout, endTerm uint64, startRead StartReadFunc) *SalesScan {
 	addOutcome := func(page *scanPage, _, value []byte) {
@@ -74,7 +85,7 @@ func NewOrderScan(l *layout.Layout, endTerm uint64, startRead StartReadFunc) *Sa
 			return
 		}
 		if page.addPayment(entry.Order, entry.IsRefund()); entry.IsRefund() {
-			page.refundedOrders = append(page.refundedOrders, entry.Order)
+			page.addRefundedLines(&record)
 		} else {
 			page.addLines(&record, 1)
 		}

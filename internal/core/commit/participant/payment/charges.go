@@ -21,7 +21,7 @@ func (p *Rules) RecordCommit(coordinator layout.GroupID, id schema.AttemptID, fi
 		charge := schema.Charge{Attempt: id, Customer: customer, Amount: e.Amount, CreatedAt: fields.CreatedAt, Authorization: fields.Authorization}
 		p.storeCharge(coordinator, &charge)
 	case commit.Return, commit.CardReturn:
-		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.Order)}
+		refund := schema.RefundRow{Order: schema.NewOrderID(customer, fields.Order), Progress: schema.PeekRefundProgress(fields.Request)}
 		if !id.IsFromFormat1() { // Otherwise another replica may have applied it in format 1, which stored neither.
 			refund.Attempt, refund.CreatedAt = id, fields.CreatedAt
 		}
@@ -94,7 +94,10 @@ func (v ChargeView) ListCharges(request *schema.Request) schema.Response {
 		})
 	}
 	var page schema.PageBuilder
-	pairs, next := state.ScanPage(v.Reader, state.Charges, request.Cursor, request.Limit, nil)
+	pairs, next := state.ScanPage(v.Reader, state.Charges, request.Cursor, request.Limit, func(stored []byte) bool {
+		charge, _ := schema.DecodeCharge(stored) // A checksum has covered it since it was encoded.
+		return request.Filter.ContainsTime(charge.CreatedAt)
+	})
 	for _, pair := range pairs {
 		charge := v.decodeCharge(pair.Value)
 		item = charge.Append(item[:0])
