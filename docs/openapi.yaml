@@ -1040,7 +1040,7 @@ components:
       type: string
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
-        cancelled, already_refunded, limit_exceeded, authorization_used, not_found, idempotency_key_reused, invalid_request, precondition_failed,
+        cancelled, already_refunded, limit_exceeded, authorization_used, refund_exceeds_order, not_found, idempotency_key_reused, invalid_request, precondition_failed,
         cursor_invalidated, writes_stopped, salvage_required, overloaded,
         unavailable, cluster_retired, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected,
         precondition_required, internal_error]

@@ -43,6 +43,9 @@ func FuzzDecodeRequest(f *testing.F) {
 	refund := newExampleRequest(Refund)
 	refund.Refunded = new(RefundStatus).GetRemainder(&refund.Cart)
 	addWithTruncations(f, refund.Append(nil))
+	refund.Refunded.IsRequested, refund.Refunded.Progress = true, RefundProgress{Index: 3, IsOpen: true, Amount: 7, Quantities: []int64{0, 2}}
+	addWithTruncations(f, refund.Append(nil))
+	f.Add((&Request{Operation: ListEvents, Limit: 1, Filter: NewListFilter()}).Append(nil))
 	f.Add([]byte{byte(CreateSKUs), 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkRoundTrip(t, data, func(data []byte) (r Request, err error) {
@@ -67,7 +70,7 @@ func FuzzDecodeResponseBody(f *testing.F) {
 	addWithTruncations(f, (&Availability{exampleRow, 1, 2}).Append(nil))
 	f.Add(AppendOrderView(nil, RefundStatus{IsRefunded: true, RefundedAt: 1}, record))
 	addWithTruncations(f, AppendEvent(nil, record, record))
-	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, []byte("auth_81"), RefundStatus{true, 1}}).Append(nil))
+	f.Add((&Charge{AttemptID{2, 300}, []byte("c"), MaxAmount, 1 << 40, []byte("auth_81"), RefundStatus{true, 1, RefundProgress{Index: 2}}}).Append(nil))
 	encodePage := func(page *Page, _ []byte) []byte {
 		var builder PageBuilder
 		for _, item := range page.Items {

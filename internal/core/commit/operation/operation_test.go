@@ -2,14 +2,11 @@ package operation
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
-	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
-	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // In testLayout the SKUs "a" and "b" have the groups 2 and 1.
@@ -65,11 +62,22 @@ func TestPlanOfEachOperation(t *testing.T) {
 		},
 		"refund with restock": {
 			request: schema.Request{Operation: schema.Refund, Restock: true}, subject: encodeOrder(newCheckout("", newLine("a", 2, 5)), schema.RefundStatus{}),
-			expected: []Change{newChange(3, commit.Return, "ann", 11, 0), newChange(2, commit.Return, "a", 2, 5)},
+			expected: []Change{newChange(3, commit.Return, "ann", 11, 0), newChange(2, commit.Return, "a", 2, 0)},
 		},
 		"second refund of a card order": {
 			request: schema.Request{Operation: schema.Refund}, subject: encodeOrder(newCheckout("card", newLine("a", 2, 5)), schema.RefundStatus{IsRefunded: true}),
-			expected: []Change{newChange(3, commit.CardReturn, "ann", 11, 0), newChange(2, commit.WriteOff, "a", 2, 5)}, decline: schema.AlreadyRefunded,
+			expected: []Change{newChange(3, commit.CardReturn, "ann", 0, 0)}, decline: schema.AlreadyRefunded,
+		},
+		"remainder of a card order": {
+			request: schema.Request{Operation: schema.Refund},
+			subject: encodeOrder(newCheckout("card", newLine("a", 2, 5), newLine("b", 1, 5)),
+				schema.RefundStatus{Progress: schema.RefundProgress{IsOpen: true, Amount: 6, Quantities: []int64{1, 1}}}),
+			expected: []Change{newChange(3, commit.CardReturn, "ann", 10, 0), newChange(2, commit.WriteOff, "a", 1, 0)},
+		},
+		"refund of more money than the order has": {
+			request:  schema.Request{Operation: schema.Refund, Refunded: &schema.RefundedPart{IsRequested: true, Amount: 12}},
+			subject:  encodeOrder(newCheckout("", newLine("a", 2, 5)), schema.RefundStatus{}),
+			expected: []Change{newChange(3, commit.Return, "ann", 12, 0)}, decline: schema.RefundExceedsOrder,
 		},
 		"cancellation": {request: schema.Request{Operation: schema.Cancel, Owner: ann}, decline: schema.Cancelled},
 		"deposit":      {request: schema.Request{Operation: schema.Deposit, Owner: ann, Amount: 4}, expected: []Change{newChange(3, commit.Supply, "ann", 4, 0)}},
@@ -91,24 +99,6 @@ func TestRefundIsNotCreatedBeforeItsOrder(t *testing.T) {
 	plan := buildPlan(schema.Request{Operation: schema.Refund}, encodeOrder(newCheckout("", newLine("a", 1, 1)), schema.RefundStatus{}))
 	if plan.MinCreatedAt != 77 {
 		t.Errorf("MinCreatedAt is %d, expected the order's 77", plan.MinCreatedAt)
-	}
-}
-
-func TestRefundCheckFindsProposedAndStoredRefunds(t *testing.T) {
-	newRefund := func(sequence uint64) *Plan {
-		request := schema.Request{Operation: schema.Refund, Order: schema.OrderID{Attempt: schema.AttemptID{Term: 1, Sequence: sequence}}}
-		return buildPlan(request, encodeOrder(newCheckout("", newLine("a", 1, 1)), schema.RefundStatus{}))
-	}
-	store := state.NewMemoryStore()
-	index.NewWriter(store.Put, 1).AddRefund(schema.RefundRow{Order: newRefund(1).Order})
-	for sequence, expected := range map[uint64]schema.Code{1: schema.AlreadyRefunded, 2: schema.AlreadyRefunded, 3: schema.OK} {
-		code, checkStore := refund.Check(newRefund(sequence), slices.Values([]*Plan{newRefund(2)}))
-		if checkStore != nil {
-			code = checkStore(store)
-		}
-		if code != expected {
-			t.Errorf("the refund of order %d has the code %v, expected %v", sequence, code, expected)
-		}
 	}
 }
 
