@@ -132,6 +132,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [One group per replica set or several](decisions/topology/group-counts.md)
 - [A live topology that no checkout needs](decisions/topology/live-topology.md)
 - [A replaced machine that still runs](decisions/topology/node-replacement.md)
+- [Keeping later changes behind the cluster version](decisions/topology/rolling-upgrades.md)
 - [Nodes whose settings differ](decisions/topology/settings-check.md)
 
 ## Experiments

@@ -53,6 +53,15 @@ have lost its links at the first replacement, so it now adopts them unsaved.
   fenced the member, and nothing promoted the spare. Agents now merge such bindings into the topology.
 - **A compare-and-swap in the log does not protect a requester.** A delayed request reverted a later setting, so requests have an expected epoch too.
 
+## Removing a spare
+
+A dead spare failed `status --wait` for ever. Deleting its entry would shift every later machine's ID, so `remove-nodes` sets a mark
+that never reverts, and the machine gets the generation that fences a replaced one. Two histories of the metadata group can remove and
+bind the same spare. The binding then wins, because a member without any machine would need a case in every reader of the topology.
+If peers have stored the fence, that member is merely dead, and is replaced again.
+
+The first version still failed `status --wait`: the path check probed every gateway, and no gateway had been retired before.
+
 ## Cost
 
 Ten nodes, 2 ms between zones, three alternating runs, counts for the whole cluster. The host was loaded, so no times are given.
@@ -68,15 +77,12 @@ Nothing was measured beyond 20 nodes.
 
 ## What the next steps need
 
-- **The first gated change.** The node's `version.Gate` is not passed to the actors yet, and a new cluster starts at
-  `Supported.Min`. A format of replicated state needs a gated log command, so that replicas switch at one index. The simulator
-  has no active version, and mixes versions only in reports. `TestUpgradeRollsBothWaysUntilItIsFinalized` builds a binary
-  that merely claims version 2; it should use the previous release instead.
+- **The first gated change.** See [Rolling upgrades](rolling-upgrades.md).
 - **Resharding.** `Topology.Groups` and its ranks are recorded, but nodes still take their `Layout` from the cluster file, and
   peers compare its fingerprint. `Merge` takes groups and operations from the higher epoch, which is wrong for a finished
   cutover: group states must become monotonic in it, or come from the sources' logs. New groups need IDs below
   `MetadataGroupID`; `replication.CreateGroup` and the spare's restart exist. `transport` takes a node without neighbors for a spare.
 - **Leader placement.** Reports need speed and load, and probes must announce the topology's ranks.
 - **Replacement.** A new metadata leader restarts the timer, because it cannot know when a zone returned. A spare that
-  replaces the preferred leader thus delays a second replacement by another timeout. Missing: removal of a spare,
-  zone maintenance with an expiry, a revocation list for storefronts, and spares and operations on the status page.
+  replaces the preferred leader thus delays a second replacement by another timeout. Zone maintenance with an expiry is not built:
+  a zone that is down blocks replacements anyway, and `dead_node_timeout` covers a single machine.
