@@ -30,11 +30,8 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 	if err != nil {
 		return nil, err
 	}
+	setETag(result, finished.response.ETag)
 	switch result := any(result).(type) {
-	case *SKU:
-		result.ETag = finished.response.ETag
-	case *Availability:
-		result.ETag = finished.response.ETag
 	case *Receipt:
 		result.IsReplayed = finished.response.IsReplayed
 	case *Routing:
@@ -63,8 +60,7 @@ func newPostRequest(group *replicaGroup, path, body []byte) *request {
 
 // GetOutcome returns the outcome of a checkout key. NotFound means none is stored yet; the checkout may still commit.
 func (c *Client) GetOutcome(ctx context.Context, customerID, key string) (*Outcome, error) {
-	r := newGetRequest(c.findGroup(orderKind, hashName(customerID)), buildPath("customers", customerID, "checkouts", key))
-	return fetch[Outcome](ctx, c, r, validateName("customer_id", customerID), validateKey(key))
+	return fetchRow[Outcome](ctx, c, ReadOutcome, customerID, key)
 }
 
 // CancelCheckout stores the decline Cancelled unless the key has an outcome, and returns the key's final outcome.
@@ -87,32 +83,27 @@ func (c *Client) GetAdjustmentRecord(ctx context.Context, sku, key string) (*Key
 
 // GetOrder reads an order from the order database.
 func (c *Client) GetOrder(ctx context.Context, orderID string) (*Order, error) {
-	r := newGetRequest(c.findGroup(orderKind, hashOrderID(orderID)), buildPath("orders", orderID))
-	return fetch[Order](ctx, c, r, validateName("order_id", orderID))
+	return fetchRow[Order](ctx, c, ReadOrder, orderID, "")
 }
 
 // GetCharge reads an order's charge from the payment database.
 func (c *Client) GetCharge(ctx context.Context, orderID string) (*Charge, error) {
-	r := newGetRequest(c.findGroup(paymentKind, hashOrderID(orderID)), buildPath("charges", orderID))
-	return fetch[Charge](ctx, c, r, validateName("order_id", orderID))
+	return fetchRow[Charge](ctx, c, ReadCharge, orderID, "")
 }
 
 // GetAccount reads a customer's balance.
 func (c *Client) GetAccount(ctx context.Context, customerID string) (*Account, error) {
-	r := newGetRequest(c.findGroup(paymentKind, hashName(customerID)), buildPath("customers", customerID, "account"))
-	return fetch[Account](ctx, c, r, validateName("customer_id", customerID))
+	return fetchRow[Account](ctx, c, ReadAccount, customerID, "")
 }
 
 // GetSKU reads a SKU, waiting for in-doubt transactions on it.
 func (c *Client) GetSKU(ctx context.Context, sku string) (*SKU, error) {
-	r := newGetRequest(c.findGroup(inventoryKind, hashName(sku)), buildPath("skus", sku))
-	return fetch[SKU](ctx, c, r, validateName("sku", sku))
+	return fetchRow[SKU](ctx, c, ReadSKU, sku, "")
 }
 
 // GetAvailability reads the bounds on a SKU's stock without waiting for in-doubt transactions.
 func (c *Client) GetAvailability(ctx context.Context, sku string) (*Availability, error) {
-	r := newGetRequest(c.findGroup(inventoryKind, hashName(sku)), buildPath("skus", sku, "availability"))
-	return fetch[Availability](ctx, c, r, validateName("sku", sku))
+	return fetchRow[Availability](ctx, c, ReadAvailability, sku, "")
 }
 
 // GetRouting returns one node's view of the slot map and leaders.

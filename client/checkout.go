@@ -12,15 +12,16 @@ import (
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
 )
 
-// Reply is the undecoded result of a Submission.
+// Reply is the undecoded result of a Submission or a Read.
 type Reply struct {
-	// Err is an *UnknownOutcomeError, or an *APIError for a request that could not be encoded. If it is nil,
-	// StatusCode and Body are the final answer. Body is valid only until OnReply returns.
+	// Err is an *APIError for a request that could not be encoded, and otherwise for a Submission an *UnknownOutcomeError.
+	// If it is nil, StatusCode and Body are the final answer. Body is valid only until OnReply returns.
 	Err        error
 	StatusCode int
 	IsReplayed bool
+	ETag       string
 	Body       []byte
-	// FirstEndpoint is the base URL of the first attempt.
+	// FirstEndpoint is the base URL of a Submission's first attempt.
 	FirstEndpoint string
 	AttemptCount  int
 }

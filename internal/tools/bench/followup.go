@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -16,7 +15,7 @@ import (
 const (
 	sampleCapacity = 1 << 16
 	sampleStride   = 15
-	// maxTasksInFlight bounds the goroutines of reads and refunds.
+	// maxTasksInFlight bounds the unanswered reads and refunds.
 	maxTasksInFlight = 50_000
 )
 
@@ -72,52 +71,49 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 			g.latestOrder.Store(s)
 		}
 	}
-	if isRefunded {
-		g.startTask(task{scheduledAt: now, refunded: s})
+	if isRefunded && g.admitTask(now) {
+		g.runBlockingTask(func() { g.refundOrder(s, now) })
 	}
 }
 
-// task is a read or, if refunded is set, a refund.
-type task struct {
-	scheduledAt time.Duration
-	refunded    *sample
-}
-
-// startTask reuses an idle goroutine if there is one, because growing a new stack costs more than the request.
-func (g *generator) startTask(t task) {
+// admitTask counts a read or a refund as in flight, or as not sent.
+func (g *generator) admitTask(scheduledAt time.Duration) bool {
 	if g.tasksInFlight.Add(1) > maxTasksInFlight {
 		g.tasksInFlight.Add(-1)
-		g.recordNotSent(t.scheduledAt)
-		return
+		g.recordNotSent(scheduledAt)
+		return false
 	}
+	return true
+}
+
+// runBlockingTask reuses an idle goroutine if there is one, because growing a new stack costs more than the request.
+// A task passes no cancellation, which costs allocations; closing the client ends the requests.
+func (g *generator) runBlockingTask(task func()) {
 	select {
-	case g.tasks <- t:
+	case g.blockingTasks <- task:
 	default:
 		go func() {
-			for isOpen := true; isOpen; t, isOpen = <-g.tasks {
-				g.runTask(t)
-				g.tasksInFlight.Add(-1)
+			for isOpen := true; isOpen; task, isOpen = <-g.blockingTasks {
+				task()
 			}
 		}()
 	}
 }
 
-// runTask passes no cancellation, which costs allocations; closing the client ends the requests.
-func (g *generator) runTask(t task) {
-	var err error
-	if s := t.refunded; s != nil {
-		var receipt *client.Receipt
-		receipt, err = g.taskClient.RefundOrder(context.Background(), s.orderID, s.key+"-refund", s.index%2 == 0)
-		err = checkRow(receipt, err, func() bool { return receipt.OrderID == s.orderID })
-	} else {
-		err = g.readRow(context.Background(), g.options.ReadKinds[rand.IntN(len(g.options.ReadKinds))], t.scheduledAt)
-	}
-	latency := g.getElapsed() - t.scheduledAt
+func (g *generator) refundOrder(s *sample, scheduledAt time.Duration) {
+	receipt, err := g.taskClient.RefundOrder(context.Background(), s.orderID, s.key+"-refund", s.index%2 == 0)
+	g.finishTask(scheduledAt, true, checkRow(receipt, err, func() bool { return receipt.OrderID == s.orderID }))
+}
+
+// finishTask records a refund or a read.
+func (g *generator) finishTask(scheduledAt time.Duration, isRefund bool, err error) {
+	defer g.tasksInFlight.Add(-1)
+	latency := g.getElapsed() - scheduledAt
 	r := g.getSharedRecorder()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	count, histogram, noun := &r.Reads, &r.ReadLatency.Histogram, "read"
-	if t.refunded != nil {
+	if isRefund {
 		count, histogram, noun = &r.Refunds, &r.RefundLatency.Histogram, "refund"
 		if err == nil {
 			r.Expected.Refunds++
@@ -126,7 +122,7 @@ func (g *generator) runTask(t task) {
 		}
 	}
 	*count++
-	if t.scheduledAt >= g.options.Warmup {
+	if scheduledAt >= g.options.Warmup {
 		histogram.Record(latency)
 	}
 	if err == nil {
@@ -151,92 +147,4 @@ func checkRow(row any, err error, isExpected func() bool) error {
 		return fmt.Errorf("%w: %w", errWrongAnswer, err)
 	}
 	return err
-}
-
-func (g *generator) readRow(ctx context.Context, kind string, at time.Duration) error {
-	// Half of the reads are of the order that was just acknowledged, which is where a stale read would show.
-	s := g.latestOrder.Load()
-	if rand.IntN(2) == 0 {
-		s = g.orders.drawSample()
-	}
-	switch {
-	case kind == "sku" || kind == "hot-sku" || kind == "availability":
-		return g.readSKU(ctx, kind, at)
-	case s != nil:
-		return g.readOrderEffect(ctx, kind, s)
-	}
-	name := string(g.options.appendAccountName(nil, rand.IntN(g.options.Accounts)))
-	account, err := g.taskClient.GetAccount(ctx, name)
-	return checkRow(account, err, func() bool { return account.CustomerID == name && account.Balance > 0 })
-}
-
-func (g *generator) readSKU(ctx context.Context, kind string, at time.Duration) error {
-	rank := 0
-	if kind != "hot-sku" && rand.Float64() >= g.options.HotSKUShare {
-		rank = 1 + g.ranks.draw(rand.Uint64())
-	}
-	index := g.getSKUIndex(rank, at)
-	skuName := g.options.getSKUName(index)
-	isExpected := func(name string, price, minStock, maxStock int64) bool {
-		return name == skuName && price == getPrice(index) &&
-			0 <= minStock && minStock <= maxStock && minStock <= g.options.getInitialStock(index)
-	}
-	if kind == "availability" {
-		bounds, err := g.taskClient.GetAvailability(ctx, skuName)
-		return checkRow(bounds, err, func() bool { return isExpected(bounds.SKU, bounds.Price, bounds.MinStock, bounds.MaxStock) })
-	}
-	sku, err := g.taskClient.GetSKU(ctx, skuName)
-	return checkRow(sku, err, func() bool { return isExpected(sku.SKU, sku.Price, sku.Stock, sku.Stock) })
-}
-
-// readOrderEffect reads something that the acknowledged order s must have changed.
-func (g *generator) readOrderEffect(ctx context.Context, kind string, s *sample) error {
-	c := g.taskClient
-	isExpected := func(customerID, authorization string, total int64, status client.Status, refundedAt time.Time) bool {
-		isCommitted := status == client.StatusCommitted
-		return customerID == s.customerID && authorization == s.authorization && total == s.total &&
-			(isCommitted || s.isRefunded) && (!isCommitted || refundedAt.IsZero())
-	}
-	switch kind {
-	case "order":
-		order, err := c.GetOrder(ctx, s.orderID)
-		return checkRow(order, err, func() bool {
-			return isExpected(order.CustomerID, order.Payment.Authorization, order.Total, order.Status, order.RefundedAt)
-		})
-	case "charge":
-		charge, err := c.GetCharge(ctx, s.orderID)
-		return checkRow(charge, err, func() bool {
-			return isExpected(charge.CustomerID, charge.Authorization, charge.Amount, charge.Status, charge.RefundedAt)
-		})
-	case "outcome":
-		outcome, err := c.GetOutcome(ctx, s.customerID, s.key)
-		return checkRow(outcome, err, func() bool { return outcome.OrderID == s.orderID })
-	case "orders":
-		orders := c.ListCustomerOrders(ctx, s.customerID, client.ListOptions{PageSize: listPageSize})
-		return findInFirstPage(orders, s, func(order *client.Order) string { return order.OrderID })
-	case "charges":
-		charges := c.ListCustomerCharges(ctx, s.customerID, client.ListOptions{PageSize: listPageSize})
-		return findInFirstPage(charges, s, func(charge *client.Charge) string { return charge.OrderID })
-	}
-	account, err := c.GetAccount(ctx, s.customerID)
-	if s.authorization != "" && errors.Is(err, client.NotFound) {
-		return nil
-	}
-	return checkRow(account, err, func() bool {
-		return s.authorization == "" && account.CustomerID == s.customerID && account.Balance >= 0 && (account.Balance <= initialBalance-s.total || s.isRefunded)
-	})
-}
-
-const listPageSize = 100
-
-// findInFirstPage accepts a list that contains the order of s or is longer than a page.
-func findInFirstPage[T any](rows iter.Seq2[T, error], s *sample, getOrderID func(*T) string) error {
-	rowCount := 0
-	for row, err := range rows {
-		rowCount++
-		if err != nil || getOrderID(&row) == s.orderID || rowCount == listPageSize {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: the list of customer %s lacks order %s", errWrongAnswer, s.customerID, s.orderID)
 }

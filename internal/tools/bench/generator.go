@@ -27,8 +27,8 @@ type generator struct {
 	// Over HTTP/1.1, reads and refunds have their own client, so that they cannot take the checkouts' connections.
 	checkoutClient, taskClient *client.Client
 	startedAt                  time.Time
-	checkoutPool               sync.Pool
-	tasks                      chan task
+	checkoutPool, readPool     sync.Pool
+	blockingTasks              chan func()
 	sharedRecorders            []*recorder
 	// recorderPool lends each processor the shared recorder that it used last, which is in its cache.
 	recorderPool sync.Pool
@@ -48,7 +48,7 @@ type generator struct {
 }
 
 func newGenerator(target client.Config, options *Options) (*generator, error) {
-	g := &generator{workload: newWorkload(options), tasks: make(chan task)}
+	g := &generator{workload: newWorkload(options), blockingTasks: make(chan func())}
 	for range sharedRecorderCount {
 		g.sharedRecorders = append(g.sharedRecorders, &recorder{Tally: newTally()})
 	}

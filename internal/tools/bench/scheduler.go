@@ -30,7 +30,7 @@ func (g *generator) sendLoad(ctx context.Context) {
 	schedulerCount := min(int(math.Ceil(requestRate/schedulerRate)), runtime.GOMAXPROCS(0))
 	var schedulers sync.WaitGroup
 	for range schedulerCount {
-		s := &scheduler{generator: g, minSleep: minSleep * time.Duration(min(schedulerCount, maxSleepFactor)), nextCheckout: g.takeCheckout()}
+		s := &scheduler{generator: g, minSleep: minSleep * time.Duration(min(schedulerCount, maxSleepFactor)), nextCheckout: g.takeCheckout(), nextRead: g.takeRead()}
 		schedulers.Go(func() { s.run(ctx) })
 	}
 	schedulers.Wait()
@@ -38,15 +38,16 @@ func (g *generator) sendLoad(ctx context.Context) {
 	for g.countInFlight() > 0 || g.tasksInFlight.Load() > 0 {
 		time.Sleep(5 * time.Millisecond)
 	}
-	close(g.tasks)
+	close(g.blockingTasks)
 }
 
 // scheduler sends the checkouts that are due. All schedulers claim them from one schedule, so the others replace one that has no CPU.
 type scheduler struct {
 	*generator
 	minSleep time.Duration
-	// nextCheckout is taken one send ahead, which hides its cache misses.
+	// nextCheckout and nextRead are taken one send ahead, which hides their cache misses.
 	nextCheckout         *checkout
+	nextRead             *read
 	dueReads, dueReplays float64
 }
 
@@ -89,7 +90,10 @@ func (s *scheduler) sendRange(firstIndex, endIndex int64) {
 			s.sendReplay(scheduledAt, now)
 		}
 		for s.dueReads += o.Reads; s.dueReads >= 1; s.dueReads-- {
-			s.startTask(task{scheduledAt: scheduledAt})
+			if r := s.nextRead; s.admitTask(scheduledAt) {
+				s.nextRead = s.takeRead()
+				s.sendRead(r, scheduledAt)
+			}
 		}
 	}
 }
