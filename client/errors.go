@@ -25,6 +25,7 @@ const (
 	PurchaseLimitExceeded Code = "purchase_limit_exceeded"
 	Cancelled             Code = "cancelled"
 	AlreadyRefunded       Code = "already_refunded"
+	RefundExceedsOrder    Code = "refund_exceeds_order"
 	LimitExceeded         Code = "limit_exceeded"
 )
 

@@ -51,6 +51,10 @@ type Order struct {
 	Status     Status    `json:"status"`
 	CreatedAt  time.Time `json:"created_at"`
 	RefundedAt time.Time `json:"refunded_at,omitzero"`
+	// RefundedAmount is the sum of the refunds. Status stays StatusCommitted until no money and no unit remains, and until
+	// then RefundedLines has the units that were refunded.
+	RefundedAmount int64        `json:"refunded_amount,omitzero"`
+	RefundedLines  []RefundLine `json:"refunded_lines,omitempty"`
 	// IsReplayed is set if an earlier request or attempt with the same key created the order.
 	IsReplayed bool `json:"-"`
 }
@@ -58,13 +62,14 @@ type Order struct {
 // Charge is the payment database's row for an order: a debit of the customer's stored balance or, if
 // Authorization is set, the use of that card authorization.
 type Charge struct {
-	OrderID       string    `json:"order_id"`
-	CustomerID    string    `json:"customer_id"`
-	Amount        int64     `json:"amount"`
-	Status        Status    `json:"status"`
-	CreatedAt     time.Time `json:"created_at"`
-	RefundedAt    time.Time `json:"refunded_at,omitzero"`
-	Authorization string    `json:"authorization,omitzero"`
+	OrderID        string    `json:"order_id"`
+	CustomerID     string    `json:"customer_id"`
+	Amount         int64     `json:"amount"`
+	Status         Status    `json:"status"`
+	CreatedAt      time.Time `json:"created_at"`
+	RefundedAt     time.Time `json:"refunded_at,omitzero"`
+	RefundedAmount int64     `json:"refunded_amount,omitzero"`
+	Authorization  string    `json:"authorization,omitzero"`
 }
 
 // Outcome is the stored result of a checkout key: OrderID if it committed, Code if it was declined.
@@ -155,7 +160,9 @@ type Availability struct {
 // The values of Event.Type.
 const (
 	EventOrderCommitted = "order.committed"
-	EventOrderRefunded  = "order.refunded"
+	// EventOrderRefunded is the refund of a whole order at once, and EventOrderPartiallyRefunded any other, even the last.
+	EventOrderRefunded          = "order.refunded"
+	EventOrderPartiallyRefunded = "order.partially_refunded"
 )
 
 // Refund is what one refund returned.
@@ -167,7 +174,7 @@ type Refund struct {
 	Restock  bool         `json:"restock"`
 }
 
-// RefundLine is the refunded quantity of one line of an order.
+// RefundLine is a refunded quantity of one SKU of an order.
 type RefundLine struct {
 	SKU      string `json:"sku"`
 	Quantity int64  `json:"quantity"`

@@ -7,7 +7,6 @@ const maxRowCount = 10_000
 var (
 	amountShape   = shape{[]string{"amount"}, 1}
 	deltaShape    = shape{[]string{"delta"}, 1}
-	refundShape   = shape{[]string{"restock"}, 1}
 	patchShape    = shape{[]string{"price", "purchase_limit", "on_sale"}, 0}
 	skusShape     = shape{[]string{"skus"}, 1}
 	skuShape      = shape{[]string{"sku", "price", "stock", "purchase_limit", "on_sale"}, 3}
@@ -35,16 +34,6 @@ func (d *Decoder) DecodeAdjustment(body []byte, request *schema.Request) error {
 		if request.Amount == 0 {
 			d.fail("must not be 0")
 		}
-	}
-	return d.finish()
-}
-
-// DecodeRefund sets request.Restock.
-func (d *Decoder) DecodeRefund(body []byte, request *schema.Request) error {
-	d.start(body)
-	d.openObject()
-	for o := (object{shape: &refundShape}); d.advanceToMember(&o); {
-		request.Restock = d.readBool()
 	}
 	return d.finish()
 }

@@ -26,10 +26,10 @@ func (c *checker) auditListings(final []*listing) {
 func (c *checker) checkConservation(kind layout.Kind, row schema.Row) {
 	total := row.Quantity + row.WrittenOff
 	for _, order := range c.orders {
-		if order.refund == nil && kind == layout.Inventory {
-			total += order.sumQuantity(row.Name)
-		} else if order.refund == nil && !order.request.Cart.Payment.IsCard() && bytes.Equal(order.request.Owner, row.Name) {
-			total += order.request.Cart.GetTotal()
+		if kind == layout.Inventory {
+			total += order.getRemainingQuantity(row.Name)
+		} else if !order.request.Cart.Payment.IsCard() && bytes.Equal(order.request.Owner, row.Name) {
+			total += order.getRemainingAmount()
 		}
 	}
 	if row.Quantity < 0 || total&schema.MaxAmount != row.Supplied {
@@ -41,10 +41,7 @@ func (c *checker) checkConservation(kind layout.Kind, row schema.Row) {
 func (c *checker) checkFeed(feed *listing) {
 	lastCallTimes := map[string]int64{}
 	for _, item := range c.decodeItems(feed) {
-		o := item.order
-		if item.isRefunded {
-			o = o.refund
-		}
+		o := item.getLatestWrite()
 		customer := string(o.request.Owner)
 		if o.returnTime < lastCallTimes[customer] {
 			Failf("wrong answer: the event of %v follows one that was requested after it had finished", o)

@@ -119,7 +119,7 @@ func (b *Backup) check() {
 }
 
 func (b *Backup) checkCharges(records [][]byte) {
-	unrefunded := map[schema.OrderID]*schema.Request{}
+	orders, refunds := map[schema.OrderID]*schema.Request{}, map[schema.OrderID][]*schema.Request{}
 	expected := map[schema.Section][][]byte{}
 	for _, encoded := range records {
 		record, request := MustDecode(schema.DecodeRecord(encoded)), new(schema.Request)
@@ -133,11 +133,11 @@ func (b *Backup) checkCharges(records [][]byte) {
 			charge := schema.Charge{
 				Attempt: record.Attempt, Customer: request.Owner, Amount: request.Cart.GetTotal(), CreatedAt: record.CreatedAt, Authorization: request.Cart.Payment.Authorization,
 			}
-			expected[schema.ChargeSection], unrefunded[record.GetOrderID()] = append(expected[schema.ChargeSection], charge.Append(nil)), request
+			expected[schema.ChargeSection], orders[record.GetOrderID()] = append(expected[schema.ChargeSection], charge.Append(nil)), request
 		case request.Operation == schema.Refund:
-			refund := schema.RefundRow{Attempt: record.Attempt, Order: request.Order, CreatedAt: record.CreatedAt}
+			refund := schema.RefundRow{Attempt: record.Attempt, Order: request.Order, CreatedAt: record.CreatedAt, Progress: request.GetRefundProgress()}
 			expected[schema.RefundSection] = append(expected[schema.RefundSection], refund.Append(nil))
-			delete(unrefunded, request.Order)
+			refunds[request.Order] = append(refunds[request.Order], request)
 		}
 	}
 	for _, part := range []BackupPart{{layout.Payment, schema.ChargeSection}, {layout.Payment, schema.RefundSection}, {layout.Order, schema.EventSection}} {
@@ -148,16 +148,16 @@ func (b *Backup) checkCharges(records [][]byte) {
 			Failf("inconsistent backup: section %d is %x, expected %x", section, actual, expected[section])
 		}
 	}
-	b.checkRows(layout.Inventory, unrefunded)
-	b.checkRows(layout.Payment, unrefunded)
+	b.checkRows(layout.Inventory, orders, refunds)
+	b.checkRows(layout.Payment, orders, refunds)
 }
 
-func (b *Backup) checkRows(kind layout.Kind, unrefunded map[schema.OrderID]*schema.Request) {
+func (b *Backup) checkRows(kind layout.Kind, orders map[schema.OrderID]*schema.Request, refunds map[schema.OrderID][]*schema.Request) {
 	for _, item := range b.Items[BackupPart{kind, schema.RowSection}] {
 		row := MustDecode(schema.DecodeRow(item))
 		total := row.Quantity + row.WrittenOff
-		for _, order := range unrefunded {
-			total += sumDebits(kind, row.Name, order)
+		for id, order := range orders {
+			total += sumDebits(kind, row.Name, order) - sumCredits(kind, row.Name, order, refunds[id])
 		}
 		if row.Quantity < 0 || row.Quantity > schema.MaxAmount || total&schema.MaxAmount != row.Supplied {
 			Failf("inconsistent backup: %s has %d and accounts for %d, but %d was supplied", row.Name, row.Quantity, total, row.Supplied)

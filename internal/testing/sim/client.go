@@ -88,6 +88,9 @@ func (r *ClientRequest) String() string {
 		text += fmt.Sprint(" ", r.Amount)
 	case schema.Refund, schema.GetOrder, schema.GetCharge:
 		text += fmt.Sprint(" ", r.Order.Attempt, " ", r.Restock)
+		if r.Refunded != nil {
+			text += fmt.Sprint(" ", *r.Refunded)
+		}
 	case schema.PatchSKU:
 		text += fmt.Sprintf(" %+v", r.Patch)
 	}

@@ -54,7 +54,7 @@ func (c *checker) addPointRead(call *Call) {
 		}
 		if order != nil {
 			c.getObject(layout.Payment, order.request.Owner).AddOperation(call.callTime, call.returnTime,
-				linearizability.NewOrderRead(&order.write, isFound, seen.isRefunded), call.ClientRequest, isFound, seen.isRefunded)
+				linearizability.NewOrderRead(&order.write, isFound, seen.getRefundState()), call.ClientRequest, isFound, seen.status)
 		}
 	}
 }
@@ -70,37 +70,25 @@ func (c *checker) addRowRead(r *ClientRequest, name []byte, row linearizability.
 	}
 }
 
-// orderItem is an order, a charge or an event.
-type orderItem struct {
-	order      *outcome
-	isRefunded bool
-}
-
 // observeItem checks that an item belongs to a committed order, and records that a client has seen it.
 func (c *checker) observeItem(r *ClientRequest, encoded []byte, returnTime int64) orderItem {
 	var item orderItem
-	var refundedAt int64
 	if r.Operation == schema.GetCharge || r.Operation == schema.ListCharges {
 		charge := MustDecode(schema.DecodeCharge(encoded))
-		item, refundedAt = orderItem{c.orders[charge.GetOrderID()], charge.IsRefunded}, charge.RefundedAt
+		item = orderItem{c.orders[charge.GetOrderID()], charge.RefundStatus}
 		if o := item.order; o == nil || charge.Amount != o.request.Cart.GetTotal() || charge.CreatedAt != o.CreatedAt || !bytes.Equal(charge.Customer, o.request.Owner) ||
 			!bytes.Equal(charge.Authorization, o.request.Cart.Payment.Authorization) {
 			Failf("charge without an order: %v returned %+v, and the order is %v", r, charge, o)
 		}
 	} else {
 		view := c.decodeOrderView(r, encoded)
-		item, refundedAt = orderItem{c.orders[view.Record.GetOrderID()], view.IsRefunded}, view.RefundedAt
+		item = orderItem{c.orders[view.Record.GetOrderID()], view.RefundStatus}
 		if item.order == nil || !bytes.Equal(view.Record.Append(nil), item.order.encoded) {
 			Failf("lost outcome: %v returned the order %v, which is not stored", r, view.Record.Attempt)
 		}
 	}
 	item.order.observeAt(returnTime)
-	if item.isRefunded {
-		if item.order.refund == nil || item.order.refund.CreatedAt != refundedAt {
-			Failf("wrong answer: %v shows %v as refunded at %d, and it has no such refund", r, item.order, refundedAt)
-		}
-		item.order.refund.observeAt(returnTime)
-	}
+	item.observeRefunds(r, returnTime)
 	return item
 }
 
@@ -110,7 +98,8 @@ func (c *checker) decodeOrderView(r *ClientRequest, encoded []byte) schema.Order
 		return MustDecode(schema.DecodeOrderView(encoded))
 	}
 	event := MustDecode(schema.DecodeEvent(encoded))
-	if o := c.orders[event.Order.GetOrderID()]; event.Refund != nil && (o == nil || o.refund == nil || !bytes.Equal(event.Refund.Append(nil), o.refund.encoded)) {
+	if o := c.orders[event.Order.GetOrderID()]; event.Refund != nil &&
+		(o == nil || !slices.ContainsFunc(o.refunds, func(refund *outcome) bool { return bytes.Equal(event.Refund.Append(nil), refund.encoded) })) {
 		Failf("wrong answer: %v returned the refund %v, which is not that of %v", r, event.Refund.Attempt, o)
 	}
 	return schema.OrderView{RefundStatus: event.GetStatus(), Record: event.Order}
@@ -145,8 +134,8 @@ func (c *checker) addListing(l *listing) {
 			if string(item.order.request.Owner) != customer.name {
 				continue
 			}
-			listed.AddOrder(&item.order.write, item.isRefunded)
-			attempts = append(attempts, item.order.Attempt, item.isRefunded)
+			listed.AddOrder(&item.order.write, item.getRefundState())
+			attempts = append(attempts, item.order.Attempt, item.status)
 		}
 		customer.AddOperation(l.callTime, l.returnTime, listed.IsCurrent, l.ClientRequest, attempts)
 	}
@@ -177,13 +166,12 @@ func (c *checker) checkListingIsComplete(l *listing) {
 	}
 	isListed := map[*outcome]bool{}
 	for _, item := range c.decodeItems(l) {
-		isRefundEvent := item.isRefunded && l.Operation == schema.ListEvents
-		if isListed[item.order] != isRefundEvent || (isRefundEvent && isListed[item.order.refund]) || !c.isInScope(l, item.order.request.Owner) {
-			Failf("wrong answer: %v returned %v twice, out of order or out of its scope", l.ClientRequest, item.order)
-		}
-		isListed[item.order] = true
-		if item.isRefunded {
-			isListed[item.order.refund] = true
+		writes := append([]*outcome{item.order}, item.listRefunds()...)
+		for i, o := range writes {
+			if isEarlierEvent := l.Operation == schema.ListEvents && i < len(writes)-1; isListed[o] != isEarlierEvent || !c.isInScope(l, item.order.request.Owner) {
+				Failf("wrong answer: %v returned %v twice, out of order or out of its scope", l.ClientRequest, item.order)
+			}
+			isListed[o] = true
 		}
 	}
 	for _, o := range c.outcomes {

@@ -23,8 +23,9 @@ type outcome struct {
 	request              *ClientRequest
 	callTime, returnTime int64
 	write                linearizability.Write
-	// order is set for a refund, and refund for a refunded order.
-	order, refund *outcome
+	// order is set for a refund. refunds has the committed ones of an order, oldest first.
+	order   *outcome
+	refunds []*outcome
 }
 
 type scopedKey struct {
@@ -49,6 +50,9 @@ func getScopedKey(r *schema.Request) scopedKey {
 
 // encodeCanonical is equal for the requests that count as the same one.
 func encodeCanonical(r schema.Request) string {
+	if r.Refunded != nil && r.Refunded.IsRequested {
+		r.Cart.Lines = append([]schema.Line{{UnitPrice: r.Refunded.Amount}}, r.Refunded.Lines...)
+	}
 	lines := make([]string, len(r.Cart.Lines))
 	for i, line := range r.Cart.Lines {
 		lines[i] = fmt.Sprint(line)
@@ -80,16 +84,8 @@ func newChecker(s *Simulation) *checker {
 		})
 	}
 	for _, o := range c.outcomes {
-		if o.request.Operation != schema.Refund {
-			continue
-		}
-		o.order = c.orders[o.request.Order]
-		if o.order == nil || (o.Code == schema.OK && o.order.refund != nil) {
-			Failf("repeated effect: %v refunds an absent or refunded order", o)
-		}
-		o.write.Order = &o.order.write
-		if o.Code == schema.OK {
-			o.order.refund = o
+		if o.request.Operation == schema.Refund {
+			c.linkRefund(o)
 		}
 	}
 	return c
@@ -164,9 +160,9 @@ func (c *checker) checkKeyedResponses() {
 	}
 }
 
-// sumQuantity returns the units of a SKU in the cart of a checkout, or in that of a refund's order.
+// sumQuantity returns the units of a SKU in a checkout or a refund.
 func (o *outcome) sumQuantity(sku []byte) (quantity int64) {
-	for _, line := range o.getCart().Lines {
+	for _, line := range o.getLines() {
 		if bytes.Equal(line.SKU, sku) {
 			quantity += line.Quantity
 		}
@@ -174,11 +170,11 @@ func (o *outcome) sumQuantity(sku []byte) (quantity int64) {
 	return quantity
 }
 
-func (o *outcome) getCart() *schema.Cart {
+func (o *outcome) getLines() []schema.Line {
 	if o.order != nil {
-		return &o.order.request.Cart
+		return o.getRefundedPart().Lines
 	}
-	return &o.request.Cart
+	return o.request.Cart.Lines
 }
 
 // listSKUs returns the distinct SKUs that the request uses.
@@ -186,7 +182,7 @@ func (o *outcome) listSKUs() (skus [][]byte) {
 	if o.request.Operation == schema.Adjustment {
 		return [][]byte{o.request.Owner}
 	}
-	for _, line := range o.getCart().Lines {
+	for _, line := range o.getLines() {
 		skus = append(skus, line.SKU)
 	}
 	slices.SortFunc(skus, bytes.Compare)

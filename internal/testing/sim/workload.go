@@ -31,6 +31,8 @@ type workload struct {
 	extremePercent int
 	// cardPercent is the share of checkouts that pay by card.
 	cardPercent int
+	// partialRefundPercent is the share of refunds that name an amount.
+	partialRefundPercent int
 	// isReadHeavy adds readers, and aims them at the first customer, to expose the order of that customer's commits.
 	isReadHeavy bool
 
@@ -44,6 +46,7 @@ type workload struct {
 type knownOrder struct {
 	customer []byte
 	id       schema.OrderID
+	cart     schema.Cart
 }
 
 // feed is the state of one consumer of events.
@@ -56,8 +59,9 @@ type feed struct {
 func newWorkload(s *Simulation) *workload {
 	w := &workload{
 		Simulation: s, idleWriterCount: 2 + s.Random.IntN(5), idleReaderCount: 1 + s.Random.IntN(3),
-		cardPercent:    DrawElement(s.Random, 0, 30, 90),
-		extremePercent: DrawElement(s.Random, 0, 0, 0, 30), feeds: make([]feed, s.GroupCounts[layout.Order]),
+		partialRefundPercent: DrawElement(s.Random, 0, 60, 90),
+		cardPercent:          DrawElement(s.Random, 0, 30, 90),
+		extremePercent:       DrawElement(s.Random, 0, 0, 0, 30), feeds: make([]feed, s.GroupCounts[layout.Order]),
 	}
 	w.isReadHeavy = s.DrawChance(20)
 	if w.isReadHeavy {
@@ -202,7 +206,7 @@ func (w *workload) sendWrite(r *ClientRequest, onDone func()) {
 	r.OnAnswer = func(c *Call) {
 		if c.Operation == schema.Checkout && c.Response.Code == schema.OK {
 			if record := MustDecode(schema.DecodeRecord(c.Response.Body)); record.Code == schema.OK {
-				w.orders = append(w.orders, knownOrder{c.Owner, record.GetOrderID()})
+				w.orders = append(w.orders, knownOrder{c.Owner, record.GetOrderID(), c.Cart})
 			}
 		}
 		onDone()
@@ -236,6 +240,9 @@ func (w *workload) newKeyedRequest() *ClientRequest {
 	case percentile < 45 && len(w.orders) > 0:
 		order := w.orders[max(0, len(w.orders)-1-w.Random.IntN(3))]
 		body.Operation, body.Owner, body.Order, body.Restock = schema.Refund, order.customer, order.id, w.DrawChance(70)
+		if w.DrawChance(w.partialRefundPercent) {
+			body.Refunded = drawRefundedPart(w.Random, &order.cart)
+		}
 	default:
 		body.Operation, body.Cart = schema.Checkout, w.drawCart()
 		if w.DrawChance(w.cardPercent) {

@@ -1,6 +1,6 @@
 // Package audit reconciles a running cluster through its API, in constant memory plus 8 bytes per card payment.
 //
-// Lists are not snapshots, so the checks rely only on an order's state being monotonic: absent, committed, refunded.
+// Lists are not snapshots, so the checks rely only on an order's state being monotonic: absent, committed, refunded in ever larger parts.
 // An idle, consistent cluster needs one scan of orders and charges. A difference leads to a second scan, which
 // separates concurrent writes from mismatches, and to further ones only to identify the rows.
 package audit

@@ -17,17 +17,17 @@ const counterMask = 1<<53 - 1
 // sums has one wrapping sum per bucket.
 type sums []atomic.Int64
 
-// ledger holds the units or money of all orders, and of the refunded ones. Both only grow over time.
+// ledger holds the units or money of all orders, and of their refunds. Both only grow over time.
 type ledger struct{ sold, refunded sums }
 
 func newLedger() ledger {
 	return ledger{sold: make(sums, bucketCount), refunded: make(sums, bucketCount)}
 }
 
-func (l ledger) add(bucket int, quantity int64, status client.Status) {
-	l.sold[bucket].Add(quantity)
-	if status == client.StatusRefunded {
-		l.refunded[bucket].Add(quantity)
+func (l ledger) add(bucket int, sold, refunded int64) {
+	l.sold[bucket].Add(sold)
+	if refunded != 0 {
+		l.refunded[bucket].Add(refunded)
 	}
 }
 
@@ -73,9 +73,7 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 	var refundedCount atomic.Int64
 	orderCount, chargeCount, err := a.scanOrdersAndCharges(ctx, func(order *client.Order) {
 		addPair(getOrderPayment(order), order.CreatedAt.UnixMilli(), 1)
-		for _, line := range order.Lines {
-			s.units.add(a.getBucket(line.SKU), line.Quantity, order.Status)
-		}
+		visitUnits(order, func(sku string, sold, refunded int64) { s.units.add(a.getBucket(sku), sold, refunded) })
 		if order.Status == client.StatusRefunded {
 			refundedCount.Add(1)
 		}
@@ -85,7 +83,7 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 	}, func(charge *client.Charge) {
 		addPair(getChargePayment(charge), charge.CreatedAt.UnixMilli(), -1)
 		if charge.Authorization == "" {
-			s.amounts.add(a.getBucket(charge.CustomerID), charge.Amount, charge.Status)
+			s.amounts.add(a.getBucket(charge.CustomerID), charge.Amount, getChargePayment(charge).refundedAmount)
 		}
 		if isFirst {
 			a.recordAuthorization(charge)
@@ -110,6 +108,8 @@ func (a *auditor) checkOrder(ctx context.Context, order *client.Order) {
 		a.addMismatch(InvalidRow, "order %s has total %d, but its parts sum to %d", order.OrderID, order.Total, total)
 	case order.Payment != (client.Payment{}) && order.Payment.Amount < order.Total:
 		a.addMismatch(InvalidRow, "order %s has total %d, but only %d was authorized", order.OrderID, order.Total, order.Payment.Amount)
+	case !areRefundsValid(order):
+		a.addMismatch(InvalidRow, "order %s has status %q, total %d, refunded_amount %d and refunded_lines %v", order.OrderID, order.Status, order.Total, order.RefundedAmount, order.RefundedLines)
 	case order.Status == client.StatusCommitted && !order.RefundedAt.IsZero():
 		a.addMismatch(InvalidRow, "order %s has status %q and refunded_at %v", order.OrderID, order.Status, order.RefundedAt)
 	case order.Status != client.StatusCommitted && order.Status != client.StatusRefunded:

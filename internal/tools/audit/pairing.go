@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -21,20 +22,20 @@ const (
 // payment is what an order and its charge must agree on. The zero value is an absent row.
 type payment struct {
 	orderID, customerID, authorization string
-	amount                             int64
+	amount, refundedAmount             int64
 	status                             client.Status
 }
 
 func (p payment) String() string {
-	return fmt.Sprintf("customer %q, amount %d, authorization %q, %s", p.customerID, p.amount, p.authorization, p.status)
+	return fmt.Sprintf("customer %q, amount %d, refunded_amount %d, authorization %q, %s", p.customerID, p.amount, p.refundedAmount, p.authorization, p.status)
 }
 
 func getOrderPayment(order *client.Order) payment {
-	return payment{order.OrderID, order.CustomerID, order.Payment.Authorization, order.Total, order.Status}
+	return payment{order.OrderID, order.CustomerID, order.Payment.Authorization, order.Total, getRefundedAmount(order.Status, order.Total, order.RefundedAmount), order.Status}
 }
 
 func getChargePayment(charge *client.Charge) payment {
-	return payment{charge.OrderID, charge.CustomerID, charge.Authorization, charge.Amount, charge.Status}
+	return payment{charge.OrderID, charge.CustomerID, charge.Authorization, charge.Amount, getRefundedAmount(charge.Status, charge.Amount, charge.RefundedAmount), charge.Status}
 }
 
 type pair struct{ order, charge payment }
@@ -102,7 +103,7 @@ func (a *auditor) collectPairs(ctx context.Context, buckets []int, cutoff int64)
 }
 
 // recheckPair reads again the side that is behind: a read that starts after an effect was seen must see it too.
-// A side can be behind twice, first by the commit and then by the refund.
+// A side can be behind several times, by the commit and by each refund.
 func (a *auditor) recheckPair(ctx context.Context, orderID string, p *pair) error {
 	for p.order != p.charge {
 		orderStage, chargeStage := p.order.getStage(), p.charge.getStage()
@@ -125,15 +126,15 @@ func (a *auditor) recheckPair(ctx context.Context, orderID string, p *pair) erro
 	return nil
 }
 
-// getStage orders the states absent, committed and refunded.
-func (p payment) getStage() int {
+// getStage orders the states absent, committed with each refunded amount, and refunded.
+func (p payment) getStage() int64 {
 	switch {
 	case p.orderID == "":
 		return 0
 	case p.status != client.StatusRefunded:
-		return 1
+		return 1 + max(p.refundedAmount, 0)
 	}
-	return 2
+	return math.MaxInt64
 }
 
 func (a *auditor) readOlderSide(ctx context.Context, orderID string, p *pair) (err error) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,7 @@ func weighQuantity(name string, quantity int64) uint64 {
 }
 
 func (p payment) getFingerprint() uint64 {
-	hash := uint64(p.amount)
+	hash := uint64(p.amount) ^ bits.RotateLeft64(uint64(p.refundedAmount), 32)
 	for _, text := range []string{p.authorization, string(p.status), p.customerID, p.orderID} {
 		hash = xxh3.HashStringSeed(text, hash)
 	}
@@ -61,16 +62,13 @@ func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int)
 			pairs.Add(getOrderPayment(order).getFingerprint())
 			if order.Status == client.StatusRefunded {
 				refundedCount.Add(1)
-				return
 			}
-			for _, line := range order.Lines {
-				stock.Add(-weighQuantity(line.SKU, line.Quantity))
-			}
+			visitUnits(order, func(sku string, sold, refunded int64) { stock.Add(weighQuantity(sku, refunded-sold)) })
 		}, func(charge *client.Charge) {
 			a.recordAuthorization(charge)
 			pairs.Add(-getChargePayment(charge).getFingerprint())
-			if charge.Status != client.StatusRefunded && charge.Authorization == "" {
-				money.Add(-weighQuantity(charge.CustomerID, charge.Amount))
+			if charge.Authorization == "" {
+				money.Add(-weighQuantity(charge.CustomerID, charge.Amount-getChargePayment(charge).refundedAmount))
 			}
 		})
 		if err != nil {

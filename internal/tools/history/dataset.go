@@ -31,7 +31,7 @@ type dataset struct {
 	mutex sync.Mutex
 	// checkouts has the latest checkouts that were started, and orders the latest that were seen committed.
 	checkouts []Request
-	orders    []Item
+	orders    []Response
 }
 
 func (r *Recorder) createDataset(ctx context.Context, index int, random *rand.Rand) (*dataset, error) {
@@ -86,8 +86,11 @@ func (d *dataset) generateWrite(random *rand.Rand) Request {
 	case draw < 25:
 		deltas := []int64{-9, -2, 1, 3, 8}
 		request.Operation, request.Owner, request.Amount = Adjustment, selectSkewed(random, d.skus).SKU, deltas[random.IntN(len(deltas))]
-	case draw < 35 && hasOrder:
+	case draw < 40 && hasOrder:
 		request.Operation, request.Owner, request.OrderID, request.Restock = Refund, order.CustomerID, order.OrderID, random.IntN(3) > 0
+		if random.IntN(3) > 0 {
+			generatePart(random, &request, &order)
+		}
 	default:
 		request.Operation, request.Amount = Checkout, random.Int64N(10)
 		for range 1 + random.IntN(2)*random.IntN(4) {

@@ -3,7 +3,6 @@ package history
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 
 	"heathmoor.example/checkoutdb/client"
 )
@@ -61,7 +60,7 @@ func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) err
 	case Refund:
 		call.Refunds = make([]client.Refund, 1)
 		err = errors.Join(err, json.Unmarshal(body, &call.Refunds[0]))
-		response.Amount, response.Lines = 0, nil // They come from the order.
+		response.Amount, response.Lines = 0, nil // checkRefunds compares them.
 		fallthrough
 	default:
 		call.Details = []string{response.formatCanonical()}
@@ -75,8 +74,10 @@ func (r *Request) getDetails() details {
 		return details{CustomerID: r.Owner, Key: r.Key, Lines: r.Lines, Tax: r.Amount}
 	case Adjustment:
 		return details{SKU: r.Owner, Key: r.Key, Delta: r.Amount}
+	case Refund:
+		return details{CustomerID: r.Owner, Key: r.Key, Restock: r.Restock}
 	}
-	return details{CustomerID: r.Owner, Key: r.Key, Amount: r.Amount, Restock: r.Restock}
+	return details{CustomerID: r.Owner, Key: r.Key, Amount: r.Amount}
 }
 
 func (c *checker) getExpectedDetails(call *Call, index int) details {
@@ -107,7 +108,7 @@ func (c *checker) checkDetails() {
 			c.addViolation(WrongRow, "%v names another order", call)
 		}
 		for i, id := range call.EventIDs {
-			event := fmt.Sprint(call.Response.Items[i].Status, " ", call.Response.Items[i].OrderID)
+			event := c.findEvent(call, i).String()
 			if other, exists := eventsByID[id]; id == "" || exists && other != event {
 				c.addViolation(WrongEventFeed, "the event_id %q of %s is empty, or is also that of %s", id, event, other)
 			}

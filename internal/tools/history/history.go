@@ -50,10 +50,12 @@ type Request struct {
 	OrderID string         `json:",omitzero"`
 	Lines   []client.Line  `json:",omitzero"`
 	Payment client.Payment `json:",omitzero"`
-	// Amount is the tax of a checkout, the delta of an adjustment, or the amount of a deposit or withdrawal.
-	Amount  int64  `json:",omitzero"`
-	Restock bool   `json:",omitzero"`
-	Cursor  string `json:",omitzero"`
+	// Amount is the tax of a checkout, the delta of an adjustment, or the amount of a deposit, withdrawal or partial refund.
+	Amount  int64 `json:",omitzero"`
+	Restock bool  `json:",omitzero"`
+	// IsPartial marks a refund that sends Amount and Lines.
+	IsPartial bool   `json:",omitzero"`
+	Cursor    string `json:",omitzero"`
 }
 
 // formatCanonical is equal for the requests that the API treats as the same one.
@@ -78,8 +80,8 @@ func (r *Request) getTotal() int64 {
 	return total
 }
 
-func (r *Request) sumQuantity(sku string) (quantity int64) {
-	for _, line := range r.Lines {
+func sumQuantity(lines []client.Line, sku string) (quantity int64) {
+	for _, line := range lines {
 		if line.SKU == sku {
 			quantity += line.Quantity
 		}
@@ -101,6 +103,10 @@ type Item struct {
 	Amount     int64         `json:"amount,omitzero"`
 	CreatedAt  time.Time     `json:"created_at,omitzero"`
 	RefundedAt time.Time     `json:"refunded_at,omitzero"`
+	// RefundedAmount is absent in earlier releases' responses.
+	RefundedAmount int64 `json:"refunded_amount,omitzero"`
+	// IsPartialEvent marks the order of an event of type order.partially_refunded.
+	IsPartialEvent bool `json:",omitzero"`
 	// An order has Payment, and a charge has Authorization.
 	Payment       client.Payment `json:"payment,omitzero"`
 	Authorization string         `json:"authorization,omitzero"`
@@ -117,7 +123,7 @@ type Response struct {
 	Supplied int64         `json:"supplied,omitzero"`
 	MinStock int64         `json:"min_stock,omitzero"`
 	MaxStock int64         `json:"max_stock,omitzero"`
-	// Items is a page of a list. An event is represented by its order, whose status gives the event's type.
+	// Items is a page of a list. An event is represented by its order, whose status and IsPartialEvent give its type.
 	Items      []Item `json:"data,omitzero"`
 	NextCursor string `json:"next_cursor,omitzero"`
 }

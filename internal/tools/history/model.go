@@ -82,7 +82,7 @@ func (c *checker) describeWrite(o *outcome) {
 		w.Operation = linearizability.Cancel
 	}
 	if o.order != nil {
-		w.Order = &o.order.write
+		w.Order, w.Amount, w.Lines, w.IsPartial = &o.order.write, o.getRefund().Amount, o.getLines(), request.IsPartial
 	}
 	for _, line := range request.Lines {
 		if limit := c.skus[line.SKU].PurchaseLimit; limit != nil {
@@ -123,11 +123,11 @@ func (c *checker) newReadTransition(call *Call) linearizability.Transition {
 	case operation == GetOutcome:
 		return linearizability.NewOutcomeRead(&c.byKey[call.Request.getScopedKey()].write, isFound)
 	case (operation == GetOrder || operation == GetCharge) && c.orders[call.Request.OrderID] != nil:
-		return linearizability.NewOrderRead(&c.orders[call.Request.OrderID].write, isFound, response.Status == client.StatusRefunded)
+		return linearizability.NewOrderRead(&c.orders[call.Request.OrderID].write, isFound, response.getRefundState())
 	case call.isCompleteList() && !call.IsPaged:
 		var listed linearizability.OrderList
 		for _, item := range response.Items {
-			listed.AddOrder(&c.orders[item.OrderID].write, item.Status == client.StatusRefunded)
+			listed.AddOrder(&c.orders[item.OrderID].write, item.getRefundState())
 		}
 		return listed.IsCurrent
 	}

@@ -19,8 +19,9 @@ type outcome struct {
 	*Call
 	earliest, latest time.Duration
 	write            linearizability.Write
-	// order is set for a refund, and refund for a refunded order.
-	order, refund *outcome
+	// order is set for a refund, and refunds has the committed ones of an order.
+	order   *outcome
+	refunds []*outcome
 }
 
 func (o *outcome) String() string {
@@ -34,7 +35,7 @@ func (o *outcome) isOrder() bool { return o.IsCommitted() && o.Request.Operation
 // listRows returns the distinct accounts and SKUs that the request changes if it commits.
 func (o *outcome) listRows() []string {
 	names := []string{o.Request.Owner}
-	for _, line := range cmp.Or(o.order, o).Request.Lines {
+	for _, line := range o.getLines() {
 		if !slices.Contains(names, line.SKU) && (o.order == nil || o.Request.Restock) {
 			names = append(names, line.SKU)
 		}
@@ -45,14 +46,18 @@ func (o *outcome) listRows() []string {
 // getDelta returns the change to one of listRows.
 func (o *outcome) getDelta(name string) int64 {
 	switch request := &o.Request; {
+	case request.Operation == Refund && name != request.Owner:
+		return sumQuantity(o.getLines(), name)
+	case request.Operation == Refund && !o.order.Request.isCardPayment():
+		return o.getRefund().Amount
 	case request.Operation == Refund:
-		return -o.order.getDelta(name)
+		return 0
 	case request.isCardPayment() && name == request.Owner:
 		return 0
 	case request.Operation == Checkout && name == request.Owner:
 		return -request.getTotal()
 	case request.Operation == Checkout:
-		return -request.sumQuantity(name)
+		return -sumQuantity(request.Lines, name)
 	case request.Operation == Withdrawal:
 		return -request.Amount
 	}
@@ -132,22 +137,5 @@ func (c *checker) checkKey(o *outcome, calls []*Call) {
 	}
 	if o.earliest == math.MaxInt64 {
 		c.addViolation(FalseDecline, "no client cancelled %v", o)
-	}
-}
-
-func (c *checker) linkRefunds() {
-	for _, o := range c.outcomes {
-		if o.Request.Operation != Refund {
-			continue
-		}
-		o.order = c.orders[o.Request.OrderID]
-		switch {
-		case o.order == nil:
-			c.addViolation(WrongRow, "%v refunds an order that no key has", o)
-		case o.IsCommitted() && o.order.refund != nil:
-			c.addViolation(RepeatedEffect, "one order has the refunds %v and %v", o.order.refund, o)
-		case o.IsCommitted():
-			o.order.refund = o
-		}
 	}
 }

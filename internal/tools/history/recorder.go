@@ -213,7 +213,11 @@ func (r *Request) encode() (path string, fields map[string]any) {
 	case Cancel:
 		return customer + "/checkouts/" + r.Key + "/cancel", nil
 	case Refund:
-		return "orders/" + r.OrderID + "/refunds", map[string]any{"restock": r.Restock}
+		fields = map[string]any{"restock": r.Restock}
+		if r.IsPartial {
+			fields["amount"], fields["lines"] = r.Amount, newRefundLines(r.Lines)
+		}
+		return "orders/" + r.OrderID + "/refunds", fields
 	case Deposit:
 		return customer + "/deposits", map[string]any{"amount": r.Amount}
 	case Withdrawal:
@@ -281,7 +285,8 @@ func (r *Recorder) decodeEvents(call *Call, body []byte) error {
 	}
 	call.IsEmptyPage, call.Response.NextCursor = len(page.Data) == 0, page.NextCursor
 	for _, event := range page.Data {
-		if event.Type != "order."+string(event.Order.Status) {
+		event.Order.IsPartialEvent = event.Type == client.EventOrderPartiallyRefunded
+		if !event.Order.IsPartialEvent && event.Type != "order."+string(event.Order.Status) {
 			return fmt.Errorf("an event of type %q has an order with status %q", event.Type, event.Order.Status)
 		}
 		if event.OrderID != event.Order.OrderID {

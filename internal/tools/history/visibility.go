@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
 )
 
 // listItems returns the orders or charges in a response.
@@ -30,13 +31,14 @@ func (item *Item) hasPayment(operation Operation, checkout *Request) bool {
 	return item.Total == checkout.getTotal() && item.Amount == 0 && item.Payment == checkout.Payment
 }
 
-// hasRefundTime reports whether the item's refunded_at agrees with its status and with the order's refund.
+// hasRefundTime reports whether the item's refunded_at agrees with its status and with one of the order's refunds.
 func (item *Item) hasRefundTime(order *outcome) bool {
-	if item.Status != client.StatusRefunded || order.refund == nil {
+	if item.Status != client.StatusRefunded || len(order.refunds) == 0 {
 		return item.RefundedAt.IsZero()
 	}
 	// A history can begin on the first release, which had neither refunded_at nor card payments.
-	return item.RefundedAt.Equal(order.refund.Response.CreatedAt) || item.RefundedAt.IsZero() && !order.Request.isCardPayment()
+	return slices.ContainsFunc(order.refunds, func(refund *outcome) bool { return item.RefundedAt.Equal(refund.Response.CreatedAt) }) ||
+		item.RefundedAt.IsZero() && !order.Request.isCardPayment()
 }
 
 // checkRows checks that each order and charge in a response belongs to a committed key, and records that it was seen.
@@ -52,10 +54,14 @@ func (c *checker) checkRows() {
 				request.Owner != "" && request.Owner != item.CustomerID, request.OrderID != "" && request.OrderID != item.OrderID,
 				!item.hasPayment(request.Operation, &o.Request), !item.hasRefundTime(o):
 				c.addViolation(WrongRow, "%v: %+v differs from %v", call, item, o.Call)
-			case item.Status == client.StatusRefunded && o.refund != nil:
-				o.refund.observeAt(call.End)
+			case item.Status == client.StatusRefunded && item.RefundedAmount != o.Request.getTotal() && (item.RefundedAmount != 0 || len(o.refunds) > 1):
+				c.addViolation(WrongRow, "%v: %v is refunded, and has the refunded_amount %d", call, o, item.RefundedAmount)
+			case item.Status == client.StatusRefunded && o.isClosedBy(o.refunds):
+				for _, refund := range o.refunds {
+					refund.observeAt(call.End)
+				}
 			case item.Status != client.StatusCommitted:
-				c.addViolation(WrongRow, "%v: %v has status %q, and no refund", call, o, item.Status)
+				c.addViolation(WrongRow, "%v: %v has status %q, and no refunds that close it", call, o, item.Status)
 			}
 			o.observeAt(call.End)
 		}
@@ -74,7 +80,7 @@ func (c *checker) checkVisibility() {
 		default:
 			continue
 		}
-		isListed := map[*outcome]bool{}
+		isListed, refundStates := map[*outcome]bool{}, map[*outcome]linearizability.RefundState{}
 		var lastStart time.Duration
 		for _, item := range call.listItems() {
 			o := c.orders[item.OrderID]
@@ -82,15 +88,15 @@ func (c *checker) checkVisibility() {
 				c.addViolation(WrongRow, "%v: %v is repeated, or follows a newer order", call, o)
 			}
 			isListed[o], lastStart = true, max(lastStart, o.earliest)
-			if item.Status == client.StatusRefunded {
-				isListed[o.refund] = true
-			}
+			refundStates[o] = item.getRefundState()
 		}
 		for _, order := range expected {
-			for _, o := range []*outcome{order, order.refund} {
-				if o != nil && order.isOrder() && o.latest < call.Start && !isListed[o] {
-					c.addViolation(MissingEffect, "%v without %v, which was seen at %v", call, o, o.latest)
-				}
+			if !order.isOrder() || order.latest >= call.Start || refundStates[order].IsRefunded {
+				continue
+			}
+			seenRefunds := slices.DeleteFunc(slices.Clone(order.refunds), func(refund *outcome) bool { return refund.latest >= call.Start })
+			if amount, _, _ := order.computeRemainder(seenRefunds); !isListed[order] || order.isClosedBy(seenRefunds) || refundStates[order].Amount < order.Request.getTotal()-amount {
+				c.addViolation(MissingEffect, "%v without %v, which was seen at %v, or without one of its earlier refunds %v", call, order, order.latest, seenRefunds)
 			}
 		}
 	}
@@ -100,6 +106,7 @@ func (c *checker) checkVisibility() {
 // follows every event that was visible at its start.
 func (c *checker) checkEventFeed() {
 	deliveryTimes, lastStarts := map[*outcome]time.Duration{}, map[string]time.Duration{}
+	deliveredRefunds := map[*outcome][]*outcome{}
 	var emptyPageStarts []time.Duration
 	for _, call := range c.history.Calls {
 		if call.Request.Operation != ListEvents {
@@ -108,10 +115,11 @@ func (c *checker) checkEventFeed() {
 		if call.IsEmptyPage {
 			emptyPageStarts = append(emptyPageStarts, call.Start)
 		}
-		for _, item := range call.Response.Items {
-			o := c.orders[item.OrderID]
-			if item.Status == client.StatusRefunded {
-				o = o.refund
+		for i, item := range call.Response.Items {
+			o := c.findEvent(call, i)
+			if o.order != nil {
+				deliveredRefunds[o.order] = append(deliveredRefunds[o.order], o)
+				c.checkRefundEvent(&item, o.order, deliveredRefunds[o.order])
 			}
 			_, isRepeated := deliveryTimes[o]
 			if _, hasOrder := deliveryTimes[o.order]; isRepeated || o.latest < lastStarts[item.CustomerID] || (o.order != nil && !hasOrder) {

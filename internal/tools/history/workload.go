@@ -109,7 +109,7 @@ func (w *Workload) sendWrite(ctx context.Context, d *dataset, random *rand.Rand)
 	}
 	if call.IsCommitted() && request.Operation == Checkout {
 		w.commitCount.Add(1)
-		appendRecent(d, &d.orders, call.Response.Item)
+		appendRecent(d, &d.orders, call.Response)
 		r.Send(ctx, r.selectEndpoint(), Request{Operation: GetCharge, Owner: request.Owner, OrderID: call.Response.OrderID}, attemptTimeout)
 	}
 }

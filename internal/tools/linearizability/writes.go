@@ -1,7 +1,6 @@
 package linearizability
 
 import (
-	"cmp"
 	"slices"
 
 	"heathmoor.example/checkoutdb/client"
@@ -20,7 +19,8 @@ type State struct {
 	Row
 	// keys has the writes whose outcomes are stored.
 	keys writeSet
-	OrderList
+	// refundedOrders are those of which nothing remains.
+	orders, refundedOrders writeSet
 }
 
 // writeSet is a comparable bit set of one customer's writes.
@@ -58,19 +58,22 @@ type LimitRange struct{ Lowest, Highest int64 }
 type Write struct {
 	Operation Operation
 	// Amount is the total of a checkout, the delta of an adjustment, or the amount of a deposit or withdrawal.
+	// For a refund, Amount and Lines are what it names if IsPartial is set, and otherwise what it has returned.
 	Amount        int64
 	Lines         []client.Line
 	Authorization string
 	// Limits has a checkout's SKUs that can have had a purchase limit.
 	Limits map[string]LimitRange
-	// Order and Restock belong to a refund.
-	Order   *Write
-	Restock bool
+	// Order, Restock and IsPartial belong to a refund.
+	Order              *Write
+	Restock, IsPartial bool
 	// Code is empty for a commit. CauseSKU is the SKU that a decline names.
 	Code     client.Code
 	CauseSKU string
 
 	index int
+	// refunds has the committed ones of an order.
+	refunds []*Write
 }
 
 // AddKey gives w its position in the write sets of o, which is its customer.
@@ -81,9 +84,9 @@ func (o *Object) AddKey(w *Write) {
 
 func (w *Write) isCommitted() bool { return w.Code == "" }
 
-// sumQuantity returns the units of a SKU in a checkout, or in a refund's order.
+// sumQuantity returns the units of a SKU in a checkout or a refund.
 func (w *Write) sumQuantity(sku string) (quantity int64) {
-	for _, line := range cmp.Or(w.Order, w).Lines {
+	for _, line := range w.Lines {
 		if line.SKU == sku {
 			quantity += line.Quantity
 		}
@@ -140,8 +143,11 @@ func NewSKUTransition(w *Write, sku string) Transition {
 
 // NewCustomerTransition returns the effect of w on o, which is its customer.
 func (o *Object) NewCustomerTransition(w *Write) Transition {
+	if w.Operation == Refund && w.isCommitted() {
+		w.Order.refunds = append(w.Order.refunds, w)
+	}
 	return func(s *State) bool {
-		s.keys.add(w)
+		defer s.keys.add(w)
 		switch {
 		case w.Operation == Cancel:
 			return w.Code == client.Cancelled
@@ -179,16 +185,6 @@ func (o *Object) applyCheckout(s *State, w *Write) bool {
 	return s.changeBalance(w.Code, w, -w.Amount)
 }
 
-func applyRefund(s *State, w *Write) bool {
-	if s.refundedOrders.contains(w.Order) {
-		return w.Code == client.AlreadyRefunded
-	}
-	if w.isCommitted() {
-		s.refundedOrders.add(w.Order)
-	}
-	return s.orders.contains(w.Order) && s.changeBalance(w.Code, w.Order, w.Order.Amount)
-}
-
 // changeBalance is changeQuantity for the payment of a checkout. A card neither changes the account nor depends on it.
 func (s *State) changeBalance(code client.Code, checkout *Write, delta int64) bool {
 	if checkout.Authorization != "" {
@@ -197,12 +193,12 @@ func (s *State) changeBalance(code client.Code, checkout *Write, delta int64) bo
 	return s.changeQuantity(code, delta)
 }
 
-// sumPurchases returns the units of a SKU in a checkout and in the customer's unrefunded orders.
+// sumPurchases returns the units of a SKU in a checkout and in the customer's orders, without the refunded ones.
 func (o *Object) sumPurchases(s *State, checkout *Write, sku string) int64 {
 	quantity := checkout.sumQuantity(sku)
 	for _, w := range o.writes {
-		if s.orders.contains(w) && !s.refundedOrders.contains(w) {
-			quantity += w.sumQuantity(sku)
+		if s.orders.contains(w) {
+			quantity += s.getRemainingQuantity(w, sku)
 		}
 	}
 	return quantity

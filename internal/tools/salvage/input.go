@@ -111,9 +111,9 @@ type attempt struct {
 	owner, key []byte
 	// recordHolders are order groups' copies, and chargeHolders payment groups'.
 	recordHolders, chargeHolders copySet
-	// charge is the payment groups' row, and isChargeRefunded whether one of them has its refund.
-	charge           []byte
-	isChargeRefunded bool
+	// charge is the payment groups' row. chargeRefunds has the attempts of its refunds there, which format 1 left zero.
+	charge        []byte
+	chargeRefunds map[schema.AttemptID]bool
 	// undecidedCharge is that of a payment group's prepare, or nil.
 	undecidedCharge []byte
 	// transferHolders are the participants' copies that store the transfer.
@@ -123,9 +123,10 @@ type attempt struct {
 	variants []*attempt
 	// feedPosition is zero unless an intact copy's feed has the event.
 	feedPosition uint64
-	// isKept means that the result has the record. order is then set for a refund, and isRefunded for its order.
-	isKept, isRefunded bool
-	order              *attempt
+	// isKept means that the result has the record. order is then set for a refund, and refundStatus for its order.
+	isKept       bool
+	order        *attempt
+	refundStatus *schema.RefundStatus
 }
 
 func (a *attempt) isCommit(operation schema.Operation) bool {
@@ -234,7 +235,7 @@ func (s *slotMerge) addItem(copyIndex int, section schema.Section, item []byte) 
 		s.getAttempt(charge.Attempt).undecidedCharge = bytes.Clone(item)
 	case schema.RefundSection:
 		refund, _ := schema.DecodeRefundRow(item)
-		s.getAttempt(refund.Order.Attempt).isChargeRefunded = true
+		s.getAttempt(refund.Order.Attempt).addChargeRefund(refund.Attempt)
 	case schema.TransferSection:
 		transfer, _ := schema.DecodeTransfer(item)
 		a, err := s.addRecord(&transfer.Record)

@@ -1,8 +1,6 @@
 package salvage
 
 import (
-	"slices"
-
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -56,34 +54,7 @@ func (s *slotMerge) postOrder(a *attempt, firstUses map[[2]string]*attempt) {
 	if a.charge == nil {
 		s.corrections.add(ChargeRecovered, s.newCorrection(a), "%s had no charge", s.describeRecord(a))
 	}
-	if a.isChargeRefunded && !a.isRefunded {
-		s.corrections.add(RefundVoided, s.newCorrection(a), "the charge of %s was refunded, but no source has the refund's record; send the refund again", s.describeRecord(a))
-	}
-}
-
-func (s *slotMerge) postRefund(a *attempt) {
-	isRestock := s.decodeRequest(a).Restock
-	refund := schema.RefundRow{Attempt: a.id.Attempt, Order: a.order.id, CreatedAt: a.record.CreatedAt}
-	s.buffer = refund.Append(s.buffer[:0])
-	s.emitItem(layout.Payment, schema.RefundSection, s.slot, refund.Order, s.buffer)
-	s.emitTransfer(layout.Payment, a.owner, &a.record)
-	cart := &s.decodeRequest(a.order).Cart
-	if !cart.Payment.IsCard() {
-		s.getAccount(a.owner).outflow -= cart.GetTotal()
-	}
-	for i, line := range cart.Lines {
-		if sku := s.getSKU(line.SKU); isRestock {
-			sku.outflow -= line.Quantity
-		} else {
-			sku.writtenOff += line.Quantity
-		}
-		if !slices.ContainsFunc(cart.Lines[:i], func(earlier schema.Line) bool { return string(earlier.SKU) == string(line.SKU) }) {
-			s.emitTransfer(layout.Inventory, line.SKU, &a.record)
-		}
-	}
-	if !a.order.isChargeRefunded {
-		s.corrections.add(RefundRecovered, s.newCorrection(a), "the charge lacked %s", s.describeRecord(a))
-	}
+	s.reportVoidedRefunds(a)
 }
 
 func (s *slotMerge) reportUndecidedCharge(a *attempt) {
@@ -97,8 +68,8 @@ func (s *slotMerge) reportVoidedCharge(a *attempt) {
 	charge, _ := schema.DecodeCharge(a.charge) // Locate has decoded it.
 	consequence := "its amount is back in the balance"
 	switch {
-	case a.isChargeRefunded:
-		consequence = "it was refunded"
+	case len(a.chargeRefunds) > 0:
+		consequence = "it was refunded, wholly or in part"
 	case len(charge.Authorization) > 0:
 		consequence = "its authorization is unused again"
 	}

@@ -13,6 +13,7 @@ func (s *slotMerge) reconcile() {
 	s.compareCopies()
 	s.selectRecords()
 	slices.SortFunc(s.attempts, func(a, b *attempt) int { return a.id.Attempt.Compare(b.id.Attempt) })
+	s.renumberRefunds()
 	s.deriveFromRecords()
 	s.finishSlotRows()
 }
@@ -96,23 +97,6 @@ func (s *slotMerge) selectRecords() {
 	}
 }
 
-// linkRefunds gives each kept refund its order, or voids it.
-func (s *slotMerge) linkRefunds(attempts []*attempt) {
-	for _, a := range attempts {
-		if !a.isKept || !a.isCommit(schema.Refund) {
-			continue
-		}
-		switch order := s.attemptByID[s.decodeRequest(a).Order.Attempt]; {
-		case order == nil || !order.isKept || !order.isCommit(schema.Checkout):
-			s.voidRecord(a, "its order is lost")
-		case order.isRefunded:
-			s.voidRecord(a, "its order has another refund")
-		default:
-			a.order, order.isRefunded = order, true
-		}
-	}
-}
-
 func (s *slotMerge) voidRecord(a *attempt, reason string) {
 	a.isKept = false
 	s.corrections.add(RecordVoided, s.newCorrection(a), "%s is left out, because %s", s.describeRecord(a), reason)
@@ -126,6 +110,9 @@ func (s *slotMerge) newCorrection(a *attempt) Correction {
 		c.CustomerID, c.SKU = "", c.CustomerID
 	case a.operation == schema.Refund:
 		c.OrderID = request.Order.String()
+		if part := request.Refunded; part != nil && part.IsRequested {
+			c.Amount = part.Amount
+		}
 	case a.isCommit(schema.Checkout):
 		c.OrderID, c.Amount = a.id.String(), request.Cart.GetTotal()
 	}

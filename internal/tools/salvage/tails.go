@@ -89,9 +89,13 @@ func (s *slotMerge) mayBeUnrecordedRefund(a *attempt) bool {
 	if a.operation != schema.Refund {
 		return false
 	}
-	orderID := s.decodeRequest(a).Order
+	request := s.decodeRequest(a)
+	if request.Refunded != nil {
+		return false
+	}
+	orderID := request.Order
 	order := s.attemptByID[orderID.Attempt]
-	return order != nil && order.isChargeRefunded && !slices.ContainsFunc(s.attempts, func(other *attempt) bool {
+	return order != nil && len(order.chargeRefunds) > 0 && !slices.ContainsFunc(s.attempts, func(other *attempt) bool {
 		return len(other.transferHolders) > 0 && other.isCommit(schema.Refund) && s.decodeRequest(other).Order == orderID
 	})
 }
