@@ -19,7 +19,7 @@ type Call struct {
 	// Request is an encoded schema.Request. The gateway does not use it after the call has completed.
 	Request []byte
 	// Response is set on completion. Its Code is Overloaded if the call was shed, and Unavailable after a timeout
-	// or on an isolated node.
+	// or on an isolated node. Its Body may be shared, and must not be changed.
 	Response schema.Response
 }
 
@@ -37,14 +37,16 @@ type Submission struct {
 	// sent again, and complete as Unavailable.
 	IsCancelled atomic.Bool
 	// origin is the sender of a call that this node relays, or nil.
-	origin         *rpc.Caller
+	origin *rpc.Caller
+	// nextSharer links the reads that share one call.
+	nextSharer     *Submission
 	remainingCount int
 	deadline       instant
 }
 
 // isAbandoned reports whether the client has stopped waiting.
 func (s *Submission) isAbandoned(now instant) bool {
-	return now > s.deadline || s.IsCancelled.Load()
+	return now > s.deadline || s.isCancelledByAll()
 }
 
 func (s *Submission) getPriority() admission.Priority {

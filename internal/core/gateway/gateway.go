@@ -80,9 +80,12 @@ type Gateway struct {
 	// pending[i] has the request ID firstID+i.
 	pending, pendingArray []pendingCall
 	firstID               uint64
-	groups                []groupState
-	sharedCredits         [admission.PriorityCount - admission.Batch]admission.Credit
-	isIsolated            bool
+	// eventFirstID is the first request ID of the current event with submissions.
+	eventFirstID  uint64
+	sharedReads   sharedReads
+	groups        []groupState
+	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
+	isIsolated    bool
 	// lateAnswerAt is when a leader last answered a call that had already completed.
 	lateAnswerAt instant
 	// lateRelayedSuccessAt is groupState.lateSuccessAt for relays, whose responses name no group.
@@ -136,6 +139,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	}
 	switch event := m.Event.(type) {
 	case []*Submission:
+		g.eventFirstID = g.getNextID()
 		for _, submission := range event {
 			g.startCalls(submission, submission.getPriority())
 		}
@@ -210,6 +214,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 			submission.refuseCall(call, schema.Unavailable)
 		case isShed || priority >= admission.Batch && g.groups[call.Group].flows[priority].credit.IsExhausted(0):
 			submission.refuseCall(call, schema.Overloaded)
+		case submission.isShareable(priority) && g.shareRead(submission):
 		default:
 			g.addPending(pendingCall{call: call, submission: submission, priority: priority, work: admission.MeasureWork(call.Request)})
 			g.sendCall(len(g.pending) - 1)
@@ -341,6 +346,7 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	g.returnCredit(p, response.Code)
 	g.round.removeCall(p)
 	*p = pendingCall{}
+	submission.completeSharers(response)
 	submission.finishCall()
 }
 
