@@ -32,6 +32,8 @@ type request struct {
 	// group has the row. It is nil for a request that any node serves equally well.
 	group  *replicaGroup
 	isBulk bool
+	// wait is how long the server may hold the request, which extends its timeouts.
+	wait time.Duration
 }
 
 // call is a request with its attempts. Every request of the API, single or in a batch, goes through one loop:
@@ -52,6 +54,7 @@ type call struct {
 
 	// deadline is the end of Config.RetryTimeout.
 	deadline     time.Duration
+	wait         time.Duration
 	attemptCount int
 	// node has the current or last attempt. wasLeader is set if it led the group at that attempt's start.
 	node      *node
@@ -68,7 +71,7 @@ type call struct {
 func (c *call) initialize(ctx context.Context, client *Client, r *request) {
 	*c = call{
 		client: client, group: cmp.Or(r.group, &client.unrouted), isBulk: r.isBulk,
-		deadline: httpclient.Now() + client.config.RetryTimeout, lastBody: c.lastBody[:0],
+		deadline: httpclient.Now() + client.config.RetryTimeout + r.wait, wait: r.wait, lastBody: c.lastBody[:0],
 	}
 	c.exchange.Request, c.exchange.Handler, c.exchange.Context = r.Request, c, ctx
 	c.exchange.QueueDeadline = c.deadline
@@ -94,7 +97,7 @@ func (c *call) startAttempt(target *node) {
 	case c.isBatchItem:
 		target.addBatchItem(c)
 	case c.isBulk:
-		c.exchange.Timeout = c.client.config.BulkAttemptTimeout
+		c.exchange.Timeout = c.client.config.BulkAttemptTimeout + c.wait
 		target.send(target.bulkHost, &c.exchange)
 	default:
 		target.send(target.host, &c.exchange)
@@ -110,6 +113,9 @@ func (c *call) checkCancellation() error {
 
 // HandleStall ends an attempt before its timeout if another node is likely to answer sooner.
 func (c *call) HandleStall(isSilent bool) error {
+	if !isSilent && httpclient.Now()-c.exchange.StartedAt < c.wait {
+		return nil
+	}
 	c.group.refreshes.request()
 	isDeposed := c.wasLeader && c.node != c.group.leader.Load()
 	isSilent = isSilent && (!c.wasLeader || isDeposed || httpclient.Now()-c.exchange.StartedAt >= electionTimeout)

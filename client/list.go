@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -24,12 +26,23 @@ type ListOptions struct {
 	PageSize int
 	// Group restricts a whole-database list to one group named by GetRouting, so that groups can be read in parallel.
 	Group string
+	// CreatedFrom and CreatedBefore, unless they are zero, restrict ListOrders and ListCharges to CreatedFrom <= CreatedAt < CreatedBefore.
+	CreatedFrom, CreatedBefore time.Time
+	// Partition restricts GetEvents to some of the customers. Each partition has its own cursor.
+	Partition Partition
+	// Wait, at most 30 s, makes GetEvents wait that long for an event before it returns an empty page.
+	Wait time.Duration
 }
+
+// Partition is one of Count, at most 256, parts of the feed. Index counts from 0. The zero value is the whole feed.
+type Partition struct{ Index, Count int }
 
 // Page is one response of a list. It can be short, or empty, and still have a NextCursor.
 type Page[T any] struct {
 	Data       []T    `json:"data"`
 	NextCursor string `json:"next_cursor"`
+	// HasMore marks an empty page of a partition that is not at the end of the feed.
+	HasMore bool `json:"has_more,omitzero"`
 }
 
 // ListCustomerOrders iterates over a customer's orders, oldest first. Like every list, it ends after yielding an error.
@@ -65,6 +78,7 @@ func (c *Client) ListAccounts(ctx context.Context, options ListOptions) iter.Seq
 }
 
 // GetEvents returns the events after options.Cursor. NextCursor is always set: save it once the page is processed.
+// The events token suffices.
 func (c *Client) GetEvents(ctx context.Context, options ListOptions) (*Page[Event], error) {
 	return fetch[Page[Event]](ctx, c, newPageRequest(nil, []byte("/v1/events"), options))
 }
@@ -77,8 +91,19 @@ func newPageRequest(group *replicaGroup, path []byte, options ListOptions) *requ
 	if options.Group != "" {
 		query.Set("group", options.Group)
 	}
+	for name, bound := range map[string]time.Time{"created_from": options.CreatedFrom, "created_before": options.CreatedBefore} {
+		if !bound.IsZero() {
+			query.Set(name, bound.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	if options.Partition != (Partition{}) {
+		query.Set("partition", fmt.Sprintf("%d/%d", options.Partition.Index, options.Partition.Count))
+	}
+	if options.Wait != 0 {
+		query.Set("wait", strconv.FormatFloat(options.Wait.Seconds(), 'f', -1, 64))
+	}
 	r := newGetRequest(group, []byte(string(path)+"?"+query.Encode()))
-	r.isBulk = true
+	r.isBulk, r.wait = true, max(options.Wait, 0)
 	return r
 }
 

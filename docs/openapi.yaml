@@ -11,6 +11,7 @@ tags:
   - {name: storefront, description: Needs the storefront token or the admin token.}
   - {name: admin, description: Needs the admin token.}
   - {name: metrics, description: Needs the metrics token or the admin token.}
+  - {name: events, description: Needs the events token or the admin token.}
   - {name: open, description: Needs no token.}
 security: [{bearerToken: []}]
 
@@ -224,7 +225,7 @@ paths:
     post:
       operationId: refundOrder
       tags: [admin]
-      summary: Refund a whole order
+      summary: Refund a part of an order, or all that remains
       parameters: [{$ref: "#/components/parameters/idempotency_key"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RefundRequest"}}}}
       responses:
@@ -290,6 +291,24 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AccountPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/lookups/availability:
+    post:
+      operationId: findAvailability
+      tags: [storefront]
+      summary: Read the availability of those of up to 1,000 SKUs that exist, in any order, without waiting for transactions
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Lookup"}}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, items: {$ref: "#/components/schemas/Availability"}}
+                  next_cursor: {type: "null"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/lookups/skus:
     post:
       operationId: findSKUs
@@ -313,7 +332,12 @@ paths:
       operationId: listOrders
       tags: [admin]
       summary: List all orders
-      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      parameters:
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/group_filter"}
+        - {$ref: "#/components/parameters/created_from"}
+        - {$ref: "#/components/parameters/created_before"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OrderPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -322,16 +346,28 @@ paths:
       operationId: listCharges
       tags: [admin]
       summary: List all charges
-      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      parameters:
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/group_filter"}
+        - {$ref: "#/components/parameters/created_from"}
+        - {$ref: "#/components/parameters/created_before"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ChargePage"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: listEvents
-      tags: [admin]
+      tags: [events]
       summary: Read commits and refunds, in order per customer
-      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}]
+      parameters:
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/limit"}
+        - name: partition
+          in: query
+          description: I/N, with 0 <= I < N <= 256. The partitions divide the customers, and each has its own cursor.
+          schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}
+        - {name: wait, in: query, description: Seconds for which an empty page waits for an event, schema: {type: number, minimum: 0, maximum: 30, default: 0}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
         "410": {$ref: "#/components/responses/Error"}
@@ -510,6 +546,8 @@ components:
         only after a decline (402 or 409), never after 429, 5xx or a timeout, and keep the customer_id for the life of the cart.
       schema: {$ref: "#/components/schemas/Key"}
     group_filter: {name: group, in: query, description: List only the rows of this group, schema: {type: string}}
+    created_from: {name: created_from, in: query, description: The least created_at. Repeat it with each cursor., schema: {type: string, format: date-time}}
+    created_before: {name: created_before, in: query, description: The exclusive bound of created_at. Repeat it with each cursor., schema: {type: string, format: date-time}}
     cursor: {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
 
@@ -559,9 +597,10 @@ components:
       type: [integer, "null"]
       minimum: 0
       maximum: 9007199254740991
-      description: The most units in one customer's unrefunded orders; null for no limit
+      description: The most units in one customer's orders, without refunded units; null for no limit
     Timestamp: {type: string, format: date-time, description: UTC with milliseconds}
-    OrderStatus: {type: string, enum: [committed, refunded]}
+    OrderStatus: {type: string, enum: [committed, refunded], description: It is committed until no money and no unit remains.}
+    RefundedAmount: {$ref: "#/components/schemas/Amount", description: The sum of the refunds. Only the response to a checkout lacks it.}
     GroupKind: {type: string, enum: [order, inventory, payment, metadata]}
     Machine:
       type: object
@@ -703,6 +742,8 @@ components:
         created_at: {$ref: "#/components/schemas/Timestamp"}
         status: {$ref: "#/components/schemas/OrderStatus"}
         refunded_at: {$ref: "#/components/schemas/Timestamp"}
+        refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
+        refunded_lines: {$ref: "#/components/schemas/RefundLines", description: "The refunded units, if there are any, while the status is committed"}
     Charge:
       type: object
       required: [order_id, customer_id, amount, created_at, status]
@@ -714,6 +755,7 @@ components:
         authorization: {$ref: "#/components/schemas/Key"}
         status: {$ref: "#/components/schemas/OrderStatus"}
         refunded_at: {$ref: "#/components/schemas/Timestamp"}
+        refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
     CheckoutOutcome:
       type: object
       description: A commit has order_id. A decline has code, and sku if a SKU caused it.
@@ -793,12 +835,16 @@ components:
     RefundRequest:
       type: object
       additionalProperties: false
+      description: Without amount, the refund returns all that remains. An amount of 0 needs lines, and lines need an amount.
       required: [restock]
       properties:
-        restock: {type: boolean}
+        amount: {$ref: "#/components/schemas/Amount"}
+        lines: {$ref: "#/components/schemas/RefundLines"}
+        restock: {type: boolean, description: Whether the refunded units return to stock}
     RefundID: {type: string, description: "Opaque. It names one occurrence of a refund, is kept by a backup, and never repeats, even after a restore."}
     RefundLines:
       type: array
+      maxItems: 100
       items:
         type: object
         required: [sku, quantity]
@@ -916,7 +962,7 @@ components:
       properties:
         data:
           type: array
-          description: Empty only at the current end of the feed
+          description: Empty only at the current end of the feed, or with has_more
           items:
             type: object
             required: [event_id, type, order_id, order]
@@ -926,7 +972,10 @@ components:
                 description: >-
                   It names the movement of money, and is the idempotency key for a card processor. If a restore loses a
                   refund, its repetition has the same event_id and a new refund_id.
-              type: {type: string, enum: [order.committed, order.refunded]}
+              type:
+                type: string
+                enum: [order.committed, order.refunded, order.partially_refunded]
+                description: order.refunded is the refund of a whole order at once, and order.partially_refunded any other.
               order_id: {$ref: "#/components/schemas/OrderID"}
               order: {$ref: "#/components/schemas/Order"}
               refund:
@@ -939,6 +988,7 @@ components:
                   lines: {$ref: "#/components/schemas/RefundLines"}
                   restock: {type: boolean}
         next_cursor: {type: string}
+        has_more: {const: true, description: Present in an empty page that has skipped other partitions' events for a second without reaching the end}
     Routing:
       type: object
       required: [cluster_id, slot_count, hash, busy, groups]

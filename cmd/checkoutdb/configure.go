@@ -53,7 +53,7 @@ func (c *replaceNodeCommand) Run() error {
 
 type rotateTokenCommand struct {
 	configFlag
-	Role   config.TokenRole `arg:"" enum:"admin,storefront,metrics" help:"The token to replace: admin, storefront or metrics. A missing metrics token is created."`
+	Role   config.TokenRole `arg:"" enum:"admin,storefront,metrics,events" help:"The token to replace: admin, storefront, metrics or events. A missing metrics or events token is created."`
 	Finish bool             `help:"Revoke the old token, after all clients have switched."`
 }
 
@@ -69,16 +69,17 @@ func (c *rotateTokenCommand) Run() error {
 		fmt.Printf("Removed the old %s token. Each node accepts it until this step:\n  %s\n", c.Role, distributionStep)
 		return nil
 	}
-	oldTokens, err := clusterConfig.LoadTokens()
-	if err != nil {
+	if _, err := clusterConfig.LoadTokens(); err != nil {
 		return err
+	}
+	if isCreated, err := clusterConfig.CreateMissingToken(c.Role); err != nil {
+		return err
+	} else if isCreated {
+		fmt.Printf("Created %s.token. Next:\n  %s\n", c.Role, distributionStep)
+		return nil
 	}
 	if err := clusterConfig.StartTokenRotation(c.Role); err != nil {
 		return err
-	}
-	if c.Role == config.MetricsToken && len(oldTokens.Metrics) == 0 {
-		fmt.Printf("Created metrics.token. Next:\n  %s\n", distributionStep)
-		return nil
 	}
 	fmt.Printf("%[1]s.token holds a new token, and the old one stays valid. Next:\n  1. %[2]s\n  2. Give clients the new token.\n  3. Run `checkoutdb rotate-token %[1]s --finish`.\n", c.Role, distributionStep)
 	return nil

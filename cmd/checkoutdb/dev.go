@@ -133,7 +133,7 @@ func loadDemoData(ctx context.Context, client *operator.Client) error {
 func (c *devCommand) printInstructions(config *config.Config) {
 	apiURL := config.GetAPIURL(config.Nodes[0])
 	fmt.Printf("\nThe cluster is ready. Ctrl-C stops it.\n\n  API          %[1]s\n  Status page  %[1]s/status/\n  Tokens       %s\n  Logs         %s\n",
-		apiURL, filepath.Join(config.Directory, "{admin,storefront,metrics}.token"), filepath.Join(filepath.Dir(config.Directory), "logs"))
+		apiURL, filepath.Join(config.Directory, "{admin,storefront,metrics,events}.token"), filepath.Join(filepath.Dir(config.Directory), "logs"))
 	fmt.Printf("\nInspect it or run a benchmark:\n\n  %[1]s status --config %[2]s\n  %[1]s bench --config %[2]s\n\n", quoteForShell(getProgramName()), quoteForShell(config.Directory))
 	if c.Demo {
 		fmt.Printf("Buy a tent. Repeating the command returns the same order and charges nothing more:\n\n"+

@@ -6,8 +6,10 @@
 // An event has two identifiers. EventID names the movement of money, and Refund.RefundID the occurrence. They differ
 // after a restore has lost a refund that is then repeated: the card must not be refunded again, but the books need the new refund.
 //
-//	export CHECKOUTDB_TOKEN=$(cat CONFIG/admin.token)
+//	export CHECKOUTDB_TOKEN=$(cat CONFIG/events.token)
 //	go run ./examples/capture -endpoints URL,URL -cursor-file capture.cursor
+//
+// To share the work among N consumers, start each with -partitions N, its own -partition and its own cursor file.
 package main
 
 import (
@@ -28,14 +30,21 @@ func main() {
 	endpoints := flag.String("endpoints", "", "comma-separated base URLs of some nodes")
 	cursorPath := flag.String("cursor-file", "capture.cursor", "file that stores the position in the feed")
 	exitWhenIdle := flag.Bool("exit-when-idle", false, "exit at the current end of the feed")
+	options := client.ListOptions{Wait: 30 * time.Second}
+	flag.IntVar(&options.Partition.Index, "partition", 0, "index of this consumer, from 0")
+	flag.IntVar(&options.Partition.Count, "partitions", 1, "number of consumers")
 	flag.Parse()
+	if *exitWhenIdle {
+		options.Wait = 0
+	}
 	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("CHECKOUTDB_TOKEN")}
-	if err := consumeFeed(config, *cursorPath, *exitWhenIdle); err != nil {
+	if err := consumeFeed(config, *cursorPath, options); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) error {
+// consumeFeed returns at the end of the feed unless options has a Wait.
+func consumeFeed(config client.Config, cursorPath string, options client.ListOptions) error {
 	store, err := client.New(config)
 	if err != nil {
 		return err
@@ -45,12 +54,12 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for cursor := string(saved); ; {
-		page, err := store.GetEvents(context.Background(), client.ListOptions{Cursor: cursor})
+	for options.Cursor = string(saved); ; {
+		page, err := store.GetEvents(context.Background(), options)
 		if errors.Is(err, client.CursorInvalidated) {
 			// Repeated events move no money, so reading the feed again is safe.
 			log.Print("the database was rolled back: reading the feed from its start; refund any captured order that it no longer has")
-			cursor = ""
+			options.Cursor = ""
 			continue
 		}
 		if err != nil {
@@ -62,15 +71,12 @@ func consumeFeed(config client.Config, cursorPath string, exitWhenIdle bool) err
 			}
 		}
 		// Saving after the page is settled means that a crash repeats events and never skips one.
-		cursor = page.NextCursor
-		if err := saveCursor(cursorPath, cursor); err != nil {
+		options.Cursor = page.NextCursor
+		if err := saveCursor(cursorPath, options.Cursor); err != nil {
 			return err
 		}
-		if len(page.Data) == 0 {
-			if exitWhenIdle {
-				return nil
-			}
-			time.Sleep(200 * time.Millisecond)
+		if len(page.Data) == 0 && !page.HasMore && options.Wait == 0 {
+			return nil
 		}
 	}
 }
@@ -84,7 +90,10 @@ func settlePayment(event client.Event) error {
 	}
 	action, amount := "capture", order.Total // The total can be less than the authorized amount.
 	if event.Refund != nil {
-		action, amount = "refund", event.Refund.Amount
+		action, amount = "refund", event.Refund.Amount // An order can have several refunds, each with its own EventID.
+	}
+	if amount == 0 {
+		return nil // A refund can return only units.
 	}
 	_, err := fmt.Printf("%s %d on %s for order %s (key %s)\n", action, amount, order.Payment.Authorization, order.OrderID, event.EventID)
 	return err

@@ -13,6 +13,7 @@ const (
 	storefront
 	admin
 	metricsReader
+	eventsReader
 )
 
 func (r role) includes(required role) bool { return r == required || r == admin }
@@ -41,6 +42,8 @@ func (s *settings) authenticate(header []byte) role {
 		return admin
 	case containsToken(s.metricsTokens, token):
 		return metricsReader
+	case containsToken(s.eventsTokens, token):
+		return eventsReader
 	}
 	return anonymous
 }

@@ -2,10 +2,13 @@ package api
 
 import (
 	"net/url"
+	"slices"
 	"strings"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/cursor"
 	"heathmoor.example/checkoutdb/internal/api/render"
+	"heathmoor.example/checkoutdb/internal/core/gateway"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -13,36 +16,99 @@ import (
 // maxEventFanOut bounds the groups that are read at once, and so the memory and discarded work of one page.
 const maxEventFanOut = 64
 
-// handleEvents merges the order groups' feeds round-robin. The cursor has each group's position and the group whose
-// turn is next, so no group starves under a small limit.
+// handleEvents serves a page of a partition. With a wait, it reads again whenever a group reports events in the partition.
 func (e *exchange) handleEvents() {
+	slots, isValid := e.bindPartition()
+	if !isValid {
+		return
+	}
+	wait, isValid := e.parseWait()
+	if !isValid {
+		return
+	}
 	groups := e.server.layout.ListGroups(layout.Order)
-	w, isOK := e.startPage(len(groups), len(groups), (*render.Renderer).AppendEvent)
+	segments := listSegments(groups, slots)
+	w, isOK := e.startPage(cursor.List{GroupCount: len(segments), PositionCount: len(segments), Segments: segments}, (*render.Renderer).AppendEvent)
 	if !isOK {
 		return
 	}
-	// queue has the indexes of the groups that are not known to be at their end.
-	queue := make([]int, len(groups))
+	if slices.ContainsFunc(w.cursor.Segments, func(s cursor.Segment) bool {
+		return !slices.ContainsFunc(groups, func(group *layout.Group) bool { return group.ID == s.Group })
+	}) {
+		w.failPage(schema.CursorInvalidated)
+		return
+	}
+	var subscription *feedSubscription
+	if wait > 0 { // It precedes the first read, so no event can fall between the two.
+		subscription = e.server.feedWatcher.subscribe(e.server.backend, w.cursor.Segments)
+		defer subscription.cancel()
+	}
+	for waitEnd := e.startedAt.Add(wait); ; w.hasRead, w.deadline = false, time.Now().Add(maxPageDuration) {
+		isAtEnd, isOK := w.readSegments()
+		switch {
+		case !isOK:
+			return
+		case w.itemCount == 0 && !isAtEnd && time.Now().After(waitEnd):
+			w.finishPage(true)
+			w.output = append(w.output[:len(w.output)-1], `,"has_more":true}`...)
+			return
+		case w.itemCount > 0 || isAtEnd && !w.awaitEvents(subscription, waitEnd):
+			w.finishPage(true)
+			return
+		case !e.reserveBytes(w.limit * typicalItemBytes):
+			return
+		}
+	}
+}
+
+func listSegments(groups []*layout.Group, slots schema.SlotRange) (segments []cursor.Segment) {
+	for _, group := range groups {
+		if common, isEmpty := slots.Intersect(schema.SlotRange{First: group.FirstSlot, End: group.EndSlot}); !isEmpty {
+			segments = append(segments, cursor.Segment{Slots: common, Group: group.ID})
+		}
+	}
+	return segments
+}
+
+// awaitEvents holds neither a core nor a page's memory. It returns false at waitEnd, and once the client or the server leaves.
+func (e *exchange) awaitEvents(subscription *feedSubscription, waitEnd time.Time) (mayHaveEvents bool) {
+	e.releaseCPU()
+	e.reduceReservation(0)
+	for time.Now().Before(waitEnd) && !e.IsCancelled.Load() && !e.server.isStopping.Load() {
+		select {
+		case <-subscription.changes:
+			e.acquireCPU()
+			return true
+		case <-time.After(min(time.Until(waitEnd), schema.MaxWatchDuration)):
+		}
+	}
+	return false
+}
+
+// readSegments merges the segments' feeds round-robin. The cursor has the segment whose turn is next, so none starves under
+// a small limit. If isOK is false, it has set a problem.
+func (w *pageWriter) readSegments() (isAtEnd, isOK bool) {
+	segments := w.cursor.Segments
+	// queue has the indexes of the segments that are not known to be at their end.
+	queue := make([]int, len(segments))
 	for i := range queue {
-		queue[i] = (w.cursor.GroupIndex + i) % len(groups)
+		queue[i] = (w.cursor.GroupIndex + i) % len(segments)
 	}
 	failure := schema.OK
-	e.request.Operation = schema.ListEvents
 	for len(queue) > 0 && !w.isFull() {
 		fanOut := min(len(queue), maxEventFanOut)
-		e.resetCalls()
+		w.resetCalls()
 		for _, index := range queue[:fanOut] {
-			e.request.Cursor, e.request.Limit = w.cursor.Positions[index], max((w.limit-w.itemCount)/fanOut, 1)
-			e.addCall(groups[index].ID)
+			w.addSegmentCall(segments[index], w.cursor.Positions[index], max((w.limit-w.itemCount)/fanOut, 1))
 		}
-		e.executeCalls()
-		// The position of a group whose page is not used stays unchanged.
+		w.executeCalls()
+		// The position of a segment whose page is not used stays unchanged.
 		for i := 0; i < fanOut && w.hasSpace(); i++ {
-			index, response := queue[0], &e.Calls[i].Response
+			index, response := queue[0], &w.Calls[i].Response
 			queue = queue[1:]
 			if response.Code == schema.InvalidRequest || response.Code == schema.CursorInvalidated {
 				w.failPage(response.Code)
-				return
+				return false, false
 			}
 			if response.Code != schema.OK {
 				failure = response.Code
@@ -50,23 +116,33 @@ func (e *exchange) handleEvents() {
 			}
 			page, isOK := w.addPage(response.Body)
 			if !isOK {
-				return
+				return false, false
 			}
 			w.cursor.Positions[index] = page.Cursor
 			if page.HasMore {
 				queue = append(queue, index)
 			}
 			if len(page.Items) > 0 {
-				w.cursor.GroupIndex = (index + 1) % len(groups)
+				w.cursor.GroupIndex = (index + 1) % len(segments)
 			}
 		}
 	}
 	// An unavailable group does not hold back the others' events, but an empty page means that all are at their end.
 	if w.itemCount == 0 && failure != schema.OK {
 		w.failPage(failure)
-		return
+		return false, false
 	}
-	w.finishPage(true)
+	return len(queue) == 0, true
+}
+
+// addSegmentCall filters by the segment's slots, unless it is a whole group.
+func (e *exchange) addSegmentCall(segment cursor.Segment, position []byte, limit int) {
+	request := schema.Request{Operation: schema.ListEvents, Cursor: position, Limit: limit}
+	if group := &e.server.layout.Groups[segment.Group]; segment.Slots != (schema.SlotRange{First: group.FirstSlot, End: group.EndSlot}) {
+		request.Filter = schema.NewListFilter()
+		request.Filter.Slots = segment.Slots
+	}
+	e.Calls = append(e.Calls, gateway.Call{Group: segment.Group, Request: request.Append(nil)})
 }
 
 // hasForeignFeedCursor reports whether a truncated request target reads the feed with another cluster's cursor. That of a

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A page that has rows ends early after maxPageBytes or maxPageDuration.
+	// A page that has rows or a filter ends early after maxPageBytes or maxPageDuration.
 	maxPageBytes    = 8 << 20
 	maxPageDuration = time.Second
 	// typicalItemBytes is reserved for each item before a group is asked, so that a refused page costs the groups nothing.
@@ -58,15 +58,20 @@ type pageWriter struct {
 	list             cursor.List
 	cursor           cursor.Cursor
 	limit, itemCount int
+	deadline         time.Time
+	// hasRead means that the cursor has advanced by a group's page.
+	hasRead bool
 }
 
 // startPage parses the query. It returns false after it has set a problem.
-func (e *exchange) startPage(groupCount, positionCount int, appendItem render.AppendFunc) (pageWriter, bool) {
-	name := fmt.Appendf(nil, "/%s/%s/%s", e.route.operation, e.request.Owner, e.query.Get("group"))
-	w := pageWriter{
-		exchange: e, appendItem: appendItem, limit: schema.DefaultPageSize,
-		list: cursor.List{ClusterID: fmt.Append(nil, e.server.settings.Load().config.ClusterID), Name: name, GroupCount: groupCount, PositionCount: positionCount},
+// It completes list, whose cursors are valid only with the same e.request.Filter.
+func (e *exchange) startPage(list cursor.List, appendItem render.AppendFunc) (pageWriter, bool) {
+	list.ClusterID = fmt.Append(nil, e.server.settings.Load().config.ClusterID)
+	list.Name = fmt.Appendf(nil, "/%s/%s/%s", e.route.operation, e.request.Owner, e.query.Get("group"))
+	if f := e.request.Filter; f != nil {
+		list.Name = fmt.Appendf(list.Name, "/%d/%d/%d/%d", f.Slots.First, f.Slots.End, f.CreatedFrom, f.CreatedBefore)
 	}
+	w := pageWriter{exchange: e, appendItem: appendItem, limit: schema.DefaultPageSize, list: list, deadline: e.startedAt.Add(maxPageDuration)}
 	var err error
 	if e.query.Has("limit") {
 		if w.limit, err = strconv.Atoi(e.query.Get("limit")); err != nil || w.limit < 1 || w.limit > schema.MaxPageSize {
@@ -88,7 +93,7 @@ func (e *exchange) startPage(groupCount, positionCount int, appendItem render.Ap
 
 func (w *pageWriter) failPage(code schema.Code) {
 	if code == schema.InvalidRequest {
-		w.failInvalid(fmt.Sprintf("cursor %s %v", decode.Quote([]byte(w.query.Get("cursor"))), cursor.ErrInvalid))
+		w.failInvalid(fmt.Sprintf("cursor %s %v, or was issued with other query parameters", decode.Quote([]byte(w.query.Get("cursor"))), cursor.ErrInvalid))
 		return
 	}
 	w.failCode(code)
@@ -97,6 +102,7 @@ func (w *pageWriter) failPage(code schema.Code) {
 // addPage renders a group's page. It returns false after it has set a problem.
 func (w *pageWriter) addPage(body []byte) (schema.Page, bool) {
 	page, err := schema.DecodePage(body)
+	w.hasRead = true
 	for i := 0; i < len(page.Items) && err == nil; i++ {
 		w.itemCount++
 		if w.itemCount > 1 {
@@ -118,7 +124,7 @@ func (w *pageWriter) addPage(body []byte) (schema.Page, bool) {
 func (w *pageWriter) hasSpace() bool { return w.itemCount < w.limit && len(w.output) < maxPageBytes }
 
 func (w *pageWriter) isFull() bool {
-	return !w.hasSpace() || w.itemCount > 0 && time.Since(w.startedAt) > maxPageDuration
+	return !w.hasSpace() || (w.itemCount > 0 || w.request.Filter != nil && w.hasRead) && time.Now().After(w.deadline)
 }
 
 func (w *pageWriter) finishPage(hasMore bool) {
@@ -145,7 +151,10 @@ func newListHandler(operation schema.Operation, kind layout.Kind, appendItem ren
 			groups = groups[index : index+1]
 		}
 		e.request.Operation = operation
-		if w, isOK := e.startPage(len(groups), 1, appendItem); isOK {
+		if !e.bindTimeFilter() {
+			return
+		}
+		if w, isOK := e.startPage(cursor.List{GroupCount: len(groups), PositionCount: 1}, appendItem); isOK {
 			w.walkGroups(groups)
 		}
 	}}

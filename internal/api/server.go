@@ -108,22 +108,23 @@ type Server struct {
 	// bulkShedUntil counts from startedAt. Until then, large bodies are refused.
 	bulkShedUntil atomic.Int64
 
-	listener   *listener
-	loops      []*eventloop.Loop
-	workers    []*worker
-	cpuSlots   cpuSlots
-	handshakes handshakeSet
-	timeouts   timeouts
-	isStopping atomic.Bool
+	listener    *listener
+	loops       []*eventloop.Loop
+	workers     []*worker
+	cpuSlots    cpuSlots
+	feedWatcher feedWatcher
+	handshakes  handshakeSet
+	timeouts    timeouts
+	isStopping  atomic.Bool
 	// stopped is closed when the listener has closed.
 	stopped chan struct{}
 }
 
 // settings is what Reload replaces.
 type settings struct {
-	config                                       *config.Config
-	tokens                                       config.Tokens
-	adminTokens, storefrontTokens, metricsTokens [][]byte
+	config                                                     *config.Config
+	tokens                                                     config.Tokens
+	adminTokens, storefrontTokens, metricsTokens, eventsTokens [][]byte
 	// serverTLS is nil for plain HTTP.
 	serverTLS *tls.Config
 	validity  validity
@@ -165,7 +166,7 @@ func (s *Server) serve(socket net.Listener, connectionLimit int) {
 	s.listener = &listener{Listener: socket, server: s, limit: connectionLimit}
 	limits := protocol.Limits{
 		// An event cursor grows with the number of order groups.
-		MaxHeadSize: 8<<10 + 16*len(s.layout.ListGroups(layout.Order)),
+		MaxHeadSize: 8<<10 + 32*len(s.layout.ListGroups(layout.Order)),
 		ReadTimeout: s.timeouts.read, TransferTimeout: s.timeouts.transfer,
 	}
 	for _, loop := range s.loops {
@@ -194,6 +195,7 @@ func (s *Server) Reload(config *config.Config) error {
 	}
 	loaded.config, loaded.tokens = config, tokens
 	loaded.adminTokens, loaded.storefrontTokens, loaded.metricsTokens = convertTokens(tokens.Admin), convertTokens(tokens.Storefront), convertTokens(tokens.Metrics)
+	loaded.eventsTokens = convertTokens(tokens.Events)
 	node := config.Nodes[s.node]
 	if previous == nil {
 		s.boundAddress = cmp.Or(s.boundAddress, node.APIAddress)

@@ -193,7 +193,7 @@ func TestExportOfReplacedNodeHasOnlyItsOwnKey(t *testing.T) {
 	config, err = config.ReplaceNode("order-2", "new.example:7100", "api.example:7200")
 	requireNoError(t, err)
 	requireNoError(t, config.ExportNode("order-2", directory))
-	expectedModes := map[string]fs.FileMode{"cluster.toml": 0o644, "ca.pem": 0o644, "admin.token": 0o600, "storefront.token": 0o600, "metrics.token": 0o600,
+	expectedModes := map[string]fs.FileMode{"cluster.toml": 0o644, "ca.pem": 0o644, "admin.token": 0o600, "storefront.token": 0o600, "metrics.token": 0o600, "events.token": 0o600,
 		"nodes/order-2/node.pem": 0o644, "nodes/order-2/node.key": 0o600}
 	if modes := listFileModes(t, directory); !reflect.DeepEqual(modes, expectedModes) {
 		t.Errorf("exported %v; expected %v", modes, expectedModes)

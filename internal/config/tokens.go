@@ -21,21 +21,22 @@ const (
 	AdminToken      TokenRole = "admin"
 	StorefrontToken TokenRole = "storefront"
 	MetricsToken    TokenRole = "metrics"
+	EventsToken     TokenRole = "events"
 )
 
 // previousTokenSuffix marks the file of a token that stays valid until its rotation finishes.
 const previousTokenSuffix = ".previous"
 
 var (
-	tokenRoles   = []TokenRole{AdminToken, StorefrontToken, MetricsToken}
+	tokenRoles   = []TokenRole{AdminToken, StorefrontToken, MetricsToken, EventsToken}
 	tokenPattern = regexp.MustCompile(`^[!-~]{16,256}$`)
 )
 
 // Tokens holds the accepted tokens of each role. The first is the current one, which clients send.
 type Tokens struct {
 	Admin, Storefront []string
-	// Metrics is empty if the directory has no such token.
-	Metrics []string
+	// Metrics and Events are empty if the directory has no such token.
+	Metrics, Events []string
 }
 
 func (c *Config) getTokenPath(role TokenRole) string {
@@ -66,7 +67,6 @@ func (c *Config) LoadTokens() (Tokens, error) { return c.ReloadTokens(Tokens{}) 
 func (c *Config) ReloadTokens(accepted Tokens) (Tokens, error) {
 	admin, adminErr := c.loadRoleTokens(AdminToken)
 	storefront, storefrontErr := c.loadRoleTokens(StorefrontToken)
-	metrics, metricsErr := c.loadRoleTokens(MetricsToken)
 	var conflictErr error
 	if adminErr == nil && storefrontErr == nil && admin[0] == storefront[0] {
 		conflictErr = fmt.Errorf("%s and %s must contain different tokens", c.getTokenPath(AdminToken), c.getTokenPath(StorefrontToken))
@@ -77,15 +77,30 @@ func (c *Config) ReloadTokens(accepted Tokens) (Tokens, error) {
 	if storefrontErr != nil || conflictErr != nil {
 		storefront = c.removeRevokedToken(StorefrontToken, accepted.Storefront)
 	}
-	for _, other := range [][]string{admin, storefront} {
-		if len(other) > 0 && slices.Contains(metrics, other[0]) {
-			metricsErr = fmt.Errorf("%s must not contain the token of another role", c.getTokenPath(MetricsToken))
+	metrics, metricsErr := c.reloadOptionalTokens(MetricsToken, accepted.Metrics, admin, storefront)
+	events, eventsErr := c.reloadOptionalTokens(EventsToken, accepted.Events, admin, storefront, metrics)
+	return Tokens{Admin: admin, Storefront: storefront, Metrics: metrics, Events: events}, cmp.Or(adminErr, storefrontErr, conflictErr, metricsErr, eventsErr)
+}
+
+func (c *Config) reloadOptionalTokens(role TokenRole, accepted []string, otherRoles ...[]string) ([]string, error) {
+	tokens, err := c.loadRoleTokens(role)
+	for _, other := range otherRoles {
+		if len(other) > 0 && slices.Contains(tokens, other[0]) {
+			err = fmt.Errorf("%s must not contain the token of another role", c.getTokenPath(role))
 		}
 	}
-	if metricsErr != nil {
-		metrics = c.removeRevokedToken(MetricsToken, accepted.Metrics)
+	if err != nil {
+		return c.removeRevokedToken(role, accepted), err
 	}
-	return Tokens{Admin: admin, Storefront: storefront, Metrics: metrics}, cmp.Or(adminErr, storefrontErr, conflictErr, metricsErr)
+	return tokens, nil
+}
+
+// CreateMissingToken gives a directory from an earlier release the token of a role that it lacks.
+func (c *Config) CreateMissingToken(role TokenRole) (isCreated bool, err error) {
+	if _, err := os.Stat(c.getTokenPath(role)); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return true, c.StartTokenRotation(role)
 }
 
 func (c *Config) removeRevokedToken(role TokenRole, tokens []string) []string {
@@ -98,7 +113,7 @@ func (c *Config) removeRevokedToken(role TokenRole, tokens []string) []string {
 func (c *Config) loadRoleTokens(role TokenRole) ([]string, error) {
 	// A rotation writes the previous token first, so this order never misses it.
 	current, err := readToken(c.getTokenPath(role))
-	if role == MetricsToken && errors.Is(err, fs.ErrNotExist) {
+	if (role == MetricsToken || role == EventsToken) && errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {

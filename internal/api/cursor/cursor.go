@@ -2,6 +2,7 @@
 //
 // A cursor is unpadded base64url of: a version byte, a hash of the cluster's ID, a group index, length-prefixed positions,
 // and a CRC-32C that also covers the list's name. Version 1 has no hash, and its checksum covers the cluster's ID.
+// Version 3, that of the event feed, has each position's end slot and group before it, so that it survives a change of the groups.
 // The checksum detects mistakes; it is no signature, and the groups validate each position.
 package cursor
 
@@ -12,9 +13,11 @@ import (
 	"hash/crc32"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-const version = 2
+const version, feedVersion = 2, 3
 
 // ErrInvalid reports a cursor that is damaged, or that another list issued.
 var ErrInvalid = errors.New("was not issued by this list")
@@ -34,14 +37,24 @@ type List struct {
 	Name          []byte
 	GroupCount    int
 	PositionCount int
+	// Segments is nil, or those at the start of the feed's partition. They are also those of a cursor before version 3.
+	Segments []Segment
+}
+
+// Segment is a part of the feed that one group serves.
+type Segment struct {
+	Slots schema.SlotRange
+	Group layout.GroupID
 }
 
 // Cursor is the state of an iteration over a list's groups.
 type Cursor struct {
 	// GroupIndex is the next group to read, in [0, List.GroupCount).
 	GroupIndex int
-	// Positions has the schema.Page.Cursor of that group or, in the event feed, of every group.
+	// Positions has the schema.Page.Cursor of that group or, in the event feed, of each of Segments.
 	Positions [][]byte
+	// Segments is nil, or tiles the slots of the feed's partition. GroupIndex is then an index in it.
+	Segments []Segment
 }
 
 func (l *List) computeChecksum(payload []byte) uint32 {
@@ -57,7 +70,11 @@ func (l *List) hashClusterID() uint32 { return crc32.Checksum(l.ClusterID, check
 // Append appends the text of c.
 func (l *List) Append(buffer []byte, c Cursor) []byte {
 	payload := codec.AppendUint(codec.AppendUint([]byte{version}, uint64(l.hashClusterID())), uint64(c.GroupIndex))
-	for _, position := range c.Positions {
+	for i, position := range c.Positions {
+		if c.Segments != nil {
+			payload[0] = feedVersion
+			payload = codec.AppendUint(codec.AppendUint(payload, uint64(c.Segments[i].Slots.End)), uint64(c.Segments[i].Group))
+		}
 		payload = codec.AppendBytes(payload, position)
 	}
 	return encoding.AppendEncode(buffer, binary.BigEndian.AppendUint32(payload, l.computeChecksum(payload)))
@@ -65,7 +82,7 @@ func (l *List) Append(buffer []byte, c Cursor) []byte {
 
 // Parse decodes the output of Append. Empty text is the start of the list.
 func (l *List) Parse(text []byte) (Cursor, error) {
-	c := Cursor{Positions: make([][]byte, l.PositionCount)}
+	c := Cursor{Positions: make([][]byte, l.PositionCount), Segments: l.Segments}
 	if len(text) == 0 {
 		return c, nil
 	}
@@ -83,7 +100,7 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 	}
 	switch reader.ReadUint8() {
 	case 1:
-	case version:
+	case version, feedVersion:
 		if reader.ReadUint() != uint64(l.hashClusterID()) {
 			return Cursor{}, ErrOtherCluster
 		}
@@ -91,14 +108,35 @@ func (l *List) Parse(text []byte) (Cursor, error) {
 		return Cursor{}, ErrInvalid
 	}
 	groupIndex := reader.ReadUint()
-	for i := range c.Positions {
-		c.Positions[i] = reader.ReadBytes()
+	groupCount := l.GroupCount
+	if payload[0] == feedVersion {
+		c = l.readSegments(&reader)
+		groupCount = len(c.Segments)
+	} else {
+		for i := range c.Positions {
+			c.Positions[i] = reader.ReadBytes()
+		}
 	}
-	if reader.Err() != nil || reader.HasMore() || groupIndex >= uint64(l.GroupCount) {
+	if reader.Err() != nil || reader.HasMore() || groupIndex >= uint64(groupCount) {
 		return Cursor{}, ErrInvalid
 	}
 	c.GroupIndex = int(groupIndex)
 	return c, nil
+}
+
+func (l *List) readSegments(reader *codec.Reader) (c Cursor) {
+	if l.Segments == nil {
+		return c
+	}
+	for first, last := l.Segments[0].Slots.First, l.Segments[len(l.Segments)-1].Slots.End; first < last; {
+		end, group := reader.ReadUint(), reader.ReadUint()
+		if end <= uint64(first) || end > uint64(last) {
+			return Cursor{}
+		}
+		c.Segments = append(c.Segments, Segment{schema.SlotRange{First: first, End: layout.Slot(end)}, layout.GroupID(group)})
+		c.Positions, first = append(c.Positions, reader.ReadBytes()), layout.Slot(end)
+	}
+	return c
 }
 
 // IsForeignPrefix reports whether text starts a cursor that is not known to be from this cluster.
@@ -109,5 +147,5 @@ func (l *List) IsForeignPrefix(text []byte) bool {
 		return false
 	}
 	reader := codec.NewReader(data[1:])
-	return data[0] == 1 || data[0] == version && reader.ReadUint() != uint64(l.hashClusterID())
+	return data[0] == 1 || (data[0] == version || data[0] == feedVersion) && reader.ReadUint() != uint64(l.hashClusterID())
 }

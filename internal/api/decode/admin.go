@@ -2,7 +2,8 @@ package decode
 
 import "heathmoor.example/checkoutdb/internal/model/schema"
 
-const maxRowCount = 10_000
+// MaxRowCount is the most rows or names in one body.
+const MaxRowCount = 10_000
 
 var (
 	amountShape   = shape{[]string{"amount"}, 1}
@@ -68,12 +69,12 @@ func (d *Decoder) DecodeAccounts(body []byte) ([]schema.Row, error) {
 }
 
 // DecodeNames returns the SKUs or customer IDs of a lookup. They can repeat.
-func (d *Decoder) DecodeNames(body []byte) (names [][]byte, err error) {
+func (d *Decoder) DecodeNames(body []byte, maxCount int) (names [][]byte, err error) {
 	d.start(body)
 	d.openObject()
 	for o := (object{shape: &namesShape}); d.advanceToMember(&o); {
 		d.openArray()
-		for i := 0; d.advanceToElement(i, maxRowCount); i++ {
+		for i := 0; d.advanceToElement(i, maxCount); i++ {
 			names = append(names, d.readName())
 		}
 	}
@@ -86,7 +87,7 @@ func (d *Decoder) decodeRows(body []byte, bodyShape, rowShape *shape, defaults s
 	d.openObject()
 	for o := (object{shape: bodyShape}); d.advanceToMember(&o); {
 		d.openArray()
-		for i := 0; d.advanceToElement(i, maxRowCount); i++ {
+		for i := 0; d.advanceToElement(i, MaxRowCount); i++ {
 			rows = append(rows, d.readRow(rowShape, defaults))
 		}
 	}

@@ -50,7 +50,7 @@ func (f *flow) observeAnswer(now instant, p *pendingCall) {
 	if !p.isResent {
 		f.answeredSentAt = max(f.answeredSentAt, p.sentAt)
 	}
-	if p.sentAt >= f.sampledAt {
+	if p.sentAt >= f.sampledAt && (p.priority != admission.Urgent || p.getOperation() != schema.WatchEvents) {
 		f.sampledAt = now
 		f.roundTrip.Observe(min(now-p.sentAt, f.getResendTimeout()))
 	}
@@ -111,11 +111,16 @@ func (g *Gateway) isLost(p *pendingCall) bool {
 	return p.isRefused || p.isRelayed || max(f.answeredSentAt, g.now-copyLifetime)-p.sentAt >= f.getResendTimeout()
 }
 
+// isHeldByLeader reports whether p is expected to have no answer yet, and so says nothing about its leader or the network.
+func (g *Gateway) isHeldByLeader(p *pendingCall) bool {
+	return p.priority == admission.Urgent && !p.isRefused && p.getOperation() == schema.WatchEvents && g.now-p.getStart() < schema.MaxWatchDuration+minSilence
+}
+
 func (g *Gateway) sweepCalls() {
 	probeCount := 0
 	for i := range g.pending {
 		p := &g.pending[i]
-		if p.call == nil {
+		if p.call == nil || g.isHeldByLeader(p) {
 			continue
 		}
 		g.observeWait(p)

@@ -169,6 +169,9 @@ func (c *Cluster) prepareConfig() error {
 	clusterConfig, err := config.Load(directory)
 	if err == nil {
 		c.IsRestarted = true
+		if _, err := clusterConfig.CreateMissingToken(config.EventsToken); err != nil {
+			return err
+		}
 		return checkPortsFree(clusterConfig.ListActiveNodes())
 	}
 	if !errors.Is(err, fs.ErrNotExist) {

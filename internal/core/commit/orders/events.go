@@ -15,6 +15,10 @@ import (
 // maxEventEntryCount is the number of log entries whose events are copied out of the store at a time.
 const maxEventEntryCount = 16
 
+// maxPageCost bounds the work of a page that skips the events of other partitions, to a few milliseconds. Its unit is one
+// skipped event. entryCost is that of a log entry, and recordReadCost that of an event whose slot only its record has.
+const maxPageCost, entryCost, recordReadCost = 200_000, 16, 32
+
 // fingerprintBits keeps a cursor short, since it has a position for each order group.
 const fingerprintBits = 42
 
@@ -27,14 +31,19 @@ const (
 
 	// slotFlag marks an event that ends with the slot, which the key of a restored order needs.
 	slotFlag = 4
+	// slotHintFlag marks another event that ends with the slot, so that a partition reads only its own records. An earlier
+	// release has stored the same log entry without it, possibly on only some replicas.
+	slotHintFlag = 8
 )
 
 // event is the commit or the refund of an order. refund is unknown for a refund of format 1.
 type event struct {
-	order             schema.OrderID
-	refund            schema.AttemptID
-	isRefund, hasSlot bool
+	order                          schema.OrderID
+	refund                         schema.AttemptID
+	isRefund, hasSlot, hasSlotHint bool
 }
+
+func (e event) isSlotKnown() bool { return e.hasSlot || e.hasSlotHint }
 
 func (e event) isFromFormat1() bool {
 	if e.isRefund {
@@ -57,26 +66,30 @@ func (e event) append(buffer []byte) []byte {
 	// A refund's order may be a restored one.
 	if e.hasSlot || buffer[kindIndex] == refundEvent {
 		buffer[kindIndex] |= slotFlag
-		buffer = codec.AppendUint(buffer, uint64(e.order.Slot))
+	} else if e.hasSlotHint {
+		buffer[kindIndex] |= slotHintFlag
+	} else {
+		return buffer
 	}
-	return buffer
+	return codec.AppendUint(buffer, uint64(e.order.Slot))
 }
 
 func readEvent(reader *codec.Reader) event {
 	header := reader.ReadUint8()
-	kind := header &^ slotFlag
+	kind := header &^ (slotFlag | slotHintFlag)
 	e := event{order: schema.OrderID{Attempt: schema.ReadAttemptID(reader)}, isRefund: kind != commitEvent, hasSlot: header&slotFlag != 0}
+	e.hasSlotHint = header&slotHintFlag != 0
 	if kind == refundEvent {
 		e.refund = schema.ReadAttemptID(reader)
 	}
-	if e.hasSlot {
+	if e.isSlotKnown() {
 		e.order.Slot = layout.Slot(reader.ReadUint())
 	}
 	return e
 }
 
 func (v View) getOrderID(e event) schema.OrderID {
-	if e.hasSlot {
+	if e.isSlotKnown() {
 		return e.order
 	}
 	record := mustDecodeRecord(v.getRecord(e.order))
@@ -100,7 +113,7 @@ func (t *Table) FinishEntry(logIndex uint64) {
 	}
 }
 
-// eventCursor is a position in the events of one log entry.
+// eventCursor is a position in the events of one log entry. It counts those of all partitions.
 type eventCursor struct {
 	logIndex, returnedCount uint64
 	// fingerprint identifies the entry's history: attempts have random sequences, so no other history has the same events.
@@ -113,7 +126,13 @@ func computeFingerprint(events []byte) uint64 {
 	if first := readEvent(&reader); first.isFromFormat1() && !first.hasSlot {
 		return 0
 	}
-	return xxh3.Hash(events)>>(64-fingerprintBits) | 1
+	withoutHints := make([]byte, 0, len(events))
+	for reader = codec.NewReader(events); reader.HasMore(); {
+		e := readEvent(&reader)
+		e.hasSlotHint = false
+		withoutHints = e.append(withoutHints)
+	}
+	return xxh3.Hash(withoutHints)>>(64-fingerprintBits) | 1
 }
 
 func (v View) parseEventCursor(encoded []byte) (cursor eventCursor, code schema.Code) {
@@ -143,17 +162,23 @@ func (v View) listEvents(request *schema.Request) schema.Response {
 		return schema.Response{Code: code}
 	}
 	page := schema.PageBuilder{Limit: request.Limit}
+	var lastEvents []byte
 	finishPage := func(hasMore bool) schema.Response {
+		if lastEvents != nil {
+			cursor.fingerprint = computeFingerprint(lastEvents)
+		}
 		encoded := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, cursor.logIndex), cursor.returnedCount), cursor.fingerprint)
 		return schema.Response{Body: page.Finish(encoded, hasMore)}
 	}
 	var item []byte
+	cost := 0
 	for start := binary.BigEndian.AppendUint64(nil, cursor.logIndex); start != nil; {
 		var entries []state.Pair
 		entries, start = state.ScanPage(v.Reader, state.Events, start, maxEventEntryCount, nil)
 		for _, entry := range entries {
+			cost += entryCost
 			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != cursor.logIndex {
-				cursor = eventCursor{logIndex: entryIndex, fingerprint: computeFingerprint(entry.Value)}
+				cursor, lastEvents = eventCursor{logIndex: entryIndex}, entry.Value
 			}
 			reader := codec.NewReader(entry.Value)
 			for eventIndex := uint64(0); reader.HasMore(); eventIndex++ {
@@ -161,13 +186,18 @@ func (v View) listEvents(request *schema.Request) schema.Response {
 				if eventIndex < cursor.returnedCount {
 					continue
 				}
-				if page.IsFull() {
+				if page.IsFull() || cost >= maxPageCost {
 					return finishPage(true)
+				}
+				if cursor.returnedCount++; !e.isSlotKnown() {
+					cost += recordReadCost
+				}
+				if cost++; request.Filter != nil && !request.Filter.Slots.Contains(v.getOrderID(e).Slot) {
+					continue
 				}
 				refund := v.findRefundRecord(e)
 				item = schema.AppendEvent(item[:0], v.getRecord(e.order), refund)
 				page.Add(item)
-				cursor.returnedCount++
 			}
 		}
 	}

@@ -65,6 +65,8 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 		p.respondWithRow(caller, request.Owner)
 	case schema.GetAvailability:
 		p.respondWithAvailability(caller, request.Owner)
+	case schema.ListAvailability:
+		p.listAvailability(caller, request.Names)
 	case schema.GetCharge:
 		p.respondWithCharge(caller, request.Order)
 	case schema.ListCharges:
@@ -132,24 +134,6 @@ func (p *Participant) readStoredRow(name []byte, encode rowEncoder, done func(sc
 		}
 		return encodeRow(&row, exists, encode)
 	}, done)
-}
-
-func (p *Participant) respondWithAvailability(caller rpc.Caller, sku []byte) {
-	var debit, credit int64
-	encode := func(row *schema.Row, buffer []byte) []byte {
-		availability := schema.Availability{Row: *row, MinStock: row.Quantity - debit, MaxStock: row.Quantity + credit}
-		return availability.Append(buffer)
-	}
-	switch row := p.findRow(sku); {
-	case row == nil:
-		p.readStoredRow(sku, encode, func(response schema.Response) { p.respondWhenWitnessed(caller, sku, response) })
-	case row.IsLost:
-		p.responder.RespondCode(caller, schema.Unavailable)
-	default:
-		lowest, highest := row.GetBounds()
-		debit, credit = row.Quantity-lowest, highest-row.Quantity
-		p.respondWhenWitnessed(caller, sku, encodeRow(&row.Row, row.Exists, encode))
-	}
 }
 
 // respondWithCharge waits for the reservations of the charge's customer, whom only its reservation or its row names.
