@@ -101,8 +101,21 @@ func (g *generator) runBlockingTask(task func()) {
 }
 
 func (g *generator) refundOrder(s *sample, scheduledAt time.Duration) {
-	receipt, err := g.taskClient.RefundOrder(context.Background(), s.orderID, s.key+"-refund", s.index%2 == 0)
-	g.finishTask(scheduledAt, true, checkRow(receipt, err, func() bool { return receipt.OrderID == s.orderID }))
+	remainder, isRestock := s.total, s.index%2 == 0
+	if rand.Float64() < g.options.PartialRefunds && s.total > 1 {
+		part := client.PartialRefund{Amount: s.total / 2, Restock: isRestock}
+		receipt, err := g.taskClient.RefundPart(context.Background(), s.orderID, s.key+"-part", part)
+		if err = checkRow(receipt, err, func() bool { return receipt.OrderID == s.orderID && receipt.Amount == part.Amount }); err != nil {
+			g.finishTask(scheduledAt, true, err)
+			return
+		}
+		remainder -= part.Amount
+	}
+	receipt, err := g.taskClient.RefundOrder(context.Background(), s.orderID, s.key+"-refund", isRestock)
+	// An earlier release's response has no RefundID and no Amount.
+	g.finishTask(scheduledAt, true, checkRow(receipt, err, func() bool {
+		return receipt.OrderID == s.orderID && (receipt.Amount == remainder || receipt.RefundID == "")
+	}))
 }
 
 // finishTask records a refund or a read.

@@ -53,6 +53,7 @@ type Options struct {
 	Duplicates      float64       `group:"Traffic" json:"duplicates" default:"0.01" help:"Share of checkouts also sent to a second node at once."`
 	Replays         float64       `group:"Traffic" json:"replays" placeholder:"N" help:"Retries of earlier, answered checkouts, per new checkout."`
 	Refunds         float64       `group:"Traffic" json:"refunds" placeholder:"SHARE" help:"Share of orders that are refunded, half of them with restock."`
+	PartialRefunds  float64       `group:"Traffic" json:"partial_refunds" placeholder:"SHARE" help:"Share of the refunds that return half the money first, and then the remainder. The latency covers both requests."`
 	Reads           float64       `group:"Traffic" json:"reads" default:"0.1" help:"Reads per checkout."`
 	ReadKinds       []string      `group:"Traffic" json:"read_kinds" default:"sku,account,order,charge,outcome" help:"Any of sku, hot-sku, availability, account, order, charge, outcome, orders, charges."`
 
@@ -142,6 +143,7 @@ func (o *Options) check() error {
 	checkRange("duplicates", o.Duplicates, 0, 1)
 	checkRange("replays", o.Replays, 0, 1000)
 	checkRange("refunds", o.Refunds, 0, 1)
+	checkRange("partial-refunds", o.PartialRefunds, 0, 1)
 	checkRange("reads", o.Reads, 0, 1000)
 	checkDuration("duration", o.Duration, 0)
 	checkDuration("warmup", o.Warmup, 0)

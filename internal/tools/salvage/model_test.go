@@ -184,7 +184,7 @@ func (g *groupState) applyWrite(w *write) (isChanged bool) {
 	}
 	lines := request.Cart.Lines
 	if w.order != nil {
-		lines = w.order.request.Cart.Lines
+		lines = w.getReturnedCart().request.Cart.Lines
 	}
 	for _, line := range lines {
 		if !ownsName(g.group, line.SKU) {
@@ -244,9 +244,9 @@ func (g *groupState) applyToAccount(w *write) bool {
 			g.rows[string(request.Owner)].Quantity -= charge.Amount
 		}
 	case schema.Refund:
-		refund := schema.RefundRow{Attempt: w.attempt, Order: request.Order, CreatedAt: record.CreatedAt}
+		refund := schema.RefundRow{Attempt: w.attempt, Order: request.Order, CreatedAt: record.CreatedAt, Progress: request.GetRefundProgress()}
 		if g.addItem(schema.RefundSection, refund.Append(nil)); !w.order.request.Cart.Payment.IsCard() {
-			g.rows[string(request.Owner)].Quantity += w.order.request.Cart.GetTotal()
+			g.rows[string(request.Owner)].Quantity += w.getReturnedCart().request.Cart.GetTotal()
 		}
 	}
 	g.recordTransfer(w, request.Owner)

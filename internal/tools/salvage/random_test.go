@@ -57,8 +57,13 @@ func generateHistory(random *rand.Rand, writeCount, legacyCount, failoverCount i
 			w, prices[sku] = h.patchPrice(sku, 1+amount%3), 1+amount%3
 		case choice <= 7 && len(unrefunded) > 0:
 			i := random.IntN(len(unrefunded))
-			w, unrefunded = h.refund(unrefunded[i], key, random.IntN(3) > 0), slices.Delete(unrefunded, i, i+1)
-			addCart(quantities, w.order, +1, w.request.Restock)
+			if w = h.refund(unrefunded[i], key, random.IntN(3) > 0); len(h.writes) > legacyCount {
+				generatePart(random, h, w)
+			}
+			if !w.request.GetRefundProgress().IsOpen {
+				unrefunded = slices.Delete(unrefunded, i, i+1)
+			}
+			addCart(quantities, w.getReturnedCart(), +1, w.request.Restock)
 		default:
 			w = generateCheckout(random, h, customer, key, quantities, prices)
 			if w.code == schema.OK {
@@ -147,7 +152,7 @@ func computeExpectation(h *history, writeCounts map[layout.GroupID]int) *expecta
 				addCart(e.quantities, w, -1, true)
 			}
 		case schema.Refund:
-			lines := w.order.request.Cart.Lines
+			lines := w.getReturnedCart().request.Cart.Lines
 			isKept = isKept || survives(layout.Payment, request.Owner) || slices.ContainsFunc(lines, func(line schema.Line) bool { return survives(layout.Inventory, line.SKU) })
 			if isKept = isKept && slices.Contains(e.kept, w.order); isKept {
 				e.addRefund(w)
@@ -166,8 +171,8 @@ func (e *expectation) addSupply(name string, amount int64) {
 }
 
 func (e *expectation) addRefund(w *write) {
-	addCart(e.quantities, w.order, +1, w.request.Restock)
-	for _, line := range w.order.request.Cart.Lines {
+	addCart(e.quantities, w.getReturnedCart(), +1, w.request.Restock)
+	for _, line := range w.getReturnedCart().request.Cart.Lines {
 		if !w.request.Restock {
 			e.writtenOff[string(line.SKU)] += line.Quantity
 		}
@@ -204,7 +209,8 @@ func (e *expectation) checkRows(t *testing.T, h *history, r *result) (compensati
 func (e *expectation) checkItems(t *testing.T, r *result, compensationCount int) {
 	t.Helper()
 	expected := map[schema.Section][][]byte{}
-	for _, w := range e.kept {
+	for i, w := range e.kept {
+		w = renumberRefund(w, e.kept[:i])
 		record := w.getRecord()
 		expected[schema.RecordSection] = append(expected[schema.RecordSection], record.Append(nil))
 		if entry, hasEvent := schema.NewFeedEntry(&record); hasEvent {
