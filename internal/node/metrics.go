@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/api/metrics"
@@ -20,6 +21,7 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 		value                  any
 	}{
 		{"pending_calls", "gauge", "Requests that this node has sent to groups and that are unanswered.", n.countPendingCalls()},
+		{"loop_threads", "gauge", "Threads that run this node's event loops.", n.router.scheduler.CountThreads()},
 		{"log_syncs_total", "counter", "Synced writes of the log.", n.log.appendCount.Load()},
 		{"log_sync_seconds_total", "counter", "Time spent in synced writes of the log.", time.Duration(n.log.appendNanoseconds.Load()).Seconds()},
 		{"log_segments", "gauge", "Log segments that checkpoints have not released.", n.log.countSegments()},
@@ -41,6 +43,14 @@ func (n *node) WriteMetrics(output *bytes.Buffer) {
 	for _, replica := range n.engine.Replicas {
 		busy := n.router.drivers[message.GetGroupPort(replica.Group.ID)].loop.GetBusyTime()
 		family.WriteSample(busy.Seconds(), metrics.FormatLabel("group", replica.Group.Name))
+	}
+	family = metrics.StartFamily(output, "checkoutdb_loop_busy_seconds_total", "counter", "Time that an event loop without a replica has spent working.")
+	family.WriteSample(n.router.scheduler.GetPrimaryLoop().GetBusyTime().Seconds(), metrics.FormatLabel("loop", "peers"))
+	if d := n.router.drivers[message.LogPort]; d != nil {
+		family.WriteSample(d.loop.GetBusyTime().Seconds(), metrics.FormatLabel("loop", "log"))
+	}
+	for index, loop := range n.router.clientLoops {
+		family.WriteSample(loop.GetBusyTime().Seconds(), metrics.FormatLabel("loop", "gateway-"+strconv.Itoa(index)))
 	}
 	family = metrics.StartFamily(output, "checkoutdb_group_store_runs", "gauge", "Files that a lookup in a replica's store must consider.")
 	for _, replica := range n.engine.Replicas {

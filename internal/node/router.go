@@ -45,11 +45,15 @@ func (r *router) addLoops(groups []*layout.Group, gatewayCount int) error {
 	primary := r.scheduler.GetPrimaryLoop()
 	r.drivers[message.SnapshotPort] = &driver{router: r, loop: primary}
 	r.drivers[message.TopologyPort] = &driver{router: r, loop: primary}
-	var ports []message.Port
 	if len(groups) > 0 {
 		r.drivers[message.ReplicationPort] = &driver{router: r, loop: primary}
-		ports = append(ports, message.LogPort)
+		logLoop, err := r.scheduler.AddAttachedLoop()
+		if err != nil {
+			return err
+		}
+		r.drivers[message.LogPort] = &driver{router: r, loop: logLoop}
 	}
+	var ports []message.Port
 	for index := range message.Port(gatewayCount) {
 		ports = append(ports, message.GatewayPort+index)
 	}

@@ -3,80 +3,118 @@ package eventloop
 import (
 	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
-const (
-	// loadWindow spans several rounds, and is short enough for a step in load to find its threads within a client's timeout.
-	loadWindow = 25 * time.Millisecond
-	// A Loop leaves the shared thread above maxSharedPercent of utilization, where queues start to grow, and returns if
-	// the sum stays below minSharedPercent.
-	maxSharedPercent, minSharedPercent = 75, 50
-	// minDedicatedTime lets a step in load reach the last Loop of the pipeline, which is idle until then.
-	minDedicatedTime = 6 * loadWindow
-)
-
-func (t *thread) startWindow() {
-	t.windowStart = t.now
-	for _, l := range t.loops {
-		l.windowBusyTime = l.GetBusyTime()
-	}
+// balancer sets each Loop's target. The thread that has a Loop hands it over between two iterations.
+type balancer struct {
+	// mutex guards planner, which the watchdog uses too. The other fields belong to the shared thread.
+	mutex       sync.Mutex
+	planner     placement.Planner
+	windowStart time.Time
+	// busyTimes has that of each Loop at windowStart.
+	busyTimes []time.Duration
+	percents  []int
 }
 
-func (t *thread) getBusyPercent(l *Loop) int64 {
-	return int64(100 * (l.GetBusyTime() - l.windowBusyTime) / t.now.Sub(t.windowStart))
-}
-
-// balanceLoad ends a load window. It returns false if the thread has given up its Loop.
-func (t *thread) balanceLoad() bool {
-	s, percent := t.scheduler, int64(0)
-	for _, l := range t.loops {
-		percent += t.getBusyPercent(l)
+// balanceLoad ends the load window, if it is over.
+func (s *Scheduler) balanceLoad(now time.Time) {
+	b := &s.balancer
+	elapsed := now.Sub(b.windowStart)
+	if elapsed < placement.Window {
+		return
 	}
-	switch {
-	case t.isShared():
-		// A saturated thread hides how much more its Loops need, so nearly all leave, and the small ones return.
-		isSaturated := percent > maxSharedPercent
-		hasCorePerLoop := s.maxThreadCount >= len(s.loops)
-		for (hasCorePerLoop || percent > minSharedPercent/2) && isSaturated && len(t.loops) > 1 && s.CountThreads() < s.maxThreadCount {
-			busiest := slices.MaxFunc(t.loops[1:], func(a, b *Loop) int { return cmp.Compare(t.getBusyPercent(a), t.getBusyPercent(b)) })
-			percent -= t.getBusyPercent(busiest)
-			t.removeLoop(busiest)
-			s.goroutines.Go(s.threads[busiest.index].adoptLoop)
+	b.windowStart, b.percents = now, b.percents[:0]
+	for index, l := range s.loops {
+		busyTime := l.GetBusyTime()
+		b.percents, b.busyTimes[index] = append(b.percents, min(int(100*(busyTime-b.busyTimes[index])/elapsed), 100)), busyTime
+	}
+	s.changePlacement(func(planner *placement.Planner) {
+		for index, l := range s.loops {
+			if l.isBlocked.Load() {
+				b.percents[index] = 100
+				planner.IsolateLoop(index)
+			}
 		}
-		s.sharedPercent.Store(percent)
-	case s.sharedPercent.Load()+percent < minSharedPercent && t.now.After(t.returnAt):
-		s.sharedPercent.Add(percent)
-		s.GetPrimaryLoop().Post(func() { s.threads[0].insertLoop(t.loops[0]) })
-		return false
-	}
-	t.startWindow()
-	return true
+		planner.Rebalance(b.percents)
+	})
 }
 
-// removeLoop and insertLoop copy t.loops, over which a caller may be iterating.
+func (s *Scheduler) changePlacement(change func(*placement.Planner)) {
+	b := &s.balancer
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	change(&b.planner)
+	s.threadCount.Store(int64(b.planner.CountThreads()))
+	for index, l := range s.loops {
+		if target := s.threads[b.planner.GetThread(index)]; l.target.Swap(target) != target {
+			l.thread.Load().notifyMove()
+		}
+	}
+}
+
+// handover is the part of a thread through which it receives Loops.
+type handover struct {
+	// hasMoves means that a Loop is incoming, or has another target.
+	hasMoves  atomic.Bool
+	mutex     sync.Mutex
+	incoming  []*Loop
+	isRunning bool
+}
+
+func (t *thread) notifyMove() {
+	t.hasMoves.Store(true)
+	t.wake()
+}
+
+// sendToTarget takes a Loop that no thread has.
+func (l *Loop) sendToTarget() {
+	t := l.target.Load()
+	l.thread.Store(t)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.incoming = append(t.incoming, l)
+	t.notifyMove()
+	if !t.isRunning {
+		t.isRunning = true
+		t.scheduler.goroutines.Go(t.run)
+	}
+}
+
+// moveLoops returns false if the thread has no Loop left, and must end.
+func (t *thread) moveLoops() bool {
+	if !t.hasMoves.Load() {
+		return true
+	}
+	t.hasMoves.Store(false)
+	t.mutex.Lock()
+	for _, l := range t.incoming {
+		l.isPending.Store(true) // A Wake may have gone to its previous thread.
+	}
+	t.loops, t.incoming = append(t.loops, t.incoming...), nil
+	t.mutex.Unlock()
+	slices.SortFunc(t.loops, func(a, b *Loop) int { return cmp.Compare(a.index, b.index) })
+	for _, l := range t.loops {
+		if l.target.Load() != t {
+			t.removeLoop(l)
+			l.sendToTarget()
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isRunning = len(t.loops) > 0 || len(t.incoming) > 0
+	return t.isRunning
+}
+
+// removeLoop copies t.loops, over which a caller may be iterating.
 func (t *thread) removeLoop(l *Loop) {
 	t.loops = slices.DeleteFunc(slices.Clone(t.loops), func(other *Loop) bool { return other == l })
-	t.scheduler.threadCount.Add(1)
-}
-
-func (t *thread) insertLoop(l *Loop) {
-	t.loops = append(slices.Clone(t.loops), l)
-	slices.SortFunc(t.loops, func(a, b *Loop) int { return cmp.Compare(a.index, b.index) })
-	t.scheduler.threadCount.Add(-1)
-	t.bindLoop(l)
-}
-
-// adoptLoop runs the thread's own Loop, which has left the shared thread.
-func (t *thread) adoptLoop() {
-	t.returnAt = time.Now().Add(minDedicatedTime)
-	t.bindLoop(t.loops[0])
-	t.run()
-}
-
-// bindLoop marks the Loop as pending, because a Wake may have gone to its previous thread.
-func (t *thread) bindLoop(l *Loop) {
-	l.isGateOpen, l.windowBusyTime = false, l.GetBusyTime()
-	l.thread.Store(t)
-	l.isPending.Store(true)
+	if l.hasGate {
+		t.waiter.remove(l.sockets.descriptor)
+	}
+	l.hasGate, l.isGateOpen = false, false
 }

@@ -232,3 +232,43 @@ func TestLoopsRunWithoutEpollPwait2(t *testing.T) {
 	t.Run("sockets", TestEchoKeepsBytesThroughBackpressureAndHalfClose)
 	t.Run("rounds", TestRoundHoldsClientInputButNotPeerInput)
 }
+
+func TestBlockedLoopLeavesAnyThread(t *testing.T) {
+	s, err := NewScheduler(2)
+	requireNoError(t, err)
+	var loops [3]*Loop
+	for index := range loops {
+		loops[index], err = s.AddLoop()
+		requireNoError(t, err)
+	}
+	for _, l := range append(loops[:], s.GetPrimaryLoop()) {
+		l.AddFlusher(func(now time.Time) time.Time {
+			time.Sleep(time.Millisecond)
+			return now
+		})
+	}
+	s.Start()
+	release := make(chan struct{})
+	t.Cleanup(func() {
+		close(release)
+		requireNoError(t, s.Stop())
+	})
+	var blocked, neighbor *Loop
+	waitUntil(t, "two loops to share a second thread", func() bool {
+		for index, l := range loops {
+			blocked, neighbor = l, loops[(index+1)%len(loops)]
+			if thread := l.thread.Load(); !thread.isShared() && thread == neighbor.thread.Load() {
+				return true
+			}
+		}
+		return false
+	})
+	isBlocked := make(chan struct{})
+	blocked.Post(func() {
+		close(isBlocked)
+		<-release
+	})
+	<-isBlocked
+	busyTime := neighbor.GetBusyTime()
+	waitUntil(t, "the other loop of the thread to run", func() bool { return neighbor.GetBusyTime() > busyTime })
+}

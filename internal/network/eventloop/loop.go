@@ -1,7 +1,7 @@
 // Package eventloop runs a node's sockets and state machines to completion, on as few threads as the load allows.
 //
 // Waking a thread costs more than most of the work that it would do, so all Loops of a Scheduler share one thread.
-// A Loop gets a thread of its own while the shared one is busy, or when it blocks. The functions of one Loop never run
+// Loops spread over more threads while that one is busy, and one that blocks gets its own. The functions of one Loop never run
 // concurrently, but those of two Loops can, so Loops communicate only through Post and Wake.
 //
 // One iteration of a thread waits for events, runs its Loops until none has work, starts a round unless one is in
@@ -20,7 +20,7 @@ import (
 // before Scheduler.Start.
 type Loop struct {
 	scheduler *Scheduler
-	// index is that of the Loop and of its own thread in scheduler.
+	// index is that in scheduler.loops.
 	index    int
 	sockets  *poller
 	flushers []func(now time.Time) time.Time
@@ -33,10 +33,13 @@ type Loop struct {
 	isGateOpen, hasBacklog bool
 	// mayHaveBatch means that the Loop has batchers, and has run since its last round started.
 	mayHaveBatch bool
-	// windowBusyTime is busyTime at the start of the thread's load window.
-	windowBusyTime time.Duration
+	// hasGate means that the thread's epoll instance has that of sockets.
+	hasGate bool
 
-	thread    atomic.Pointer[thread]
+	// thread has the Loop or is receiving it, and passes it on unless it is target.
+	thread, target atomic.Pointer[thread]
+	// isBlocked is set from the watchdog's takeover of the thread until the end of the step.
+	isBlocked atomic.Bool
 	isPending atomic.Bool
 	busyTime  atomic.Int64
 	mutex     sync.Mutex

@@ -12,16 +12,14 @@ import (
 // Scheduler owns Loops and their threads. A running thread keeps a processor, so GOMAXPROCS must exceed the number of threads.
 type Scheduler struct {
 	loops []*Loop
-	// threads has the thread of each Loop. The first is the shared one.
-	threads        []*thread
-	maxThreadCount int
-	threadCount    atomic.Int64
-	// sharedPercent is the utilization of the shared thread.
-	sharedPercent atomic.Int64
-	watchdog      watchdog
-	goroutines    sync.WaitGroup
-	isStopping    atomic.Bool
-	stopped       chan struct{}
+	// threads has as many as loops, though most are not running. The first is the shared one.
+	threads     []*thread
+	threadCount atomic.Int64
+	balancer    balancer
+	watchdog    watchdog
+	goroutines  sync.WaitGroup
+	isStopping  atomic.Bool
+	stopped     chan struct{}
 
 	// descriptorMutex keeps a late Wake from writing to a descriptor that Stop has closed.
 	descriptorMutex sync.RWMutex
@@ -30,7 +28,8 @@ type Scheduler struct {
 
 // NewScheduler returns a Scheduler that has only its primary Loop, and uses up to coreCount threads under load.
 func NewScheduler(coreCount int) (*Scheduler, error) {
-	s := &Scheduler{maxThreadCount: coreCount, stopped: make(chan struct{})}
+	s := &Scheduler{stopped: make(chan struct{})}
+	s.balancer.planner.MaxThreadCount = coreCount
 	s.threadCount.Store(1)
 	if err := s.watchdog.open(); err != nil {
 		return nil, err
@@ -51,9 +50,14 @@ func (s *Scheduler) CountLoops() int { return len(s.loops) }
 func (s *Scheduler) CountThreads() int { return int(s.threadCount.Load()) }
 
 // AddLoop returns a new Loop. It precedes Start.
-func (s *Scheduler) AddLoop() (*Loop, error) {
+func (s *Scheduler) AddLoop() (*Loop, error) { return s.addLoop(false) }
+
+// AddAttachedLoop is AddLoop for one that serves the primary Loop. It leaves their thread only if the two saturate it, or if it blocks.
+func (s *Scheduler) AddAttachedLoop() (*Loop, error) { return s.addLoop(true) }
+
+func (s *Scheduler) addLoop(isAttached bool) (*Loop, error) {
 	l := &Loop{scheduler: s, index: len(s.loops)}
-	t := &thread{scheduler: s, loops: []*Loop{l}}
+	t := &thread{scheduler: s}
 	var err error
 	if t.waiter, err = s.addPoller(); err != nil {
 		return nil, err
@@ -63,17 +67,18 @@ func (s *Scheduler) AddLoop() (*Loop, error) {
 	}
 	s.descriptors = append(s.descriptors, t.wakeDescriptor)
 	s.loops, s.threads = append(s.loops, l), append(s.threads, t)
+	s.balancer.planner.AddLoop(isAttached)
+	s.balancer.busyTimes = append(s.balancer.busyTimes, 0)
 	shared := s.threads[0]
 	l.thread.Store(shared)
+	l.target.Store(shared)
+	shared.loops = append(shared.loops, l)
 	if t == shared {
-		l.sockets = t.waiter
+		l.sockets, t.isRunning = t.waiter, true
 		return l, nil
 	}
-	if l.sockets, err = s.addPoller(); err != nil {
-		return nil, err
-	}
-	shared.loops = append(shared.loops, l)
-	return l, errors.Join(shared.addGate(l), t.addGate(l))
+	l.sockets, err = s.addPoller()
+	return l, err
 }
 
 func (s *Scheduler) addPoller() (*poller, error) {
@@ -82,17 +87,6 @@ func (s *Scheduler) addPoller() (*poller, error) {
 		s.descriptors = append(s.descriptors, p.descriptor)
 	}
 	return p, err
-}
-
-// addGate adds the Loop's epoll instance to the thread's, disabled.
-func (t *thread) addGate(l *Loop) error {
-	return t.waiter.add(l.sockets.descriptor, unix.EPOLLONESHOT, func(uint32) {
-		for _, own := range t.loops {
-			if own == l { // A gate can outlast the Loop's stay.
-				l.isGateOpen = false
-			}
-		}
-	})
 }
 
 // AddWakeDescriptor returns an eventfd through which the kernel can call l.Wake. It precedes Start. Stop closes the descriptor.
@@ -106,6 +100,7 @@ func (s *Scheduler) AddWakeDescriptor(l *Loop) (int, error) {
 
 // Start runs the Loops in the background.
 func (s *Scheduler) Start() {
+	s.balancer.windowStart = time.Now()
 	s.goroutines.Go(s.threads[0].run)
 	s.goroutines.Go(s.runWatchdog)
 }

@@ -14,27 +14,26 @@ import (
 const (
 	// maxWait only gives the wait a finite timeout.
 	maxWait = time.Second
-	// dedicatedPollInterval replaces the rounds of a Loop with sockets that has its own thread, where it cannot see those of the replicas.
+	// dedicatedPollInterval replaces the rounds of a Loop with sockets outside the shared thread, where it cannot see those of the replicas.
 	dedicatedPollInterval = time.Millisecond
 )
 
-// thread runs Loops in one goroutine. Each Loop has a thread, which is idle while the Loop is on the shared one.
+// thread runs Loops in one goroutine. Except for the shared one, it ends when it has none.
 type thread struct {
 	scheduler *Scheduler
-	// loops starts with the Loop to which the thread belongs, and is in the order of creation.
+	// loops is in the order of creation.
 	loops []*Loop
-	// waiter has wakeDescriptor, and a gate for each Loop that the thread can run. That of the shared thread also has the
+	// waiter has wakeDescriptor, and a gate for each of loops that has sockets. That of the shared thread also has the
 	// sockets of the primary Loop.
 	waiter         *poller
 	wakeDescriptor int
 	isWaiting      atomic.Bool
 	// roundCheckedAt is when the thread last tested for the end of the round.
 	now, roundCheckedAt, pollAt time.Time
-	windowStart, yieldAt        time.Time
-	// returnAt is the earliest time at which the Loop goes back to the shared thread.
-	returnAt time.Time
+	yieldAt                     time.Time
+	handover
 
-	// stepNumber is odd while the shared thread is in a step of steppingLoop, which is not the primary Loop.
+	// stepNumber is odd while the thread is in a step of steppingLoop, which is not the primary Loop.
 	// Whoever makes it even again owns the thread.
 	stepNumber   atomic.Uint64
 	steppingLoop *Loop
@@ -54,8 +53,7 @@ func (t *thread) isShared() bool { return t == t.scheduler.threads[0] }
 
 func (t *thread) run() {
 	t.now = time.Now()
-	t.startWindow()
-	for !t.scheduler.isStopping.Load() {
+	for !t.scheduler.isStopping.Load() && t.moveLoops() {
 		t.yieldProcessor()
 		t.waitForEvents()
 		t.runDueLoops()
@@ -67,8 +65,8 @@ func (t *thread) run() {
 				t.runStep(l, (*Loop).runDeferred)
 			}
 		}
-		if t.now.Sub(t.windowStart) >= loadWindow && !t.balanceLoad() {
-			return
+		if t.isShared() {
+			t.scheduler.balanceLoad(t.now)
 		}
 	}
 }
@@ -87,6 +85,18 @@ func (t *thread) getPollTime() (deadline time.Time) {
 // isGated reports whether the Loop has sockets that are read only between rounds.
 func (t *thread) isGated(l *Loop) bool { return l.sockets != t.waiter && len(l.sockets.handlers) > 0 }
 
+// openGate returns false if the kernel has no memory for the gate. The sockets are then polled without it.
+func (t *thread) openGate(l *Loop) bool {
+	const flags = unix.EPOLLIN | unix.EPOLLONESHOT
+	if l.hasGate {
+		t.waiter.modify(l.sockets.descriptor, flags)
+	} else {
+		l.hasGate = t.waiter.add(l.sockets.descriptor, flags, func(uint32) { l.isGateOpen = false }) == nil
+	}
+	l.isGateOpen = l.hasGate
+	return l.isGateOpen
+}
+
 func (t *thread) waitForEvents() {
 	wakeAt, isInRound := t.now.Add(maxWait), t.now.Before(t.getPollTime())
 	if t.pollAt.After(t.roundCheckedAt) {
@@ -96,6 +106,9 @@ func (t *thread) waitForEvents() {
 		wakeAt = t.now
 	}
 	t.isWaiting.Store(true)
+	if t.hasMoves.Load() {
+		wakeAt = t.now
+	}
 	for _, l := range t.loops {
 		wakeAt = message.GetEarlier(wakeAt, l.wakeAt)
 		if l.roundDeadline.After(t.roundCheckedAt) {
@@ -105,9 +118,8 @@ func (t *thread) waitForEvents() {
 			wakeAt = t.now
 		}
 		// A gate closes when it fires, so a client's write during a round wakes nothing.
-		if !isInRound && !l.isGateOpen && t.isGated(l) {
-			l.isGateOpen = true
-			t.waiter.modify(l.sockets.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
+		if !isInRound && !l.isGateOpen && t.isGated(l) && !t.openGate(l) {
+			wakeAt = message.GetEarlier(wakeAt, t.now.Add(dedicatedPollInterval))
 		}
 	}
 	waitStart := t.now
@@ -115,7 +127,9 @@ func (t *thread) waitForEvents() {
 	t.isWaiting.Store(false)
 	t.now = time.Now()
 	if t.isShared() {
-		t.scheduler.watchdog.postpone(t.now)
+		if t.scheduler.CountThreads() == 1 {
+			t.scheduler.watchdog.postpone(t.now)
+		}
 		t.runStep(t.loops[0], (*Loop).handleEvents)
 	} else {
 		t.waiter.dispatch()
@@ -183,7 +197,7 @@ func (t *thread) startRound() {
 
 func (t *thread) runStep(l *Loop, step func(*Loop)) {
 	l.now = t.now
-	isWatched, number := l != t.loops[0], uint64(0)
+	isWatched, number := l.index != 0, uint64(0)
 	if isWatched {
 		t.steppingLoop = l
 		number = t.stepNumber.Add(1)
@@ -193,7 +207,7 @@ func (t *thread) runStep(l *Loop, step func(*Loop)) {
 	l.busyTime.Add(int64(elapsed))
 	if isWatched && !t.stepNumber.CompareAndSwap(number, number+1) {
 		// The watchdog has continued t in another goroutine.
-		l.scheduler.goroutines.Go(l.scheduler.threads[l.index].adoptLoop)
+		l.scheduler.resumeBlockedLoop(l)
 		runtime.Goexit()
 	}
 	t.now = t.now.Add(elapsed)

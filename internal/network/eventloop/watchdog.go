@@ -2,23 +2,28 @@ package eventloop
 
 import (
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"heathmoor.example/checkoutdb/internal/network/eventloop/placement"
 )
 
 const (
-	// watchdogInterval is the least duration of a step that loses the shared thread.
+	// watchdogInterval is the least duration of a step that loses its thread.
 	watchdogInterval = 10 * time.Millisecond
 	// watchdogDelay exceeds the longest wait of an idle node by watchdogInterval.
 	watchdogDelay = 4 * watchdogInterval
 )
 
-// watchdog is a timer that the shared thread keeps postponing. A postponed timer of the runtime would still wake a thread.
+// watchdog is a timer that the shared thread keeps postponing while it is the only one. A postponed timer of the runtime would still wake a thread.
 type watchdog struct {
 	timer       *os.File
 	descriptor  int
 	postponedAt time.Time
+	// mutex keeps a Loop whose step ends from moving before it has left its thread.
+	mutex sync.Mutex
 }
 
 func (w *watchdog) open() error {
@@ -38,17 +43,48 @@ func (w *watchdog) postpone(now time.Time) {
 	}
 }
 
-// runWatchdog continues the shared thread in a new goroutine when a step blocks it, as a stalled disk can.
+// runWatchdog continues a thread in a new goroutine when a step blocks it, as a stalled disk can.
 func (s *Scheduler) runWatchdog() {
-	shared, expirationCount := s.threads[0], make([]byte, 8)
-	for number := uint64(0); ; number = shared.stepNumber.Load() {
+	stepNumbers, expirationCount := make([]uint64, len(s.threads)), make([]byte, 8)
+	for sampledAt := time.Now(); ; {
 		if _, err := s.watchdog.timer.Read(expirationCount); err != nil {
 			return // Stop has set a deadline.
 		}
-		if number%2 == 1 && shared.stepNumber.CompareAndSwap(number, number+1) {
-			shared.removeLoop(shared.steppingLoop)
-			shared.loops[0].isPending.Store(true) // The interrupted iteration may have been about to start a round.
-			s.goroutines.Go(shared.run)
+		if time.Since(sampledAt) < watchdogInterval/2 { // The previous expiration was handled late.
+			continue
+		}
+		sampledAt = time.Now()
+		for index, t := range s.threads {
+			if stepNumbers[index]%2 == 1 {
+				s.takeOverThread(t, stepNumbers[index])
+			}
+			stepNumbers[index] = t.stepNumber.Load()
 		}
 	}
+}
+
+// takeOverThread does nothing if the step with stepNumber has ended.
+func (s *Scheduler) takeOverThread(t *thread, stepNumber uint64) {
+	s.watchdog.mutex.Lock()
+	defer s.watchdog.mutex.Unlock()
+	if !t.stepNumber.CompareAndSwap(stepNumber, stepNumber+1) {
+		return
+	}
+	blocked := t.steppingLoop
+	blocked.isBlocked.Store(true)
+	t.removeLoop(blocked)
+	s.changePlacement(func(planner *placement.Planner) { planner.IsolateLoop(blocked.index) })
+	t.hasMoves.Store(true) // It may have no Loop left.
+	for _, l := range t.loops {
+		l.isPending.Store(true) // The interrupted iteration may have been about to start a round.
+	}
+	s.goroutines.Go(t.run)
+}
+
+// resumeBlockedLoop follows the step that lost its thread.
+func (s *Scheduler) resumeBlockedLoop(l *Loop) {
+	s.watchdog.mutex.Lock()
+	defer s.watchdog.mutex.Unlock()
+	l.isBlocked.Store(false)
+	l.sendToTarget()
 }

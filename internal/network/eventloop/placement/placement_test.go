@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+)
+
+// newPlanner returns a Planner whose loop 1 prefers the shared thread, as a node's log does.
+func newPlanner(maxThreadCount, loopCount int) *Planner {
+	p := &Planner{MaxThreadCount: maxThreadCount}
+	for index := range loopCount {
+		p.AddLoop(index == 1)
+	}
+	return p
+}
+
+// runWindows returns the demand on each thread. The loops of a saturated thread get equal fractions of their demands.
+func runWindows(p *Planner, windowCount int, demands []int) (threadDemands []int) {
+	sumDemands := func() []int {
+		sums := make([]int, len(demands))
+		for index, demand := range demands {
+			sums[p.GetThread(index)] += demand
+		}
+		return sums
+	}
+	for range windowCount {
+		sums, percents := sumDemands(), make([]int, len(demands))
+		for index, demand := range demands {
+			percents[index] = demand * 100 / max(sums[p.GetThread(index)], 100)
+		}
+		p.Rebalance(percents)
+	}
+	return sumDemands()
+}
+
+func listThreads(p *Planner) (threads []int) {
+	for index := range p.loops {
+		threads = append(threads, p.GetThread(index))
+	}
+	return threads
+}
+
+func TestLoopsShareThreadsWhenCoresAreFew(t *testing.T) {
+	demands := []int{15, 5, 35, 35, 35, 35, 22, 22, 22, 22, 20}
+	p := newPlanner(5, len(demands))
+	threadDemands := runWindows(p, 3, demands)
+	if slices.Max(threadDemands) > 80 || threadDemands[0] > 50 || p.GetThread(1) != 0 || p.CountThreads() != 5 {
+		t.Fatalf("the threads %v have the demands %v; expected 5 of at most 80, and the log on a shared one of at most 50", listThreads(p), threadDemands)
+	}
+	runWindows(p, 20, demands)
+	settled := listThreads(p)
+	for range 100 {
+		if runWindows(p, 1, demands); !slices.Equal(listThreads(p), settled) {
+			t.Fatalf("a steady load moved the loops from the threads %v to %v", settled, listThreads(p))
+		}
+	}
+}
+
+func TestSmallLoopsAreMergedAndReturnWhenIdle(t *testing.T) {
+	demands := []int{30, 10, 10, 10, 10, 10, 10, 10, 10, 10}
+	p := newPlanner(16, len(demands))
+	if runWindows(p, 1, demands); p.CountThreads() != 9 {
+		t.Errorf("the threads after a step are %v, expected one for each loop but the log", listThreads(p))
+	}
+	if runWindows(p, 20, demands); p.CountThreads() != 3 {
+		t.Errorf("the threads under a steady load are %v, expected 3", listThreads(p))
+	}
+	if runWindows(p, 20, make([]int, len(demands))); p.CountThreads() != 1 {
+		t.Errorf("the threads without load are %v, expected 1", listThreads(p))
+	}
+}
+
+func TestOnlyIsolationExceedsThreadLimit(t *testing.T) {
+	p := newPlanner(1, 3)
+	if runWindows(p, 10, []int{50, 50, 50}); p.CountThreads() != 1 {
+		t.Errorf("the threads are %v, expected 1", listThreads(p))
+	}
+	for range 20 {
+		p.IsolateLoop(1)
+		if runWindows(p, 1, []int{50, 100, 50}); !slices.Equal(listThreads(p), []int{0, 1, 0}) {
+			t.Fatalf("the threads are %v, expected the blocked loop 1 alone", listThreads(p))
+		}
+	}
+	if runWindows(p, holdWindowCount, []int{50, 50, 50}); p.CountThreads() != 1 {
+		t.Errorf("the threads after the block are %v, expected 1", listThreads(p))
+	}
+}
