@@ -42,6 +42,8 @@ var problems = [OutcomeCount]struct {
 	schema.LimitExceeded:         {http.StatusConflict, "", "the balance or stock would exceed 9007199254740991"},
 	schema.AuthorizationUsed:     {http.StatusPaymentRequired, "", "the authorization has paid for another order of this customer"},
 	schema.RefundExceedsOrder:    {http.StatusConflict, "", "the amount or a line's quantity exceeds what remains of the order"},
+	schema.HoldNotActive:         {http.StatusConflict, "", "the hold was used or released, or has expired"},
+	schema.HoldMismatch:          {http.StatusConflict, "", "hold_id names no hold of this customer with these lines"},
 	schema.NotFound:              {http.StatusNotFound, "", "the resource does not exist"},
 	schema.KeyReused:             {http.StatusUnprocessableEntity, "", "the idempotency key has a stored outcome for a different request"},
 	schema.InvalidRequest:        {http.StatusBadRequest, "", "the request is invalid"},

@@ -58,6 +58,11 @@ func (s *Source) IssueTimestamp(now time.Time) int64 {
 	return s.issued
 }
 
+// PeekTimestamp is at most what IssueTimestamp would return. It lets later timestamps be lower, if the majority is set back.
+func (s *Source) PeekTimestamp(now time.Time) int64 {
+	return max(s.issued, s.state.Logged, s.clock.GetTime(now))
+}
+
 // AdvanceLog returns the value of State.Logged that the log must have ahead of a record with timestamp, if it needs a new one.
 // A timestamp that was not issued, such as that of an inherited record, advances it only to the last issued one.
 func (s *Source) AdvanceLog(timestamp int64) (logged int64, isNeeded bool) {

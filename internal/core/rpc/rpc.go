@@ -31,11 +31,15 @@ type Caller struct {
 	Node layout.NodeID
 	ID   uint64
 	// IsResent marks a copy that follows one that may have been executed.
-	IsResent bool
+	IsResent   bool
+	isInternal bool
 	// ticket differs between the copies of one request, so the next field forbids ==.
 	_      [0]func()
 	ticket admission.Ticket
 }
+
+// NewInternalCaller returns the Caller of a request that a group makes itself. Its response is dropped.
+func NewInternalCaller() Caller { return Caller{isInternal: true} }
 
 // gatewayShift is the position in a request ID of the gateway's index within its node.
 const gatewayShift = 60
@@ -247,6 +251,9 @@ func (r *Responder) Flush(now time.Time) {
 
 // Respond queues a copy of response.
 func (r *Responder) Respond(caller Caller, response schema.Response) {
+	if caller.isInternal {
+		return
+	}
 	if response.Code == schema.Unavailable || response.Code == schema.Expired {
 		caller.ticket.Cancel()
 	} else {

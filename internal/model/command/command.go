@@ -36,6 +36,8 @@ const (
 	SalesVerified byte = 21
 	// SalvageRequired sets reconcile.State.NeedsSalvage.
 	SalvageRequired byte = 22
+	// HoldsEnded has Unix milliseconds before which no active or later hold expires.
+	HoldsEnded byte = 30
 )
 
 // Commands of inventory and payment groups.

@@ -42,6 +42,7 @@ var registry = []Definition{
 	{Type: Heartbeat, Name: "Heartbeat", Kinds: orderKinds, Since: version.Initial},
 	{Type: SalesVerified, Name: "SalesVerified", Kinds: orderKinds, Since: version.Initial},
 	{Type: SalvageRequired, Name: "SalvageRequired", Kinds: orderKinds, Since: version.Initial},
+	{Type: HoldsEnded, Name: "HoldsEnded", Kinds: orderKinds, Since: version.Initial},
 
 	{Type: StreamBatch, Name: "StreamBatch", Kinds: participantKinds, Since: version.Initial},
 	{Type: UnversionedCatalogWrite, Name: "UnversionedCatalogWrite", Kinds: inventoryKinds, Since: version.Initial, IsRetired: true},

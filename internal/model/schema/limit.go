@@ -9,7 +9,7 @@ const (
 
 // PeekLimit returns the Limit of an encoded request for a list, and 0 for any other request.
 func PeekLimit(encoded []byte) int {
-	if operation := PeekOperation(encoded); (operation < ListOrders || operation > ListEvents) && operation != Export {
+	if operation := PeekOperation(encoded); (operation < ListOrders || operation > ListEvents) && operation != Export && operation != ListHolds {
 		return 0
 	}
 	var request Request

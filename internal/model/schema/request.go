@@ -3,6 +3,8 @@
 package schema
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -52,11 +54,19 @@ const (
 
 	ListAvailability // inventory group: Names, Limit; one Page of Availability
 	WatchEvents      // order group: Cursor, which is empty or a FeedChange.Token; FeedChange
+
+	// Hold and ReleaseHold are keyed writes. A ReleaseHold can also get the response code LimitExceeded, which is not stored.
+	Hold        // Owner (customer), Key, Cart.Lines, Amount (the lifetime in seconds)
+	ReleaseHold // Order (the hold); the coordinator sets Owner, Key and Cart. The Record's Code is HoldNotActive for a used hold.
+	GetHold     // order group: Order (the hold); HoldView
+	ListHolds   // order group; a list of the active ones, as HoldView
 	operationEnd
 )
 
 // IsKeyed reports whether the operation stores an outcome under an idempotency key.
-func (o Operation) IsKeyed() bool { return o >= Checkout && o <= Cancel }
+func (o Operation) IsKeyed() bool {
+	return o >= Checkout && o <= Cancel || o == Hold || o == ReleaseHold
+}
 
 // IsMaintenance reports whether the operation has a Maintenance as its Argument.
 func (o Operation) IsMaintenance() bool { return o == Maintain || o == Export }
@@ -91,6 +101,11 @@ type Line struct {
 	Quantity, UnitPrice int64
 }
 
+// Compare defines the order in which two lists of lines are compared.
+func (l Line) Compare(other Line) int {
+	return cmp.Or(bytes.Compare(l.SKU, other.SKU), cmp.Compare(l.Quantity, other.Quantity), cmp.Compare(l.UnitPrice, other.UnitPrice))
+}
+
 // MetadataEntry is one pair of a cart's metadata.
 type MetadataEntry struct{ Name, Value []byte }
 
@@ -101,6 +116,8 @@ type Cart struct {
 	// Metadata is sorted by name, so that equal metadata has one encoding.
 	Metadata []MetadataEntry
 	Payment  Payment
+	// Hold is nil unless the lines are those of a hold. Request.Decode then sets Order to its ID, or to zero.
+	Hold *HoldReference
 }
 
 // Payment is a card authorization for at least a cart's total. The zero value pays from the account's balance.
@@ -147,11 +164,14 @@ func PeekKey(request []byte) (operation Operation, owner, key []byte) {
 	return Operation(reader.ReadUint8()), reader.ReadBytes(), reader.ReadBytes()
 }
 
-// PeekLines yields the lines of an encoded checkout without decoding the rest.
+// PeekLines yields the lines of an encoded checkout, hold or release without decoding the rest.
 func PeekLines(request []byte) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		reader := codec.NewReader(request)
 		_, _, _ = reader.ReadUint8(), reader.ReadBytes(), reader.ReadBytes()
+		if skipHoldTag(&reader) {
+			readHoldReference(&reader)
+		}
 		for range reader.ReadCount() {
 			if !yield(readLine(&reader)) {
 				return
@@ -170,6 +190,12 @@ func (r *Request) Append(buffer []byte) []byte {
 	switch r.Operation {
 	case Checkout:
 		buffer = r.Cart.append(buffer)
+	case Hold:
+		buffer = codec.AppendInt(r.Cart.appendLines(buffer), r.Amount)
+	case ReleaseHold:
+		buffer = r.Order.append(r.Cart.appendLines(buffer))
+	case GetHold:
+		buffer = r.Order.append(buffer)
 	case Deposit, Withdrawal, Adjustment:
 		buffer = codec.AppendInt(buffer, r.Amount)
 	case Refund, GetOrder, GetCharge:
@@ -192,7 +218,7 @@ func (r *Request) Append(buffer []byte) []byte {
 			buffer = codec.AppendUint(buffer, uint64(version))
 		}
 		buffer = codec.AppendBool(buffer, p.OmitsStock)
-	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, Export:
+	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, ListHolds, Export:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
 		if r.Filter != nil {
 			buffer = r.Filter.append(buffer)
@@ -219,7 +245,20 @@ func (r *Request) Decode(data []byte) error {
 	}
 	switch r.Operation {
 	case Checkout:
-		r.Cart.read(&reader)
+		if r.Cart.read(&reader); r.Cart.Hold != nil {
+			id, _ := ParseHoldID(r.Cart.Hold.Text)
+			r.Order = OrderID(id)
+		}
+	case Hold:
+		r.Cart.readLines(&reader)
+		if r.Amount = reader.ReadInt(); r.Cart.Hold != nil || r.Amount < 1 || r.Amount > MaxHoldSeconds {
+			reader.Fail()
+		}
+	case ReleaseHold:
+		r.Cart.readLines(&reader)
+		r.Order = readOrderID(&reader)
+	case GetHold:
+		r.Order = readOrderID(&reader)
 	case Deposit, Withdrawal, Adjustment:
 		r.Amount = reader.ReadInt()
 	case Refund, GetOrder, GetCharge:
@@ -243,7 +282,7 @@ func (r *Request) Decode(data []byte) error {
 			}
 		}
 		r.Patch.OmitsStock = reader.HasMore() && reader.ReadBool()
-	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, Export:
+	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, ListHolds, Export:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
 		if r.Operation.hasFilter() && reader.HasMore() {
 			r.Filter = readListFilter(&reader)
@@ -265,12 +304,20 @@ func (r *Request) Decode(data []byte) error {
 	return reader.Err()
 }
 
-func (c *Cart) append(buffer []byte) []byte {
+// appendLines includes Hold.
+func (c *Cart) appendLines(buffer []byte) []byte {
+	if c.Hold != nil {
+		buffer = c.Hold.append(append(buffer, holdTag))
+	}
 	buffer = codec.AppendUint(buffer, uint64(len(c.Lines)))
 	for _, line := range c.Lines {
 		buffer = codec.AppendInt(codec.AppendInt(codec.AppendBytes(buffer, line.SKU), line.Quantity), line.UnitPrice)
 	}
-	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, c.Tax), c.Shipping), c.Discount)
+	return buffer
+}
+
+func (c *Cart) append(buffer []byte) []byte {
+	buffer = codec.AppendInt(codec.AppendInt(codec.AppendInt(c.appendLines(buffer), c.Tax), c.Shipping), c.Discount)
 	buffer = codec.AppendUint(buffer, uint64(len(c.Metadata)))
 	for _, entry := range c.Metadata {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, entry.Name), entry.Value)
@@ -281,10 +328,17 @@ func (c *Cart) append(buffer []byte) []byte {
 	return buffer
 }
 
-func (c *Cart) read(reader *codec.Reader) {
+func (c *Cart) readLines(reader *codec.Reader) {
+	if skipHoldTag(reader) {
+		c.Hold = new(readHoldReference(reader))
+	}
 	for range reader.ReadCount() {
 		c.Lines = append(c.Lines, readLine(reader))
 	}
+}
+
+func (c *Cart) read(reader *codec.Reader) {
+	c.readLines(reader)
 	c.Tax, c.Shipping, c.Discount = reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
 	for range reader.ReadCount() {
 		c.Metadata = append(c.Metadata, MetadataEntry{Name: reader.ReadBytes(), Value: reader.ReadBytes()})

@@ -20,6 +20,8 @@ const (
 	LimitExceeded
 	AuthorizationUsed
 	RefundExceedsOrder
+	HoldNotActive
+	HoldMismatch
 
 	// The remaining codes are never stored.
 	NotFound
@@ -41,6 +43,7 @@ const (
 var codeNames = [codeEnd]string{
 	"ok", "insufficient_funds", "unknown_account", "out_of_stock", "unknown_sku", "price_changed", "not_on_sale",
 	"purchase_limit_exceeded", "cancelled", "already_refunded", "limit_exceeded", "authorization_used", "refund_exceeds_order",
+	"hold_not_active", "hold_mismatch",
 	"not_found", "idempotency_key_reused", "invalid_request", "precondition_failed", "cursor_invalidated", "writes_stopped",
 	"salvage_required", "overloaded", "unavailable", "cluster_retired", "not_leader", "expired", "throttled",
 }

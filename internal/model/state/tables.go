@@ -22,8 +22,10 @@ const (
 	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
 	// overwrites. All values of one store have the same size.
 	Rows
-	Refunds   // order key -> schema.RefundRow
-	Transfers // 2-byte order group, attempt key, row name -> schema.Transfer
+	Refunds       // order key -> schema.RefundRow
+	Transfers     // 2-byte order group, attempt key, row name -> schema.Transfer
+	Holds         // expiry, order key -> schema.HoldState
+	CustomerHolds // customer ID -> the active holds
 
 	// TableCount is one more than the last table.
 	TableCount
@@ -60,6 +62,8 @@ var tableSpecs = [TableCount]TableSpec{
 		Name: "transfers", Kind: RecordKind,
 		Section: schema.TransferSection, GroupKinds: []layout.Kind{layout.Inventory, layout.Payment}, Scope: AttemptScope, Locate: locateTransfer,
 	},
+	Holds:         {Name: "holds", Kind: MutableKind, IsFiltered: true, Scope: DerivedScope},
+	CustomerHolds: {Name: "customers' holds", Kind: MutableKind, IsFiltered: true, Scope: DerivedScope},
 }
 
 // TableSpec describes how a table is stored, and how its items move between clusters.

@@ -71,8 +71,10 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	tracker.IsFirstHintChange = true
 	responder := rpc.NewResponder(outbox)
 	reads := commit.NewReadServer(store, responder)
+	table := orders.NewTable(store.Put, l.HashSeed)
+	table.Holds.Store = store
 	return &Coordinator{
-		layout: l, group: group, store: store, table: orders.NewTable(store.Put, l.HashSeed), outbox: outbox,
+		layout: l, group: group, store: store, table: table, outbox: outbox,
 		responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), tracker: tracker, random: random,
 		clock: grouptime.NewMajorityClock(group, outbox),
 		gate:  reconcile.Gate{Responder: responder},
@@ -94,6 +96,8 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 		}
 	case command.GroupTime:
 		c.groupTime.Logged = max(c.groupTime.Logged, reader.ReadInt())
+	case command.HoldsEnded:
+		c.holdsActiveFrom = max(c.holdsActiveFrom, reader.ReadInt())
 	case command.TermOffset:
 		c.termOffset = max(c.termOffset, reader.ReadUint())
 		if c.proposer != nil {

@@ -30,6 +30,9 @@ func (l *leader) Decide(concluded *twophase.Attempt) {
 	if l.DependsOnPredecessors(concluded) && !l.runChecks(a) {
 		return
 	}
+	if a.Plan.Spec.ActiveHolds < 0 {
+		a.abortInvalidHoldEnd()
+	}
 	if a.Code == schema.PurchaseLimitExceeded && !l.limits.ProveDecline(&a.limitCheck) {
 		a.abortUnprovenDecline()
 	}
@@ -81,6 +84,9 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	t := a.transaction
 	if a.Code == schema.OK {
 		l.limits.ObserveAppliedCommit(a.Plan)
+		if a.Plan.Spec.ActiveHolds > 0 {
+			l.expirer.observeHold(a.CreatedAt + a.Plan.HoldExpiry)
+		}
 	}
 	if l.failpoint.Delivery {
 		l.heldDeliveries = append(l.heldDeliveries, a)

@@ -39,6 +39,7 @@ type leader struct {
 	searches         []authorizationSearch
 	deferredKeyReads []*deferredKeyReads
 	orderLocks       orderLocks
+	expirer          expirer
 	// heldAttempts and heldDeliveries are stopped by a DecisionFailpoint, the former also by a backup's pause.
 	heldAttempts, heldDeliveries []*attempt
 
@@ -61,6 +62,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 		Coordinator: c, term: c.proposer.GetTerm() + c.termOffset, timestamps: c.newTimestampSource(),
 		reconciliation: reconcile.NewReconciliation(c.layout, c.group, &c.state.Confirmation),
 	}
+	l.expirer.next.ExpiresAt, l.expirer.earliestNew = c.holdsActiveFrom, noExpiry
 	first := schema.AttemptID{Term: l.term, Sequence: schema.MinSequence + c.random.Uint64N(schema.MaxFirstSequence-schema.MinSequence)}
 	l.attempts = twophase.NewManager(first, c.table.Hasher, l)
 	l.scheduler = scheduler.New(l.attempts, l, c.table.Hasher, c.random)
@@ -93,6 +95,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	if !now.Before(l.sweepAt) {
 		l.sweep(now)
 	}
+	wakeAt = message.GetEarlier(wakeAt, l.expireHolds(now))
 	l.grantOrderLocks(now)
 	l.scheduler.StartUnblocked(now)
 	attemptCount, _ := l.attempts.CountUnapplied()

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
@@ -38,12 +39,23 @@ func (l *leader) serveRead(caller rpc.Caller, encoded []byte) {
 func (l *leader) serveFromStore(caller rpc.Caller, request *schema.Request) {
 	read := func(reader state.Reader) schema.Response { return l.table.NewView(reader).Read(request) }
 	l.reads.Start(request.Limit, read, func(response schema.Response) {
-		if response.Code == schema.OK && (request.Operation == schema.GetOutcome || request.Operation == schema.GetAdjustment) {
+		switch {
+		case response.Code == schema.OK && (request.Operation == schema.GetOutcome || request.Operation == schema.GetAdjustment):
 			l.respondWithOutcome(caller, response.Body, response)
-		} else {
+		case response.Code == schema.OK && request.Operation == schema.GetHold:
+			l.gate.Respond(l.now, l.findUnwitnessedHoldIndex(request.Order, response.Body), caller, response, schema.NotLeader)
+		case response.Code == schema.OK && request.Operation == schema.ListHolds:
+			l.gate.Respond(l.now, l.gate.GetRequiredIndex(), caller, response, schema.NotLeader)
+		default:
 			l.responder.Respond(caller, response)
 		}
 	})
+}
+
+// findUnwitnessedHoldIndex returns the index that must be witnessed before an encoded schema.HoldView is revealed, or 0.
+func (l *leader) findUnwitnessedHoldIndex(id schema.OrderID, view []byte) uint64 {
+	reader := codec.NewReader(view)
+	return max(l.gate.FindWrite(id.Attempt.Sequence), l.gate.FindWrite(schema.ReadHoldState(&reader).EndedBy.Sequence))
 }
 
 // lookUpSubject reads the row that a request acts on, which completes the request.

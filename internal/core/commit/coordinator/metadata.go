@@ -22,13 +22,15 @@ type metadata struct {
 	// areSalesVerified is set by command.SalesVerified, until a restore.
 	areSalesVerified bool
 	losses           []schema.AcceptedLoss
+	// holdsActiveFrom is the highest command.HoldsEnded. It only shortens a new leader's scan, so 0 is always valid.
+	holdsActiveFrom int64
 }
 
 // EncodeMetadata implements replication.StateMachine.
 func (c *Coordinator) EncodeMetadata() []byte {
 	buffer := c.state.Append(codec.AppendUint([]byte{metadataVersion}, c.termOffset))
 	buffer = c.gate.AppendState(c.digests.Append(c.groupTime.Append(buffer)))
-	buffer = c.maintainer.Append(codec.AppendBool(buffer, c.areSalesVerified))
+	buffer = c.maintainer.Append(codec.AppendInt(codec.AppendBool(buffer, c.areSalesVerified), c.holdsActiveFrom))
 	return schema.AppendAcceptedLosses(buffer, c.losses...)
 }
 
@@ -47,7 +49,7 @@ func (c *Coordinator) Restore(encoded []byte) error {
 	if c.state.Read(&reader, version <= 3); version > 3 {
 		c.groupTime, c.digests = grouptime.ReadState(&reader), reconcile.ReadPeerDigests(&reader)
 		c.gate.ReadState(&reader)
-		c.areSalesVerified = reader.ReadBool()
+		c.areSalesVerified, c.holdsActiveFrom = reader.ReadBool(), reader.ReadInt()
 	} else {
 		for _, participant := range c.layout.ListPeers(c.group.ID) {
 			*c.digests.GetDigest(participant) = reconcile.ReadCommitDigest(&reader)

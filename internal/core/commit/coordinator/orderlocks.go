@@ -86,10 +86,13 @@ func (l *leader) rereadSubject(t *transaction) {
 	_ = request.Decode(t.Plan.Request) // It was decoded on arrival.
 	var subject []byte
 	l.StartRead(func(reader state.Reader) { subject = spec.FindSubject(l.table.NewView(reader), request) }, func(isComplete bool) {
-		if isComplete {
-			l.planTransaction(l.now, t, request, subject)
-		} else {
+		if !isComplete {
 			l.refuseTransaction(t, schema.Unavailable)
+			return
+		}
+		l.planTransaction(l.now, t, request, subject)
+		if cancel := t.findCancellation(); cancel != nil {
+			l.cancelTransaction(l.now, t, cancel)
 		}
 	})
 }

@@ -57,11 +57,11 @@ func (l *leader) receiveRequest(now time.Time, w *scheduler.Waiter) {
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 	case !spec.IsKeyed():
 		l.startCreation(now, w, spec, request)
-	case spec.FindSubject != nil:
+	case spec.Resolve != nil:
 		l.lookUpSubject(*w, spec, *request, false)
 		*request = schema.Request{} // The lookup keeps its slices.
 	default:
-		l.startKeyed(now, w, spec, request, nil)
+		l.startKeyed(now, w, spec.Refine(request), request, nil)
 	}
 }
 
@@ -109,6 +109,7 @@ func (l *leader) planTransaction(now time.Time, t *transaction, request *schema.
 		l.refuseStoppedWrite(t, l.getWriteRefusal())
 	case l.awaitsVerification(&t.Plan):
 		l.refuseTransaction(t, schema.NotLeader) // The gateway asks again.
+	case t.Plan.HoldExpiry != 0 && l.deferLateCheckout(now, t, subject):
 	case t.Plan.Decline != schema.OK:
 		l.scheduler.Decline(now, &t.Transaction, scheduler.Decline{Code: t.Plan.Decline})
 	default:

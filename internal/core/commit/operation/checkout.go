@@ -8,16 +8,25 @@ import (
 var checkout = Spec{
 	Operation: schema.Checkout, KeyScope: CustomerKey, Purchases: AddsPurchases, IsCancellable: true,
 	Plan: func(plan *Plan, request *schema.Request, _ []byte) {
-		cart, paymentKind := &request.Cart, commit.Purchase
-		if cart.Payment.IsCard() {
-			plan.Authorization, paymentKind = cart.Payment.Authorization, commit.CardPurchase
-		}
-		plan.AddAccountChange(paymentKind, request.Owner, cart.GetTotal())
-		for _, line := range cart.Lines {
+		addPayment(plan, request)
+		for _, line := range request.Cart.Lines {
 			plan.AddLine(commit.Purchase, line)
 		}
 	},
-	Apply: Writer.AddOrder,
+	Apply: func(writer Writer, order Commit) {
+		writer.AddOrder(order)
+		if _, hasHold := schema.PeekHold(order.Request); hasHold {
+			writer.WriteHold(order)
+		}
+	},
+}
+
+func addPayment(plan *Plan, request *schema.Request) {
+	cart, paymentKind := &request.Cart, commit.Purchase
+	if cart.Payment.IsCard() {
+		plan.Authorization, paymentKind = cart.Payment.Authorization, commit.CardPurchase
+	}
+	plan.AddAccountChange(paymentKind, request.Owner, cart.GetTotal())
 }
 
 // cancel is the outcome of a key that had no request, or whose request had none yet.

@@ -40,6 +40,8 @@ type Plan struct {
 	Authorization []byte
 	// MinCreatedAt is the time of the subject, which the group's time can precede if the subject is inherited.
 	MinCreatedAt int64
+	// HoldExpiry is the lifetime of a new hold, or the expiry of a checkout's active one, in milliseconds.
+	HoldExpiry int64
 
 	// firstChanges backs Changes, so that a typical cart needs no allocation.
 	firstChanges [3]Change
@@ -95,6 +97,11 @@ func (p *Plan) IsCart() bool { return p.Spec.Purchases == AddsPurchases }
 
 // HasAuthorization reports whether a card pays.
 func (p *Plan) HasAuthorization() bool { return len(p.Authorization) > 0 }
+
+// IsLateCheckout reports whether the plan's hold is due at createdAt.
+func (p *Plan) IsLateCheckout(createdAt int64) bool {
+	return p.Spec.ActiveHolds < 0 && p.HoldExpiry != 0 && createdAt >= p.HoldExpiry
+}
 
 // CountPurchasedUnits returns what a commit adds to a customer's purchases of a SKU. It is negative for a return.
 func (p *Plan) CountPurchasedUnits(customer, sku []byte) int64 {

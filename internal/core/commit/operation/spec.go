@@ -45,6 +45,8 @@ type Writer interface {
 	// AddOrder and AddRefund also add the event.
 	AddOrder(order Commit)
 	AddRefund(refund schema.RefundRow)
+	// WriteHold takes the commit that creates or ends a hold.
+	WriteHold(commit Commit)
 	Put(table state.Table, key, value []byte)
 }
 
@@ -64,6 +66,8 @@ type Spec struct {
 	Operation schema.Operation
 	KeyScope  KeyScope
 	Purchases PurchaseEffect
+	// ActiveHolds is what a commit adds to the number of its customer's active holds.
+	ActiveHolds int8
 	// IsCancellable lets a schema.Cancel of its key decline it.
 	IsCancellable bool
 	// IsStoredAtParticipants adds the request to each prepare, because no other row there would show the commit.
@@ -75,8 +79,8 @@ type Spec struct {
 	// earlier ones' commits, and that cannot change until its own outcome.
 	LocksOrder bool
 
-	// FindSubject returns the stored row that a request acts on, with the restrictions of state.Store's StartRead. If that is
-	// nil, the response is schema.NotFound. Otherwise Resolve sets the fields that the client does not send, such as Owner.
+	// FindSubject returns the stored row that a request acts on, with the restrictions of state.Store's StartRead. Resolve sets the
+	// fields that the client does not send, such as Owner. If it is set and the subject is nil, the response is schema.NotFound.
 	FindSubject func(view View, request *schema.Request) (subject []byte)
 	Resolve     func(request *schema.Request, subject []byte)
 	// Plan adds the changes of a request, or sets Plan.Decline. subject is the result of FindSubject.
@@ -94,12 +98,14 @@ type Spec struct {
 func (s *Spec) IsKeyed() bool { return s.KeyScope != NoKey }
 
 // IsVisibleToChecks reports whether a proposed commit is passed to Check and counted by purchase limits.
-func (s *Spec) IsVisibleToChecks() bool { return s.Purchases != 0 || s.Check != nil }
+func (s *Spec) IsVisibleToChecks() bool {
+	return s.Purchases != 0 || s.ActiveHolds != 0 || s.Check != nil
+}
 
 var registry [256]*Spec
 
 func init() {
-	for _, spec := range []*Spec{&checkout, &cancel, &refund, &deposit, &withdrawal, &adjustment, &accountCreation} {
+	for _, spec := range []*Spec{&checkout, &cancel, &refund, &deposit, &withdrawal, &adjustment, &accountCreation, &hold, &holdRelease} {
 		Register(spec)
 	}
 }

@@ -2,7 +2,6 @@ package orders
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
@@ -45,12 +44,17 @@ func Replay(request, encoded []byte) schema.Response {
 	return schema.Response{Code: schema.KeyReused}
 }
 
-// IsSameRequest ignores the order of lines, and what the coordinator adds to a refund.
+// IsSameRequest ignores the order of lines, and what the coordinator adds to a refund or to the end of a hold.
 func IsSameRequest(a, b []byte) bool {
-	return bytes.Equal(a, b) || (len(a) == len(b) || schema.PeekOperation(a) == schema.Refund) && bytes.Equal(normalizeRequest(a), normalizeRequest(b))
+	if bytes.Equal(a, b) {
+		return true
+	}
+	_, hasHold := schema.PeekHold(a)
+	return (len(a) == len(b) || hasHold || schema.PeekOperation(a) == schema.Refund) && bytes.Equal(NormalizeRequest(a), NormalizeRequest(b))
 }
 
-func normalizeRequest(encoded []byte) []byte {
+// NormalizeRequest returns one encoding for all requests for which IsSameRequest is true.
+func NormalizeRequest(encoded []byte) []byte {
 	var request schema.Request
 	if request.Decode(encoded) != nil {
 		return encoded
@@ -61,8 +65,9 @@ func normalizeRequest(encoded []byte) []byte {
 	} else {
 		request.Refunded = nil
 	}
-	slices.SortFunc(lines, func(a, b schema.Line) int {
-		return cmp.Or(bytes.Compare(a.SKU, b.SKU), cmp.Compare(a.Quantity, b.Quantity), cmp.Compare(a.UnitPrice, b.UnitPrice))
-	})
+	if hold := request.Cart.Hold; hold != nil {
+		*hold = schema.HoldReference{Text: hold.Text}
+	}
+	slices.SortFunc(lines, schema.Line.Compare)
 	return request.Append(nil)
 }

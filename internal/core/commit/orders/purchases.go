@@ -3,6 +3,7 @@ package orders
 import (
 	"bytes"
 
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -29,7 +30,7 @@ func (c Count) Exceeds(limit int64) bool {
 	return difference.high > 0 || difference.high == 0 && difference.low > 0
 }
 
-// Purchases is the number of units of one SKU in a customer's orders that no refund has returned.
+// Purchases is the number of units of one SKU in a customer's active holds, and in their orders that no refund has returned.
 type Purchases struct {
 	Count
 	// IsLowerBound means that some orders were not counted.
@@ -41,6 +42,7 @@ type Purchases struct {
 func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (purchases Purchases, cost int) {
 	purchases.Count = initial
 	candidates, visitedCount := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), SKUs: v.HashSKU(sku)}.Scan(v.Reader)
+	candidates = append(candidates, holds.ListActive(v.Reader, customer, v.HashSKU(sku))...)
 	for _, attempt := range candidates {
 		if purchases.Exceeds(limit) {
 			purchases.IsLowerBound = true

@@ -56,6 +56,10 @@ func (v View) Read(request *schema.Request) schema.Response {
 		return schema.NewResponse(v.FindOutcome(v.HashKey(v.HashName(request.Owner), request.Key), request.Append(nil)))
 	case schema.GetOrder:
 		return schema.NewResponse(v.appendOrderView(nil, v.FindOrder(request.Order)))
+	case schema.GetHold:
+		return schema.NewResponse(v.FindHold(schema.HoldID(request.Order)))
+	case schema.ListHolds:
+		return v.listActiveHolds(request)
 	case schema.ListOrders:
 		return v.listOrders(request)
 	case schema.ListEvents:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -15,10 +16,13 @@ import (
 // Table writes the applied state of one order group.
 type Table struct {
 	*index.Writer
-	put state.PutFunc
+	// Holds needs its Store before the first record of a hold.
+	Holds holds.Writer
+	put   state.PutFunc
 	// events has the events of the entry that is being applied.
-	events []byte
-	key    []byte
+	events  []byte
+	key     []byte
+	request schema.Request
 	// source is that of the record being added.
 	source recordSource
 	// CheckoutCount counts the orders that this Table has added, without restored ones.

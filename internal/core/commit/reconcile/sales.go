@@ -58,10 +58,18 @@ func (p *scanPage) addUnits(sku []byte, unitCount int64) {
 	p.digests.GetDigest(p.layout.FindGroup(layout.Inventory, layout.HashSlot(sku))).Checksum += (xxh3.Hash(sku) | 1) * uint64(unitCount)
 }
 
-func (p *scanPage) addLines(order *schema.Record, sign int64) {
+func (p *scanPage) subtractLines(order *schema.Record) {
 	_ = p.request.Decode(order.Request) // As in NewOrderScan.
 	for _, line := range p.request.Cart.Lines {
-		p.addUnits(line.SKU, sign*line.Quantity)
+		p.addUnits(line.SKU, -line.Quantity)
+	}
+}
+
+// addTakenLines takes any commit.
+func (p *scanPage) addTakenLines(record *schema.Record) {
+	_ = p.request.Decode(record.Request) // As in NewOrderScan.
+	for _, line := range p.request.Cart.Lines {
+		p.addUnits(line.SKU, p.request.GetStockSign()*line.Quantity)
 	}
 }
 
@@ -81,13 +89,13 @@ func NewOrderScan(l *layout.Layout, endTerm uint64, startRead StartReadFunc) *Sa
 	addOutcome := func(page *scanPage, _, value []byte) {
 		record, _ := schema.DecodeRecord(value) // A checksum has covered it since it was encoded.
 		entry, hasEvent := schema.NewFeedEntry(&record)
-		if !hasEvent {
-			return
+		if hasEvent {
+			page.addPayment(entry.Order, entry.IsRefund())
 		}
-		if page.addPayment(entry.Order, entry.IsRefund()); entry.IsRefund() {
+		if entry.IsRefund() {
 			page.addRefundedLines(&record)
-		} else {
-			page.addLines(&record, 1)
+		} else if record.Code == schema.OK {
+			page.addTakenLines(&record)
 		}
 	}
 	outcomes := scanRange{state.Outcomes, nil, schema.AttemptID{Term: endTerm}.AppendKey(nil), addOutcome}
@@ -111,7 +119,7 @@ func NewChargeScan(l *layout.Layout, coordinator layout.GroupID, endTerm uint64,
 	return &SalesScan{layout: l, startRead: startRead, ranges: []scanRange{charges, {state.Refunds, nil, nil, addRefund}}}
 }
 
-// NewStockScan returns a scan of an inventory group's store, for the units that unrefunded orders must have. A row does
+// NewStockScan returns a scan of an inventory group's store, for the units that active holds and unrefunded orders must have. A row does
 // not say who bought them, so no order group may sell or refund until the result.
 func NewStockScan(l *layout.Layout, decodeValue func(*schema.Row, []byte), startRead StartReadFunc) *SalesScan {
 	addSKU := func(page *scanPage, sku, value []byte) {
@@ -174,7 +182,7 @@ func (r scanRange) readPage(reader state.Reader, l *layout.Layout) (digests Peer
 	for _, id := range page.refundedOrders {
 		if value := index.GetRow(reader, state.Outcomes, id.AppendKey(nil)); value != nil {
 			order, _ := schema.DecodeRecord(value) // As in NewOrderScan.
-			page.addLines(&order, -1)
+			page.subtractLines(&order)
 		}
 	}
 	return page.digests, next

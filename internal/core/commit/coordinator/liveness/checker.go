@@ -79,7 +79,8 @@ func NewChecker(now time.Time, attempts *twophase.Manager, host Host, outbox mes
 // IsRequired excludes permanent causes, which also hold during any request that replays the decline.
 func IsRequired(code schema.Code) bool {
 	switch code {
-	case schema.OK, twophase.AbortCode, schema.Cancelled, schema.AlreadyRefunded, schema.RefundExceedsOrder, schema.AuthorizationUsed:
+	case schema.OK, twophase.AbortCode, schema.Cancelled, schema.AlreadyRefunded, schema.RefundExceedsOrder, schema.AuthorizationUsed,
+		schema.HoldNotActive, schema.HoldMismatch:
 		return false
 	}
 	return true

@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -33,13 +34,17 @@ type unstoredDecline struct {
 	confirmedSequence uint64
 }
 
+func hashRequest(encoded []byte) [sha256.Size]byte {
+	return sha256.Sum256(orders.NormalizeRequest(encoded))
+}
+
 // findCause requires that the decline of a follows from its own votes, and that they have a version.
 func (c *Checker) findCause(a *twophase.Attempt) (cause declineCause, isFound bool) {
 	branch := a.FindCauseBranch()
 	if a.VoterSequence != a.Sequence || branch == nil || branch.CauseVersion == 0 {
 		return cause, false
 	}
-	cause = declineCause{requestDigest: sha256.Sum256(a.Plan.Request), code: a.Code, sku: string(a.SKU), version: branch.CauseVersion}
+	cause = declineCause{requestDigest: hashRequest(a.Plan.Request), code: a.Code, sku: string(a.SKU), version: branch.CauseVersion}
 	if a.Code == schema.PurchaseLimitExceeded {
 		cause.limitVersion, isFound = c.host.GetLimitVersion(a)
 		return cause, isFound && branch.Verdict == commit.Yes
@@ -65,7 +70,7 @@ func (c *Checker) addUnstoredDecline(now time.Time, a *twophase.Attempt, t *sche
 
 // ObserveRequest takes each keyed request on its arrival.
 func (c *Checker) ObserveRequest(now time.Time, keyHash uint64, w *scheduler.Waiter) {
-	if d := c.unstored[keyHash]; d != nil && d.confirmedSequence == 0 && d.cause.requestDigest == sha256.Sum256(w.Request) {
+	if d := c.unstored[keyHash]; d != nil && d.confirmedSequence == 0 && d.cause.requestDigest == hashRequest(w.Request) {
 		c.sendQuery(now, w.Caller, d.attempt, keyHash, false)
 	}
 }

@@ -1,0 +1,236 @@
+package coordinator
+
+import (
+	"math"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
+	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
+	"heathmoor.example/checkoutdb/internal/core/commit/orders"
+	"heathmoor.example/checkoutdb/internal/core/rpc"
+	"heathmoor.example/checkoutdb/internal/model/command"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// An expiry is a release that the leader requests itself, once the group's time has reached the hold's. Nothing else
+// depends on that time: until the record, the hold is active for every read and count.
+//
+// The leader keeps no list of holds. Its main scan follows the time through state.Holds, and requests each expiry once.
+// A slower scan repeats those that have failed, and logs the time before which no hold is active, where the next leader starts.
+
+const (
+	// maxRunningExpiryCount bounds the delay that many holds with one time add to the clients' writes.
+	maxRunningExpiryCount = 512
+	expiryPageSize        = 128
+	maxExpiryScanCount    = 20_000
+	// expiryInterval lets a steady stream of expiries share its reads.
+	expiryInterval = 10 * time.Millisecond
+	// expiryRetryInterval is also the age from which a running expiry is presumed to wait for a failed group, and delays no other.
+	expiryRetryInterval = 250 * time.Millisecond
+	noExpiry            = math.MaxInt64
+)
+
+// expirer is one leader's progress. Its times are the group's.
+type expirer struct {
+	// next is where the main scan continues. It has nothing to do before dueAt, or before earliestNew, the lowest expiry among
+	// the holds that were applied since its last read started.
+	next               holds.Position
+	dueAt, earliestNew int64
+	// retry is nil between repeated scans. needsRetry means that the main scan has passed a hold that the logged time does not cover.
+	retry      *retryScan
+	needsRetry bool
+
+	isReading       bool
+	readAt, retryAt time.Time
+	// running is in the order of their starts.
+	running []runningExpiry
+}
+
+type retryScan struct {
+	next holds.Position
+	// endTime is exclusive. activeFrom is a lower bound of the expiry of every hold that is active or will be.
+	endTime, activeFrom int64
+}
+
+type runningExpiry struct {
+	hold      schema.OrderID
+	startedAt time.Time
+}
+
+// expiryPage is one read of a scan.
+type expiryPage struct {
+	// active has encoded schema.HoldView values, the first of which expires at firstActiveTime.
+	active          [][]byte
+	firstActiveTime int64
+	// next is the first row that the read has not taken. Its ExpiresAt is noExpiry at the end of the table.
+	next    holds.Position
+	hasRows bool
+}
+
+func readExpiryPage(view orders.View, start holds.Position, endTime int64) expiryPage {
+	page, rowCount := expiryPage{firstActiveTime: noExpiry, next: holds.Position{ExpiresAt: noExpiry}}, 0
+	var ids []schema.HoldID
+	view.Scan(state.Holds, start.AppendKey(nil), func(key, value []byte) bool {
+		position := holds.ParseKey(key)
+		if position.ExpiresAt >= endTime || len(ids) == expiryPageSize || rowCount == maxExpiryScanCount {
+			page.next = position
+			return false
+		}
+		if rowCount++; holds.IsActive(value) {
+			ids, page.firstActiveTime = append(ids, position.ID), min(page.firstActiveTime, position.ExpiresAt)
+		}
+		return true
+	})
+	for _, id := range ids {
+		page.active = append(page.active, view.GetActiveHold(id))
+	}
+	page.hasRows = rowCount > 0
+	return page
+}
+
+// observeHold follows the apply of a new hold.
+func (e *expirer) observeHold(expiresAt int64) { e.earliestNew = min(e.earliestNew, expiresAt) }
+
+// expireHolds has the result of Flush.
+func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
+	e := &l.expirer
+	if min(e.dueAt, e.earliestNew) == noExpiry && !e.needsRetry && e.retry == nil || e.isReading || !l.mayExpireHolds() {
+		return time.Time{}
+	}
+	for len(e.running) > 0 && (l.orderLocks.holders[e.running[0].hold] == nil || now.Sub(e.running[0].startedAt) >= expiryRetryInterval) {
+		e.running = e.running[1:]
+	}
+	if len(e.running) > maxRunningExpiryCount-expiryPageSize {
+		return e.running[0].startedAt.Add(expiryRetryInterval)
+	}
+	if now.Before(e.readAt) {
+		return e.readAt
+	}
+	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
+	switch {
+	case dueAt <= groupTime:
+		l.continueMainScan(groupTime + 1)
+	case e.retry != nil || e.needsRetry && !now.Before(e.retryAt):
+		l.continueRetryScan(now)
+	default:
+		wakeAt = now.Add(time.Duration(min(dueAt-groupTime, time.Second.Milliseconds())) * time.Millisecond)
+		if e.needsRetry {
+			wakeAt = message.GetEarlier(wakeAt, e.retryAt)
+		}
+		return wakeAt
+	}
+	return now.Add(time.Millisecond) // The read may have finished already.
+}
+
+// mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
+func (l *leader) mayExpireHolds() bool {
+	return l.getRefusal() == schema.OK && l.getWriteRefusal() == schema.OK && l.areSalesVerified
+}
+
+// readExpiries starts the expiries of a page, after it has passed that page to advance.
+func (l *leader) readExpiries(start holds.Position, endTime int64, advance func(*expiryPage)) {
+	e := &l.expirer
+	e.isReading = true
+	var page expiryPage
+	l.StartRead(func(reader state.Reader) { page = readExpiryPage(l.table.NewView(reader), start, endTime) }, func(isComplete bool) {
+		if e.isReading = false; !isComplete {
+			e.readAt = l.now.Add(expiryRetryInterval)
+			return
+		}
+		advance(&page)
+		for _, subject := range page.active {
+			l.startExpiry(l.now, subject)
+		}
+	})
+}
+
+func (l *leader) continueMainScan(endTime int64) {
+	e := &l.expirer
+	if e.earliestNew <= e.next.ExpiresAt {
+		e.next = holds.Position{ExpiresAt: e.earliestNew}
+	}
+	e.dueAt, e.earliestNew = e.next.ExpiresAt, noExpiry
+	l.readExpiries(e.next, endTime, func(page *expiryPage) {
+		e.next, e.dueAt, e.needsRetry = page.next, page.next.ExpiresAt, e.needsRetry || page.hasRows
+		if e.dueAt >= endTime {
+			e.next, e.readAt = holds.Position{ExpiresAt: endTime}, l.now.Add(expiryInterval)
+		}
+	})
+}
+
+func (l *leader) continueRetryScan(now time.Time) {
+	e := &l.expirer
+	if e.retry == nil {
+		e.retry = &retryScan{next: holds.Position{ExpiresAt: l.holdsActiveFrom}, endTime: e.next.ExpiresAt}
+		// A hold that is not applied yet expires after its attempt's time.
+		e.retry.activeFrom, e.needsRetry = min(e.next.ExpiresAt, l.timestamps.IssueTimestamp(now)), false
+		if oldest := l.attempts.Find(l.attempts.GetFirstSequence()); oldest != nil {
+			e.retry.activeFrom = min(e.retry.activeFrom, oldest.CreatedAt+time.Second.Milliseconds())
+		}
+	}
+	scan := e.retry
+	l.readExpiries(scan.next, scan.endTime, func(page *expiryPage) {
+		if scan.next, scan.activeFrom = page.next, min(scan.activeFrom, page.firstActiveTime); scan.next.ExpiresAt < scan.endTime {
+			return
+		}
+		e.retry, e.retryAt, e.needsRetry = nil, l.now.Add(expiryRetryInterval), e.needsRetry || scan.activeFrom < scan.endTime
+		if scan.activeFrom > l.holdsActiveFrom {
+			l.proposeTime(scan.activeFrom) // The holds of later leaders then expire after it too.
+			l.proposer.Propose(codec.AppendInt([]byte{command.HoldsEnded}, scan.activeFrom))
+		}
+	})
+}
+
+// startExpiry takes an encoded schema.HoldView. It skips a hold whose transaction would only wait for a failed group.
+func (l *leader) startExpiry(now time.Time, subject []byte) {
+	spec, request := operation.FindSpec(schema.ReleaseHold), schema.Request{Operation: schema.ReleaseHold}
+	spec.Resolve(&request, subject)
+	for _, line := range request.Cart.Lines {
+		if !l.attempts.GetStream(l.layout.FindGroup(layout.Inventory, layout.HashSlot(line.SKU))).IsReachable(now) {
+			return
+		}
+	}
+	// Issuing the time keeps a clock that is set back from recording the expiry as a release.
+	if l.attempts.FindUnreachablePayment(now) != nil || l.timestamps.IssueTimestamp(now) < request.Cart.Hold.ExpiresAt {
+		return
+	}
+	w := scheduler.Waiter{
+		Caller: rpc.NewInternalCaller(), Request: request.Append(nil),
+		Deadline: now.Add(scheduler.MaxCopyLifetime), ArrivalSequence: l.attempts.GetNextSequence(),
+	}
+	l.expirer.running = append(l.expirer.running, runningExpiry{request.Order, now})
+	l.startKeyed(now, &w, spec, &request, subject)
+}
+
+// deferLateCheckout takes a transaction that has its hold's lock, and that hold. If the hold is due, it starts the expiry
+// and makes the gateways send the checkout again: a decline that preceded that record would contradict reads of the hold.
+func (l *leader) deferLateCheckout(now time.Time, t *transaction, subject []byte) (isDeferred bool) {
+	if !t.Plan.IsLateCheckout(l.timestamps.PeekTimestamp(now)) {
+		return false
+	}
+	l.refuseTransaction(t, schema.Expired)
+	l.startExpiry(now, subject)
+	return true
+}
+
+// abortInvalidHoldEnd changes the decisions that must not be stored for a hold's checkout or release.
+func (a *attempt) abortInvalidHoldEnd() {
+	switch {
+	case a.Code == twophase.AbortCode || a.Code == schema.Cancelled:
+		return
+	case a.Plan.IsLateCheckout(a.CreatedAt):
+		a.Code, a.refusal = twophase.AbortCode, schema.Expired
+	case a.Plan.Spec.Operation == schema.ReleaseHold && a.Code != schema.OK && a.Code != schema.HoldNotActive:
+		// The stock has no room for the units. A stored decline would use up the hold's only key.
+		a.Code, a.refusal = twophase.AbortCode, a.Code
+	default:
+		return
+	}
+	a.transaction.MarkDecided()
+}

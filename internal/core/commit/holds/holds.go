@@ -1,0 +1,110 @@
+// Package holds has an order group's two tables of holds, which derive from its records.
+//
+// state.Holds has each hold's state, in the order of their expiry. state.CustomerHolds has each customer's active holds in
+// one row, so that counting them costs one read, however many have ended.
+package holds
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit/index"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+const (
+	timeSize = 6
+	keySize  = timeSize + schema.OrderKeySize
+
+	// An entry of a customer's row is the hold's attempt, its index.SKUFilter, and a byte that marks an end without its hold.
+	filterOffset = schema.AttemptKeySize
+	endOffset    = filterOffset + 2
+	entrySize    = endOffset + 1
+)
+
+// Position orders holds by their expiry. One with a zero ID precedes all holds with its time.
+type Position struct {
+	ExpiresAt int64
+	ID        schema.HoldID
+}
+
+// AppendKey appends the key in state.Holds.
+func (p Position) AppendKey(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(p.ExpiresAt>>32)), uint32(p.ExpiresAt))
+	return schema.OrderID(p.ID).AppendKey(buffer)
+}
+
+// ParseKey reverses Position.AppendKey.
+func ParseKey(key []byte) Position {
+	id := schema.HoldID{Attempt: schema.ParseAttemptKey(key[:keySize-2]), Slot: layout.Slot(binary.BigEndian.Uint16(key[keySize-2:]))}
+	return Position{ExpiresAt: int64(binary.BigEndian.Uint64(key) >> (64 - 8*timeSize)), ID: id}
+}
+
+// IsActive takes a value of state.Holds.
+func IsActive(value []byte) bool { return schema.HoldStatus(value[0]) == schema.HoldActive }
+
+// GetState returns that of a stored hold.
+func GetState(reader state.Reader, position Position) schema.HoldState {
+	value, _ := reader.Get(state.Holds, position.AppendKey(make([]byte, 0, keySize)))
+	encoded := codec.NewReader(value)
+	return schema.ReadHoldState(&encoded)
+}
+
+// ListActive returns the attempts of a customer's active holds that may have skus.
+func ListActive(reader state.Reader, customer []byte, skus index.SKUFilter) (attempts []schema.AttemptID) {
+	row, _ := reader.Get(state.CustomerHolds, customer)
+	for entry := range slices.Chunk(row, entrySize) {
+		if entry[endOffset] == 0 && index.SKUFilter(binary.BigEndian.Uint16(entry[filterOffset:])).MayContain(skus) {
+			attempts = append(attempts, schema.ParseAttemptKey(entry[:filterOffset]))
+		}
+	}
+	return attempts
+}
+
+// CountActive returns the number of a customer's active holds.
+func CountActive(reader state.Reader, customer []byte) (count int) {
+	row, _ := reader.Get(state.CustomerHolds, customer)
+	for entry := range slices.Chunk(row, entrySize) {
+		count += int(1 - entry[endOffset])
+	}
+	return count
+}
+
+// Store is the part of state.Store that a Writer uses.
+type Store interface {
+	Get(table state.Table, key []byte) (value []byte, isFound bool)
+	Put(table state.Table, key, value []byte)
+}
+
+// Writer changes both tables.
+type Writer struct {
+	Store  Store
+	buffer []byte
+}
+
+// Write stores the creation or the end of a hold. The two cancel each other in the customer's row, so a restore may load
+// them in either order.
+func (w *Writer) Write(hold *schema.HoldView, skus index.SKUFilter) {
+	isEnd := hold.Status != schema.HoldActive
+	row, _ := w.Store.Get(state.CustomerHolds, hold.Customer)
+	w.buffer = w.buffer[:0]
+	hasCounterpart := false
+	for entry := range slices.Chunk(row, entrySize) {
+		if schema.ParseAttemptKey(entry[:filterOffset]) == hold.ID.Attempt {
+			hasCounterpart = true
+		} else {
+			w.buffer = append(w.buffer, entry...)
+		}
+	}
+	if !hasCounterpart {
+		w.buffer = codec.AppendBool(binary.BigEndian.AppendUint16(hold.ID.Attempt.AppendKey(w.buffer), uint16(skus)), isEnd)
+	}
+	w.Store.Put(state.CustomerHolds, hold.Customer, w.buffer)
+	if isEnd || !hasCounterpart {
+		w.buffer = hold.HoldState.Append(Position{hold.ExpiresAt, hold.ID}.AppendKey(w.buffer[:0]))
+		w.Store.Put(state.Holds, w.buffer[:keySize], w.buffer[keySize:])
+	}
+}

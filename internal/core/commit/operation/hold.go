@@ -1,0 +1,115 @@
+package operation
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+// To inventory, a hold is a purchase and its release a return. The checkout of a hold therefore involves only the payment
+// group. Both ends lock the hold and then read its state, so only one of them commits.
+
+var hold = Spec{
+	Operation: schema.Hold, KeyScope: CustomerKey, Purchases: AddsPurchases, ActiveHolds: +1, IsCancellable: true, IsInventoryOnly: true,
+	Plan: func(plan *Plan, request *schema.Request, _ []byte) {
+		plan.HoldExpiry = 1000 * request.Amount
+		for _, line := range request.Cart.Lines {
+			plan.AddLine(commit.Purchase, line)
+		}
+	},
+	Check: checkActiveHoldCount, Apply: Writer.WriteHold,
+}
+
+var holdRelease = Spec{
+	Operation: schema.ReleaseHold, KeyScope: CustomerKey, Purchases: RemovesPurchases, ActiveHolds: -1, IsInventoryOnly: true,
+	LocksOrder: true, FindSubject: findHold, Resolve: resolveRelease, Plan: planRelease, Apply: Writer.WriteHold,
+}
+
+// holdCheckout changes no count of purchases, because its order takes over the units of its hold.
+var holdCheckout = Spec{
+	Operation: schema.Checkout, KeyScope: CustomerKey, ActiveHolds: -1, IsCancellable: true,
+	LocksOrder: true, FindSubject: findHold, Plan: planHoldCheckout,
+}
+
+// foreignHoldCheckout is for a hold_id that cannot be the customer's, and so needs no lock.
+var foreignHoldCheckout = Spec{Operation: schema.Checkout, KeyScope: CustomerKey, IsCancellable: true, Plan: planHoldCheckout}
+
+// Refine returns the Spec that runs a decoded request with the operation of s.
+func (s *Spec) Refine(request *schema.Request) *Spec {
+	switch {
+	case request.Cart.Hold == nil || s != &checkout:
+		return s
+	case request.Order == schema.OrderID{} || request.Order.Slot != layout.HashSlot(request.Owner):
+		return &foreignHoldCheckout
+	}
+	return &holdCheckout
+}
+
+func checkActiveHoldCount(plan *Plan, proposed iter.Seq[*Plan]) (schema.Code, StoredCheck) {
+	customer, proposedCount := plan.Owner, 0
+	for earlier := range proposed {
+		if bytes.Equal(earlier.Owner, customer) {
+			proposedCount += int(earlier.Spec.ActiveHolds)
+		}
+	}
+	return schema.OK, func(reader state.Reader) schema.Code {
+		if holds.CountActive(reader, customer)+proposedCount >= schema.MaxActiveHoldCount {
+			return schema.LimitExceeded
+		}
+		return schema.OK
+	}
+}
+
+// findHold returns an encoded schema.HoldView.
+func findHold(view View, request *schema.Request) (subject []byte) {
+	return view.Read(&schema.Request{Operation: schema.GetHold, Order: request.Order}).Body
+}
+
+func resolveRelease(request *schema.Request, subject []byte) {
+	hold, _ := schema.DecodeHoldView(subject) // The read has just encoded it.
+	request.Order, request.Owner, request.Key = schema.OrderID(hold.ID), hold.Customer, hold.ID.GetReleaseKey()
+	request.Cart = schema.Cart{Lines: hold.Lines, Hold: &schema.HoldReference{CreatedAt: hold.CreatedAt, ExpiresAt: hold.ExpiresAt}}
+}
+
+// planRelease gets a hold that is active or used, since an earlier release would have been replayed.
+func planRelease(plan *Plan, request *schema.Request, subject []byte) {
+	reader := codec.NewReader(subject)
+	if state := schema.ReadHoldState(&reader); state.Status != schema.HoldActive {
+		request.Cart.Hold.UsedBy = state.EndedBy
+		plan.Decline, plan.Request = schema.HoldNotActive, request.Append(nil)
+	}
+	plan.MinCreatedAt = request.Cart.Hold.CreatedAt
+	for _, line := range request.Cart.Lines {
+		plan.AddLine(commit.Return, schema.Line{SKU: line.SKU, Quantity: line.Quantity})
+	}
+}
+
+// planHoldCheckout takes a nil subject for a hold that does not exist.
+func planHoldCheckout(plan *Plan, request *schema.Request, subject []byte) {
+	addPayment(plan, request)
+	switch hold, err := schema.DecodeHoldView(subject); {
+	case err != nil || !bytes.Equal(hold.Customer, request.Owner) || !haveSameLines(hold.Lines, request.Cart.Lines):
+		plan.Decline = schema.HoldMismatch
+	case hold.Status != schema.HoldActive:
+		plan.Decline = schema.HoldNotActive
+	default:
+		request.Cart.Hold.CreatedAt, request.Cart.Hold.ExpiresAt = hold.CreatedAt, hold.ExpiresAt
+		plan.Request, plan.MinCreatedAt, plan.HoldExpiry = request.Append(nil), hold.CreatedAt, hold.ExpiresAt
+	}
+}
+
+// haveSameLines ignores their order.
+func haveSameLines(a, b []schema.Line) bool {
+	isEqual := func(a, b schema.Line) bool { return a.Compare(b) == 0 }
+	sortLines := func(lines []schema.Line) []schema.Line {
+		return slices.SortedFunc(slices.Values(lines), schema.Line.Compare)
+	}
+	return slices.EqualFunc(a, b, isEqual) || slices.EqualFunc(sortLines(a), sortLines(b), isEqual)
+}

@@ -1,0 +1,49 @@
+package orders
+
+import (
+	"bytes"
+
+	"heathmoor.example/checkoutdb/internal/core/commit/holds"
+	"heathmoor.example/checkoutdb/internal/core/commit/operation"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
+)
+
+func (w *commitWriter) WriteHold(commit operation.Commit) {
+	_ = w.request.Decode(commit.Request) // It was decoded before it was logged.
+	hold := schema.NewHoldView(&schema.Record{Attempt: commit.Attempt, CreatedAt: commit.CreatedAt, Request: commit.Request}, &w.request)
+	w.Holds.Write(&hold, w.HashCart(commit.Request))
+}
+
+// FindHold returns an encoded schema.HoldView, or nil.
+func (v View) FindHold(id schema.HoldID) []byte {
+	encoded := v.getRecord(schema.OrderID(id))
+	if encoded == nil {
+		return nil
+	}
+	record := mustDecodeRecord(encoded)
+	if record.Code != schema.OK || schema.PeekOperation(record.Request) != schema.Hold || record.GetOrderID() != schema.OrderID(id) {
+		return nil
+	}
+	request := mustDecodeRequest(record.Request)
+	position := holds.Position{ExpiresAt: schema.NewHoldView(&record, &request).ExpiresAt, ID: id}
+	encoded = bytes.Clone(encoded)
+	return append(holds.GetState(v.Reader, position).Append(nil), encoded...)
+}
+
+// GetActiveHold is FindHold for a hold that is known to be active.
+func (v View) GetActiveHold(id schema.HoldID) []byte {
+	return append(schema.HoldState{}.Append(nil), v.getRecord(schema.OrderID(id))...)
+}
+
+func (v View) listActiveHolds(request *schema.Request) schema.Response {
+	page := schema.PageBuilder{Limit: request.Limit}
+	pairs, next := state.ScanPage(v.Reader, state.Holds, request.Cursor, request.Limit, holds.IsActive)
+	for _, pair := range pairs {
+		if page.IsFull() {
+			return schema.Response{Body: page.Finish(pair.Key, true)}
+		}
+		page.Add(v.GetActiveHold(holds.ParseKey(pair.Key).ID))
+	}
+	return schema.Response{Body: page.Finish(next, next != nil)}
+}
