@@ -34,6 +34,8 @@ func fetch[T any](ctx context.Context, c *Client, r *request, validationErrors .
 	switch result := any(result).(type) {
 	case *Receipt:
 		result.IsReplayed = finished.response.IsReplayed
+	case *Hold:
+		result.IsReplayed = finished.response.IsReplayed
 	case *Routing:
 		if !c.config.DisableRouting {
 			c.adoptRouting(result, finished.node, true)

@@ -70,7 +70,7 @@ func appendCheckout(buffer []byte, r *CheckoutRequest, isBatchItem bool) ([]byte
 	appendText := func(prefix, text string) {
 		var err error
 		if buffer, err = jsontext.AppendQuote(append(buffer, prefix...), text); err != nil {
-			textErr = newInvalidRequestError("sku, authorization or metadata text %.200q is not valid UTF-8", text)
+			textErr = newInvalidRequestError("sku, hold_id, authorization or metadata text %.200q is not valid UTF-8", text)
 		}
 	}
 	appendInteger := func(prefix string, value int64) { buffer = strconv.AppendInt(append(buffer, prefix...), value, 10) }
@@ -99,6 +99,9 @@ func appendCheckout(buffer []byte, r *CheckoutRequest, isBatchItem bool) ([]byte
 		appendText(`,"payment":{"authorization":`, r.Payment.Authorization)
 		appendInteger(`,"amount":`, r.Payment.Amount)
 		buffer = append(buffer, '}')
+	}
+	if r.HoldID != "" {
+		appendText(`,"hold_id":`, r.HoldID)
 	}
 	if len(r.Metadata) > 0 {
 		prefix := `,"metadata":{`

@@ -27,6 +27,8 @@ const (
 	AlreadyRefunded       Code = "already_refunded"
 	RefundExceedsOrder    Code = "refund_exceeds_order"
 	LimitExceeded         Code = "limit_exceeded"
+	HoldNotActive         Code = "hold_not_active"
+	HoldMismatch          Code = "hold_mismatch"
 )
 
 // The codes of an APIError.

@@ -24,6 +24,8 @@ type CheckoutRequest struct {
 	Metadata       map[string]string `json:"metadata,omitempty"`
 	// Payment, if set, pays by card: the customer needs no account, and no balance changes.
 	Payment Payment `json:"payment,omitzero"`
+	// HoldID, if set, buys the units of that hold, whose lines Lines must repeat.
+	HoldID string `json:"hold_id,omitzero"`
 }
 
 // Payment is a card authorization that the storefront obtained from its processor. It pays for one order of its
@@ -72,10 +74,11 @@ type Charge struct {
 	Authorization  string    `json:"authorization,omitzero"`
 }
 
-// Outcome is the stored result of a checkout key: OrderID if it committed, Code if it was declined.
+// Outcome is the stored result of a checkout key: OrderID or HoldID if it committed, Code if it was declined.
 type Outcome struct {
 	Status  Status `json:"status"`
 	OrderID string `json:"order_id,omitempty"`
+	HoldID  string `json:"hold_id,omitempty"`
 	Code    Code   `json:"code,omitempty"`
 }
 

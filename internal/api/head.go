@@ -141,6 +141,13 @@ func (e *exchange) bindParameters(segments [][]byte) bool {
 				return false
 			}
 			e.order, e.slot = id, id.Slot
+		case name == "{hold_id}":
+			id, isValid := schema.ParseHoldID(value)
+			if !isValid {
+				e.failNotFound()
+				return false
+			}
+			e.order, e.slot = schema.OrderID(id), id.Slot
 		default:
 			e.name = value
 		}

@@ -52,7 +52,7 @@ func newKeyedHandler(operation schema.Operation, decodeRequest decodeFunc) handl
 			return
 		}
 		e.addSlotCall(operation, layout.Order)
-		if operation == schema.Checkout {
+		if operation == schema.Checkout && e.request.Cart.Hold == nil || operation == schema.Hold {
 			e.server.metrics.HotSKUs.Observe(e.request.Cart.Lines)
 		}
 	}, (*exchange).finishKeyedWrite}
@@ -70,14 +70,14 @@ func (e *exchange) finishKeyedWrite() {
 	e.setOutput(e.renderer.AppendRecord(e.output, &record))
 }
 
-// newOutcomeHandler reports a checkout's outcome, or mismatchCode if the key belongs to another kind of write.
+// newOutcomeHandler reports the outcome of a checkout or a hold, or mismatchCode if the key belongs to another kind of write.
 func newOutcomeHandler(operation schema.Operation, mismatchCode schema.Code) handler {
 	return handler{func(e *exchange) { e.addSlotCall(operation, layout.Order) }, func(e *exchange) {
 		record, isOK := e.getRecord()
 		if !isOK {
 			return
 		}
-		if stored := schema.PeekOperation(record.Request); stored != schema.Checkout && stored != schema.Cancel {
+		if stored := schema.PeekOperation(record.Request); stored != schema.Checkout && stored != schema.Hold && stored != schema.Cancel {
 			e.failCode(mismatchCode)
 			return
 		}

@@ -14,7 +14,7 @@ const (
 )
 
 var (
-	checkoutShape  = shape{[]string{"lines", "tax", "shipping", "discount", "metadata", "payment"}, 1}
+	checkoutShape  = shape{[]string{"lines", "tax", "shipping", "discount", "metadata", "payment", "hold_id"}, 1}
 	batchItemShape = shape{append([]string{"customer_id", "idempotency_key"}, checkoutShape.names...), 3}
 	lineShape      = shape{[]string{"sku", "quantity", "unit_price"}, 3}
 	paymentShape   = shape{[]string{"authorization", "amount"}, 2}
@@ -76,6 +76,8 @@ func (d *Decoder) readCheckout(members *shape, request *schema.Request) {
 			d.readMetadata(cart)
 		case "payment":
 			d.readPayment(&cart.Payment)
+		case "hold_id":
+			cart.Hold = &schema.HoldReference{Text: d.readChecked(CheckKey)}
 		}
 	}
 	if d.err == nil {

@@ -235,6 +235,10 @@ func (d *Decoder) readString() []byte {
 
 // readInteger reads a number without a fraction or an exponent in [minimum, schema.MaxAmount].
 func (d *Decoder) readInteger(minimum int64) int64 {
+	return d.readBoundedInteger(minimum, schema.MaxAmount)
+}
+
+func (d *Decoder) readBoundedInteger(minimum, maximum int64) int64 {
 	start := d.offset
 	isNegative := d.consume('-')
 	data, end, value := d.data, d.offset, int64(0)
@@ -247,10 +251,10 @@ func (d *Decoder) readInteger(minimum int64) int64 {
 	if isNegative {
 		value = -value
 	}
-	if !isValid || value < minimum {
+	if !isValid || value < minimum || value > maximum {
 		if d.err == nil {
 			d.offset = start
-			d.failValue(fmt.Sprintf("an integer from %d to %d", minimum, int64(schema.MaxAmount)))
+			d.failValue(fmt.Sprintf("an integer from %d to %d", minimum, maximum))
 		}
 		return 0
 	}

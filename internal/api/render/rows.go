@@ -27,8 +27,11 @@ func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, e
 	if record.Code != schema.OK {
 		return appendDecline(buffer, record), nil
 	}
-	if schema.PeekOperation(record.Request) == schema.Checkout {
+	switch schema.PeekOperation(record.Request) {
+	case schema.Checkout:
 		return r.appendOrder(buffer, record, nil)
+	case schema.Hold:
+		return r.AppendHoldRecord(buffer, record)
 	}
 	request := &r.request
 	if err := request.Decode(record.Request); err != nil {
@@ -53,19 +56,24 @@ func (r *Renderer) AppendRecord(buffer []byte, record *schema.Record) ([]byte, e
 }
 
 func appendDecline(buffer []byte, record *schema.Record) []byte {
-	buffer = appendProblemMembers(buffer, ConvertCode(record.Code), "")
-	sku := record.SKU
+	sku, detail := record.SKU, ""
 	if operation, owner, _ := schema.PeekKey(record.Request); operation == schema.Adjustment {
 		sku = owner
+	} else if operation == schema.Hold && record.Code == schema.LimitExceeded {
+		detail = fmt.Sprintf("the customer has %d active holds, which is the limit", schema.MaxActiveHoldCount)
 	}
+	buffer = appendProblemMembers(buffer, ConvertCode(record.Code), detail)
 	if len(sku) > 0 {
 		buffer = appendString(buffer, `,"sku":`, sku)
 	}
 	return append(buffer, '}')
 }
 
-// AppendCheckoutOutcome appends the summary of a checkout's or a cancellation's record.
+// AppendCheckoutOutcome appends the summary of the record of a checkout, a hold or a cancellation.
 func AppendCheckoutOutcome(buffer []byte, record *schema.Record) []byte {
+	if record.Code == schema.OK && schema.PeekOperation(record.Request) == schema.Hold {
+		return append(appendHoldID(buffer, `{"status":"committed","hold_id":`, schema.HoldID(record.GetOrderID())), '}')
+	}
 	if record.Code == schema.OK {
 		return append(appendOrderID(buffer, `{"status":"committed","order_id":`, record.GetOrderID()), '}')
 	}
@@ -78,7 +86,7 @@ func AppendCheckoutOutcome(buffer []byte, record *schema.Record) []byte {
 
 var operationNames = map[schema.Operation]string{
 	schema.Checkout: "checkout", schema.Deposit: "deposit", schema.Withdrawal: "withdrawal",
-	schema.Adjustment: "adjustment", schema.Refund: "refund", schema.Cancel: "cancel",
+	schema.Adjustment: "adjustment", schema.Refund: "refund", schema.Cancel: "cancel", schema.Hold: "hold",
 }
 
 // AppendKeyRecord appends an encoded Record as its operation and its stored response.
@@ -110,15 +118,7 @@ func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status *sch
 	buffer = appendOrderID(buffer, `{"order_id":`, record.GetOrderID())
 	buffer = appendString(buffer, `,"customer_id":`, r.request.Owner)
 	buffer = appendString(buffer, `,"idempotency_key":`, r.request.Key)
-	buffer = append(buffer, `,"lines":[`...)
-	for i, line := range cart.Lines {
-		if i > 0 {
-			buffer = append(buffer, ',')
-		}
-		buffer = AppendInteger(appendString(buffer, `{"sku":`, line.SKU), `,"quantity":`, line.Quantity)
-		buffer = append(AppendInteger(buffer, `,"unit_price":`, line.UnitPrice), '}')
-	}
-	buffer = AppendInteger(buffer, `],"tax":`, cart.Tax)
+	buffer = AppendInteger(appendLines(buffer, cart.Lines), `,"tax":`, cart.Tax)
 	buffer = AppendInteger(buffer, `,"shipping":`, cart.Shipping)
 	buffer = AppendInteger(buffer, `,"discount":`, cart.Discount)
 	buffer = append(buffer, `,"metadata":{`...)
@@ -133,11 +133,26 @@ func (r *Renderer) appendOrder(buffer []byte, record *schema.Record, status *sch
 		buffer = appendString(buffer, `,"payment":{"authorization":`, cart.Payment.Authorization)
 		buffer = append(AppendInteger(buffer, `,"amount":`, cart.Payment.Amount), '}')
 	}
+	if cart.Hold != nil {
+		buffer = appendString(buffer, `,"hold_id":`, cart.Hold.Text)
+	}
 	buffer = appendTimestamp(buffer, `,"created_at":`, record.CreatedAt)
 	if status != nil && len(status.Progress.Quantities) > 0 {
 		buffer = appendRefundedLines(buffer, cart, status)
 	}
 	return append(appendStatus(buffer, status, cart.GetTotal()), '}'), nil
+}
+
+func appendLines(buffer []byte, lines []schema.Line) []byte {
+	buffer = append(buffer, `,"lines":[`...)
+	for i, line := range lines {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = AppendInteger(appendString(buffer, `{"sku":`, line.SKU), `,"quantity":`, line.Quantity)
+		buffer = append(AppendInteger(buffer, `,"unit_price":`, line.UnitPrice), '}')
+	}
+	return append(buffer, ']')
 }
 
 // AppendCharge appends an encoded Charge.

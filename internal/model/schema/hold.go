@@ -52,6 +52,9 @@ type HoldReference struct {
 	UsedBy AttemptID
 }
 
+// IsDetached reports whether a committed Checkout has taken its units from the stock, because salvage has lost its hold.
+func (h *HoldReference) IsDetached() bool { return h.ExpiresAt == 0 }
+
 func (h *HoldReference) append(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendBytes(buffer, h.Text), h.CreatedAt)
 	return h.UsedBy.Append(codec.AppendInt(buffer, h.ExpiresAt-h.CreatedAt))
@@ -166,13 +169,19 @@ func NewHoldView(record *Record, request *Request) HoldView {
 	return view
 }
 
+// NewRelease returns the ReleaseHold that a coordinator stores.
+func (v *HoldView) NewRelease() Request {
+	cart := Cart{Lines: v.Lines, Hold: &HoldReference{CreatedAt: v.CreatedAt, ExpiresAt: v.ExpiresAt}}
+	return Request{Operation: ReleaseHold, Owner: v.Customer, Key: v.ID.GetReleaseKey(), Order: OrderID(v.ID), Cart: cart}
+}
+
 // GetOrderID requires the status HoldUsed.
 func (v *HoldView) GetOrderID() OrderID { return OrderID{Slot: v.ID.Slot, Attempt: v.EndedBy} }
 
 // GetStockSign returns the sign with which a commit of r takes its Cart.Lines from the stock. A hold's checkout takes none.
 func (r *Request) GetStockSign() int64 {
 	switch {
-	case r.Operation == Hold || r.Operation == Checkout && r.Cart.Hold == nil:
+	case r.Operation == Hold || r.Operation == Checkout && (r.Cart.Hold == nil || r.Cart.Hold.IsDetached()):
 		return 1
 	case r.Operation == ReleaseHold:
 		return -1

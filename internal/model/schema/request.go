@@ -59,7 +59,7 @@ const (
 	Hold        // Owner (customer), Key, Cart.Lines, Amount (the lifetime in seconds)
 	ReleaseHold // Order (the hold); the coordinator sets Owner, Key and Cart. The Record's Code is HoldNotActive for a used hold.
 	GetHold     // order group: Order (the hold); HoldView
-	ListHolds   // order group; a list of the active ones, as HoldView
+	ListHolds   // order group; a list of HoldView, in the order of their expiry
 	operationEnd
 )
 

@@ -53,9 +53,10 @@ type Report struct {
 	OrderCount    int64 `json:"orders"`
 	ChargeCount   int64 `json:"charges"`
 	RefundedCount int64 `json:"refunded_orders"`
+	HoldCount     int64 `json:"holds"`
 	SKUCount      int64 `json:"skus"`
 	AccountCount  int64 `json:"accounts"`
-	// IsExact is false if concurrent checkouts or refunds left only bounds for some stock or balances.
+	// IsExact is false if concurrent checkouts, holds or refunds left only bounds for some stock or balances.
 	IsExact    bool       `json:"exact"`
 	Seconds    float64    `json:"seconds"`
 	Mismatches []Mismatch `json:"mismatches"`
@@ -81,8 +82,8 @@ func (r *Report) FormatText() string {
 	if !r.IsClean() {
 		verdict = "FAILED"
 	}
-	fmt.Fprintf(output, "audit: %s: %d orders (%d refunded), %d charges, %d SKUs, %d accounts in %.1f s\n",
-		verdict, r.OrderCount, r.RefundedCount, r.ChargeCount, r.SKUCount, r.AccountCount, r.Seconds)
+	fmt.Fprintf(output, "audit: %s: %d orders (%d refunded), %d charges, %d holds, %d SKUs, %d accounts in %.1f s\n",
+		verdict, r.OrderCount, r.RefundedCount, r.ChargeCount, r.HoldCount, r.SKUCount, r.AccountCount, r.Seconds)
 	if !r.IsExact {
 		fmt.Fprintln(output, "  Stock and balances that changed during the audit were checked against bounds.")
 	}

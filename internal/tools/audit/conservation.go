@@ -42,7 +42,7 @@ func (l ledger) equals(other ledger) bool {
 
 // sales is one scan of all orders and charges.
 type sales struct {
-	// units is by SKU, from orders; amounts is by customer, from the charges to balances.
+	// units is by SKU, from orders and holds; amounts is by customer, from the charges to balances.
 	units, amounts ledger
 	// pairs is by order ID: the orders' fingerprints minus the charges'.
 	pairs          sums
@@ -70,10 +70,11 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 			latest = s.latestCreation.Load()
 		}
 	}
+	addUnits := func(sku string, sold, refunded int64) { s.units.add(a.getBucket(sku), sold, refunded) }
 	var refundedCount atomic.Int64
 	orderCount, chargeCount, err := a.scanOrdersAndCharges(ctx, func(order *client.Order) {
 		addPair(getOrderPayment(order), order.CreatedAt.UnixMilli(), 1)
-		visitUnits(order, func(sku string, sold, refunded int64) { s.units.add(a.getBucket(sku), sold, refunded) })
+		visitUnits(order, addUnits)
 		if order.Status == client.StatusRefunded {
 			refundedCount.Add(1)
 		}
@@ -89,8 +90,12 @@ func (a *auditor) scanSales(ctx context.Context, cutoff int64, isFirst bool) (*s
 			a.recordAuthorization(charge)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	holdCount, err := a.scanHolds(ctx, isFirst, addUnits)
 	if isFirst {
-		a.report.OrderCount, a.report.ChargeCount, a.report.RefundedCount = orderCount, chargeCount, refundedCount.Load()
+		a.report.OrderCount, a.report.ChargeCount, a.report.RefundedCount, a.report.HoldCount = orderCount, chargeCount, refundedCount.Load(), holdCount
 	}
 	return s, err
 }
@@ -173,7 +178,7 @@ func findImbalances(consumed sums, before, after ledger) map[int]*imbalance {
 }
 
 func (a *auditor) reportStockImbalances(ctx context.Context, imbalances map[int]*imbalance) error {
-	const format = "SKU %q: supplied - written_off - stock is %d, but unrefunded orders hold %d to %d units"
+	const format = "SKU %q: supplied - written_off - stock is %d, but unrefunded orders and active holds have %d to %d units"
 	return a.reportImbalances(imbalances, StockImbalance, format, func(addName func(string)) (int64, error) {
 		return scanList(ctx, a.groups["inventory"], a.client.ListSKUs, func(sku *client.SKU) { addName(sku.SKU) })
 	})

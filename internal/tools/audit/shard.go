@@ -54,7 +54,12 @@ func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int)
 	}
 	var orderChecksum, pairs, stock, money atomic.Uint64
 	var refundedCount atomic.Int64
+	addUnits := func(sku string, sold, refunded int64) { stock.Add(weighQuantity(sku, refunded-sold)) }
 	scans, ctx := errgroup.WithContext(ctx)
+	scans.Go(func() (err error) {
+		a.report.HoldCount, err = a.scanHolds(ctx, true, addUnits)
+		return err
+	})
 	scans.Go(func() (err error) {
 		a.report.OrderCount, a.report.ChargeCount, err = a.scanOrdersAndCharges(ctx, func(order *client.Order) {
 			a.checkOrder(ctx, order)
@@ -63,7 +68,7 @@ func RunShard(ctx context.Context, c *client.Client, shardIndex, shardCount int)
 			if order.Status == client.StatusRefunded {
 				refundedCount.Add(1)
 			}
-			visitUnits(order, func(sku string, sold, refunded int64) { stock.Add(weighQuantity(sku, refunded-sold)) })
+			visitUnits(order, addUnits)
 		}, func(charge *client.Charge) {
 			a.recordAuthorization(charge)
 			pairs.Add(-getChargePayment(charge).getFingerprint())
@@ -100,6 +105,7 @@ func MergeShards(shards []*ShardReport) (*ShardReport, error) {
 		merged.OrderCount += s.OrderCount
 		merged.ChargeCount += s.ChargeCount
 		merged.RefundedCount += s.RefundedCount
+		merged.HoldCount += s.HoldCount
 		merged.SKUCount += s.SKUCount
 		merged.AccountCount += s.AccountCount
 		merged.OrderChecksum += s.OrderChecksum
@@ -116,7 +122,7 @@ func MergeShards(shards []*ShardReport) (*ShardReport, error) {
 		merged.AddMismatch(ChargeDiffers, "the orders and the charges differ"+advice)
 	}
 	if merged.StockResidual&counterMask != 0 {
-		merged.AddMismatch(StockImbalance, "stock differs from the unrefunded orders"+advice)
+		merged.AddMismatch(StockImbalance, "stock differs from the unrefunded orders and active holds"+advice)
 	}
 	if merged.MoneyResidual&counterMask != 0 {
 		merged.AddMismatch(MoneyImbalance, "balances differ from the unrefunded charges"+advice)

@@ -127,6 +127,8 @@ type attempt struct {
 	isKept       bool
 	order        *attempt
 	refundStatus *schema.RefundStatus
+	// holdEnd is the kept checkout or release of a hold, or nil.
+	holdEnd *attempt
 }
 
 func (a *attempt) isCommit(operation schema.Operation) bool {

@@ -22,6 +22,8 @@ type merger struct {
 	spans []schema.GroupSpan
 	// skus outlives the slots, because the orders of every slot change them.
 	skus map[string]*ledger
+	// activeHolds are the kept holds without an end.
+	activeHolds []schema.HoldView
 	// streams has what each participant's dump says about each order group.
 	streams map[*groupCopy][]*stream
 	// creations are those that some copy has prepared.
@@ -73,6 +75,7 @@ func (r *salvageRun) mergeCopies(ctx context.Context, correctionsPath string) (r
 		r.knownChargeRanges, r.isOrderKnownLost = m.chargeRanges, m.corrections.counts[ChargeVoided] > 0
 		return nil, nil
 	}
+	m.releaseUncoveredHolds()
 	m.finishSKUs()
 	if err := m.corrections.flush(); err != nil {
 		return nil, err

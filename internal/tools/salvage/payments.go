@@ -19,6 +19,8 @@ func (s *slotMerge) deriveFromRecords() {
 			s.postOrder(a, firstUses)
 		case a.isKept && a.isCommit(schema.Refund):
 			s.postRefund(a)
+		case a.isKept && a.isCommit(schema.Hold):
+			s.postHold(a)
 		case a.charge != nil:
 			s.reportVoidedCharge(a)
 		case a.undecidedCharge != nil && a.encoded == nil:

@@ -14,6 +14,7 @@ func (s *slotMerge) reconcile() {
 	s.selectRecords()
 	slices.SortFunc(s.attempts, func(a, b *attempt) int { return a.id.Attempt.Compare(b.id.Attempt) })
 	s.renumberRefunds()
+	s.linkHolds()
 	s.deriveFromRecords()
 	s.finishSlotRows()
 }
@@ -113,6 +114,10 @@ func (s *slotMerge) newCorrection(a *attempt) Correction {
 		if part := request.Refunded; part != nil && part.IsRequested {
 			c.Amount = part.Amount
 		}
+	case a.operation == schema.Hold:
+		c.Amount = 0
+	case a.operation == schema.ReleaseHold:
+		c.Key = ""
 	case a.isCommit(schema.Checkout):
 		c.OrderID, c.Amount = a.id.String(), request.Cart.GetTotal()
 	}
@@ -122,6 +127,7 @@ func (s *slotMerge) newCorrection(a *attempt) Correction {
 var operationNames = map[schema.Operation]string{
 	schema.Checkout: "checkout", schema.Deposit: "deposit", schema.Withdrawal: "withdrawal",
 	schema.Adjustment: "adjustment", schema.Refund: "refund", schema.Cancel: "cancellation",
+	schema.Hold: "hold", schema.ReleaseHold: "release",
 }
 
 func (s *slotMerge) describeRecord(a *attempt) string {
@@ -134,6 +140,9 @@ func (s *slotMerge) describeRecord(a *attempt) string {
 	}
 	if a.record.Code != schema.OK {
 		text += " (" + a.record.Code.String() + ")"
+	}
+	if a.operation == schema.ReleaseHold {
+		return fmt.Sprintf("%s of the hold %s of %q", text, schema.HoldID(s.decodeRequest(a).Order), a.owner)
 	}
 	return fmt.Sprintf("%s for %q with the key %q", text, a.owner, a.key)
 }

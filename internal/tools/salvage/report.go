@@ -42,6 +42,7 @@ const (
 	AttributesChosen  Kind = "attributes_chosen"
 	QuantityCorrected Kind = "quantity_corrected"
 	Compensation      Kind = "compensation"
+	HoldReleased      Kind = "hold_released"
 )
 
 // These kinds change nothing, and need an operator's review.

@@ -19,7 +19,7 @@ type ledger struct {
 	base *groupCopy
 	// isReferenced means that a kept record needs the row to exist.
 	isReferenced bool
-	// outflow is what orders have taken and no refund has returned. writtenOff is the part of it that was refunded without restock.
+	// outflow is what orders and active holds have taken and no refund has returned. writtenOff is the part of it that was refunded without restock.
 	outflow, writtenOff int64
 	// supplyChange is what row.Supplied lacks.
 	supplyChange int64
@@ -154,9 +154,13 @@ func (m *merger) finishSKUs() {
 	}
 }
 
+// computeQuantity returns what the records leave, which can be out of range.
+func (l *ledger) computeQuantity() int64 {
+	return l.row.Quantity + l.supplyChange - schema.ToSigned(l.outflow-(l.row.Supplied-l.row.Quantity))
+}
+
 func (m *merger) finishRow(l *ledger) {
-	row := &l.row
-	quantity := row.Quantity + l.supplyChange - schema.ToSigned(l.outflow-(row.Supplied-row.Quantity))
+	row, quantity := &l.row, l.computeQuantity()
 	if quantity != row.Quantity {
 		m.corrections.add(QuantityCorrected, l.newCorrection(quantity-row.Quantity), "%s changes from %d to %d", l.describe(), row.Quantity, quantity)
 	}

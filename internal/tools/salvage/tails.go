@@ -74,8 +74,9 @@ func hasResolved(c *groupCopy, coordinator layout.GroupID, id schema.AttemptID, 
 }
 
 // hasAborted reports whether c is a participant of the commit a that has resolved it. No source has a charge or a transfer for a.
+// A hold or a release leaves neither, so its decision stays unknown. It gets the one that cannot oversell: the units are not held.
 func (s *slotMerge) hasAborted(c *groupCopy, a *attempt, coordinator layout.GroupID, entry replication.HistoryPoint) bool {
-	if c.span.Kind != a.getRowKind() || a.record.Code != schema.OK || !hasResolved(c, coordinator, a.id.Attempt, entry) || s.mayBeUnrecordedRefund(a) {
+	if a.operation == schema.ReleaseHold || c.span.Kind != a.getRowKind() || a.record.Code != schema.OK || !hasResolved(c, coordinator, a.id.Attempt, entry) || s.mayBeUnrecordedRefund(a) {
 		return false
 	}
 	return !slices.ContainsFunc(c.replica.Streams, func(stream participant.StreamSummary) bool {

@@ -15,7 +15,7 @@ var checkout = Spec{
 	},
 	Apply: func(writer Writer, order Commit) {
 		writer.AddOrder(order)
-		if _, hasHold := schema.PeekHold(order.Request); hasHold {
+		if hold, hasHold := schema.PeekHold(order.Request); hasHold && !hold.IsDetached() {
 			writer.WriteHold(order)
 		}
 	},

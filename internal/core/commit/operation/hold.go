@@ -74,8 +74,7 @@ func findHold(view View, request *schema.Request) (subject []byte) {
 
 func resolveRelease(request *schema.Request, subject []byte) {
 	hold, _ := schema.DecodeHoldView(subject) // The read has just encoded it.
-	request.Order, request.Owner, request.Key = schema.OrderID(hold.ID), hold.Customer, hold.ID.GetReleaseKey()
-	request.Cart = schema.Cart{Lines: hold.Lines, Hold: &schema.HoldReference{CreatedAt: hold.CreatedAt, ExpiresAt: hold.ExpiresAt}}
+	*request = hold.NewRelease()
 }
 
 // planRelease gets a hold that is active or used, since an earlier release would have been replayed.

@@ -36,14 +36,14 @@ func (v View) GetActiveHold(id schema.HoldID) []byte {
 	return append(schema.HoldState{}.Append(nil), v.getRecord(schema.OrderID(id))...)
 }
 
-func (v View) listActiveHolds(request *schema.Request) schema.Response {
+func (v View) listHolds(request *schema.Request) schema.Response {
 	page := schema.PageBuilder{Limit: request.Limit}
-	pairs, next := state.ScanPage(v.Reader, state.Holds, request.Cursor, request.Limit, holds.IsActive)
+	pairs, next := state.ScanPage(v.Reader, state.Holds, request.Cursor, request.Limit, nil)
 	for _, pair := range pairs {
 		if page.IsFull() {
 			return schema.Response{Body: page.Finish(pair.Key, true)}
 		}
-		page.Add(v.GetActiveHold(holds.ParseKey(pair.Key).ID))
+		page.Add(append(pair.Value, v.getRecord(schema.OrderID(holds.ParseKey(pair.Key).ID))...))
 	}
 	return schema.Response{Body: page.Finish(next, next != nil)}
 }

@@ -59,7 +59,7 @@ func (v View) Read(request *schema.Request) schema.Response {
 	case schema.GetHold:
 		return schema.NewResponse(v.FindHold(schema.HoldID(request.Order)))
 	case schema.ListHolds:
-		return v.listActiveHolds(request)
+		return v.listHolds(request)
 	case schema.ListOrders:
 		return v.listOrders(request)
 	case schema.ListEvents:

@@ -1,0 +1,19 @@
+package api
+
+import (
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+func (e *exchange) startRelease() {
+	e.request.Cart.Lines, e.request.Cart.Hold = e.request.Cart.Lines[:0], nil // They are the previous request's.
+	e.addSlotCall(schema.ReleaseHold, layout.Order)
+}
+
+// finishRelease reports the hold's final status, whichever request has set it.
+func (e *exchange) finishRelease() {
+	if record, isOK := e.getRecord(); isOK {
+		e.isReplayed = false
+		e.setOutput(e.renderer.AppendHoldRecord(e.output, &record))
+	}
+}
