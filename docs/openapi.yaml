@@ -62,6 +62,55 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CheckoutOutcome"}}}}
         "422": {$ref: "#/components/responses/KeyReused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/customers/{customer_id}/holds:
+    parameters: [{$ref: "#/components/parameters/customer_id"}]
+    post:
+      operationId: createHold
+      tags: [storefront]
+      summary: Take all lines of a cart from the stock for a while, or none
+      description: Its declines are a checkout's 409 ones, and limit_exceeded if the customer has 100 active holds. A replay has the status active.
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}}
+      responses:
+        "201":
+          description: Committed
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds:
+    get:
+      operationId: listHolds
+      tags: [admin]
+      summary: List all holds, active or not
+      parameters: [{$ref: "#/components/parameters/cursor"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/group_filter"}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/HoldPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{hold_id}:
+    parameters: [{$ref: "#/components/parameters/hold_id"}]
+    get:
+      operationId: getHold
+      tags: [storefront]
+      summary: Read a hold
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{hold_id}/release:
+    parameters: [{$ref: "#/components/parameters/hold_id"}]
+    post:
+      operationId: releaseHold
+      tags: [storefront]
+      summary: End a hold unless it has ended; safe to repeat
+      responses:
+        "200": {description: The hold with its final status, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409":
+          description: limit_exceeded; the units would raise a stock above 2^53-1, so the hold stays active
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/orders/{order_id}:
     parameters: [{$ref: "#/components/parameters/order_id"}]
     get:
@@ -535,6 +584,7 @@ components:
     sku: {name: sku, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
     order_id: {name: order_id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}
+    hold_id: {name: hold_id, in: path, required: true, schema: {$ref: "#/components/schemas/HoldID"}}
     group: {name: group, in: path, required: true, schema: {type: string}}
     idempotency_key:
       name: Idempotency-Key
@@ -682,6 +732,33 @@ components:
         discount: {$ref: "#/components/schemas/Amount"}
         metadata: {$ref: "#/components/schemas/Metadata"}
         payment: {$ref: "#/components/schemas/Payment"}
+        hold_id: {$ref: "#/components/schemas/Key", description: "Buys the units of this hold, whose lines the request must repeat in any order"}
+    HoldID: {type: string, pattern: "^[A-Za-z0-9._~-]+$", description: Opaque}
+    HoldRequest:
+      type: object
+      additionalProperties: false
+      required: [lines, ttl_seconds]
+      properties:
+        lines: {$ref: "#/components/schemas/Lines"}
+        ttl_seconds: {type: integer, minimum: 1, maximum: 86400}
+    Hold:
+      type: object
+      description: A used hold has order_id.
+      required: [hold_id, customer_id, lines, created_at, expires_at, status]
+      properties:
+        hold_id: {$ref: "#/components/schemas/HoldID"}
+        customer_id: {$ref: "#/components/schemas/Name"}
+        lines: {$ref: "#/components/schemas/Lines"}
+        created_at: {$ref: "#/components/schemas/Timestamp"}
+        expires_at: {$ref: "#/components/schemas/Timestamp"}
+        status: {type: string, enum: [active, used, released, expired]}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+    HoldPage:
+      type: object
+      required: [data, next_cursor]
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
     Payment:
       type: object
       description: A card authorization for at least the total. It pays for one order of the customer, who needs no account.
@@ -711,6 +788,7 @@ components:
               discount: {$ref: "#/components/schemas/Amount"}
               metadata: {$ref: "#/components/schemas/Metadata"}
               payment: {$ref: "#/components/schemas/Payment"}
+              hold_id: {$ref: "#/components/schemas/Key"}
     BatchResults:
       type: object
       required: [results]
@@ -738,6 +816,7 @@ components:
         discount: {$ref: "#/components/schemas/Amount"}
         metadata: {$ref: "#/components/schemas/Metadata"}
         payment: {$ref: "#/components/schemas/Payment"}
+        hold_id: {$ref: "#/components/schemas/HoldID"}
         total: {$ref: "#/components/schemas/Amount"}
         created_at: {$ref: "#/components/schemas/Timestamp"}
         status: {$ref: "#/components/schemas/OrderStatus"}
@@ -758,10 +837,11 @@ components:
         refunded_amount: {$ref: "#/components/schemas/RefundedAmount"}
     CheckoutOutcome:
       type: object
-      description: A commit has order_id. A decline has code, and sku if a SKU caused it.
+      description: A commit has order_id, or for a hold hold_id. A decline has code, and sku if a SKU caused it.
       required: [status]
       properties:
         status: {type: string, enum: [committed, declined]}
+        hold_id: {$ref: "#/components/schemas/HoldID"}
         order_id: {$ref: "#/components/schemas/OrderID"}
         code: {$ref: "#/components/schemas/Code"}
         sku: {$ref: "#/components/schemas/Name"}
@@ -868,7 +948,7 @@ components:
       type: object
       required: [operation, status_code, body]
       properties:
-        operation: {type: string, enum: [checkout, deposit, withdrawal, adjustment, refund, cancel]}
+        operation: {type: string, enum: [checkout, deposit, withdrawal, adjustment, refund, cancel, hold]}
         status_code: {type: integer}
         body:
           oneOf:
@@ -1090,7 +1170,8 @@ components:
       type: string
       enum: [
         insufficient_funds, unknown_account, out_of_stock, unknown_sku, price_changed, not_on_sale, purchase_limit_exceeded,
-        cancelled, already_refunded, limit_exceeded, authorization_used, refund_exceeds_order, not_found, idempotency_key_reused, invalid_request, precondition_failed,
+        cancelled, already_refunded, limit_exceeded, authorization_used, refund_exceeds_order, hold_not_active, hold_mismatch,
+        not_found, idempotency_key_reused, invalid_request, precondition_failed,
         cursor_invalidated, writes_stopped, salvage_required, overloaded,
         unavailable, cluster_retired, unauthorized, forbidden, method_not_allowed, request_timeout, request_too_large, conflict, misdirected,
         precondition_required, internal_error]

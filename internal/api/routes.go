@@ -57,6 +57,9 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/customers/{customer_id}/charges?cursor&limit", "list_customer_charges", storefront, bulkRead, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
 		{"POST /v1/customers/{customer_id}/checkouts/{key}/cancel", "cancel", storefront, write, newOutcomeHandler(schema.Cancel, schema.KeyReused)},
 		{"POST /v1/lookups/availability", "find_availability", storefront, bulkWrite, handler{(*exchange).startAvailabilityLookup, (*exchange).finishAvailabilityLookup}},
+		{"POST /v1/customers/{customer_id}/holds", "hold", storefront, write, newKeyedHandler(schema.Hold, (*decode.Decoder).DecodeHold)},
+		{"GET /v1/holds/{hold_id}", "get_hold", storefront, unshed, newRowHandler(schema.GetHold, layout.Order, (*renderer).AppendHold)},
+		{"POST /v1/holds/{hold_id}/release", "release_hold", storefront, write, handler{(*exchange).startRelease, (*exchange).finishRelease}},
 		{"GET /v1/routing?hosted", "get_routing", storefront, unshed, handler{start: (*exchange).handleRouting}},
 
 		{"POST /v1/customers/{customer_id}/deposits", "deposit", admin, write, newKeyedHandler(schema.Deposit, (*decode.Decoder).DecodeAmount)},
@@ -70,6 +73,7 @@ func listEndpoints(enableFaultInjection bool) []endpoint {
 		{"GET /v1/skus/{sku}/keys/{key}", "get_sku_key", admin, unshed, newRowHandler(schema.GetAdjustment, layout.Order, (*renderer).AppendKeyRecord)},
 		{"GET /v1/orders?cursor&limit&group&created_from&created_before", "list_orders", admin, bulkRead, newListHandler(schema.ListOrders, layout.Order, (*renderer).AppendOrder)},
 		{"GET /v1/charges?cursor&limit&group&created_from&created_before", "list_charges", admin, bulkRead, newListHandler(schema.ListCharges, layout.Payment, (*renderer).AppendCharge)},
+		{"GET /v1/holds?cursor&limit&group", "list_holds", admin, bulkRead, newListHandler(schema.ListHolds, layout.Order, (*renderer).AppendHold)},
 		{"GET /v1/skus?cursor&limit&group", "list_skus", admin, bulkRead, newListHandler(schema.ListRows, layout.Inventory, (*renderer).AppendListedSKU)},
 		{"GET /v1/accounts?cursor&limit&group", "list_accounts", admin, bulkRead, newListHandler(schema.ListRows, layout.Payment, (*renderer).AppendListedAccount)},
 		{"POST /v1/lookups/skus", "find_skus", admin, bulkWrite, newLookupHandler(layout.Inventory, (*renderer).AppendListedSKU)},
