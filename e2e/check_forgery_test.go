@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"io"
 	"log"
 	"net/http"
@@ -52,27 +51,31 @@ func TestCheckRejectsForgedResponses(t *testing.T) {
 	endpoint, err := url.Parse(config.Endpoints[0])
 	c.RequireNoError(err)
 	for name, f := range map[string]forgery{
-		"no forgery":            {`^$`, "", "", ""},
-		"empty first pages":     {`/(orders|charges)\?limit=\d+$`, `.+`, `{"data":[],"next_cursor":"start"}`, ""},
-		"lines of a list":       {`/orders\?`, `"quantity":1`, `"quantity":9`, history.WrongRow},
-		"lines of an event":     {`/events`, `"unit_price":10`, `"unit_price":1`, history.WrongRow},
-		"key of an order":       {`/orders\?`, `"first"`, `"other"`, history.WrongRow},
-		"price":                 {`GET /v1/skus/`, `"price":10`, `"price":11`, history.WrongRow},
-		"sale state":            {`GET /v1/skus/`, `true`, `false`, history.WrongRow},
-		"amount of a deposit":   {`/deposits`, `"amount":5`, `"amount":7`, history.WrongRow},
-		"SKU of an outcome":     {`GET .*/checkouts/`, `tent`, `stove`, history.ChangedOutcome},
-		"order_id of an event":  {`/events`, `"order_id":"[^"]*","order":`, `"order_id":"other","order":`, history.UnexpectedResponse},
-		"metadata":              {`/orders\?`, `"metadata":\{\}`, `"metadata":{"cart":"other"}`, history.WrongRow},
-		"total of a charge":     {`/charges`, `"amount"`, `"total"`, history.WrongRow},
-		"negative supplied":     {`GET /v1/skus/`, `"stock"`, `"supplied":-5,"stock"`, history.NegativeQuantity},
-		"one event_id":          {`/events`, `"event_id":"[^"]*"`, `"event_id":"same"`, history.WrongEventFeed},
-		"refund_id of an event": {`/events`, `"refund_id":"[^"]*"`, `"refund_id":"other"`, history.WrongEventFeed},
-		"refund of an event":    {`/events`, `"restock":true`, `"restock":false`, history.WrongEventFeed},
-		"amount of a refund":    {`/refunds`, `"amount":10`, `"amount":9`, history.WrongRow},
-		"no refund_id":          {`/refunds`, `"refund_id":"[^"]*",`, ``, history.WrongRow},
-		"repeated feed":         {`/events\?limit=\d+$`, `"next_cursor":"[^"]*"`, `"next_cursor":"start"`, history.WrongEventFeed},
-		"repeated list":         {`/charges\?limit=\d+$`, `"next_cursor":null`, `"next_cursor":"start"`, history.WrongRow},
-		"list without its end":  {`/charges\?`, `.+`, `{"data":[],"next_cursor":"start"}`, history.UnexpectedResponse},
+		"no forgery":                  {`^$`, "", "", ""},
+		"empty first pages":           {`/(orders|charges)\?limit=\d+$`, `.+`, `{"data":[],"next_cursor":"start"}`, ""},
+		"lines of a list":             {`/orders\?`, `"quantity":1`, `"quantity":9`, history.WrongRow},
+		"lines of an event":           {`/events`, `"unit_price":10`, `"unit_price":1`, history.WrongRow},
+		"key of an order":             {`/orders\?`, `"first"`, `"other"`, history.WrongRow},
+		"price":                       {`GET /v1/skus/`, `"price":10`, `"price":11`, history.WrongRow},
+		"sale state":                  {`GET /v1/skus/`, `true`, `false`, history.WrongRow},
+		"amount of a deposit":         {`/deposits`, `"amount":5`, `"amount":7`, history.WrongRow},
+		"SKU of an outcome":           {`GET .*/checkouts/`, `tent`, `stove`, history.ChangedOutcome},
+		"order_id of an event":        {`/events`, `"order_id":"[^"]*","order":`, `"order_id":"other","order":`, history.UnexpectedResponse},
+		"metadata":                    {`/orders\?`, `"metadata":\{\}`, `"metadata":{"cart":"other"}`, history.WrongRow},
+		"total of a charge":           {`/charges`, `"amount"`, `"total"`, history.WrongRow},
+		"negative supplied":           {`GET /v1/skus/`, `"stock"`, `"supplied":-5,"stock"`, history.NegativeQuantity},
+		"one event_id":                {`/events`, `"event_id":"[^"]*"`, `"event_id":"same"`, history.WrongEventFeed},
+		"refund_id of an event":       {`/events`, `"refund_id":"[^"]*"`, `"refund_id":"other"`, history.WrongEventFeed},
+		"refund of an event":          {`/events`, `"restock":true`, `"restock":false`, history.WrongEventFeed},
+		"amount of a refund":          {`/refunds`, `"amount":10`, `"amount":9`, history.WrongRow},
+		"no refund_id":                {`/refunds`, `"refund_id":"[^"]*",`, ``, history.WrongRow},
+		"refunded_amount of a charge": {`/charges`, `"refunded_amount":3`, `"refunded_amount":4`, history.NotLinearizable},
+		"refunded_amount of an event": {`/events`, `"refunded_amount":3`, `"refunded_amount":4`, history.WrongEventFeed},
+		"lost partial refund":         {`/orders\?`, `"refunded_amount":3`, `"refunded_amount":0`, history.MissingEffect},
+		"amount of a partial refund":  {`/refunds`, `"amount":3`, `"amount":2`, history.WrongRow},
+		"repeated feed":               {`/events\?limit=\d+$`, `"next_cursor":"[^"]*"`, `"next_cursor":"start"`, history.WrongEventFeed},
+		"repeated list":               {`/charges\?limit=\d+$`, `"next_cursor":null`, `"next_cursor":"start"`, history.WrongRow},
+		"list without its end":        {`/charges\?`, `.+`, `{"data":[],"next_cursor":"start"}`, history.UnexpectedResponse},
 	} {
 		config.Endpoints = []string{f.startProxy(t, endpoint)}
 		recorder, err := history.NewRecorder(config)
@@ -80,14 +83,15 @@ func TestCheckRejectsForgedResponses(t *testing.T) {
 		t.Cleanup(recorder.Close)
 		customer, sku := recorder.AddPrefix("ann"), recorder.AddPrefix("tent")
 		c.RequireNoError(recorder.CreateRows(ctx, []client.NewAccount{{CustomerID: customer, Balance: 100}}, []client.NewSKU{{SKU: sku, Price: 10, Stock: 2}}))
-		var orderID string
+		var orderIDs []string
 		for _, key := range []string{"first", "second", "declined"} {
 			call := recorder.SendUntilAnswered(ctx, history.Request{Operation: history.Checkout, Owner: customer, Key: key, Lines: []client.Line{{SKU: sku, Quantity: 1, UnitPrice: 10}}})
-			orderID = cmp.Or(orderID, call.Response.OrderID)
+			orderIDs = append(orderIDs, call.Response.OrderID)
 			recorder.SendUntilAnswered(ctx, history.Request{Operation: history.GetOutcome, Owner: customer, Key: key})
 		}
 		recorder.SendUntilAnswered(ctx, history.Request{Operation: history.Deposit, Owner: customer, Key: "deposit", Amount: 5})
-		recorder.SendUntilAnswered(ctx, history.Request{Operation: history.Refund, Owner: customer, Key: "refund", OrderID: orderID, Restock: true})
+		recorder.SendUntilAnswered(ctx, history.Request{Operation: history.Refund, Owner: customer, Key: "refund", OrderID: orderIDs[0], Restock: true})
+		recorder.SendUntilAnswered(ctx, history.Request{Operation: history.Refund, Owner: customer, Key: "part", OrderID: orderIDs[1], IsPartial: true, Amount: 3})
 		recorded, err := recorder.Resolve(ctx)
 		c.RequireNoError(err)
 		if report := history.Check(recorded); report.IsClean() != (f.expectedKind == "") || !report.IsClean() && report.Violations[0].Kind != f.expectedKind {

@@ -84,8 +84,11 @@ func TestOlderConfigurationGetsEventsToken(t *testing.T) {
 	c.RequireNoError(c.Reload())
 	token, err := os.ReadFile(path)
 	c.RequireNoError(err)
-	_, err = openGoClient(t, client.Config{Endpoints: c.ListAPIURLs(), Token: strings.TrimSpace(string(token))}).GetEvents(t.Context(), client.ListOptions{})
-	c.RequireNoError(err)
+	consumer := openGoClient(t, client.Config{Endpoints: c.ListAPIURLs(), Token: strings.TrimSpace(string(token))})
+	clustertest.WaitUntil(t, "a node has reloaded its tokens", func() error {
+		_, err := consumer.GetEvents(t.Context(), client.ListOptions{})
+		return err
+	})
 }
 
 func TestTimeFiltersAndAvailabilityLookup(t *testing.T) {

@@ -114,7 +114,8 @@ func (c *openAPIChecker) check(expectedStatus int, target, key, body string, hea
 		c.validateContent(pointer+"/requestBody", "application/json", body)
 	}
 	path = regexp.MustCompile(`{\w+}`).ReplaceAllStringFunc(path, func(name string) string { return url.PathEscape(c.parameters[name]) })
-	token := map[string]string{"[admin]": c.cluster.Tokens.Admin[0], "[storefront]": c.cluster.Tokens.Storefront[0], "[metrics]": c.cluster.Tokens.Metrics[0]}[fmt.Sprint(operation["tags"])]
+	token := map[string]string{"[admin]": c.cluster.Tokens.Admin[0], "[storefront]": c.cluster.Tokens.Storefront[0],
+		"[metrics]": c.cluster.Tokens.Metrics[0], "[events]": c.cluster.Tokens.Events[0]}[fmt.Sprint(operation["tags"])]
 	var response http.Response
 	var content string
 	clustertest.WaitUntil(c.t, target+" has an outcome", func() error {
@@ -161,6 +162,7 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	c.check(200, "POST /v1/skus", "", `{"skus":[{"sku":"TENT 2P","price":100,"stock":2,"purchase_limit":5},{"sku":"PEG","price":1,"stock":0}]}`)
 	c.check(200, "POST /v1/accounts", "", `{"accounts":[{"customer_id":"ann/1","balance":1000}]}`)
 	c.check(200, "POST /v1/lookups/skus", "", `{"names":["TENT 2P","absent"]}`)
+	c.check(200, "POST /v1/lookups/availability", "", `{"names":["TENT 2P","absent"]}`)
 	c.check(200, "POST /v1/lookups/accounts", "", `{"names":["ann/1","absent"]}`)
 	order := c.check(201, "POST "+customer+"/checkouts", "k1", `{`+lines+`,"tax":8,"shipping":5,"discount":1,"metadata":{"cart":"c"}}`)
 	c.parameters["{order_id}"] = order["order_id"].(string)
@@ -175,6 +177,10 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	c.check(402, "POST "+customer+"/withdrawals", "large withdrawal", `{"amount":5000}`)
 	c.check(201, "POST /v1/skus/{sku}/adjustments", "a1", `{"delta":3}`)
 	c.check(409, "POST /v1/skus/{sku}/adjustments", "a2", `{"delta":-30}`)
+	c.check(201, "POST /v1/orders/{order_id}/refunds", "part", `{"amount":1,"lines":[{"sku":"TENT 2P","quantity":1}],"restock":true}`)
+	c.check(409, "POST /v1/orders/{order_id}/refunds", "excess", `{"amount":1000000,"restock":true}`)
+	c.check(200, "GET /v1/events?partition=0/1&wait=1", "", "")
+	c.check(200, "GET /v1/orders?created_from=2020-01-01T00:00:00Z&created_before=2200-01-01T00:00:00Z", "", "")
 	c.check(201, "POST /v1/orders/{order_id}/refunds", "refund", `{"restock":true}`)
 	c.check(409, "POST /v1/orders/{order_id}/refunds", "second refund", `{"restock":false}`)
 	c.check(428, "PATCH /v1/skus/{sku}", "", `{"price":120}`)
