@@ -647,7 +647,7 @@ components:
       type: [integer, "null"]
       minimum: 0
       maximum: 9007199254740991
-      description: The most units in one customer's orders, without refunded units; null for no limit
+      description: The most units in one customer's active holds and orders, without refunded units; null for no limit
     Timestamp: {type: string, format: date-time, description: UTC with milliseconds}
     OrderStatus: {type: string, enum: [committed, refunded], description: It is committed until no money and no unit remains.}
     RefundedAmount: {$ref: "#/components/schemas/Amount", description: The sum of the refunds. Only the response to a checkout lacks it.}
@@ -956,6 +956,7 @@ components:
             - {$ref: "#/components/schemas/Transfer"}
             - {$ref: "#/components/schemas/Adjustment"}
             - {$ref: "#/components/schemas/Refund"}
+            - {$ref: "#/components/schemas/Hold"}
             - {$ref: "#/components/schemas/Problem"}
     NewSKUs:
       type: object

@@ -183,6 +183,19 @@ func TestServerMatchesOpenAPI(t *testing.T) {
 	c.check(200, "GET /v1/orders?created_from=2020-01-01T00:00:00Z&created_before=2200-01-01T00:00:00Z", "", "")
 	c.check(201, "POST /v1/orders/{order_id}/refunds", "refund", `{"restock":true}`)
 	c.check(409, "POST /v1/orders/{order_id}/refunds", "second refund", `{"restock":false}`)
+	c.parameters["{hold_id}"] = "unknown"
+	c.check(404, "GET /v1/holds/{hold_id}", "", "")
+	c.check(404, "POST /v1/holds/{hold_id}/release", "", "")
+	holdID := c.check(201, "POST "+customer+"/holds", "hold", `{`+lines+`,"ttl_seconds":600}`)["hold_id"].(string)
+	c.check(422, "POST "+customer+"/holds", "hold", `{`+lines+`,"ttl_seconds":1}`)
+	c.check(409, "POST "+customer+"/holds", "declined hold", `{"lines":[{"sku":"PEG","quantity":1,"unit_price":1}],"ttl_seconds":1}`)
+	c.parameters["{hold_id}"], c.parameters["{key}"] = holdID, "hold"
+	c.check(200, "GET /v1/holds/{hold_id}", "", "")
+	c.check(200, "GET "+customer+"/keys/{key}", "", "")
+	c.check(200, "POST "+customer+"/checkouts/{key}/cancel", "", "")
+	c.check(201, "POST "+customer+"/checkouts", "held checkout", `{`+lines+`,"hold_id":"`+holdID+`"}`)
+	c.check(200, "POST /v1/holds/{hold_id}/release", "", "")
+	c.check(200, "GET /v1/holds", "", "")
 	c.check(428, "PATCH /v1/skus/{sku}", "", `{"price":120}`)
 	c.check(412, "PATCH /v1/skus/{sku}", "", `{"price":120}`, "If-Match", `"stale"`)
 	for _, preference := range []string{"return=minimal", "return=representation"} {
