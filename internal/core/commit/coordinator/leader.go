@@ -39,6 +39,7 @@ type leader struct {
 	searches         []authorizationSearch
 	deferredKeyReads []*deferredKeyReads
 	orderLocks       orderLocks
+	feedWatches      []feedWatch
 	expirer          expirer
 	// heldAttempts and heldDeliveries are stopped by a DecisionFailpoint, the former also by a backup's pause.
 	heldAttempts, heldDeliveries []*attempt
@@ -90,6 +91,7 @@ func (l *leader) flush(now time.Time) (wakeAt time.Time) {
 	wakeAt = message.GetEarlier(l.server.Flush(now), l.gate.ExpireResponses(now))
 	l.startChunk(now)
 	l.serveDeferredKeyReads(now)
+	wakeAt = message.GetEarlier(wakeAt, l.serveFeedWatches(now))
 	l.proposeHeldDecisions()
 	l.scheduler.StartRetries(now)
 	if !now.Before(l.sweepAt) {
@@ -130,6 +132,9 @@ func (l *leader) refuseWaiters() {
 	l.server.Close()
 	for _, w := range l.received {
 		l.responder.RespondCode(w.Caller, schema.NotLeader)
+	}
+	for _, watch := range l.feedWatches {
+		l.responder.RespondCode(watch.caller, schema.NotLeader)
 	}
 	for _, deferred := range l.deferredKeyReads {
 		for _, read := range deferred.reads {

@@ -31,7 +31,9 @@ func (l *leader) serveRead(caller rpc.Caller, encoded []byte) {
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 		return
 	}
-	if request.Operation != schema.GetAdjustment || !l.deferKeyRead(caller, request, encoded) {
+	if request.Operation == schema.WatchEvents {
+		l.startFeedWatch(caller, request.Cursor)
+	} else if request.Operation != schema.GetAdjustment || !l.deferKeyRead(caller, request, encoded) {
 		l.serveFromStore(caller, request)
 	}
 }

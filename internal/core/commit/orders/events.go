@@ -104,6 +104,12 @@ func (v View) findRefundRecord(e event) []byte {
 	return bytes.Clone(v.getRecord(schema.OrderID{Slot: v.getOrderID(e).Slot, Attempt: v.findAttempt(e)}))
 }
 
+func (t *Table) addEvent(e event) {
+	t.events = e.append(t.events)
+	t.EventCount++
+	t.BucketEventCounts[schema.GetFeedBucket(e.order.Slot)] = t.EventCount
+}
+
 // FinishEntry stores the events of the records that were added since the last call.
 func (t *Table) FinishEntry(logIndex uint64) {
 	if len(t.events) > 0 {

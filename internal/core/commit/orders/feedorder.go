@@ -59,5 +59,5 @@ func (t *Table) ImportRecord(encoded []byte) (createdAt int64) {
 // ImportEvent appends an encoded schema.FeedEntry of another cluster to the feed.
 func (t *Table) ImportEvent(encoded []byte) {
 	entry, _ := schema.DecodeFeedEntry(encoded) // The leader decoded it before it was logged.
-	t.events = event{order: entry.Order, refund: entry.Refund, isRefund: entry.IsRefund(), hasSlot: true}.append(t.events)
+	t.addEvent(event{order: entry.Order, refund: entry.Refund, isRefund: entry.IsRefund(), hasSlot: true})
 }

@@ -8,7 +8,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
-	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -27,6 +26,10 @@ type Table struct {
 	source recordSource
 	// CheckoutCount counts the orders that this Table has added, without restored ones.
 	CheckoutCount uint64
+	// EventCount counts the events that this Table has added. BucketEventCounts has its value after the last event of each
+	// schema.GetFeedBucket.
+	EventCount        uint64
+	BucketEventCounts [schema.MaxPartitionCount]uint64
 }
 
 // NewTable returns a Table that writes through put.
@@ -101,18 +104,14 @@ func (w *commitWriter) AddOrder(order operation.Commit) {
 	if w.source == importedRecord {
 		return
 	}
-	e := event{order: schema.OrderID{Attempt: order.Attempt}, hasSlot: w.source == restoredRecord}
-	if e.hasSlot {
-		_, customer, _ := schema.PeekKey(order.Request)
-		e.order.Slot = layout.HashSlot(customer)
-	}
-	w.events = e.append(w.events)
+	_, customer, _ := schema.PeekKey(order.Request)
+	(*Table)(w).addEvent(event{order: schema.NewOrderID(customer, order.Attempt), hasSlot: w.source == restoredRecord, hasSlotHint: true})
 }
 
 func (w *commitWriter) AddRefund(refund schema.RefundRow) {
 	w.Writer.AddRefund(refund)
 	if w.source != importedRecord {
-		w.events = event{order: refund.Order, refund: refund.Attempt, isRefund: true, hasSlot: w.source == restoredRecord}.append(w.events)
+		(*Table)(w).addEvent(event{order: refund.Order, refund: refund.Attempt, isRefund: true, hasSlot: w.source == restoredRecord})
 	}
 }
 
