@@ -3,11 +3,10 @@ package memtable
 import (
 	"bytes"
 	"cmp"
-	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
-	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/storage/background"
 	"heathmoor.example/checkoutdb/internal/storage/offheap"
@@ -18,8 +17,11 @@ const (
 	maxInsertionSortCount = 24
 	// maxRadixBits keeps the ends of all buckets of one pass in the processor's cache.
 	maxRadixBits = 10
+	// The first pass makes parts of about 2^partBits entries. Each is sorted and written while it is in that cache.
+	partBits = 9
 	// prefetchDistance is the number of rows whose cache misses overlap.
-	prefetchDistance = 16
+	prefetchDistance   = 16
+	maxRowPrefetchSize = 256
 	// yieldCount entries take a few microseconds in each pass.
 	yieldCount = 2048
 )
@@ -41,18 +43,11 @@ func (s *Sorter) countVisits(count int) {
 	}
 }
 
-// iterateEntries is slices.All with calls of countVisits.
-func (s *Sorter) iterateEntries(entries []sstable.Entry) iter.Seq2[int, sstable.Entry] {
-	return func(yield func(int, sstable.Entry) bool) {
-		for start := 0; start < len(entries); start += yieldCount {
-			chunk := entries[start:min(start+yieldCount, len(entries))]
-			s.countVisits(len(chunk))
-			for i, entry := range chunk {
-				if !yield(start+i, entry) {
-					return
-				}
-			}
-		}
+// visitChunks calls visit with consecutive parts of entries, and lets the task yield between them.
+func (s *Sorter) visitChunks(entries []sstable.Entry, visit func(chunk []sstable.Entry)) {
+	for chunk := range slices.Chunk(entries, yieldCount) {
+		s.countVisits(len(chunk))
+		visit(chunk)
 	}
 }
 
@@ -72,20 +67,72 @@ func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.
 	s.memory = offheap.GrowSlice(s.memory, 2*count)
 	entries, scratch := s.memory[:count], s.memory[count:2*count]
 	if len(view.entries) > 0 {
-		copy(entries, view.entries)
-		view.dictionary.NewTranslator(view.SortDictionary())(entries)
-		s.sortEntries(entries, scratch)
-		return writer.AddEntries(entries)
+		translate := view.dictionary.NewTranslator(view.SortDictionary())
+		return s.visitParts(view.entries, entries, math.MaxUint64, func(part []sstable.Entry) error {
+			translate(part)
+			s.sortEntries(part, scratch)
+			return writer.AddEntries(part)
+		})
 	}
-	for i := range s.iterateEntries(entries) {
-		entries[i].Suffix = uint64(view.offsets[i])
+	for i, offset := range view.offsets {
+		entries[i].Suffix = uint64(offset)
 	}
-	s.sortRows(view, entries, scratch)
-	for i, entry := range entries {
-		ahead := view.data[entries[min(i+prefetchDistance, count-1)].Suffix:]
-		cpucache.PrefetchBytes(ahead[:min(len(ahead), 64)])
-		key, value := view.getRowAt(uint32(entry.Suffix))
-		if i+1 < count && entries[i+1].Hash == entry.Hash && bytes.Equal(key, view.getKeyAt(uint32(entries[i+1].Suffix))) {
+	return s.writeRows(view, entries, scratch, writer)
+}
+
+// writeRows takes entries whose Suffix is a row's offset, in ascending order. It overwrites entries and scratch.
+func (s *Sorter) writeRows(v *View, entries, scratch []sstable.Entry, writer *sstable.Writer) error {
+	maxHash, isExact := s.rankKeys(v, entries)
+	rowPrefetchSize := uintptr(min(len(v.data)/len(v.offsets), maxRowPrefetchSize))
+	return s.visitParts(entries, scratch, maxHash, func(part []sstable.Entry) error {
+		s.sortEntries(part, entries)
+		if isExact {
+			part = dropHiddenRows(part)
+		}
+		for start, end, prefetchedCount := 0, 0, 0; start < len(part); start = end {
+			for end++; end < len(part) && part[end].Hash == part[start].Hash; {
+				end++
+			}
+			for ; prefetchedCount < min(start+prefetchDistance, len(part)); prefetchedCount++ {
+				cpucache.PrefetchFrom(&v.data[part[prefetchedCount].Suffix], rowPrefetchSize)
+			}
+			var err error
+			switch ties := part[start:end]; {
+			case len(ties) == 1:
+				err = writer.AddRow(v.getRowAt(uint32(ties[0].Suffix)))
+			case len(ties) > maxInsertionSortCount && len(ties) < len(entries):
+				err = s.writeRows(v, ties, entries, writer)
+			default:
+				err = s.writeTies(v, ties, writer)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// dropHiddenRows keeps the last of the sorted entries with each Hash.
+func dropHiddenRows(entries []sstable.Entry) []sstable.Entry {
+	last := 0
+	for _, entry := range entries {
+		difference := entry.Hash - entries[last].Hash
+		last += int((difference | -difference) >> 63) // A branch could not be predicted.
+		entries[last] = entry
+	}
+	return entries[:last+1]
+}
+
+// writeTies is writeRows by comparisons of keys.
+func (s *Sorter) writeTies(v *View, ties []sstable.Entry, writer *sstable.Writer) error {
+	s.countVisits(len(ties))
+	slices.SortFunc(ties, func(a, b sstable.Entry) int {
+		return cmp.Or(bytes.Compare(v.getKeyAt(uint32(a.Suffix)), v.getKeyAt(uint32(b.Suffix))), cmp.Compare(a.Suffix, b.Suffix))
+	})
+	for i, entry := range ties {
+		key, value := v.getRowAt(uint32(entry.Suffix))
+		if i+1 < len(ties) && bytes.Equal(key, v.getKeyAt(uint32(ties[i+1].Suffix))) {
 			continue
 		}
 		if err := writer.AddRow(key, value); err != nil {
@@ -95,85 +142,72 @@ func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.
 	return nil
 }
 
-// sortRows orders entries whose Suffix is a row's offset by key and offset. Equal keys get an equal Hash.
-func (s *Sorter) sortRows(v *View, entries, scratch []sstable.Entry) {
-	s.abbreviateKeys(v, entries)
-	s.sortEntries(entries, scratch)
-	for start, end := 0, 0; start < len(entries); start = end {
-		for end < len(entries) && entries[end].Hash == entries[start].Hash {
-			end++
-		}
-		switch ties := entries[start:end]; {
-		case len(ties) == 1:
-		case len(ties) > maxInsertionSortCount && len(ties) < len(entries):
-			s.sortRows(v, ties, scratch)
-		default:
-			s.countVisits(len(ties))
-			slices.SortFunc(ties, func(a, b sstable.Entry) int {
-				return cmp.Or(bytes.Compare(v.getKeyAt(uint32(a.Suffix)), v.getKeyAt(uint32(b.Suffix))), cmp.Compare(a.Suffix, b.Suffix))
-			})
-		}
-	}
-}
-
-// abbreviateKeys sets each Hash to the 8 bytes that follow the prefix that all keys share.
-func (s *Sorter) abbreviateKeys(v *View, entries []sstable.Entry) {
-	prefix := v.getKeyAt(uint32(entries[0].Suffix))
-	shortenPrefix := func(key []byte) { prefix = prefix[:codec.CountCommonBytes(prefix, key)] }
-	// A sample nearly always gives the prefix, which saves a pass over the rows.
-	for i := len(entries) - 1; i > 0; i -= len(entries)/64 + 1 {
-		shortenPrefix(v.getKeyAt(uint32(entries[i].Suffix)))
-	}
-	for prefixSize := -1; prefixSize != len(prefix); {
-		prefixSize = len(prefix)
-		for i := range s.iterateEntries(entries) {
-			cpucache.PrefetchValue(&v.data[entries[min(i+prefetchDistance, len(entries)-1)].Suffix])
-			key := v.getKeyAt(uint32(entries[i].Suffix))
-			shortenPrefix(key)
-			entries[i].Hash = sstable.AbbreviateKey(key[len(prefix):])
-		}
-	}
-}
-
 func compareEntries(a, b sstable.Entry) int {
 	return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.Suffix, b.Suffix))
 }
 
-// sortEntries is a radix sort that starts at the highest bit in which the hashes differ.
-func (s *Sorter) sortEntries(entries, scratch []sstable.Entry) {
-	var differentBits uint64
-	for _, entry := range s.iterateEntries(entries) {
-		differentBits |= entry.Hash ^ entries[0].Hash
-	}
-	if differentBits == 0 {
-		slices.SortFunc(entries, compareEntries)
-		return
-	}
-	radixBits := min(bits.Len(uint(len(entries))), maxRadixBits)
-	shift, mask := max(bits.Len64(differentBits)-radixBits, 0)&63, uint64(1)<<radixBits-1
-	var positions [1 << maxRadixBits]uint32
-	for _, entry := range s.iterateEntries(entries) {
-		positions[entry.Hash>>shift&mask]++
-	}
+// bucketEnds has the end of each bucket of one pass.
+type bucketEnds [1 << maxRadixBits]uint32
+
+// distribute is a stable counting sort by the highest radixBits of the lowest hashBits of each Hash.
+func (s *Sorter) distribute(source, target []sstable.Entry, hashBits, radixBits int, positions *bucketEnds) (ends []uint32) {
+	shift, mask := max(hashBits-radixBits, 0)&63, (uint64(1)<<radixBits-1)%uint64(len(positions))
+	s.visitChunks(source, func(chunk []sstable.Entry) {
+		for _, entry := range chunk {
+			positions[entry.Hash>>shift&mask]++
+		}
+	})
 	total := uint32(0)
 	for bucket, count := range positions[:mask+1] {
 		positions[bucket] = total
 		total += count
 	}
-	for _, entry := range s.iterateEntries(entries) {
-		position := &positions[entry.Hash>>shift&mask]
-		scratch[*position] = entry
-		*position++
+	s.visitChunks(source, func(chunk []sstable.Entry) {
+		for _, entry := range chunk {
+			position := &positions[entry.Hash>>shift&mask]
+			target[*position] = entry
+			*position++
+		}
+	})
+	return positions[:mask+1]
+}
+
+// visitParts copies source to target, and visits parts of it with ascending, disjoint ranges of hashes up to maxHash.
+// visit may overwrite source.
+func (s *Sorter) visitParts(source, target []sstable.Entry, maxHash uint64, visit func(part []sstable.Entry) error) error {
+	radixBits := min(bits.Len(uint(len(source)>>partBits)), maxRadixBits)
+	start := uint32(0)
+	for _, end := range s.distribute(source, target, bits.Len64(maxHash), radixBits, new(bucketEnds)) {
+		if end > start {
+			if err := visit(target[start:end]); err != nil {
+				return err
+			}
+		}
+		start = end
+	}
+	return nil
+}
+
+// sortEntries is a radix sort that starts at the highest bit in which the hashes differ.
+func (s *Sorter) sortEntries(entries, scratch []sstable.Entry) {
+	var differentBits uint64
+	for _, entry := range entries {
+		differentBits |= entry.Hash ^ entries[0].Hash
+	}
+	if differentBits == 0 {
+		s.countVisits(len(entries))
+		slices.SortFunc(entries, compareEntries)
+		return
 	}
 	start := uint32(0)
-	for _, end := range positions[:mask+1] {
+	for _, end := range s.distribute(entries, scratch, bits.Len64(differentBits), min(bits.Len(uint(len(entries)))+1, maxRadixBits), new(bucketEnds)) {
 		if end-start > maxInsertionSortCount {
 			s.sortEntries(scratch[start:end], entries)
 		}
 		start = end
 	}
 	// An insertion sort copies the entries back, and orders the small buckets.
-	for i, entry := range s.iterateEntries(scratch[:len(entries)]) {
+	for i, entry := range scratch[:len(entries)] {
 		for ; i > 0 && entry.IsBefore(entries[i-1]); i-- {
 			entries[i] = entries[i-1]
 		}

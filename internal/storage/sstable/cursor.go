@@ -20,12 +20,14 @@ type Cursor struct {
 	Key, Value []byte
 
 	input input
-	// file is nil unless rows has the contents of its block.
+	// file is nil unless rows, or for an index table entries, has the contents of its block.
 	file           *File
 	block          int
 	rows, restarts []byte
-	nextOffset     int
-	decompressed   []byte
+	entries        []Entry
+	// nextOffset and endOffset refer to rows or entries.
+	nextOffset, endOffset int
+	decompressed          []byte
 	// seekBlock is the block of the last Seek, and readAheadEnd the offset up to which Next has requested the file since.
 	seekBlock    int
 	readAheadEnd int64
@@ -70,7 +72,7 @@ func (c *Cursor) Seek(file *File, key []byte) (bool, error) {
 
 // Next moves to the next row, and reports whether there is one.
 func (c *Cursor) Next() (bool, error) {
-	if c.nextOffset == len(c.rows) {
+	if c.nextOffset == c.endOffset {
 		if c.block+1 == len(c.file.index.blocks) {
 			return false, nil
 		}
@@ -107,9 +109,12 @@ func (c *Cursor) loadBlock(file *File, block int) error {
 	if err != nil {
 		return &LostKeysError{err, file, file.index.getLastKey(block)}
 	}
-	c.rows = data[:len(data)-checksumSize]
-	if file.index.dictionary == nil {
-		contents, compression := c.rows[:len(c.rows)-1], c.rows[len(c.rows)-1]
+	if file.index.dictionary != nil {
+		c.entries = file.decodeEntries(c.entries, data)
+		c.endOffset = len(c.entries)
+	} else {
+		end := len(data) - checksumSize - 1
+		contents, compression := data[:end], data[end]
 		if compression == s2Compression {
 			c.decompressed, err = s2.Decode(c.decompressed[:cap(c.decompressed)], contents)
 			if err != nil {
@@ -118,6 +123,7 @@ func (c *Cursor) loadBlock(file *File, block int) error {
 			contents = c.decompressed
 		}
 		c.rows, c.restarts = splitBlock(contents)
+		c.endOffset = len(c.rows)
 	}
 	c.file, c.block, c.nextOffset = file, block, 0
 	return nil
@@ -126,9 +132,8 @@ func (c *Cursor) loadBlock(file *File, block int) error {
 // seekRestart sets nextOffset to a row that decodes by itself, and that is not beyond the first one with at least key.
 func (c *Cursor) seekRestart(key []byte) {
 	if dictionary := c.file.index.dictionary; dictionary != nil {
-		size := dictionary.getEntrySize()
-		c.nextOffset = size * sort.Search(len(c.rows)/size, func(i int) bool {
-			c.Key = dictionary.AppendKey(c.Key[:0], decodeEntry(c.rows[i*size:], size))
+		c.nextOffset = sort.Search(len(c.entries), func(i int) bool {
+			c.Key = dictionary.AppendKey(c.Key[:0], c.entries[i])
 			return bytes.Compare(c.Key, key) >= 0
 		})
 		return
@@ -142,9 +147,8 @@ func (c *Cursor) seekRestart(key []byte) {
 
 func (c *Cursor) decodeNext() {
 	if dictionary := c.file.index.dictionary; dictionary != nil {
-		size := dictionary.getEntrySize()
-		c.Key, c.Value = dictionary.AppendKey(c.Key[:0], decodeEntry(c.rows[c.nextOffset:], size)), nil
-		c.nextOffset += size
+		c.Key, c.Value = dictionary.AppendKey(c.Key[:0], c.entries[c.nextOffset]), nil
+		c.nextOffset++
 		return
 	}
 	sharedSize, keyRest, value, nextOffset := decodeRow(c.rows, c.nextOffset)

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // Entry is a key of an index table. Suffix has an index into a Dictionary above the key's last 4 bytes.
@@ -46,13 +44,4 @@ func (d Dictionary) NewTranslator(sorted Dictionary) func(entries []Entry) {
 			entries[i].Suffix = uint64(indexes[entry.Suffix>>32])<<32 | uint64(uint32(entry.Suffix))
 		}
 	}
-}
-
-// getEntrySize returns the size of a stored entry, whose Suffix has only the bytes that d needs.
-func (d Dictionary) getEntrySize() int { return state.HashSize + 4 + (bits.Len(uint(len(d)-1))+7)/8 }
-
-// decodeEntry reads up to 4 bytes beyond the entry, which the block's checksum provides.
-func decodeEntry(data []byte, entrySize int) Entry {
-	mask := ^uint64(0) >> (8 * (16 - entrySize) & 63)
-	return Entry{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:16]) & mask}
 }

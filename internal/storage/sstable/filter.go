@@ -1,6 +1,8 @@
 package sstable
 
 import (
+	"encoding/binary"
+
 	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
@@ -10,8 +12,7 @@ import (
 // A filter is a Bloom filter in which a key's bits share one cache line. Each line has its own checksum, so a filter
 // that does not fit in memory is read one line at a time.
 const (
-	lineSize     = 64
-	lineBitCount = 8 * (lineSize - checksumSize)
+	lineSize = 64
 	// keysPerLine gives about 0.13% false positives.
 	keysPerLine = 32
 	// partitionKeyCount keeps the filter that is being built in the processor's cache.
@@ -27,28 +28,36 @@ func selectLine(hash uint64, lineCount int) int {
 	return int(mixHash(hash) >> 32 * uint64(lineCount) >> 32)
 }
 
-// selectBit returns the next of a hash's 8 bits, and the state for the one after it.
-func selectBit(state uint64) (bit, nextState uint64) {
-	state *= 0xd6e8feb86659fd93
-	return state >> 32 * lineBitCount >> 32, state
-}
+// A key has one bit in each of a line's seven 64-bit words, and one in the 32 bits before the checksum.
+
+// getBitPositions returns a number whose 6-bit fields select those bits.
+func getBitPositions(hash uint64) uint64 { return (hash ^ hash>>29) * 0xd6e8feb86659fd93 >> 16 }
 
 func addToLine(line *filterLine, hash uint64) {
-	var bit uint64
-	for range 8 {
-		bit, hash = selectBit(hash)
-		line[bit/8%lineSize] |= 1 << (bit % 8)
+	positions := getBitPositions(hash)
+	setBit := func(word int) {
+		binary.LittleEndian.PutUint64(line[8*word:], binary.LittleEndian.Uint64(line[8*word:])|1<<(positions>>(6*word)&63))
 	}
+	setBit(0)
+	setBit(1)
+	setBit(2)
+	setBit(3)
+	setBit(4)
+	setBit(5)
+	setBit(6)
+	binary.LittleEndian.PutUint32(line[56:], binary.LittleEndian.Uint32(line[56:])|1<<(positions>>42&31))
 }
 
-func lineContains(line *filterLine, hash uint64) bool {
-	var bit uint64
-	isSet := byte(1)
-	for range 8 {
-		bit, hash = selectBit(hash)
-		isSet &= line[bit/8%lineSize] >> (bit % 8)
+func (f *File) lineContains(line *filterLine, hash uint64) bool {
+	if f.IsFormat2 {
+		return format2LineContains(line, hash)
 	}
-	return isSet != 0
+	positions := getBitPositions(hash)
+	getBit := func(word int) uint64 {
+		return binary.LittleEndian.Uint64(line[8*word:]) >> (positions >> (6 * word) & 63)
+	}
+	lastBit := uint64(binary.LittleEndian.Uint32(line[56:]) >> (positions >> 42 & 31))
+	return getBit(0)&getBit(1)&getBit(2)&getBit(3)&getBit(4)&getBit(5)&getBit(6)&lastBit&1 != 0
 }
 
 // GetFilterSize returns the memory that LoadFilter takes.
@@ -123,7 +132,7 @@ func (c *Cursor) MayContainKey(file *File, key []byte, hash uint64) (bool, error
 
 func (c *Cursor) probeFilter(file *File, p *partition, hash uint64) (bool, error) {
 	if filter := file.filter.Load(); filter != nil {
-		return lineContains(p.getLine(*filter, hash), hash), nil
+		return file.lineContains(p.getLine(*filter, hash), hash), nil
 	}
 	c.file = nil
 	data, err := file.readLines(&c.input, p.filterOffset+int64(selectLine(hash, p.lineCount))*lineSize, 1)
@@ -131,5 +140,5 @@ func (c *Cursor) probeFilter(file *File, p *partition, hash uint64) (bool, error
 		return true, err
 	}
 	// The blocks can still answer if the line is damaged.
-	return err != nil || lineContains((*filterLine)(data), hash), nil
+	return err != nil || file.lineContains((*filterLine)(data), hash), nil
 }

@@ -23,6 +23,8 @@ type Descriptor struct {
 	RowCount          int64
 	// Ranges are disjoint, ascend, and cover all keys.
 	Ranges []KeyRange
+	// IsFormat2 marks a file of an earlier release; see format2.go.
+	IsFormat2 bool
 }
 
 // Append appends the encoding of d.
@@ -33,15 +35,16 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	for _, keys := range d.Ranges {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, keys.First), keys.Last)
 	}
-	return buffer
+	return codec.AppendBool(buffer, d.IsFormat2)
 }
 
-// ReadDescriptor reads a value written by Append. The result does not alias the input.
-func ReadDescriptor(reader *codec.Reader) Descriptor {
+// ReadDescriptor reads a value written by Append, or one of format 2. The result does not alias the input.
+func ReadDescriptor(reader *codec.Reader, isFormat2 bool) Descriptor {
 	d := Descriptor{Salt: reader.ReadUint(), Size: int64(reader.ReadUint()), IndexOffset: int64(reader.ReadUint()), RowCount: int64(reader.ReadUint())}
 	for range reader.ReadCount() {
 		d.Ranges = append(d.Ranges, KeyRange{append([]byte{}, reader.ReadBytes()...), append([]byte{}, reader.ReadBytes()...)})
 	}
+	d.IsFormat2 = isFormat2 || reader.ReadBool()
 	if d.IndexOffset < 0 || d.Size < d.IndexOffset+checksumSize || len(d.Ranges) == 0 {
 		reader.Fail()
 	}

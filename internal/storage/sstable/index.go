@@ -131,9 +131,9 @@ func (x *index) abbreviateKeys() {
 
 // abbreviateKey never reverses the order of two keys.
 func (x *index) abbreviateKey(key []byte) uint64 {
-	switch rest, hasPrefix := bytes.CutPrefix(key, x.prefix); {
-	case hasPrefix:
-		return AbbreviateKey(rest)
+	switch {
+	case bytes.HasPrefix(key, x.prefix):
+		return AbbreviateSuffix(key, len(x.prefix))
 	case bytes.Compare(key, x.prefix) < 0:
 		return 0
 	default:
@@ -141,13 +141,13 @@ func (x *index) abbreviateKey(key []byte) uint64 {
 	}
 }
 
-// AbbreviateKey returns the first 8 bytes of key, padded with zeros.
-func AbbreviateKey(key []byte) uint64 {
+// AbbreviateSuffix returns the 8 bytes of key from start on, padded with zeros.
+func AbbreviateSuffix(key []byte, start int) (abbreviation uint64) {
 	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
+		position := min(start, len(key)-8)
+		return binary.BigEndian.Uint64(key[position:]) << (8 * uint(start-position))
 	}
-	var abbreviation uint64
-	for i, value := range key {
+	for i, value := range key[start:] {
 		abbreviation |= uint64(value) << (56 - 8*i)
 	}
 	return abbreviation

@@ -49,8 +49,8 @@ func (w *Writer) MergeEntries(files []*File, task *background.Task) error {
 }
 
 func (f *File) readEntries(input *input, dictionary Dictionary) entrySource {
-	translate, entrySize := f.index.dictionary.NewTranslator(dictionary), f.index.dictionary.getEntrySize()
-	buffer, block := make([]Entry, entryBlockSize/entrySize), 0
+	translate, block := f.index.dictionary.NewTranslator(dictionary), 0
+	var entries []Entry
 	return func() ([]Entry, error) {
 		if block == len(f.index.blocks) {
 			return nil, nil
@@ -60,10 +60,7 @@ func (f *File) readEntries(input *input, dictionary Dictionary) entrySource {
 			return nil, err
 		}
 		block++
-		entries := buffer[:(len(data)-checksumSize)/entrySize]
-		for i := range entries {
-			entries[i] = decodeEntry(data[i*entrySize:], entrySize)
-		}
+		entries = f.decodeEntries(entries, data)
 		translate(entries)
 		return entries, nil
 	}

@@ -17,7 +17,6 @@ import (
 const (
 	// A lookup reads and checks one block. Records are compressed, which needs larger ones.
 	recordBlockSize  = 8 << 10
-	entryBlockSize   = 4 << 10
 	mutableBlockSize = 2 << 10
 
 	// Record keys that differ before their last sequenceSize bytes belong to different sequences. Each sequence gets its
@@ -55,7 +54,9 @@ type Writer struct {
 	pacedRowCount    int64
 
 	dictionary Dictionary
-	lastEntry  Entry
+	// entries are those of the current block.
+	entries   []Entry
+	lastEntry Entry
 }
 
 // NewWriter needs the sorted dictionary of all keys for an index table, and nil otherwise.
@@ -107,43 +108,41 @@ func (w *Writer) addIndexKey(key []byte) error {
 
 // AddEntries adds keys of an index table, and skips repeated ones.
 func (w *Writer) AddEntries(entries []Entry) error {
-	entrySize := w.dictionary.getEntrySize()
-	for len(entries) > 0 && w.err == nil {
-		count := min(len(entries), (entryBlockSize-len(w.block.data))/entrySize)
-		w.appendEntries(entries[:count], entrySize)
-		entries = entries[count:]
-		if len(w.block.data)+entrySize > entryBlockSize {
-			w.finishBlock()
-		}
-	}
-	return w.err
-}
-
-// appendEntries requires that entries fit in the current block.
-func (w *Writer) appendEntries(entries []Entry, entrySize int) {
-	isFirst := w.descriptor.RowCount == 0
-	if isFirst {
+	if w.entries == nil && len(entries) > 0 {
 		w.startRange(w.dictionary.AppendKey(nil, entries[0]))
-		w.block.data = make([]byte, 0, entryBlockSize+checksumSize)
+		w.entries, w.lastEntry = append(make([]Entry, 0, maxBlockEntryCount), entries[0]), entries[0]
 	}
-	data, size, last := w.block.data[:cap(w.block.data)], len(w.block.data), w.lastEntry
+	block, last := w.entries, w.lastEntry
 	for _, entry := range entries {
-		if !last.IsBefore(entry) && !isFirst {
+		if !last.IsBefore(entry) {
 			if entry != last {
 				w.err = fmt.Errorf("entry %x does not follow entry %x", entry, last)
 			}
 			continue
 		}
-		binary.LittleEndian.PutUint64(data[size:], entry.Hash)
-		binary.LittleEndian.PutUint64(data[size+8:], entry.Suffix)
-		if w.filter != nil {
+		block, last = append(block, entry), entry
+		if len(block) == maxBlockEntryCount {
+			w.entries, block = block, block[:0]
+			if w.finishBlock(); w.err != nil {
+				break
+			}
+		}
+	}
+	w.entries, w.lastEntry = block, last
+	return w.err
+}
+
+// takeEntryBlock encodes the current block of an index table.
+func (w *Writer) takeEntryBlock() []byte {
+	if w.filter != nil {
+		for _, entry := range w.entries {
 			w.filter.hashes = append(w.filter.hashes, entry.Hash)
 		}
-		size, last, isFirst = size+entrySize, entry, false
 	}
-	w.descriptor.RowCount += int64((size - len(w.block.data)) / entrySize)
-	w.block.data, w.lastEntry = data[:size], last
-	w.lastKey = w.dictionary.AppendKey(w.lastKey[:0], last)
+	w.descriptor.RowCount += int64(len(w.entries))
+	w.lastKey = w.dictionary.AppendKey(w.lastKey[:0], w.entries[len(w.entries)-1])
+	w.compressed, w.entries = slices.Grow(appendEntryBlock(w.compressed[:0], w.entries), checksumSize), w.entries[:0]
+	return w.compressed
 }
 
 func (w *Writer) startRange(key []byte) {
@@ -164,9 +163,7 @@ func (w *Writer) writeWithChecksum(data []byte) {
 func (w *Writer) encodeBlock() []byte {
 	switch w.kind {
 	case state.IndexKind:
-		block := w.block.data
-		w.block.data = block[:0]
-		return block
+		return w.takeEntryBlock()
 	case state.RecordKind:
 		w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], w.block.finishBlock())
 		return append(w.compressed, s2Compression)
@@ -176,7 +173,7 @@ func (w *Writer) encodeBlock() []byte {
 }
 
 func (w *Writer) finishBlock() {
-	if len(w.block.data) == 0 {
+	if len(w.block.data)+len(w.entries) == 0 {
 		return
 	}
 	block := w.encodeBlock()

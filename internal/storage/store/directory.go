@@ -30,7 +30,7 @@ import (
 
 const (
 	// formatVersion covers the directory layout, the manifest, the sstables and the encoding of their rows.
-	formatVersion = 2
+	formatVersion = 3
 
 	identityFileName   = "identity.json"
 	logDirectoryName   = "wal"

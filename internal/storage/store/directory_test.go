@@ -29,7 +29,7 @@ func TestOpenDirectoryChecksOwnerAndFormat(t *testing.T) {
 	requireNoError(t, directory.Close())
 	requireOpenError(Identity{"other", testIdentity.NodeName}, ErrWrongIdentity)
 	requireOpenError(Identity{testIdentity.ClusterID, "other"}, ErrWrongIdentity)
-	requireNoError(t, os.WriteFile(filepath.Join(path, identityFileName), []byte(`{"format_version":3}`), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(path, identityFileName), []byte(`{"format_version":4}`), 0o600))
 	requireOpenError(testIdentity, ErrNewerFormat)
 	requireNoError(t, os.Remove(filepath.Join(path, identityFileName)))
 	requireOpenError(testIdentity, ErrWrongIdentity)

@@ -168,7 +168,7 @@ func TestReadSnapshotRejectsInvalidStream(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"truncated": valid[:len(valid)-1],
 		"checksum":  replaceBytes(len(valid)/2, "damaged"),
-		"manifest":  replaceBytes(4+len(manifestMagic), "\x03"),
+		"manifest":  replaceBytes(4+len(manifestMagic), "\x04"),
 		"no round":  replaceBytes(0, "\x00\x00\x00\x00"),
 	} {
 		if _, err := store.ReadSnapshot(bytes.NewReader(data)); err == nil {

@@ -52,14 +52,15 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 		return m, fmt.Errorf("%w: wrong checksum of the manifest", sstable.ErrDamaged)
 	}
 	reader := codec.NewReader(encoded[len(manifestMagic):end])
-	if version := reader.ReadUint(); version != formatVersion {
-		return m, fmt.Errorf("%w: manifest version %d, but this release reads %d", ErrNewerFormat, version, formatVersion)
+	version := reader.ReadUint()
+	if version > formatVersion {
+		return m, fmt.Errorf("%w: manifest version %d, but this release reads up to %d", ErrNewerFormat, version, formatVersion)
 	}
 	m.sequence, m.checkpoint.Index, m.checkpoint.Term = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	for range reader.ReadCount() {
 		info := fileInfo{number: reader.ReadUint(), table: readTable(&reader)}
 		info.logSpan = logSpan{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
-		info.descriptor = sstable.ReadDescriptor(&reader)
+		info.descriptor = sstable.ReadDescriptor(&reader, version == 2)
 		m.files = append(m.files, info)
 	}
 	if reader.HasMore() {
