@@ -19,8 +19,8 @@ const (
 	KeyIndex                       // idempotency keys, or card authorizations
 	CustomerIndex                  // one hash can have millions of keys
 	RefundIndex                    // only in format 1
-	// Rows maps a customer ID or SKU of at most 255 bytes to a small value, which nearly every transaction reads and
-	// overwrites. All values of one store have the same size.
+	// Rows maps a customer ID or SKU of at most 255 bytes to a value of at most 255 bytes, which nearly every
+	// transaction reads and overwrites.
 	Rows
 	Refunds       // order key -> schema.RefundRow
 	Transfers     // 2-byte order group, attempt key, row name -> schema.Transfer

@@ -19,12 +19,13 @@ const (
 	// A slot has 8 bits of the hash above a record's offset plus one. It is zero when empty.
 	rowOffsetBits = 24
 	rowOffsetMask = 1<<rowOffsetBits - 1
-	// A record is the size of the prefix that its key shares with Cache.referenceKey, the size of the rest of the
-	// key, that rest, and the value. The first byte also has rowDirtyFlag.
-	rowHeaderSize = 2
-	rowDirtyFlag  = 0x80
-	// rowPrefetchSize covers the header and the end of a typical key.
-	rowPrefetchSize = 12
+	// A record is the size of the prefix that its key shares with Cache.referenceKey, the sizes of the rest of the key
+	// and of the value, that rest, and the value. The first byte also has the flags.
+	rowHeaderSize = 3
+	maxPrefixSize = 0x3f
+	// rowReplacedFlag marks a record whose row has a later one, with a value of another size.
+	rowReplacedFlag = 0x40
+	rowDirtyFlag    = 0x80
 )
 
 // rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
@@ -64,18 +65,19 @@ func (s *rowShard) addSlot(hash uint64, offset int) {
 	s.slots[i] = getRowTag(hash) | uint32(offset+1)
 }
 
-// Cache holds current values of the Rows table, at about 8 bytes more than a value and the distinct end of its key.
+// Cache holds current values of the Rows table, at about 9 bytes more than a value and the distinct end of its key.
 // When it is full it drops whole shards in rotation, so a hit needs no bookkeeping and a hot row costs one miss per rotation.
 type Cache struct {
 	shards        [rowShardCount]rowShard
 	size, maxSize int
 	evictionCount int
-	// referenceKey and valueSize are those of the first row. Identifiers tend to share a prefix.
+	// referenceKey is that of the first row. Identifiers tend to share a prefix.
 	referenceKey []byte
-	valueSize    int
+	// prefetchSize is the size of the latest record.
+	prefetchSize uintptr
 	// isComplete means that the cache started with every row.
 	isComplete bool
-	// epoch changes whenever records are dropped. A state.RowHint's Location is an epoch above the offset of a record.
+	// epoch changes whenever records are dropped or replaced. A state.RowHint's Location is an epoch above the offset of a record.
 	epoch uint64
 	// dirtyRows has a shard's index above a record's offset, for each row that writeBack has yet to receive.
 	dirtyRows    []uint32
@@ -114,34 +116,30 @@ func (c *Cache) HasAllWrittenRows() bool { return c.evictionCount == 0 }
 
 func (c *Cache) getShard(hash uint64) *rowShard { return &c.shards[hash%rowShardCount] }
 
-// splitRecord decodes the record at the start of records.
-func (c *Cache) splitRecord(records []byte) (keyPrefix, keySuffix, value []byte) {
-	keyEnd := rowHeaderSize + int(records[1])
-	return c.referenceKey[:records[0]&^rowDirtyFlag], records[rowHeaderSize:keyEnd], records[keyEnd : keyEnd+c.valueSize : keyEnd+c.valueSize]
+// getValue and splitRecord decode the record at the start of records.
+func getValue(records []byte) []byte {
+	start := rowHeaderSize + int(records[1])
+	end := start + int(records[2])
+	return records[start:end:end]
 }
 
-func (c *Cache) visitRows(shard *rowShard, visit func(offset int, key, value []byte)) {
-	key := make([]byte, 0, math.MaxUint8)
-	for offset := 0; offset < len(shard.records); {
-		prefix, suffix, value := c.splitRecord(shard.records[offset:])
-		visit(offset, append(append(key, prefix...), suffix...), value)
-		offset += rowHeaderSize + len(suffix) + len(value)
-	}
+func (c *Cache) splitRecord(records []byte) (keyPrefix, keySuffix, value []byte) {
+	return c.referenceKey[:records[0]&maxPrefixSize], records[rowHeaderSize:][:records[1]], getValue(records)
 }
 
 // Find returns a value that is valid until the next call of Add or Write, and locates hint.
 func (c *Cache) Find(key []byte, hint *state.RowHint) (value []byte, isFound bool) {
 	if c.isLocated(hint) {
-		_, _, value = c.splitRecord(c.getLocatedRecord(hint))
-		return value, true
+		return getValue(c.getLocatedRecord(hint)), true
 	}
 	hash, shard := hint.Hash, c.getShard(hint.Hash)
 	if shard.rowCount == 0 {
 		return nil, false
 	}
 	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
-		prefix, suffix, value := c.splitRecord(shard.records[shard.getOffset(i):])
-		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) {
+		record := shard.records[shard.getOffset(i):]
+		prefix, suffix, value := c.splitRecord(record)
+		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) && record[0]&rowReplacedFlag == 0 {
 			c.setLocation(hint, shard.getOffset(i))
 			return value, true
 		}
@@ -178,37 +176,35 @@ func (c *Cache) prefetchCandidate(hash uint64) {
 	}
 }
 
-func (c *Cache) prefetchRecord(records []byte) {
-	cpucache.PrefetchBytes(records[:min(len(records), rowPrefetchSize+c.valueSize)])
-}
-
-// checkRow panics for a row that a record cannot hold.
-func (c *Cache) checkRow(key, value []byte) {
-	if c.referenceKey == nil {
-		c.referenceKey, c.valueSize = append([]byte{}, key...), len(value)
-	}
-	if len(key) > math.MaxUint8 || len(value) != c.valueSize {
-		panic(fmt.Sprintf("rowcache: row %q has a value of %d bytes; expected %d, and a key of at most %d", key, len(value), c.valueSize, math.MaxUint8))
-	}
-}
+func (c *Cache) prefetchRecord(records []byte) { cpucache.PrefetchFrom(&records[0], c.prefetchSize) }
 
 // encodeRecord returns a slice that is valid until its next call.
 func (c *Cache) encodeRecord(key, value []byte) []byte {
-	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), rowDirtyFlag-1)
-	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize)), key[prefixSize:]...), value...)
+	if len(key) > math.MaxUint8 || len(value) > math.MaxUint8 {
+		panic(fmt.Sprintf("rowcache: row %q has a value of %d bytes; expected at most %d for each", key, len(value), math.MaxUint8))
+	}
+	if c.referenceKey == nil {
+		c.referenceKey = append([]byte{}, key...)
+	}
+	prefixSize := min(codec.CountCommonBytes(key, c.referenceKey), maxPrefixSize)
+	c.newRecord = append(append(append(c.newRecord[:0], byte(prefixSize), byte(len(key)-prefixSize), byte(len(value))), key[prefixSize:]...), value...)
+	c.prefetchSize = uintptr(len(c.newRecord))
 	return c.newRecord
 }
 
 // Add caches a row that is already stored, and locates hint.
 func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
-	c.checkRow(key, value)
-	if cached, isFound := c.Find(key, hint); isFound {
+	cached, isFound := c.Find(key, hint)
+	if isFound && len(cached) == len(value) {
 		copy(cached, value)
 		return
 	}
 	// key and value can refer to memory that the following steps free.
 	record := c.encodeRecord(key, value)
 	shard := c.getShard(hint.Hash)
+	if isFound {
+		c.removeRecord(shard, hint)
+	}
 	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
 		c.evictShard()
 	}
@@ -221,6 +217,16 @@ func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
 	c.setLocation(hint, len(shard.records))
 	shard.records = append(offheap.GrowSlice(shard.records, len(record)), record...)
 	c.size += shard.getSize()
+}
+
+// removeRecord requires a located hint. The record and its slot remain until the shard is dropped or its slots are
+// rebuilt, but match no key.
+func (c *Cache) removeRecord(shard *rowShard, hint *state.RowHint) {
+	if c.isDirty(hint) {
+		c.FlushDirtyRows()
+	}
+	shard.records[hint.Location&rowOffsetMask] |= rowReplacedFlag
+	c.epoch = lastEpoch.Add(1)
 }
 
 func (c *Cache) evictShard() {
@@ -242,7 +248,14 @@ func (c *Cache) SetMaxSize(maxSize int) {
 func (c *Cache) rebuildSlots(shard *rowShard, slotCount int) {
 	offheap.FreeSlice(shard.slots)
 	shard.slots = offheap.AllocateTable[uint32](slotCount)
-	c.visitRows(shard, func(offset int, key, _ []byte) { shard.addSlot(state.NewRowHint(key).Hash, offset) })
+	key := make([]byte, 0, math.MaxUint8)
+	for offset := 0; offset < len(shard.records); {
+		prefix, suffix, value := c.splitRecord(shard.records[offset:])
+		if shard.records[offset]&rowReplacedFlag == 0 {
+			shard.addSlot(state.NewRowHint(append(append(key, prefix...), suffix...)).Hash, offset)
+		}
+		offset += rowHeaderSize + len(suffix) + len(value)
+	}
 }
 
 func (c *Cache) dropShard(shard *rowShard) {

@@ -22,13 +22,19 @@ func (r *recentWrites) addHash(hash uint64) (wasPresent bool) {
 // Write changes or creates a row. A hot row is written back later, so it is buffered and sorted once for many writes.
 // Any other row is at once, which saves a second cache miss on it.
 func (c *Cache) Write(key []byte, hint *state.RowHint, value []byte) {
-	c.Add(key, hint, value)
+	cached, isFound := c.Find(key, hint)
+	if !isFound || len(cached) != len(value) {
+		c.Add(key, hint, value)
+		c.writeBackRecord(c.getLocatedRecord(hint))
+		return
+	}
+	copy(cached, value)
 	switch {
 	case c.isDirty(hint):
 	case c.recentWrites.addHash(hint.Hash):
 		c.markDirty(hint)
 	default:
-		c.writeBackRecord(c.getLocatedRecord(hint))
+		c.writeBack(key, cached)
 	}
 }
 

@@ -12,6 +12,9 @@ var _ state.FallibleReader = (*Store)(nil)
 
 // TryGetRow implements state.FallibleReader.
 func (s *Store) TryGetRow(key []byte, hint *state.RowHint) (value []byte, isFound, isLost bool) {
+	if value, isFound = s.rows.Find(key, hint); isFound {
+		return value, true, false
+	}
 	isLost = s.TryRead(func(state.Reader) { value, isFound = s.GetRow(key, hint) })
 	return value, isFound, isLost
 }

@@ -13,7 +13,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
-// TestRowsMatchMap keeps each row's hint through evictions, checkpoints and snapshots.
+// TestRowsMatchMap keeps each row's hint through changes of its size, evictions, checkpoints and snapshots.
 // The rows outnumber those of TestStoreMatchesMemoryStore, so that shards are mapped and the dirty rows reach their limit.
 func TestRowsMatchMap(t *testing.T) {
 	const rowCount = 60_000
@@ -41,7 +41,11 @@ func TestRowsMatchMap(t *testing.T) {
 					store.PrefetchRows(hints[number:number+1], hints[number:number+1])
 					if random.IntN(2) == 0 {
 						model[number] = binary.BigEndian.AppendUint64(nil, random.Uint64())
-						store.PutRow(keys[number], &hints[number], model[number])
+						if random.IntN(20) == 0 {
+							model[number] = append(model[number], make([]byte, random.IntN(248))...)
+						}
+						// The row's other hint must notice a new location.
+						store.PutRow(keys[number], []*state.RowHint{&hints[number], new(state.NewRowHint(keys[number]))}[random.IntN(2)], model[number])
 					} else if value, isFound := store.GetRow(keys[number], &hints[number]); isFound != (model[number] != nil) || !bytes.Equal(value, model[number]) {
 						t.Fatalf("round %d: GetRow(%q) = %x, %t; expected %x", round, keys[number], value, isFound, model[number])
 					}
