@@ -4,12 +4,16 @@ import (
 	"bytes"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
+	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/storage/offheap"
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
 // capacityPerBucket is less than the bytes that a checkout writes, so a chain has about one row.
 const capacityPerBucket = 256
+
+// runLength hashes that differ only in their lowest byte have adjacent buckets.
+const runLength = 256
 
 // hashChains links each row to the previous one in its bucket. A link is a row's number plus one, and never changes.
 type hashChains struct {
@@ -24,10 +28,18 @@ type chainHead struct {
 	tags uint32
 }
 
-func getTag(hash uint64) uint32 { return 1 << (hash % 32) }
+func getTag(hash uint64) uint32 { return 1 << (hash / runLength % 32) }
 
 func (c *hashChains) getHead(hash uint64) *chainHead {
-	return &c.heads[hash*0x9e3779b97f4a7c15>>32*uint64(len(c.heads))>>32]
+	return &c.heads[hash/runLength*0x9e3779b97f4a7c15>>32*uint64(len(c.heads)-runLength)>>32+hash%runLength]
+}
+
+// hashKey gives the consecutive keys of records adjacent buckets, so that linking them misses no cache.
+func (t *Table) hashKey(key []byte) uint64 {
+	if last := len(key) - 1; t.kind == state.RecordKind && last >= 0 {
+		return sstable.HashKey(key[:last])*runLength + uint64(key[last])
+	}
+	return sstable.HashKey(key)
 }
 
 func (c *hashChains) reset() {
@@ -41,7 +53,7 @@ func (v *View) getHash(number int) uint64 {
 	if len(v.entries) > 0 {
 		return v.entries[number].Hash
 	}
-	return sstable.HashKey(v.getKey(uint32(number)))
+	return v.table.hashKey(v.getKey(uint32(number)))
 }
 
 // linkRows links up to maxCatchUpCount more rows. The caller holds the mutex.
@@ -54,12 +66,25 @@ func (v *View) linkRows() {
 	if end > cap(c.previous) {
 		c.previous = growSlice(c.previous, capacity/EntrySize+maxCatchUpCount, &c.outgrown)
 	}
-	for number := len(c.previous); number < end; number++ {
-		hash := v.getHash(number)
-		head := c.getHead(hash)
-		c.previous = append(c.previous, head.link)
-		*head = chainHead{uint32(number) + 1, head.tags | getTag(hash)}
+	for len(c.previous) < end {
+		hashes := make([]uint64, 0, 2*prefetchDistance)
+		for number := len(c.previous); number < end && len(hashes) < cap(hashes); number++ {
+			hashes = append(hashes, v.getHash(number))
+			cpucache.PrefetchValue(c.getHead(hashes[len(hashes)-1]))
+		}
+		for _, hash := range hashes {
+			head := c.getHead(hash)
+			c.previous = append(c.previous, head.link)
+			*head = chainHead{uint32(len(c.previous)), head.tags | getTag(hash)}
+		}
 	}
+}
+
+// CountUnlinkedRows returns the number of rows that a lookup must first link.
+func (v *View) CountUnlinkedRows() int {
+	v.table.mutex.Lock()
+	defer v.table.mutex.Unlock()
+	return max(v.CountRows()-len(v.table.chains.previous), 0)
 }
 
 // findChain returns the link to the view's latest row that may have hash, or 0, and the links that follow it.
@@ -104,8 +129,12 @@ func (v *View) ContainsHash(hash uint64) bool {
 	return link != 0
 }
 
-func (v *View) getByHash(key []byte) (value []byte, isFound bool) {
-	for link, previous := v.findChain(sstable.HashKey(key)); link != 0; link = previous[link-1] {
+// Get returns the latest value of key, in a table other than an index.
+func (v *View) Get(key []byte) (value []byte, isFound bool) {
+	if len(v.offsets) == 0 {
+		return nil, false
+	}
+	for link, previous := v.findChain(v.table.hashKey(key)); link != 0; link = previous[link-1] {
 		if rowKey, value := v.getRowAt(v.offsets[link-1]); bytes.Equal(rowKey, key) {
 			return value, true
 		}

@@ -45,7 +45,7 @@ func (o *keyOrder) insertRow(number uint32) {
 	o.leaves[leafIndex] = leaf
 }
 
-// CountUnorderedRows returns the number of rows that a scan, or a lookup of a record, must first insert.
+// CountUnorderedRows returns the number of rows that a scan must first insert.
 func (v *View) CountUnorderedRows() int {
 	v.table.mutex.Lock()
 	defer v.table.mutex.Unlock()
@@ -88,13 +88,4 @@ func (v *View) listOffsets(offsets []uint32, start []byte) []uint32 {
 		rowIndex = 0
 	}
 	return offsets
-}
-
-func (v *View) getByOrder(key []byte) (value []byte, isFound bool) {
-	for _, offset := range v.listOffsets(make([]uint32, 0, 1), key) {
-		if rowKey, value := v.getRowAt(offset); bytes.Equal(rowKey, key) {
-			return value, true
-		}
-	}
-	return nil, false
 }

@@ -162,15 +162,3 @@ func (v *View) getRowAt(offset uint32) (key, value []byte) {
 	end := start + binary.LittleEndian.Uint32(v.data[offset+2:])
 	return key, v.data[start:end:end]
 }
-
-// Get returns the latest value of key, in a table other than an index.
-func (v *View) Get(key []byte) (value []byte, isFound bool) {
-	switch {
-	case len(v.offsets) == 0:
-		return nil, false
-	case v.table.kind == state.MutableKind:
-		return v.getByHash(key)
-	default:
-		return v.getByOrder(key)
-	}
-}

@@ -11,8 +11,12 @@ import (
 	"heathmoor.example/checkoutdb/internal/storage/sstable"
 )
 
-// seekCost is the time of a seek in a file, in visited rows.
-const seekCost = 8
+const (
+	// seekCost is the time of a seek in a file, in visited rows.
+	seekCost = 8
+	// linksPerVisit rows of a buffer are prepared for lookups in the time of one visit.
+	linksPerVisit = 16
+)
 
 // reader merges write buffers and files. One goroutine uses it.
 type reader struct {
@@ -44,7 +48,7 @@ func (r *reader) get(table state.Table, key []byte) (value []byte, isFound bool,
 			continue
 		}
 		if table.GetKind() == state.RecordKind {
-			r.onWork(view.CountUnorderedRows() / seekCost)
+			r.onWork(view.CountUnlinkedRows() / linksPerVisit)
 		}
 		if value, isFound := view.Get(key); isFound {
 			return value, true, nil

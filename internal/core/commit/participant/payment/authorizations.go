@@ -53,7 +53,10 @@ func (v ChargeView) isAuthorizationUsed(customer, authorization []byte) bool {
 }
 
 // authorizationLookup is a call of isAuthorizationUsed that a vote will make.
-type authorizationLookup struct{ customer, authorization []byte }
+type authorizationLookup struct {
+	customer, authorization []byte
+	hash                    uint64
+}
 
 // HasCardPayments reports whether this leader has voted on one, and so should call QueueAuthorization even if all rows are in memory.
 func (p *Rules) HasCardPayments() bool { return p.hasCardPayments }
@@ -66,18 +69,24 @@ func (p *Rules) QueueAuthorization(prepare *commit.Prepare) {
 	if len(prepare.Authorization) == 0 {
 		return
 	}
-	if customer := prepare.Changes[0].Name; p.store.MayContainHash(state.KeyIndex, HashAuthorization(p.index.Hasher, customer, prepare.Authorization)) {
-		p.lookups = append(p.lookups, authorizationLookup{customer, prepare.Authorization})
-	}
+	customer := prepare.Changes[0].Name
+	hash := HashAuthorization(p.index.Hasher, customer, prepare.Authorization)
+	p.store.PrefetchHash(state.KeyIndex, hash)
+	p.lookups = append(p.lookups, authorizationLookup{customer, prepare.Authorization, hash})
 }
 
 // LoadQueuedAuthorizations starts to load what those votes will read.
 func (p *Rules) LoadQueuedAuthorizations() {
-	lookups := p.lookups
-	if len(lookups) == 0 {
+	var lookups []authorizationLookup
+	for _, lookup := range p.lookups {
+		if p.store.MayContainHash(state.KeyIndex, lookup.hash) {
+			lookups = append(lookups, lookup)
+		}
+	}
+	clear(p.lookups)
+	if p.lookups = p.lookups[:0]; len(lookups) == 0 {
 		return
 	}
-	p.lookups = nil
 	p.store.Preload(func(reader state.Reader) {
 		for _, lookup := range lookups {
 			p.NewChargeView(reader).isAuthorizationUsed(lookup.customer, lookup.authorization)
