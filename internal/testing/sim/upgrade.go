@@ -32,6 +32,7 @@ func (n *Node) getStoredVersion() version.Version {
 
 // checkBinary reports whether the node's binary accepts its disk. Otherwise an operator soon installs the next one.
 func (n *Node) checkBinary() bool {
+	n.hasRunNextBinary = n.hasRunNextBinary || n.Versions == getNextVersions()
 	if !n.hasTopology || n.Versions.Contains(n.getStoredVersion()) {
 		return true
 	}
@@ -43,7 +44,7 @@ func (n *Node) checkBinary() bool {
 func (n *Node) installBinary(versions version.Range) {
 	if n.Versions != versions {
 		n.StopProcess(false)
-		n.Versions, n.hasRunNextBinary = versions, n.hasRunNextBinary || versions == getNextVersions()
+		n.Versions = versions
 		n.StartProcess()
 	}
 }
