@@ -18,7 +18,6 @@ const (
 	contentLengthName  = "\x0f\x0d"
 	ifMatchName        = "\x0f\x18"
 	preferName         = "\x00\x06prefer"
-	clusterName        = "\x00\x12checkoutdb-cluster"
 	idempotencyKeyName = "\x00\x0fidempotency-key"
 )
 
@@ -31,6 +30,8 @@ type headerEncoder struct {
 	encoder         *hpack.Encoder
 	block           bytes.Buffer
 	pseudo, regular constantFields
+	// cluster is the last Request.Cluster, which seldom changes on a connection. Unless it is empty, it ends regular.
+	cluster string
 }
 
 type constantFields struct {
@@ -53,8 +54,21 @@ func (e *headerEncoder) setTableLimit(size uint32) {
 	e.pseudo.encoded = nil
 }
 
+func (e *headerEncoder) setCluster(cluster string) {
+	if e.cluster != "" {
+		e.regular.fields = e.regular.fields[:len(e.regular.fields)-1]
+	}
+	if cluster != "" {
+		e.regular.fields = append(e.regular.fields, hpack.HeaderField{Name: "checkoutdb-cluster", Value: cluster})
+	}
+	e.cluster, e.regular.encoded = cluster, e.regular.encoded[:0]
+}
+
 // encode returns a header block that is valid until the next call.
 func (e *headerEncoder) encode(r *Request) []byte {
+	if r.Cluster != e.cluster {
+		e.setCluster(r.Cluster)
+	}
 	// A block that added nothing to the dynamic table has indexes that stay valid.
 	isTableStable := e.pseudo.isIndexed() && e.regular.isIndexed()
 	e.block.Reset()
@@ -73,9 +87,6 @@ func (e *headerEncoder) encode(r *Request) []byte {
 	block = e.block.AvailableBuffer()
 	if r.IdempotencyKey != "" {
 		block = appendLiteral(block, idempotencyKeyName, r.IdempotencyKey)
-	}
-	if r.Cluster != "" {
-		block = appendLiteral(block, clusterName, r.Cluster)
 	}
 	if r.IfMatch != "" {
 		block = appendLiteral(block, ifMatchName, r.IfMatch)

@@ -107,7 +107,7 @@ func (c *http2Connection) runWriter() {
 func prefetchRequests(exchanges []*Exchange) {
 	exchanges = exchanges[:min(len(exchanges), targetLoad)]
 	for _, e := range exchanges {
-		cpucache.PrefetchValue(e)
+		cpucache.PrefetchForWrite(e)
 	}
 	for _, e := range exchanges {
 		cpucache.PrefetchBytes(e.Path)

@@ -1,3 +1,5 @@
 package cpucache
 
 func prefetchRange(start, size uintptr)
+
+func prefetchRangeForWrite(start, size uintptr)

@@ -3,3 +3,5 @@
 package cpucache
 
 func prefetchRange(_, _ uintptr) {}
+
+func prefetchRangeForWrite(_, _ uintptr) {}

@@ -61,7 +61,7 @@ func (g *generator) takeCheckout() *checkout {
 		c = &checkout{generator: g}
 		c.OnReply, c.Request.Lines, c.skuIndexes, c.names = c.handleReply, c.inlineLines[:0], c.inlineSKUIndexes[:0], c.inlineNames[:0]
 	}
-	cpucache.PrefetchValue(c)
+	cpucache.PrefetchForWrite(c)
 	return c
 }
 
@@ -72,15 +72,16 @@ func (c *checkout) prepare(index int64, scheduledAt, now time.Duration) {
 		c.names = make([]byte, 0, len(c.inlineNames)) // The observer may keep the request's strings.
 	}
 	g.generateCheckout(index, &c.cart, &c.Request)
-	g.startedCount.Add(1)
 }
 
+// sendCheckout leaves it to the caller to count original as started.
 func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, now time.Duration) {
 	original.prepare(index, scheduledAt, now)
 	if rand.Float64() >= g.options.Duplicates {
 		g.checkoutClient.Submit(&original.Submission)
 		return
 	}
+	g.startedCount.Add(1)
 	duplicate := g.takeCheckout()
 	duplicate.prepare(index, scheduledAt, now)
 	duplicate.pair = new(duplicatePair)
@@ -91,6 +92,7 @@ func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, n
 
 func (g *generator) sendReplay(scheduledAt, now time.Duration) {
 	if earlier := g.answers.drawSample(); earlier != nil {
+		g.startedCount.Add(1)
 		c := g.takeCheckout()
 		c.prepare(earlier.index, scheduledAt, now)
 		c.isReplay, c.replayedHash = true, earlier.hash

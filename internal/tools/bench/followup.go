@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"heathmoor.example/checkoutdb/client"
 )
@@ -23,12 +23,16 @@ var errWrongAnswer = errors.New("wrong answer")
 
 // sample is an answered checkout that later replays and reads refer to.
 type sample struct {
-	index, total             int64
-	hash                     uint64
+	index, total int64
+	hash         uint64
+	// orderHash covers the members before the status, or is 0 unless the answer had the usual layout.
+	orderHash                uint64
 	orderID, customerID, key string
 	// authorization is empty unless a guest paid by card.
 	authorization string
 	isRefunded    bool
+	// inlineText has the strings, unless they are unusually long. A read then waits for one cache miss, and not for a chain.
+	inlineText [151]byte
 }
 
 // reservoir is an approximately uniform sample of a whole run, so replays also reach its oldest keys.
@@ -59,12 +63,16 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 	if !isRefunded && !isSampled {
 		return
 	}
-	s := &sample{
-		index: c.index, total: c.total, hash: hashReply(reply), orderID: string(a.orderID),
-		customerID: strings.Clone(c.Request.CustomerID), key: strings.Clone(c.Request.IdempotencyKey),
-		authorization: strings.Clone(c.Request.Payment.Authorization), isRefunded: isRefunded,
+	s := &sample{index: c.index, total: c.total, hash: hashReply(reply), isRefunded: isRefunded}
+	text := s.inlineText[:0]
+	copyText := func(source string) string {
+		text = append(text[len(text):], source...)
+		return unsafe.String(unsafe.SliceData(text), len(text))
 	}
+	s.orderID, s.customerID = copyText(string(a.orderID)), copyText(c.Request.CustomerID)
+	s.key, s.authorization = copyText(c.Request.IdempotencyKey), copyText(c.Request.Payment.Authorization)
 	if isSampled {
+		s.orderHash = hashUsualOrder(reply.Body, &c.Request, c.total)
 		g.answers.add(s)
 		if a.decline == "" {
 			g.orders.add(s)

@@ -15,8 +15,8 @@ const (
 	http1RequestCost = 70 * time.Microsecond
 	http2RequestCost = 15 * time.Microsecond
 	batchItemCost    = 8 * time.Microsecond
-	// decodingCost is that of the response to a read or a refund.
-	decodingCost = 10 * time.Microsecond
+	// refundCost is added for a refund, which has a goroutine and is decoded.
+	refundCost = 10 * time.Microsecond
 )
 
 // tuneRuntime does nothing unless Options.TuneRuntime is set. restore may be called more than once.
@@ -24,7 +24,7 @@ func tuneRuntime(o *Options) (restore func()) {
 	if !o.TuneRuntime {
 		return func() {}
 	}
-	// The live heap is small, so collections, which scan thousands of stacks, would run many times a second.
+	// The live heap is small, so collections would run many times a second.
 	// These pages are never touched.
 	ballast := make([]byte, 256<<20)
 	// Idle scheduler threads spin and wake each other, on cores that the nodes may need.
@@ -38,7 +38,7 @@ func tuneRuntime(o *Options) (restore func()) {
 		if o.Batch > 1 {
 			checkoutCost = batchItemCost + requestCost/time.Duration(o.Batch)
 		}
-		cost := checkoutCost.Seconds()*(1+o.Replays+o.Duplicates)*(1+float64(o.CartLines)/10) + (requestCost+decodingCost).Seconds()*(o.Reads+o.Refunds)
+		cost := checkoutCost.Seconds()*(1+o.Replays+o.Duplicates)*(1+float64(o.CartLines)/10) + requestCost.Seconds()*o.Reads + (requestCost+refundCost).Seconds()*o.Refunds
 		runtime.GOMAXPROCS(min(previous, 2+int(cost*o.Rate/float64(o.Shard.getCount()))))
 	}
 	return func() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"net/http"
 	"time"
 	"unsafe"
 
@@ -31,7 +32,7 @@ func (g *generator) takeRead() *read {
 		r = &read{generator: g}
 		r.OnReply = r.handleReply
 	}
-	cpucache.PrefetchValue(r)
+	cpucache.PrefetchForWrite(r)
 	return r
 }
 
@@ -58,6 +59,7 @@ func (g *generator) sendRead(r *read, scheduledAt time.Duration) {
 		return
 	}
 	s := g.drawOrder()
+	cpucache.PrefetchValue(s)
 	switch r.order = s; {
 	case s == nil:
 		r.Kind = client.ReadAccount
@@ -88,6 +90,7 @@ func (g *generator) drawOrder() *sample {
 }
 
 func (r *read) handleReply(reply client.Reply) {
+	cpucache.PrefetchValue(r.order)
 	g, scheduledAt, err := r.generator, r.scheduledAt, r.checkReply(&reply)
 	g.readPool.Put(r)
 	g.finishTask(scheduledAt, false, err)
@@ -95,6 +98,13 @@ func (r *read) handleReply(reply client.Reply) {
 
 // checkReply returns errWrongAnswer for an impossible row.
 func (r *read) checkReply(reply *client.Reply) error {
+	if reply.Err == nil && reply.StatusCode == http.StatusOK && r.isUsualRow(reply.Body) {
+		return nil
+	}
+	return r.checkDecodedRow(reply)
+}
+
+func (r *read) checkDecodedRow(reply *client.Reply) error {
 	s := r.order
 	switch r.Kind {
 	case client.ReadSKU:
@@ -122,7 +132,11 @@ func (r *read) checkReply(reply *client.Reply) error {
 }
 
 func (r *read) checkAccount(reply *client.Reply) error {
-	s, account := r.order, new(client.Account)
+	s := r.order
+	if s != nil && s.authorization != "" && reply.Err == nil && reply.StatusCode == http.StatusNotFound && isUsualNotFound(reply.Body, s.customerID) {
+		return nil
+	}
+	account := new(client.Account)
 	err := reply.DecodeRow(account)
 	if s == nil {
 		return checkRow(account, err, func() bool { return account.CustomerID == r.Name && account.Balance > 0 })
@@ -130,14 +144,19 @@ func (r *read) checkAccount(reply *client.Reply) error {
 	if s.authorization != "" && errors.Is(err, client.NotFound) {
 		return nil
 	}
-	return checkRow(account, err, func() bool {
-		return s.authorization == "" && account.CustomerID == s.customerID && account.Balance >= 0 && (account.Balance <= initialBalance-s.total || s.isRefunded)
-	})
+	return checkRow(account, err, func() bool { return account.CustomerID == s.customerID && s.isPossibleBalance(account.Balance) })
+}
+
+func (s *sample) isPossibleBalance(balance int64) bool {
+	return s.authorization == "" && balance >= 0 && (balance <= initialBalance-s.total || s.isRefunded)
 }
 
 func (r *read) isPossibleSKU(name string, price, minStock, maxStock int64) bool {
-	return name == r.Name && price == getPrice(r.skuIndex) &&
-		0 <= minStock && minStock <= maxStock && minStock <= r.generator.options.getInitialStock(r.skuIndex)
+	return name == r.Name && price == getPrice(r.skuIndex) && r.isPossibleStock(minStock, maxStock)
+}
+
+func (r *read) isPossibleStock(minStock, maxStock int64) bool {
+	return 0 <= minStock && minStock <= maxStock && minStock <= r.generator.options.getInitialStock(r.skuIndex)
 }
 
 func (s *sample) isPossibleSale(customerID, authorization string, total int64, status client.Status, refundedAt time.Time) bool {

@@ -77,10 +77,15 @@ func (s *scheduler) run(ctx context.Context) {
 func (s *scheduler) sendRange(firstIndex, endIndex int64) {
 	o := s.options
 	allowedCount := int64(o.MaxInFlight) - s.countInFlight()
+	s.startedCount.Add(endIndex - firstIndex)
+	for index := firstIndex; index < endIndex; index++ {
+		s.prefetchRanks(index)
+	}
 	for index := firstIndex; index < endIndex; index++ {
 		scheduledAt, now := s.getScheduledTime(index), s.getElapsed()
 		if now > o.Warmup+o.Duration+maxOverrun || index-firstIndex >= allowedCount {
 			s.recordNotSent(scheduledAt)
+			s.finishedCount.Add(1)
 			continue
 		}
 		c := s.nextCheckout

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"heathmoor.example/checkoutdb/client"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
@@ -113,11 +114,11 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 		lineCount = [10]int{1, 1, 1, 1, 1, 1, 1, 2, 2, 3}[random.drawIndex(10)]
 	}
 	c.index, c.total, c.skuIndexes, request.Lines = index, 0, c.skuIndexes[:0], request.Lines[:0]
-	hasHotSKU, scheduledAt := random.drawChance(o.HotSKUShare), w.getScheduledTime(index)
+	hasHotSKU, scheduledAt, rankRandom := random.drawChance(o.HotSKUShare), w.getScheduledTime(index), w.newRankRandom(index)
 	for line := range lineCount {
 		rank := 0
 		if line > 0 || !hasHotSKU {
-			rank = 1 + w.ranks.draw(random.drawBits())
+			rank = 1 + w.ranks.draw(rankRandom.drawBits())
 		}
 		skuIndex := w.getSKUIndex(rank, scheduledAt)
 		c.skuIndexes, c.total = append(c.skuIndexes, skuIndex), c.total+getPrice(skuIndex)
@@ -134,6 +135,17 @@ func (w *workload) generateCheckout(index int64, c *cart, request *client.Checko
 	for line, skuIndex := range c.skuIndexes {
 		request.Lines = append(request.Lines, client.Line{SKU: names[ends[line]:ends[line+1]], Quantity: 1, UnitPrice: getPrice(skuIndex)})
 	}
+}
+
+// newRankRandom returns the source of a checkout's ranks. It is separate, so that prefetchRanks needs no other draw.
+func (w *workload) newRankRandom(index int64) splitMix {
+	return splitMix(^w.seed ^ uint64(index)*0xd1342543de82ef95)
+}
+
+// prefetchRanks starts to load the element of w.ranks for a checkout's first draw.
+func (w *workload) prefetchRanks(index int64) {
+	random := w.newRankRandom(index)
+	cpucache.PrefetchValue(&w.ranks[w.ranks.findIndex(random.drawBits())])
 }
 
 // splitMix is the SplitMix64 generator, which costs nothing to seed.
@@ -188,8 +200,12 @@ func newZipfTable(count int, exponent float64) aliasTable {
 	return table
 }
 
+func (t aliasTable) findIndex(randomBits uint64) uint64 {
+	return (randomBits >> 32) * uint64(len(t)) >> 32
+}
+
 func (t aliasTable) draw(randomBits uint64) int {
-	index := (randomBits >> 32) * uint64(len(t)) >> 32
+	index := t.findIndex(randomBits)
 	if uint32(randomBits) < t[index].threshold {
 		return int(index)
 	}
