@@ -23,6 +23,9 @@ func (c *Client) FindAvailability(ctx context.Context, skus []string) ([]Availab
 	return findRows[Availability](ctx, c, "/v1/lookups/availability", skus, maxNameCount)
 }
 
+// maxShopperNameCount is the largest lookup of availability that has the short timeout of a point read.
+const maxShopperNameCount = 100
+
 func findRows[T any](ctx context.Context, c *Client, path string, names []string, chunkSize int) (rows []T, err error) {
 	for chunk := range slices.Chunk(names, chunkSize) {
 		body, err := json.Marshal(map[string][]string{"names": chunk})
@@ -30,7 +33,7 @@ func findRows[T any](ctx context.Context, c *Client, path string, names []string
 			return nil, newInvalidRequestError("%v", err)
 		}
 		r := newPostRequest(nil, []byte(path), body)
-		r.isBulk = true
+		r.isBulk = chunkSize == MaxBulkRows || len(chunk) > maxShopperNameCount
 		page, err := fetch[Page[T]](ctx, c, r)
 		if err != nil {
 			return nil, err

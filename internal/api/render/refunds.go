@@ -36,10 +36,18 @@ func (r *Renderer) AppendEvent(buffer, item []byte) ([]byte, error) {
 }
 
 // appendRefundEventSuffix completes an event_id from only what the client has sent, so that a card processor refunds once
-// even if a restore loses the refund and it is repeated. At most one refund of an order has no amount.
+// even if a restore loses the refund and it is repeated. Only a salvage lets an order have several refunds without an amount.
 func appendRefundEventSuffix(buffer []byte, refund *schema.Request) []byte {
 	const digestSize = 12
 	if buffer = append(buffer, "-refunded"...); refund.Refunded == nil || !refund.Refunded.IsRequested {
+		progress := refund.GetRefundProgress()
+		earlierCount := int64(progress.OpenRemainderCount)
+		if progress.IsOpen {
+			earlierCount--
+		}
+		if earlierCount > 0 {
+			return AppendInteger(buffer, "-", earlierCount)
+		}
 		return buffer
 	}
 	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(refund.Refunded.Amount)), refund.Key...))

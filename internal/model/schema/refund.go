@@ -21,6 +21,9 @@ type RefundedPart struct {
 type RefundProgress struct {
 	// Index is the number of the order's earlier refunds.
 	Index uint32
+	// OpenRemainderCount counts the refunds without an amount that have left the order open, because a salvage has lost an
+	// earlier refund. It keeps their event IDs distinct.
+	OpenRemainderCount uint32
 	// IsOpen means that money or units remain. Only then are the two sums set.
 	IsOpen bool
 	Amount int64
@@ -32,7 +35,8 @@ type RefundProgress struct {
 func (p *RefundProgress) IsWhole() bool { return p.Index == 0 && !p.IsOpen }
 
 func (p *RefundProgress) append(buffer []byte) []byte {
-	if buffer = codec.AppendBool(codec.AppendUint(buffer, uint64(p.Index)), p.IsOpen); !p.IsOpen {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(p.Index)), uint64(p.OpenRemainderCount))
+	if buffer = codec.AppendBool(buffer, p.IsOpen); !p.IsOpen {
 		return buffer
 	}
 	buffer = codec.AppendUint(codec.AppendInt(buffer, p.Amount), uint64(len(p.Quantities)))
@@ -43,7 +47,7 @@ func (p *RefundProgress) append(buffer []byte) []byte {
 }
 
 func readRefundProgress(reader *codec.Reader) RefundProgress {
-	progress := RefundProgress{Index: uint32(reader.ReadUint()), IsOpen: reader.ReadBool()}
+	progress := RefundProgress{Index: uint32(reader.ReadUint()), OpenRemainderCount: uint32(reader.ReadUint()), IsOpen: reader.ReadBool()}
 	if progress.IsOpen {
 		progress.Amount = reader.ReadInt()
 		for range reader.ReadCount() {
@@ -130,15 +134,20 @@ func (s *RefundStatus) ComputeProgress(cart *Cart, part *RefundedPart) (RefundPr
 	for i, line := range cart.Lines {
 		isOpen = isOpen || quantities[i] < line.Quantity
 	}
-	switch {
-	case isExceeded:
+	if isExceeded {
 		return RefundProgress{}, RefundExceedsOrder
-	case !isOpen:
-		return RefundProgress{Index: s.CountRefunds()}, OK
-	case slices.Max(quantities) == 0:
-		quantities = nil
 	}
-	return RefundProgress{Index: s.CountRefunds(), IsOpen: true, Amount: amount, Quantities: quantities}, OK
+	progress := RefundProgress{Index: s.CountRefunds(), OpenRemainderCount: s.Progress.OpenRemainderCount}
+	if !isOpen {
+		return progress, OK
+	}
+	if progress.IsOpen, progress.Amount = true, amount; slices.Max(quantities) > 0 {
+		progress.Quantities = quantities
+	}
+	if !part.IsRequested {
+		progress.OpenRemainderCount++
+	}
+	return progress, OK
 }
 
 // GetRefundedPart returns what a committed Refund of the order with cart has returned. An earlier release's has no Refunded.
