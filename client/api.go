@@ -139,7 +139,7 @@ func (c *Client) AdjustStock(ctx context.Context, sku, key string, delta int64) 
 	return c.postKeyed(ctx, r, key, validateName("sku", sku))
 }
 
-// RefundOrder refunds a whole order in both databases. The key is scoped to the order's customer.
+// RefundOrder refunds all that remains of an order, in both databases. The key is scoped to the order's customer.
 func (c *Client) RefundOrder(ctx context.Context, orderID, key string, restock bool) (*Receipt, error) {
 	body := fmt.Appendf(nil, `{"restock":%t}`, restock)
 	r := newPostRequest(c.findGroup(orderKind, hashOrderID(orderID)), buildPath("orders", orderID, "refunds"), body)

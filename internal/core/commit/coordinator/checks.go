@@ -26,11 +26,11 @@ const (
 // DependsOnPredecessors implements twophase.Decider.
 func (l *leader) DependsOnPredecessors(concluded *twophase.Attempt) bool {
 	a := getAttempt(concluded)
-	return a.Code == schema.OK || a.needsOperationCheck() || a.mayHideUsedAuthorization()
+	return a.Code == schema.OK || a.mayHideUsedAuthorization()
 }
 
 func (a *attempt) needsOperationCheck() bool {
-	return a.Plan.Spec.Check != nil && (a.Code == schema.OK || a.Code == a.Plan.Spec.RecheckedDecline)
+	return a.Plan.Spec.Check != nil && a.Code == schema.OK
 }
 
 // runChecks may change the decision. It returns false while a check is running, whose finishCheck advances a.

@@ -88,8 +88,6 @@ type Spec struct {
 	// Check runs when all participants have voted Yes and the customer's earlier attempts are decided. The earlier commits
 	// are in proposed, newest first, or in the store. It returns a decline, or else schema.OK and a check of the store or nil.
 	Check func(plan *Plan, proposed iter.Seq[*Plan]) (schema.Code, StoredCheck)
-	// RecheckedDecline is a participant's decline for which Check runs too, because its result would be the true cause.
-	RecheckedDecline schema.Code
 	// Apply runs on every replica, also for the records of a backup. The record and its key are already stored.
 	Apply func(writer Writer, commit Commit)
 }
