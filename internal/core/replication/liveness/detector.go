@@ -66,10 +66,10 @@ type Detector struct {
 	// hasQuorum is false while too many members are silent to measure it.
 	hasQuorum bool
 	// backoff is added to the margin of every leader but replacedLeader. It decays while that leader does not need it.
-	backoff                  time.Duration
-	replacedLeader           int
-	loadAllowances, evidence [layout.ReplicaCount]time.Duration
-	isUnreachable            [layout.ReplicaCount]bool
+	backoff                      time.Duration
+	replacedLeader, replacedTick int
+	loadAllowances, evidence     [layout.ReplicaCount]time.Duration
+	isUnreachable                [layout.ReplicaCount]bool
 	// suspects has the members that this node suspects, and degraded those that a quorum does.
 	suspects, degraded layout.MemberSet
 }
@@ -173,6 +173,18 @@ func (d *Detector) GetAllowedLatency(member int) time.Duration {
 	return d.latencyBound + d.loadAllowances[member] + latencyMargin + d.getBackoff(member)
 }
 
+// getExcessSilence returns by how much a member's probe is later than the network and the iterations of both nodes
+// explain. Probes wait for no disk and no queue of requests, so a busy member is excused for far less silence than latency.
+// Only iterations that are longer than a tick can grow without bound.
+func (d *Detector) getExcessSilence(member int) time.Duration {
+	l, overdueTime := &d.links[member], d.getOverdueTime(member)
+	allowance := max(l.last.loadAllowance, d.monitor.load.allowance)
+	if overdueTime == 0 || allowance > loadGain*TickInterval {
+		return -suspicionEvidence
+	}
+	return overdueTime - latencyFactor*l.roundTrip - l.loss.getLatency() - allowance/2 - latencyMargin - d.getBackoff(member)
+}
+
 // hasBlockedLog reports whether a member's log write has lasted maxAllowance longer than its iterations and the quorum's
 // disks explain. The load allowance grows with the latency, and would excuse that write for another second.
 func (d *Detector) hasBlockedLog(member int) bool {
@@ -181,16 +193,22 @@ func (d *Detector) hasBlockedLog(member int) bool {
 }
 
 func (d *Detector) getBackoff(member int) time.Duration {
-	if member == d.replacedLeader || !d.links[member].last.isLeading {
+	if member == d.replacedLeader || !d.links[member].last.isLeading || d.hasFailedWithReplacedLeader(member) {
 		return 0
 	}
 	return d.backoff
 }
 
+// hasFailedWithReplacedLeader tells another leader in a lost zone from a successor.
+func (d *Detector) hasFailedWithReplacedLeader(member int) bool {
+	return member != d.self && d.links[member].heardTick < d.replacedTick
+}
+
 // IncreaseBackoff counts the replacement of a leader once, however many groups it has led.
 func (d *Detector) IncreaseBackoff(leader int) {
-	if leader != d.replacedLeader || d.backoff < latencyMargin {
-		d.replacedLeader, d.backoff = leader, min(backoffFactor*max(d.backoff, latencyMargin), maxAllowance)
+	if leader != d.replacedLeader && !d.hasFailedWithReplacedLeader(leader) || d.backoff < latencyMargin {
+		d.replacedLeader, d.replacedTick = leader, d.monitor.tickCount
+		d.backoff = min(backoffFactor*max(d.backoff, latencyMargin), maxAllowance)
 	}
 }
 
@@ -209,7 +227,7 @@ func (d *Detector) updateSuspects() {
 			d.backoff -= backoff / smoothingTicks
 		}
 		if d.hasQuorum {
-			d.addEvidence(member, min(slowness, maxSlowness)+overdueTime)
+			d.addEvidence(member, max(min(slowness, maxSlowness)+overdueTime, d.getExcessSilence(member)))
 		} else { // The fault is more likely this node's own.
 			d.addEvidence(member, -suspicionEvidence)
 		}

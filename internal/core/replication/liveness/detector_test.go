@@ -161,3 +161,49 @@ func TestDiskStallDuringSaturationDoesNotDelayLaterFailover(t *testing.T) {
 		t.Fatalf("%v after the stall, the load allowance is %v, expected 0", decayDuration, allowance)
 	}
 }
+
+// countTicksUntilDegraded runs the cluster until node 0 knows that a quorum suspects member.
+func (c *testCluster) countTicksUntilDegraded(member int) (count int) {
+	for ; !c.nodes[0].IsDegraded(member) && count < 1000; count++ {
+		c.runFor(TickInterval)
+	}
+	return count
+}
+
+func TestBusyLeaderThatIsPausedIsDegradedAlmostAsSoonAsIdleOne(t *testing.T) {
+	measure := func(allowance, applyStall time.Duration) int {
+		c := newTestCluster()
+		for range time.Second / TickInterval {
+			for _, n := range c.nodes {
+				n.health.IsLeading, n.applyStall, n.monitor.load.allowance = true, applyStall, allowance
+			}
+			c.runFor(TickInterval)
+		}
+		c.nodes[1].isPaused = true
+		return c.countTicksUntilDegraded(1)
+	}
+	if idleCount, busyCount := measure(0, 0), measure(100*time.Millisecond, 40*time.Millisecond); busyCount > idleCount+2 {
+		t.Errorf("the busy leader is degraded after %d ticks, and the idle one after %d", busyCount, idleCount)
+	}
+}
+
+func TestLeadersThatFailTogetherGetNoBackoffFromEachOther(t *testing.T) {
+	measure := func(isOtherReplaced bool) int {
+		c := newTestCluster()
+		c.nodes[1].health.IsLeading, c.nodes[2].health.IsLeading = true, true
+		c.runFor(time.Second)
+		c.nodes[1].isPaused, c.nodes[2].isPaused = true, true
+		c.runFor(2 * TickInterval)
+		for _, n := range c.nodes {
+			if isOtherReplaced {
+				n.IncreaseBackoff(2)
+				n.IncreaseBackoff(1)
+				n.IncreaseBackoff(2)
+			}
+		}
+		return c.countTicksUntilDegraded(1)
+	}
+	if expected, actual := measure(false), measure(true); actual != expected {
+		t.Errorf("the second leader is degraded after %d ticks, expected %d", actual, expected)
+	}
+}
