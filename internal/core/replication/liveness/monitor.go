@@ -25,6 +25,10 @@ type Sensors struct {
 	// ReadRunQueueTime returns the total time that the process has waited for a core. It is nil unless the
 	// node shares its cores with other nodes: a wait for unrelated processes is a reason to replace a leader.
 	ReadRunQueueTime func() time.Duration
+	// CoreCount is the number of cores that the process may use. Unless it is 0, ReadCPUTime is set.
+	CoreCount int
+	// ReadIdleTime returns the total time for which those cores had no work from any process, divided by their number.
+	ReadIdleTime func() time.Duration
 }
 
 // Monitor has the measurements of one process, which the Detectors of all its replica sets share.
