@@ -19,6 +19,7 @@ type ReadServer struct {
 	isScanning  bool
 	// endedTermCount tells whether a read has outlived the leadership that started it.
 	endedTermCount uint64
+	idleRead       *startedRead
 }
 
 type queuedScan struct {
@@ -70,15 +71,36 @@ func (s *ReadServer) startNextScan() {
 	})
 }
 
+// startedRead is a read at the store. It is reused with its bound methods, because most reads end before they return.
+type startedRead struct {
+	server         *ReadServer
+	read           ReadFunc
+	done           func(schema.Response)
+	response       schema.Response
+	endedTermCount uint64
+	runFunction    func(state.Reader)
+	finishFunction func(isComplete bool)
+}
+
 func (s *ReadServer) startRead(read ReadFunc, done func(schema.Response)) {
-	var response schema.Response
-	endedTermCount := s.endedTermCount
-	s.store.StartRead(func(reader state.Reader) { response = read(reader) }, func(isComplete bool) {
-		if s.endedTermCount != endedTermCount {
-			response = schema.Response{Code: schema.NotLeader}
-		} else if !isComplete {
-			response = schema.Response{Code: schema.Unavailable}
-		}
-		done(response)
-	})
+	r := s.idleRead
+	if s.idleRead = nil; r == nil {
+		r = &startedRead{server: s}
+		r.runFunction, r.finishFunction = r.run, r.finish
+	}
+	r.read, r.done, r.endedTermCount = read, done, s.endedTermCount
+	s.store.StartRead(r.runFunction, r.finishFunction)
+}
+
+func (r *startedRead) run(reader state.Reader) { r.response = r.read(reader) }
+
+func (r *startedRead) finish(isComplete bool) {
+	response, done := r.response, r.done
+	if r.server.endedTermCount != r.endedTermCount {
+		response = schema.Response{Code: schema.NotLeader}
+	} else if !isComplete {
+		response = schema.Response{Code: schema.Unavailable}
+	}
+	r.read, r.done, r.response, r.server.idleRead = nil, nil, schema.Response{}, r
+	done(response)
 }

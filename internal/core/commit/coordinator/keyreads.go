@@ -6,7 +6,6 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
-	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
@@ -28,13 +27,13 @@ type deferredKeyReads struct {
 }
 
 type deferredKeyRead struct {
-	caller    rpc.Caller
-	request   *schema.Request
+	*storeRead
 	expiresAt time.Time
 }
 
 // deferKeyRead takes a schema.GetAdjustment whose leadership is confirmed.
-func (l *leader) deferKeyRead(caller rpc.Caller, request *schema.Request, encoded []byte) (isDeferred bool) {
+func (l *leader) deferKeyRead(r *storeRead, encoded []byte) (isDeferred bool) {
+	caller, request := &r.caller, &r.request
 	keyHash := l.table.HashKey(l.table.HashName(request.Owner), request.Key)
 	t := l.findTransaction(keyHash, encoded)
 	if t == nil {
@@ -50,13 +49,13 @@ func (l *leader) deferKeyRead(caller rpc.Caller, request *schema.Request, encode
 		index, l.deferredKeyReads = len(l.deferredKeyReads), append(l.deferredKeyReads, &deferredKeyReads{sequence: a.Sequence})
 	}
 	switch d := l.deferredKeyReads[index]; {
-	case slices.ContainsFunc(d.reads, func(read deferredKeyRead) bool { return read.caller.IsSame(caller) }):
+	case slices.ContainsFunc(d.reads, func(read deferredKeyRead) bool { return read.caller.IsSame(*caller) }):
 		caller.Discard()
 	case len(d.reads) == maxKeyReadCount:
-		l.responder.RespondCode(caller, schema.Throttled)
+		l.responder.RespondCode(*caller, schema.Throttled)
 	default:
 		caller.Suspend()
-		d.reads = append(d.reads, deferredKeyRead{caller, request, l.now.Add(maxKeyReadWait)})
+		d.reads = append(d.reads, deferredKeyRead{r, l.now.Add(maxKeyReadWait)})
 	}
 	return true
 }
@@ -66,7 +65,7 @@ func (l *leader) serveDeferredKeyReads(now time.Time) {
 		isApplied := l.attempts.Find(d.sequence) == nil
 		for ; len(d.reads) > 0 && (isApplied || now.After(d.reads[0].expiresAt)); d.reads[0], d.reads = (deferredKeyRead{}), d.reads[1:] {
 			if isApplied {
-				l.serveFromStore(d.reads[0].caller, d.reads[0].request)
+				d.reads[0].start()
 			} else {
 				l.responder.RespondCode(d.reads[0].caller, schema.Expired)
 			}

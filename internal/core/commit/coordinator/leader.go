@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/purchaselimit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
@@ -38,6 +39,8 @@ type leader struct {
 	// searches is in the order of their starts.
 	searches         []authorizationSearch
 	deferredKeyReads []*deferredKeyReads
+	unconfirmedReads *commit.ReadQueue
+	idleRead         *storeRead
 	orderLocks       orderLocks
 	feedWatches      []feedWatch
 	expirer          expirer
@@ -70,6 +73,7 @@ func newLeader(now time.Time, c *Coordinator) *leader {
 	l.scheduler.IsExpiryPaused = c.failpoint.isActive()
 	l.limits = purchaselimit.NewCounter(l.attempts, l, c.table.Hasher)
 	l.liveness = liveness.NewChecker(now, l.attempts, l, c.outbox)
+	l.unconfirmedReads = commit.NewReadQueue(c.proposer, c.responder, l.serveRead)
 	l.server = rpc.NewServer(c.group, c.responder, l.addToChunk)
 	for _, participant := range c.layout.ListParticipants(c.group.ID) {
 		l.addStream(now, participant)

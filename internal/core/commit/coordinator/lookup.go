@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/commit/orders"
@@ -25,33 +26,51 @@ func (l *leader) confirmRead(caller rpc.Caller, serve func()) {
 	})
 }
 
-func (l *leader) serveRead(caller rpc.Caller, encoded []byte) {
-	request := new(schema.Request)
-	if request.Decode(encoded) != nil {
-		l.responder.RespondCode(caller, schema.InvalidRequest)
-		return
+func (l *leader) serveRead(now time.Time, caller rpc.Caller, encoded []byte) {
+	l.now = now
+	r := l.idleRead
+	if l.idleRead = nil; r == nil {
+		r = &storeRead{leader: l}
+		r.runFunction, r.finishFunction = r.run, r.finish
 	}
-	if request.Operation == schema.WatchEvents {
-		l.startFeedWatch(caller, request.Cursor)
-	} else if request.Operation != schema.GetAdjustment || !l.deferKeyRead(caller, request, encoded) {
-		l.serveFromStore(caller, request)
+	switch r.caller = caller; {
+	case r.request.Decode(encoded) != nil:
+		l.responder.RespondCode(caller, schema.InvalidRequest)
+	case r.request.Operation == schema.WatchEvents:
+		l.startFeedWatch(caller, r.request.Cursor)
+	case r.request.Operation != schema.GetAdjustment || !l.deferKeyRead(r, encoded):
+		r.start()
 	}
 }
 
-func (l *leader) serveFromStore(caller rpc.Caller, request *schema.Request) {
-	read := func(reader state.Reader) schema.Response { return l.table.NewView(reader).Read(request) }
-	l.reads.Start(request.Limit, read, func(response schema.Response) {
-		switch {
-		case response.Code == schema.OK && (request.Operation == schema.GetOutcome || request.Operation == schema.GetAdjustment):
-			l.respondWithOutcome(caller, response.Body, response)
-		case response.Code == schema.OK && request.Operation == schema.GetHold:
-			l.gate.Respond(l.now, l.findUnwitnessedHoldIndex(request.Order, response.Body), caller, response, schema.NotLeader)
-		case response.Code == schema.OK && request.Operation == schema.ListHolds:
-			l.gate.Respond(l.now, l.gate.GetRequiredIndex(), caller, response, schema.NotLeader)
-		default:
-			l.responder.Respond(caller, response)
-		}
-	})
+// storeRead is a confirmed read. It is reused with its bound methods, because most reads end before they return.
+type storeRead struct {
+	leader         *leader
+	caller         rpc.Caller
+	request        schema.Request
+	runFunction    commit.ReadFunc
+	finishFunction func(schema.Response)
+}
+
+func (r *storeRead) start() { r.leader.reads.Start(r.request.Limit, r.runFunction, r.finishFunction) }
+
+func (r *storeRead) run(reader state.Reader) schema.Response {
+	return r.leader.table.NewView(reader).Read(&r.request)
+}
+
+func (r *storeRead) finish(response schema.Response) {
+	l, caller, operation := r.leader, r.caller, r.request.Operation
+	switch {
+	case response.Code == schema.OK && (operation == schema.GetOutcome || operation == schema.GetAdjustment):
+		l.respondWithOutcome(caller, response.Body, response)
+	case response.Code == schema.OK && operation == schema.GetHold:
+		l.gate.Respond(l.now, l.findUnwitnessedHoldIndex(r.request.Order, response.Body), caller, response, schema.NotLeader)
+	case response.Code == schema.OK && operation == schema.ListHolds:
+		l.gate.Respond(l.now, l.gate.GetRequiredIndex(), caller, response, schema.NotLeader)
+	default:
+		l.responder.Respond(caller, response)
+	}
+	l.idleRead = r
 }
 
 // findUnwitnessedHoldIndex returns the index that must be witnessed before an encoded schema.HoldView is revealed, or 0.

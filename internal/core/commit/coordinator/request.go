@@ -49,10 +49,10 @@ func (l *leader) receiveRequest(now time.Time, w *scheduler.Waiter) {
 		l.receivePing(now, caller)
 	case spec == nil:
 		if failpoint.Active == failpoint.UnconfirmedCoordinatorRead {
-			l.serveRead(caller, encoded)
+			l.serveRead(l.now, caller, encoded)
 			return
 		}
-		l.confirmRead(caller, func() { l.serveRead(caller, encoded) })
+		l.unconfirmedReads.Add(caller, encoded)
 	case request.Decode(encoded) != nil:
 		l.responder.RespondCode(caller, schema.InvalidRequest)
 	case !spec.IsKeyed():

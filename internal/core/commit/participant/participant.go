@@ -74,10 +74,11 @@ type Participant struct {
 
 // leadership is the state of one term as leader.
 type leadership struct {
-	server         *rpc.Server
-	proposer       *replication.Proposer
-	streams        map[layout.GroupID]*streamView
-	reconciliation *reconcile.Reconciliation
+	server           *rpc.Server
+	proposer         *replication.Proposer
+	unconfirmedReads *commit.ReadQueue
+	streams          map[layout.GroupID]*streamView
+	reconciliation   *reconcile.Reconciliation
 	// comparisonRequestAt is when requestComparisons starts the round comparisonRound.
 	comparisonRequestAt time.Time
 	comparisonRound     int
@@ -121,7 +122,8 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 	p.leader = &leadership{
 		server:   rpc.NewServer(p.group, p.responder, func(_ time.Time, request rpc.Request) { p.receiveRequest(request.Caller, request.Body) }),
 		proposer: proposer, streams: map[layout.GroupID]*streamView{}, queuesBySKU: map[string]*prepareQueue{},
-		reconciliation: reconcile.NewReconciliation(p.layout, p.group, &p.state.Confirmation),
+		unconfirmedReads: commit.NewReadQueue(proposer, p.responder, p.serveRead),
+		reconciliation:   reconcile.NewReconciliation(p.layout, p.group, &p.state.Confirmation),
 	}
 	p.book.SetVersionBase(p.random.Uint64())
 	p.reservePending()

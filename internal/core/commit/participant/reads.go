@@ -14,42 +14,39 @@ import (
 const maxSKUPageSize = 1000
 
 func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
-	request := new(schema.Request)
+	var request *schema.Request
+	operation := schema.PeekOperation(encoded)
+	if operation.IsMaintenance() || p.isCatalogWrite(operation) {
+		request = new(schema.Request)
+	}
 	switch {
 	case p.leader.reconciliation.GetRefusal() != schema.OK:
 		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
-	case request.Decode(encoded) != nil, request.Operation == schema.PatchSKU && len(request.Patch.ExpectedVersions) == 0:
+	case request != nil && (request.Decode(encoded) != nil || operation == schema.PatchSKU && len(request.Patch.ExpectedVersions) == 0):
 		p.responder.RespondCode(caller, schema.InvalidRequest)
-	case request.Operation.IsMaintenance():
+	case operation.IsMaintenance():
 		p.receiveMaintenance(caller, request)
 	case p.maintainer.Mode.GetRefusal() != schema.OK:
 		p.responder.RespondCode(caller, p.maintainer.Mode.GetRefusal())
-	case p.isCatalogWrite(request.Operation) && p.state.NeedsSalvage:
+	case p.isCatalogWrite(operation) && p.state.NeedsSalvage:
 		p.responder.RespondCode(caller, schema.SalvageRequired)
-	case p.isCatalogWrite(request.Operation):
+	case p.isCatalogWrite(operation):
 		p.proposeIfReadable(caller, request, encoded)
+	case failpoint.Active == failpoint.UnconfirmedParticipantRead:
+		p.serveRead(p.now, caller, encoded)
 	default:
-		p.confirmRead(caller, request)
+		p.leader.unconfirmedReads.Add(caller, encoded)
 	}
-}
-
-func (p *Participant) confirmRead(caller rpc.Caller, request *schema.Request) {
-	if failpoint.Active == failpoint.UnconfirmedParticipantRead {
-		p.serveRead(caller, request)
-		return
-	}
-	p.leader.proposer.ConfirmRead(func(_ time.Time, isConfirmed bool) {
-		if isConfirmed {
-			p.serveRead(caller, request)
-		} else {
-			p.responder.RespondCode(caller, schema.NotLeader)
-		}
-	})
 }
 
 // serveRead runs at the read point. It waits for the reservations that exist then, since any may already be reported
 // as committed. One coordinator decides all of a customer's transactions, in order, so charges are read as they are afterwards.
-func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
+func (p *Participant) serveRead(_ time.Time, caller rpc.Caller, encoded []byte) {
+	var request schema.Request
+	if request.Decode(encoded) != nil {
+		p.responder.RespondCode(caller, schema.InvalidRequest)
+		return
+	}
 	if row := p.findRow(request.Owner); row != nil && request.Operation != schema.GetAvailability {
 		if p.isWaitListFull(&row.WaitList) {
 			p.responder.RespondCode(caller, schema.Throttled)
@@ -69,6 +66,13 @@ func (p *Participant) serveRead(caller rpc.Caller, request *schema.Request) {
 		p.listAvailability(caller, request.Names)
 	case schema.GetCharge:
 		p.respondWithCharge(caller, request.Order)
+	default:
+		p.serveList(caller, new(request)) // Only lists keep their request, which would otherwise be allocated for every read.
+	}
+}
+
+func (p *Participant) serveList(caller rpc.Caller, request *schema.Request) {
+	switch request.Operation {
 	case schema.ListCharges:
 		respondWithPage := func() {
 			p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
