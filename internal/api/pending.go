@@ -23,14 +23,14 @@ type pendingRequest struct {
 
 // requestState is the part of a pendingRequest that is cleared for each request.
 type requestState struct {
+	// done is nil unless the request runs in a goroutine, which waits on it for the gateway. It shares a cache line with worker.
+	done       chan struct{}
 	connection *connection
 	stream     protocol.Stream
 	route      *route
 	startedAt  time.Time
 	// earliestArrival bounds the time at which the head reached the socket.
 	earliestArrival time.Time
-	// done is nil unless the request runs in a goroutine, which waits on it for the gateway.
-	done chan struct{}
 
 	// text holds the copied parts of the head, and then the Request of each of Calls.
 	text                     []byte
@@ -63,7 +63,7 @@ type requestState struct {
 func (w *worker) takeRequest() *pendingRequest {
 	r := w.freeRequests.Take()
 	if r.worker == nil {
-		r.worker, r.OnStart, r.OnDone = w, r.removeUnstartedWork, r.resume
+		r.worker, r.OnDone = w, r.resume
 	}
 	r.Calls, r.text, r.Timeout, r.startedAt = r.callArray[:0], r.textArray[:0], gateway.DefaultTimeout, w.loop.Now()
 	return r
@@ -75,7 +75,7 @@ func (r *pendingRequest) release() {
 	if r.IsCancelled.Load() {
 		r.IsCancelled.Store(false)
 	}
-	r.requestState, r.Calls, r.callArray, r.IsUrgent = requestState{}, nil, [1]gateway.Call{}, false
+	r.requestState, r.Calls, r.callArray, r.IsUrgent, r.OnStart = requestState{}, nil, [1]gateway.Call{}, false, nil
 	r.worker.freeRequests.Put(r)
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/network/eventloop"
 )
@@ -86,8 +87,14 @@ func (d *driver) runActor(start time.Time) time.Time {
 	if len(d.batch) == 0 && (d.wakeAt.IsZero() || start.Before(d.wakeAt)) {
 		return d.wakeAt
 	}
+	if d.receivedCount < len(d.batch) {
+		prefetchPayload(d.batch[d.receivedCount].Payload)
+	}
 	var elapsed time.Duration
 	for ; d.receivedCount < len(d.batch) && elapsed < maxStepDuration; d.receivedCount++ {
+		if next := d.receivedCount + 1; next < len(d.batch) {
+			prefetchPayload(d.batch[next].Payload)
+		}
 		d.actor.Receive(start.Add(elapsed), d.batch[d.receivedCount])
 		d.batch[d.receivedCount], elapsed = message.Message{}, time.Since(start)
 	}
@@ -100,6 +107,9 @@ func (d *driver) runActor(start time.Time) time.Time {
 	}
 	return d.wakeAt
 }
+
+// prefetchPayload starts to load the beginning of a payload, which another core has usually written.
+func prefetchPayload(payload []byte) { cpucache.PrefetchBytes(payload[:min(len(payload), 1024)]) }
 
 // flushedBatcher makes a Flush follow each round that sent something.
 type flushedBatcher struct {

@@ -17,6 +17,9 @@ func PrefetchValue[T any](value *T) {
 // PrefetchFrom starts to load size bytes from the address of value on. That memory need not exist.
 func PrefetchFrom[T any](value *T, size uintptr) { prefetchRange(uintptr(unsafe.Pointer(value)), size) }
 
+// PrefetchClosure starts to load the variables that function has captured.
+func PrefetchClosure(function func()) { prefetchRange(*(*uintptr)(unsafe.Pointer(&function)), 1) }
+
 // PrefetchString starts to load text.
 func PrefetchString(text string) { PrefetchFrom(unsafe.StringData(text), uintptr(len(text))) }
 

@@ -6,6 +6,7 @@ package hashmap
 
 import (
 	"iter"
+	"unsafe"
 
 	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
@@ -32,10 +33,10 @@ type Map[V any] struct {
 // Len returns the number of values.
 func (m *Map[V]) Len() int { return m.count }
 
-// PrefetchSlot is a hint that the hash is about to be used.
+// PrefetchSlot is a hint that the hash is about to be used. A probe or a removal also reads the following slots.
 func (m *Map[V]) PrefetchSlot(hash uint64) {
 	if len(m.slots) > 0 {
-		cpucache.PrefetchValue(&m.slots[hash&uint64(len(m.slots)-1)])
+		cpucache.PrefetchFrom(&m.slots[hash&uint64(len(m.slots)-1)], 3*unsafe.Sizeof(slot[V]{}))
 	}
 }
 

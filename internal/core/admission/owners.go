@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"hash/crc32"
+	"github.com/zeebo/xxh3"
 
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -21,11 +21,10 @@ func hashOwner(request []byte) ownerHash {
 	if !operation.IsKeyed() || len(name) == 0 {
 		return noOwner
 	}
-	return ownerHash(crc32.ChecksumIEEE(name))
+	return ownerHash(xxh3.Hash(name))
 }
 
-// ownerCounts has the number of queued and started requests of each ownerHash. Ordinary traffic uses only buckets, which
-// stay in the processor's cache.
+// ownerCounts has the number of queued and started requests of each ownerHash. Ordinary traffic uses mostly buckets.
 type ownerCounts struct {
 	buckets [1 << 13]ownerBucket
 	// overflow has the requests that found another owner in their bucket.
@@ -37,7 +36,6 @@ type ownerBucket struct {
 	count int32
 }
 
-// getBucket avoids the low bits, which select the slot and so the group.
 func (c *ownerCounts) getBucket(owner ownerHash) *ownerBucket {
 	return &c.buckets[int(owner>>16)%len(c.buckets)]
 }

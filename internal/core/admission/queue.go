@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -48,6 +49,11 @@ type queuedItem[T any] struct {
 	work    Work
 	owner   ownerHash
 	addedAt time.Time
+}
+
+// Prefetch is a hint that a write is about to be added. encoded is its schema.Request.
+func (q *Queue[T]) Prefetch(encoded []byte) {
+	cpucache.PrefetchValue(q.lanes[Write].window.owners.getBucket(hashOwner(encoded)))
 }
 
 // Add queues or sheds an unexpired request. encoded is its schema.Request.

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 const (
@@ -40,6 +42,13 @@ type Ticket struct {
 	account *account
 	work    Work
 	owner   ownerHash
+}
+
+// Prefetch is a hint that the Ticket is about to be returned.
+func (t Ticket) Prefetch() {
+	if t.account != nil {
+		cpucache.PrefetchValue(t.account.window.owners.getBucket(t.owner))
+	}
 }
 
 // Finish returns the Ticket of a request that has been answered.

@@ -35,21 +35,21 @@ func (g *Gateway) getCreditToLimit(p *pendingCall) *admission.Credit {
 	if g.hasOutage(p) {
 		return &g.getFlow(p).credit
 	}
-	return g.getCredit(p.priority, p.call.Group)
+	return g.getCredit(p.priority, p.group)
 }
 
 func (g *Gateway) takeCredit(p *pendingCall) {
 	g.getFlow(p).credit.Take(g.clock, p.work)
 	if p.priority >= admission.Batch {
-		g.getCredit(p.priority, p.call.Group).Take(g.clock, p.work)
+		g.getCredit(p.priority, p.group).Take(g.clock, p.work)
 	}
 }
 
 func (g *Gateway) returnCredit(p *pendingCall, code schema.Code) {
-	age, isAnswered := cmp.Or(p.livenessCheckedAt, g.now)-p.getStart(), code != schema.Overloaded && code != schema.Unavailable
+	age, isAnswered := cmp.Or(p.livenessCheckedAt, g.now)-p.startedAt, code != schema.Overloaded && code != schema.Unavailable
 	g.getFlow(p).credit.Return(g.clock, p.work, age, isAnswered)
 	if p.priority >= admission.Batch {
-		g.getCredit(p.priority, p.call.Group).Return(g.clock, p.work, age, isAnswered)
+		g.getCredit(p.priority, p.group).Return(g.clock, p.work, age, isAnswered)
 	}
 }
 

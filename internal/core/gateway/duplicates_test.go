@@ -21,7 +21,7 @@ func TestDuplicatedRefusalCountsForOneCopy(t *testing.T) {
 		for _, code := range responses {
 			m.run(time.Millisecond, 0, 0)
 			clear(m.isStarted)
-			m.gateway.resendCall(0)
+			m.gateway.resendCall(m.gateway.firstID, m.gateway.getCall(m.gateway.firstID))
 			m.run(time.Millisecond, 0, 0)
 			m.responder.RespondCode(m.started[len(m.started)-1].caller, code)
 		}

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
@@ -24,13 +26,15 @@ type pendingCall struct {
 	call       *Call // nil once it has completed
 	submission *Submission
 	work       admission.Work
-	sentAt     instant
+	// startedAt and group repeat what would otherwise cost a cache miss.
+	startedAt, sentAt instant
 	// livenessCheckedAt is when the gateway first confirmed that the client waits, or 0. A later delay is no sign of congestion.
 	livenessCheckedAt instant
 	// copiesExpireAt is when no copy can start any longer.
 	copiesExpireAt instant
 	// roundNumber is that of the round that has the last copy, or 0 if it stayed on this node.
 	roundNumber uint64
+	group       layout.GroupID
 	// copyCount counts the copies for the current leader that it has not refused.
 	copyCount int16
 	// unrefusedCount counts the copies, for any leader, that may have been executed.
@@ -77,12 +81,11 @@ type Gateway struct {
 	// clockOffsets has each peer's clock minus this node's, less the delay of the peer's last response.
 	clockOffsets map[layout.NodeID]rpc.Timestamp
 
-	// pending[i] has the request ID firstID+i.
-	pending, pendingArray []pendingCall
-	firstID               uint64
+	callQueue
 	// eventFirstID is the first request ID of the current event with submissions.
 	eventFirstID  uint64
 	sharedReads   sharedReads
+	responseChunk [responseChunkSize]receivedResponse
 	groups        []groupState
 	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
 	isIsolated    bool
@@ -99,11 +102,12 @@ type Gateway struct {
 
 // New returns the Gateway of a node.
 func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
+	firstID := rpc.DrawFirstID(outbox.Self.Port, random)
 	return &Gateway{
 		layout: l, self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
 		requester: rpc.NewRequester(outbox, random), round: round{requester: rpc.NewRequester(outbox, random)}, responder: rpc.NewResponder(outbox),
 		groups: make([]groupState, len(l.Groups)), clockOffsets: map[layout.NodeID]rpc.Timestamp{},
-		firstID: rpc.DrawFirstID(outbox.Self.Port, random), waitSender: rpc.NewWaitSender(outbox),
+		callQueue: callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
 		leaderResponseCounts: make([]atomic.Uint64, len(l.Groups)),
 	}
 }
@@ -139,7 +143,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	}
 	switch event := m.Event.(type) {
 	case []*Submission:
-		g.eventFirstID = g.getNextID()
+		g.eventFirstID = g.nextID
 		for _, submission := range event {
 			g.startCalls(submission, submission.getPriority())
 		}
@@ -153,13 +157,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		if group, isReplica := g.findGroup(m.From.Port); isReplica && m.From.Node == g.GetLeader(group) {
 			g.leaderResponseCounts[group].Add(1)
 		}
-		for id, response := range rpc.ReadResponses(&reader) {
-			if p := g.findPending(id); p != nil {
-				g.receiveResponse(p, m.From, header, response)
-			} else {
-				g.observeLateResponse(m.From.Port, response.Code)
-			}
-		}
+		g.receiveResponses(m.From, header, &reader)
 	case message.Requests:
 		g.startRelayedCalls(m.From.Node, &reader)
 	case message.WaitQueries:
@@ -174,14 +172,6 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 	}
 }
 
-// findPending returns nil once the call with the request ID id has completed.
-func (g *Gateway) findPending(id uint64) *pendingCall {
-	if index := id - g.firstID; index < uint64(len(g.pending)) && g.pending[index].call != nil {
-		return &g.pending[index]
-	}
-	return nil
-}
-
 // answerWaitQuery forwards the query for a relayed call to the gateway that has its client.
 func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 	if p := g.findPending(query.RequestID); p != nil && p.submission.origin != nil {
@@ -190,7 +180,7 @@ func (g *Gateway) answerWaitQuery(query rpc.WaitQuery) {
 		isWaiting := p != nil && !g.checkAbandoned(p)
 		if isWaiting && p.livenessCheckedAt == 0 {
 			f := g.getFlow(p)
-			p.livenessCheckedAt, f.lastCheckedStart = g.now, max(f.lastCheckedStart, p.getStart())
+			p.livenessCheckedAt, f.lastCheckedStart = g.now, max(f.lastCheckedStart, p.startedAt)
 		}
 		g.waitSender.SendReply(query, isWaiting)
 	}
@@ -202,7 +192,7 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 	}
 	// The extra count keeps OnDone from running before this function has finished with the submission.
 	submission.remainingCount, submission.deadline = len(submission.Calls)+1, g.now+submission.Timeout
-	if len(g.pending) == 0 {
+	if g.countCalls() == 0 {
 		g.sweepAt = g.now + sweepInterval
 	}
 	// One verdict covers a whole batch, whose client would otherwise send it again for the remainder.
@@ -216,40 +206,28 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 			submission.refuseCall(call, schema.Overloaded)
 		case submission.isShareable(priority) && g.shareRead(submission):
 		default:
-			g.addPending(pendingCall{call: call, submission: submission, priority: priority, work: admission.MeasureWork(call.Request)})
-			g.sendCall(len(g.pending) - 1)
+			g.sendCall(g.addPending(call, submission, priority))
 		}
 	}
 	submission.finishCall()
 }
 
-func (g *Gateway) addPending(p pendingCall) {
-	group := &g.groups[p.call.Group]
+func (g *Gateway) addPending(call *Call, submission *Submission, priority admission.Priority) (uint64, *pendingCall) {
+	id, p := g.addCall()
+	cpucache.PrefetchFrom(p, 4*unsafe.Sizeof(*p))
+	p.call, p.submission, p.priority, p.group, p.startedAt, p.work = call, submission, priority, call.Group, g.now, admission.MeasureWork(call.Request)
+	group := &g.groups[p.group]
 	if group.pendingCount == 0 {
 		group.answeredAt = g.now
 	}
 	group.pendingCount++
 	g.pendingCount++
-	g.takeCredit(&p)
-	p.hasShortTimeout = g.needsShortTimeout(&p)
-	if len(g.pending) == cap(g.pending) {
-		g.compactPending()
-	}
-	g.pending = append(g.pending, p)
+	g.takeCredit(p)
+	p.hasShortTimeout = g.needsShortTimeout(p)
+	return id, p
 }
 
-// compactPending moves the pending calls to the start of an array that has room for as many again.
-func (g *Gateway) compactPending() {
-	if size := max(len(g.pending), 256); cap(g.pendingArray) < 2*size || cap(g.pendingArray) > 16*size {
-		g.pendingArray = make([]pendingCall, 4*size)
-	}
-	moved := append(g.pendingArray[:0], g.pending...)
-	clear(g.pending)
-	g.pending = moved
-}
-
-func (g *Gateway) sendCall(index int) {
-	p := &g.pending[index]
+func (g *Gateway) sendCall(id uint64, p *pendingCall) {
 	if g.checkAbandoned(p) {
 		g.abandonCall(p)
 		return
@@ -260,7 +238,7 @@ func (g *Gateway) sendCall(index int) {
 	p.sentAt, p.isRefused, p.isRelayed = g.now, false, to.Port == message.GatewayPort
 	expiresAt := g.getCopyDeadline(p)
 	request := rpc.Request{
-		Caller: rpc.Caller{ID: g.firstID + uint64(index), IsResent: p.unrefusedCount > 1}, Group: p.call.Group, Priority: p.priority,
+		Caller: rpc.Caller{ID: id, IsResent: p.unrefusedCount > 1}, Group: p.group, Priority: p.priority,
 		Deadline: g.convertTime(expiresAt, to.Node), Body: p.call.Request,
 	}
 	if request.Deadline == rpc.NoDeadline {
@@ -283,7 +261,7 @@ func (g *Gateway) convertTime(deadline instant, node layout.NodeID) rpc.Timestam
 func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header rpc.ResponseHeader, response schema.Response) {
 	p.copyCount = max(p.copyCount-1, 0)
 	g.observePathDelay(p, response)
-	if header.Uptime < g.now-p.getStart() { // The sender's previous process may have executed a duplicate of this copy.
+	if header.Uptime < g.now-p.startedAt { // The sender's previous process may have executed a duplicate of this copy.
 		p.unrefusedCount++
 		p.hasOverlappingCopies = true
 	}
@@ -305,7 +283,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	if p.isCountUncertain(response) {
 		response = schema.Response{Code: schema.Unavailable}
 	}
-	group := &g.groups[p.call.Group]
+	group := &g.groups[p.group]
 	group.answeredAt = g.now
 	if header.NeedsRelay {
 		group.relay.until = g.now + relayDuration
@@ -327,12 +305,12 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 }
 
 func (g *Gateway) abandonCall(p *pendingCall) {
-	if p.livenessCheckedAt != 0 || p.getStart() < g.getFlow(p).lastCheckedStart { // It may have waited for its customer's decline.
+	if p.livenessCheckedAt != 0 || p.startedAt < g.getFlow(p).lastCheckedStart { // It may have waited for its customer's decline.
 		g.completeCall(p, schema.Response{Code: schema.Unavailable})
 		return
 	}
 	g.observeFailure(p)
-	credit, start := g.getCreditToLimit(p), p.getStart()
+	credit, start := g.getCreditToLimit(p), p.startedAt
 	hadLateAnswer := g.lateAnswerAt > start && !g.getFlow(p).stall.explains(start)
 	g.completeCall(p, schema.Response{Code: schema.Unavailable})
 	credit.ObserveTimeout(g.clock, g.now-start, hadLateAnswer)
@@ -341,7 +319,7 @@ func (g *Gateway) abandonCall(p *pendingCall) {
 func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 	submission := p.submission
 	p.call.Response = response
-	g.groups[p.call.Group].pendingCount--
+	g.groups[p.group].pendingCount--
 	g.pendingCount--
 	g.returnCredit(p, response.Code)
 	g.round.removeCall(p)
@@ -354,18 +332,15 @@ func (g *Gateway) completeCall(p *pendingCall, response schema.Response) {
 func (g *Gateway) Flush(now time.Time) time.Time {
 	g.setTime(now)
 	if g.now >= g.sweepAt {
-		g.sweepAt = g.now + max(sweepInterval, time.Duration(len(g.pending))*sweepIntervalPerCall)
+		g.sweepAt = g.now + max(sweepInterval, time.Duration(g.countCalls())*sweepIntervalPerCall)
 		g.sweepCalls()
 	}
-	for len(g.pending) > 0 && g.pending[0].call == nil {
-		g.pending = g.pending[1:]
-		g.firstID++
-	}
+	g.trimCompleted()
 	g.requester.Flush()
 	g.responder.Flush(now)
 	g.waitSender.Flush()
 	g.publishedCount.Store(int64(g.pendingCount))
-	if len(g.pending) == 0 {
+	if g.countCalls() == 0 {
 		return time.Time{}
 	}
 	return g.epoch.Add(g.sweepAt)

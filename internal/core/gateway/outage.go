@@ -42,12 +42,12 @@ func (g *Gateway) observeLateResponse(from message.Port, code schema.Code) {
 }
 
 func (g *Gateway) hasLateSuccess(p *pendingCall, since instant) bool {
-	return max(g.groups[p.call.Group].lateSuccessAt, g.lateRelayedSuccessAt) > since
+	return max(g.groups[p.group].lateSuccessAt, g.lateRelayedSuccessAt) > since
 }
 
 // observeFailure takes a call that its client has given up, or that has waited for admission.MaxStallDuration.
 func (g *Gateway) observeFailure(p *pendingCall) {
-	s, start := &g.getFlow(p).stall, p.getStart()
+	s, start := &g.getFlow(p).stall, p.startedAt
 	if g.now-start < outageItemTimeout || g.hasLateSuccess(p, start) {
 		return
 	}
@@ -91,7 +91,7 @@ func (g *Gateway) needsShortTimeout(p *pendingCall) bool {
 
 func (g *Gateway) getDeadline(p *pendingCall) instant {
 	if p.hasShortTimeout {
-		return min(p.getStart()+outageItemTimeout+g.groups[p.call.Group].pathDelay, p.submission.deadline)
+		return min(p.startedAt+outageItemTimeout+g.groups[p.group].pathDelay, p.submission.deadline)
 	}
 	return p.submission.deadline
 }

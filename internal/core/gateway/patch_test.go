@@ -29,7 +29,7 @@ func TestPatchFailsItsConditionOnlyIfEveryCopyDoes(t *testing.T) {
 		m.run(time.Millisecond, 0, 0)
 		clear(m.isStarted)
 		if test.isResent {
-			m.gateway.resendCall(0)
+			m.gateway.resendCall(m.gateway.firstID, m.gateway.getCall(m.gateway.firstID))
 		} else if test.isLeaderChanged {
 			m.gateway.sendToNewLeader(0)
 		}

@@ -33,7 +33,7 @@ func (r *relayRoute) abandon(now, sentAt instant) {
 }
 
 func (g *Gateway) selectDestination(p *pendingCall) message.Address {
-	leader, route, group := g.tracker.GetLeader(p.call.Group), &g.groups[p.call.Group].relay, &g.layout.Groups[p.call.Group]
+	leader, route, group := g.tracker.GetLeader(p.group), &g.groups[p.group].relay, &g.layout.Groups[p.group]
 	if g.now >= route.until || p.isResent || p.priority == admission.Urgent || p.priority == admission.Bulk || group.FindMember(g.self) >= 0 {
 		return leader
 	}

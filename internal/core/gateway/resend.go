@@ -39,7 +39,7 @@ type flow struct {
 	answeredAt, resumedAt instant
 }
 
-func (g *Gateway) getFlow(p *pendingCall) *flow { return &g.groups[p.call.Group].flows[p.priority] }
+func (g *Gateway) getFlow(p *pendingCall) *flow { return &g.groups[p.group].flows[p.priority] }
 
 func (f *flow) getResendTimeout() time.Duration { return f.roundTrip.GetResendTimeout() }
 
@@ -56,17 +56,15 @@ func (f *flow) observeAnswer(now instant, p *pendingCall) {
 	}
 }
 
-func (p *pendingCall) getStart() instant { return p.submission.deadline - p.submission.Timeout }
-
 func (p *pendingCall) getOperation() schema.Operation { return schema.PeekOperation(p.call.Request) }
 
 func (g *Gateway) getCopyDeadline(p *pendingCall) instant {
-	return min(p.sentAt+copyLifetime+g.groups[p.call.Group].pathDelay, g.getDeadline(p))
+	return min(p.sentAt+copyLifetime+g.groups[p.group].pathDelay, g.getDeadline(p))
 }
 
 // observePathDelay keeps a long round trip from using up the lifetime of every copy.
 func (g *Gateway) observePathDelay(p *pendingCall, response schema.Response) {
-	delay, age := &g.groups[p.call.Group].pathDelay, g.now-p.getStart()
+	delay, age := &g.groups[p.group].pathDelay, g.now-p.startedAt
 	if !p.hasResponse && rpc.IsExpiredOnArrival(response) {
 		*delay = age
 	}
@@ -76,7 +74,7 @@ func (g *Gateway) observePathDelay(p *pendingCall, response schema.Response) {
 // receiveRefusal schedules another copy. If an outdated clock offset made it expire, the response has corrected that.
 func (g *Gateway) receiveRefusal(p *pendingCall, code schema.Code) {
 	if code == schema.NotLeader {
-		g.tracker.Query(g.clock, p.call.Group)
+		g.tracker.Query(g.clock, p.group)
 	}
 	if !p.isRefused {
 		p.isRefused, p.sentAt = true, g.now
@@ -89,7 +87,7 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 	if p.isRefused {
 		return age >= refusalDelay
 	}
-	backoff := min((p.sentAt-p.getStart())/3, copyLifetime)
+	backoff := min((p.sentAt-p.startedAt)/3, copyLifetime)
 	// After a cut that was too short for an election, no new leader causes a resend.
 	wasResentDuringSilence := p.isResent && !p.isRelayed && p.sentAt < g.getFlow(p).resumedAt
 	if age < max(timeout, backoff) && !wasResentDuringSilence {
@@ -113,14 +111,16 @@ func (g *Gateway) isLost(p *pendingCall) bool {
 
 // isHeldByLeader reports whether p is expected to have no answer yet, and so says nothing about its leader or the network.
 func (g *Gateway) isHeldByLeader(p *pendingCall) bool {
-	return p.priority == admission.Urgent && !p.isRefused && p.getOperation() == schema.WatchEvents && g.now-p.getStart() < schema.MaxWatchDuration+minSilence
+	return p.priority == admission.Urgent && !p.isRefused && p.getOperation() == schema.WatchEvents && g.now-p.startedAt < schema.MaxWatchDuration+minSilence
 }
 
 func (g *Gateway) sweepCalls() {
 	probeCount := 0
-	for i := range g.pending {
-		p := &g.pending[i]
-		if p.call == nil || g.isHeldByLeader(p) {
+	for id, p := range g.listPending() {
+		if g.now-p.startedAt < refusalDelay { // Nothing is due sooner, and under load most calls are younger.
+			return
+		}
+		if g.isHeldByLeader(p) {
 			continue
 		}
 		g.observeWait(p)
@@ -129,33 +129,32 @@ func (g *Gateway) sweepCalls() {
 			g.abandonCall(p)
 		case !g.isOverdue(p):
 		case g.isLost(p):
-			g.resendCall(i)
+			g.resendCall(id, p)
 		case probeCount < maxProbeCount:
 			probeCount++
-			g.resendCall(i)
+			g.resendCall(id, p)
 		}
 	}
 }
 
-func (g *Gateway) resendCall(index int) {
-	p := &g.pending[index]
+func (g *Gateway) resendCall(id uint64, p *pendingCall) {
 	if p.isRelayed {
-		g.groups[p.call.Group].relay.abandon(g.now, p.sentAt)
+		g.groups[p.group].relay.abandon(g.now, p.sentAt)
 	}
 	p.isResent = p.isResent || !p.isRefused
-	g.sendCall(index)
+	g.sendCall(id, p)
 }
 
 // observeWait acts on the oldest call of each flow.
 func (g *Gateway) observeWait(p *pendingCall) {
 	if f := g.getFlow(p); f.sweptAt != g.now {
 		f.sweptAt = g.now
-		if g.now-p.getStart() >= admission.MaxStallDuration {
+		if g.now-p.startedAt >= admission.MaxStallDuration {
 			g.observeFailure(p)
 		}
-		g.tracker.ObserveWait(g.clock, p.call.Group, g.now-p.getStart(), &f.roundTrip)
+		g.tracker.ObserveWait(g.clock, p.group, g.now-p.startedAt, &f.roundTrip)
 		if p.isResent {
-			f.observeLeader(g.now, g.findLastAnswerTime(g.GetLeader(p.call.Group)))
+			f.observeLeader(g.now, g.findLastAnswerTime(g.GetLeader(p.group)))
 		}
 	}
 }
@@ -179,11 +178,10 @@ func (g *Gateway) findLastAnswerTime(leader layout.NodeID) (answeredAt instant) 
 }
 
 func (g *Gateway) sendToNewLeader(group layout.GroupID) {
-	for i := range g.pending {
-		p := &g.pending[i]
-		if p.call != nil && p.call.Group == group {
+	for id, p := range g.listPending() {
+		if p.group == group {
 			p.isResent, p.copyCount = false, 0
-			g.sendCall(i)
+			g.sendCall(id, p)
 		}
 	}
 }

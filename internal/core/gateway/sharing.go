@@ -37,7 +37,7 @@ func (g *Gateway) shareRead(submission *Submission) bool {
 	entry := &g.sharedReads[hash%uint64(len(g.sharedReads))]
 	if entry.hash == hash && entry.requestID >= g.eventFirstID {
 		p := g.findPending(entry.requestID)
-		if p != nil && p.call.Group == call.Group && p.submission.Timeout == submission.Timeout && bytes.Equal(p.call.Request, call.Request) {
+		if p != nil && p.group == call.Group && p.submission.Timeout == submission.Timeout && bytes.Equal(p.call.Request, call.Request) {
 			submission.nextSharer, p.submission.nextSharer = p.submission.nextSharer, submission
 			work := admission.MeasureWork(call.Request)
 			p.work += work // The credit also bounds the memory of the waiting requests.
@@ -45,11 +45,9 @@ func (g *Gateway) shareRead(submission *Submission) bool {
 			return true
 		}
 	}
-	*entry = sharedRead{hash, g.getNextID()}
+	*entry = sharedRead{hash, g.nextID}
 	return false
 }
-
-func (g *Gateway) getNextID() uint64 { return g.firstID + uint64(len(g.pending)) }
 
 // isCancelledByAll reports whether nobody waits for the call that s has started.
 func (s *Submission) isCancelledByAll() bool {

@@ -60,6 +60,9 @@ func (c Caller) IsSame(other Caller) bool { return c.Node == other.Node && c.ID 
 // Discard ends a copy that gets no response, because an earlier copy will.
 func (c Caller) Discard() { c.ticket.Cancel() }
 
+// Prefetch is a hint that c is about to be answered.
+func (c *Caller) Prefetch() { c.ticket.Prefetch() }
+
 // Suspend makes room for other requests while this one waits for a row or an unavailable group.
 func (c *Caller) Suspend() { c.ticket.Suspend() }
 
@@ -114,6 +117,8 @@ type batcher struct {
 	header  []byte
 	batches []batch
 	indexes map[message.Address]int
+	// lastIndex is that of the last batch used, which is usually also the next.
+	lastIndex int
 }
 
 type batch struct {
@@ -123,7 +128,10 @@ type batch struct {
 
 // getPayload returns the buffer for a destination. Buffers are reused, and Flush sends copies of the exact size.
 func (b *batcher) getPayload(to message.Address) *[]byte {
-	index, isFound := b.indexes[to]
+	index, isFound := b.lastIndex, b.lastIndex < len(b.batches) && b.batches[b.lastIndex].to == to
+	if !isFound {
+		index, isFound = b.indexes[to]
+	}
 	if !isFound || len(b.batches[index].payload) >= maxMessageBytes {
 		if b.indexes == nil {
 			b.indexes = map[message.Address]int{}
@@ -137,6 +145,7 @@ func (b *batcher) getPayload(to message.Address) *[]byte {
 		b.indexes[to] = index
 		b.batches[index] = batch{to, append(b.batches[index].payload[:0], b.header...)}
 	}
+	b.lastIndex = index
 	return &b.batches[index].payload
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/admission"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -17,6 +18,9 @@ const (
 	maxDirectCount = 300
 )
 
+// chunkSize is the number of requests whose cache misses overlap.
+const chunkSize = 32
+
 // Server admits the requests to a group's leader, for one term.
 type Server struct {
 	group       *layout.Group
@@ -24,6 +28,8 @@ type Server struct {
 	queue       admission.Queue[Request]
 	directCount int
 	intervalEnd time.Time
+	// chunk is scratch space.
+	chunk []Request
 }
 
 // NewServer returns a Server that passes each admitted request to start, from Receive or Flush. The request counts as in
@@ -55,12 +61,25 @@ func (s *Server) Receive(now time.Time, from layout.NodeID, reader *codec.Reader
 	}
 	s.responder.needsRelay = s.directCount > maxDirectCount
 	for request := range ReadRequests(from, reader) {
-		if request.GetRemainingTime(now) < 0 {
-			s.responder.Respond(request.Caller, schema.Response{Code: schema.Expired, Body: []byte{expiredOnArrival}})
-		} else {
-			s.queue.Add(now, request.Priority, request.Body, request)
+		cpucache.PrefetchAhead(request.Body)
+		s.queue.Prefetch(request.Body)
+		if s.chunk = append(s.chunk, request); len(s.chunk) == chunkSize {
+			s.addChunk(now)
 		}
 	}
+	s.addChunk(now)
+}
+
+func (s *Server) addChunk(now time.Time) {
+	for i := range s.chunk {
+		if request := &s.chunk[i]; request.GetRemainingTime(now) < 0 {
+			s.responder.Respond(request.Caller, schema.Response{Code: schema.Expired, Body: []byte{expiredOnArrival}})
+		} else {
+			s.queue.Add(now, request.Priority, request.Body, *request)
+		}
+	}
+	clear(s.chunk)
+	s.chunk = s.chunk[:0]
 }
 
 // expiredOnArrival is the body of a schema.Expired for a request that never waited at its leader.

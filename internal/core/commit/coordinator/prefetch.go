@@ -22,7 +22,7 @@ func (l *leader) prefetchKey(encoded []byte) {
 
 // prefetchAttempts overlaps the cache misses of the attempts that follow queue[0], one level of pointers per distance.
 func (l *leader) prefetchAttempts(queue []*twophase.Attempt) {
-	const distance = 3
+	const distance = 4
 	if len(queue) <= 3*distance {
 		return
 	}
@@ -35,6 +35,7 @@ func (l *leader) prefetchAttempts(queue []*twophase.Attempt) {
 		l.attempts.PrefetchCustomer(a)
 		if a.GetPhase() != twophase.Voting {
 			l.transactions.PrefetchSlot(a.Plan.KeyHash)
+			getAttempt(a).transaction.ListWaiters()[0].Caller.Prefetch()
 		}
 	}
 }
