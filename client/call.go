@@ -89,7 +89,7 @@ func (c *call) startAttempt(target *node) {
 	}
 	// A shopper's checkout keeps its timeout while it can move to another node.
 	c.exchange.IsTransfer = c.isBulk || c.isExplicitBatch || c.isBatchItem && c.attemptCount >= maxFailoverCount
-	c.exchange.Cluster = c.group.clusterHeader
+	c.exchange.Cluster, c.exchange.Affinity = c.group.clusterHeader, c.group.affinity
 	if target.isEndpoint {
 		c.exchange.Cluster = c.client.config.ClusterID
 	}

@@ -65,6 +65,7 @@ type replicaGroup struct {
 	groupIdentity
 	// clusterHeader makes a member refuse a call if it belongs to another cluster, or if its cluster may have been replaced.
 	clusterHeader string
+	affinity      httpclient.Affinity
 	// members changes when a machine is replaced.
 	members atomic.Pointer[[]*node]
 	// followerOffset spreads clients, and the groups of one replica set, over the followers.
@@ -162,7 +163,7 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 		for _, address := range route.APIAddresses {
 			members = append(members, c.getNode(getScheme(address, source), address, initialHealth))
 		}
-		group := c.getGroup(route.getIdentity(routing.ClusterID))
+		group := c.getGroup(route.getIdentity(routing.ClusterID), routing.SlotCount)
 		previousLeader := group.leader.Load()
 		group.adoptRoute(httpclient.Now(), &route, members, source)
 		if leader := group.leader.Load(); previousLeader != nil && leader != previousLeader && !leader.host.IsConnected() {
@@ -181,9 +182,12 @@ func (c *Client) adoptRouting(routing *Routing, source *node, isComplete bool) {
 }
 
 // getGroup creates the group if it is new. The caller holds the mutex.
-func (c *Client) getGroup(identity groupIdentity) *replicaGroup {
+func (c *Client) getGroup(identity groupIdentity, slotCount int) *replicaGroup {
 	if c.groupsByIdentity[identity] == nil {
-		c.groupsByIdentity[identity] = &replicaGroup{groupIdentity: identity, clusterHeader: identity.clusterID + ";routed", followerOffset: processOffset + len(c.groups)}
+		c.groupsByIdentity[identity] = &replicaGroup{
+			groupIdentity: identity, clusterHeader: identity.clusterID + ";routed", followerOffset: processOffset + len(c.groups),
+			affinity: httpclient.NewAffinity(identity.firstSlot, identity.endSlot, slotCount),
+		}
 		c.groups = append(c.groups, c.groupsByIdentity[identity])
 	}
 	return c.groupsByIdentity[identity]

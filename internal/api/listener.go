@@ -74,7 +74,7 @@ func (l *listener) addConnection(accepted *net.TCPConn) {
 			return
 		}
 	}
-	c := &connection{worker: l.selectWorker(), socket: eventloop.NewSocket(accepted)}
+	c := &connection{worker: selectWorker(l.server.workers), socket: eventloop.NewSocket(accepted)}
 	l.openCount.Add(1)
 	c.worker.assignedCount.Add(1)
 	l.mutex.Lock()
@@ -85,17 +85,6 @@ func (l *listener) addConnection(accepted *net.TCPConn) {
 	} else {
 		c.worker.loop.Post(func() { c.adopt(nil) })
 	}
-}
-
-// selectWorker returns the worker with the fewest connections.
-func (l *listener) selectWorker() *worker {
-	selected := l.server.workers[0]
-	for _, w := range l.server.workers {
-		if w.assignedCount.Load() < selected.assignedCount.Load() {
-			selected = w
-		}
-	}
-	return selected
 }
 
 func (l *listener) evictUnauthenticated() bool {

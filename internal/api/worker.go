@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -64,10 +63,10 @@ type worker struct {
 	loopLimits
 
 	// The remaining fields are for other threads too.
-	_             cpu.CacheLinePad
-	assignedCount atomic.Int64
-	mutex         sync.Mutex
-	completed     []*pendingRequest
+	_ cpu.CacheLinePad
+	workerLoad
+	mutex     sync.Mutex
+	completed []*pendingRequest
 }
 
 // unsubmittedWork is that of the single writes in worker.submissions, which the gateway has not counted yet.
@@ -110,6 +109,7 @@ func (w *worker) flush(now time.Time) time.Time {
 	w.finishCompleted()
 	if !now.Before(w.sweepAt) {
 		w.sweepConnections(now)
+		w.sampleLoad(now, w.loop.GetBusyTime())
 	}
 	if w.shedCount > 0 {
 		w.metrics.ObserveShedCheckouts(w.server.checkoutMetrics, w.shedCount)

@@ -76,6 +76,7 @@ type Exchange struct {
 	IsTransfer bool
 	// BatchSize is the number of operations in a batch request, and otherwise 0.
 	BatchSize int
+	Affinity  Affinity
 	// StartedAt is set by Send.
 	StartedAt time.Duration
 

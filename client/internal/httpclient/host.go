@@ -10,13 +10,6 @@ import (
 	"time"
 )
 
-const (
-	// One connection makes the largest writes, but one thread serves it at each end. A further one is used only while
-	// the earlier ones each have targetLoad operations in progress, which is about 35,000 checkouts/s.
-	targetLoad          = 512
-	maxHTTP2Connections = 8
-)
-
 // Pool is the settings and the connection limit that a client's hosts share.
 type Pool struct {
 	Authorization string
@@ -46,6 +39,8 @@ type Host struct {
 	endLifetime context.CancelFunc
 	// accepting is the HTTP/2 connections that take new streams. It is replaced under mutex.
 	accepting atomic.Pointer[[]*http2Connection]
+	// spreadShift is the binary logarithm of the number of those that the load needs. Only Sweep changes it.
+	spreadShift atomic.Int32
 	// waitingCount is the length of waiting.
 	waitingCount atomic.Int64
 	// handoverCount counts the goroutines that hold exchanges between waiting and a connection. It rises under mutex.
@@ -83,30 +78,12 @@ func (h *Host) Send(e *Exchange) {
 
 func (h *Host) dispatch(e *Exchange) {
 	for isAccepted := false; !isAccepted; {
-		if c := h.selectHTTP2Connection(); c != nil {
+		if c := h.selectHTTP2Connection(e.Affinity); c != nil {
 			isAccepted = c.enqueue(e)
 		} else {
 			isAccepted = h.enqueue(e)
 		}
 	}
-}
-
-func (h *Host) selectHTTP2Connection() *http2Connection {
-	connections := *h.accepting.Load()
-	var leastLoaded *http2Connection
-	for _, c := range connections {
-		load := c.load.Load()
-		if load < min(targetLoad, c.maxStreams.Load()) {
-			return c
-		}
-		if leastLoaded == nil || load < leastLoaded.load.Load() {
-			leastLoaded = c
-		}
-	}
-	if leastLoaded != nil && len(connections) < maxHTTP2Connections {
-		h.addHTTP2Connection()
-	}
-	return leastLoaded
 }
 
 // enqueue gives e to an idle HTTP/1.1 connection, or lets it wait for a connection. It returns false if an HTTP/2

@@ -65,6 +65,7 @@ func (h *Host) Sweep(now time.Duration) Activity {
 	for _, c := range connections {
 		c.sweepStreams(&s)
 	}
+	h.updateSpread()
 	s.failures.notifyHandlers()
 	s.activity.MeanLatency = s.latency.total / time.Duration(max(s.latency.count, 1))
 	return s.activity
