@@ -19,10 +19,11 @@ const (
 	recordBlockSize  = 8 << 10
 	mutableBlockSize = 2 << 10
 
-	// Record keys that differ before their last sequenceSize bytes belong to different sequences. Each sequence gets its
-	// own KeyRange, so that the ranges of successive files hardly overlap.
-	sequenceSize  = 6
-	maxRangeCount = 1024
+	// Record keys that differ before their last sequenceSize bytes, and within their first maxSequenceStart, belong to
+	// different sequences. Each sequence gets its own KeyRange, so that the ranges of successive files hardly overlap.
+	sequenceSize     = 6
+	maxSequenceStart = 8
+	maxRangeCount    = 1024
 
 	// stepRowCount rows take at most about a millisecond.
 	stepRowCount = 4096
@@ -79,7 +80,7 @@ func (w *Writer) AddRow(key, value []byte) error {
 		w.startRange(key)
 	case sharedSize == len(key) || sharedSize < len(w.lastKey) && key[sharedSize] < w.lastKey[sharedSize]:
 		w.err = fmt.Errorf("key %x does not follow key %x", key, w.lastKey)
-	case w.kind == state.RecordKind && sharedSize < len(key)-sequenceSize && len(w.descriptor.Ranges) < maxRangeCount:
+	case w.kind == state.RecordKind && sharedSize < min(len(key)-sequenceSize, maxSequenceStart) && len(w.descriptor.Ranges) < maxRangeCount:
 		w.finishBlock()
 		w.startRange(key)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,8 +17,7 @@ import (
 const benchmarkAccountCount = 3_000_000
 
 func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	usage := getUsage(b)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -95,7 +93,7 @@ func (w *checkoutWorkload) applyPayment(number int, accountCount uint64) (isFoun
 	return isFound
 }
 
-func openBenchmarkStore(b *testing.B, path string) *Store {
+func openBenchmarkStore(b testing.TB, path string) *Store {
 	directory, err := OpenDirectory(Options{Directory: path, Identity: testIdentity, GroupCount: 2})
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, directory.Close()) })
@@ -122,8 +120,7 @@ func measureOperation(b *testing.B, store *Store, unit string, count int, operat
 }
 
 func reportSizes(b *testing.B, store *Store) {
-	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	usage := getUsage(b)
 	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 	b.ReportMetric(float64(sumFileSizes(store.reader.version.listFiles()))/float64(b.N), "disk-B/op")
 	b.ReportMetric(float64(usage.Oublock*512)/float64(b.N), "written-B/op")
