@@ -17,7 +17,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// committingBackend commits every call without allocating.
+// committingBackend commits every checkout, and finds every row, without allocating.
 type committingBackend struct {
 	fakeBackend
 	bodies []byte
@@ -28,7 +28,11 @@ func (b *committingBackend) Submit(_ int, submissions ...*gateway.Submission) {
 	for _, submission := range submissions {
 		for i := range submission.Calls {
 			start, call := len(b.bodies), &submission.Calls[i]
-			b.bodies = (&schema.Record{CreatedAt: testCreatedAt, Request: call.Request}).Append(b.bodies)
+			if operation, owner, _ := schema.PeekKey(call.Request); operation == schema.GetRow {
+				b.bodies = (&schema.Row{Name: owner, Quantity: 12345, Price: 1299, OnSale: true, Version: 7}).Append(b.bodies)
+			} else {
+				b.bodies = (&schema.Record{CreatedAt: testCreatedAt, Request: call.Request}).Append(b.bodies)
+			}
 			call.Response.Body = b.bodies[start:]
 		}
 		submission.OnDone()
@@ -88,8 +92,23 @@ func (p *requestPath) prepareHTTP1(target, body string) (runIteration func()) {
 
 const checkoutsPerRead = 100
 
-// prepareHTTP2 encodes checkouts as net/http does: Huffman-coded, and with every field in the dynamic table.
 func (p *requestPath) prepareHTTP2(t testing.TB) (runIteration func()) {
+	return p.prepareStreams(t, testCart, func() []string {
+		return []string{
+			":authority", "h", ":method", "POST", ":path", fmt.Sprint("/v1/customers/customer-", rand.IntN(1e6), "/checkouts"), ":scheme", "http",
+			"authorization", "Bearer " + p.token, "idempotency-key", fmt.Sprintf("%x", rand.Uint64()), "content-length", fmt.Sprint(len(testCart)),
+		}
+	})
+}
+
+func (p *requestPath) prepareHTTP2Reads(t testing.TB) (runIteration func()) {
+	return p.prepareStreams(t, "", func() []string {
+		return []string{":authority", "h", ":method", "GET", ":path", fmt.Sprint("/v1/skus/sku-", rand.IntN(1e6)), ":scheme", "http", "authorization", "Bearer " + p.token}
+	})
+}
+
+// prepareStreams encodes requests as net/http does: Huffman-coded, and with every field in the dynamic table.
+func (p *requestPath) prepareStreams(t testing.TB, body string, drawFields func() []string) (runIteration func()) {
 	p.connection.session = p.connection.worker.http2Pool.NewSession(p.connection, &p.output)
 	var input, block bytes.Buffer
 	framer, encoder := http2.NewFramer(&input, nil), hpack.NewEncoder(&block)
@@ -99,16 +118,13 @@ func (p *requestPath) prepareHTTP2(t testing.TB) (runIteration func()) {
 	const streamIDOffset, frameHeaderSize = 5, 9
 	var idOffsets []int
 	for range checkoutsPerRead {
-		for pair := range slices.Chunk([]string{
-			":authority", "h", ":method", "POST", ":path", fmt.Sprint("/v1/customers/customer-", rand.IntN(1e6), "/checkouts"), ":scheme", "http",
-			"authorization", "Bearer " + p.token, "idempotency-key", fmt.Sprintf("%x", rand.Uint64()), "content-length", fmt.Sprint(len(testCart)),
-		}, 2) {
+		for pair := range slices.Chunk(drawFields(), 2) {
 			requireNoError(t, encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]}))
 		}
 		idOffsets = append(idOffsets, input.Len()+streamIDOffset)
 		requireNoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Next(block.Len()), EndHeaders: true}))
 		idOffsets = append(idOffsets, input.Len()+streamIDOffset)
-		requireNoError(t, framer.WriteData(1, true, []byte(testCart)))
+		requireNoError(t, framer.WriteData(1, true, []byte(body)))
 	}
 	firstID, bodySize := uint32(1), 0
 	runIteration = func() {
@@ -148,6 +164,13 @@ func TestCheckoutsDoNotAllocate(t *testing.T) {
 	}
 }
 
+func TestReadsDoNotAllocate(t *testing.T) {
+	p := newRequestPath(t)
+	p.blockLoop(t)
+	expectEqual(t, "allocations per iteration", 0, testing.AllocsPerRun(100, p.prepareHTTP2Reads(t)))
+	p.expectResponses(t, checkoutsPerRead, `"stock":12345`)
+}
+
 func benchmarkRequests(b *testing.B, count int, part string, prepare func(*requestPath) func()) {
 	p := newRequestPath(b)
 	p.blockLoop(b)
@@ -156,7 +179,7 @@ func benchmarkRequests(b *testing.B, count int, part string, prepare func(*reque
 	for b.Loop() {
 		runIteration()
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/checkout")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/request")
 	p.expectResponses(b, count, part)
 }
 
@@ -166,6 +189,10 @@ func BenchmarkHTTP1Checkout(b *testing.B) {
 
 func BenchmarkHTTP2Checkouts(b *testing.B) {
 	benchmarkRequests(b, checkoutsPerRead, "committed", func(p *requestPath) func() { return p.prepareHTTP2(b) })
+}
+
+func BenchmarkHTTP2Reads(b *testing.B) {
+	benchmarkRequests(b, checkoutsPerRead, "stock", func(p *requestPath) func() { return p.prepareHTTP2Reads(b) })
 }
 
 func BenchmarkHTTP2ShedCheckouts(b *testing.B) {

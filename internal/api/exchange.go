@@ -39,10 +39,11 @@ type exchange struct {
 
 type scratch struct {
 	// content is the whole body. Only the handler's start may use it.
-	content  []byte
-	decoder  decode.Decoder
-	renderer render.Renderer
-	request  schema.Request
+	content    []byte
+	decoder    decode.Decoder
+	renderer   render.Renderer
+	request    schema.Request
+	entityTags entityTagCache
 }
 
 // result describes the response. statusCode is 200 and contentType is JSON unless they are set.

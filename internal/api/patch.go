@@ -2,6 +2,8 @@ package api
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -18,7 +20,25 @@ import (
 // entityTagPattern matches the first element of a list of entity tags (RFC 9110 8.8.3), with the separators after it.
 var entityTagPattern = regexp.MustCompile(`^((W/)?"([^"\x00-\x20\x7f]*)")[ \t]*(?:,[ \t,]*|$)`)
 
-func formatETag(version schema.Version) string { return fmt.Sprintf(`"%016x"`, uint64(version)) }
+func formatETag(version schema.Version) string {
+	var raw [8]byte
+	var text [2*len(raw) + len(`""`)]byte
+	return string(append(hex.AppendEncode(append(text[:0], '"'), binary.BigEndian.AppendUint64(raw[:0], uint64(version))), '"'))
+}
+
+// entityTagCache saves the allocation of formatETag for popular SKUs.
+type entityTagCache [16]struct {
+	version schema.Version
+	text    string
+}
+
+func (c *entityTagCache) format(version schema.Version) string {
+	entry := &c[uint64(version)%uint64(len(c))]
+	if entry.version != version || entry.text == "" {
+		entry.version, entry.text = version, formatETag(version)
+	}
+	return entry.text
+}
 
 // ifMatch is a parsed If-Match header. It has no versions if the header is absent or "*".
 type ifMatch struct {

@@ -46,7 +46,7 @@ func (e *exchange) setETag(body []byte) {
 		row = availability.Row
 	}
 	if err == nil && row.Version != schema.NoVersion {
-		e.addField("ETag", formatETag(row.Version))
+		e.addField("ETag", e.entityTags.format(row.Version))
 		e.addField("Cache-Control", "no-store")
 	}
 }
