@@ -7,6 +7,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
+// forwardingInterval ends a round whose calls are unanswered. It exceeds message.RoundInterval, because a leader reads the
+// requests of every gateway separately.
+const forwardingInterval = 2 * message.RoundInterval
+
 var _ message.Batcher = (*Gateway)(nil)
 
 // round holds the calls for other nodes until the next round starts.
@@ -46,7 +50,7 @@ func (g *Gateway) StartRound(now time.Time) bool {
 	}
 	r.requester.Flush()
 	r.number++
-	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(message.RoundInterval)
+	r.awaitedCount, r.heldCount, r.endsAt = r.heldCount, 0, now.Add(forwardingInterval)
 	return true
 }
 

@@ -31,6 +31,10 @@ type Proposer struct {
 	expiryAt      time.Time
 	// roundStart is that of the last round that had a proposal.
 	roundStart time.Time
+	pipeline   message.Pipeline
+	// The proposal unapplied[timedCount-1], unless timedCount is 0, was made at timedAt.
+	timedCount int
+	timedAt    time.Time
 	// isCommandExpected is set from ExpectCommand until Propose.
 	isCommandExpected bool
 }
@@ -82,6 +86,9 @@ func (p *Proposer) startRound(now time.Time, expectsCommands bool) bool {
 	}
 	p.roundStart = now
 	p.postProposal()
+	if p.timedCount == 0 {
+		p.timedCount, p.timedAt = len(p.unapplied), now
+	}
 	p.expireReads(now)
 	return true
 }
@@ -104,23 +111,23 @@ func (p *Proposer) expireReads(now time.Time) {
 // arrive, an entry for reads alone would cost five syncs, and delay them by a round.
 func (p *Proposer) getReadDeadline(expectsCommands bool) time.Time {
 	if len(p.data) == 1 && (expectsCommands || p.isCommandExpected) { // ConfirmRead's empty command
-		return p.roundStart.Add(2 * message.RoundInterval)
+		return p.roundStart.Add(message.RoundTimeout)
 	}
 	return time.Time{}
 }
 
 func (p *Proposer) getRoundDeadline() time.Time {
-	if len(p.unapplied) == 0 {
-		return time.Time{}
-	}
-	return p.roundStart.Add(message.RoundTimeout)
+	return p.pipeline.GetRoundDeadline(p.roundStart, len(p.unapplied))
 }
 
 // finishEntry follows the apply of the oldest unapplied proposal.
 func (p *Proposer) finishEntry(now time.Time) {
 	reads := p.unapplied[0]
 	p.unapplied[0], p.unapplied = nil, p.unapplied[1:]
-	p.expiringCount = max(p.expiringCount-1, 0)
+	if p.timedCount == 1 {
+		p.pipeline.ObserveAnswer(now, now.Sub(p.timedAt))
+	}
+	p.expiringCount, p.timedCount = max(p.expiringCount-1, 0), max(p.timedCount-1, 0)
 	for _, callback := range reads {
 		callback(now, true)
 	}

@@ -2,12 +2,12 @@ package message
 
 import "time"
 
-// RoundInterval is the least duration of a round under load. It exceeds two round trips between zones and a sync.
-const RoundInterval = 6 * time.Millisecond
+// RoundInterval is the least duration of a round under load.
+const RoundInterval = 2 * time.Millisecond
 
 // RoundTimeout ends a round whose answers are late, so that a distant or dead peer adds little to the latency of work that
 // does not need it. Up to here, slow or saturated machines lengthen their rounds, which lowers their cost per checkout.
-const RoundTimeout = 2 * RoundInterval
+const RoundTimeout = 12 * time.Millisecond
 
 // FullBatchBytes is the held work that ends a round early, as a full segment does in Nagle's algorithm. Its checkouts cost
 // more than the messages and syncs of a round.
@@ -16,7 +16,7 @@ const FullBatchBytes = 10 << 10
 // Batcher is an Actor that holds new work back until a round starts. It sends answers at once, in Flush.
 //
 // A message or a sync costs far more than a checkout in it. A driver therefore starts a round, for all of its Batchers
-// together, only when the previous one has been answered. An idle node sends at once, and a slow one makes larger
+// together, only when an earlier one has been answered (see Pipeline). An idle node sends at once, and a slow one makes larger
 // batches, without measuring any rate (journal/decisions/performance/rounds.md).
 type Batcher interface {
 	// StartRound sends what was held back, and reports whether there was anything. If so, Flush follows.

@@ -16,8 +16,9 @@ import (
 
 const (
 	defaultSegmentSize = 16 << 20
-	// maxPreallocation bounds the zeros written ahead of a frame that extends its file.
-	maxPreallocation = 256 << 10
+	// maxPreallocation bounds the zeros written ahead of a frame that extends its file, and maxPreallocatingFrame that frame.
+	// Zeros would cost larger frames more in bandwidth than they save.
+	maxPreallocation, maxPreallocatingFrame = 2 << 20, 64 << 10
 	// maxRetainedBufferSize keeps one huge Append from pinning its buffer.
 	maxRetainedBufferSize = 8 << 20
 )
@@ -232,7 +233,7 @@ func (l *Log) writeFrame(frame []byte) error {
 	current := l.getLastSegment()
 	end := l.offset + len(frame)
 	// Extending a file costs a file system journal commit, so a small frame extends it for the next frames too.
-	if zeroCount := min(maxPreallocation, l.offset, l.options.SegmentSize-end); end > current.fileSize && zeroCount > 4*len(frame) {
+	if zeroCount := min(maxPreallocation, l.offset, l.options.SegmentSize-end); end > current.fileSize && zeroCount > 4*len(frame) && len(frame) < maxPreallocatingFrame {
 		extended := l.padToBlock(append(frame, make([]byte, zeroCount)...))
 		if writeAndSync(l.file, extended, l.offset) == nil {
 			current.fileSize = l.offset + len(extended)

@@ -7,8 +7,8 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
 
-// busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Rounds that end with their answers would
-// save 4 ms of latency, and cost a third more CPU time at 15,000 checkouts per second (journal/decisions/performance/rounds.md).
+// busyAttemptCount is the concurrency from which a round lasts a whole RoundInterval. Faster answers would otherwise make
+// the rounds of a cluster in one zone use all of its CPU time (journal/decisions/performance/overlapping-rounds.md).
 const busyAttemptCount = 12
 
 // maxDeclineSurplus bounds Manager.declineSurplus. A minority of declines does not reach half of it by chance.
@@ -46,9 +46,8 @@ func (s *Stream) isAwaitingReply(now time.Time) bool {
 // GetRoundDeadline is that of message.Batcher.
 func (m *Manager) GetRoundDeadline() (deadline time.Time) {
 	for _, s := range m.streams {
-		if len(s.unanswered) > 0 {
-			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundTimeout))
-		} else if m.attemptCount >= busyAttemptCount && !m.IsMostlyDeclining() {
+		deadline = message.GetLater(deadline, s.pipeline.GetRoundDeadline(s.sentAt, len(s.unanswered)))
+		if m.attemptCount >= busyAttemptCount && !m.IsMostlyDeclining() {
 			deadline = message.GetLater(deadline, s.sentAt.Add(message.RoundInterval))
 		}
 	}

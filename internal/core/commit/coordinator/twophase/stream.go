@@ -53,6 +53,7 @@ type Stream struct {
 	timedNumber uint64
 	timedAt     time.Time
 	roundTrip   rtt.Estimator
+	pipeline    message.Pipeline
 	voteTimer   voteTimer
 	// deferred has the unsent prepares by the hash of their owner, in the order of their attempts.
 	deferred map[uint64][]deferredPrepare
@@ -145,6 +146,7 @@ func (s *Stream) SendBatch(now time.Time) {
 func (s *Stream) MarkAnswered(now time.Time, number uint64) {
 	if number == s.timedNumber {
 		s.roundTrip.Observe(now.Sub(s.timedAt))
+		s.pipeline.ObserveAnswer(now, now.Sub(s.timedAt))
 		s.timedNumber = 0
 	}
 	s.voteTimer.observeAnswer(now, number)
