@@ -56,14 +56,20 @@ func (r *recovery) assessDamage(voidNames []string) error {
 		state := &r.groups[i].State
 		state.Damage, state.IsGivenUp = max(state.Damage, damage), state.IsGivenUp && damage == raftlog.Undamaged
 	}
-	if r.damage != nil || len(r.segments) == 0 || r.isStartMissing() { // Otherwise only a new segment's header was torn.
-		for _, name := range voidNames {
-			if err := r.copyAside(name); err != nil {
-				return err
-			}
+	if r.damage == nil && len(r.segments) > 0 && !r.isStartMissing() { // Only a new segment's header was torn.
+		voidNames = nil
+	}
+	r.clearVoidFiles = func() error { return r.copyAndRemove(voidNames, obsoleteNames) }
+	return nil
+}
+
+func (r *recovery) copyAndRemove(copiedNames, removedNames []string) error {
+	for _, name := range copiedNames {
+		if err := r.copyAside(name); err != nil {
+			return err
 		}
 	}
-	for _, name := range obsoleteNames {
+	for _, name := range removedNames {
 		if err := r.removeFile(name); err != nil {
 			return err
 		}

@@ -58,6 +58,8 @@ type Log struct {
 	segments, spares []*segment
 	// starting is the segment whose header write has failed. The header may be on disk, so only it can come next.
 	starting *segment
+	// clearVoidFiles, unless it is nil, precedes the next header. It can need disk space, without which Open must still succeed.
+	clearVoidFiles func() error
 	// file is the last segment's file, or nil if the next Append must start a segment.
 	file   File
 	offset int

@@ -39,6 +39,12 @@ func (l *Log) closeFile() {
 // a write that damaged its frames, recovery would stop there.
 func (l *Log) startSegment() error {
 	l.closeFile()
+	if l.clearVoidFiles != nil {
+		if err := l.clearVoidFiles(); err != nil {
+			return err
+		}
+		l.clearVoidFiles = nil
+	}
 	l.releaseSegments()
 	if err := l.selectStartingSegment(); err != nil {
 		return err
