@@ -1,83 +1,132 @@
 package replication
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
+	"time"
 )
 
-// When a zone returns, every leader has two followers to catch up at once, which would fill the hosts' networks and
-// delay its heartbeats (journal/experiments/performance/scaling.md). Raft sends as fast as acknowledgements arrive, so a leader delays those of
-// a follower that is far behind. That is safe because the network may delay them too.
+// A follower that is behind would get the leader's log as fast as raft's window allows. Two limits keep that from delaying
+// heartbeats and checkouts: a window that follows the link's latency, and a rate that follows the group's commits
+// (journal/decisions/replication/catch-up.md).
 const (
-	// minPacedLagBytes is how far behind the commit index a follower must be.
-	minPacedLagBytes = 4 << 20
-	// maxAcknowledgedBytes exceeds what one acknowledgement of a continuing catch-up can cover.
-	maxAcknowledgedBytes = 4 * maxInflightBytes
-	// Each tick allows catchUpBytesPerTick plus five quarters of what was committed since the last one.
+	// maxQueueDelay is what a catch-up may add to the round trip of its link.
+	maxQueueDelay = TickInterval
+	// A window starts at initialWindowBytes after windowIdleTime, and grows by at most maxWindowGrowth per round trip.
+	minWindowBytes, initialWindowBytes, maxWindowBytes = 2 << 10, 8 << 10, 2 * maxInflightBytes
+	maxWindowGrowth                                    = 4
+	windowIdleTime                                     = time.Second
+	// minRoundTripLifetime lets a window leave its minimum after the link's own delay has risen.
+	minRoundTripLifetime = 5 * time.Second
+
+	// minPacedLagBytes is how far behind the commit index a follower must be for the rate to apply.
+	minPacedLagBytes = 512 << 10
+	// Each tick allows catchUpBytesPerTick, and each commit five quarters of its size.
 	catchUpBytesPerTick = 64 << 10
-	// minStalledTicks without a commit end the pacing. An overloaded leader has shorter pauses, which a burst would lengthen.
+	// minStalledTicks without a commit end that limit. An overloaded leader has shorter pauses, which a burst would lengthen.
 	minStalledTicks = 6
 )
 
-// catchUp is the state for one follower.
-type catchUp struct {
-	delayed       []*pb.Message
-	releasedIndex uint64
-	creditBytes   int
+// catchUpWindow bounds the bytes in flight to one member of a replica set, for all groups in which it catches up.
+type catchUpWindow struct {
+	sizeBytes int
+	usedAt    time.Time
+	// minRoundTrip is the lowest round trip of the link's probes, and was seen at minRoundTripAt.
+	minRoundTrip   time.Duration
+	minRoundTripAt time.Time
+	// timed ends an append that left the window at least half full.
+	timed timedEntry
+	// nextGroup is the index in the Host's groups at which the next appends start, so that the groups take turns.
+	nextGroup int
 }
 
-// burstLimits bound what a leader sends to a follower without pacing: an append for each heartbeat until the first
-// acknowledgement is released, the first window, and the last part of the lag.
-type burstLimits struct {
-	appendBytes, inflightBytes uint64
-	lagBytes                   int
+// resize takes the time that an append needed for its acknowledgement, and the link's current round trip.
+func (w *catchUpWindow) resize(now time.Time, latency, roundTrip time.Duration) {
+	if w.minRoundTripAt.IsZero() || roundTrip <= w.minRoundTrip || w.sizeBytes == minWindowBytes && now.Sub(w.minRoundTripAt) > minRoundTripLifetime {
+		w.minRoundTrip, w.minRoundTripAt = roundTrip, now
+	}
+	target := w.minRoundTrip + maxQueueDelay
+	factor := min(float64(target)/float64(max(latency, 1)), maxWindowGrowth)
+	if factor < 1 && roundTrip <= target { // The follower's disk is slow, which delays no heartbeat.
+		factor = 1.25
+	}
+	w.sizeBytes = min(max(int(float64(w.sizeBytes)*max(factor, 0.5)), minWindowBytes), maxWindowBytes)
 }
 
-// getBurstLimits returns lower limits for a scaled-out cluster, where a checkout waits for the bursts of several leaders.
-// They still allow a window per tick, or 20 MiB/s (journal/experiments/replication/zone-return.md).
-func (g *raftGroup) getBurstLimits() burstLimits {
-	if g.host.Layout.IsScaledOut() {
-		return burstLimits{appendBytes: 64 << 10, inflightBytes: 512 << 10, lagBytes: 512 << 10}
+func (s *replicaSet) continueCatchUps(now time.Time) {
+	for member, node := range s.members {
+		w, inflightBytes, liveBytes, isCatchingUp := &s.catchUpWindows[member], 0, 0, false
+		for _, g := range s.host.groups {
+			if g.set == s {
+				if stream := &g.peers[g.FindMember(node)].stream; stream.isCatchingUp {
+					inflightBytes += g.log.countBytes(stream.acknowledgedIndex, stream.sentIndex)
+					liveBytes, isCatchingUp = liveBytes+g.tickCommittedBytes, true
+				}
+			}
+		}
+		if !isCatchingUp {
+			continue
+		}
+		if now.Sub(w.usedAt) > windowIdleTime {
+			*w = catchUpWindow{sizeBytes: initialWindowBytes}
+		}
+		w.usedAt = now
+		if g := w.timed.group; g != nil {
+			if stream := &g.peers[g.FindMember(node)].stream; stream.term != w.timed.term || stream.sentIndex < w.timed.index {
+				w.timed = timedEntry{}
+			} else if stream.acknowledgedIndex >= w.timed.index {
+				w.resize(now, now.Sub(w.timed.sentAt), s.GetRoundTrip(member))
+				w.timed = timedEntry{}
+			}
+		}
+		// Latency that the catch-up does not cause must not slow it below the rate at which the log grows.
+		s.fillWindow(now, member, max(w.sizeBytes, 3*liveBytes), inflightBytes)
 	}
-	return burstLimits{appendBytes: maxAppendBytes, inflightBytes: maxInflightBytes, lagBytes: minPacedLagBytes}
 }
 
-// delayAcknowledgement reports whether tickCatchUp will step m instead of the caller.
-func (g *raftGroup) delayAcknowledgement(m *pb.Message) bool {
-	if m.GetType() != pb.MsgAppResp || m.GetReject() {
-		return false
+// fillWindow sends appends of up to half of windowBytes, so that the link stays busy while one is acknowledged.
+func (s *replicaSet) fillWindow(now time.Time, setMember, windowBytes, inflightBytes int) {
+	w, groups := &s.catchUpWindows[setMember], s.host.groups
+	for skippedCount := 0; skippedCount < len(groups) && inflightBytes <= windowBytes/2; w.nextGroup = (w.nextGroup + 1) % len(groups) {
+		g := groups[w.nextGroup]
+		if skippedCount++; g.set != s {
+			continue
+		}
+		member := g.FindMember(s.members[setMember])
+		stream := &g.peers[member].stream
+		if !stream.isCatchingUp || stream.sentIndex == stream.dueIndex {
+			continue
+		}
+		if maxBytes := min(g.getPacedBytes(stream), windowBytes/2); maxBytes > 0 {
+			size := g.sendAppend(member, maxBytes)
+			skippedCount, inflightBytes, stream.creditBytes = 0, inflightBytes+size, stream.creditBytes-size
+			stream.isCatchingUp = stream.sentIndex < g.log.getLast().Index
+			if w.timed.group == nil && inflightBytes > windowBytes/2 {
+				w.timed = timedEntry{group: g, term: stream.term, index: stream.sentIndex, sentAt: now}
+			}
+		}
 	}
-	c := &g.peers[m.GetFrom()-1].catchUp
-	if m.GetIndex() >= g.deliveredIndex || g.log.countBytes(m.GetIndex(), g.deliveredIndex) < g.getBurstLimits().lagBytes {
-		return false
-	}
-	if len(c.delayed) == 0 && (c.releasedIndex > m.GetIndex() || g.log.countBytes(c.releasedIndex, m.GetIndex()) > maxAcknowledgedBytes) {
-		c.releasedIndex = m.GetIndex() // This is the start of another catch-up.
-	}
-	c.delayed = append(c.delayed, m)
-	return true
 }
 
-// tickCatchUp releases everything while nothing commits, because the quorum may then need the follower.
+// getPacedBytes returns the size that the rate allows for the next append. There is no limit while nothing commits,
+// because the quorum may then need the follower.
+func (g *raftGroup) getPacedBytes(s *appendStream) int {
+	s.creditBytes += g.log.countBytes(s.creditedIndex, g.deliveredIndex) * 5 / 4
+	s.creditedIndex = g.deliveredIndex
+	if g.host.tickCount-g.commitTick >= minStalledTicks || g.log.countBytes(s.sentIndex, g.deliveredIndex) < minPacedLagBytes {
+		s.creditBytes = maxAppendBytes
+	}
+	s.creditBytes = min(s.creditBytes, maxAppendBytes)
+	return s.creditBytes
+}
+
 func (g *raftGroup) tickCatchUp() {
-	committedBytes := g.log.countBytes(min(g.lastTickDeliveredIndex, g.deliveredIndex), g.deliveredIndex)
+	g.tickCommittedBytes = g.log.countBytes(min(g.lastTickDeliveredIndex, g.deliveredIndex), g.deliveredIndex)
 	g.lastTickDeliveredIndex = g.deliveredIndex
-	if committedBytes > 0 {
+	if g.tickCommittedBytes > 0 {
 		g.commitTick = g.host.tickCount
 	}
-	isStalled := g.host.tickCount-g.commitTick >= minStalledTicks
 	for i := range g.peers {
-		c := &g.peers[i].catchUp
-		c.creditBytes = min(c.creditBytes, 0) + catchUpBytesPerTick + committedBytes*5/4
-		for len(c.delayed) > 0 && (c.creditBytes > 0 || isStalled) {
-			m := c.delayed[0]
-			c.delayed[0], c.delayed = nil, c.delayed[1:]
-			if m.GetIndex() > c.releasedIndex {
-				if !isStalled {
-					c.creditBytes -= g.log.countBytes(c.releasedIndex, m.GetIndex())
-				}
-				c.releasedIndex = m.GetIndex()
-			}
-			g.receiveRaftMessage(m, 0)
+		if s := &g.peers[i].stream; s.isCatchingUp {
+			s.creditBytes += catchUpBytesPerTick
 		}
 	}
 }

@@ -17,8 +17,7 @@ import (
 
 const (
 	maxAppendBytes = 512 << 10
-	// maxInflightBytes bounds what a heartbeat can queue behind, what the Host encodes at once for a follower that
-	// returns, and what a follower with a stalled disk buffers.
+	// maxInflightBytes bounds what a follower with a stalled disk buffers.
 	maxInflightBytes = 2 << 20
 	maxInflightCount = 512
 	// maxStalledTicks is the disk stall at which a follower does the same. Each reply waits in memory for the disk.
@@ -45,15 +44,16 @@ type raftGroup struct {
 	// deliveredIndex is the last index given to the Replica, counting the entries that still wait in committed.
 	deliveredIndex         uint64
 	lastTickDeliveredIndex uint64
-	commitTick             int
-	storedCommit           uint64
-	committed              []raftlog.Entry
-	proposals              []proposal
-	peers                  [layout.ReplicaCount]peer
-	election               election
-	set                    *replicaSet
-	transfer               transfer
-	applyProgress          applyProgress
+	// tickCommittedBytes were delivered during the last tick. commitTick is the last one at which that was not 0.
+	tickCommittedBytes, commitTick int
+	storedCommit                   uint64
+	committed                      []raftlog.Entry
+	proposals                      []proposal
+	peers                          [layout.ReplicaCount]peer
+	election                       election
+	set                            *replicaSet
+	transfer                       transfer
+	applyProgress                  applyProgress
 	// state selects which of verification and detached is in use.
 	state        recovery.State
 	verification verification
@@ -70,13 +70,13 @@ type raftGroup struct {
 
 // peer is the state for one other member.
 type peer struct {
-	// canProbe allows one append without entries; see routeRaftMessage.
+	// canProbe allows one append without entries; see queueAppend.
 	canProbe          bool
 	isSendingSnapshot bool
 	snapshotRetryTick int
 	// appendTick and acknowledgedTick are when entries were last sent and acknowledged.
 	appendTick, acknowledgedTick int
-	catchUp                      catchUp
+	stream                       appendStream
 	fence                        fence
 	// campaignID is that of the member's last vote request.
 	campaignID uint64
@@ -132,13 +132,12 @@ func newRaftGroup(h *Host, replica *Replica, stored raftlog.GroupLog) *raftGroup
 func (g *raftGroup) scheduleRaftStart() { g.host.runAfterSync(g, nil) }
 
 func (g *raftGroup) startRaft() {
-	limits := g.getBurstLimits()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: getRaftID(g.self), Storage: &g.log, Applied: g.deliveredIndex, Logger: raftLogger{g.logger},
 		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: limits.appendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
-		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: limits.inflightBytes,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: 8 * maxAppendBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("group %s: invalid raft configuration: %v", g.Name, err))
@@ -278,7 +277,9 @@ func (g *raftGroup) deliverEntries(last uint64) {
 
 func (g *raftGroup) tick() {
 	for i := range g.peers {
-		g.peers[i].canProbe = true
+		if p := &g.peers[i]; p.appendTick < g.host.tickCount-1 { // Otherwise the next append reveals a loss.
+			p.canProbe = true
+		}
 	}
 	if g.isMetadata() {
 		g.tickMetadataGroup()

@@ -149,7 +149,7 @@ func (g *raftGroup) receiveFromMember(now time.Time, member int, messageType mes
 	switch messageType {
 	case message.Raft:
 		raftMessage, campaignID := decodeRaftMessage(&reader, getRaftID(member), getRaftID(g.self))
-		if raftMessage != nil && !g.delayAcknowledgement(raftMessage) {
+		if raftMessage != nil {
 			if raftMessage.GetType() == pb.MsgPreVote {
 				g.processReady(now) // With an outdated last position, two pre-candidates would yield to each other.
 			}
@@ -219,10 +219,12 @@ func (h *Host) Flush(now time.Time) time.Time {
 		h.records, h.writeTick = nil, h.tickCount
 	}
 	h.monitor.EndIteration(now, h.sentSequence, h.syncedSequence, isTick)
+	wakeAt := h.tickAt
 	for _, s := range h.sets {
+		wakeAt = message.GetEarlier(wakeAt, s.flushAppends(now))
 		s.SendProbes(now)
 	}
-	return h.tickAt
+	return wakeAt
 }
 
 func (h *Host) tick(now time.Time) {

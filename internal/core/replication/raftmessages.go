@@ -28,6 +28,7 @@ func (g *raftGroup) receiveRaftMessage(m *pb.Message, campaignID uint64) {
 			return
 		}
 	case pb.MsgAppResp:
+		g.observeAppendResponse(int(m.GetFrom())-1, m)
 		if !m.GetReject() {
 			g.peers[m.GetFrom()-1].acknowledgedTick = g.host.tickCount
 		} else {
@@ -53,43 +54,21 @@ func (g *raftGroup) routeRaftMessage(m *pb.Message) {
 		return
 	case m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 && !g.needsHeartbeat(p):
 		return
-	case m.GetType() == pb.MsgApp && len(m.Entries) > 0:
-		p.appendTick = g.host.tickCount
 	case m.GetType() == pb.MsgSnap:
 		g.startSnapshot(member, m.GetTerm())
 		return
-	case m.GetType() == pb.MsgApp && len(m.Entries) == 0:
-		// Raft announces each new commit index with an empty append, which doubles its traffic. Followers learn
-		// the index from the next append or heartbeat anyway, so only the probes for lost messages are sent.
-		if !p.canProbe {
-			return
+	case m.GetType() == pb.MsgApp:
+		if g.isLeader() && m.GetTerm() == g.leaderTerm {
+			g.queueAppend(member, m)
 		}
-		p.canProbe = false
+		return
 	}
-	g.sendPayload(member, g.encodeMessage(m))
+	g.sendPayload(member, g.encodeWithHistory(m))
 }
 
 // needsHeartbeat is false while appends and their acknowledgements do a heartbeat's job.
 func (g *raftGroup) needsHeartbeat(p *peer) bool {
 	return g.host.tickCount%liveness.HeartbeatTicks == 0 && min(p.appendTick, p.acknowledgedTick) < g.host.tickCount-1
-}
-
-// appendKey identifies the contents of an append.
-type appendKey struct {
-	term, index, commit uint64
-	firstEntry          *pb.Entry
-	entryCount          int
-}
-
-// encodeMessage shares one payload among the followers that get the same append.
-func (g *raftGroup) encodeMessage(m *pb.Message) []byte {
-	if len(m.Entries) == 0 {
-		return g.encodeWithHistory(m)
-	}
-	if key := (appendKey{m.GetTerm(), m.GetIndex(), m.GetCommit(), m.Entries[0], len(m.Entries)}); key != g.lastAppend {
-		g.lastAppend, g.lastAppendPayload = key, g.encodeWithHistory(m)
-	}
-	return g.lastAppendPayload
 }
 
 // encodeWithHistory returns a payload with its trailer. An append has the history ID as of the entry that it follows.

@@ -18,8 +18,10 @@ type replicaSet struct {
 	// groups omits the metadata group.
 	groups []*raftGroup
 	// members are those of the first group, which is the same on all five nodes.
-	members [layout.ReplicaCount]layout.NodeID
-	self    int
+	members        [layout.ReplicaCount]layout.NodeID
+	self           int
+	deferral       deferral
+	catchUpWindows [layout.ReplicaCount]catchUpWindow
 }
 
 func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {

@@ -55,7 +55,7 @@ func TestDamagedMajorityAnswersRightOrRefuses(t *testing.T) {
 				recoveryCount++
 			} else {
 				refusalCount++
-				s.RequireWaitReason(group, recovery.EmptyDisks, recovery.OldDisks, recovery.DamagedDisks, recovery.DetachedLogs)
+				s.RequireWaitReason(group, recovery.EmptyDisks, recovery.OldDisks, recovery.DamagedDisks, recovery.DetachedLogs, recovery.Checkpoint)
 				restoreDisks()
 			}
 			s.RequireSold(int64(round + 1))

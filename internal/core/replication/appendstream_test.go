@@ -1,0 +1,208 @@
+package replication
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+// streamFixture is a leader without a RawNode, whose followers are the members 1 to 4.
+type streamFixture struct {
+	*raftGroup
+	now time.Time
+	// sentIndexes has the end of each member's last append, and appendCounts the number of its appends.
+	sentIndexes  [layout.ReplicaCount]uint64
+	appendCounts [layout.ReplicaCount]int
+}
+
+func newStreamFixture() *streamFixture {
+	f := &streamFixture{now: testStart}
+	h := NewHost(HostOptions{Layout: layout.New(nil, 0), Random: rand.New(rand.NewPCG(1, 2)), Outbox: message.Outbox{Sender: f}})
+	f.raftGroup = &raftGroup{
+		Group: &layout.Group{Members: [layout.ReplicaCount]layout.NodeID{0, 1, 2, 3, 4}}, host: h, logger: slog.New(slog.DiscardHandler),
+		replica: new(Replica), role: raft.StateLeader, leaderTerm: testTerm,
+	}
+	f.replica.chain.Store(new(historyChain))
+	h.groups, f.set = append(h.groups, f.raftGroup), h.joinReplicaSet(f.raftGroup)
+	return f
+}
+
+func (f *streamFixture) Send(m message.Message) {
+	_, reader := m.Open()
+	reader.ReadUint()
+	cutTrailer(&reader)
+	sent, _ := decodeRaftMessage(&reader, 1, getRaftID(int(m.To.Node)))
+	f.sentIndexes[m.To.Node] = sent.GetIndex() + uint64(len(sent.Entries))
+	f.appendCounts[m.To.Node]++
+}
+
+func (f *streamFixture) offerEntries(member int, afterIndex uint64) {
+	f.routeRaftMessage(&pb.Message{
+		Type: pb.MsgApp.Enum(), To: new(getRaftID(member)), Term: new(uint64(testTerm)), Index: &afterIndex, Entries: f.log.entries[afterIndex:],
+	})
+}
+
+func (f *streamFixture) acknowledge(member int) {
+	f.observeAppendResponse(member, &pb.Message{Term: new(uint64(testTerm)), Index: new(f.sentIndexes[member])})
+}
+
+func (f *streamFixture) flushAfter(duration time.Duration) time.Time {
+	f.now = f.now.Add(duration)
+	return f.set.flushAppends(f.now)
+}
+
+func (f *streamFixture) propose(size int, members ...int) (wakeAt time.Time) {
+	last := f.log.getLast().Index
+	f.log.appendEntry(newEntry(testTerm, last+1, make([]byte, size)))
+	for _, member := range members {
+		f.offerEntries(member, last)
+	}
+	return f.flushAfter(0)
+}
+
+func (f *streamFixture) commit(members ...int) {
+	for _, member := range members {
+		f.acknowledge(member)
+	}
+	f.deliveredIndex = f.log.getLast().Index
+	f.flushAfter(message.RoundInterval)
+}
+
+func (f *streamFixture) runRounds(count, size int, fastMembers ...int) {
+	f.appendCounts = [layout.ReplicaCount]int{}
+	for range count {
+		f.propose(size, 1, 2, 3, 4)
+		f.commit(fastMembers...)
+	}
+}
+
+func (f *streamFixture) requireSent(t *testing.T, expected layout.MemberSet) {
+	t.Helper()
+	for member := 1; member < layout.ReplicaCount; member++ {
+		if hasAll := f.sentIndexes[member] == f.log.getLast().Index; hasAll != expected.Contains(member) {
+			t.Fatalf("the members were sent up to %v of %d entries, expected all for the members %05b", f.sentIndexes, f.log.getLast().Index, expected)
+		}
+	}
+}
+
+func TestOnlySmallFrequentAppendsAreDeferred(t *testing.T) {
+	f := newStreamFixture()
+	for _, step := range []struct{ roundCount, size, expectedCount int }{
+		{minStreakCount - 1, 100, minStreakCount - 1},
+		{100, 100, 100 * int(message.RoundInterval) / int(deferralInterval)},
+		{100, maxDeferredBytes / 2, 100},
+	} {
+		f.runRounds(step.roundCount, step.size, 1, 3)
+		if expected := [...]int{0, step.roundCount, step.expectedCount, step.roundCount, step.expectedCount}; f.appendCounts != expected {
+			t.Fatalf("%d rounds of %d bytes made %v appends, expected %v", step.roundCount, step.size, f.appendCounts, expected)
+		}
+	}
+}
+
+func TestDeferredAppendsAreSentWhenNeeded(t *testing.T) {
+	for name, test := range map[string]struct {
+		trigger  func(f *streamFixture, lateAt time.Time)
+		expected layout.MemberSet
+	}{
+		"late commit": {func(f *streamFixture, lateAt time.Time) { f.flushAfter(lateAt.Sub(f.now)) }, layout.AllMembers},
+		"end of load": {func(f *streamFixture, _ time.Time) { f.commit(1, 3); f.flushAfter(TickInterval) }, layout.AllMembers},
+		"transfer":    {func(f *streamFixture, _ time.Time) { f.transfer.transfereeID = getRaftID(4); f.flushAfter(0) }, 0b11010},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStreamFixture()
+			f.runRounds(3*minStreakCount, 100, 1, 3)
+			lateAt := f.propose(100, 1, 2, 3, 4)
+			f.requireSent(t, 0b01010)
+			if timeout := lateAt.Sub(f.now); timeout <= 0 || timeout > 3*message.RoundInterval {
+				t.Fatalf("a commit is late after %v, expected about twice its latency of %v", timeout, message.RoundInterval)
+			}
+			test.trigger(f, lateAt)
+			f.requireSent(t, test.expected)
+		})
+	}
+}
+
+func TestFastestFollowersStopBeingDeferred(t *testing.T) {
+	f := newStreamFixture()
+	f.runRounds(3*minStreakCount, 100, 1, 3)
+	f.runRounds(3*minStreakCount, 100, 2, 4)
+	f.propose(100, 1, 2, 3, 4)
+	f.requireSent(t, 0b10100)
+}
+
+func TestCatchUpIsPacedOnlyWhileGroupCommits(t *testing.T) {
+	const backlogCount, tickCount, member = 200, 20, 1
+	f := newStreamFixture()
+	for range backlogCount {
+		f.propose(catchUpBytesPerTick)
+	}
+	runTick := func() {
+		f.host.tickCount++
+		f.tickCatchUp()
+		for range TickInterval / time.Millisecond {
+			f.acknowledge(member)
+			f.flushAfter(time.Millisecond)
+		}
+	}
+	f.commit()
+	f.tickCatchUp()
+	f.offerEntries(member, 0)
+	for range tickCount {
+		f.propose(0, member)
+		f.deliveredIndex++
+		runTick()
+	}
+	if sentCount := f.sentIndexes[member]; sentCount < tickCount || sentCount > tickCount+2 {
+		t.Fatalf("%d ticks sent %d entries, expected about one per tick", tickCount, sentCount)
+	}
+	for range minStalledTicks + 1 {
+		runTick()
+	}
+	f.requireSent(t, 1<<member)
+}
+
+func TestRepeatedLargeAppendIsOnlyProbed(t *testing.T) {
+	f := newStreamFixture()
+	f.propose(maxAppendBytes, 1)
+	f.offerEntries(1, 0)
+	if f.flushAfter(0); f.appendCounts[1] != 2 || f.lastAppend.entryCount != 0 {
+		t.Fatalf("%d appends, the last with %d entries, expected a second one without entries", f.appendCounts[1], f.lastAppend.entryCount)
+	}
+	f.observeAppendResponse(1, &pb.Message{Term: new(uint64(testTerm)), Reject: new(true)})
+	f.offerEntries(1, 0)
+	if f.flushAfter(0); f.lastAppend.entryCount != 1 {
+		t.Fatalf("the append after a rejection has %d entries, expected 1", f.lastAppend.entryCount)
+	}
+}
+
+func TestCatchUpWindowFollowsQueueOfLink(t *testing.T) {
+	const baseRoundTrip = 2 * time.Millisecond
+	for name, test := range map[string]struct {
+		bytesPerSecond     float64
+		delay, diskLatency time.Duration
+		minBytes, maxBytes int
+	}{
+		"fast link":       {1e9, 0, 0, maxWindowBytes, maxWindowBytes},
+		"slow link":       {1e6, 0, 0, 15_000, 35_000},
+		"slow disk":       {1e9, 0, 8 * TickInterval, maxWindowBytes, maxWindowBytes},
+		"increased delay": {1e9, 160 * time.Millisecond, 0, maxWindowBytes, maxWindowBytes},
+	} {
+		w, now := catchUpWindow{sizeBytes: initialWindowBytes}, testStart
+		w.resize(now, baseRoundTrip, baseRoundTrip)
+		for range 200 {
+			roundTrip := baseRoundTrip + test.delay + time.Duration(float64(w.sizeBytes)/test.bytesPerSecond*float64(time.Second))
+			now = now.Add(roundTrip + test.diskLatency)
+			w.resize(now, roundTrip+test.diskLatency, roundTrip)
+		}
+		if w.sizeBytes < test.minBytes || w.sizeBytes > test.maxBytes {
+			t.Errorf("%s: the window has %d bytes, expected %d to %d", name, w.sizeBytes, test.minBytes, test.maxBytes)
+		}
+	}
+}

@@ -1,0 +1,6 @@
+package liveness
+
+import "time"
+
+// GetRoundTrip returns the round trip of the last probe that member has echoed, or 0. It includes no disk.
+func (d *Detector) GetRoundTrip(member int) time.Duration { return d.links[member].roundTrip }

@@ -1,0 +1,34 @@
+package loadsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The quorum needs two members that have each missed 2 s of checkouts in all groups.
+func TestCatchUpOverSlowLinksKeepsLeader(t *testing.T) {
+	t.Parallel()
+	for mbitPerSecond, duration := range map[float64]time.Duration{10: 15 * time.Second, 3: 50 * time.Second} {
+		t.Run(fmt.Sprint(mbitPerSecond, " Mbit"), func(t *testing.T) {
+			t.Parallel()
+			c := Start(Options{Seed: *seed})
+			c.Run(3 * time.Second)
+			members := c.Layout.Groups[0].ListRankedMembers()
+			c.Kill(members[1:3]...)
+			c.SetLoad(Load{Rate: 15_000, MaxAttemptCount: 1})
+			c.Run(2 * time.Second)
+			c.SetLoad(Load{})
+			c.Run(time.Second)
+			c.SetConditions(Conditions{MbitPerSecond: mbitPerSecond}, members[:]...)
+			c.Kill(members[3:]...)
+			c.Restart(members[1:3]...)
+			during := c.Run(duration).Summarize()
+			expectSummary(t, "the catch-up", during, len(during.LeaderChanges) == 0)
+			const rate = 200
+			c.SetLoad(Load{Rate: rate, MaxAttemptCount: 1})
+			after := c.Run(2 * time.Second).Summarize()
+			expectSummary(t, "the time after it", after, after.CommitRate >= 0.8*rate)
+		})
+	}
+}
