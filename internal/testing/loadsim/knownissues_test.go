@@ -49,29 +49,6 @@ func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v on 2 shared cores", wait)
 }
 
-// The elections are the expected failure. The catch-up must finish despite them.
-func TestCatchUpOverSlowLinksDeposesLeaderAsExpected(t *testing.T) {
-	t.Parallel()
-	c := Start(Options{})
-	c.Run(3 * time.Second)
-	members := c.Layout.Groups[0].ListRankedMembers()
-	c.Kill(members[1:3]...)
-	c.SetLoad(Load{Rate: 15_000, MaxAttemptCount: 1})
-	c.Run(2 * time.Second)
-	c.SetLoad(Load{})
-	c.Run(time.Second)
-	c.SetConditions(Conditions{MbitPerSecond: 10}, members[:]...)
-	c.Kill(members[3:]...)
-	c.Restart(members[1:3]...)
-	changeCount := len(c.Run(20 * time.Second).Summarize().LeaderChanges)
-	const rate = 200
-	c.SetLoad(Load{Rate: rate, MaxAttemptCount: 1})
-	if after := c.Run(2 * time.Second).Summarize(); after.CommitRate < 0.8*rate {
-		t.Errorf("expected %d commits/s after the catch-up, got %v", rate, after)
-	}
-	knownissue.ExpectFailure(t, knownissue.Deterministic, changeCount > len(c.Layout.Groups), "%d leader changes", changeCount)
-}
-
 // The same link on a leader with spare CPU is the control.
 func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,7 @@ func TestSaturationDoesNotKeepReplacingLeaders(t *testing.T) {
 		"one core":     {Options{CoreCount: 1, Costs: NewSmallVMCosts()}, Conditions{Slowdown: 4}, Load{Rate: 40_000}, 0},
 		"two cores":    {Options{CoreCount: 2, Costs: NewSmallVMCosts()}, Conditions{Slowdown: 4}, Load{Rate: 40_000, IsUnrouted: true}, 0},
 		"shared cores": {Options{SharedCoreCount: 2}, Conditions{Slowdown: 4}, Load{Rate: 40_000}, 0},
-		"quota":        {Options{CoreCount: 1}, Conditions{StoppedPercent: 80}, Load{Rate: 30_000}, 3},
+		"quota":        {Options{CoreCount: 1}, Conditions{StoppedPercent: 80}, Load{Rate: 40_000}, 3},
 		"bandwidth":    {Options{}, Conditions{MbitPerSecond: 20}, Load{Rate: 15_000}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
