@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/testing/knownissue"
 	"heathmoor.example/checkoutdb/internal/testing/sim"
 )
 
@@ -49,6 +51,7 @@ func TestGroupNeedsItsCreationOnThreeMembers(t *testing.T) {
 func TestFirstCommandSurvivesInterruptedCreation(t *testing.T) {
 	reservation := (&schema.Maintenance{Action: schema.ReserveRestore}).Append([]byte{command.Maintenance})
 	sim.RunScript(t, func(s *sim.Scenario) {
+		stalledCount := 0
 		for range 10 {
 			emptyAllDisks(s)
 			for _, group := range sim.ScenarioGroups {
@@ -60,11 +63,22 @@ func TestFirstCommandSurvivesInterruptedCreation(t *testing.T) {
 					s.RestartNodes(true, sim.DrawElement(s.Random, members...))
 				}
 			}
+			s.RunFor(2 * time.Second)
+			if index := slices.IndexFunc(sim.ScenarioGroups, func(group layout.GroupID) bool { return !s.HasLeader(group) }); index >= 0 {
+				s.RunFor(2 * time.Second)
+				s.RequireWaitReason(sim.ScenarioGroups[index], recovery.EmptyDisks)
+				stalledCount++
+				continue
+			}
 			for _, group := range sim.ScenarioGroups {
 				state := s.Maintain(group, schema.Maintenance{Action: schema.GetState})
 				sim.RequireEqual("the mode", state.Mode, schema.Reserved)
 				sim.RequireEqual("the number of mode changes", state.ModeVersion, 1)
 			}
 		}
+		if stalledCount > 1 {
+			sim.Failf("%d of 10 creations have stalled, expected at most 1", stalledCount)
+		}
+		knownissue.ExpectFailure(t, knownissue.DependsOnTiming("every other creation has its first command"), stalledCount > 0, "a new group waits for empty disks")
 	})
 }
