@@ -18,6 +18,9 @@ type SKUPatch struct {
 	OnSale               *bool
 	// ClearPurchaseLimit removes the limit, and overrides PurchaseLimit.
 	ClearPurchaseLimit bool
+	// Sale replaces the whole sale. ClearSale removes it, and overrides Sale.
+	Sale      *Sale
+	ClearSale bool
 	// IfMatch, if set, is the ETag of an earlier read. The result is PreconditionFailed if the SKU was patched since.
 	IfMatch string
 	// OmitStock leaves the result's Stock unset. Otherwise the result waits, as GetSKU does, for the transactions in doubt,
@@ -73,6 +76,11 @@ func (p *SKUPatch) encode() ([]byte, error) {
 		fields["purchase_limit"] = nil
 	} else if p.PurchaseLimit != nil {
 		fields["purchase_limit"] = p.PurchaseLimit
+	}
+	if p.ClearSale {
+		fields["sale"] = nil
+	} else if p.Sale != nil {
+		fields["sale"] = p.Sale
 	}
 	return json.Marshal(fields)
 }

@@ -118,13 +118,14 @@ type NewAccount struct {
 	Balance    int64  `json:"balance"`
 }
 
-// SKU is a product. A nil PurchaseLimit means no limit.
+// SKU is a product. A nil PurchaseLimit means no limit. Price is the list price, also during a Sale.
 type SKU struct {
 	SKU           string `json:"sku"`
 	Price         int64  `json:"price"`
 	Stock         int64  `json:"stock"`
 	PurchaseLimit *int64 `json:"purchase_limit"`
 	OnSale        bool   `json:"on_sale"`
+	Sale          *Sale  `json:"sale"`
 	// Supplied is the initial stock plus adjustments, and WrittenOff is the units refunded without restock,
 	// both modulo 2^53. Only lists set them.
 	Supplied   int64 `json:"supplied,omitzero"`
@@ -141,6 +142,16 @@ type NewSKU struct {
 	PurchaseLimit *int64 `json:"purchase_limit,omitzero"`
 	// OnSale defaults to true.
 	OnSale *bool `json:"on_sale,omitzero"`
+	Sale   *Sale `json:"sale,omitzero"`
+}
+
+// Sale sets a SKU's price for the checkouts and holds whose CreatedAt is from StartsAt to before EndsAt. They can buy it even
+// if OnSale is false. PurchaseLimit counts only the units from that interval, and the SKU's own limit applies too.
+type Sale struct {
+	Price         int64     `json:"price"`
+	StartsAt      time.Time `json:"starts_at"`
+	EndsAt        time.Time `json:"ends_at"`
+	PurchaseLimit *int64    `json:"purchase_limit,omitzero"`
 }
 
 // CreateCounts is the result of a bulk creation. Rows created by an attempt whose response was lost count as Existing.
@@ -154,6 +165,7 @@ type Availability struct {
 	SKU      string `json:"sku"`
 	Price    int64  `json:"price"`
 	OnSale   bool   `json:"on_sale"`
+	Sale     *Sale  `json:"sale"`
 	MinStock int64  `json:"min_stock"`
 	MaxStock int64  `json:"max_stock"`
 	// ETag is that of the SKU.

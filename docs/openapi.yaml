@@ -174,7 +174,7 @@ paths:
     patch:
       operationId: patchSKU
       tags: [admin]
-      summary: Change a SKU's price, purchase limit or sale status
+      summary: Change a SKU's price, purchase limit, on_sale or sale
       description: >-
         Read the SKU or its availability, and send that ETag. After 412, read it again. After 503 or a timeout the patch may
         have applied, and can still apply until another one does. A retry with the same If-Match never applies it twice.
@@ -602,7 +602,7 @@ components:
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
 
   headers:
-    ETag: {description: "The version of the price, purchase limit and sale status. Every PATCH changes it, and it never repeats. It does not cover the stock.", schema: {type: string}}
+    ETag: {description: "The version of the price, purchase limit, on_sale and sale. Every PATCH changes it, and it never repeats. It does not cover the stock.", schema: {type: string}}
     Replayed: {description: Present if an earlier request stored this outcome, schema: {const: "true"}}
     RetryAfter: {description: Seconds; present with 429 and 503, schema: {type: integer}}
 
@@ -648,6 +648,18 @@ components:
       minimum: 0
       maximum: 9007199254740991
       description: The most units in one customer's active holds and orders, without refunded units; null for no limit
+    Sale:
+      type: [object, "null"]
+      description: >-
+        It applies to a checkout or hold exactly if starts_at <= its created_at < ends_at. The price is then the sale's, and on_sale does
+        not matter. Its purchase_limit counts only the units from that interval. Times are rounded up to a millisecond. null means no sale.
+      additionalProperties: false
+      required: [price, starts_at, ends_at]
+      properties:
+        price: {$ref: "#/components/schemas/Amount"}
+        starts_at: {type: string, format: date-time}
+        ends_at: {type: string, format: date-time}
+        purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
     Timestamp: {type: string, format: date-time, description: UTC with milliseconds}
     OrderStatus: {type: string, enum: [committed, refunded], description: It is committed until no money and no unit remains.}
     RefundedAmount: {$ref: "#/components/schemas/Amount", description: The sum of the refunds. Only the response to a checkout lacks it.}
@@ -860,6 +872,7 @@ components:
         stock: {$ref: "#/components/schemas/Amount"}
         purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
         on_sale: {type: boolean}
+        sale: {$ref: "#/components/schemas/Sale"}
     SKUAttributes:
       type: object
       required: [sku, price, purchase_limit, on_sale]
@@ -868,6 +881,7 @@ components:
         price: {$ref: "#/components/schemas/Amount"}
         purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
         on_sale: {type: boolean}
+        sale: {$ref: "#/components/schemas/Sale"}
     SKUPatch:
       type: object
       additionalProperties: false
@@ -875,6 +889,7 @@ components:
         price: {$ref: "#/components/schemas/Amount"}
         purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
         on_sale: {type: boolean}
+        sale: {$ref: "#/components/schemas/Sale"}
     Availability:
       type: object
       required: [sku, price, on_sale, min_stock, max_stock]
@@ -882,6 +897,7 @@ components:
         sku: {$ref: "#/components/schemas/Name"}
         price: {$ref: "#/components/schemas/Amount"}
         on_sale: {type: boolean}
+        sale: {$ref: "#/components/schemas/Sale"}
         min_stock: {$ref: "#/components/schemas/Amount"}
         max_stock: {$ref: "#/components/schemas/Amount"}
     TransferRequest:
@@ -1011,6 +1027,7 @@ components:
         stock: {$ref: "#/components/schemas/Amount"}
         purchase_limit: {$ref: "#/components/schemas/PurchaseLimit"}
         on_sale: {type: boolean}
+        sale: {$ref: "#/components/schemas/Sale"}
         supplied: {$ref: "#/components/schemas/Supplied"}
         written_off: {type: integer, description: "Units refunded without restock, modulo 2^53"}
     OrderPage:

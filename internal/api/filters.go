@@ -22,18 +22,17 @@ func (e *exchange) bindTimeFilter() bool {
 	return e.bindTimeParameter("created_from", &filter.CreatedFrom) && e.bindTimeParameter("created_before", &filter.CreatedBefore)
 }
 
-// bindTimeParameter rounds up to a millisecond, which keeps the meaning of both bounds.
 func (e *exchange) bindTimeParameter(name string, milliseconds *int64) bool {
 	if !e.query.Has(name) {
 		return true
 	}
 	text := e.query.Get(name)
-	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	parsed, err := decode.ParseTime(text)
 	if err != nil {
 		e.failInvalid(fmt.Sprintf("%s must be an RFC 3339 time such as 2027-02-01T09:00:00Z, with %%2B for a plus sign, got %s", name, decode.Quote([]byte(text))))
 		return false
 	}
-	*milliseconds = parsed.Add(time.Millisecond - 1).UnixMilli()
+	*milliseconds = parsed
 	return true
 }
 

@@ -8,9 +8,9 @@ const MaxRowCount = 10_000
 var (
 	amountShape   = shape{[]string{"amount"}, 1}
 	deltaShape    = shape{[]string{"delta"}, 1}
-	patchShape    = shape{[]string{"price", "purchase_limit", "on_sale"}, 0}
+	patchShape    = shape{[]string{"price", "purchase_limit", "on_sale", "sale"}, 0}
 	skusShape     = shape{[]string{"skus"}, 1}
-	skuShape      = shape{[]string{"sku", "price", "stock", "purchase_limit", "on_sale"}, 3}
+	skuShape      = shape{[]string{"sku", "price", "stock", "purchase_limit", "on_sale", "sale"}, 3}
 	accountsShape = shape{[]string{"accounts"}, 1}
 	accountShape  = shape{[]string{"customer_id", "balance"}, 2}
 	namesShape    = shape{[]string{"names"}, 1}
@@ -53,6 +53,8 @@ func (d *Decoder) DecodePatch(body []byte, request *schema.Request) error {
 			patch.HasPurchaseLimit, patch.PurchaseLimit = true, d.readPurchaseLimit()
 		case "on_sale":
 			patch.HasOnSale, patch.OnSale = true, d.readBool()
+		case "sale":
+			patch.HasSale, patch.Sale = true, d.readSale()
 		}
 	}
 	return d.finish()
@@ -108,6 +110,8 @@ func (d *Decoder) readRow(members *shape, row schema.Row) schema.Row {
 			row.PurchaseLimit = d.readPurchaseLimit()
 		case "on_sale":
 			row.OnSale = d.readBool()
+		case "sale":
+			row.Sale = d.readSale()
 		}
 	}
 	return row

@@ -176,20 +176,20 @@ func (*Renderer) AppendAccount(buffer, item []byte) ([]byte, error) {
 func (*Renderer) AppendSKU(buffer, item []byte) ([]byte, error) {
 	row, err := schema.DecodeRow(item)
 	buffer = AppendInteger(appendCatalogMembers(buffer, &row), `,"stock":`, row.Quantity)
-	return append(appendPurchaseLimit(buffer, &row), '}'), err
+	return append(appendPurchaseLimit(buffer, row.PurchaseLimit), '}'), err
 }
 
 // AppendSKUAttributes is AppendSKU without the stock.
 func (*Renderer) AppendSKUAttributes(buffer, item []byte) ([]byte, error) {
 	row, err := schema.DecodeRow(item)
-	return append(appendPurchaseLimit(appendCatalogMembers(buffer, &row), &row), '}'), err
+	return append(appendPurchaseLimit(appendCatalogMembers(buffer, &row), row.PurchaseLimit), '}'), err
 }
 
-func appendPurchaseLimit(buffer []byte, row *schema.Row) []byte {
-	if row.PurchaseLimit == schema.NoPurchaseLimit {
+func appendPurchaseLimit(buffer []byte, limit int64) []byte {
+	if limit == schema.NoPurchaseLimit {
 		return append(buffer, `,"purchase_limit":null`...)
 	}
-	return AppendInteger(buffer, `,"purchase_limit":`, row.PurchaseLimit)
+	return AppendInteger(buffer, `,"purchase_limit":`, limit)
 }
 
 // AppendListedAccount is AppendAccount with the counter that audits need.
@@ -216,5 +216,10 @@ func (*Renderer) AppendAvailability(buffer, item []byte) ([]byte, error) {
 
 func appendCatalogMembers(buffer []byte, row *schema.Row) []byte {
 	buffer = AppendInteger(appendString(buffer, `{"sku":`, row.Name), `,"price":`, row.Price)
-	return AppendBool(buffer, `,"on_sale":`, row.OnSale)
+	buffer = AppendBool(buffer, `,"on_sale":`, row.OnSale)
+	if row.Sale == nil {
+		return append(buffer, `,"sale":null`...)
+	}
+	buffer = appendTimestamp(AppendInteger(buffer, `,"sale":{"price":`, row.Sale.Price), `,"starts_at":`, row.Sale.StartsAt)
+	return append(appendPurchaseLimit(appendTimestamp(buffer, `,"ends_at":`, row.Sale.EndsAt), row.Sale.PurchaseLimit), '}')
 }

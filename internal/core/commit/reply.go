@@ -126,10 +126,21 @@ func ReadVote(reader *codec.Reader) Vote {
 
 // AppendPurchaseLimit appends the number of units of a SKU that the customer may already have bought.
 func AppendPurchaseLimit(detail, sku []byte, maxEarlierCount int64) []byte {
-	return codec.AppendInt(codec.AppendBytes(detail, sku), maxEarlierCount)
+	return AppendIntervalLimit(detail, sku, maxEarlierCount, schema.AllTime)
 }
 
-// ReadPurchaseLimit reads a value written by AppendPurchaseLimit.
-func ReadPurchaseLimit(reader *codec.Reader) (sku []byte, maxEarlierCount int64) {
-	return reader.ReadBytes(), reader.ReadInt()
+// AppendIntervalLimit is AppendPurchaseLimit for a limit that counts only the units from interval.
+func AppendIntervalLimit(detail, sku []byte, maxEarlierCount int64, interval schema.Interval) []byte {
+	if detail = codec.AppendBool(codec.AppendInt(codec.AppendBytes(detail, sku), maxEarlierCount), interval != schema.AllTime); interval == schema.AllTime {
+		return detail
+	}
+	return codec.AppendInt(codec.AppendInt(detail, interval.StartsAt), interval.EndsAt)
+}
+
+// ReadPurchaseLimit reads a value written by AppendPurchaseLimit or AppendIntervalLimit.
+func ReadPurchaseLimit(reader *codec.Reader) (sku []byte, maxEarlierCount int64, interval schema.Interval) {
+	if sku, maxEarlierCount = reader.ReadBytes(), reader.ReadInt(); !reader.ReadBool() {
+		return sku, maxEarlierCount, schema.AllTime
+	}
+	return sku, maxEarlierCount, schema.Interval{StartsAt: reader.ReadInt(), EndsAt: reader.ReadInt()}
 }

@@ -140,9 +140,11 @@ func (c *Cart) GetTotal() int64 {
 
 // Patch changes those attributes of a SKU whose Has field is set.
 type Patch struct {
-	HasPrice, HasPurchaseLimit, HasOnSale bool
-	Price, PurchaseLimit                  int64
-	OnSale                                bool
+	HasPrice, HasPurchaseLimit, HasOnSale, HasSale bool
+	Price, PurchaseLimit                           int64
+	OnSale                                         bool
+	// Sale is nil to clear it.
+	Sale *Sale
 	// ExpectedVersions must contain the row's Version, or the code is PreconditionFailed. Only the first release's log
 	// commands have none, and they apply to any version.
 	ExpectedVersions []Version
@@ -217,7 +219,7 @@ func (r *Request) Append(buffer []byte) []byte {
 		for _, version := range p.ExpectedVersions {
 			buffer = codec.AppendUint(buffer, uint64(version))
 		}
-		buffer = codec.AppendBool(buffer, p.OmitsStock)
+		buffer = appendBoolAndSale(codec.AppendBool(buffer, p.OmitsStock), p.HasSale, p.Sale)
 	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, ListHolds, Export:
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Cursor), uint64(r.Limit))
 		if r.Filter != nil {
@@ -276,12 +278,14 @@ func (r *Request) Decode(data []byte) error {
 			HasPurchaseLimit: reader.ReadBool(), PurchaseLimit: reader.ReadInt(),
 			HasOnSale: reader.ReadBool(), OnSale: reader.ReadBool(),
 		}
-		if reader.HasMore() { // Earlier releases' log commands end before this field or the next.
+		if reader.HasMore() { // Earlier releases' log commands end before this field or a later one.
 			for range reader.ReadCount() {
 				r.Patch.ExpectedVersions = append(r.Patch.ExpectedVersions, Version(reader.ReadUint()))
 			}
 		}
-		r.Patch.OmitsStock = reader.HasMore() && reader.ReadBool()
+		if r.Patch.OmitsStock = reader.HasMore() && reader.ReadBool(); reader.HasMore() {
+			r.Patch.HasSale, r.Patch.Sale = readBoolAndSale(&reader)
+		}
 	case ListOrders, ListCharges, ListRows, ListEvents, ListAvailability, WatchEvents, ListHolds, Export:
 		r.Cursor, r.Limit = reader.ReadBytes(), int(min(max(reader.ReadUint(), 1), MaxPageSize))
 		if r.Operation.hasFilter() && reader.HasMore() {

@@ -131,6 +131,8 @@ type Row struct {
 	Quantity             int64
 	Price, PurchaseLimit int64
 	OnSale               bool
+	// Sale is nil unless one is set, whether or not it applies now.
+	Sale *Sale
 	// Supplied is the initial quantity plus all deposits, withdrawals and adjustments, and WrittenOff counts the units
 	// of refunds without restock, both modulo 2^53. Groups set them for audits. The whole-database lists (which take
 	// the parameter group=NAME, to read one group) show them as "supplied" and, for SKUs, "written_off".
@@ -155,7 +157,7 @@ func (r *Row) Append(buffer []byte) []byte {
 // appendAttributes omits Version, which a request cannot set.
 func (r *Row) appendAttributes(buffer []byte) []byte {
 	buffer = codec.AppendInt(codec.AppendBytes(buffer, r.Name), r.Quantity)
-	buffer = codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, r.Price), r.PurchaseLimit), r.OnSale)
+	buffer = appendBoolAndSale(codec.AppendInt(codec.AppendInt(buffer, r.Price), r.PurchaseLimit), r.OnSale, r.Sale)
 	return codec.AppendInt(codec.AppendInt(buffer, r.Supplied), r.WrittenOff)
 }
 
@@ -166,11 +168,10 @@ func readRow(reader *codec.Reader) Row {
 }
 
 func readRowAttributes(reader *codec.Reader) Row {
-	return Row{
-		Name: reader.ReadBytes(), Quantity: reader.ReadInt(),
-		Price: reader.ReadInt(), PurchaseLimit: reader.ReadInt(), OnSale: reader.ReadBool(),
-		Supplied: reader.ReadInt(), WrittenOff: reader.ReadInt(),
-	}
+	row := Row{Name: reader.ReadBytes(), Quantity: reader.ReadInt(), Price: reader.ReadInt(), PurchaseLimit: reader.ReadInt()}
+	row.OnSale, row.Sale = readBoolAndSale(reader)
+	row.Supplied, row.WrittenOff = reader.ReadInt(), reader.ReadInt()
+	return row
 }
 
 // DecodeRow decodes the output of Row.Append.

@@ -20,6 +20,10 @@ const (
 	quantityField
 	limitField
 	onSaleField
+	salePriceField
+	saleStartField
+	saleEndField
+	saleLimitField
 	// nameField identifies a row, and is not among its values.
 	nameField
 )
@@ -27,7 +31,7 @@ const (
 // values holds a row's fields. on_sale is 0 or 1.
 type values [nameField]int64
 
-var defaultValues = values{limitField: schema.NoPurchaseLimit, onSaleField: 1}
+var defaultValues = values{limitField: schema.NoPurchaseLimit, onSaleField: 1, salePriceField: noValue, saleStartField: noValue, saleEndField: noValue, saleLimitField: noValue}
 
 // column describes how a file holds a field.
 type column struct {
@@ -58,7 +62,7 @@ func (k Kind) listColumns() []column {
 			{field: quantityField, name: "balance", keywords: []string{"balance"}, isMoney: true, parse: (*numberParser).parseMoney},
 		}
 	}
-	return []column{
+	return append([]column{
 		{field: nameField, name: "sku", aliases: []string{"variant_sku"}, keywords: []string{"variantsku"}},
 		{
 			field: priceField, name: "price", aliases: []string{"unit_price", "variant_price", "regular_price"},
@@ -70,7 +74,7 @@ func (k Kind) listColumns() []column {
 		},
 		{field: limitField, name: "purchase_limit", aliases: []string{"limit"}, keywords: []string{"limit"}, isOptional: true, parse: parseLimit},
 		{field: onSaleField, name: "on_sale", isOptional: true, parse: parseOnSale},
-	}
+	}, listSaleColumns()...)
 }
 
 func parseLimit(numbers *numberParser, text string) (int64, error) {
@@ -95,8 +99,10 @@ func (c column) formatValue(value int64) string {
 	switch {
 	case c.field == onSaleField:
 		return strconv.FormatBool(value != 0)
-	case c.field == limitField && value == schema.NoPurchaseLimit:
+	case (c.field == limitField || c.field.isOfSale()) && value == noValue:
 		return "none"
+	case c.field == saleStartField || c.field == saleEndField:
+		return formatTime(value)
 	}
 	return strconv.FormatInt(value, 10)
 }
@@ -109,7 +115,7 @@ type Options struct {
 	Encoding string
 	// Headings maps a column's name to its heading in the file, in place of the default headings.
 	Headings map[string]string
-	// IsUpdate changes the price, purchase limit and sale state of existing SKUs. The file then needs only one of them.
+	// IsUpdate changes the price, purchase limit, on_sale and sale of existing SKUs. The file then needs only one of them.
 	IsUpdate bool
 }
 
@@ -146,8 +152,8 @@ type row struct {
 	// cell is the text from which cleanName made name.
 	name, cell string
 	values     values
-	// lacksLimitCell is set if the row ends before that column. Unlike an empty cell, this clears no stored limit.
-	lacksLimitCell bool
+	// lacksCell is set for the columns before which the row ends. Unlike an empty cell, that clears no stored value.
+	lacksCell [nameField]bool
 	// stockError describes an unusable stock cell of an update, which matters only if the row creates its SKU.
 	stockError string
 }
@@ -181,8 +187,11 @@ func Read(input io.Reader, options Options) (*File, error) {
 	}
 	file := &File{options: options, nameColumn: columns[0], rowIndexes: map[string]int{}, headings: t.mapHeadings(), ignoredColumns: t.listIgnoredColumns()}
 	file.valueColumns = slices.DeleteFunc(slices.Clone(columns[1:]), func(c column) bool { return t.indexes[c.field] < 0 })
-	if options.IsUpdate && !file.hasField(priceField) && !file.hasField(limitField) && !file.hasField(onSaleField) {
-		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
+	if err := file.checkSaleColumns(); err != nil {
+		return nil, err
+	}
+	if options.IsUpdate && !slices.ContainsFunc(file.valueColumns, func(c column) bool { return c.field != quantityField }) {
+		return nil, fmt.Errorf("--update needs a price, purchase_limit or on_sale column, or those of a sale, and never changes stock; the header is %.200q", strings.Join(t.header, ","))
 	}
 	for _, c := range file.valueColumns {
 		heading := t.getHeading(c)
@@ -226,7 +235,7 @@ func (f *File) isOnlyForCreation(c column) bool {
 func (f *File) addRow(t *table, numbers *numberParser) error {
 	// The clone releases the rest of the record, which can hold long descriptions.
 	cell := strings.Clone(t.getRawCell(t.indexes[nameField]))
-	r := row{number: t.rowNumber, name: cleanName(cell), cell: cell, values: defaultValues, lacksLimitCell: t.indexes[limitField] >= len(t.record)}
+	r := row{number: t.rowNumber, name: cleanName(cell), cell: cell, values: defaultValues}
 	key := normalizeName(cell)
 	if err := validateName(r.name); err != nil {
 		t.checkCell(f.nameColumn, err)
@@ -235,9 +244,10 @@ func (f *File) addRow(t *table, numbers *numberParser) error {
 	} else {
 		f.rowIndexes[key] = len(f.rows)
 	}
+	errorCount := t.errors.count
 	for _, c := range f.valueColumns {
 		value, err := c.parse(numbers, t.getCell(c))
-		r.values[c.field] = value
+		r.values[c.field], r.lacksCell[c.field] = value, t.indexes[c.field] >= len(t.record)
 		switch rivalError := t.checkRivals(c, numbers.NumberFormat); {
 		case !f.isOnlyForCreation(c) && rivalError != nil:
 			return rivalError
@@ -248,6 +258,9 @@ func (f *File) addRow(t *table, numbers *numberParser) error {
 		case err != nil:
 			r.stockError = t.describeCellError(c, err)
 		}
+	}
+	if t.errors.count == errorCount && f.hasField(salePriceField) {
+		checkSale(&r, &t.errors)
 	}
 	f.rows = append(f.rows, r)
 	return t.checkRivals(f.nameColumn, numbers.NumberFormat)

@@ -103,7 +103,7 @@ func (t *table) matchHeader() error {
 		}
 		t.indexes[c.field] = index
 	}
-	if len(t.listMissingColumns()) > 0 {
+	if t.ignoreUntimedSalePrice(); len(t.listMissingColumns()) > 0 {
 		return nil
 	}
 	for index, heading := range t.header {

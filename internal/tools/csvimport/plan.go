@@ -134,9 +134,12 @@ func (f *File) compareRow(r *row, stored storedRow, p *plan) {
 		case c.field == quantityField && r.stockError != "":
 			p.ignoredStockCount++
 		case value == stored.values[c.field]:
-		case c.field == limitField && r.lacksLimitCell:
+		case c.field == limitField && r.lacksCell[c.field]:
 			p.conflicts.add("row %d, %q: the row has no purchase_limit cell, and the stored limit is %d; repeat it, or add an empty cell to remove it with --update",
 				r.number, stored.name, stored.values[limitField])
+		case c.field.isOfSale() && r.lacksCell[c.field]:
+			p.conflicts.add("row %d, %q: the row has no %s cell, and the stored value is %s; repeat it, or add an empty cell to remove it with --update",
+				r.number, stored.name, c.name, c.formatValue(stored.values[c.field]))
 		case c.field != quantityField:
 			update.columns = append(update.columns, c)
 		case value == stored.supplied: // Only sales have changed the row since this file was imported.

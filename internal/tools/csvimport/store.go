@@ -34,12 +34,16 @@ func convertAccount(account client.Account) storedRow {
 }
 
 func convertSKU(sku client.SKU) storedRow {
-	stored := storedRow{sku.SKU, values{priceField: sku.Price, quantityField: sku.Stock, limitField: schema.NoPurchaseLimit}, sku.Supplied}
+	stored := storedRow{sku.SKU, defaultValues, sku.Supplied}
+	stored.values[priceField], stored.values[quantityField] = sku.Price, sku.Stock
 	if sku.PurchaseLimit != nil {
 		stored.values[limitField] = *sku.PurchaseLimit
 	}
-	if sku.OnSale {
-		stored.values[onSaleField] = 1
+	if !sku.OnSale {
+		stored.values[onSaleField] = 0
+	}
+	if sku.Sale != nil {
+		stored.values.setSale(sku.Sale)
 	}
 	return stored
 }
@@ -94,7 +98,7 @@ func createRows(ctx context.Context, store Store, kind Kind, rows []*row) (clien
 	}
 	skus := make([]client.NewSKU, len(rows))
 	for i, r := range rows {
-		skus[i] = client.NewSKU{SKU: r.name, Price: r.values[priceField], Stock: r.values[quantityField], PurchaseLimit: r.values.getPurchaseLimit()}
+		skus[i] = client.NewSKU{SKU: r.name, Price: r.values[priceField], Stock: r.values[quantityField], PurchaseLimit: r.values.getPurchaseLimit(), Sale: r.values.getSale()}
 		if r.values[onSaleField] == 0 {
 			skus[i].OnSale = new(false)
 		}
@@ -115,6 +119,9 @@ func updateRow(ctx context.Context, store Store, update change) error {
 			patch.ClearPurchaseLimit = patch.PurchaseLimit == nil
 		case onSaleField:
 			patch.OnSale = new(values[onSaleField] != 0)
+		default:
+			patch.Sale = update.getSale()
+			patch.ClearSale = patch.Sale == nil
 		}
 	}
 	_, err := store.PatchSKU(ctx, update.stored.name, patch)

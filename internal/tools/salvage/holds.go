@@ -36,7 +36,7 @@ func (s *slotMerge) linkHold(a *attempt) {
 	case a.operation == schema.ReleaseHold:
 		s.voidRecord(a, "its hold is lost, or has another end")
 	default:
-		*request.Cart.Hold = schema.HoldReference{Text: request.Cart.Hold.Text}
+		request.Cart.Hold.ExpiresAt = 0
 		a.record.Request = request.Append(nil)
 		a.encoded = a.record.Append(nil)
 	}

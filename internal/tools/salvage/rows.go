@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -95,12 +96,20 @@ func describeAttributes(row *schema.Row) string {
 	if row.PurchaseLimit != schema.NoPurchaseLimit {
 		limit = fmt.Sprintf("purchase_limit %d", row.PurchaseLimit)
 	}
-	return fmt.Sprintf("price %d, on_sale %t and %s", row.Price, row.OnSale, limit)
+	text := fmt.Sprintf("price %d, on_sale %t and %s", row.Price, row.OnSale, limit)
+	if sale := row.Sale; sale != nil {
+		text += fmt.Sprintf(", with a sale at %d from %s to %s", sale.Price, formatTime(sale.StartsAt), formatTime(sale.EndsAt))
+	}
+	return text
+}
+
+func formatTime(milliseconds int64) string {
+	return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano)
 }
 
 // compareAttributes takes the row of a copy that follows l.base. A Version is random, so only the copies' positions order two patches.
 func (s *slotMerge) compareAttributes(l *ledger, c *groupCopy, row *schema.Row) {
-	if row.Price == l.row.Price && row.OnSale == l.row.OnSale && row.PurchaseLimit == l.row.PurchaseLimit {
+	if row.Price == l.row.Price && row.OnSale == l.row.OnSale && row.PurchaseLimit == l.row.PurchaseLimit && row.Sale.Equal(l.row.Sale) {
 		return
 	}
 	isOrdered := isAsRecent(l.base, c)

@@ -39,7 +39,9 @@ func (l *leader) AddAttempt(now time.Time, scheduled *scheduler.Transaction) *tw
 	a.Owner, a.transaction = a, t
 	a.limitCheck.Init(&a.Attempt, &t.cart)
 	l.attempts.Add(now, &a.Attempt, &t.Plan, max(l.timestamps.IssueTimestamp(now), t.Plan.MinCreatedAt))
-	t.lastSequence = a.Sequence
+	if t.lastSequence = a.Sequence; t.Plan.IsCart() {
+		t.Plan.PurchasedAt = a.CreatedAt
+	}
 	if failpoint.Active == failpoint.RecoverByKey {
 		l.recordStartedTransaction(a)
 	}

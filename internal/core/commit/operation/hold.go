@@ -84,7 +84,7 @@ func planRelease(plan *Plan, request *schema.Request, subject []byte) {
 		request.Cart.Hold.UsedBy = state.EndedBy
 		plan.Decline, plan.Request = schema.HoldNotActive, request.Append(nil)
 	}
-	plan.MinCreatedAt = request.Cart.Hold.CreatedAt
+	plan.MinCreatedAt, plan.PurchasedAt = request.Cart.Hold.CreatedAt, request.Cart.Hold.CreatedAt
 	for _, line := range request.Cart.Lines {
 		plan.AddLine(commit.Return, schema.Line{SKU: line.SKU, Quantity: line.Quantity})
 	}

@@ -40,6 +40,8 @@ type Plan struct {
 	Authorization []byte
 	// MinCreatedAt is the time of the subject, which the group's time can precede if the subject is inherited.
 	MinCreatedAt int64
+	// PurchasedAt is the time by which a sale's purchase limit counts the lines. For a cart it is that of its latest attempt.
+	PurchasedAt int64
 	// HoldExpiry is the lifetime of a new hold, or the expiry of a checkout's active one, in milliseconds.
 	HoldExpiry int64
 
@@ -103,10 +105,10 @@ func (p *Plan) IsLateCheckout(createdAt int64) bool {
 	return p.Spec.ActiveHolds < 0 && p.HoldExpiry != 0 && createdAt >= p.HoldExpiry
 }
 
-// CountPurchasedUnits returns what a commit adds to a customer's purchases of a SKU. It is negative for a return.
-func (p *Plan) CountPurchasedUnits(customer, sku []byte) int64 {
+// CountPurchasedUnits returns what a commit adds to a customer's purchases of a SKU in interval. It is negative for a return.
+func (p *Plan) CountPurchasedUnits(customer, sku []byte, interval schema.Interval) int64 {
 	for _, line := range p.ListLines() {
-		if bytes.Equal(line.Name, sku) && bytes.Equal(p.Owner, customer) {
+		if bytes.Equal(line.Name, sku) && bytes.Equal(p.Owner, customer) && interval.Contains(p.PurchasedAt) {
 			return int64(p.Spec.Purchases) * line.Amount
 		}
 	}

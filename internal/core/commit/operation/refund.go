@@ -26,7 +26,7 @@ func resolveRefund(request *schema.Request, subject []byte) {
 func planRefund(plan *Plan, request *schema.Request, subject []byte) {
 	order, _ := schema.DecodeOrderView(subject) // The read has just encoded it.
 	cart := mustDecodeRequest(order.Record.Request).Cart
-	plan.MinCreatedAt = order.Record.CreatedAt
+	plan.MinCreatedAt, plan.PurchasedAt = order.Record.CreatedAt, order.Record.GetPurchaseTime()
 	if request.Refunded == nil {
 		request.Refunded = order.GetRemainder(&cart)
 	}

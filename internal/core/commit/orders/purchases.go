@@ -37,9 +37,9 @@ type Purchases struct {
 	IsLowerBound bool
 }
 
-// CountPurchases adds a customer's stored purchases of sku to initial, and stops once the sum exceeds limit.
+// CountPurchases adds a customer's stored purchases of sku in interval to initial, and stops once the sum exceeds limit.
 // cost is the time of a complete count, in reads of an order.
-func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (purchases Purchases, cost int) {
+func (v View) CountPurchases(customer, sku []byte, interval schema.Interval, initial Count, limit int64) (purchases Purchases, cost int) {
 	purchases.Count = initial
 	candidates, visitedCount := index.Query{Table: state.CustomerIndex, Hash: v.HashName(customer), SKUs: v.HashSKU(sku)}.Scan(v.Reader)
 	candidates = append(candidates, holds.ListActive(v.Reader, customer, v.HashSKU(sku))...)
@@ -48,14 +48,18 @@ func (v View) CountPurchases(customer, sku []byte, initial Count, limit int64) (
 			purchases.IsLowerBound = true
 			break
 		}
-		purchases.Count = purchases.Add(v.countUnrefundedUnits(schema.NewOrderID(customer, attempt), customer, sku))
+		purchases.Count = purchases.Add(v.countUnrefundedUnits(schema.NewOrderID(customer, attempt), customer, sku, interval))
 	}
 	return purchases, len(candidates) + visitedCount/entriesPerRead
 }
 
-func (v View) countUnrefundedUnits(id schema.OrderID, customer, sku []byte) int64 {
-	quantity := sumQuantity(v.getRecord(id), customer, sku, &schema.RefundStatus{})
+func (v View) countUnrefundedUnits(id schema.OrderID, customer, sku []byte, interval schema.Interval) int64 {
+	encoded := v.getRecord(id)
+	quantity := sumQuantity(encoded, customer, sku, &schema.RefundStatus{})
 	if quantity == 0 {
+		return 0
+	}
+	if record := mustDecodeRecord(encoded); !interval.Contains(record.GetPurchaseTime()) {
 		return 0
 	}
 	if status := index.GetRefundStatus(v.Reader, id); status.CountRefunds() > 0 {

@@ -117,13 +117,16 @@ func (p *Participant) patchSKU(sku []byte, patch *schema.Patch, version schema.V
 	if patch.HasOnSale {
 		row.OnSale = patch.OnSale
 	}
+	if patch.HasSale {
+		row.Sale = patch.Sale
+	}
 	p.book.CountPatch(row)
 	setVersion(&row.Row, version)
 	p.storeRow(&row.Row, &row.Hint)
 	p.addUnsharedWrite(sku)
 	// Later reads must not share the result of a read point that precedes the patch.
 	p.prepares.serial++
-	return schema.Row{Name: sku, Price: row.Price, PurchaseLimit: row.PurchaseLimit, OnSale: row.OnSale, Version: row.Version}, schema.OK
+	return schema.Row{Name: sku, Price: row.Price, PurchaseLimit: row.PurchaseLimit, OnSale: row.OnSale, Sale: row.Sale, Version: row.Version}, schema.OK
 }
 
 // abandonWrites reports the proposed writes as unknown: the next leader may still commit them.

@@ -1,7 +1,6 @@
 package purchaselimit
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -146,7 +145,7 @@ func (c *Counter) ProveDecline(check *Check) bool {
 	a, e := check.attempt, check.cart.excess
 	check.isProven = check.isProven || !c.attempts.HasProposedCommit(a.Plan.OwnerHash) && *c.getPurchaseSequence(a.Plan) <= a.Sequence ||
 		// An excess that has lasted since before the vote suffices, so that continuous checkouts and refunds cannot starve the decline.
-		e != nil && !e.hasEnded && bytes.Equal(e.sku, a.SKU) && check.exceeded.maxEarlierCount <= e.maxEarlierCount
+		e != nil && !e.hasEnded && e.hasScopeOf(check.exceeded) && check.exceeded.maxEarlierCount <= e.maxEarlierCount
 	if !check.isProven && !c.IsDeclineOutdated(check) {
 		c.setExcess(check.cart, a.Plan, *check.exceeded)
 	}

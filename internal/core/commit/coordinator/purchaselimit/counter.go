@@ -42,7 +42,7 @@ type Counter struct {
 	hasher   index.Hasher
 
 	// cache has the counts of customers with many orders, by customer and SKU, including the proposed commits.
-	cache       map[string]map[string]*orders.Purchases
+	cache       map[string]map[string][]cachedPurchases
 	cachedCount int
 	// running has at most one count per customer. reserving has those that started with reservations, oldest first.
 	running   map[string]*purchaseCount
@@ -78,19 +78,19 @@ func (c *Counter) ObserveProposedCommit(plan *operation.Plan) {
 		return
 	}
 	for _, e := range c.excesses[plan.OwnerHash] {
-		e.count = e.count.Add(plan.CountPurchasedUnits(e.customer, e.sku))
+		e.count = e.count.Add(plan.CountPurchasedUnits(e.customer, e.sku, e.interval))
 		e.hasEnded = e.hasEnded || !e.count.Exceeds(e.maxEarlierCount)
 	}
 	if count := c.running[string(plan.Owner)]; count != nil {
 		for i := range count.lines {
 			line := &count.lines[i]
-			line.laterCount = line.laterCount.Add(plan.CountPurchasedUnits(plan.Owner, line.sku))
+			line.laterCount = line.laterCount.Add(plan.CountPurchasedUnits(plan.Owner, line.sku, line.interval))
 		}
 	}
 	if bySKU := c.cache[string(plan.Owner)]; bySKU != nil {
 		for _, line := range plan.ListLines() {
-			if purchases := bySKU[string(line.Name)]; purchases != nil {
-				purchases.Count = purchases.Add(plan.CountPurchasedUnits(plan.Owner, line.Name))
+			for _, cached := range bySKU[string(line.Name)] {
+				cached.Count = cached.Add(plan.CountPurchasedUnits(plan.Owner, line.Name, cached.interval))
 			}
 		}
 	}
@@ -103,23 +103,48 @@ func (c *Counter) ObserveAppliedCommit(plan *operation.Plan) {
 	}
 }
 
-func (c *Counter) cachePurchases(customer, sku []byte, purchases orders.Purchases) {
+// cachedPurchases is one count of a SKU: for its own limit, or for that of a sale.
+type cachedPurchases struct {
+	*orders.Purchases
+	interval schema.Interval
+}
+
+func (c *Counter) findCachedPurchases(customer []byte, limit *lineLimit) *orders.Purchases {
+	for _, cached := range c.cache[string(customer)][string(limit.sku)] {
+		if cached.interval == limit.interval {
+			return cached.Purchases
+		}
+	}
+	return nil
+}
+
+func (c *Counter) cachePurchases(customer []byte, limit *lineLimit, purchases orders.Purchases) {
+	if cached := c.findCachedPurchases(customer, limit); cached != nil {
+		*cached = purchases
+		return
+	}
 	if c.cache == nil || c.cachedCount == maxCachedPurchaseCount {
-		c.cache, c.cachedCount = map[string]map[string]*orders.Purchases{}, 0
+		c.cache, c.cachedCount = map[string]map[string][]cachedPurchases{}, 0
 	}
 	if c.cache[string(customer)] == nil {
-		c.cache[string(customer)] = map[string]*orders.Purchases{}
+		c.cache[string(customer)] = map[string][]cachedPurchases{}
 	}
-	c.cache[string(customer)][string(sku)] = &purchases
+	bySKU := c.cache[string(customer)]
+	bySKU[string(limit.sku)] = append(bySKU[string(limit.sku)], cachedPurchases{&purchases, limit.interval})
 	c.cachedCount++
 }
 
-// lineLimit is the limit of one line of a cart.
+// lineLimit is one limit of one line of a cart.
 type lineLimit struct {
 	sku             []byte
+	interval        schema.Interval
 	maxEarlierCount int64
 	// count is set if the limit is exceeded, to a lower bound of the customer's purchases.
 	count orders.Count
+}
+
+func (l *lineLimit) hasScopeOf(other *lineLimit) bool {
+	return bytes.Equal(l.sku, other.sku) && l.interval == other.interval
 }
 
 // countedLine is one limit of a cart that needs the store.
@@ -152,17 +177,17 @@ func (c *Counter) listUncountedLines(check *Check, limits []byte) (lines []count
 	plan := check.attempt.Plan
 	for reader := codec.NewReader(limits); reader.HasMore(); {
 		var line countedLine
-		line.sku, line.maxEarlierCount = commit.ReadPurchaseLimit(&reader)
+		line.sku, line.maxEarlierCount, line.interval = commit.ReadPurchaseLimit(&reader)
 		line.countLimit = line.maxEarlierCount
-		if e := check.cart.excess; e != nil && e.hasEnded && bytes.Equal(e.sku, line.sku) {
+		if e := check.cart.excess; e != nil && e.hasEnded && e.hasScopeOf(&line.lineLimit) {
 			line.countLimit = schema.MaxAmount // One refund can end an excess whose count has stopped just beyond the limit.
 		}
-		switch cached := c.cache[string(plan.Owner)][string(line.sku)]; {
+		switch cached := c.findCachedPurchases(plan.Owner, &line.lineLimit); {
 		case cached != nil && cached.Exceeds(line.maxEarlierCount) && (!cached.IsLowerBound || cached.Exceeds(line.countLimit)):
-			return nil, &lineLimit{line.sku, line.maxEarlierCount, cached.Count}
+			return nil, &lineLimit{line.sku, line.interval, line.maxEarlierCount, cached.Count}
 		case cached == nil || cached.IsLowerBound:
 			for earlier := range c.attempts.ListProposedCommits(plan.OwnerHash) {
-				line.proposedCount = line.proposedCount.Add(earlier.CountPurchasedUnits(plan.Owner, line.sku))
+				line.proposedCount = line.proposedCount.Add(earlier.CountPurchasedUnits(plan.Owner, line.sku, line.interval))
 			}
 			lines = append(lines, line)
 		}
@@ -177,7 +202,7 @@ func (c *Counter) startCount(count *purchaseCount, done func(exceeded *lineLimit
 	c.host.StartRead(func(reader state.Reader) {
 		for i := range results {
 			line := &results[i]
-			line.purchases, line.cost = orders.View{Reader: reader, Hasher: hasher}.CountPurchases(customer, line.sku, line.proposedCount, line.countLimit)
+			line.purchases, line.cost = orders.View{Reader: reader, Hasher: hasher}.CountPurchases(customer, line.sku, line.interval, line.proposedCount, line.countLimit)
 		}
 	}, func(isComplete bool) {
 		if count.isFinished {
@@ -188,11 +213,11 @@ func (c *Counter) startCount(count *purchaseCount, done func(exceeded *lineLimit
 		for i := 0; i < len(results) && isComplete; i++ {
 			result := &results[i]
 			if exceeded == nil && result.purchases.Exceeds(result.maxEarlierCount) {
-				exceeded = &lineLimit{result.sku, result.maxEarlierCount, result.purchases.Count}
+				exceeded = &lineLimit{result.sku, result.interval, result.maxEarlierCount, result.purchases.Count}
 			}
 			if result.cost >= minCachedCost || count.isAwaited {
 				result.purchases.Count = result.purchases.AddCount(count.lines[i].laterCount)
-				c.cachePurchases(customer, result.sku, result.purchases)
+				c.cachePurchases(customer, &result.lineLimit, result.purchases)
 			}
 		}
 		done(exceeded, isComplete)

@@ -189,15 +189,15 @@ func (m *Manager) sendStage(now time.Time, a *Attempt) {
 func (m *Manager) sendPrepare(now time.Time, a *Attempt, branch *Branch) {
 	plan, prepare := a.Plan, &m.prepare
 	branch.isSent = true
-	*prepare = commit.Prepare{Sequence: a.Sequence, Changes: prepare.Changes[:0]}
+	*prepare = commit.Prepare{Sequence: a.Sequence, CreatedAt: a.CreatedAt, Changes: prepare.Changes[:0]}
 	for i := range branch.Changes {
 		prepare.Changes = append(prepare.Changes, branch.Changes[i].Change)
 	}
 	if branch.Stream.IsPayment() {
-		prepare.CreatedAt, prepare.Order, prepare.Authorization = a.CreatedAt, plan.Order.Attempt, plan.Authorization
+		prepare.Order, prepare.Authorization = plan.Order.Attempt, plan.Authorization
 	}
 	if plan.Spec.IsStoredAtParticipants {
-		prepare.CreatedAt, prepare.Request = a.CreatedAt, plan.Request
+		prepare.Request = plan.Request
 	}
 	m.buffer = prepare.Append(m.buffer[:0])
 	branch.Stream.addPrepare(now, m.buffer)

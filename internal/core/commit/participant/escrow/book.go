@@ -152,7 +152,7 @@ func (b *Book) Vote(r *Reservation, prepare *commit.Prepare, rules Rules) commit
 		switch verdict, code := rules.EvaluateChange(r, change, row); {
 		case verdict != commit.Yes:
 			vote.Verdict, vote.Code, vote.Detail = verdict, code, change.Name
-			vote.CauseVersion = b.getDeclineVersion(row, code, change.Amount)
+			vote.CauseVersion = b.getDeclineVersion(row, code, change.Amount, r.CreatedAt)
 			lowest, highest := row.GetBounds()
 			vote.IsShortage, vote.MaxQuantity = r.Changes[i].IsDebit() && row.IsReadable() && change.Amount > lowest, highest
 		case change.Kind == commit.Create && !row.Exists:

@@ -40,7 +40,7 @@ func getIntervalID(sum uint64, shortfall int64) uint64 {
 	return (sum>>shift<<1 | 1) << shift
 }
 
-func (v *causeVersions) getDeclineVersion(row *Row, code schema.Code, amount int64) uint64 {
+func (v *causeVersions) getDeclineVersion(row *Row, code schema.Code, amount, createdAt int64) uint64 {
 	lowest, highest := row.GetBounds()
 	switch code {
 	case schema.OutOfStock, schema.InsufficientFunds:
@@ -48,17 +48,29 @@ func (v *causeVersions) getDeclineVersion(row *Row, code schema.Code, amount int
 	case schema.LimitExceeded:
 		return v.base + getIntervalID(v.debitSums[getCounterIndex(row)], amount-(schema.MaxAmount-lowest))
 	case schema.NotOnSale, schema.PriceChanged:
-		return v.base + uint64(v.patchCounts[getCounterIndex(row)])
+		return v.base + v.getAttributeVersion(row, createdAt)
 	case schema.UnknownSKU, schema.UnknownAccount: // Rows are never deleted.
 		return v.base
 	}
 	return 0
 }
 
+// getAttributeVersion also changes at the start and at the end of a sale.
+func (v *causeVersions) getAttributeVersion(row *Row, createdAt int64) uint64 {
+	version := uint64(v.patchCounts[getCounterIndex(row)])
+	switch {
+	case row.Sale == nil || createdAt < row.Sale.StartsAt:
+		return version
+	case createdAt < row.Sale.EndsAt:
+		return version + 1<<40
+	}
+	return version + 2<<40
+}
+
 func (v *causeVersions) getLimitVersion(r *Reservation) uint64 {
 	version := v.base
 	for _, change := range r.Changes {
-		version += uint64(v.patchCounts[getCounterIndex(change.Row)])
+		version += v.getAttributeVersion(change.Row, r.CreatedAt)
 	}
 	return version
 }
@@ -66,5 +78,5 @@ func (v *causeVersions) getLimitVersion(r *Reservation) uint64 {
 // SetVersionBase takes a random value at the start of a leadership.
 func (v *causeVersions) SetVersionBase(base uint64) { v.base = base }
 
-// CountPatch follows a change of a row's price, sale status or purchase limit.
+// CountPatch follows a change of a row's attributes.
 func (v *causeVersions) CountPatch(row *Row) { v.patchCounts[getCounterIndex(row)]++ }

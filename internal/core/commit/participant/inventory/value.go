@@ -8,6 +8,7 @@ import (
 
 // A stored SKU is five 64-bit words and a byte of flags. Each word has a signed field in its low bits and, with
 // versionedFlag, a part of the version above them. That keeps the size of the first release's values.
+// A sale adds four words.
 const (
 	fieldCount          = 5
 	versionBitsPerField = schema.VersionBitCount / fieldCount
@@ -36,7 +37,13 @@ func (*Rules) AppendValue(buffer []byte, row *schema.Row) []byte {
 	if row.OnSale {
 		value[flagsOffset] |= onSaleFlag
 	}
-	return append(buffer, value[:]...)
+	buffer = append(buffer, value[:]...)
+	if sale := row.Sale; sale != nil {
+		for _, field := range [...]int64{sale.StartsAt, sale.EndsAt, sale.Price, sale.PurchaseLimit} {
+			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(field))
+		}
+	}
+	return buffer
 }
 
 // DecodeValue reads the output of AppendValue, or a value of the first release.
@@ -52,4 +59,12 @@ func DecodeValue(row *schema.Row, encoded []byte) {
 	if value[flagsOffset]&versionedFlag == 0 {
 		row.Version = row.DeriveVersion()
 	}
+	if row.Sale = nil; len(encoded) > valueSize {
+		row.Sale = decodeSale(encoded[valueSize:])
+	}
+}
+
+func decodeSale(encoded []byte) *schema.Sale {
+	readWord := func(index int) int64 { return int64(binary.LittleEndian.Uint64(encoded[8*index:])) }
+	return &schema.Sale{Interval: schema.Interval{StartsAt: readWord(0), EndsAt: readWord(1)}, Price: readWord(2), PurchaseLimit: readWord(3)}
 }
