@@ -28,6 +28,9 @@ const (
 	RecoverByKey               Name = "RecoverByKey"
 	UnconfirmedCoordinatorRead Name = "UnconfirmedCoordinatorRead"
 	IgnoreCustomerOrder        Name = "IgnoreCustomerOrder"
+	EndHoldWithoutLock         Name = "EndHoldWithoutLock"
+	SkipExpiryRetry            Name = "SkipExpiryRetry"
+	TrustFastestClock          Name = "TrustFastestClock"
 )
 
 // Bugs in participants.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
 )
@@ -113,5 +114,8 @@ func (c *MajorityClock) addReading(now time.Time, node layout.NodeID, unixMicros
 	if majority := len(c.members)/2 + 1; len(offsets) >= majority {
 		slices.Sort(offsets)
 		c.offset, c.isKnown = offsets[len(offsets)-majority], true
+		if failpoint.Active == failpoint.TrustFastestClock {
+			c.offset = slices.Max(offsets)
+		}
 	}
 }

@@ -22,9 +22,12 @@ func (c *checker) auditListings(final []*listing) {
 	}
 }
 
-// checkConservation checks that all money or stock that was supplied is still there, in an order, or written off.
+// checkConservation checks that all money or stock that was supplied is still there, in an order or a hold, or written off.
 func (c *checker) checkConservation(kind layout.Kind, row schema.Row) {
 	total := row.Quantity + row.WrittenOff
+	if kind == layout.Inventory {
+		total += c.sumHeldQuantity(row.Name)
+	}
 	for _, order := range c.orders {
 		if kind == layout.Inventory {
 			total += order.getRemainingQuantity(row.Name)

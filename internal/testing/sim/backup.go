@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/core/gateway"
@@ -148,8 +149,9 @@ func (b *Backup) checkCharges(records [][]byte) {
 			Failf("inconsistent backup: section %d is %x, expected %x", section, actual, expected[section])
 		}
 	}
-	b.checkRows(layout.Inventory, orders, refunds)
 	b.checkRows(layout.Payment, orders, refunds)
+	maps.Copy(orders, listActiveHolds(records)) // They have units as orders do.
+	b.checkRows(layout.Inventory, orders, refunds)
 }
 
 func (b *Backup) checkRows(kind layout.Kind, orders map[schema.OrderID]*schema.Request, refunds map[schema.OrderID][]*schema.Request) {

@@ -63,7 +63,7 @@ func (h *history) IsAnswered() bool {
 	return !slices.ContainsFunc(h.Requests, func(r *ClientRequest) bool { return r.IsRequired && r.Answer == nil })
 }
 
-func (r *ClientRequest) isRead() bool { return r.Operation > schema.PatchSKU }
+func (r *ClientRequest) isRead() bool { return r.Operation > schema.PatchSKU && !r.Operation.IsKeyed() }
 
 var OperationNames = [...]string{
 	schema.Checkout: "Checkout", schema.Deposit: "Deposit", schema.Withdrawal: "Withdrawal", schema.Adjustment: "Adjustment",
@@ -71,10 +71,14 @@ var OperationNames = [...]string{
 	schema.PatchSKU: "PatchSKU", schema.GetOutcome: "GetOutcome", schema.GetOrder: "GetOrder", schema.GetCharge: "GetCharge",
 	schema.GetRow: "GetRow", schema.GetAvailability: "GetAvailability", schema.ListOrders: "ListOrders",
 	schema.ListCharges: "ListCharges", schema.ListRows: "ListRows", schema.ListEvents: "ListEvents", schema.GetAdjustment: "GetAdjustment",
+	schema.Hold: "Hold", schema.ReleaseHold: "ReleaseHold", schema.GetHold: "GetHold", schema.ListHolds: "ListHolds",
 }
 
 func (r *ClientRequest) String() string {
-	text := fmt.Sprintf("g%d %s %s %s", r.Group, OperationNames[r.Operation], r.Owner, r.Key)
+	text := fmt.Sprintf("g%d %s %s", r.Group, OperationNames[r.Operation], r.Owner)
+	if r.Operation != schema.ReleaseHold {
+		text += " " + string(r.Key)
+	}
 	for _, line := range r.Cart.Lines {
 		text += fmt.Sprintf(" %s*%d@%d", line.SKU, line.Quantity, line.UnitPrice)
 	}
@@ -84,7 +88,12 @@ func (r *ClientRequest) String() string {
 	switch r.Operation {
 	case schema.Checkout:
 		text += fmt.Sprintf(" total %d %s", r.Cart.GetTotal(), r.Cart.Payment.Authorization)
-	case schema.Deposit, schema.Withdrawal, schema.Adjustment:
+		if r.Cart.Hold != nil {
+			text += " " + string(r.Cart.Hold.Text)
+		}
+	case schema.ReleaseHold, schema.GetHold:
+		text += " " + schema.HoldID(r.Order).String()
+	case schema.Deposit, schema.Withdrawal, schema.Adjustment, schema.Hold:
 		text += fmt.Sprint(" ", r.Amount)
 	case schema.Refund, schema.GetOrder, schema.GetCharge:
 		text += fmt.Sprint(" ", r.Order.Attempt, " ", r.Restock)
@@ -114,7 +123,7 @@ func (s *Simulation) SendCall(r *ClientRequest, n *Node) *gateway.Submission {
 	if s.History.isSuspended {
 		return nil
 	}
-	c := &Call{ClientRequest: r, callTime: s.History.AdvanceTime()}
+	c := &Call{ClientRequest: r, callTime: s.advanceTime()}
 	r.LastCallTime = c.callTime
 	if r.firstCallTime == 0 {
 		r.firstCallTime = c.callTime
@@ -124,6 +133,9 @@ func (s *Simulation) SendCall(r *ClientRequest, n *Node) *gateway.Submission {
 	if body.Operation == schema.Refund {
 		body.Owner = nil // Only the coordinator knows the customer.
 	}
+	if body.Operation == schema.ReleaseHold {
+		body = schema.Request{Operation: schema.ReleaseHold, Order: body.Order}
+	}
 	if body.Operation == schema.PatchSKU && len(body.Patch.ExpectedVersions) == 0 {
 		return s.sendPatch(c, n)
 	}
@@ -131,7 +143,7 @@ func (s *Simulation) SendCall(r *ClientRequest, n *Node) *gateway.Submission {
 }
 
 func (s *Simulation) finishCall(c *Call, response schema.Response) {
-	c.returnTime, c.Response = s.History.AdvanceTime(), response
+	c.returnTime, c.Response = s.advanceTime(), response
 	s.Tracef("return %d of call %d: %v %v", c.returnTime, c.callTime, response.Code, response.Body)
 	switch {
 	case response.Code == schema.Unavailable || response.Code == schema.Overloaded:
@@ -204,7 +216,7 @@ func (s *Simulation) RecordListing(first *ClientRequest, onDone func()) {
 
 func (s *Simulation) listAllGroups() {
 	operations := [][]schema.Operation{
-		layout.Order: {schema.ListOrders, schema.ListEvents}, layout.Inventory: {schema.ListRows}, layout.Payment: {schema.ListRows, schema.ListCharges},
+		layout.Order: {schema.ListOrders, schema.ListEvents, schema.ListHolds}, layout.Inventory: {schema.ListRows}, layout.Payment: {schema.ListRows, schema.ListCharges},
 	}
 	for _, group := range s.Layout.Groups {
 		for _, operation := range operations[group.Kind] {

@@ -263,7 +263,8 @@ func (f *fault) holdDecisions() {
 
 func (f *fault) advanceClock() {
 	n := f.drawTargets()[0]
-	n.clockOffset += f.DrawDuration(10 * time.Second)
+	jump := f.DrawDuration(10 * time.Second)
+	n.clockOffset, n.monotonicJump = n.clockOffset+jump, n.monotonicJump+jump
 	f.Tracef("advance the clock of %v", n)
 }
 

@@ -9,7 +9,7 @@ import (
 func newRowState(row schema.Row) linearizability.Row {
 	return linearizability.Row{
 		Exists: true, OnSale: row.OnSale, Quantity: row.Quantity, Price: row.Price,
-		PurchaseLimit: row.PurchaseLimit, Supplied: row.Supplied, WrittenOff: row.WrittenOff,
+		PurchaseLimit: row.PurchaseLimit, Supplied: row.Supplied, WrittenOff: row.WrittenOff, Sale: newSaleState(row.Sale),
 	}
 }
 
@@ -35,6 +35,7 @@ func (c *checker) getObject(kind layout.Kind, name []byte) *object {
 
 func (c *checker) checkHistory() {
 	c.checkKeyedResponses()
+	c.addExpiryCalls()
 	for _, r := range c.History.Requests {
 		c.addUnkeyedWrite(r)
 	}

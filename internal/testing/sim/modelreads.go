@@ -29,7 +29,7 @@ func (c *checker) addPointRead(call *Call) {
 			a = MustDecode(schema.DecodeAvailability(body))
 		}
 		c.getObject(layout.Inventory, call.Owner).AddOperation(call.callTime, call.returnTime, func(s *linearizability.State) bool {
-			return s.Exists == isFound && s.Price == a.Row.Price && s.OnSale == a.Row.OnSale && a.MinStock <= s.Quantity && s.Quantity <= a.MaxStock &&
+			return s.Exists == isFound && s.Price == a.Row.Price && s.OnSale == a.Row.OnSale && s.Sale == newSaleState(a.Row.Sale) && a.MinStock <= s.Quantity && s.Quantity <= a.MaxStock &&
 				a.MinStock >= 0 && a.MaxStock <= schema.MaxAmount
 		}, call.ClientRequest, a)
 	case schema.GetOutcome:
@@ -44,6 +44,11 @@ func (c *checker) addPointRead(call *Call) {
 			c.getObject(layout.Payment, call.Owner).AddOperation(call.callTime, call.returnTime,
 				linearizability.NewOutcomeRead(&o.write, isFound), call.ClientRequest, isFound)
 		}
+	case schema.GetHold:
+		if !isFound {
+			body = nil
+		}
+		c.addHoldRead(call.ClientRequest, call.Order, body, call.callTime, call.returnTime)
 	case schema.GetOrder, schema.GetCharge:
 		order, seen := c.orders[call.Order], orderItem{}
 		if isFound {
@@ -63,7 +68,7 @@ func (c *checker) addRowRead(r *ClientRequest, name []byte, row linearizability.
 	c.getObject(c.Layout.Groups[r.Group].Kind, name).AddOperation(callTime, returnTime, func(s *linearizability.State) bool { return s.Row == row }, r, row)
 	if string(name) == markerSKU && row.Exists {
 		for _, o := range c.outcomes {
-			if o.Code == schema.OK && o.request.Operation == schema.Checkout && o.sumQuantity(name)&^row.Quantity != 0 {
+			if o.Code == schema.OK && o.order == nil && !o.write.HasHoldID && o.sumQuantity(name)&^row.Quantity != 0 {
 				o.observeAt(returnTime)
 			}
 		}
@@ -123,6 +128,10 @@ func (c *checker) addListing(l *listing) {
 		c.addRowListing(l)
 		return
 	}
+	if l.Operation == schema.ListHolds {
+		c.addHoldListing(l)
+		return
+	}
 	items := c.decodeItems(l)
 	for _, customer := range c.objects {
 		if !l.isAtomic || customer.kind != layout.Payment || !c.isInScope(l, []byte(customer.name)) {
@@ -161,7 +170,7 @@ func (c *checker) addRowListing(l *listing) {
 
 // checkListingIsComplete checks that the pages have, exactly once, each order and refund that preceded the first one.
 func (c *checker) checkListingIsComplete(l *listing) {
-	if l.Operation == schema.ListRows {
+	if l.Operation == schema.ListRows || l.Operation == schema.ListHolds {
 		return
 	}
 	isListed := map[*outcome]bool{}

@@ -62,6 +62,9 @@ func newPatchTransition(r *ClientRequest) linearizability.Transition {
 		if s.Exists && r.Patch.HasOnSale {
 			s.OnSale = r.Patch.OnSale
 		}
+		if s.Exists && r.Patch.HasSale {
+			s.Sale = newSaleState(r.Patch.Sale)
+		}
 		return r.Answer == nil || s.Row == expected
 	}
 }
@@ -72,14 +75,18 @@ func (c *checker) addKeyedWrite(o *outcome) {
 	}
 	if o.request.Operation != schema.Adjustment {
 		customer := c.getObject(layout.Payment, o.request.Owner)
-		o.write.Limits = c.findLimits(o)
+		if o.order == nil && !o.write.HasHoldID {
+			o.write.Limits, o.write.Sales = c.findLimits(o), c.findSales(o)
+			c.checkSaleTime(o)
+		}
 		customer.AddOperation(o.callTime, o.returnTime, customer.NewCustomerTransition(&o.write), o)
 	}
 	isExplained := len(o.SKU) == 0 && (o.request.Operation != schema.Adjustment || o.Code == schema.OK)
 	for _, sku := range o.listSKUs() {
 		isCause := bytes.Equal(sku, o.SKU)
 		isExplained = isExplained || isCause
-		if o.Code == schema.OK || (isCause && o.Code != schema.PurchaseLimitExceeded) {
+		changesStock := o.Code == schema.OK && (o.request.Operation != schema.Checkout || !o.write.HasHoldID)
+		if changesStock || (isCause && o.Code != schema.PurchaseLimitExceeded) {
 			c.getObject(layout.Inventory, sku).AddOperation(o.callTime, o.returnTime, linearizability.NewSKUTransition(&o.write, string(sku)), o)
 		}
 	}
@@ -91,13 +98,18 @@ func (c *checker) addKeyedWrite(o *outcome) {
 var writeOperations = map[schema.Operation]linearizability.Operation{
 	schema.Checkout: linearizability.Checkout, schema.Cancel: linearizability.Cancel, schema.Refund: linearizability.Refund,
 	schema.Deposit: linearizability.Deposit, schema.Withdrawal: linearizability.Withdrawal, schema.Adjustment: linearizability.Adjustment,
+	schema.Hold: linearizability.Hold, schema.ReleaseHold: linearizability.Release,
 }
 
 func (o *outcome) describeWrite() linearizability.Write {
 	r := o.request
 	w := linearizability.Write{
 		Operation: writeOperations[r.Operation], Amount: r.Amount, Authorization: string(r.Cart.Payment.Authorization),
-		Restock: r.Restock, CauseSKU: string(o.SKU),
+		Restock: r.Restock, CauseSKU: string(o.SKU), HasHoldID: r.Cart.Hold != nil,
+		CreatedAt: linearizability.TimeRange{Earliest: o.CreatedAt, Latest: o.CreatedAt},
+	}
+	if r.Operation == schema.Hold {
+		w.ExpiresAt = o.CreatedAt + 1000*r.Amount
 	}
 	if r.Operation == schema.Checkout {
 		w.Amount = r.Cart.GetTotal()
@@ -121,28 +133,18 @@ func (c *checker) findLimits(o *outcome) map[string]linearizability.LimitRange {
 	return limits
 }
 
-// findLimitRange returns the extremes of the limits that were set before o returned and not surely replaced before its call.
+// findLimitRange returns the extremes of the limits that a SKU can have had during o.
 func (c *checker) findLimitRange(sku []byte, o *outcome) (lowest, highest int64) {
-	isLimitPatch := func(r *ClientRequest) bool { return r.Patch.HasPurchaseLimit && bytes.Equal(r.Owner, sku) }
-	var replacedBefore int64
-	for _, r := range c.History.Requests {
-		if isLimitPatch(r) && r.getReturnTime() < o.callTime && r.Answer.Response.Code == schema.OK {
-			replacedBefore = max(replacedBefore, r.firstCallTime)
-		}
-	}
 	lowest = math.MaxInt64
-	for _, r := range c.History.Requests {
+	for _, r := range c.listAttributeWrites(sku, o, func(patch *schema.Patch) bool { return patch.HasPurchaseLimit }) {
 		limit := r.Patch.PurchaseLimit
-		isCreation := r.Operation == schema.CreateSKUs && bytes.Equal(r.Rows[0].Name, sku)
-		if isCreation {
+		if r.Operation == schema.CreateSKUs {
 			limit = r.Rows[0].PurchaseLimit
 		}
 		if limit == schema.NoPurchaseLimit {
 			limit = math.MaxInt64
 		}
-		if (isCreation || isLimitPatch(r)) && r.firstCallTime < o.returnTime && r.getReturnTime() > replacedBefore {
-			lowest, highest = min(lowest, limit), max(highest, limit)
-		}
+		lowest, highest = min(lowest, limit), max(highest, limit)
 	}
 	return lowest, highest
 }

@@ -34,6 +34,9 @@ var plantedBugs = []struct {
 	{failpoint.RecoverByKey, detector{"./commit", "TestRecoveryLooksUpTheAttemptAndNotItsKey"}, wrongResult},
 	{failpoint.UnconfirmedCoordinatorRead, randomSeeds, wrongResult},
 	{failpoint.IgnoreCustomerOrder, detector{"./commit", "TestCustomerCommitsInPrepareOrder"}, `not linearizable`},
+	{failpoint.EndHoldWithoutLock, randomSeeds, `is ended by`},
+	{failpoint.SkipExpiryRetry, randomSeeds, `without the expiry`},
+	{failpoint.TrustFastestClock, randomSeeds, `early sale|early expiry`},
 	{failpoint.RevealBeforeWitness, detector{"./rollback", "TestUnsharedWriteIsUnansweredOrSurvives"}, `revealed before it was witnessed`},
 
 	{failpoint.SkipStreamFencing, randomSeeds, `recovery without client traffic|answers from the majority`},

@@ -26,7 +26,9 @@ type Node struct {
 	Hosted      []*layout.Group
 	Disk        disk
 	clockOffset time.Duration
-	Process     *process // nil while the node is down
+	// monotonicJump is the part of clockOffset by which running processes have seen their monotonic clock jump.
+	monotonicJump time.Duration
+	Process       *process // nil while the node is down
 	// HasOtherHistory exempts the node's replicas from the comparison with the others.
 	HasOtherHistory bool
 	machineState

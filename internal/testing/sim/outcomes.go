@@ -26,6 +26,8 @@ type outcome struct {
 	// order is set for a refund. refunds has the committed ones of an order, oldest first.
 	order   *outcome
 	refunds []*outcome
+	// hold is set for a checkout or a release that names its customer's hold. holdEnd is the committed one of a hold.
+	hold, holdEnd *outcome
 }
 
 type scopedKey struct {
@@ -36,9 +38,9 @@ type scopedKey struct {
 // checker compares the history with the outcomes that the order groups have at the end.
 type checker struct {
 	*Simulation
-	outcomes []*outcome
-	byKey    map[scopedKey]*outcome
-	orders   map[schema.OrderID]*outcome
+	outcomes      []*outcome
+	byKey         map[scopedKey]*outcome
+	orders, holds map[schema.OrderID]*outcome
 	// objects has the customers and SKUs in the order of first use.
 	objects       []*object
 	objectsByName map[objectName]*object
@@ -52,6 +54,9 @@ func getScopedKey(r *schema.Request) scopedKey {
 func encodeCanonical(r schema.Request) string {
 	if r.Refunded != nil && r.Refunded.IsRequested {
 		r.Cart.Lines = append([]schema.Line{{UnitPrice: r.Refunded.Amount}}, r.Refunded.Lines...)
+	}
+	if r.Cart.Hold != nil {
+		r.Cart.Hold = &schema.HoldReference{Text: r.Cart.Hold.Text}
 	}
 	lines := make([]string, len(r.Cart.Lines))
 	for i, line := range r.Cart.Lines {
@@ -70,6 +75,7 @@ func (o *outcome) observeAt(returnTime int64) { o.returnTime = min(o.returnTime,
 
 func newChecker(s *Simulation) *checker {
 	c := &checker{Simulation: s, byKey: map[scopedKey]*outcome{}, orders: map[schema.OrderID]*outcome{}, objectsByName: map[objectName]*object{}}
+	c.holds = map[schema.OrderID]*outcome{}
 	for _, group := range s.Layout.ListGroups(layout.Order) {
 		var previous schema.Record
 		s.GetLeader(group.ID).Process.Stores[group.ID].MemoryStore.Scan(state.Outcomes, nil, func(key, encoded []byte) bool {
@@ -86,6 +92,8 @@ func newChecker(s *Simulation) *checker {
 	for _, o := range c.outcomes {
 		if o.request.Operation == schema.Refund {
 			c.linkRefund(o)
+		} else if o.request.Cart.Hold != nil {
+			c.linkHoldEnd(o)
 		}
 	}
 	return c
@@ -105,6 +113,9 @@ func (c *checker) addOutcome(group layout.GroupID, encoded []byte) {
 	if o.request.Operation == schema.Checkout && o.Code == schema.OK {
 		c.orders[o.GetOrderID()] = o
 		c.countTopologyCoverage(o)
+	}
+	if o.request.Operation == schema.Hold && o.Code == schema.OK {
+		c.holds[o.GetOrderID()] = o
 	}
 	o.write = o.describeWrite()
 	if !key.isSKU {
@@ -136,7 +147,7 @@ func (c *checker) checkKeyedResponses() {
 	}
 	hasFirstResponse := map[*outcome]bool{}
 	for _, call := range c.History.calls {
-		if !call.Operation.IsKeyed() {
+		if !call.Operation.IsKeyed() || call.Response.Code == schema.LimitExceeded { // A release's is not stored.
 			continue
 		}
 		o, response := c.byKey[getScopedKey(&call.Request)], call.Response
@@ -145,7 +156,7 @@ func (c *checker) checkKeyedResponses() {
 		}
 		o.observeAt(call.returnTime)
 		expected := schema.Response{Code: schema.KeyReused}
-		if isOriginal[call.ClientRequest] || call.Operation == schema.Cancel || (call.Operation == schema.Checkout && o.request.Operation == schema.Cancel) {
+		if isOriginal[call.ClientRequest] || call.Operation == schema.Cancel || ((call.Operation == schema.Checkout || call.Operation == schema.Hold) && o.request.Operation == schema.Cancel) {
 			expected = schema.Response{Body: o.encoded}
 		}
 		if response.Code != expected.Code || !bytes.Equal(response.Body, expected.Body) {
@@ -160,7 +171,7 @@ func (c *checker) checkKeyedResponses() {
 	}
 }
 
-// sumQuantity returns the units of a SKU in a checkout or a refund.
+// sumQuantity returns the units of a SKU in the lines of a request.
 func (o *outcome) sumQuantity(sku []byte) (quantity int64) {
 	for _, line := range o.getLines() {
 		if bytes.Equal(line.SKU, sku) {

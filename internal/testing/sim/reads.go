@@ -8,6 +8,10 @@ import (
 func (w *workload) startRead(onDone func()) {
 	customer := w.drawCustomer()
 	switch percentile := w.Random.IntN(100); {
+	case percentile < 6 && len(w.holds) > 0:
+		id := w.drawRecentHold().ID
+		id.Attempt.Sequence += DrawElement[uint64](w.Random, 0, 0, 0, 1, 2)
+		w.sendOnce(w.NewHoldRead(id), onDone)
 	case percentile < 15:
 		w.sendOnce(w.NewOwnedRequest(layout.Payment, schema.Request{Operation: schema.GetRow, Owner: customer}), onDone)
 	case percentile < 42:

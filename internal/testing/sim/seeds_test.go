@@ -29,7 +29,7 @@ func TestFixedSeedsKeepGuarantees(t *testing.T) {
 		"outcome ok", "outcome insufficient_funds", "outcome unknown_account", "outcome out_of_stock", "outcome unknown_sku",
 		"outcome price_changed", "outcome not_on_sale", "outcome purchase_limit_exceeded", "outcome cancelled", "outcome already_refunded",
 		"outcome limit_exceeded", "outcome authorization_used", "restarted backups", "outcomes after a backup",
-		"relayed requests",
+		"relayed requests", "used holds", "released holds", "expired holds", "outcome hold_not_active", "outcome hold_mismatch", "outcomes during a sale",
 	} {
 		if counters[name] == 0 {
 			t.Errorf("the fixed seeds never reached %q", name)

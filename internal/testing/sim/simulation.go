@@ -47,6 +47,7 @@ type Simulation struct {
 	Network            network
 	Groups             []groupHistory
 	History            history
+	groupClocks        map[layout.GroupID]*groupClock
 	// HasSeveralHistories ends the checks of replicas against groups, which describes one history.
 	HasSeveralHistories bool
 	// destroyedGroups has the groups for which isDestroyed was true directly after an injected damage.
@@ -91,7 +92,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func NewSimulation(random *rand.Rand, c Config, trace io.Writer) *Simulation {
-	s := &Simulation{Config: c, Random: random, Trace: trace, Counters: Counters{}}
+	s := &Simulation{Config: c, Random: random, Trace: trace, Counters: Counters{}, groupClocks: map[layout.GroupID]*groupClock{}}
 	s.createTopology()
 	return s
 }
@@ -133,6 +134,7 @@ func (s *Simulation) ClearFaultsAndWaitForRecovery() {
 func (s *Simulation) CheckGuarantees() {
 	s.retryUnanswered()
 	s.RunUntil("an answer to every request", s.History.IsAnswered)
+	s.awaitExpiries()
 	firstFinalListing := len(s.History.listings)
 	s.listAllGroups()
 	s.RunUntil("the final lists", s.History.IsAnswered)

@@ -33,14 +33,17 @@ type workload struct {
 	cardPercent int
 	// partialRefundPercent is the share of refunds that name an amount.
 	partialRefundPercent int
+	// holdPercent is the share of keyed requests that create or end a hold, and salePercent that of SKUs and patches with a sale.
+	holdPercent, salePercent int
 	// isReadHeavy adds readers, and aims them at the first customer, to expose the order of that customer's commits.
 	isReadHeavy bool
 
 	keyed  []*ClientRequest
 	orders []knownOrder
+	holds  []schema.HoldView
 	feeds  []feed // by order group
 
-	markerCount, patchCount, abandonedCount int
+	markerCount, patchCount, abandonedCount, shortHoldCount int
 }
 
 type knownOrder struct {
@@ -60,8 +63,9 @@ func newWorkload(s *Simulation) *workload {
 	w := &workload{
 		Simulation: s, idleWriterCount: 2 + s.Random.IntN(5), idleReaderCount: 1 + s.Random.IntN(3),
 		partialRefundPercent: DrawElement(s.Random, 0, 60, 90),
-		cardPercent:          DrawElement(s.Random, 0, 30, 90),
-		extremePercent:       DrawElement(s.Random, 0, 0, 0, 30), feeds: make([]feed, s.GroupCounts[layout.Order]),
+		holdPercent:          DrawElement(s.Random, 0, 25, 60), salePercent: DrawElement(s.Random, 0, 0, 70),
+		cardPercent:    DrawElement(s.Random, 0, 30, 90),
+		extremePercent: DrawElement(s.Random, 0, 0, 0, 30), feeds: make([]feed, s.GroupCounts[layout.Order]),
 	}
 	w.isReadHeavy = s.DrawChance(20)
 	if w.isReadHeavy {
@@ -79,6 +83,10 @@ func newWorkload(s *Simulation) *workload {
 			Name: fmt.Appendf(nil, "sku-%d-%d", i, s.Random.IntN(1000)), Quantity: w.drawAmount(DrawElement[int64](s.Random, 3, 10, 30, 200)),
 			Price: s.Random.Int64N(3), PurchaseLimit: DrawElement[int64](s.Random, schema.NoPurchaseLimit, schema.NoPurchaseLimit, 2, 5), OnSale: true,
 		})
+		if sku := &w.skus[i]; w.salePercent > 0 {
+			sku.Sale = w.drawSale()
+			sku.OnSale = sku.Sale == nil || s.DrawChance(80)
+		}
 	}
 	return w
 }
@@ -184,8 +192,7 @@ func (w *workload) startWrite(onDone func()) {
 	case len(w.keyed) >= maxKeyCount || (percentile < 17 && len(w.keyed) > 0):
 		w.sendWrite(w.newVariant(DrawElement(w.Random, w.keyed...)), onDone)
 	default:
-		r := w.newKeyedRequest()
-		w.keyed = append(w.keyed, r)
+		r := w.addKeyedRequest(w.drawKeyedBody())
 		w.sendWrite(r, onDone)
 		if w.DrawChance(25) {
 			w.Schedule(w.DrawDuration(w.GetCommitTime()), func() {
@@ -204,8 +211,12 @@ func (w *workload) sendWrite(r *ClientRequest, onDone func()) {
 		return
 	}
 	r.OnAnswer = func(c *Call) {
-		if c.Operation == schema.Checkout && c.Response.Code == schema.OK {
-			if record := MustDecode(schema.DecodeRecord(c.Response.Body)); record.Code == schema.OK {
+		if (c.Operation == schema.Checkout || c.Operation == schema.Hold) && c.Response.Code == schema.OK {
+			switch record := MustDecode(schema.DecodeRecord(c.Response.Body)); {
+			case record.Code != schema.OK:
+			case c.Operation == schema.Hold && !c.Response.IsReplayed:
+				w.observeHold(&record, &c.Request)
+			case c.Operation == schema.Checkout:
 				w.orders = append(w.orders, knownOrder{c.Owner, record.GetOrderID(), c.Cart})
 			}
 		}
@@ -228,9 +239,28 @@ func (w *workload) sendOnce(r *ClientRequest, onDone func()) {
 	w.Schedule(ClientTimeout, finish)
 }
 
-func (w *workload) newKeyedRequest() *ClientRequest {
-	body := schema.Request{Owner: w.drawCustomer(), Key: fmt.Appendf(nil, "key-%d", len(w.keyed))}
+func (w *workload) newKeyedBody() schema.Request {
+	return schema.Request{Owner: w.drawCustomer(), Key: fmt.Appendf(nil, "key-%d", len(w.keyed))}
+}
+
+func (w *workload) addKeyedRequest(body schema.Request) *ClientRequest {
+	w.keyed = append(w.keyed, w.newKeyedRequest(body))
+	return w.keyed[len(w.keyed)-1]
+}
+
+func (w *workload) newKeyedRequest(body schema.Request) *ClientRequest {
+	r := w.NewOwnedRequest(layout.Order, body)
+	if body.Operation == schema.ReleaseHold && w.extremePercent > 0 {
+		r.ExpectedRefusal = schema.LimitExceeded
+	}
+	return r
+}
+
+func (w *workload) drawKeyedBody() schema.Request {
+	body := w.newKeyedBody()
 	switch percentile := w.Random.IntN(100); {
+	case w.DrawChance(w.holdPercent):
+		w.drawHoldRequest(&body)
 	case percentile < 12:
 		body.Operation, body.Amount = schema.Deposit, w.drawAmount(10)
 	case percentile < 19:
@@ -244,24 +274,28 @@ func (w *workload) newKeyedRequest() *ClientRequest {
 			body.Refunded = drawRefundedPart(w.Random, &order.cart)
 		}
 	default:
-		body.Operation, body.Cart = schema.Checkout, w.drawCart()
-		if w.DrawChance(w.cardPercent) {
-			// Consecutive keys share an authorization, so that they compete for it.
-			body.Cart.Payment = schema.Payment{Authorization: fmt.Appendf(nil, "card-%d", len(w.keyed)/4), Amount: body.Cart.GetTotal()}
-		}
+		body.Operation, body.Cart = schema.Checkout, w.drawCart(body.Owner)
+		w.drawPayment(&body)
 	}
-	return w.NewOwnedRequest(layout.Order, body)
+	return body
+}
+
+// drawPayment lets consecutive keys share an authorization, so that they compete for it.
+func (w *workload) drawPayment(checkout *schema.Request) {
+	if w.DrawChance(w.cardPercent) {
+		checkout.Cart.Payment = schema.Payment{Authorization: fmt.Appendf(nil, "card-%d", len(w.keyed)/4), Amount: checkout.Cart.GetTotal()}
+	}
 }
 
 // drawCart can repeat a SKU and can have a wrong price. Its sums stay within the limits that the API enforces.
-func (w *workload) drawCart() schema.Cart {
-	if sku := w.drawSKU(); sku.Price <= 1 && w.DrawChance(w.extremePercent) {
-		return schema.Cart{Lines: []schema.Line{{SKU: sku.Name, Quantity: w.drawAmount(5), UnitPrice: sku.Price}}}
+func (w *workload) drawCart(customer []byte) schema.Cart {
+	if sku := w.drawSKU(); w.getPrice(sku, customer) <= 1 && w.DrawChance(w.extremePercent) {
+		return schema.Cart{Lines: []schema.Line{{SKU: sku.Name, Quantity: w.drawAmount(5), UnitPrice: w.getPrice(sku, customer)}}}
 	}
 	cart := schema.Cart{Tax: w.Random.Int64N(2)}
 	for range DrawElement(w.Random, 1, 1, 2, 3) {
 		sku := w.drawSKU()
-		line := schema.Line{SKU: sku.Name, Quantity: DrawElement[int64](w.Random, 1, 1, 2), UnitPrice: sku.Price}
+		line := schema.Line{SKU: sku.Name, Quantity: DrawElement[int64](w.Random, 1, 1, 2), UnitPrice: w.getPrice(sku, customer)}
 		if w.DrawChance(3) {
 			line.UnitPrice++
 		}
@@ -278,6 +312,8 @@ func (w *workload) drawCart() schema.Cart {
 func (w *workload) newVariant(original *ClientRequest) *ClientRequest {
 	body := original.Request
 	switch percentile := w.Random.IntN(100); {
+	case body.Operation == schema.ReleaseHold:
+		return w.newKeyedRequest(body)
 	case percentile < 55:
 		body.Cart.Lines = slices.Clone(body.Cart.Lines)
 		slices.Reverse(body.Cart.Lines)
@@ -288,7 +324,7 @@ func (w *workload) newVariant(original *ClientRequest) *ClientRequest {
 	case percentile < 90:
 		body = schema.Request{Operation: schema.Deposit, Owner: body.Owner, Key: body.Key, Amount: 7}
 	default:
-		body = schema.Request{Operation: schema.Checkout, Owner: body.Owner, Key: body.Key, Cart: w.drawCart()}
+		body = schema.Request{Operation: schema.Checkout, Owner: body.Owner, Key: body.Key, Cart: w.drawCart(body.Owner)}
 	}
 	return w.NewOwnedRequest(layout.Order, body)
 }
@@ -301,6 +337,10 @@ func (w *workload) newPatch() *ClientRequest {
 	}
 	if patch.HasPrice {
 		sku.Price = patch.Price
+	}
+	if patch.HasSale = w.DrawChance(w.salePercent); patch.HasSale {
+		patch.Sale = w.drawSale()
+		sku.Sale = patch.Sale
 	}
 	return w.NewOwnedRequest(layout.Inventory, schema.Request{Operation: schema.PatchSKU, Owner: sku.Name, Patch: patch})
 }

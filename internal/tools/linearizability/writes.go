@@ -12,6 +12,7 @@ const maxAmount = 1<<53 - 1
 type Row struct {
 	Exists, OnSale                                       bool
 	Quantity, Price, PurchaseLimit, Supplied, WrittenOff int64
+	Sale                                                 Sale
 }
 
 // State is that of a customer or, using only Row, of a SKU.
@@ -21,6 +22,7 @@ type State struct {
 	keys writeSet
 	// refundedOrders are those of which nothing remains.
 	orders, refundedOrders writeSet
+	endedHolds             writeSet
 }
 
 // writeSet is a comparable bit set of one customer's writes.
@@ -40,7 +42,7 @@ func (s *writeSet) contains(w *Write) bool {
 // Operation is the kind of a keyed write.
 type Operation int
 
-// A cancelled checkout is a Cancel.
+// A cancelled checkout or hold is a Cancel, and an expiry is a Release.
 const (
 	Checkout Operation = iota
 	Cancel
@@ -48,6 +50,8 @@ const (
 	Deposit
 	Withdrawal
 	Adjustment
+	Hold
+	Release
 )
 
 // LimitRange has the extremes of the purchase limits that a SKU can have had during a request. The limit and the orders
@@ -64,6 +68,13 @@ type Write struct {
 	Authorization string
 	// Limits has a checkout's SKUs that can have had a purchase limit.
 	Limits map[string]LimitRange
+	// Sales has, for SKUs of a cart, each sale that they can have had during the request.
+	Sales     map[string][]Sale
+	CreatedAt TimeRange
+	// ExpiresAt belongs to a hold. HasHoldID marks a checkout or a release that names one, which is Hold if it is the customer's.
+	ExpiresAt int64
+	HasHoldID bool
+	Hold      *Write
 	// Order, Restock and IsPartial belong to a refund.
 	Order              *Write
 	Restock, IsPartial bool
@@ -117,27 +128,23 @@ func (r *Row) changeSupply(code client.Code, delta int64) bool {
 	return r.changeQuantity(code, delta)
 }
 
-// NewSKUTransition returns the effect of w on a SKU that it changed, or that declined it.
+// NewSKUTransition returns the effect of w on a SKU that it changed, or that declined it. A hold's checkout has none.
 func NewSKUTransition(w *Write, sku string) Transition {
 	quantity := w.sumQuantity(sku)
 	return func(s *State) bool {
 		switch {
 		case w.Operation == Adjustment:
 			return s.changeSupply(w.Code, w.Amount)
-		case w.Operation == Refund && w.Restock:
+		case w.Operation == Refund && w.Restock, w.Operation == Release:
 			return s.changeQuantity(w.Code, quantity)
 		case w.Operation == Refund:
 			s.WrittenOff = (s.WrittenOff + quantity) & maxAmount
 			return s.changeQuantity(w.Code, 0)
 		}
-		hasWrongPrice := slices.ContainsFunc(w.Lines, func(line client.Line) bool { return line.SKU == sku && line.UnitPrice != s.Price })
-		switch w.Code {
-		case client.NotOnSale:
-			return s.Exists && !s.OnSale
-		case client.PriceChanged:
-			return s.Exists && hasWrongPrice
+		if w.Code == client.NotOnSale || w.Code == client.PriceChanged {
+			return s.isOfferConsistent(w, sku)
 		}
-		return (!w.isCommitted() || s.OnSale && !hasWrongPrice) && s.changeQuantity(w.Code, -quantity)
+		return (!w.isCommitted() || s.isOfferConsistent(w, sku)) && s.changeQuantity(w.Code, -quantity)
 	}
 }
 
@@ -152,17 +159,20 @@ func (o *Object) NewCustomerTransition(w *Write) Transition {
 		case w.Operation == Cancel:
 			return w.Code == client.Cancelled
 		case w.Code == client.PurchaseLimitExceeded:
-			limits, hasLimit := w.Limits[w.CauseSKU]
-			return hasLimit && o.sumPurchases(s, w, w.CauseSKU) > limits.Lowest
+			return !w.HasHoldID && o.exceedsLimit(s, w)
 		case w.Code == client.AuthorizationUsed:
 			return o.isAuthorizationUsed(s, w)
 		case w.CauseSKU != "":
-			return !w.isCommitted()
+			return !w.isCommitted() && !w.HasHoldID
 		case w.Operation == Deposit:
 			s.Exists = true
 			return s.changeSupply(w.Code, w.Amount)
 		case w.Operation == Withdrawal:
 			return s.changeSupply(w.Code, -w.Amount)
+		case w.Operation == Hold:
+			return o.applyHold(s, w)
+		case w.Operation == Release || w.isHoldDecline():
+			return w.HasHoldID && endHold(s, w)
 		case w.Operation == Checkout:
 			return o.applyCheckout(s, w)
 		}
@@ -171,13 +181,11 @@ func (o *Object) NewCustomerTransition(w *Write) Transition {
 }
 
 func (o *Object) applyCheckout(s *State, w *Write) bool {
+	if w.HasHoldID && !endHold(s, w) {
+		return false
+	}
 	if w.isCommitted() {
-		for sku, limits := range w.Limits {
-			if o.sumPurchases(s, w, sku) > limits.Highest {
-				return false
-			}
-		}
-		if o.isAuthorizationUsed(s, w) {
+		if !w.HasHoldID && !o.isWithinLimits(s, w) || o.isAuthorizationUsed(s, w) {
 			return false
 		}
 		s.orders.add(w)
@@ -191,17 +199,6 @@ func (s *State) changeBalance(code client.Code, checkout *Write, delta int64) bo
 		return code == ""
 	}
 	return s.changeQuantity(code, delta)
-}
-
-// sumPurchases returns the units of a SKU in a checkout and in the customer's orders, without the refunded ones.
-func (o *Object) sumPurchases(s *State, checkout *Write, sku string) int64 {
-	quantity := checkout.sumQuantity(sku)
-	for _, w := range o.writes {
-		if s.orders.contains(w) {
-			quantity += s.getRemainingQuantity(w, sku)
-		}
-	}
-	return quantity
 }
 
 // isAuthorizationUsed reports whether an order of the customer, refunded or not, has the authorization of a checkout.

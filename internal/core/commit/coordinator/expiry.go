@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
@@ -157,7 +158,7 @@ func (l *leader) continueMainScan(endTime int64) {
 	}
 	e.dueAt, e.earliestNew = e.next.ExpiresAt, noExpiry
 	l.readExpiries(e.next, endTime, func(page *expiryPage) {
-		e.next, e.dueAt, e.needsRetry = page.next, page.next.ExpiresAt, e.needsRetry || page.hasRows
+		e.next, e.dueAt, e.needsRetry = page.next, page.next.ExpiresAt, e.needsRetry || page.hasRows && failpoint.Active != failpoint.SkipExpiryRetry
 		if e.dueAt >= endTime {
 			e.next, e.readAt = holds.Position{ExpiresAt: endTime}, l.now.Add(expiryInterval)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
 )
@@ -44,7 +45,7 @@ func (o *orderLocks) release(t *transaction) {
 func (l *leader) startWithOrderLock(t *transaction, order schema.OrderID) {
 	t.Plan.Order = order
 	switch locks := &l.orderLocks; {
-	case locks.waitingCounts[order] == 0 && locks.acquire(t):
+	case locks.waitingCounts[order] == 0 && locks.acquire(t), failpoint.Active == failpoint.EndHoldWithoutLock && t.Plan.Spec.ActiveHolds < 0:
 		l.rereadSubject(t)
 	case locks.waitingCounts[order] == maxOrderWaiterCount:
 		l.refuseTransaction(t, schema.Throttled)

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/tools/linearizability"
+)
+
+// groupClock bounds the time of one order group from above: no minority of its wall clocks may advance that.
+type groupClock struct {
+	// offsets has the highest that each member's clock has had.
+	offsets [layout.ReplicaCount]time.Duration
+	// maxJump is the largest Node.monotonicJump. A leader extrapolates the members' readings by its monotonic clock.
+	maxJump time.Duration
+	// readings has the bound at each logical time from firstTime on.
+	firstTime int64
+	readings  []int64
+}
+
+func (s *Simulation) getGroupClock(group layout.GroupID) *groupClock {
+	if s.groupClocks[group] == nil {
+		s.groupClocks[group] = &groupClock{firstTime: s.History.lastTime}
+	}
+	return s.groupClocks[group]
+}
+
+// ReadMajorityTime returns the Unix milliseconds that a majority of a group's clocks has reached, or would have if none had been set back.
+func (s *Simulation) ReadMajorityTime(group layout.GroupID) int64 {
+	clock := s.getGroupClock(group)
+	for i, member := range s.Layout.FindGroupByID(group).Members {
+		clock.offsets[i] = max(clock.offsets[i], s.Nodes[member].clockOffset)
+		clock.maxJump = max(clock.maxJump, s.Nodes[member].monotonicJump)
+	}
+	offsets := clock.offsets
+	slices.Sort(offsets[:])
+	return s.GetTrueTime().Add(offsets[layout.ReplicaCount-QuorumSize]).UnixMilli()
+}
+
+// advanceTime returns a new logical time, and records the order groups' clocks at it.
+func (s *Simulation) advanceTime() int64 {
+	logicalTime := s.History.AdvanceTime()
+	for _, group := range s.Layout.ListGroups(layout.Order) {
+		clock, reading := s.getGroupClock(group.ID), s.ReadMajorityTime(group.ID)
+		for clock.firstTime+int64(len(clock.readings)) <= logicalTime {
+			clock.readings = append(clock.readings, reading+clock.maxJump.Milliseconds()+1)
+		}
+	}
+	return logicalTime
+}
+
+// findLogicalTime returns the last one before the majority of a group's clocks reached timestamp.
+func (s *Simulation) findLogicalTime(group layout.GroupID, timestamp int64) (logicalTime int64, isReached bool) {
+	clock := s.getGroupClock(group)
+	index := sort.Search(len(clock.readings), func(i int) bool { return clock.readings[i] >= timestamp })
+	return clock.firstTime + int64(index) - 1, index < len(clock.readings)
+}
+
+// checkSaleTime checks that a sale has not applied to an outcome before the majority's clocks had reached its start.
+func (c *checker) checkSaleTime(o *outcome) {
+	for _, line := range o.request.Cart.Lines {
+		for _, sale := range o.write.Sales[string(line.SKU)] {
+			if sale.StartsAt > o.CreatedAt || o.CreatedAt >= sale.EndsAt {
+				continue
+			}
+			if startTime, isReached := c.findLogicalTime(o.request.Group, sale.StartsAt); !isReached || startTime >= o.returnTime {
+				Failf("early sale: %v has a time in %+v, which had not started", o, sale)
+			}
+			c.Counters["outcomes during a sale"]++
+		}
+	}
+}
+
+func (w *workload) readCustomerTime(customer []byte) int64 {
+	return w.ReadMajorityTime(w.Layout.FindGroup(layout.Order, layout.HashSlot(customer)))
+}
+
+// drawSale returns nil, or a sale that starts and ends within a typical run, for the first customer's group.
+func (w *workload) drawSale() *schema.Sale {
+	if !w.DrawChance(w.salePercent) {
+		return nil
+	}
+	startsAt := w.readCustomerTime(w.customers[0]) - 200 + w.Random.Int64N(1500)
+	return &schema.Sale{
+		Interval: schema.Interval{StartsAt: startsAt, EndsAt: startsAt + 1 + w.Random.Int64N(DrawElement[int64](w.Random, 500, 3000))},
+		Price:    w.Random.Int64N(3), PurchaseLimit: DrawElement[int64](w.Random, schema.NoPurchaseLimit, 1, 2, 4),
+	}
+}
+
+// getPrice returns the one that a customer sees.
+func (w *workload) getPrice(sku *schema.Row, customer []byte) int64 {
+	if sku.Sale != nil && sku.Sale.Contains(w.readCustomerTime(customer)) {
+		return sku.Sale.Price
+	}
+	return sku.Price
+}
+
+func newSaleState(sale *schema.Sale) linearizability.Sale {
+	if sale == nil {
+		return linearizability.Sale{}
+	}
+	return linearizability.Sale{StartsAt: sale.StartsAt, EndsAt: sale.EndsAt, Price: sale.Price, PurchaseLimit: sale.PurchaseLimit}
+}
+
+func (c *checker) findSales(o *outcome) map[string][]linearizability.Sale {
+	sales := map[string][]linearizability.Sale{}
+	for _, sku := range o.listSKUs() {
+		for _, r := range c.listAttributeWrites(sku, o, func(patch *schema.Patch) bool { return patch.HasSale }) {
+			sale := r.Patch.Sale
+			if r.Operation == schema.CreateSKUs {
+				sale = r.Rows[0].Sale
+			}
+			sales[string(sku)] = append(sales[string(sku)], newSaleState(sale))
+		}
+	}
+	return sales
+}
+
+// listAttributeWrites returns the creations and patches that set an attribute before o returned, and were not surely replaced before its call.
+func (c *checker) listAttributeWrites(sku []byte, o *outcome, hasAttribute func(*schema.Patch) bool) (writes []*ClientRequest) {
+	isPatch := func(r *ClientRequest) bool { return hasAttribute(&r.Patch) && bytes.Equal(r.Owner, sku) }
+	var replacedBefore int64
+	for _, r := range c.History.Requests {
+		if isPatch(r) && r.getReturnTime() < o.callTime && r.Answer.Response.Code == schema.OK {
+			replacedBefore = max(replacedBefore, r.firstCallTime)
+		}
+	}
+	for _, r := range c.History.Requests {
+		isCreation := r.Operation == schema.CreateSKUs && bytes.Equal(r.Rows[0].Name, sku)
+		if (isCreation || isPatch(r)) && r.firstCallTime < o.returnTime && r.getReturnTime() > replacedBefore {
+			writes = append(writes, r)
+		}
+	}
+	return writes
+}
