@@ -23,6 +23,9 @@ type groupClock struct {
 }
 
 func (s *Simulation) getGroupClock(group layout.GroupID) *groupClock {
+	if s.groupClocks == nil {
+		s.groupClocks = map[layout.GroupID]*groupClock{}
+	}
 	if s.groupClocks[group] == nil {
 		s.groupClocks[group] = &groupClock{firstTime: s.History.lastTime}
 	}

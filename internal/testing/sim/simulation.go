@@ -92,7 +92,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func NewSimulation(random *rand.Rand, c Config, trace io.Writer) *Simulation {
-	s := &Simulation{Config: c, Random: random, Trace: trace, Counters: Counters{}, groupClocks: map[layout.GroupID]*groupClock{}}
+	s := &Simulation{Config: c, Random: random, Trace: trace, Counters: Counters{}}
 	s.createTopology()
 	return s
 }

@@ -10,32 +10,32 @@ import (
 
 type checker struct {
 	*Report
-	history  History
-	outcomes []*outcome
-	byKey    map[scopedKey]*outcome
-	orders   map[string]*outcome
-	skus     map[string]client.NewSKU
-	objects  map[string]*object
+	history       History
+	outcomes      []*outcome
+	byKey         map[scopedKey]*outcome
+	orders, holds map[string]*outcome
+	skus          map[string]client.NewSKU
+	objects       map[string]*object
 }
 
 // Check verifies a history that Resolve has completed.
 func Check(history History) *Report {
 	c := &checker{
 		Report: &Report{Outcomes: map[string]int{}, Violations: []Violation{}}, history: history,
-		byKey: map[scopedKey]*outcome{}, orders: map[string]*outcome{}, skus: map[string]client.NewSKU{}, objects: map[string]*object{},
+		holds: map[string]*outcome{}, byKey: map[scopedKey]*outcome{}, orders: map[string]*outcome{}, skus: map[string]client.NewSKU{}, objects: map[string]*object{},
 	}
 	for _, account := range history.Accounts {
 		c.getObject(account.CustomerID).Initial = linearizability.Row{Exists: true, Quantity: account.Balance}
 	}
 	for _, sku := range history.SKUs {
 		c.skus[sku.SKU] = sku
-		c.getObject(sku.SKU).Initial = linearizability.Row{Exists: true, OnSale: sku.OnSale == nil || *sku.OnSale, Quantity: sku.Stock, Price: sku.Price}
+		c.getObject(sku.SKU).Initial = linearizability.Row{Exists: true, OnSale: sku.OnSale == nil || *sku.OnSale, Quantity: sku.Stock, Price: sku.Price, Sale: newSaleState(sku.Sale)}
 	}
 	c.countCalls(history.Calls)
 	// Each step relies on the earlier ones having found nothing. The simple checks precede the search, which would
 	// also find many of their violations, because their messages are more precise.
 	for _, check := range []func(){
-		c.checkResponses, c.checkKeys, c.linkRefunds, c.checkRows, c.checkDetails, c.checkVisibility, c.checkEventFeed, c.checkConservation, c.checkLinearizability,
+		c.checkResponses, c.checkKeys, c.linkRefunds, c.linkHolds, c.checkRows, c.checkDetails, c.checkVisibility, c.checkEventFeed, c.checkConservation, c.checkLinearizability,
 	} {
 		check()
 		if !c.IsClean() {
@@ -50,7 +50,7 @@ func listExpectedStatusCodes(operation Operation) []int {
 	switch {
 	case operation.hasStoredResponse():
 		return []int{http.StatusCreated, http.StatusPaymentRequired, http.StatusConflict, http.StatusUnprocessableEntity}
-	case operation == Cancel || operation == ListOrders || operation == ListCharges || operation == ListEvents:
+	case operation == Cancel || operation == Release || operation == GetHold || operation == ListOrders || operation == ListCharges || operation == ListEvents:
 		return []int{http.StatusOK}
 	}
 	return []int{http.StatusOK, http.StatusNotFound}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"heathmoor.example/checkoutdb/client"
 )
@@ -26,12 +27,12 @@ type dataset struct {
 	customers []string
 	skus      []client.NewSKU
 
-	writeCount, abandonedCount atomic.Int64
+	writeCount, abandonedCount, shortHoldCount atomic.Int64
 
 	mutex sync.Mutex
-	// checkouts has the latest checkouts that were started, and orders the latest that were seen committed.
-	checkouts []Request
-	orders    []Response
+	// checkouts has the latest checkouts and holds that were started. orders and holds have the latest that were seen committed.
+	checkouts     []Request
+	orders, holds []Response
 }
 
 func (r *Recorder) createDataset(ctx context.Context, index int, random *rand.Rand) (*dataset, error) {
@@ -47,6 +48,10 @@ func (r *Recorder) createDataset(ctx context.Context, index int, random *rand.Ra
 	accounts[0].Balance += 3000
 	d.skus[0].Stock += 50
 	d.skus[1].PurchaseLimit = new(int64(3))
+	// The sale opens and closes while the clients use these rows.
+	startsAt := time.Now().UTC().Truncate(time.Millisecond).Add(time.Duration(random.IntN(500)) * time.Millisecond)
+	d.skus[2].Stock += 30
+	d.skus[2].Sale = &client.Sale{Price: 5, StartsAt: startsAt, EndsAt: startsAt.Add(time.Second), PurchaseLimit: new(int64(2))}
 	return d, r.CreateRows(ctx, accounts[:accountsPerDataset], d.skus[:skusPerDataset])
 }
 
@@ -95,6 +100,9 @@ func (d *dataset) generateWrite(random *rand.Rand) Request {
 		request.Operation, request.Amount = Checkout, random.Int64N(10)
 		for range 1 + random.IntN(2)*random.IntN(4) {
 			sku := selectSkewed(random, d.skus)
+			if now := time.Now(); sku.Sale != nil && !now.Before(sku.Sale.StartsAt) && now.Before(sku.Sale.EndsAt) {
+				sku.Price = sku.Sale.Price
+			}
 			if random.IntN(100) == 0 {
 				sku.Price++
 			}
@@ -103,7 +111,14 @@ func (d *dataset) generateWrite(random *rand.Rand) Request {
 		if random.IntN(4) == 0 {
 			request.Payment = client.Payment{Authorization: fmt.Sprint("auth-", random.IntN(authorizationsPerCustomer)), Amount: authorizedAmount}
 		}
-		appendRecent(d, &d.checkouts, request)
+		if hold, hasHold := selectRecent(d, random, &d.holds); draw >= 88 && hasHold {
+			generateHoldEnd(random, &request, &hold)
+		} else if draw >= 78 {
+			d.convertToHold(random, &request)
+		}
+		if request.Operation != Release {
+			appendRecent(d, &d.checkouts, request)
+		}
 	}
 	return request
 }
@@ -111,7 +126,7 @@ func (d *dataset) generateWrite(random *rand.Rand) Request {
 // generateCompetitor returns a request with the same key: a duplicate, a conflicting body or a cancellation.
 func generateCompetitor(random *rand.Rand, request Request) Request {
 	switch draw := random.IntN(10); {
-	case draw < 2 && request.Operation == Checkout:
+	case draw < 2 && (request.Operation == Checkout || request.Operation == Hold):
 		return Request{Operation: Cancel, Owner: request.Owner, Key: request.Key}
 	case draw < 4 && request.Operation == Refund:
 		request.Restock = !request.Restock
@@ -127,7 +142,7 @@ func generateCompetitor(random *rand.Rand, request Request) Request {
 }
 
 func (d *dataset) generateRead(random *rand.Rand) Request {
-	operations := []Operation{GetAccount, GetAccount, ListOrders, ListCharges, GetSKU, GetSKU, GetAvailability, GetOutcome, GetOrder, GetCharge}
+	operations := []Operation{GetAccount, GetAccount, ListOrders, ListCharges, GetSKU, GetSKU, GetAvailability, GetOutcome, GetOrder, GetCharge, GetHold}
 	request := Request{Operation: operations[random.IntN(len(operations))], Owner: selectSkewed(random, d.customers)}
 	switch request.Operation {
 	case GetSKU, GetAvailability:
@@ -138,6 +153,12 @@ func (d *dataset) generateRead(random *rand.Rand) Request {
 			return d.generateRead(random)
 		}
 		request.Owner, request.Key = checkout.Owner, checkout.Key
+	case GetHold:
+		hold, exists := selectRecent(d, random, &d.holds)
+		if !exists {
+			return d.generateRead(random)
+		}
+		request.Owner, request.HoldID = hold.CustomerID, hold.HoldID
 	case GetOrder, GetCharge:
 		order, exists := selectRecent(d, random, &d.orders)
 		if !exists {

@@ -22,6 +22,8 @@ type details struct {
 	Price         int64         `json:"price,omitzero"`
 	OnSale        bool          `json:"on_sale,omitzero"`
 	PurchaseLimit *int64        `json:"purchase_limit,omitzero"`
+	Sale          *client.Sale  `json:"sale,omitzero"`
+	HoldID        string        `json:"hold_id,omitzero"`
 	// No request of a history has metadata.
 	Metadata map[string]string `json:"metadata,omitempty"`
 }
@@ -45,7 +47,7 @@ func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) err
 	}
 	err := json.Unmarshal(body, &response)
 	switch call.Request.Operation {
-	case Cancel, GetOutcome, GetCharge, ListCharges: // Response has all their members.
+	case Cancel, GetOutcome, GetCharge, ListCharges, Release, GetHold: // Response has all their members.
 	case ListOrders:
 		for _, order := range response.Data {
 			call.Details = append(call.Details, order.formatCanonical())
@@ -57,6 +59,9 @@ func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) err
 				call.Refunds = append(call.Refunds, event.Refund)
 			}
 		}
+	case Hold:
+		response.HoldID = ""
+		call.Details = []string{response.formatCanonical()}
 	case Refund:
 		call.Refunds = make([]client.Refund, 1)
 		err = errors.Join(err, json.Unmarshal(body, &call.Refunds[0]))
@@ -71,7 +76,9 @@ func decodeDetails(call *Call, body []byte, isOwnCustomer func(string) bool) err
 func (r *Request) getDetails() details {
 	switch r.Operation {
 	case Checkout:
-		return details{CustomerID: r.Owner, Key: r.Key, Lines: r.Lines, Tax: r.Amount}
+		return details{CustomerID: r.Owner, Key: r.Key, Lines: r.Lines, Tax: r.Amount, HoldID: r.HoldID}
+	case Hold:
+		return details{CustomerID: r.Owner, Lines: r.Lines}
 	case Adjustment:
 		return details{SKU: r.Owner, Key: r.Key, Delta: r.Amount}
 	case Refund:
@@ -88,7 +95,7 @@ func (c *checker) getExpectedDetails(call *Call, index int) details {
 	if operation != GetSKU && operation != GetAvailability {
 		return call.Request.getDetails()
 	}
-	expected := details{SKU: sku.SKU, Price: sku.Price, OnSale: c.getObject(call.Request.Owner).Initial.OnSale}
+	expected := details{SKU: sku.SKU, Price: sku.Price, Sale: sku.Sale, OnSale: c.getObject(call.Request.Owner).Initial.OnSale}
 	if operation == GetSKU {
 		expected.PurchaseLimit = sku.PurchaseLimit
 	}

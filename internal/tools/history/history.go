@@ -15,7 +15,7 @@ import (
 // Operation names an endpoint.
 type Operation string
 
-// The first six operations are keyed writes.
+// The first seven operations are keyed writes.
 const (
 	Checkout        Operation = "checkout"
 	Cancel          Operation = "cancel"
@@ -23,6 +23,9 @@ const (
 	Deposit         Operation = "deposit"
 	Withdrawal      Operation = "withdrawal"
 	Adjustment      Operation = "adjustment"
+	Hold            Operation = "hold"
+	Release         Operation = "release"
+	GetHold         Operation = "get_hold"
 	GetOutcome      Operation = "get_outcome"
 	GetOrder        Operation = "get_order"
 	GetCharge       Operation = "get_charge"
@@ -36,10 +39,10 @@ const (
 
 // hasStoredResponse is false for Cancel, which answers with a summary of its key's outcome.
 func (o Operation) hasStoredResponse() bool {
-	return o == Checkout || o == Refund || o == Deposit || o == Withdrawal || o == Adjustment
+	return o == Checkout || o == Refund || o == Deposit || o == Withdrawal || o == Adjustment || o == Hold
 }
 
-func (o Operation) isWrite() bool { return o == Cancel || o.hasStoredResponse() }
+func (o Operation) isWrite() bool { return o == Cancel || o == Release || o.hasStoredResponse() }
 
 // Request is one API request. Names and keys must need no percent-encoding.
 type Request struct {
@@ -48,9 +51,10 @@ type Request struct {
 	Owner   string         `json:",omitzero"`
 	Key     string         `json:",omitzero"`
 	OrderID string         `json:",omitzero"`
+	HoldID  string         `json:",omitzero"`
 	Lines   []client.Line  `json:",omitzero"`
 	Payment client.Payment `json:",omitzero"`
-	// Amount is the tax of a checkout, the delta of an adjustment, or the amount of a deposit, withdrawal or partial refund.
+	// Amount is the tax of a checkout, the delta of an adjustment, the seconds of a hold, or the amount of a deposit, withdrawal or partial refund.
 	Amount  int64 `json:",omitzero"`
 	Restock bool  `json:",omitzero"`
 	// IsPartial marks a refund that sends Amount and Lines.
@@ -115,14 +119,16 @@ type Item struct {
 // Response is the union of the fields that the checker uses from all response bodies.
 type Response struct {
 	Item
-	Lines    []client.Line `json:"lines,omitzero"`
-	Code     client.Code   `json:"code,omitzero"`
-	SKU      string        `json:"sku,omitzero"`
-	Balance  int64         `json:"balance,omitzero"`
-	Stock    int64         `json:"stock,omitzero"`
-	Supplied int64         `json:"supplied,omitzero"`
-	MinStock int64         `json:"min_stock,omitzero"`
-	MaxStock int64         `json:"max_stock,omitzero"`
+	Lines     []client.Line `json:"lines,omitzero"`
+	HoldID    string        `json:"hold_id,omitzero"`
+	ExpiresAt time.Time     `json:"expires_at,omitzero"`
+	Code      client.Code   `json:"code,omitzero"`
+	SKU       string        `json:"sku,omitzero"`
+	Balance   int64         `json:"balance,omitzero"`
+	Stock     int64         `json:"stock,omitzero"`
+	Supplied  int64         `json:"supplied,omitzero"`
+	MinStock  int64         `json:"min_stock,omitzero"`
+	MaxStock  int64         `json:"max_stock,omitzero"`
 	// Items is a page of a list. An event is represented by its order, whose status and IsPartialEvent give its type.
 	Items      []Item `json:"data,omitzero"`
 	NextCursor string `json:"next_cursor,omitzero"`

@@ -66,7 +66,7 @@ func (c *checker) checkLinearizability() {
 
 var writeOperations = map[Operation]linearizability.Operation{
 	Checkout: linearizability.Checkout, Refund: linearizability.Refund, Deposit: linearizability.Deposit,
-	Withdrawal: linearizability.Withdrawal, Adjustment: linearizability.Adjustment,
+	Withdrawal: linearizability.Withdrawal, Adjustment: linearizability.Adjustment, Hold: linearizability.Hold, Release: linearizability.Release,
 }
 
 func (c *checker) describeWrite(o *outcome) {
@@ -74,9 +74,14 @@ func (c *checker) describeWrite(o *outcome) {
 	*w = linearizability.Write{
 		Operation: writeOperations[request.Operation], Amount: request.getTotal(), Lines: request.Lines, Authorization: request.Payment.Authorization,
 		Limits: map[string]linearizability.LimitRange{}, Restock: request.Restock, Code: o.Response.Code,
+		Sales: map[string][]linearizability.Sale{}, HasHoldID: request.HoldID != "", ExpiresAt: o.Response.ExpiresAt.UnixMilli(),
+		CreatedAt: linearizability.TimeRange{Earliest: o.Response.CreatedAt.UnixMilli(), Latest: o.Response.CreatedAt.UnixMilli()},
 	}
 	if !o.IsCommitted() {
-		w.CauseSKU = o.Response.SKU
+		w.CauseSKU, w.CreatedAt = o.Response.SKU, linearizability.UnknownTime
+	}
+	if o.hold != nil {
+		w.Hold = &o.hold.write
 	}
 	if w.Code == client.Cancelled {
 		w.Operation = linearizability.Cancel
@@ -85,6 +90,7 @@ func (c *checker) describeWrite(o *outcome) {
 		w.Order, w.Amount, w.Lines, w.IsPartial = &o.order.write, o.getRefund().Amount, o.getLines(), request.IsPartial
 	}
 	for _, line := range request.Lines {
+		w.Sales[line.SKU] = []linearizability.Sale{newSaleState(c.skus[line.SKU].Sale)}
 		if limit := c.skus[line.SKU].PurchaseLimit; limit != nil {
 			w.Limits[line.SKU] = linearizability.LimitRange{Lowest: *limit, Highest: *limit}
 		}
@@ -120,6 +126,8 @@ func (c *checker) newReadTransition(call *Call) linearizability.Transition {
 		return func(s *linearizability.State) bool {
 			return s.Exists == isFound && response.MinStock <= s.Quantity && s.Quantity <= response.MaxStock
 		}
+	case call.showsHold():
+		return c.newHoldRead(call)
 	case operation == GetOutcome:
 		return linearizability.NewOutcomeRead(&c.byKey[call.Request.getScopedKey()].write, isFound)
 	case (operation == GetOrder || operation == GetCharge) && c.orders[call.Request.OrderID] != nil:

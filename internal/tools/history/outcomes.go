@@ -22,6 +22,8 @@ type outcome struct {
 	// order is set for a refund, and refunds has the committed ones of an order.
 	order   *outcome
 	refunds []*outcome
+	// hold is set for a checkout or a release that names its customer's hold. holdEnd is the committed one of a hold.
+	hold, holdEnd *outcome
 }
 
 func (o *outcome) String() string {
@@ -35,6 +37,9 @@ func (o *outcome) isOrder() bool { return o.IsCommitted() && o.Request.Operation
 // listRows returns the distinct accounts and SKUs that the request changes if it commits.
 func (o *outcome) listRows() []string {
 	names := []string{o.Request.Owner}
+	if o.Request.Operation == Checkout && o.Request.HoldID != "" {
+		return names
+	}
 	for _, line := range o.getLines() {
 		if !slices.Contains(names, line.SKU) && (o.order == nil || o.Request.Restock) {
 			names = append(names, line.SKU)
@@ -46,7 +51,9 @@ func (o *outcome) listRows() []string {
 // getDelta returns the change to one of listRows.
 func (o *outcome) getDelta(name string) int64 {
 	switch request := &o.Request; {
-	case request.Operation == Refund && name != request.Owner:
+	case request.Operation == Hold:
+		return -sumQuantity(request.Lines, name)
+	case request.Operation == Release, request.Operation == Refund && name != request.Owner:
 		return sumQuantity(o.getLines(), name)
 	case request.Operation == Refund && !o.order.Request.isCardPayment():
 		return o.getRefund().Amount
@@ -125,6 +132,7 @@ func (c *checker) checkKey(o *outcome, calls []*Call) {
 		switch {
 		case !call.Request.Operation.hasStoredResponse():
 			isConsistent = call.Response.OrderID == o.Response.OrderID && call.Response.Code == o.Response.Code && call.Response.SKU == o.Response.SKU &&
+				(o.Request.Operation != Hold || call.Response.HoldID == o.Response.HoldID) &&
 				(call.Response.Status == client.StatusCommitted) == o.IsCommitted()
 		case isOriginal || isCancelled:
 			isConsistent = call.StatusCode == o.StatusCode && call.Body == o.Body

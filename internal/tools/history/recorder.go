@@ -209,7 +209,16 @@ func (r *Request) encode() (path string, fields map[string]any) {
 		if r.isCardPayment() {
 			fields["payment"] = r.Payment
 		}
+		if r.HoldID != "" {
+			fields["hold_id"] = r.HoldID
+		}
 		return customer + "/checkouts", fields
+	case Hold:
+		return customer + "/holds", map[string]any{"lines": r.Lines, "ttl_seconds": r.Amount}
+	case Release:
+		return "holds/" + r.HoldID + "/release", nil
+	case GetHold:
+		return "holds/" + r.HoldID, nil
 	case Cancel:
 		return customer + "/checkouts/" + r.Key + "/cancel", nil
 	case Refund:

@@ -12,7 +12,7 @@ import (
 const resolveConcurrency = 16
 
 // Resolve completes the history once all other calls have returned. It repeats every write, which settles the unknown
-// keys and shows whether the others kept their outcomes. Then it reads every row and the rest of the event feed.
+// keys and shows whether the others kept their outcomes. Then it releases every hold, and reads every row and the rest of the event feed.
 func (r *Recorder) Resolve(ctx context.Context) (History, error) {
 	history := r.GetHistory()
 	writes, customers := map[string]Request{}, map[string]bool{}
@@ -33,6 +33,10 @@ func (r *Recorder) Resolve(ctx context.Context) (History, error) {
 		if call.IsCommitted() && (call.Request.Operation == Checkout || call.Request.Operation == Refund) {
 			expectedEventCount++
 		}
+	}
+
+	if _, err = r.sendAll(ctx, listReleases(calls)); err != nil {
+		return r.GetHistory(), err
 	}
 
 	var reads []Request

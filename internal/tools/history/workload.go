@@ -88,7 +88,7 @@ func (w *Workload) sendWrite(ctx context.Context, d *dataset, random *rand.Rand)
 	r, request := w.recorder, d.generateWrite(random)
 	var competitors sync.WaitGroup
 	defer competitors.Wait()
-	if random.IntN(100) < 30 {
+	if random.IntN(100) < 30 && request.Operation != Release {
 		competitor, delay := generateCompetitor(random, request), time.Duration(random.IntN(2)*random.IntN(4000))*time.Microsecond
 		competitors.Go(func() {
 			sleep(ctx, delay)
@@ -106,6 +106,11 @@ func (w *Workload) sendWrite(ctx context.Context, d *dataset, random *rand.Rand)
 			return
 		}
 		call = r.SendUntilAnswered(ctx, request)
+	}
+	if call.IsCommitted() && request.Operation == Hold {
+		if appendRecent(d, &d.holds, call.Response); request.Amount == 1 {
+			w.raceExpiry(ctx, random, call)
+		}
 	}
 	if call.IsCommitted() && request.Operation == Checkout {
 		w.commitCount.Add(1)
