@@ -101,7 +101,9 @@ func (r *ClientRequest) String() string {
 			text += fmt.Sprint(" ", *r.Refunded)
 		}
 	case schema.PatchSKU:
-		text += fmt.Sprintf(" %+v", r.Patch)
+		patch := r.Patch
+		patch.Sale = nil // Its address differs between replays.
+		text += fmt.Sprintf(" %+v %+v", patch, r.Patch.Sale)
 	}
 	return text
 }

@@ -130,7 +130,7 @@ func TestEarlyDeclineIsOutdatedByRefund(t *testing.T) {
 
 func TestLimitExcessEndsAtFirstCommitWithinLimit(t *testing.T) {
 	counter, cart, plan := newFixture(0).counter, new(Cart), newPlan(schema.Checkout, "ann", "tent", 1)
-	counter.setExcess(cart, plan, lineLimit{sku: []byte("tent"), maxEarlierCount: 2, count: orders.Count{}.Add(4)})
+	counter.setExcess(cart, plan, lineLimit{sku: []byte("tent"), interval: schema.AllTime, maxEarlierCount: 2, count: orders.Count{}.Add(4)})
 	for i, step := range []struct {
 		commit   *operation.Plan
 		hasEnded bool
