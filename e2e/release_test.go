@@ -130,7 +130,7 @@ func TestWriteReleaseFixture(t *testing.T) {
 
 func (c *checkedCluster) saveWrites(path string) {
 	recorded := c.GetHistory()
-	recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return call.Request.Key == "" })
+	recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return !call.Request.Operation.IsWrite() })
 	encoded, err := json.Marshal(recorded)
 	c.RequireNoError(errors.Join(err, os.WriteFile(path, encoded, 0o644)))
 }

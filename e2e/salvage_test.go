@@ -439,7 +439,7 @@ func TestSalvageOfDisksCopiedUnderLoad(t *testing.T) {
 			}
 		}
 		recorded := c.GetHistory()
-		recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return call.Request.Key == "" })
+		recorded.Calls = slices.DeleteFunc(slices.Clone(recorded.Calls), func(call *history.Call) bool { return !call.Request.Operation.IsWrite() })
 		encoded, err := json.Marshal(recorded)
 		c.RequireNoError(errors.Join(err, os.WriteFile(filepath.Join(directory, historyFileName), encoded, 0o600)))
 	})

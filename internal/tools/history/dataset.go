@@ -111,9 +111,9 @@ func (d *dataset) generateWrite(random *rand.Rand) Request {
 		if random.IntN(4) == 0 {
 			request.Payment = client.Payment{Authorization: fmt.Sprint("auth-", random.IntN(authorizationsPerCustomer)), Amount: authorizedAmount}
 		}
-		if hold, hasHold := selectRecent(d, random, &d.holds); draw >= 88 && hasHold {
+		if hold, hasHold := d.selectNewHold(random); draw >= 90 && hasHold {
 			generateHoldEnd(random, &request, &hold)
-		} else if draw >= 78 {
+		} else if draw >= 80 {
 			d.convertToHold(random, &request)
 		}
 		if request.Operation != Release {

@@ -42,7 +42,8 @@ func (o Operation) hasStoredResponse() bool {
 	return o == Checkout || o == Refund || o == Deposit || o == Withdrawal || o == Adjustment || o == Hold
 }
 
-func (o Operation) isWrite() bool { return o == Cancel || o == Release || o.hasStoredResponse() }
+// IsWrite is true for the keyed writes and for Release.
+func (o Operation) IsWrite() bool { return o == Cancel || o == Release || o.hasStoredResponse() }
 
 // Request is one API request. Names and keys must need no percent-encoding.
 type Request struct {

@@ -28,6 +28,16 @@ func (d *dataset) convertToHold(random *rand.Rand, request *Request) {
 	}
 }
 
+// selectNewHold returns one of the last two, which are the likeliest to be active.
+func (d *dataset) selectNewHold(random *rand.Rand) (hold Response, exists bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.holds) == 0 {
+		return hold, false
+	}
+	return d.holds[max(0, len(d.holds)-1-random.IntN(2))], true
+}
+
 // generateHoldEnd makes a generated checkout that of hold, which it sometimes does not match, or the release of hold.
 func generateHoldEnd(random *rand.Rand, request *Request, hold *Response) {
 	switch draw := random.IntN(20); {

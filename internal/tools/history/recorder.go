@@ -118,7 +118,7 @@ func (r *Recorder) Send(ctx context.Context, endpoint string, request Request, t
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	call.End = time.Since(r.origin)
-	if request.Operation.isWrite() || !call.IsUnknown() {
+	if request.Operation.IsWrite() || !call.IsUnknown() {
 		r.history.Calls = append(r.history.Calls, call)
 	}
 	return call
@@ -171,7 +171,7 @@ func (r *Recorder) exchange(ctx context.Context, call *Call) ([]byte, error) {
 	request := &call.Request
 	path, fields := request.encode()
 	method, body := http.MethodGet, []byte(nil)
-	if request.Operation.isWrite() {
+	if request.Operation.IsWrite() {
 		method = http.MethodPost
 	}
 	if fields != nil {
@@ -278,7 +278,7 @@ func (r *Recorder) decodeBody(call *Call, body []byte) {
 	if err != nil {
 		call.StatusCode = -call.StatusCode
 	}
-	if call.Request.Operation.isWrite() || !slices.Contains([]int{http.StatusOK, http.StatusNotFound}, call.StatusCode) {
+	if call.Request.Operation.IsWrite() || !slices.Contains([]int{http.StatusOK, http.StatusNotFound}, call.StatusCode) {
 		call.Body = string(body)
 	}
 }

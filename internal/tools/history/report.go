@@ -61,7 +61,7 @@ func (r *Report) countCalls(calls []*Call) {
 	var previousEnd time.Duration
 	for _, call := range calls {
 		switch {
-		case !call.Request.Operation.isWrite():
+		case !call.Request.Operation.IsWrite():
 			r.ReadCount++
 		case call.IsUnknown():
 			r.UnknownCount++

@@ -20,7 +20,7 @@ func (r *Recorder) Resolve(ctx context.Context) (History, error) {
 		if request := call.Request; request.Operation.hasStoredResponse() {
 			writes[request.formatCanonical()] = request
 		}
-		if request := call.Request; request.Operation.isWrite() && request.Operation != Adjustment {
+		if request := call.Request; request.Operation.IsWrite() && request.Operation != Adjustment {
 			customers[request.Owner] = true
 		}
 	}

@@ -62,7 +62,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, seed uint64, writeRate int
 	return w, nil
 }
 
-// GetCommitCount returns the number of checkouts that the clients have seen committed.
+// GetCommitCount returns the number of checkouts and holds that the clients have seen committed.
 func (w *Workload) GetCommitCount() int64 { return w.commitCount.Load() }
 
 // Stop disconnects the clients, which leaves their requests in flight unknown.
@@ -108,6 +108,7 @@ func (w *Workload) sendWrite(ctx context.Context, d *dataset, random *rand.Rand)
 		call = r.SendUntilAnswered(ctx, request)
 	}
 	if call.IsCommitted() && request.Operation == Hold {
+		w.commitCount.Add(1)
 		if appendRecent(d, &d.holds, call.Response); request.Amount == 1 {
 			w.raceExpiry(ctx, random, call)
 		}
