@@ -28,6 +28,7 @@ func TestFixedSeedsKeepGuarantees(t *testing.T) {
 		"runs with a lasting minority failure", "damaged disks", "power losses during a write", "orders across inventory groups", "orders in groups that span payment groups",
 		"outcome ok", "outcome insufficient_funds", "outcome unknown_account", "outcome out_of_stock", "outcome unknown_sku",
 		"outcome price_changed", "outcome not_on_sale", "outcome purchase_limit_exceeded", "outcome cancelled", "outcome already_refunded",
+		"outcome refund_exceeds_order", "partial refunds",
 		"outcome limit_exceeded", "outcome authorization_used", "restarted backups", "outcomes after a backup",
 		"relayed requests", "used holds", "released holds", "expired holds", "outcome hold_not_active", "outcome hold_mismatch", "outcomes during a sale",
 	} {
