@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -55,6 +56,8 @@ type Submission struct {
 	OnReply func(Reply)
 	// ExcludedEndpoint, if set, sends the first attempt to a random endpoint other than this result of Submit.
 	ExcludedEndpoint string
+	// HoldTTL, if set, makes it a hold of Request's lines instead, as by CreateHold. The Body of a 201 is then a Hold.
+	HoldTTL time.Duration
 
 	firstEndpoint string
 }
@@ -131,7 +134,7 @@ func (c *Client) collectResults(ctx context.Context, replies chan indexedReply) 
 // Submit starts a checkout without blocking, and returns the base URL of its first attempt. It is Checkout for
 // callers with hundreds of thousands of checkouts per second. The caller bounds the number of unanswered submissions.
 func (c *Client) Submit(s *Submission) (firstEndpoint string) {
-	return c.submit(context.Background(), s, nil, c.isBatching()).url
+	return c.submit(context.Background(), s, nil, s.HoldTTL == 0 && c.isBatching()).url
 }
 
 // submit returns the node of the first attempt. Only CheckoutBatch passes endpoint, which is that node while there are no routes.
@@ -150,14 +153,21 @@ func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBa
 	default:
 		target = c.selectTarget(r.group, nil)
 	}
-	body, err := appendCheckout(body, &s.Request, isBatchItem)
+	var err error
+	collection := "/checkouts"
+	if s.HoldTTL == 0 {
+		body, err = appendCheckout(body, &s.Request, isBatchItem)
+	} else {
+		collection = "/holds"
+		body, err = appendHold(body, HoldRequest{s.Request.CustomerID, s.Request.IdempotencyKey, s.Request.Lines, s.HoldTTL})
+	}
 	if err != nil {
 		s.OnReply(Reply{Err: err, FirstEndpoint: target.url})
 		return target
 	}
 	r.Method, r.Path, r.Body = http.MethodPost, path, body
 	if !isBatchItem {
-		r.Path = append(appendPathSegment(append(path[:0], "/v1/customers/"...), s.Request.CustomerID), "/checkouts"...)
+		r.Path = append(appendPathSegment(append(path[:0], "/v1/customers/"...), s.Request.CustomerID), collection...)
 		r.IdempotencyKey = formatKeyHeader(s.Request.IdempotencyKey)
 	}
 	s.call.initialize(ctx, c, &r)

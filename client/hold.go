@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"strconv"
@@ -42,25 +41,24 @@ type Hold struct {
 
 // CreateHold holds all lines or none. Its errors are those of Checkout, and CancelCheckout also cancels its key.
 func (c *Client) CreateHold(ctx context.Context, hold HoldRequest) (*Hold, error) {
-	body, err := appendCheckout(nil, &CheckoutRequest{CustomerID: hold.CustomerID, IdempotencyKey: hold.IdempotencyKey, Lines: hold.Lines}, false)
-	if err = cmp.Or(err, validateTTL(hold.TTL)); err != nil {
+	body, err := appendHold(nil, hold)
+	if err != nil {
 		return nil, err
 	}
-	r := newPostRequest(c.findGroup(orderKind, hashName(hold.CustomerID)), buildPath("customers", hold.CustomerID, "holds"), appendTTL(body, hold.TTL))
+	r := newPostRequest(c.findGroup(orderKind, hashName(hold.CustomerID)), buildPath("customers", hold.CustomerID, "holds"), body)
 	r.IdempotencyKey = formatKeyHeader(hold.IdempotencyKey)
 	return fetch[Hold](ctx, c, r)
 }
 
-func validateTTL(ttl time.Duration) error {
-	if ttl%time.Second != 0 {
-		return newInvalidRequestError("TTL %v must be a whole number of seconds", ttl)
+func appendHold(buffer []byte, hold HoldRequest) ([]byte, error) {
+	if hold.TTL%time.Second != 0 {
+		return buffer, newInvalidRequestError("TTL %v must be a whole number of seconds", hold.TTL)
 	}
-	return nil
-}
-
-// appendTTL adds a member to the object that ends body.
-func appendTTL(body []byte, ttl time.Duration) []byte {
-	return append(strconv.AppendInt(append(body[:len(body)-1], `,"ttl_seconds":`...), int64(ttl/time.Second), 10), '}')
+	buffer, err := appendCheckout(buffer, &CheckoutRequest{CustomerID: hold.CustomerID, IdempotencyKey: hold.IdempotencyKey, Lines: hold.Lines}, false)
+	if err != nil {
+		return buffer, err
+	}
+	return append(strconv.AppendInt(append(buffer[:len(buffer)-len("}")], `,"ttl_seconds":`...), int64(hold.TTL/time.Second), 10), '}'), nil
 }
 
 // GetHold reads a hold.

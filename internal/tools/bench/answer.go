@@ -48,6 +48,9 @@ func (w *workload) checkAnswer(c *cart, request *client.CheckoutRequest, reply *
 			}
 		}
 		a.decline, isValid = client.OutOfStock, a.soldOutQuantity > 0 && string(code) == string(client.OutOfStock)
+		if w.options.Holds > 0 && (string(code) == string(client.LimitExceeded) || string(code) == string(client.HoldNotActive)) {
+			a.decline, isValid = client.Code(code), true // A hot account has 100 holds, or a checkout was delayed beyond its hold.
+		}
 	}
 	if !isValid {
 		return a, fmt.Errorf("impossible answer %d %.400q", reply.StatusCode, reply.Body)
@@ -75,7 +78,7 @@ func matchOrder(body []byte, request *client.CheckoutRequest, total int64) (orde
 	var order client.Order
 	isMatch := json.Unmarshal(body, &order) == nil && order.Status == client.StatusCommitted && order.Total == total &&
 		order.CustomerID == request.CustomerID && order.IdempotencyKey == request.IdempotencyKey &&
-		order.Payment == request.Payment && slices.Equal(order.Lines, request.Lines)
+		order.Payment == request.Payment && order.HoldID == request.HoldID && slices.Equal(order.Lines, request.Lines)
 	if !isMatch {
 		return nil
 	}
@@ -89,18 +92,16 @@ func matchUsualOrder(body []byte, request *client.CheckoutRequest, total int64) 
 	orderID = m.readText(`{"order_id":"`)
 	m.skipText(`","customer_id":"`, request.CustomerID)
 	m.skipText(`","idempotency_key":"`, request.IdempotencyKey)
-	linePrefix := `","lines":[{"sku":"`
-	for _, line := range request.Lines {
-		m.skipText(linePrefix, line.SKU)
-		m.skipInteger(`","quantity":`, line.Quantity)
-		m.skipInteger(`,"unit_price":`, line.UnitPrice)
-		linePrefix = `},{"sku":"`
-	}
+	m.skipLines(request.Lines)
 	m.skipInteger(`}],"tax":0,"shipping":0,"discount":0,"metadata":{},"total":`, total)
 	if request.Payment.Authorization != "" {
 		m.skipText(`,"payment":{"authorization":"`, request.Payment.Authorization)
 		m.skipInteger(`","amount":`, request.Payment.Amount)
 		m.skipPrefix(`}`)
+	}
+	if request.HoldID != "" {
+		m.skipText(`,"hold_id":"`, request.HoldID)
+		m.skipPrefix(`"`)
 	}
 	m.readText(`,"created_at":"`)
 	if string(m.rest) != `","status":"committed"}` {
@@ -128,6 +129,17 @@ func (m *matcher) skipText(prefix, text string) {
 func (m *matcher) skipInteger(prefix string, value int64) {
 	var digits [20]byte
 	m.skipText(prefix, string(strconv.AppendInt(digits[:0], value, 10)))
+}
+
+// skipLines leaves the last line's closing brace.
+func (m *matcher) skipLines(lines []client.Line) {
+	prefix := `","lines":[{"sku":"`
+	for _, line := range lines {
+		m.skipText(prefix, line.SKU)
+		m.skipInteger(`","quantity":`, line.Quantity)
+		m.skipInteger(`,"unit_price":`, line.UnitPrice)
+		prefix = `},{"sku":"`
+	}
 }
 
 // readText returns the bytes between prefix and the next quote.

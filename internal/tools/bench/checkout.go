@@ -71,12 +71,17 @@ func (c *checkout) prepare(index int64, scheduledAt, now time.Duration) {
 	if g.options.OnReply != nil {
 		c.names = make([]byte, 0, len(c.inlineNames)) // The observer may keep the request's strings.
 	}
+	c.Request.HoldID = ""
 	g.generateCheckout(index, &c.cart, &c.Request)
 }
 
 // sendCheckout leaves it to the caller to count original as started.
 func (g *generator) sendCheckout(original *checkout, index int64, scheduledAt, now time.Duration) {
 	original.prepare(index, scheduledAt, now)
+	if g.options.Holds > 0 && rand.Float64() < g.options.Holds {
+		original.sendHold()
+		return
+	}
 	if rand.Float64() >= g.options.Duplicates {
 		g.checkoutClient.Submit(&original.Submission)
 		return
@@ -101,6 +106,9 @@ func (g *generator) sendReplay(scheduledAt, now time.Duration) {
 }
 
 func (c *checkout) handleReply(reply client.Reply) {
+	if c.HoldTTL != 0 && c.continueHold(&reply) {
+		return
+	}
 	g, now := c.generator, c.generator.getElapsed()
 	var checked answer
 	var wrongAnswer error

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,6 +87,9 @@ func (d *Dataset) load(ctx context.Context, c *client.Client, shard Shard, loade
 		skus := make([]client.NewSKU, count)
 		for i := range skus {
 			skus[i] = client.NewSKU{SKU: d.getSKUName(first + i), Price: getPrice(first + i), Stock: d.getInitialStock(first + i)}
+			if now := time.Now(); d.Sale {
+				skus[i].OnSale, skus[i].Sale = new(false), &client.Sale{Price: skus[i].Price, StartsAt: now.Add(-time.Hour), EndsAt: now.AddDate(1, 0, 0)}
+			}
 		}
 		return c.CreateSKUs(ctx, skus)
 	})

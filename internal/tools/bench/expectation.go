@@ -98,7 +98,7 @@ func (r *Result) RunAudit(ctx context.Context, target client.Config) error {
 			if sku.Supplied != dataset.getInitialStock(index) {
 				addMismatch(datasetDiffers, "SKU %q has supplied %d, expected %d", sku.SKU, sku.Supplied, dataset.getInitialStock(index))
 			}
-			if quantity, exists := expected.SoldOut[index]; exists && sku.Stock >= quantity && r.Options.Refunds == 0 {
+			if quantity, exists := expected.SoldOut[index]; exists && sku.Stock >= quantity && r.Options.Refunds+r.Options.Holds == 0 {
 				addMismatch(falseDecline, "SKU %q has stock %d, but quantity %d was declined as out of stock", sku.SKU, sku.Stock, quantity)
 			}
 		},

@@ -73,7 +73,9 @@ func (g *generator) followUp(c *checkout, reply *client.Reply, a *answer, now ti
 	s.key, s.authorization = copyText(c.Request.IdempotencyKey), copyText(c.Request.Payment.Authorization)
 	if isSampled {
 		s.orderHash = hashUsualOrder(reply.Body, &c.Request, c.total)
-		g.answers.add(s)
+		if g.options.Holds == 0 || a.decline == "" && c.Request.HoldID == "" { // A replay could not repeat the hold.
+			g.answers.add(s)
+		}
 		if a.decline == "" {
 			g.orders.add(s)
 			g.latestOrder.Store(s)

@@ -23,6 +23,7 @@ type Dataset struct {
 	Accounts     int    `group:"Data" json:"accounts" default:"1000000" help:"Number of funded accounts. 1% more are created without funds."`
 	SelloutSKUs  int    `group:"Data" json:"sellout_skus" placeholder:"N" name:"sellout-skus" help:"This many of the most popular SKUs have limited stock."`
 	SelloutStock int64  `group:"Data" json:"sellout_stock" default:"1000" help:"Initial stock of each of those SKUs."`
+	Sale         bool   `group:"Data" json:"sale" help:"Create SKUs that only a timed sale offers. It lasts a year from the load."`
 }
 
 // Options configures a run. The tags define the command's flags and the defaults, which are the standard workload.
@@ -54,6 +55,10 @@ type Options struct {
 	Replays         float64       `group:"Traffic" json:"replays" placeholder:"N" help:"Retries of earlier, answered checkouts, per new checkout."`
 	Refunds         float64       `group:"Traffic" json:"refunds" placeholder:"SHARE" help:"Share of orders that are refunded, half of them with restock."`
 	PartialRefunds  float64       `group:"Traffic" json:"partial_refunds" placeholder:"SHARE" help:"Share of the refunds that return half the money first, and then the remainder. The latency covers both requests."`
+	Holds           float64       `group:"Traffic" json:"holds" placeholder:"SHARE" help:"Share of carts that are held first. The latency covers the hold and its checkout."`
+	AbandonedHolds  float64       `group:"Traffic" json:"abandoned_holds" placeholder:"SHARE" help:"Share of the holds that get no checkout, and expire."`
+	HoldTTL         time.Duration `group:"Traffic" json:"hold_ttl_ns" name:"hold-ttl" default:"10m" help:"Lifetime of a hold, in whole seconds."`
+	ExpireTogether  bool          `group:"Traffic" json:"expire_together" help:"Shorten later holds, so that all expire in the second after --hold-ttl from the start."`
 	Reads           float64       `group:"Traffic" json:"reads" default:"0.1" help:"Reads per checkout."`
 	ReadKinds       []string      `group:"Traffic" json:"read_kinds" default:"sku,account,order,charge,outcome" help:"Any of sku, hot-sku, availability, account, order, charge, outcome, orders, charges."`
 
@@ -144,6 +149,8 @@ func (o *Options) check() error {
 	checkRange("replays", o.Replays, 0, 1000)
 	checkRange("refunds", o.Refunds, 0, 1)
 	checkRange("partial-refunds", o.PartialRefunds, 0, 1)
+	checkRange("holds", o.Holds, 0, 1)
+	checkRange("abandoned-holds", o.AbandonedHolds, 0, 1)
 	checkRange("reads", o.Reads, 0, 1000)
 	checkDuration("duration", o.Duration, 0)
 	checkDuration("warmup", o.Warmup, 0)
@@ -152,6 +159,9 @@ func (o *Options) check() error {
 	checkDuration("interval", o.Interval, 10*time.Millisecond)
 	if len(o.ReadKinds) == 0 || slices.ContainsFunc(o.ReadKinds, func(kind string) bool { return !slices.Contains(readKinds, kind) }) {
 		problems = append(problems, fmt.Errorf("--read-kinds is %q, expected some of %s", o.ReadKinds, strings.Join(readKinds, ", ")))
+	}
+	if o.HoldTTL < time.Second || o.HoldTTL > 24*time.Hour || o.HoldTTL%time.Second != 0 {
+		problems = append(problems, fmt.Errorf("--hold-ttl is %v, expected whole seconds from 1s to 24h", o.HoldTTL))
 	}
 	switch {
 	case !prefixPattern.MatchString(o.Prefix):

@@ -55,6 +55,7 @@ type Tally struct {
 	Retries           int64            `json:"retries"`
 	Reads             int64            `json:"reads"`
 	Refunds           int64            `json:"refunds"`
+	Holds             int64            `json:"holds"`
 
 	// NotSent exceeded a limit of the generator. Unanswered got no final answer within the timeout.
 	NotSent      int64    `json:"not_sent"`
@@ -89,6 +90,7 @@ func (t *Tally) merge(other *Tally, interval time.Duration) {
 	t.Retries += other.Retries
 	t.Reads += other.Reads
 	t.Refunds += other.Refunds
+	t.Holds += other.Holds
 	t.NotSent += other.NotSent
 	t.Unanswered += other.Unanswered
 	t.WrongAnswers += other.WrongAnswers
@@ -205,7 +207,7 @@ func (r *Result) FormatText() string {
 	writeLatency("checkouts", &r.Latency)
 	writeLatency("reads", &r.ReadLatency)
 	writeLatency("refunds", &r.RefundLatency)
-	fmt.Fprintf(output, "%-12s %d duplicates, %d replays, %d retries, %d reads, %d refunds\n", "also sent", r.Duplicates, r.Replays, r.Retries, r.Reads, r.Refunds)
+	fmt.Fprintf(output, "%-12s %d duplicates, %d replays, %d retries, %d reads, %d refunds, %d holds\n", "also sent", r.Duplicates, r.Replays, r.Retries, r.Reads, r.Refunds, r.Holds)
 	if seconds := (o.Warmup + o.Duration).Seconds(); seconds > 0 {
 		fmt.Fprintf(output, "%-12s %.1f cores, %.1f us per checkout; send delay p50 %.1f ms, p99 %.1f ms; steal time %.1f%%\n",
 			"generator", r.CPUSeconds/seconds, r.CPUSeconds/seconds/rate*1e6, r.SendDelay.P50, r.SendDelay.P99, r.StealPercent)
