@@ -1,0 +1,112 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+
+import { type Checkout, consumeEvents, type Outcome } from "../src/index.js";
+import { DevCluster, waitUntil } from "./cluster.js";
+
+const cluster = new DevCluster();
+before(() => cluster.waitUntilReady());
+after(() => cluster.stop());
+
+function createCart(sku: string, authorization: string, quantity = 1): Checkout {
+  return { lines: [{ sku, quantity, unit_price: 100 }], payment: { authorization, amount: 100 * quantity } };
+}
+
+function requireValue<Value>(outcome: Outcome<Value>): Value {
+  assert.ok(outcome.status === "committed", JSON.stringify(outcome));
+  return outcome.value;
+}
+
+test("keys and names keep their special characters", async () => {
+  const client = cluster.createClient("storefront");
+  const [customer, key, sku] = ["zoë/1 ?#%", ' "cart\\81"/1 ', "tent 2/p"];
+  await cluster.createSku({ sku, price: 100, stock: 1 });
+  const order = requireValue(await client.checkOut(customer, key, createCart(sku, "first")));
+  assert.deepEqual([order.customer_id, order.idempotency_key], [customer, key]);
+  assert.deepEqual(await client.checkOut(customer, key, createCart(sku, "first")), { status: "committed", value: order, isReplayed: true });
+  assert.deepEqual(await client.cancelKey(customer, key), { status: "committed", order_id: order.order_id });
+  const decline = await client.checkOut(customer, "other", createCart(sku, "second"));
+  assert.deepEqual(decline.status === "declined" && [decline.problem.code, decline.problem.sku], ["out_of_stock", sku]);
+  await assert.rejects(client.checkOut(customer, key, createCart(sku, "third")), /422 idempotency_key_reused/);
+});
+
+test("a hold is released, and an order is refunded in part", async () => {
+  const client = cluster.createClient("admin");
+  await cluster.createSku({ sku: "held", price: 100, stock: 3 });
+  const getStock = async () => (await client.getAvailability(["held", "absent"])).map((row) => row.max_stock);
+  const cart = createCart("held", "card", 2);
+  const hold = requireValue(await client.createHold("bob", "hold", { lines: cart.lines, ttl_seconds: 3600 }));
+  assert.equal((await client.releaseHold(hold.hold_id)).status, "released");
+  assert.deepEqual(await getStock(), [3]);
+  const order = requireValue(await client.checkOut("bob", "cart", cart));
+  const refund = requireValue(await client.refundOrder(order.order_id, "return", { amount: 100, lines: [{ sku: "held", quantity: 1 }], restock: true }));
+  assert.deepEqual([refund.amount, (await client.getOrder(order.order_id)).refunded_amount, await getStock()], [100, 100, [2]]);
+});
+
+test("each checkout commits once, and reaches one partition once, while leaders are killed and paused", async () => {
+  const client = cluster.createClient("storefront");
+  await cluster.createSku({ sku: "busy", price: 100, stock: 1_000_000 });
+  const [committedIds, consumedIds, controller] = [[] as string[], [] as string[], new AbortController()];
+  const consumers = [0, 1].map((index) =>
+    consumeEvents(cluster.createClient("events"), {
+      partition: { index, count: 2 },
+      signal: controller.signal,
+      handlePage: (events) => void consumedIds.push(...events.filter((event) => event.order.lines[0]?.sku === "busy").map((event) => event.order_id)),
+    }),
+  );
+  let isRunning = true;
+  const shoppers = Array.from({ length: 8 }, async (_, shopper) => {
+    const ids: string[] = [];
+    while (isRunning) {
+      ids.push(requireValue(await client.checkOut(`shopper-${shopper}`, `cart-${ids.length}`, createCart("busy", `card-${ids.length}`))).order_id);
+      committedIds.push(ids.at(-1) as string);
+    }
+    const listedIds: string[] = [];
+    for await (const order of client.listOrders(`shopper-${shopper}`)) listedIds.push(order.order_id);
+    assert.deepEqual(listedIds, ids);
+  });
+  try {
+    for (const fault of [["heal"], ["kill", "leader:order-0"], ["pause", "leader:payment-0"]]) {
+      await cluster.runCommand("fault", ...fault);
+      const expectedCount = committedIds.length + 300;
+      await waitUntil("checkouts continue", () => committedIds.length >= expectedCount);
+    }
+    isRunning = false;
+    await Promise.all(shoppers);
+    await waitUntil("the consumers have every order", () => consumedIds.length >= committedIds.length);
+  } finally {
+    isRunning = false;
+    controller.abort();
+    await cluster.runCommand("fault", "restart", "all");
+  }
+  await Promise.all(consumers);
+  assert.deepEqual(consumedIds.sort(), committedIds.sort());
+  await cluster.waitUntilReady();
+});
+
+test("the example storefront sells a unit at the sale's price, and captures it", async (t) => {
+  const formatTime = (offsetHours: number) => new Date(Date.now() + offsetHours * 3_600_000).toISOString();
+  await cluster.createSku({ sku: "<tent>", price: 12900, stock: 1, on_sale: false, sale: { price: 9900, starts_at: formatTime(-1), ends_at: formatTime(1) } });
+  const program = fileURLToPath(new URL("../example/storefront.js", import.meta.url));
+  const storefront = spawn(process.execPath, [program, cluster.configDirectory, cluster.endpoints[0] as string, "0", "<tent>"], { stdio: ["ignore", "pipe", "inherit"] });
+  t.after(() => storefront.kill());
+  let output = "";
+  storefront.stdout.on("data", (chunk) => (output += chunk));
+  await waitUntil("the storefront listens", () => output.includes("\n"));
+  const url = /http:\S+/.exec(output)?.[0] as string;
+  const submitForm = async (page: string) => {
+    const body = new URLSearchParams();
+    for (const [, name = "", value = ""] of page.matchAll(/name="(\w+)" value="([^"]*)"/g)) body.set(name, value.replace(/&#(\d+);/g, (_, code) => String.fromCharCode(Number(code))));
+    return (await fetch(new URL(/action="([^"]*)"/.exec(page)?.[1] ?? "", url), { method: "POST", body })).text();
+  };
+  const [firstPage, secondPage] = [await (await fetch(url)).text(), await (await fetch(url)).text()];
+  assert.match(firstPage, /&#60;tent&#62;.*Reserve for 99\.00/);
+  const holdPage = await submitForm(firstPage);
+  assert.match(await submitForm(secondPage), /Declined: out_of_stock/);
+  const orderPage = await submitForm(holdPage);
+  assert.match(orderPage, /is confirmed/);
+  assert.equal(await submitForm(holdPage), orderPage);
+  await waitUntil("the worker captures the payment", () => output.includes("capture 9900"));
+});
