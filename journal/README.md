@@ -17,6 +17,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 
 - [Patches whose client has given up](decisions/api/abandoned-patches.md) (superseded)
 - [An event loop for HTTP](decisions/api/event-loop.md)
+- [Feed partitions, long polling and time filters](decisions/api/feed-partitions-and-long-polling.md)
 - [A proxy configuration that hides failures](decisions/api/haproxy.md)
 - [The HTTP layer](decisions/api/http-layer.md)
 - [HTTP/1.1 and HTTP/2 in the event loops](decisions/api/http-server.md)
@@ -48,6 +49,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Scope and lifetime of idempotency keys](decisions/commit/key-scope.md)
 - [Logging accounts with their commits](decisions/commit/logged-accounts.md)
 - [Explicit decision or parallel commit](decisions/commit/parallel-commit.md)
+- [Partial refunds](decisions/commit/partial-refunds.md)
 - [The participant is an escrow with the rules of each kind of row](decisions/commit/participant-packages.md)
 - [Purchase limits for customers with many orders](decisions/commit/purchase-limits.md)
 - [Confirming reads](decisions/commit/reads.md)
@@ -73,6 +75,7 @@ To regenerate this index, run `go test ./internal/testing/doccheck -update`.
 - [Rounds](decisions/performance/rounds.md)
 - [Event loops that share a thread](decisions/performance/runtime.md)
 - [A decline takes three rounds, with its witness](decisions/performance/sell-out-latency.md)
+- [Loops are placed on threads by load](decisions/performance/thread-placement.md)
 
 ### decisions/recovery
 
