@@ -11,10 +11,33 @@ import (
 var ErrMalformed = errors.New("malformed binary encoding")
 
 // AppendUint appends an unsigned varint.
-func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
+func AppendUint(buffer []byte, value uint64) []byte {
+	if value < 0x80 {
+		return append(buffer, byte(value))
+	}
+	return appendLongUint(buffer, value)
+}
+
+// appendLongUint writes the sequences and timestamps of every row in two stores, where a loop takes one step per byte.
+func appendLongUint(buffer []byte, value uint64) []byte {
+	start, size := len(buffer), (bits.Len64(value)+6)/7
+	if size < 4 || size > 8 || start+size > cap(buffer) {
+		return binary.AppendUvarint(buffer, value)
+	}
+	word := value&0x000000000fffffff | value&0x00fffffff0000000<<4
+	word = word&0x00003fff00003fff | word&0x0fffc0000fffc000<<2
+	word = word&0x007f007f007f007f | word&0x3f803f803f803f80<<1
+	word |= 0x0080808080808080 >> (8 * (8 - size) & 63)
+	buffer = buffer[:start+size]
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(word))
+	binary.LittleEndian.PutUint32(buffer[start+size-4:], uint32(word>>(8*(size-4)&63)))
+	return buffer
+}
 
 // AppendInt appends a zigzag varint.
-func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
+func AppendInt(buffer []byte, value int64) []byte {
+	return AppendUint(buffer, uint64(value<<1^value>>63))
+}
 
 // AppendBool appends one byte.
 func AppendBool(buffer []byte, value bool) []byte {
@@ -70,16 +93,25 @@ func (r *Reader) ReadUint8() byte {
 // ReadBool reads a value written by AppendBool.
 func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
 
+// peekSmallUint returns the next varint if it has one byte, and otherwise at least 0x80.
+func (r *Reader) peekSmallUint() uint64 {
+	if uint(r.offset) < uint(len(r.data)) {
+		return uint64(r.data[r.offset])
+	}
+	return 0x80
+}
+
 // ReadUint reads a value written by AppendUint.
 func (r *Reader) ReadUint() uint64 {
-	rest := r.PeekRest()
-	if len(rest) > 0 && rest[0] < 0x80 {
+	if value := r.peekSmallUint(); value < 0x80 {
 		r.offset++
-		return uint64(rest[0])
+		return value
 	}
 	// The loop of binary.Uvarint has a branch per byte.
-	if len(rest) >= 8 {
-		word := binary.LittleEndian.Uint64(rest)
+	if len(r.data) >= 8 {
+		start := min(r.offset, len(r.data)-8)
+		// Bytes beyond the end become 0xff, which ends no value.
+		word := ^(^binary.LittleEndian.Uint64(r.data[start:]) >> (8 * uint(r.offset-start)))
 		if lastBytes := ^word & 0x8080808080808080; lastBytes != 0 {
 			r.offset += bits.TrailingZeros64(lastBytes)/8 + 1
 			word &= lastBytes ^ (lastBytes - 1)
@@ -88,7 +120,7 @@ func (r *Reader) ReadUint() uint64 {
 			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 		}
 	}
-	value, size := binary.Uvarint(rest)
+	value, size := binary.Uvarint(r.PeekRest())
 	if size <= 0 {
 		r.Fail()
 		return 0
@@ -115,6 +147,11 @@ func (r *Reader) ReadCount() int {
 
 // ReadBytes reads a value written by AppendBytes. The result aliases the input.
 func (r *Reader) ReadBytes() []byte {
+	if size := int(r.peekSmallUint()); size < 0x80 && size < len(r.data)-r.offset {
+		start, end := r.offset+1, r.offset+1+size
+		r.offset = end
+		return r.data[start:end:end]
+	}
 	size := r.ReadCount()
 	r.offset += size
 	return r.data[r.offset-size : r.offset : r.offset]

@@ -2,7 +2,6 @@
 package layout
 
 import (
-	"hash/crc32"
 	"sort"
 )
 
@@ -83,9 +82,6 @@ func (l *Layout) CountStorageNodes() int { return l.storageNodeCount }
 
 // IsScaledOut reports whether a database has more than one replica set.
 func (l *Layout) IsScaledOut() bool { return l.CountStorageNodes() > 2*ReplicaCount }
-
-// HashSlot returns the slot of a customer ID or SKU. CRC-32 (IEEE) is in every client language's standard library.
-func HashSlot(name []byte) Slot { return Slot(crc32.ChecksumIEEE(name) % SlotCount) }
 
 // ListGroups returns the groups of one kind in slot order. The caller must not modify the result.
 func (l *Layout) ListGroups(kind Kind) []*Group { return l.byKind[kind] }

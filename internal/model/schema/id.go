@@ -27,9 +27,7 @@ const AttemptKeySize = 10
 
 // AppendKey appends an encoding that sorts as Compare does.
 func (id AttemptID) AppendKey(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(id.Term))
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(id.Sequence>>32))
-	return binary.BigEndian.AppendUint32(buffer, uint32(id.Sequence))
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(buffer, id.Term<<32|uint64(uint32(id.Sequence>>16))), uint16(id.Sequence))
 }
 
 // ParseAttemptKey decodes the last AttemptKeySize bytes of key.

@@ -151,6 +151,9 @@ func (s *MemoryStore) GetRow(key []byte, _ *RowHint) (value []byte, isFound bool
 // PutRow implements Store.
 func (s *MemoryStore) PutRow(key []byte, _ *RowHint, value []byte) { s.Put(Rows, key, value) }
 
+// DebitRow implements Store. It declines, so a type that embeds MemoryStore sees every write in PutRow.
+func (*MemoryStore) DebitRow([]byte, *RowHint, int64) bool { return false }
+
 // PrefetchRows implements Store.
 func (*MemoryStore) PrefetchRows(_, _ []RowHint) {}
 

@@ -3,7 +3,12 @@
 // The store has no log of its own. It persists atomic checkpoints, and the Raft log supplies the writes after the last one.
 package state
 
-import "hash/maphash"
+import (
+	"encoding/binary"
+	"hash/maphash"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
 
 // HashSize is the length of the hash that starts each key of an index table.
 const HashSize = 8
@@ -20,6 +25,17 @@ type RowHint struct {
 
 // NewRowHint returns the hint for a key that has not been read.
 func NewRowHint(key []byte) RowHint { return RowHint{Hash: maphash.Bytes(keySeed, key)} }
+
+// DebitValue subtracts amount from the quantity of a value of Rows, unless it is less. Every such value starts with a
+// little-endian word whose lowest 53 bits are the quantity.
+func DebitValue(value []byte, amount int64) bool {
+	word := binary.LittleEndian.Uint64(value)
+	if uint64(amount) > word&schema.MaxAmount {
+		return false
+	}
+	binary.LittleEndian.PutUint64(value, word-uint64(amount))
+	return true
+}
 
 // Checkpoint identifies the log position of a store's contents.
 type Checkpoint struct {
@@ -69,6 +85,9 @@ type Store interface {
 	GetRow(key []byte, hint *RowHint) (value []byte, isFound bool)
 	PutRow(key []byte, hint *RowHint, value []byte)
 	PrefetchRows(read, written []RowHint)
+	// DebitRow is a faster GetRow and PutRow that change the value by DebitValue. If it returns false, which it may for
+	// any row, it has changed nothing.
+	DebitRow(key []byte, hint *RowHint, amount int64) bool
 	// MayContainHash is false only if an index table has no key with hash. PrefetchHash announces its call.
 	MayContainHash(table Table, hash uint64) bool
 	PrefetchHash(table Table, hash uint64)

@@ -2,7 +2,6 @@
 package rowcache
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -26,6 +25,8 @@ const (
 	// rowReplacedFlag marks a record whose row has a later one, with a value of another size.
 	rowReplacedFlag = 0x40
 	rowDirtyFlag    = 0x80
+	// candidateFlag, in the epoch of a Location, marks a record whose key has not been compared.
+	candidateFlag = 1 << (63 - rowOffsetBits)
 )
 
 // rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
@@ -133,21 +134,35 @@ func (c *Cache) Find(key []byte, hint *state.RowHint) (value []byte, isFound boo
 		return getValue(c.getLocatedRecord(hint)), true
 	}
 	hash, shard := hint.Hash, c.getShard(hint.Hash)
+	if hint.Location>>rowOffsetBits == c.epoch|candidateFlag {
+		if value, isFound := c.matchRecord(shard, int(hint.Location&rowOffsetMask), key, hint); isFound {
+			return value, true
+		}
+	}
 	if shard.rowCount == 0 {
 		return nil, false
 	}
 	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
-		record := shard.records[shard.getOffset(i):]
-		prefix, suffix, value := c.splitRecord(record)
-		if bytes.HasPrefix(key, prefix) && bytes.Equal(key[len(prefix):], suffix) && record[0]&rowReplacedFlag == 0 {
-			c.setLocation(hint, shard.getOffset(i))
+		if value, isFound := c.matchRecord(shard, shard.getOffset(i), key, hint); isFound {
 			return value, true
 		}
 	}
 	return nil, false
 }
 
-// PrefetchRows announces calls of Find and Write.
+// matchRecord is Find, limited to the record at offset.
+func (c *Cache) matchRecord(shard *rowShard, offset int, key []byte, hint *state.RowHint) (value []byte, isFound bool) {
+	record := shard.records[offset:]
+	prefixSize, keyEnd := int(record[0]&maxPrefixSize), rowHeaderSize+int(record[1])
+	if len(key) < prefixSize || string(key[prefixSize:]) != string(record[rowHeaderSize:keyEnd]) ||
+		string(key[:prefixSize]) != string(c.referenceKey[:prefixSize]) || record[0]&rowReplacedFlag != 0 {
+		return nil, false
+	}
+	c.setLocation(hint, offset)
+	return getValue(record), true
+}
+
+// PrefetchRows announces calls of Find and Write. Find is faster with the hints in read than with copies from before.
 func (c *Cache) PrefetchRows(read, written []state.RowHint) {
 	for _, hint := range read {
 		c.prefetchSlot(hint.Hash)
@@ -157,8 +172,8 @@ func (c *Cache) PrefetchRows(read, written []state.RowHint) {
 			c.prefetchRecord(c.getLocatedRecord(&written[i]))
 		}
 	}
-	for _, hint := range read {
-		c.prefetchCandidate(hint.Hash)
+	for i := range read {
+		c.prefetchCandidate(&read[i])
 	}
 }
 
@@ -168,10 +183,11 @@ func (c *Cache) prefetchSlot(hash uint64) {
 	}
 }
 
-func (c *Cache) prefetchCandidate(hash uint64) {
-	if shard := c.getShard(hash); shard.rowCount > 0 {
-		if i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0 {
+func (c *Cache) prefetchCandidate(hint *state.RowHint) {
+	if shard := c.getShard(hint.Hash); shard.rowCount > 0 {
+		if i := shard.findCandidate(hint.Hash, shard.getFirstIndex(hint.Hash)); shard.slots[i] != 0 {
 			c.prefetchRecord(shard.records[shard.getOffset(i):])
+			hint.Location = (c.epoch|candidateFlag)<<rowOffsetBits | uint64(shard.getOffset(i))
 		}
 	}
 }

@@ -19,22 +19,26 @@ func (r *recentWrites) addHash(hash uint64) (wasPresent bool) {
 	return wasPresent
 }
 
-// Write changes or creates a row. A hot row is written back later, so it is buffered and sorted once for many writes.
-// Any other row is at once, which saves a second cache miss on it.
+// Write changes or creates a row.
 func (c *Cache) Write(key []byte, hint *state.RowHint, value []byte) {
-	cached, isFound := c.Find(key, hint)
-	if !isFound || len(cached) != len(value) {
+	if cached, isFound := c.Find(key, hint); isFound && len(cached) == len(value) {
+		copy(cached, value)
+		c.ReportChange(key, hint)
+	} else {
 		c.Add(key, hint, value)
 		c.writeBackRecord(c.getLocatedRecord(hint))
-		return
 	}
-	copy(cached, value)
-	switch {
-	case c.isDirty(hint):
+}
+
+// ReportChange follows a change of the value that Find has returned. A hot row is written back later, so it is buffered
+// and sorted once for many writes. Any other row is at once, which saves a second cache miss on it.
+func (c *Cache) ReportChange(key []byte, hint *state.RowHint) {
+	switch record := c.getLocatedRecord(hint); {
+	case record[0]&rowDirtyFlag != 0:
 	case c.recentWrites.addHash(hint.Hash):
 		c.markDirty(hint)
 	default:
-		c.writeBack(key, cached)
+		c.writeBack(key, getValue(record))
 	}
 }
 

@@ -44,6 +44,17 @@ func (s *Store) PutRow(key []byte, hint *state.RowHint, value []byte) {
 	}
 }
 
+// DebitRow implements state.Store.
+func (s *Store) DebitRow(key []byte, hint *state.RowHint, amount int64) bool {
+	value, isCached := s.rows.Find(key, hint)
+	if !isCached || s.IsLaterRow(key) || !state.DebitValue(value, amount) {
+		return false
+	}
+	s.recordWrite(state.Rows)
+	s.rows.ReportChange(key, hint)
+	return true
+}
+
 // PrefetchRows implements state.Store.
 func (s *Store) PrefetchRows(read, written []state.RowHint) { s.rows.PrefetchRows(read, written) }
 

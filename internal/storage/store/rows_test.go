@@ -46,6 +46,10 @@ func TestRowsMatchMap(t *testing.T) {
 						}
 						// The row's other hint must notice a new location.
 						store.PutRow(keys[number], []*state.RowHint{&hints[number], new(state.NewRowHint(keys[number]))}[random.IntN(2)], model[number])
+					} else if amount := random.Int64N(1 << 53); random.IntN(2) == 0 && store.DebitRow(keys[number], &hints[number], amount) {
+						if model[number] = bytes.Clone(model[number]); !state.DebitValue(model[number], amount) {
+							t.Fatalf("round %d: DebitRow took %d from %x", round, amount, model[number])
+						}
 					} else if value, isFound := store.GetRow(keys[number], &hints[number]); isFound != (model[number] != nil) || !bytes.Equal(value, model[number]) {
 						t.Fatalf("round %d: GetRow(%q) = %x, %t; expected %x", round, keys[number], value, isFound, model[number])
 					}

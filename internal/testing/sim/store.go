@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -91,6 +92,15 @@ func (s *observedStore) GetRow(key []byte, hint *state.RowHint) ([]byte, bool) {
 func (s *observedStore) PutRow(key []byte, hint *state.RowHint, value []byte) {
 	requireHint(key, hint)
 	s.Put(state.Rows, key, value)
+}
+
+func (s *observedStore) DebitRow(key []byte, hint *state.RowHint, amount int64) bool {
+	value, isFound := s.GetRow(key, hint)
+	if value = bytes.Clone(value); !isFound || !state.DebitValue(value, amount) {
+		return false
+	}
+	s.PutRow(key, hint, value)
+	return true
 }
 
 func (s *observedStore) visitCopy(key, value []byte, visit func(key, value []byte) bool) bool {

@@ -59,8 +59,13 @@ func (p *Participant) commitEffect(coordinator layout.GroupID, s *source, id sch
 		row.Exists = true
 		p.storeRow(&row.Row, &row.Hint)
 	}
-	p.recordTransfer(coordinator, s, id, fields, row.Name, e)
-	p.rules.RecordCommit(coordinator, id, fields, row.Name, e)
+	p.recordEffect(coordinator, s, id, fields, row.Name, e)
+}
+
+// recordEffect is commitEffect without the change of the row.
+func (p *Participant) recordEffect(coordinator layout.GroupID, s *source, id schema.AttemptID, fields *escrow.RecordFields, rowName []byte, e escrow.Effect) {
+	p.recordTransfer(coordinator, s, id, fields, rowName, e)
+	p.rules.RecordCommit(coordinator, id, fields, rowName, e)
 	if e.Kind == commit.Return || e.Kind == commit.CardReturn {
 		p.refundCount++
 	}

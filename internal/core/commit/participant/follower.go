@@ -9,6 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
+	"heathmoor.example/checkoutdb/internal/model/state"
 )
 
 // followItems applies a batch without voting. It keeps prepares encoded, and touches a row only for a commit.
@@ -41,16 +42,20 @@ func (p *Participant) followCommits(coordinator layout.GroupID, s *source) error
 	c := &p.chunk
 	c.readRows = c.readRows[:0]
 	for i, pending := range c.decided {
-		if err := c.prepares[i].decode(pending.encoded); err != nil {
+		prepare := &c.prepares[i].Prepare
+		if err := prepare.Decode(pending.encoded); err != nil {
 			return err
 		}
-		if len(c.prepares[i].Authorization) == 0 {
-			c.readRows = append(c.readRows, c.prepares[i].hints...)
+		for j := range prepare.Changes {
+			if change := &prepare.Changes[j]; !getEffect(change).IsCard() {
+				c.readRows = append(c.readRows, state.NewRowHint(change.Name))
+			}
 		}
 	}
 	p.store.PrefetchRows(c.readRows, nil)
+	hints := c.readRows
 	for i, pending := range c.decided {
-		p.commitPrepare(coordinator, s, pending.id, &c.prepares[i])
+		hints = p.commitPrepare(coordinator, s, pending.id, &c.prepares[i], hints)
 		s.digest.AddAttempt(pending.id)
 		p.prepares.finishPending(pending, nil)
 	}
@@ -58,15 +63,27 @@ func (p *Participant) followCommits(coordinator layout.GroupID, s *source) error
 	return nil
 }
 
-func (p *Participant) commitPrepare(coordinator layout.GroupID, s *source, id schema.AttemptID, prepare *decodedPrepare) {
-	p.chunk.fields = prepare.getRecordFields() // A local variable would escape to the heap.
+// commitPrepare takes one of hints for each change of a row, and returns the rest.
+func (p *Participant) commitPrepare(coordinator layout.GroupID, s *source, id schema.AttemptID, prepare *decodedPrepare, hints []state.RowHint) []state.RowHint {
+	fields := &p.chunk.fields // A local variable would escape to the heap.
+	*fields = prepare.getRecordFields()
 	for i := range prepare.Changes {
 		change := &prepare.Changes[i]
 		row, effect := &p.chunk.row, getEffect(change)
-		*row = escrow.StoredRow{Row: schema.Row{Name: change.Name}, Hint: prepare.hints[i]}
-		if !effect.IsCard() {
+		if effect.IsCard() {
+			row.Name = change.Name
+		} else {
+			hint := &hints[0]
+			hints = hints[1:]
+			// Nearly every change is a purchase, which needs no field but the quantity, unless a backup saves the row.
+			if effect.Kind == commit.Purchase && p.saved.values == nil && p.store.DebitRow(change.Name, hint, effect.Amount) {
+				p.recordEffect(coordinator, s, id, fields, change.Name, effect)
+				continue
+			}
+			*row = escrow.StoredRow{Row: schema.Row{Name: change.Name}, Hint: *hint}
 			row.Exists = p.loadRow(&row.Row, &row.Hint)
 		}
-		p.commitEffect(coordinator, s, id, &p.chunk.fields, row, effect)
+		p.commitEffect(coordinator, s, id, fields, row, effect)
 	}
+	return hints
 }
