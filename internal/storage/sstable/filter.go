@@ -2,6 +2,7 @@ package sstable
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -93,7 +94,14 @@ func (f *File) readLines(input *input, offset int64, lineCount int) ([]byte, err
 
 // findHashPartition returns the only partition that must have hash if the file has it.
 func (x *index) findHashPartition(hash uint64) *partition {
-	return &x.partitions[searchAbbreviations(x.partitionAbbreviations, hash)]
+	// Hashes are uniform, so the guess is nearly always right, and saves a search with several cache misses.
+	lastHashes := x.partitionAbbreviations
+	guess, _ := bits.Mul64(hash, x.partitionsPerHash)
+	i := min(int(guess>>partitionFractionBits), len(lastHashes)-1)
+	if hash > lastHashes[i] || i > 0 && hash <= lastHashes[i-1] {
+		i = searchAbbreviations(lastHashes, hash)
+	}
+	return &x.partitions[i]
 }
 
 // PrefetchHash announces a call of MayContainHash.

@@ -11,7 +11,10 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 )
 
-const blockGroupSize = 32
+const (
+	blockGroupSize        = 32
+	partitionFractionBits = 16
+)
 
 // blockHandle locates a block, with its checksum. keyEnd is the end of its last key in index.keys.
 type blockHandle struct {
@@ -34,6 +37,8 @@ type index struct {
 	blocks     []blockHandle
 	partitions []partition
 	lineCount  int
+	// partitionsPerHash is the number of full partitions that all 2^64 hashes make, with partitionFractionBits.
+	partitionsPerHash uint64
 	// A search compares abbreviations of the last keys, which are dense, before any key. They omit the shared prefix.
 	prefix                                     []byte
 	blockAbbreviations, partitionAbbreviations []uint64
@@ -109,6 +114,7 @@ func decodeIndex(encoded []byte) (*index, error) {
 		return nil, codec.ErrMalformed
 	}
 	x.abbreviateKeys()
+	x.partitionsPerHash = uint64(x.lineCount) << partitionFractionBits / uint64(max(x.partitions[0].lineCount, 1))
 	return x, nil
 }
 

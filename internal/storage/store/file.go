@@ -98,7 +98,7 @@ func (t *tree) writeRows(table state.Table, span logSpan, dictionary sstable.Dic
 		return nil, err
 	}
 	// The caller still has the rows, so it can write them again.
-	if err := task.RunBlocking(func() error { f.loadFilter(); return f.GetDamage() }); err != nil {
+	if err := task.RunBlocking(func() error { f.loadFilter(nil); return f.GetDamage() }); err != nil {
 		f.release()
 		return nil, err
 	}
@@ -120,10 +120,16 @@ func (c *contents) isLarge(table state.Table) bool {
 	return sumFileSizes(c.files[table]) > maxPrefetchedTableSize
 }
 
-// loadFilter leaves room in the budget for smaller files, of which there are more.
-func (f *file) loadFilter() {
+// loadFilter leaves room in the budget for smaller files, of which there are more. The filters of replaced, which are
+// about to be freed, do not count.
+func (f *file) loadFilter(replaced []*file) {
 	d, size := f.tree.directory, int64(f.GetFilterSize())
 	reservedSize := min(size, d.budget.nodeFilterSize/8)
+	for _, other := range replaced {
+		if other.hasFilter.Load() {
+			reservedSize -= int64(other.GetFilterSize())
+		}
+	}
 	if size == 0 || d.filterSize.Load()+size+reservedSize > d.budget.nodeFilterSize || f.hasFilter.Swap(true) {
 		return
 	}

@@ -15,6 +15,8 @@ const (
 	// A mutable table's ratio is lower, because it also bounds the space that hidden rows take.
 	mergeRatio        = 6
 	mutableMergeRatio = 3
+	// A leader probes the filter of each file of its key index for each new key, so it keeps fewer than its followers.
+	probedMergeRatio = 2
 	// minFileWeight makes all tiny files count as equal.
 	minFileWeight = 64 << 10
 	// A lookup reads only one file of records, so these are merged only to save file descriptors: while they are smaller
@@ -24,6 +26,8 @@ const (
 
 	// mergeSpeedup is a merge's rate over its table's rate of writes. Each size of merge then runs half of the time.
 	mergeSpeedup = 2
+	// indexMergeSpeedup is higher, since an entry takes a quarter of the time of a row, and lookups visit all inputs until the end.
+	indexMergeSpeedup = 8
 	// minTaskRate is in rows per second. All replicas merge at about the same time, so a rate far above that of the
 	// writes would make a burst of it.
 	minTaskRate = 10_000
@@ -31,8 +35,9 @@ const (
 
 // startMerges requires commitMutex. Each merge has its own task, so that a long one does not hold up the short ones.
 func (t *tree) startMerges() {
-	for _, files := range t.current.files {
-		for inputs := selectMergeInputs(files); inputs != nil; inputs = selectMergeInputs(files) {
+	for table, files := range t.current.files {
+		isReadOften := t.isReadOften[table].Load()
+		for inputs := selectMergeInputs(files, isReadOften); inputs != nil; inputs = selectMergeInputs(files, isReadOften) {
 			for _, f := range inputs {
 				f.isMerging = true
 				f.referenceCount.Add(1)
@@ -45,12 +50,16 @@ func (t *tree) startMerges() {
 }
 
 // selectMergeInputs returns adjacent files of one table that are worth merging, or nil.
-func selectMergeInputs(files []*file) []*file {
+func selectMergeInputs(files []*file, isReadOften bool) []*file {
 	if len(files) == 0 {
 		return nil
 	}
 	ratio, maxSize := int64(mergeRatio), int64(math.MaxInt64)
 	switch files[0].table.GetKind() {
+	case state.IndexKind:
+		if isReadOften && files[0].table.IsFiltered() {
+			ratio = probedMergeRatio
+		}
 	case state.MutableKind:
 		ratio = mutableMergeRatio
 	case state.RecordKind:
@@ -137,11 +146,18 @@ func (t *tree) mergeInputs(inputs []*file) (output *file, err error) {
 	for _, f := range inputs {
 		span.lastIndex, span.newestIndex = f.lastIndex, max(span.newestIndex, f.newestIndex)
 	}
-	getRate := func() float64 { return max(minTaskRate, mergeSpeedup*float64(t.writeRates[table].Load())) }
+	speedup := float64(mergeSpeedup)
+	if table.GetKind() == state.IndexKind {
+		speedup = indexMergeSpeedup
+	}
+	getRate := func() float64 { return max(minTaskRate, speedup*float64(t.writeRates[table].Load())) }
 	err = t.directory.background.RunTask(t.ctx, getRate, func(task *background.Task) error {
 		output, err = t.mergeFiles(table, span, listTables(inputs), task)
 		return err
 	})
+	if err == nil {
+		output.loadFilter(inputs)
+	}
 	return output, err
 }
 

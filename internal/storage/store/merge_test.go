@@ -17,6 +17,7 @@ func TestMergesBoundFileCountAndRewrites(t *testing.T) {
 		maxFileCount, maxRewrites int
 	}{
 		"even index":    {state.KeyIndex, func() int64 { return 3e6 - random.Int64N(750e3) }, 35, 5},
+		"probed index":  {state.KeyIndex, func() int64 { return 3e6 - random.Int64N(750e3) }, 15, 8},
 		"bursty index":  {state.KeyIndex, func() int64 { return 3e6 >> random.IntN(16) }, 100, 5},
 		"small records": {state.Outcomes, func() int64 { return 1000 }, 20, 12},
 		"large records": {state.Outcomes, func() int64 { return 12e6 }, 2 * recordFileCount, 1},
@@ -31,7 +32,7 @@ func TestMergesBoundFileCountAndRewrites(t *testing.T) {
 		fileCount := 0
 		for range 5000 {
 			tree.addFiles([]*file{newFile(c.drawSize())})
-			for inputs := selectMergeInputs(tree.files[c.table]); inputs != nil; inputs = selectMergeInputs(tree.files[c.table]) {
+			for inputs := selectMergeInputs(tree.files[c.table], name == "probed index"); inputs != nil; inputs = selectMergeInputs(tree.files[c.table], name == "probed index") {
 				rewrittenSize += sumFileSizes(inputs)
 				tree.replaceFiles(inputs, newFile(sumFileSizes(inputs)))
 			}
@@ -52,7 +53,7 @@ func TestLargeRecordFilesOfOneSpanAreMergedOnlyIfTheyShareRows(t *testing.T) {
 		f.Size, f.Ranges = 2*minRecordFileSize, []sstable.KeyRange{{First: []byte(keys[:1]), Last: []byte(keys[1:])}}
 		files = append(files, f)
 	}
-	if inputs := selectMergeInputs(files); len(inputs) != 2 || inputs[0] != files[3] {
+	if inputs := selectMergeInputs(files, false); len(inputs) != 2 || inputs[0] != files[3] {
 		t.Fatalf("selected %d files, expected the 2 with key k", len(inputs))
 	}
 }

@@ -157,7 +157,7 @@ func (t *tree) startMaintenance() {
 		t.failedRepairCount.Store(0)
 	}
 	t.startMerges()
-	t.startTask(func() { t.visitFiles((*file).loadFilter) })
+	t.startTask(func() { t.visitFiles(func(f *file) { f.loadFilter(nil) }) })
 }
 
 // visitFiles visits the current files, newest first.
