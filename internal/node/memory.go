@@ -29,6 +29,8 @@ const (
 	// A small heap grows to minHeapGoal between collections, by at most maxGCPercent. A step in load would otherwise keep
 	// the collector running, and a heap with a full retained log is larger anyway.
 	minHeapGoal, maxGCPercent = 192 << 20, 400
+	// A cycle delays requests for tens of milliseconds, so a heap that fills quickly grows until cycles are minGCInterval apart.
+	minGCInterval, maxGrowthBytes = 3 * time.Second, 600 << 20
 )
 
 // getResidentLimit returns the process's budget in bytes. getContainerLimit fails outside a cgroup with a memory limit.
@@ -51,10 +53,11 @@ func limitMemory(ctx context.Context) error {
 		return nil
 	}
 	residentLimit := getResidentLimit(memlimit.FromCgroup)
+	var pacer gcPacer
 	err := watchResidentMemory(ctx, memoryCheckInterval, func(residentBytes int64) {
 		debug.SetMemoryLimit(computeHeapLimit(residentBytes, residentLimit))
 		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(computeGCPercent())
+			debug.SetGCPercent(pacer.computeGCPercent(readHeapBytes()))
 		}
 	})
 	if err != nil {
@@ -99,10 +102,24 @@ func watchResidentMemory(ctx context.Context, interval time.Duration, visit func
 	}
 }
 
-func computeGCPercent() int {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+// gcPacer takes one sample per memoryCheckInterval.
+type gcPacer struct {
+	allocatedBytes int64
+	// growthBytes is the room that the recent peak of allocations needs.
+	growthBytes int64
+}
+
+func readHeapBytes() (liveBytes, allocatedBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	return min(max(int(100*minHeapGoal/(samples[0].Value.Uint64()+1))-100, 100), maxGCPercent)
+	return int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+}
+
+// computeGCPercent changes the room slowly, because the first touch of a page is dear, and the runtime releases unused ones.
+func (p *gcPacer) computeGCPercent(liveBytes, allocatedBytes int64) int {
+	neededBytes := (allocatedBytes - p.allocatedBytes) * int64(minGCInterval/memoryCheckInterval)
+	p.allocatedBytes, p.growthBytes = allocatedBytes, min(max(neededBytes, p.growthBytes*15/16), p.growthBytes+minHeapGoal, maxGrowthBytes)
+	return int(min(max(100*max(minHeapGoal-liveBytes, p.growthBytes)/max(liveBytes, 1), 100), maxGCPercent))
 }
 
 // computeHeapLimit returns the runtime's memory limit for a process with residentBytes.

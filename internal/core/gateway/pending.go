@@ -13,7 +13,7 @@ import (
 const (
 	callBlockSize = 128
 	// maxSpareBlockCount covers the calls that one round completes.
-	maxSpareBlockCount = 8
+	maxSpareBlockCount = 32
 	// responseChunkSize is the number of responses whose cache misses overlap.
 	responseChunkSize = 32
 )

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"heathmoor.example/checkoutdb/internal/base/freelist"
 	"heathmoor.example/checkoutdb/internal/base/hashmap"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
@@ -35,7 +36,7 @@ type leader struct {
 	// transactions has the keyed transactions by the hash of their key, and creations the others.
 	transactions     hashmap.Map[transaction]
 	creations        []*transaction
-	freeTransactions []*transaction
+	freeTransactions freelist.List[transaction]
 	// searches is in the order of their starts.
 	searches         []authorizationSearch
 	deferredKeyReads []*deferredKeyReads

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/purchaselimit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/scheduler"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
@@ -12,8 +11,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
-
-const maxFreeTransactionCount = 8192
 
 // transaction joins each package's state for a request that has no outcome yet. A typical checkout needs no other memory.
 type transaction struct {
@@ -27,28 +24,17 @@ type transaction struct {
 func getTransaction(t *scheduler.Transaction) *transaction { return t.Owner.(*transaction) }
 
 func (l *leader) newTransaction(now time.Time, w *scheduler.Waiter, spec *operation.Spec) *transaction {
-	t := l.allocateTransaction()
+	t := l.freeTransactions.Take()
 	t.Owner, t.Plan.Spec, t.Plan.Request = t, spec, w.Request
 	l.scheduler.Init(now, &t.Transaction, w)
 	return t
 }
 
-func (l *leader) allocateTransaction() *transaction {
-	last := len(l.freeTransactions) - 1
-	if last < 0 {
-		return new(transaction)
-	}
-	t := l.freeTransactions[last]
-	cpucache.PrefetchValue(l.freeTransactions[max(last-2, 0)])
-	l.freeTransactions = l.freeTransactions[:last]
-	return t
-}
-
 // freeTransaction requires that only the scheduler may refer to t. Transactions are half of what a leader would otherwise allocate.
 func (l *leader) freeTransaction(t *transaction) {
-	if len(l.freeTransactions) < maxFreeTransactionCount && t.IsReusable() {
+	if t.IsReusable() {
 		*t = transaction{}
-		l.freeTransactions = append(l.freeTransactions, t)
+		l.freeTransactions.Put(t)
 	}
 }
 

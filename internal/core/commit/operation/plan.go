@@ -46,7 +46,7 @@ type Plan struct {
 	HoldExpiry int64
 
 	// firstChanges backs Changes, so that a typical cart needs no allocation.
-	firstChanges [3]Change
+	firstChanges [4]Change
 }
 
 // Build runs Spec.Plan and assigns the changes to participants.

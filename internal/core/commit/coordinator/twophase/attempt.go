@@ -77,7 +77,7 @@ type Attempt struct {
 	// previousCommit links the proposed, unapplied commits with one customer hash, newest first.
 	previousCommit *Attempt
 
-	firstBranches [2]Branch
+	firstBranches [3]Branch
 }
 
 // GetPhase returns the progress of a.
