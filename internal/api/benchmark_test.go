@@ -21,10 +21,12 @@ import (
 type committingBackend struct {
 	fakeBackend
 	bodies []byte
+	// loopIndex is that of the last Submit.
+	loopIndex int
 }
 
-func (b *committingBackend) Submit(_ int, submissions ...*gateway.Submission) {
-	b.bodies = b.bodies[:0]
+func (b *committingBackend) Submit(loopIndex int, submissions ...*gateway.Submission) {
+	b.bodies, b.loopIndex = b.bodies[:0], loopIndex
 	for _, submission := range submissions {
 		for i := range submission.Calls {
 			start, call := len(b.bodies), &submission.Calls[i]

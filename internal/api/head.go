@@ -91,7 +91,7 @@ func (e *exchange) shedIfOverloaded(precedingBatchWork admission.Work) (isShed b
 	switch backend := e.server.backend; {
 	case e.route.class == write:
 		group := e.server.layout.FindGroup(layout.Order, e.slot)
-		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.index, admission.Write, group, *e.worker.unsubmitted.findGroup(group))
+		isShed = e.connection.backlog.IsShedding() || backend.IsShedding(e.worker.gatewayIndex, admission.Write, group, *e.worker.unsubmitted.findGroup(group))
 		e.connection.backlog.ObserveWrite(isShed)
 	case e.route.class == bulkWrite && e.route.finish != nil && e.contentLength <= largeRequestBytes:
 		isShed = backend.IsShedding(e.worker.index, admission.Batch, 0, precedingBatchWork)

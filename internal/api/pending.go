@@ -157,6 +157,10 @@ func (w *worker) runInline(e *exchange) {
 		w.sendResponse(e, nil)
 		return
 	}
+	if e.route.class == bulkWrite {
+		w.batchSubmissions = append(w.batchSubmissions, &e.Submission)
+		return
+	}
 	w.submissions = append(w.submissions, &e.Submission)
 	if e.route.class == write {
 		*w.unsubmitted.findGroup(e.Calls[0].Group) += e.MeasureWork()

@@ -30,17 +30,20 @@ type worker struct {
 	server *Server
 	loop   *eventloop.Loop
 	// index is that of loop in Options.Loops.
-	index     int
-	http1Pool *http1.Pool
-	http2Pool *http2.Pool
+	index int
+	// gatewayIndex is that of the Loop whose gateway gets submissions. See selectGateway.
+	gatewayIndex int
+	http1Pool    *http1.Pool
+	http2Pool    *http2.Pool
 	// exchange is the scratch space of every step that runs in the Loop, so it stays in the CPU cache.
 	exchange     exchange
 	response     protocol.Response
 	metrics      metrics.Buffer
 	freeRequests protocol.FreeList[pendingRequest]
-	submissions  []*gateway.Submission
-	finishing    []*pendingRequest
-	unsubmitted  unsubmittedWork
+	// batchSubmissions go to the gateway of loop, whose credit and flood state they share with waitingBatches.
+	submissions, batchSubmissions []*gateway.Submission
+	finishing                     []*pendingRequest
+	unsubmitted                   unsubmittedWork
 	// waitingBatches are not yet decoded.
 	waitingBatches []*pendingRequest
 	delayedWrites  []delayedWrite
@@ -79,6 +82,7 @@ func (u *unsubmittedWork) findGroup(group layout.GroupID) *admission.Work {
 
 func newWorker(s *Server, loop *eventloop.Loop, limits protocol.Limits) *worker {
 	w := &worker{server: s, loop: loop, http1Pool: http1.NewPool(limits), http2Pool: http2.NewPool(limits), index: slices.Index(s.loops, loop)}
+	w.gatewayIndex = w.index
 	w.exchange.server, w.updateFunction = s, w.updateConnections
 	w.authenticatedMemory.nodeLimit, w.anonymousMemory.nodeLimit = maxHeldBytes, maxAnonymousBytes
 	w.metrics = s.metrics.NewBuffer()
@@ -102,10 +106,13 @@ func (w *worker) flush(now time.Time) time.Time {
 	pollAt := w.runDelayedWrites(now)
 	w.runWaitingBatches(now)
 	if len(w.submissions) > 0 {
-		w.server.backend.Submit(w.index, w.submissions...)
-		clear(w.submissions)
-		w.submissions, w.unsubmitted = w.submissions[:0], unsubmittedWork{}
+		w.submit(w.gatewayIndex, &w.submissions)
+		w.unsubmitted = unsubmittedWork{}
 	}
+	if len(w.batchSubmissions) > 0 {
+		w.submit(w.index, &w.batchSubmissions)
+	}
+	w.selectGateway()
 	w.finishCompleted()
 	if !now.Before(w.sweepAt) {
 		w.sweepConnections(now)
@@ -127,6 +134,21 @@ func (w *worker) flush(now time.Time) time.Time {
 		return time.Time{}
 	}
 	return message.GetEarlier(w.sweepAt, message.GetEarlier(resumeAt, pollAt))
+}
+
+func (w *worker) submit(gatewayIndex int, submissions *[]*gateway.Submission) {
+	w.server.backend.Submit(gatewayIndex, *submissions...)
+	clear(*submissions)
+	*submissions = (*submissions)[:0]
+}
+
+// selectGateway lets the workers of one thread share a gateway. Each gateway in use costs a message to every leader, and one
+// back, in each round (journal/decisions/performance/forwarding.md).
+func (w *worker) selectGateway() {
+	w.gatewayIndex = w.index
+	if index := slices.IndexFunc(w.server.loops[:w.index], w.loop.SharesThread); index >= 0 {
+		w.gatewayIndex = index
+	}
 }
 
 func (w *worker) finishCompleted() {
@@ -191,7 +213,7 @@ func (w *worker) updateConnections() {
 		c.updateState(w.loop.Now())
 	}
 	clear(w.updating)
-	if len(w.scheduled) > 0 || len(w.submissions) > 0 {
+	if len(w.scheduled) > 0 || len(w.submissions)+len(w.batchSubmissions) > 0 {
 		w.loop.Wake()
 	}
 }

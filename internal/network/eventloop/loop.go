@@ -52,6 +52,9 @@ func (l *Loop) Now() time.Time { return l.now }
 // GetBusyTime returns the total duration of the Loop's steps. Any goroutine may call it.
 func (l *Loop) GetBusyTime() time.Duration { return time.Duration(l.busyTime.Load()) }
 
+// SharesThread reports whether other currently runs on the Loop's thread.
+func (l *Loop) SharesThread(other *Loop) bool { return l.thread.Load() == other.thread.Load() }
+
 // AddFlusher makes flush run after each batch of input, posted functions or Wake, and at the time that it last returned,
 // unless that is zero. It can run several times in one iteration.
 func (l *Loop) AddFlusher(flush func(now time.Time) time.Time) {
