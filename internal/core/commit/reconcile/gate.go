@@ -34,9 +34,11 @@ type Gate struct {
 	witnessedIndex, requiredIndex uint64
 	// commonIndex applies to every subject. It covers the writes whose subjects are unknown, such as those of a checkpoint.
 	commonIndex uint64
-	// writes has the elements of indexesBySubject in log order.
-	indexesBySubject map[uint64]uint64
+	// writes is in log order. indexesBySubject covers the first indexedCount of them, and only FindWrite adds to it,
+	// so a follower does not pay for it.
 	writes           []write
+	indexesBySubject map[uint64]uint64
+	indexedCount     int
 	// Only a leader holds anything. responses is in the order of their expiry.
 	responses []heldResponse
 	actions   []heldAction
@@ -69,15 +71,12 @@ func (g *Gate) AddWrite(subject uint64) {
 	if len(g.writes) == maxSubjectCount {
 		g.holdAllSubjects(index)
 	}
-	if g.indexesBySubject == nil {
-		g.indexesBySubject = map[uint64]uint64{}
-	}
-	g.indexesBySubject[subject], g.writes = index, append(g.writes, write{subject, index})
+	g.writes = append(g.writes, write{subject, index})
 }
 
 // holdAllSubjects replaces the known writes, none of which follows index.
 func (g *Gate) holdAllSubjects(index uint64) {
-	g.commonIndex, g.requiredIndex, g.indexesBySubject, g.writes = index, index, nil, nil
+	g.commonIndex, g.requiredIndex, g.indexesBySubject, g.writes, g.indexedCount = index, index, nil, nil, 0
 }
 
 // FinishEntry follows the commands of each entry.
@@ -124,6 +123,12 @@ func (g *Gate) GetRequiredIndex() uint64 { return g.omitWitnessed(g.requiredInde
 // FindWrite returns the index that must be witnessed before subject is revealed, or 0. Without unwitnessed writes it
 // returns 0 for every subject, so a caller that has to compute subject can test GetRequiredIndex first.
 func (g *Gate) FindWrite(subject uint64) uint64 {
+	for ; g.indexedCount < len(g.writes); g.indexedCount++ {
+		if g.indexesBySubject == nil {
+			g.indexesBySubject = map[uint64]uint64{}
+		}
+		g.indexesBySubject[g.writes[g.indexedCount].subject] = g.writes[g.indexedCount].index
+	}
 	return g.omitWitnessed(max(g.commonIndex, g.indexesBySubject[subject]))
 }
 
@@ -164,6 +169,10 @@ func (g *Gate) ObserveWitnessed(now time.Time, index uint64) {
 	}
 	g.witnessedIndex = index
 	for ; len(g.writes) > 0 && g.writes[0].index <= index; g.writes = g.writes[1:] {
+		if g.indexedCount == 0 {
+			continue
+		}
+		g.indexedCount--
 		if subject := g.writes[0].subject; g.indexesBySubject[subject] <= index {
 			delete(g.indexesBySubject, subject)
 		}
