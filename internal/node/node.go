@@ -180,6 +180,8 @@ func (n *node) createEngine(ctx, actorContext context.Context) (err error) {
 			IsRelayed:        func(peer layout.NodeID) bool { return n.router.transport.IsRelayed(peer) },
 			ReadCPUTime:      readCPUTime,
 			ReadRunQueueTime: n.selectRunQueueClock(),
+			CoreCount:        availableCoreCount,
+			ReadIdleTime:     openIdleClock(),
 		},
 		Layout: n.layout, Node: n.self.ID, GatewayCount: len(n.router.clientLoops), Logger: n.Logger, FormatNodes: n.formatNodes, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		GetSender:          func(port message.Port) message.Sender { return n.router.drivers[port] },

@@ -34,5 +34,6 @@ func (m *utilizationMeter) observe(now time.Time, cpuTime time.Duration) (isBusy
 
 // IsBusy implements api.Backend. Nodes that share a machine gain nothing from each other's help.
 func (n *node) IsBusy() bool {
-	return n.config.CountColocated(n.self) == 1 && n.utilization.observe(time.Now(), readCPUTime()/time.Duration(n.coreCount))
+	now := time.Now()
+	return n.config.CountColocated(n.self) == 1 && n.utilization.observe(now, readCPUTime()/time.Duration(n.coreCount)) && n.engine.HasIdleFollowers(now)
 }

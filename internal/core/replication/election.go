@@ -190,6 +190,8 @@ func (g *raftGroup) repeatPreVote(term uint64) {
 
 // forgetLeader schedules this replica's campaign after those of the other members with better scores.
 func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
+	_ = g.node.ForgetLeader() // It never fails for a follower.
+	g.set.planner.UpdatePlan(g.set.updateView())
 	betterCount := 0
 	for member := range g.Members {
 		if getRaftID(member) != leaderID && g.getScore(member) < g.getScore(g.self) {
@@ -200,7 +202,6 @@ func (g *raftGroup) forgetLeader(leaderID uint64, delayTicks int) {
 		delayTicks += betterCount + 1 // The next tick may be imminent.
 	}
 	g.election.campaignTick, g.election.yieldedToID = g.set.Clock.TickCount+delayTicks, raft.None
-	_ = g.node.ForgetLeader() // It never fails for a follower.
 	if delayTicks == 0 {
 		g.campaign()
 	}

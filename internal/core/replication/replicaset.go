@@ -6,6 +6,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
+	"heathmoor.example/checkoutdb/internal/core/replication/placement"
 	"heathmoor.example/checkoutdb/internal/core/replication/recovery"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -14,6 +15,7 @@ import (
 // replicaSet is the Host's state for the five nodes that some of its groups share. It implements liveness.ReplicaSet.
 type replicaSet struct {
 	*liveness.Detector
+	planning
 	host *Host
 	// groups omits the metadata group.
 	groups []*raftGroup
@@ -29,7 +31,7 @@ func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
 		return !slices.ContainsFunc(s.members[:], func(node layout.NodeID) bool { return g.FindMember(node) < 0 })
 	})
 	if index < 0 {
-		s := &replicaSet{host: h, members: g.Members, self: g.self}
+		s := &replicaSet{host: h, members: g.Members, self: g.self, planning: newPlanning(h.Sensors, g.self)}
 		s.Detector = liveness.NewDetector(h.monitor, s, g.Group, g.self)
 		index, h.sets = len(h.sets), append(h.sets, s)
 	}
@@ -64,12 +66,13 @@ func (s *replicaSet) GetApplyStall() (stall time.Duration) {
 }
 
 func (s *replicaSet) SendProbe(member int, probe liveness.Probe) {
-	payload := probe.Append(newPayload(message.Probe, s.groups[0].ID, 0))
+	payload := s.planner.AppendReport(probe.Append(newPayload(message.Probe, s.groups[0].ID, 0)))
 	s.host.Outbox.Send(message.Address{Node: s.members[member], Port: message.ReplicationPort}, payload)
 }
 
 func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *codec.Reader) {
-	if probe := liveness.ReadProbe(reader); reader.Err() == nil {
+	if probe, report := liveness.ReadProbe(reader), placement.ReadReport(reader); reader.Err() == nil {
+		s.planner.ReceiveReport(s.findMember(from), report)
 		s.ReceiveProbe(now, s.findMember(from), probe)
 	}
 }

@@ -4,14 +4,21 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
+	"heathmoor.example/checkoutdb/internal/core/replication/placement"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // recentLeaderTicks covers the time until a leader on a congested link learns of its successor.
 const recentLeaderTicks = 80
 
-func (g *raftGroup) getScore(member int) liveness.Score {
-	return liveness.NewScore(g.getCondition(member), g.getAnnouncedRank(member))
+// getScore orders a group's members for elections and transfers: by condition, by load and speed, and then by rank.
+// The lowest score should lead.
+func (g *raftGroup) getScore(member int) int {
+	condition, preference := g.getCondition(member), g.getPreference(member)
+	if condition == liveness.Demoted && preference == placement.Planned { // The plan has its own backoff.
+		condition = liveness.Healthy
+	}
+	return (int(condition)*int(placement.PreferenceCount)+int(preference))*layout.ReplicaCount + g.getAnnouncedRank(member)
 }
 
 func (g *raftGroup) getCondition(member int) liveness.Condition {
@@ -40,6 +47,7 @@ func (g *raftGroup) updateDemotion(wasLeader bool) {
 	}
 	if !g.isLeader() && g.host.tickCount < g.election.leaderExpiryTick {
 		g.set.Demote()
+		g.set.planner.ObserveReplacement()
 	}
 	g.election.leaderExpiryTick = 0
 }

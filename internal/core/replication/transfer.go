@@ -5,11 +5,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"heathmoor.example/checkoutdb/internal/core/replication/liveness"
+	"heathmoor.example/checkoutdb/internal/core/replication/placement"
+	"heathmoor.example/checkoutdb/internal/model/layout"
 )
 
 // successorTicks is the time for which a member must have the best score before a working leader transfers to it.
 // It doubles with each transfer that fails, because such a transfer stops the group for quorumCheckTicks.
 const successorTicks = 20
+
+// plannedSuccessorTicks replaces it while the groups are spread, when the leader's queues grow with every tick.
+const plannedSuccessorTicks = 4
 
 // transfer is a leader's state for moving its group to the member with the best score.
 type transfer struct {
@@ -23,6 +28,8 @@ type transfer struct {
 	transfereeID uint64
 	// isVoluntary is true during a transfer by a working leader.
 	isVoluntary bool
+	// voluntaryTerm is the term of the last such transfer.
+	voluntaryTerm uint64
 }
 
 // selectSuccessor returns the follower with the best score among those that receive appends and satisfy isAllowed.
@@ -40,7 +47,8 @@ func (g *raftGroup) selectSuccessor(isAllowed func(member int) bool) (successorI
 }
 
 func (g *raftGroup) isBetterLeader(member int) bool {
-	return g.set.CanSucceed(g.getSetMember(member)) && g.getScore(member) < g.getScore(g.self)
+	canSucceed := g.set.CanSucceed(g.getSetMember(member)) || g.getPreference(member) == placement.Planned
+	return canSucceed && g.getScore(member) < g.getScore(g.self)
 }
 
 func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
@@ -57,11 +65,15 @@ func (g *raftGroup) tickTransfer(status raft.BasicStatus) {
 	t.successorAge++
 	t.isVoluntary = t.isVoluntary && status.LeadTransferee != raft.None
 	t.previousCommit = status.GetCommit()
+	minAge := successorTicks << min(t.attemptCount, maxBackoffShift)
+	if g.set.planner.IsSpread() && t.attemptCount == 0 {
+		minAge = plannedSuccessorTicks
+	}
 	switch {
 	case status.LeadTransferee != raft.None:
 	case g.host.isDraining:
 		g.transferToAnyFollower()
-	case successorID == raft.None || t.successorAge < successorTicks<<min(t.attemptCount, maxBackoffShift):
+	case successorID == raft.None || t.successorAge < minAge:
 	case g.getMatchIndex(successorID) >= previousCommit: // The group commits nothing until the successor has the whole log.
 		g.startTransfer(successorID)
 	}
@@ -85,6 +97,14 @@ func (g *raftGroup) startTransfer(successorID uint64) {
 	t := &g.transfer
 	t.transfereeID, t.successorAge = successorID, 0
 	t.attemptCount++
-	t.isVoluntary = g.getCondition(g.self) < liveness.Degraded
+	if t.isVoluntary = g.getCondition(g.self) < liveness.Degraded; t.isVoluntary {
+		t.voluntaryTerm = g.leaderTerm
+	}
 	g.node.TransferLeader(successorID)
+}
+
+// GetTransferTerm returns the last term in which this node, as a working leader, has started to transfer a group, or 0.
+// Only the Host's own goroutine may call it.
+func (h *Host) GetTransferTerm(group layout.GroupID) uint64 {
+	return h.findGroup(group).transfer.voluntaryTerm
 }

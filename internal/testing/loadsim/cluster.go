@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/config"
+	"heathmoor.example/checkoutdb/internal/core/replication"
 	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
 )
 
 // leaderPollInterval is the resolution of LeaderChange.At.
@@ -43,6 +45,8 @@ type LeaderChange struct {
 	Group layout.GroupID
 	Node  layout.NodeID
 	Term  uint64
+	// IsTransfer means that the previous leader was working, and has handed the group over.
+	IsTransfer bool
 }
 
 // Cluster is a simulated cluster with its clients. Its methods panic if the cluster gives a wrong answer.
@@ -137,11 +141,20 @@ func (c *Cluster) pollLeaders() {
 		for _, replica := range m.process.engine.Replicas {
 			group := replica.Group.ID
 			if status := replica.GetStatus(m.convertTime(c.now)); status.State == "leader" && status.Term > c.leaders[group].Term {
-				c.leaders[group] = LeaderChange{c.now, group, m.ID, status.Term}
+				c.leaders[group] = LeaderChange{c.now, group, m.ID, status.Term, c.hasTransferred(group, status.Term-1)}
 				c.leaderChanges = append(c.leaderChanges, c.leaders[group])
 			}
 		}
 	}
+}
+
+func (c *Cluster) hasTransferred(group layout.GroupID, term uint64) bool {
+	p := c.machines[c.GetLeader(group)].process
+	if p == nil || term == 0 {
+		return false
+	}
+	host, _ := p.drivers[message.ReplicationPort].actor.(*replication.Host)
+	return host.GetTransferTerm(group) == term
 }
 
 // GetLeader returns the node that leads, or last led, a group.

@@ -1,6 +1,9 @@
 package loadsim
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // corePool is the cores that all nodes share. The kernel divides them equally among the runnable threads.
 type corePool struct{ runnable []*thread }
@@ -16,4 +19,17 @@ func (c *corePool) addRunnable(t *thread) float64 {
 	}
 	c.runnable = append(slices.DeleteFunc(c.runnable, func(other *thread) bool { return other == t || other.now <= p.now }), t)
 	return max(1, float64(len(c.runnable))/float64(p.cluster.SharedCoreCount))
+}
+
+// getIdleTime returns the mean idle time of the cores that the node may use.
+func (m *machine) getIdleTime() time.Duration {
+	c := m.cluster
+	if c.SharedCoreCount == 0 {
+		return m.now - (m.usage.CPU+m.processor.stolenTime)/time.Duration(c.CoreCount)
+	}
+	var cpuTime time.Duration
+	for _, other := range c.machines {
+		cpuTime += other.usage.CPU
+	}
+	return m.now - cpuTime/time.Duration(c.SharedCoreCount)
 }

@@ -81,7 +81,11 @@ func TestUniformSlownessMovesNoLeader(t *testing.T) {
 			t.Parallel()
 			c := startWithStandardLoad(15_000)
 			c.SetConditions(conditions, slices.Concat(c.SelectNodes(config.RoleOrder), c.SelectNodes(config.RolePayment))...)
-			if summary := c.Run(4 * time.Second).Summarize(); len(summary.LeaderChanges) > 0 {
+			maxTransferCount := 0
+			if conditions.Slowdown > 0 { // Busy leaders spread their groups.
+				maxTransferCount = len(c.Layout.Groups)
+			}
+			if summary := c.Run(4 * time.Second).Summarize(); summary.FailoverCount > 0 || len(summary.LeaderChanges) > maxTransferCount {
 				t.Errorf("%v: %+v", summary, summary.LeaderChanges[0])
 			}
 		})

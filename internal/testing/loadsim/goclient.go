@@ -37,7 +37,7 @@ func (c *clientConnection) startWrite(now time.Duration, requestCount int) bool 
 
 // selectByLoad returns the leader or, while that is busy, this generator's follower in the group.
 func (g *generator) selectByLoad(group *layout.Group, leader layout.NodeID) layout.NodeID {
-	if !g.cluster.machines[leader].isBusy {
+	if !g.cluster.machines[leader].prefersForwarding {
 		return leader
 	}
 	const followerCount = layout.ReplicaCount - 1
@@ -104,6 +104,7 @@ func (o *operation) IsCancelled() bool { return false }
 func (m *machine) sampleUtilization() {
 	percent := 100 * (m.getProcessCPUTime() - m.sampledCPUTime) / utilizationWindow / time.Duration(m.cluster.CoreCount)
 	m.isBusy = percent >= busyPercent || m.isBusy && percent >= idlePercent
+	m.prefersForwarding = m.isBusy && (m.process == nil || m.process.engine.HasIdleFollowers(m.convertTime(m.now)))
 	m.sampledCPUTime = m.getProcessCPUTime()
 }
 

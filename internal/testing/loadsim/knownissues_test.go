@@ -49,23 +49,15 @@ func TestZoneReturnOnSharedCoresDelaysCheckoutsAsExpected(t *testing.T) {
 	knownissue.ExpectFailure(t, knownissue.Deterministic, wait > maxWait, "a wait of %v on 2 shared cores", wait)
 }
 
-// The same link on a leader with spare CPU is the control.
+// On machines of their own, the leader is replaced: see TestSaturatedLeaderOnSlowLinkLosesItsGroups.
 func TestSaturatedLeaderKeepsGroupsOnSlowLinkAsExpected(t *testing.T) {
 	t.Parallel()
-	runFault := func(slowdown float64) Summary {
-		c := Start(Options{CoreCount: 1})
-		c.Run(3 * time.Second)
-		leader := c.GetLeader(0)
-		c.SetConditions(Conditions{Slowdown: slowdown}, leader)
-		c.SetLoad(Load{Rate: 15_000, MaxAttemptCount: 6})
-		c.Run(time.Second)
-		c.SetConditions(Conditions{Slowdown: slowdown, MbitPerSecond: 16.8}, leader)
-		return c.Run(3 * time.Second).Summarize()
-	}
-	if control := runFault(2); len(control.LeaderChanges) == 0 {
-		t.Errorf("expected the replacement of the unsaturated leader: %v", control)
-	}
-	summary := runFault(6)
+	c := Start(Options{SharedCoreCount: 2, CoreCount: 1})
+	c.Run(3 * time.Second)
+	c.SetLoad(Load{Rate: 60_000, MaxAttemptCount: 6})
+	c.Run(time.Second)
+	c.SetConditions(Conditions{MbitPerSecond: 16.8}, c.GetLeader(0))
+	summary := c.Run(3 * time.Second).Summarize()
 	knownissue.ExpectFailure(t, knownissue.Deterministic, len(summary.LeaderChanges) == 0, "the leader kept its groups: %v", summary)
 }
 

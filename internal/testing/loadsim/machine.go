@@ -1,6 +1,7 @@
 package loadsim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math"
@@ -33,6 +34,7 @@ type machine struct {
 	tunnel               tunnel
 	processor            processor
 	isBusy               bool
+	prefersForwarding    bool
 	sampledCPUTime       time.Duration
 	process              *process // nil while the node is down
 }
@@ -70,6 +72,7 @@ func (m *machine) startProcess() {
 		Sensors: liveness.Sensors{
 			CountSegments: p.countSegments, IsUnreachable: m.isUnreachable, ReadCPUTime: m.getProcessCPUTime,
 			ReadRunQueueTime: func() time.Duration { return p.runQueueTime },
+			CoreCount:        cmp.Or(m.cluster.SharedCoreCount, m.cluster.CoreCount), ReadIdleTime: m.getIdleTime,
 		},
 		Log: (*log)(p), StoredLogs: m.logs, Stores: map[layout.GroupID]state.Store{},
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },

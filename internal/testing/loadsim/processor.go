@@ -13,6 +13,7 @@ const meanStealTime = 3 * time.Millisecond
 type processor struct {
 	random               *rand.Rand
 	slowdown, stealShare float64
+	stolenTime           time.Duration
 }
 
 func drawProcessor(costs *Costs, random *rand.Rand) processor {
@@ -24,7 +25,7 @@ func drawProcessor(costs *Costs, random *rand.Rand) processor {
 
 // newProcessor takes a quantile from 0 (fastest) to 1. Slow machines have the most steal time, since a busy host causes both.
 func newProcessor(costs *Costs, random *rand.Rand, quantile float64) processor {
-	return processor{random, math.Pow(costs.SpeedRatio, quantile-0.5), costs.MaxStealPercent / 100 * math.Pow(quantile, 4)}
+	return processor{random: random, slowdown: math.Pow(costs.SpeedRatio, quantile-0.5), stealShare: costs.MaxStealPercent / 100 * math.Pow(quantile, 4)}
 }
 
 // execute returns the CPU time and the elapsed time of work with a nominal cost.
@@ -36,5 +37,7 @@ func (p *processor) execute(cost time.Duration) (cpuTime, elapsed time.Duration)
 	if p.random.Float64() >= p.stealShare*float64(cpuTime)/float64(meanStealTime) {
 		return cpuTime, cpuTime
 	}
-	return cpuTime, cpuTime + time.Duration(p.random.ExpFloat64()*float64(meanStealTime))
+	stolenTime := time.Duration(p.random.ExpFloat64() * float64(meanStealTime))
+	p.stolenTime += stolenTime
+	return cpuTime, cpuTime + stolenTime
 }

@@ -39,8 +39,8 @@ func TestScaledOutClusterLosesAndRegainsZone(t *testing.T) {
 		countsByZone[c.Nodes[leader].Zone]++
 	}
 	t.Logf("leaders by zone: %v", countsByZone)
-	if setCount := len(c.Nodes) / layout.ReplicaCount; len(leaders) != setCount {
-		t.Errorf("%d nodes lead, expected one for each of the %d sets", len(leaders), setCount)
+	if setCount := len(c.Nodes) / layout.ReplicaCount; len(leaders) < setCount || len(leaders) > setCount+1 {
+		t.Errorf("%d nodes lead, expected one for each of the %d sets, and at most one more for the busy inventory group", len(leaders), setCount)
 	}
 	c.Restart(zone...)
 	returned := c.Run(2 * time.Second)

@@ -48,6 +48,8 @@ type Summary struct {
 	// BulkCount counts the answered feed pages and items of batches.
 	BulkCount     int
 	LeaderChanges []LeaderChange
+	// FailoverCount counts the LeaderChanges that are not transfers.
+	FailoverCount int
 	// Total is the usage of all machines, and BusiestNode used the most CPU.
 	Total                       Usage
 	BusiestNode                 layout.NodeID
@@ -105,6 +107,9 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 	for _, change := range p.cluster.leaderChanges {
 		if p.contains(change.At) {
 			s.LeaderChanges = append(s.LeaderChanges, change)
+			if !change.IsTransfer {
+				s.FailoverCount++
+			}
 		}
 	}
 	for node, usage := range p.Usage {
@@ -120,7 +125,7 @@ func (p Phase) Summarize(excludedNodes ...layout.NodeID) Summary {
 
 func (s Summary) String() string {
 	const unit = 100 * time.Microsecond
-	return fmt.Sprintf("%.0f commits/s, p50 %v, p99 %v (checkouts %v), max %v, %d shed, %d timeouts, %d leader changes, %.2f cores (%.2f on node %d)",
-		s.CommitRate, s.P50.Round(unit), s.P99.Round(unit), s.CheckoutP99.Round(unit), s.Max.Round(unit), s.ShedCount, s.TimeoutCount, len(s.LeaderChanges),
+	return fmt.Sprintf("%.0f commits/s, p50 %v, p99 %v (checkouts %v), max %v, %d shed, %d timeouts, %d leader changes (%d failovers), %.2f cores (%.2f on node %d)",
+		s.CommitRate, s.P50.Round(unit), s.P99.Round(unit), s.CheckoutP99.Round(unit), s.Max.Round(unit), s.ShedCount, s.TimeoutCount, len(s.LeaderChanges), s.FailoverCount,
 		s.CoreCount, s.BusiestCoreCount, s.BusiestNode)
 }

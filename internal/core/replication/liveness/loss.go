@@ -10,7 +10,7 @@ const (
 	lossSampleTicks = 4
 	// The counts decay with each sample, and start from priorSegmentCount, so that one loss on an idle link weighs little.
 	lossDecay         = 7.0 / 8
-	priorSegmentCount = 100
+	priorSegmentCount = 50
 )
 
 // lossEstimate has the last reading of Sensors.CountSegments, and decaying sums of its increases.

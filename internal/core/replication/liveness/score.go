@@ -41,14 +41,6 @@ type ownCondition struct {
 	demotionExpiryTick int
 }
 
-// Score orders a group's members for elections and transfers. The lowest score should lead.
-type Score int
-
-// NewScore orders members by condition, and then by their rank in the group.
-func NewScore(condition Condition, rank int) Score {
-	return Score(int(condition)*layout.ReplicaCount + rank)
-}
-
 // GetCondition returns the condition that member has announced, or a worse one that this node has observed.
 func (d *Detector) GetCondition(member int) Condition {
 	switch {

@@ -55,12 +55,3 @@ func TestDemotionExpires(t *testing.T) {
 		t.Errorf("the condition is %d, expected %d", c.nodes[0].GetCondition(0), Healthy)
 	}
 }
-
-func TestConditionOutweighsRank(t *testing.T) {
-	for condition := Healthy; condition < Ineligible; condition++ {
-		first, last, worse := NewScore(condition, 0), NewScore(condition, layout.ReplicaCount-1), NewScore(condition+1, 0)
-		if first >= last || last >= worse {
-			t.Errorf("condition %d has the scores %d to %d and the next one starts at %d, expected an ascending order", condition, first, last, worse)
-		}
-	}
-}
