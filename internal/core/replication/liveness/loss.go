@@ -10,7 +10,7 @@ const (
 	lossSampleTicks = 4
 	// The counts decay with each sample, and start from priorSegmentCount, so that one loss on an idle link weighs little.
 	lossDecay         = 7.0 / 8
-	priorSegmentCount = 50
+	priorSegmentCount = 100
 )
 
 // lossEstimate has the last reading of Sensors.CountSegments, and decaying sums of its increases.
@@ -31,6 +31,21 @@ func (e *lossEstimate) observeCounts(sentCount, lostCount uint64) {
 
 func (e *lossEstimate) getLatency() time.Duration {
 	return time.Duration(e.lostSum / (e.sentSum + priorSegmentCount) * float64(fullLossLatency))
+}
+
+// getAnnouncedLossLatency includes the losses that this node has on all its other links. A link with little
+// traffic, such as that of a deferred follower, would show them late.
+func (d *Detector) getAnnouncedLossLatency(member int) time.Duration {
+	commonLatency, linkCount := fullLossLatency, 0
+	for other := range d.links {
+		if other != member && other != d.self && !d.isSilent(other) {
+			commonLatency, linkCount = min(commonLatency, d.links[other].loss.getLatency()), linkCount+1
+		}
+	}
+	if linkCount < 2 { // The fault may be that member's.
+		commonLatency = 0
+	}
+	return max(d.links[member].loss.getLatency(), commonLatency)
 }
 
 func (d *Detector) tickLossEstimates() {
