@@ -45,6 +45,15 @@ func FuzzDecodeRequest(f *testing.F) {
 	addWithTruncations(f, refund.Append(nil))
 	refund.Refunded.IsRequested, refund.Refunded.Progress = true, RefundProgress{Index: 3, IsOpen: true, Amount: 7, Quantities: []int64{0, 2}}
 	addWithTruncations(f, refund.Append(nil))
+	held := newExampleRequest(Hold)
+	held.Amount = MaxHoldSeconds
+	addWithTruncations(f, held.Append(nil))
+	held.Cart.Hold = &HoldReference{Text: []byte(HoldID(held.Order).String()), CreatedAt: 5, ExpiresAt: 1005, UsedBy: AttemptID{3, 4}}
+	held.Rows[0].Sale = &Sale{Interval{1, MaxTime}, 2, NoPurchaseLimit}
+	held.Patch.HasSale, held.Patch.Sale = true, held.Rows[0].Sale
+	for _, held.Operation = range []Operation{Checkout, ReleaseHold, CreateSKUs, PatchSKU} {
+		addWithTruncations(f, held.Append(nil))
+	}
 	f.Add((&Request{Operation: ListEvents, Limit: 1, Filter: NewListFilter()}).Append(nil))
 	f.Add([]byte{byte(CreateSKUs), 0, 0, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, data []byte) {

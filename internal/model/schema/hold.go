@@ -82,6 +82,16 @@ func PeekHold(request []byte) (hold HoldReference, hasHold bool) {
 	return readHoldReference(&reader), true
 }
 
+// GetHoldExpiry takes the record of a Hold.
+func (r *Record) GetHoldExpiry() int64 {
+	reader := codec.NewReader(r.Request)
+	_, _, _ = reader.ReadUint8(), reader.ReadBytes(), reader.ReadBytes()
+	for range reader.ReadCount() {
+		readLine(&reader)
+	}
+	return r.CreatedAt + 1000*reader.ReadInt()
+}
+
 // HoldStatus is stored on disk.
 type HoldStatus uint8
 
@@ -152,7 +162,7 @@ func NewHoldView(record *Record, request *Request) HoldView {
 	view := HoldView{Customer: request.Owner, Lines: request.Cart.Lines}
 	hold := request.Cart.Hold
 	if hold == nil {
-		view.ID, view.CreatedAt, view.ExpiresAt = HoldID(record.GetOrderID()), record.CreatedAt, record.CreatedAt+1000*request.Amount
+		view.ID, view.CreatedAt, view.ExpiresAt = HoldID(record.GetOrderID()), record.CreatedAt, record.GetHoldExpiry()
 		return view
 	}
 	view.ID, view.CreatedAt, view.ExpiresAt, view.EndedBy = HoldID(request.Order), hold.CreatedAt, hold.ExpiresAt, record.Attempt

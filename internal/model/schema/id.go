@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
@@ -91,7 +92,7 @@ func ParseOrderID(text []byte) (OrderID, bool) {
 		return OrderID{}, false
 	}
 	id := OrderID{Slot: layout.Slot(binary.BigEndian.Uint16(raw[:])), Attempt: ParseAttemptKey(raw[:])}
-	return id, id.Slot < layout.SlotCount && id.String() == string(text)
+	return id, id.Slot < layout.SlotCount && !bytes.ContainsAny(text, "ABCDEF")
 }
 
 func (id OrderID) append(buffer []byte) []byte {

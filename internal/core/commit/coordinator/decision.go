@@ -84,8 +84,8 @@ func (l *leader) finishAttempt(now time.Time, record []byte) {
 	t := a.transaction
 	if a.Code == schema.OK {
 		l.limits.ObserveAppliedCommit(a.Plan)
-		if a.Plan.Spec.ActiveHolds > 0 {
-			l.expirer.observeHold(a.CreatedAt + a.Plan.HoldExpiry)
+		if a.Plan.Spec.ActiveHolds != 0 {
+			l.expirer.observeCommit(&a.Attempt)
 		}
 	}
 	if l.failpoint.Delivery {

@@ -26,10 +26,11 @@ import (
 // A slower scan repeats those that have failed, and logs the time before which no hold is active, where the next leader starts.
 
 const (
-	// maxRunningExpiryCount bounds the delay that many holds with one time add to the clients' writes.
-	maxRunningExpiryCount = 512
-	expiryPageSize        = 128
-	maxExpiryScanCount    = 20_000
+	// The window of running expiries bounds the delay that they add to the clients' writes. It grows by its minimum for each
+	// second by which they are late, or a long round trip could keep their rate below that of new holds.
+	minExpiryWindow, maxExpiryWindow = 384, 2048
+	expiryPageSize                   = 128
+	maxExpiryScanCount               = 20_000
 	// expiryInterval lets a steady stream of expiries share its reads.
 	expiryInterval = 10 * time.Millisecond
 	// expiryRetryInterval is also the age from which a running expiry is presumed to wait for a failed group, and delays no other.
@@ -49,8 +50,12 @@ type expirer struct {
 
 	isReading       bool
 	readAt, retryAt time.Time
+	// endedDuringRead has the holds that the running read may wrongly return as active.
+	endedDuringRead map[schema.OrderID]bool
 	// running is in the order of their starts.
 	running []runningExpiry
+	// request is scratch space.
+	request schema.Request
 }
 
 type retryScan struct {
@@ -95,8 +100,14 @@ func readExpiryPage(view orders.View, start holds.Position, endTime int64) expir
 	return page
 }
 
-// observeHold follows the apply of a new hold.
-func (e *expirer) observeHold(expiresAt int64) { e.earliestNew = min(e.earliestNew, expiresAt) }
+// observeCommit follows the apply of a hold or of its end.
+func (e *expirer) observeCommit(a *twophase.Attempt) {
+	if a.Plan.Spec.ActiveHolds > 0 {
+		e.earliestNew = min(e.earliestNew, a.CreatedAt+a.Plan.HoldExpiry)
+	} else if e.isReading {
+		e.endedDuringRead[a.Plan.Order] = true
+	}
+}
 
 // expireHolds has the result of Flush.
 func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
@@ -107,14 +118,12 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	for len(e.running) > 0 && (l.orderLocks.holders[e.running[0].hold] == nil || now.Sub(e.running[0].startedAt) >= expiryRetryInterval) {
 		e.running = e.running[1:]
 	}
-	if len(e.running) > maxRunningExpiryCount-expiryPageSize {
-		return e.running[0].startedAt.Add(expiryRetryInterval)
-	}
-	if now.Before(e.readAt) {
-		return e.readAt
-	}
 	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
 	switch {
+	case len(e.running) > getExpiryWindow(groupTime-min(dueAt, groupTime))-expiryPageSize:
+		return e.running[0].startedAt.Add(expiryRetryInterval)
+	case now.Before(e.readAt):
+		return e.readAt
 	case dueAt <= groupTime:
 		l.continueMainScan(groupTime + 1)
 	case e.retry != nil || e.needsRetry && !now.Before(e.retryAt):
@@ -129,6 +138,10 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 	return now.Add(time.Millisecond) // The read may have finished already.
 }
 
+func getExpiryWindow(lateMilliseconds int64) int {
+	return int(min(minExpiryWindow*(1000+lateMilliseconds)/1000, maxExpiryWindow))
+}
+
 // mayExpireHolds changes with an input or with the heartbeat, so it needs no timer.
 func (l *leader) mayExpireHolds() bool {
 	return l.getRefusal() == schema.OK && l.getWriteRefusal() == schema.OK && l.areSalesVerified
@@ -137,16 +150,19 @@ func (l *leader) mayExpireHolds() bool {
 // readExpiries starts the expiries of a page, after it has passed that page to advance.
 func (l *leader) readExpiries(start holds.Position, endTime int64, advance func(*expiryPage)) {
 	e := &l.expirer
-	e.isReading = true
+	if e.isReading = true; e.endedDuringRead == nil {
+		e.endedDuringRead = map[schema.OrderID]bool{}
+	}
 	var page expiryPage
 	l.StartRead(func(reader state.Reader) { page = readExpiryPage(l.table.NewView(reader), start, endTime) }, func(isComplete bool) {
+		defer clear(e.endedDuringRead)
 		if e.isReading = false; !isComplete {
 			e.readAt = l.now.Add(expiryRetryInterval)
 			return
 		}
 		advance(&page)
 		for _, subject := range page.active {
-			l.startExpiry(l.now, subject)
+			l.startExpiry(l.now, subject, e.endedDuringRead)
 		}
 	})
 }
@@ -188,10 +204,13 @@ func (l *leader) continueRetryScan(now time.Time) {
 	})
 }
 
-// startExpiry takes an encoded schema.HoldView. It skips a hold whose transaction would only wait for a failed group.
-func (l *leader) startExpiry(now time.Time, subject []byte) {
-	spec, request := operation.FindSpec(schema.ReleaseHold), schema.Request{Operation: schema.ReleaseHold}
-	spec.Resolve(&request, subject)
+// startExpiry takes the encoded schema.HoldView of a hold that is active unless it is in ended. It skips one whose
+// transaction would only wait for a failed group.
+func (l *leader) startExpiry(now time.Time, subject []byte, ended map[schema.OrderID]bool) {
+	spec, request := operation.FindSpec(schema.ReleaseHold), &l.expirer.request
+	if spec.Resolve(request, subject); ended[request.Order] {
+		return
+	}
 	for _, line := range request.Cart.Lines {
 		if !l.attempts.GetStream(l.layout.FindGroup(layout.Inventory, layout.HashSlot(line.SKU))).IsReachable(now) {
 			return
@@ -202,11 +221,21 @@ func (l *leader) startExpiry(now time.Time, subject []byte) {
 		return
 	}
 	w := scheduler.Waiter{
-		Caller: rpc.NewInternalCaller(), Request: request.Append(nil),
+		Caller: rpc.NewInternalCaller(), Request: request.Append(make([]byte, 0, len(subject)+32)),
 		Deadline: now.Add(scheduler.MaxCopyLifetime), ArrivalSequence: l.attempts.GetNextSequence(),
 	}
 	l.expirer.running = append(l.expirer.running, runningExpiry{request.Order, now})
-	l.startKeyed(now, &w, spec, &request, subject)
+	ownerHash := l.table.HashName(request.Owner)
+	keyHash := l.table.HashKey(ownerHash, request.Key)
+	if l.orderLocks.holders[request.Order] != nil || l.findTransaction(keyHash, w.Request) != nil {
+		l.startKeyed(now, &w, spec, request, subject) // It queues, or extends the deadline of the running release.
+		return
+	}
+	// The key of an active hold has no outcome, and subject is current, which saves the two reads of startKeyed.
+	t := l.addKeyedTransaction(now, &w, spec, request.Owner, ownerHash, keyHash)
+	t.Plan.Order = request.Order
+	l.orderLocks.acquire(t)
+	l.planTransaction(now, t, request, subject)
 }
 
 // deferLateCheckout takes a transaction that has its hold's lock, and that hold. If the hold is due, it starts the expiry
@@ -216,7 +245,7 @@ func (l *leader) deferLateCheckout(now time.Time, t *transaction, subject []byte
 		return false
 	}
 	l.refuseTransaction(t, schema.Expired)
-	l.startExpiry(now, subject)
+	l.startExpiry(now, subject, nil)
 	return true
 }
 

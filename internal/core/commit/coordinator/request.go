@@ -83,14 +83,19 @@ func (l *leader) startKeyed(now time.Time, w *scheduler.Waiter, spec *operation.
 		l.joinTransaction(now, t, w)
 		return
 	}
-	t := l.newTransaction(now, w, spec)
-	t.Plan.Owner, t.Plan.OwnerHash, t.Plan.KeyHash = request.Owner, ownerHash, keyHash
-	l.transactions.Add(keyHash, t)
+	t := l.addKeyedTransaction(now, w, spec, request.Owner, ownerHash, keyHash)
 	if l.store.MayContainHash(state.KeyIndex, keyHash) {
 		l.lookUpOutcome(t, subject)
 	} else {
 		l.startTransaction(now, t, request, subject)
 	}
+}
+
+func (l *leader) addKeyedTransaction(now time.Time, w *scheduler.Waiter, spec *operation.Spec, owner []byte, ownerHash, keyHash uint64) *transaction {
+	t := l.newTransaction(now, w, spec)
+	t.Plan.Owner, t.Plan.OwnerHash, t.Plan.KeyHash = owner, ownerHash, keyHash
+	l.transactions.Add(keyHash, t)
+	return t
 }
 
 // startTransaction runs a transaction whose key has no outcome.

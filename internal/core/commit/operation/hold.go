@@ -69,7 +69,7 @@ func checkActiveHoldCount(plan *Plan, proposed iter.Seq[*Plan]) (schema.Code, St
 
 // findHold returns an encoded schema.HoldView.
 func findHold(view View, request *schema.Request) (subject []byte) {
-	return view.Read(&schema.Request{Operation: schema.GetHold, Order: request.Order}).Body
+	return view.FindHold(schema.HoldID(request.Order))
 }
 
 func resolveRelease(request *schema.Request, subject []byte) {

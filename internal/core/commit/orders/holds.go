@@ -1,8 +1,6 @@
 package orders
 
 import (
-	"bytes"
-
 	"heathmoor.example/checkoutdb/internal/core/commit/holds"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -25,15 +23,20 @@ func (v View) FindHold(id schema.HoldID) []byte {
 	if record.Code != schema.OK || schema.PeekOperation(record.Request) != schema.Hold || record.GetOrderID() != schema.OrderID(id) {
 		return nil
 	}
-	request := mustDecodeRequest(record.Request)
-	position := holds.Position{ExpiresAt: schema.NewHoldView(&record, &request).ExpiresAt, ID: id}
-	encoded = bytes.Clone(encoded)
-	return append(holds.GetState(v.Reader, position).Append(nil), encoded...)
+	view := newActiveHoldView(encoded) // The next read invalidates encoded.
+	if state := holds.GetState(v.Reader, holds.Position{ExpiresAt: record.GetHoldExpiry(), ID: id}); state.Status != schema.HoldActive {
+		return append(state.Append(nil), view[len(view)-len(encoded):]...)
+	}
+	return view
+}
+
+func newActiveHoldView(record []byte) []byte {
+	return append(schema.HoldState{}.Append(make([]byte, 0, 1+len(record))), record...)
 }
 
 // GetActiveHold is FindHold for a hold that is known to be active.
 func (v View) GetActiveHold(id schema.HoldID) []byte {
-	return append(schema.HoldState{}.Append(nil), v.getRecord(schema.OrderID(id))...)
+	return newActiveHoldView(v.getRecord(schema.OrderID(id)))
 }
 
 func (v View) listHolds(request *schema.Request) schema.Response {

@@ -70,6 +70,10 @@ var unsharedWrites = map[string]func(s *sim.Scenario) (write *sim.ClientRequest,
 		// The availability has bounds, which include both outcomes.
 		return newRequest(schema.Adjustment), append(listSKUReads(s, sim.SKUName)[:2], newRequest(schema.Adjustment), newRequest(schema.GetAdjustment))
 	},
+	"hold": func(s *sim.Scenario) (*sim.ClientRequest, []*sim.ClientRequest) {
+		holds := s.NewOwnedRequest(layout.Order, schema.Request{Operation: schema.ListHolds, Limit: schema.MaxPageSize})
+		return s.NewHold("key", 1, 600), slices.Concat(listKeyReads(s), listSKUReads(s, sim.SKUName)[:2], []*sim.ClientRequest{holds})
+	},
 	"patch": func(s *sim.Scenario) (*sim.ClientRequest, []*sim.ClientRequest) {
 		return newPricePatch(s), listSKUReads(s, sim.SKUName)
 	},
