@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/liveness"
@@ -58,6 +59,29 @@ func (l *leader) GetLimitVersion(a *twophase.Attempt) (version uint32, isKnown b
 	return l.limits.GetRefundCount(a.Plan.OwnerHash), !getAttempt(a).limitCheck.HasEarlyCheck()
 }
 
+// voteChunk is scratch space for the votes whose cache misses overlap. attempts[i] is that of votes[i], or nil.
+type voteChunk struct {
+	votes    [64]commit.Vote
+	attempts [64]*twophase.Attempt
+}
+
+func (l *leader) receiveVoteChunk(now time.Time, from *twophase.Stream, reader *codec.Reader) {
+	c, count := &l.voteChunk, 0
+	for ; count < len(c.votes) && reader.HasMore(); count++ {
+		cpucache.PrefetchAhead(reader.PeekRest()[:1])
+		if c.votes[count] = commit.ReadVote(reader); reader.Err() != nil {
+			break
+		}
+		c.attempts[count] = l.attempts.Find(c.votes[count].Sequence)
+	}
+	for i := -prefetchLevelCount * prefetchDistance; i < count; i++ {
+		if l.prefetchVoters(c.attempts[:count], i); i >= 0 {
+			l.receiveVote(now, from, &c.votes[i])
+		}
+	}
+	clear(c.attempts[:count])
+}
+
 func (l *leader) receiveVote(now time.Time, from *twophase.Stream, vote *commit.Vote) {
 	if vote.Verdict == commit.BarrierPassed {
 		l.startBarrier(vote.Sequence)
@@ -67,7 +91,6 @@ func (l *leader) receiveVote(now time.Time, from *twophase.Stream, vote *commit.
 	if voting == nil {
 		return
 	}
-	l.prefetchAttempts(l.attempts.ListFrom(voting))
 	a, branch := getAttempt(voting), voting.FindOpenBranch(from)
 	if branch == nil {
 		return

@@ -57,9 +57,10 @@ type leader struct {
 	proposedEpoch uint64
 
 	// Scratch space.
-	received []scheduler.Waiter
-	request  schema.Request
-	buffer   []byte
+	voteChunk voteChunk
+	received  []scheduler.Waiter
+	request   schema.Request
+	buffer    []byte
 }
 
 func newLeader(now time.Time, c *Coordinator) *leader {

@@ -114,8 +114,6 @@ func (s *outgoingStream) receiveVotes(now time.Time, reader *codec.Reader) {
 	s.receivePositions(now, positions)
 	s.exchangeSalvage(now, positions.NeedsSalvage)
 	for reader.HasMore() {
-		if vote := commit.ReadVote(reader); reader.Err() == nil {
-			s.leader.receiveVote(now, s.Stream, &vote)
-		}
+		s.leader.receiveVoteChunk(now, s.Stream, reader)
 	}
 }

@@ -112,6 +112,16 @@ func (a *Attempt) findVerdict(verdict commit.Verdict) int {
 	return -1
 }
 
+// CountMissingVotes returns the number of branches without a vote.
+func (a *Attempt) CountMissingVotes() (count int) {
+	for i := range a.Branches {
+		if a.Branches[i].Verdict == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // FindCauseBranch returns the branch with the row that caused the decline of a, or nil.
 func (a *Attempt) FindCauseBranch() *Branch {
 	for i := range a.Branches {
