@@ -13,8 +13,11 @@ import (
 const Window = 25 * time.Millisecond
 
 const (
-	// A thread is split above maxPercent, where queues start to grow. Two are merged if their sum stays below minPercent.
-	maxPercent, minPercent = 75, 50
+	// A thread is split when its mean exceeds maxPercent, where queues start to grow, or one window saturatedPercent.
+	// Two are merged if their sum stays below minPercent.
+	saturatedPercent, maxPercent, minPercent = 90, 75, 50
+	// meanWindowCount is the time constant of a mean.
+	meanWindowCount = 4
 	// sharedBiasPercent keeps the shared thread the least loaded, because every message and log write passes through it.
 	sharedBiasPercent = 25
 	// minGainPercent keeps noise from moving a loop back and forth.
@@ -28,6 +31,7 @@ const (
 type loop struct {
 	thread               int
 	percent, peakPercent int
+	meanPercent          float64
 	// heldWindowCount is the number of windows for which its thread is not merged.
 	heldWindowCount int
 	prefersShared   bool
@@ -36,6 +40,7 @@ type loop struct {
 // thread sums the loops of one thread.
 type thread struct {
 	loopCount, percent, peakPercent int
+	meanPercent                     float64
 	isHeld                          bool
 }
 
@@ -81,10 +86,16 @@ func (p *Planner) Rebalance(percents []int) {
 		l := &p.loops[i]
 		l.percent, l.heldWindowCount = percents[i], max(l.heldWindowCount-1, 0)
 		l.peakPercent = max(l.percent, l.peakPercent*(peakDecayDivisor-1)/peakDecayDivisor)
+		l.meanPercent += (float64(l.percent) - l.meanPercent) / meanWindowCount
+	}
+	if p.fitsOneThread() {
+		for i := range p.loops {
+			p.loops[i].thread = 0
+		}
 	}
 	p.sumThreads()
 	for index := range p.threads {
-		if p.threads[index].percent > maxPercent {
+		if t := p.threads[index]; t.percent > saturatedPercent || t.percent > maxPercent && t.meanPercent > maxPercent {
 			p.splitThread(index)
 		}
 	}
@@ -99,6 +110,18 @@ func (p *Planner) Rebalance(percents []int) {
 	}
 }
 
+// fitsOneThread needs no margin, because loops that share all rounds and need no wake-ups cost about a fifth less.
+func (p *Planner) fitsOneThread() bool {
+	percent, meanPercent := 0, 0.0
+	for _, l := range p.loops {
+		if l.heldWindowCount > 0 {
+			return false
+		}
+		percent, meanPercent = percent+l.percent, meanPercent+l.meanPercent
+	}
+	return percent < maxPercent && meanPercent < maxPercent
+}
+
 func (p *Planner) sumThreads() {
 	clear(p.threads)
 	for _, l := range p.loops {
@@ -106,6 +129,7 @@ func (p *Planner) sumThreads() {
 		t.loopCount++
 		t.percent += l.percent
 		t.peakPercent += l.peakPercent
+		t.meanPercent += l.meanPercent
 		t.isHeld = t.isHeld || l.heldWindowCount > 0
 	}
 }

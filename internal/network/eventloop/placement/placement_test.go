@@ -85,3 +85,18 @@ func TestOnlyIsolationExceedsThreadLimit(t *testing.T) {
 		t.Errorf("the threads after the block are %v, expected 1", listThreads(p))
 	}
 }
+
+func TestBurstDoesNotKeepModerateLoadOnSeveralThreads(t *testing.T) {
+	demands := []int{25, 5, 20, 10, 10}
+	p := newPlanner(16, len(demands))
+	runWindows(p, 20, []int{25, 5, 10, 10, 10})
+	if runWindows(p, 1, []int{25, 5, 35, 10, 10}); p.CountThreads() != 1 {
+		t.Errorf("the threads after one busy window are %v, expected 1", listThreads(p))
+	}
+	if runWindows(p, 1, []int{25, 5, 90, 10, 10}); p.CountThreads() == 1 {
+		t.Error("a saturated thread was not split")
+	}
+	if runWindows(p, 20, demands); p.CountThreads() != 1 {
+		t.Errorf("the threads after the burst are %v, expected 1", listThreads(p))
+	}
+}
