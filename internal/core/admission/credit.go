@@ -36,6 +36,8 @@ type Credit struct {
 	skipUntil time.Time
 	// intakeWork is what the answers allow beyond minFloodWork.
 	intakeWork Work
+	// answered has the time constant maxTimelyLatency. So much pending work is answered in time, whatever timed out before it.
+	answered recentWork
 	// usedWork is maxPendingWork less the work that may still be sent.
 	usedWork atomic.Int64
 }
@@ -69,7 +71,9 @@ func (c *Credit) Take(now time.Time, work Work) {
 // Return undoes Take. isAnswered is false for a request that was shed or abandoned.
 func (c *Credit) Return(now time.Time, work Work, age time.Duration, isAnswered bool) {
 	c.pendingWork -= work
+	c.answered.advance(now, maxTimelyLatency)
 	if isAnswered {
+		c.answered.add(work)
 		c.intakeWork = min(c.intakeWork+intakeRatio*work, c.pendingWork+minFloodWork)
 	}
 	if isAnswered && now.Before(c.limitedUntil) && (!c.isLimitedByTimeout || age < maxTimelyLatency) {
@@ -101,7 +105,7 @@ func (c *Credit) publishState(now time.Time) {
 	usedWork := c.pendingWork
 	// Nothing would lift the limit of an idle Credit.
 	if c.pendingWork > 0 && now.Before(c.limitedUntil) {
-		usedWork += maxPendingWork - c.limit
+		usedWork += maxPendingWork - min(max(c.limit, c.answered.get()), maxPendingWork)
 	}
 	c.usedWork.Store(int64(usedWork))
 }

@@ -15,6 +15,9 @@ const (
 	maxQueuedWork Work = 16 << 20
 	// maxStepWork is about a millisecond.
 	maxStepWork = minWindow / 2
+	// A request that has waited for maxTimelyWait starts only while no later one waits. Its client is about to give up,
+	// and serving such requests in order would make all that follow them as late.
+	maxTimelyWait = clientTimeout - 2*serviceTime
 	// MaxStallDuration is how long requests may pile up before that counts as an outage. It covers a stall of 2 s and its backlog.
 	MaxStallDuration = 2500 * time.Millisecond
 )
@@ -36,10 +39,9 @@ type lane[T any] struct {
 	// completed has the time constant of the priority's latency under overload.
 	completed   recentWork
 	pausedUntil time.Time
-	// items[head:] are waiting.
-	items      []queuedItem[T]
-	head       int
-	queuedWork Work
+	// overdue has the requests that have waited for maxTimelyWait, and timely the later ones.
+	overdue, timely fifo[queuedItem[T]]
+	queuedWork      Work
 	// shortAt is when queuedWork was last at most minWindow.
 	shortAt time.Time
 }
@@ -77,7 +79,7 @@ func (q *Queue[T]) Add(now time.Time, priority Priority, encoded []byte, request
 			l.shortAt = now
 		}
 		l.window.owners.add(owner)
-		l.items = append(l.items, queuedItem[T]{request, work, owner, now})
+		l.timely.push(queuedItem[T]{request, work, owner, now})
 		l.queuedWork += work
 		l.detector.arrivedWork += work
 	}
@@ -106,7 +108,7 @@ func (q *Queue[T]) Flush(now time.Time) (wakeAt time.Time) {
 			if !l.window.hasRoom() || now.Before(l.pausedUntil) {
 				break
 			}
-			stepWork += q.startOldest(now, priority)
+			stepWork += q.startNext(now, priority)
 		}
 		l.detector.observeQueue(now, delays[priority].queueTime, l.queuedWork)
 		switch {
@@ -129,12 +131,15 @@ func (l *lane[T]) advance(now time.Time, priority Priority) {
 	l.window.isOverloaded = l.detector.isOverloaded(now)
 	l.completed.advance(now, times.queueTime*3/2)
 	l.completed.add(completedWork)
+	for priority != Bulk && !l.timely.isEmpty() && now.Sub(l.timely.peek().addedAt) > maxTimelyWait {
+		l.overdue.push(l.timely.pop())
+	}
 }
 
 // dropOldestIfLate drops or sheds the oldest request of a priority if it has waited too long, and reports whether it did.
 func (q *Queue[T]) dropOldestIfLate(now time.Time, priority Priority) bool {
 	l := &q.lanes[priority]
-	switch oldest := &l.items[l.head]; {
+	switch oldest := selectQueue(&l.overdue, &l.timely).peek(); {
 	case q.DropIfExpired(now, oldest.request):
 		// An outage counts as an overload. Its clients' retries would otherwise occupy the nodes, and the requests
 		// that they have abandoned would be the first to start afterwards.
@@ -151,10 +156,14 @@ func (q *Queue[T]) dropOldestIfLate(now time.Time, priority Priority) bool {
 	return true
 }
 
-// startOldest returns the work of the request that it starts.
-func (q *Queue[T]) startOldest(now time.Time, priority Priority) Work {
+// startNext returns the work of the request that it starts.
+func (q *Queue[T]) startNext(now time.Time, priority Priority) Work {
 	l := &q.lanes[priority]
-	item := l.takeOldest()
+	item := l.takeItem(selectQueue(&l.timely, &l.overdue))
+	if q.DropIfExpired(now, item.request) {
+		l.window.owners.remove(item.owner)
+		return 0
+	}
 	if priority == Bulk {
 		l.pausedUntil = now.Add(q.getBulkPause(item.work))
 	}
@@ -177,18 +186,14 @@ func (q *Queue[T]) getBulkPause(work Work) time.Duration {
 }
 
 func (l *lane[T]) dropOldest() T {
-	item := l.takeOldest()
+	item := l.takeItem(selectQueue(&l.overdue, &l.timely))
 	l.window.owners.remove(item.owner)
 	return item.request
 }
 
-func (l *lane[T]) takeOldest() queuedItem[T] {
-	item := l.items[l.head]
+func (l *lane[T]) takeItem(items *fifo[queuedItem[T]]) queuedItem[T] {
+	item := items.pop()
 	l.queuedWork -= item.work
-	l.head++
-	if 4*l.head > 3*len(l.items) {
-		l.items, l.head = slices.Delete(l.items, 0, l.head), 0
-	}
 	return item
 }
 
@@ -196,7 +201,7 @@ func (l *lane[T]) takeOldest() queuedItem[T] {
 func (q *Queue[T]) All() iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for i := range q.lanes {
-			for _, item := range q.lanes[i].items[q.lanes[i].head:] {
+			for _, item := range slices.Concat(q.lanes[i].overdue.list(), q.lanes[i].timely.list()) {
 				if !yield(item.request) {
 					return
 				}

@@ -89,6 +89,8 @@ type Gateway struct {
 	groups        []groupState
 	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
 	isIsolated    bool
+	// resumedAt is the end of this process's last pause. The timeouts of earlier calls say nothing about the capacity.
+	resumedAt instant
 	// lateAnswerAt is when a leader last answered a call that had already completed.
 	lateAnswerAt instant
 	// lateRelayedSuccessAt is groupState.lateSuccessAt for relays, whose responses name no group.
@@ -131,6 +133,9 @@ func (g *Gateway) findGroup(port message.Port) (layout.GroupID, bool) {
 func (g *Gateway) setTime(now time.Time) {
 	if g.epoch.IsZero() {
 		g.epoch = now
+	}
+	if g.pendingCount > 0 && now.Sub(g.clock) >= minStallDuration {
+		g.resumedAt = now.Sub(g.epoch)
 	}
 	g.clock, g.now = now, now.Sub(g.epoch)
 }
@@ -311,7 +316,7 @@ func (g *Gateway) abandonCall(p *pendingCall) {
 	}
 	g.observeFailure(p)
 	credit, start := g.getCreditToLimit(p), p.startedAt
-	hadLateAnswer := g.lateAnswerAt > start && !g.getFlow(p).stall.explains(start)
+	hadLateAnswer := g.lateAnswerAt > start && start >= g.resumedAt && !g.getFlow(p).stall.explains(start)
 	g.completeCall(p, schema.Response{Code: schema.Unavailable})
 	credit.ObserveTimeout(g.clock, g.now-start, hadLateAnswer)
 }

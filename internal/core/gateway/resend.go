@@ -103,10 +103,15 @@ func (g *Gateway) isOverdue(p *pendingCall) bool {
 }
 
 // isLost follows TCP's RACK (RFC 8985): an overdue call counts as lost once a much later one is answered. Age alone
-// proves nothing while the leader works through a backlog, to which resends would add.
+// proves nothing while the leader works through a backlog, to which resends would add. Nor does a later answer from
+// a leader on this node, which no network can keep a call from.
 func (g *Gateway) isLost(p *pendingCall) bool {
 	f := g.getFlow(p)
-	return p.isRefused || p.isRelayed || max(f.answeredSentAt, g.now-copyLifetime)-p.sentAt >= f.getResendTimeout()
+	provenAt := g.now - copyLifetime
+	if g.GetLeader(p.call.Group) != g.self {
+		provenAt = max(provenAt, f.answeredSentAt)
+	}
+	return p.isRefused || p.isRelayed || provenAt-p.sentAt >= f.getResendTimeout()
 }
 
 // isHeldByLeader reports whether p is expected to have no answer yet, and so says nothing about its leader or the network.
@@ -130,7 +135,7 @@ func (g *Gateway) sweepCalls() {
 		case !g.isOverdue(p):
 		case g.isLost(p):
 			g.resendCall(id, p)
-		case probeCount < maxProbeCount:
+		case probeCount < maxProbeCount && (p.isResent || g.now-g.getFlow(p).answeredAt >= minSilence): // Otherwise later answers will show a loss.
 			probeCount++
 			g.resendCall(id, p)
 		}

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/model/schema"
+)
+
+// In the order of arrival, every request of the next seconds would start after its client has given up.
+func TestBacklogOfExpiredCallsDoesNotDelayNewOnes(t *testing.T) {
+	const offeredRate, capacity, timeoutMilliseconds = 27, 30, 500
+	m := newQueueModel()
+	var submissions []*Submission
+	run := func(milliseconds, capacity int) (answeredCount int) {
+		for range milliseconds {
+			submissions = append(submissions, m.submitCheckouts(offeredRate))
+			if expired := len(submissions) - timeoutMilliseconds; expired >= 0 {
+				submissions[expired].IsCancelled.Store(true)
+			}
+			m.run(time.Millisecond, 0, capacity)
+			answeredCount += m.countsByCode[schema.OK]
+		}
+		return answeredCount
+	}
+	run(1000, capacity)
+	run(800, 0)
+	if actual, expected := run(1000, capacity), 850*capacity; actual < expected {
+		t.Errorf("%d calls were answered in time in the second after the stall, expected at least %d", actual, expected)
+	}
+}
+
+func TestOvertakenCallIsResentOnlyToAnotherNode(t *testing.T) {
+	for _, isLocal := range []bool{false, true} {
+		m := newQueueModel()
+		if isLocal {
+			m.gateway.self = leaderNode
+		}
+		m.run(time.Second, 1, 10)
+		m.started = m.started[1:] // This call waits for a row.
+		m.run(copyLifetime/2, 1, 10)
+		if isResent := m.resendCount > 0; isResent == isLocal {
+			t.Errorf("with isLocal %t, the call was resent %d times", isLocal, m.resendCount)
+		}
+	}
+}
