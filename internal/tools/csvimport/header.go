@@ -98,6 +98,9 @@ func (t *table) matchHeader() error {
 		if index >= 0 && hasUndecodableByte(t.header[index]) {
 			ambiguity = fmt.Errorf("the heading %q has an undecodable byte, so it may not mean %s; %s", t.header[index], c.name, encodingAdvice)
 		}
+		if c.field == salePriceField && c.isOptional && index == t.indexes[priceField] { // --column has chosen it as the price.
+			index = -1
+		}
 		if index >= 0 && slices.Contains(t.indexes[:], index) {
 			ambiguity = fmt.Errorf("the heading %q would be read as two columns; check --column", t.header[index])
 		}

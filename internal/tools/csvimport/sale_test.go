@@ -31,6 +31,13 @@ func TestSalePriceWithoutTimesIsIgnored(t *testing.T) {
 	}
 }
 
+func TestSalePriceCanBeChosenAsPrice(t *testing.T) {
+	file, err := Read(strings.NewReader("SKU,Stock,Sale price\na,1,5\n"), Options{Kind: SKUs, Headings: map[string]string{"price": "Sale price"}})
+	if err != nil || file.rows[0].values[priceField] != 5 || file.rows[0].values.getSale() != nil {
+		t.Errorf("got %+v and the error %v, expected the price 5 and no sale", file, err)
+	}
+}
+
 // saleStore has one SKU with a sale, and records its patch.
 type saleStore struct {
 	Store
