@@ -1,0 +1,54 @@
+# A hold is a committed purchase, and its expiry a release that the leader requests
+
+**Problem.** Without holds, 1,000 of 1,500 simulated shoppers passed card authentication and were then declined.
+
+## The hold
+
+| Option | Result |
+|---|---|
+| A long prepare | Reads of the SKU would wait for minutes, and a takeover, a backup and a resharding for every hold. |
+| Rows of holds at inventory | A cart spans groups, so its end needs a coordinator anyway. Purchase limits are counted in the order group. |
+| **A record in the order group. Inventory sees a purchase, and later perhaps a return.** | Chosen. No participant changed. The hold's checkout needs no inventory group, and works while that is down. |
+
+The checkout and the release lock the hold and then read it, as partial refunds do with their order. A release has a key that no client can send, so duplicates, replays, backups and salvage
+needed no case. Releasing a used hold stores a decline under that key, which cost less code than an unstored answer. The one decline that must not be stored is that of a full stock.
+
+Participants do not store a hold's request. That would add a row per line on five replicas, only so that salvage could recover a hold that has usually expired by then.
+
+## The tables
+
+The store has no delete, and a hold can live for a day, so memory is no bound.
+
+| For the limit of 100 and purchase limits | Result |
+|---|---|
+| All active holds in memory | About 64 MB per million, without a bound, and either in every checkpoint or loaded in every failover |
+| An index of holds and ends by customer | Writes only, but a count reads the customer's whole history. |
+| 100 numbered slots per customer | Writes only, but the number is in the record, and two merged histories collide. |
+| **One row per customer, changed on apply** | Chosen. One read per count. Each replica pays a read per hold and per end, 2.5 µs on a busy machine. |
+
+A hold and its end cancel each other in that row, so a restore may load records in any order. A second table has each hold's state in the order of expiry.
+The leader logs the time before which all have ended. After a restore that is 0, and the first scan passes all old holds.
+
+## Expiry
+
+The first idea was to decline a checkout as soon as its time passed `expires_at`. A later read would then show the hold as active, or would itself need the clock.
+Instead the checkout starts the expiry and is resent. It waits while inventory is down, as any checkout of that SKU does.
+
+One scan would let the holds of a failed inventory group delay all others, so a second one repeats failures. A fixed window of 512 expiries per group bounds their rate by the round trip:
+at 50 ms, four groups would expire 40,000 per second while more could be created. So the window grows with lateness.
+
+An expiry first went through the client's path, which read the hold a second time under its lock. That was 5.5 of the leader's 27 µs. It now tracks the holds that ended during its scan's read.
+One transaction for many holds was not built: a record belongs to one slot, and by the profile it would save at most half.
+
+## Measurements
+
+Ten nodes and the generator on 16 cores of a shared machine whose load was 25 to 44, with 2 ms between zones and under 0.6% steal time. Tails there are noisy.
+
+| Subject | Result |
+|---|---|
+| Plain checkouts at 100,000/s, before and after holds and sales, alternately | 57.5, 60.6, 59.7 µs of CPU against 64.3, 61.6, 60.4 |
+| A hold and its checkout at 50,000/s, against plain ones at 100,000/s | 133, 130, 138 µs against 57, 56, 55, so 0.42 of the rate per core. The aim was 0.5. |
+| A million active holds, and the order leader killed | All survived, with a clean audit. The largest node peaked at 715 MiB. They then expired together in about 7.5 s. |
+| 200,000 that expire within 1 s, beside 15,000 checkouts/s | All returned in under 3 s. The p99 per second was 44 to 68 ms, and 24 to 44 otherwise. |
+
+Two requests cost twice one. The rest is the customer's row on five replicas, the read of the hold, and the witness, which also makes a hold take three commits.
