@@ -47,6 +47,8 @@ type expirer struct {
 	// retry is nil between repeated scans. needsRetry means that the main scan has passed a hold that the logged time does not cover.
 	retry      *retryScan
 	needsRetry bool
+	// wasRetryLast makes the scans alternate while both have work.
+	wasRetryLast bool
 
 	isReading       bool
 	readAt, retryAt time.Time
@@ -119,14 +121,17 @@ func (l *leader) expireHolds(now time.Time) (wakeAt time.Time) {
 		e.running = e.running[1:]
 	}
 	groupTime, dueAt := l.timestamps.PeekTimestamp(now), min(e.dueAt, e.earliestNew)
+	isRetryDue := e.retry != nil || e.needsRetry && !now.Before(e.retryAt)
 	switch {
 	case len(e.running) > getExpiryWindow(groupTime-min(dueAt, groupTime))-expiryPageSize:
 		return e.running[0].startedAt.Add(expiryRetryInterval)
 	case now.Before(e.readAt):
 		return e.readAt
-	case dueAt <= groupTime:
+	case dueAt <= groupTime && (!isRetryDue || e.wasRetryLast):
+		e.wasRetryLast = false
 		l.continueMainScan(groupTime + 1)
-	case e.retry != nil || e.needsRetry && !now.Before(e.retryAt):
+	case isRetryDue:
+		e.wasRetryLast = true
 		l.continueRetryScan(now)
 	default:
 		wakeAt = now.Add(time.Duration(min(dueAt-groupTime, time.Second.Milliseconds())) * time.Millisecond)
@@ -224,7 +229,6 @@ func (l *leader) startExpiry(now time.Time, subject []byte, ended map[schema.Ord
 		Caller: rpc.NewInternalCaller(), Request: request.Append(make([]byte, 0, len(subject)+32)),
 		Deadline: now.Add(scheduler.MaxCopyLifetime), ArrivalSequence: l.attempts.GetNextSequence(),
 	}
-	l.expirer.running = append(l.expirer.running, runningExpiry{request.Order, now})
 	ownerHash := l.table.HashName(request.Owner)
 	keyHash := l.table.HashKey(ownerHash, request.Key)
 	if l.orderLocks.holders[request.Order] != nil || l.findTransaction(keyHash, w.Request) != nil {
@@ -233,7 +237,7 @@ func (l *leader) startExpiry(now time.Time, subject []byte, ended map[schema.Ord
 	}
 	// The key of an active hold has no outcome, and subject is current, which saves the two reads of startKeyed.
 	t := l.addKeyedTransaction(now, &w, spec, request.Owner, ownerHash, keyHash)
-	t.Plan.Order = request.Order
+	t.Plan.Order, l.expirer.running = request.Order, append(l.expirer.running, runningExpiry{request.Order, now})
 	l.orderLocks.acquire(t)
 	l.planTransaction(now, t, request, subject)
 }

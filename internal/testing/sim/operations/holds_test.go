@@ -120,6 +120,25 @@ func TestExpiryWaitsForStoppedWritesAndForRoomInTheStock(t *testing.T) {
 	})
 }
 
+func TestSteadyExpiriesDoNotStarveFailedOne(t *testing.T) {
+	sim.RunScript(t, func(s *sim.Scenario) {
+		other := schema.Row{Name: []byte("other"), Quantity: sim.InitialStock, PurchaseLimit: schema.NoPurchaseLimit, OnSale: true}
+		s.Execute(s.NewSKUCreation(other))
+		blocked := s.AwaitHold(s.NewHold("hold", 1, 3))
+		s.AdjustStock(sim.SKUName, "fill", schema.MaxAmount-sim.InitialStock+1)
+		for i := range 600 { // They expire from the second 2 to the second 5, one every 5 ms.
+			cart := schema.Cart{Lines: []schema.Line{{SKU: other.Name, Quantity: 1}}}
+			s.Schedule(time.Duration(i)*5*time.Millisecond, func() {
+				s.SubmitAt(s.Client, sim.OrderGroup, schema.Request{Operation: schema.Hold, Owner: fmt.Append(nil, i), Key: []byte("key"), Cart: cart, Amount: 2})
+			})
+		}
+		s.RunFor(3500 * time.Millisecond)
+		s.AdjustStock(sim.SKUName, "remove", -1)
+		s.RunFor(time.Second)
+		s.RequireHoldStatus(blocked, schema.HoldExpired)
+	})
+}
+
 func TestEndOfHoldIsHiddenUntilWitnessed(t *testing.T) {
 	for _, expected := range []schema.HoldStatus{schema.HoldReleased, schema.HoldExpired} {
 		sim.RunScenario(t, func(s *sim.Scenario) {
