@@ -28,6 +28,7 @@ const (
 
 // Sorter writes views in key order. It keeps its memory between calls.
 type Sorter struct {
+	// memory is resident up to its length.
 	memory []sstable.Entry
 	// task is that of the current call, and visitedCount counts the entries since it could last yield.
 	task         *background.Task
@@ -64,7 +65,14 @@ func (v *View) SortDictionary() sstable.Dictionary { return slices.Sorted(slices
 func (s *Sorter) WriteView(view *View, writer *sstable.Writer, task *background.Task) error {
 	s.task = task
 	count := view.CountRows()
-	s.memory = offheap.GrowSlice(s.memory, 2*count)
+	if 2*count > cap(s.memory) {
+		s.Free()
+		s.memory = offheap.AllocateSlice[sstable.Entry](16 * count)[:0]
+	}
+	if 2*count > len(s.memory) {
+		s.memory = s.memory[:min(2*count+offheap.HugePageSize/EntrySize, 3*count, cap(s.memory))]
+		offheap.PopulateHugePages(s.memory)
+	}
 	entries, scratch := s.memory[:count], s.memory[count:2*count]
 	if len(view.entries) > 0 {
 		translate := view.dictionary.NewTranslator(view.SortDictionary())

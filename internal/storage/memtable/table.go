@@ -43,9 +43,12 @@ type Table struct {
 	View
 	kind     state.Kind
 	capacity int
-	// middleIndexes is the inverse of dictionary, and lastMiddleIndex is its most recent result.
+	// preparedSize is the size of data above which Put calls prepareData.
+	preparedSize int
+	// middleIndexes is the inverse of dictionary, and lastMiddleIndex is its most recent result, for lastMiddleWord.
 	middleIndexes   map[string]int
 	lastMiddleIndex int
+	lastMiddleWord  uint64
 	// outgrown frees the memory that only earlier views use.
 	outgrown []func()
 
@@ -78,8 +81,8 @@ func (t *Table) Put(key, value []byte) (size int) {
 	if len(key) > math.MaxUint16 || end > math.MaxUint32 {
 		panic(fmt.Sprintf("memtable: a key of %d bytes or a table of %d bytes exceeds its limit", len(key), end))
 	}
-	if end > cap(t.data) {
-		t.data = growSlice(t.data, t.capacity+end-offset, &t.outgrown)
+	if end > t.preparedSize {
+		t.prepareData(end)
 	}
 	if len(t.offsets) == cap(t.offsets) {
 		t.offsets = growSlice(t.offsets, t.capacity/EntrySize+1, &t.outgrown)
@@ -94,11 +97,25 @@ func (t *Table) Put(key, value []byte) (size int) {
 	return RowOverhead + len(key) + len(value)
 }
 
+// prepareData makes room for size bytes of rows.
+func (t *Table) prepareData(size int) {
+	if size > cap(t.data) {
+		t.data = growSlice(t.data, t.capacity+size-len(t.data), &t.outgrown)
+	}
+	if size < offheap.HugePageSize/2 { // Most tables stay small.
+		t.preparedSize = min(offheap.HugePageSize/2, cap(t.data))
+	} else {
+		t.preparedSize = min(offheap.PopulateAhead(t.data, size), cap(t.data))
+	}
+}
+
 func (t *Table) putEntry(key []byte) {
 	end := len(key) - 4
 	middle := key[state.HashSize:end]
-	if len(t.dictionary) == 0 || t.dictionary[t.lastMiddleIndex] != string(middle) {
-		t.lastMiddleIndex = t.findOrAddMiddle(middle)
+	// The usual middle fits in a word, which saves a call to compare it.
+	middleWord := binary.BigEndian.Uint64(key[end-8:]) << (64 - 8*uint(min(len(middle), 8)))
+	if middleWord != t.lastMiddleWord || len(t.dictionary) == 0 || len(middle) != min(len(t.dictionary[0]), 8) {
+		t.lastMiddleIndex, t.lastMiddleWord = t.findOrAddMiddle(middle), middleWord
 	}
 	if len(t.entries) == cap(t.entries) {
 		t.entries = growSlice(t.entries, t.capacity/EntrySize+1, &t.outgrown)

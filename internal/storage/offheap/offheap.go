@@ -12,9 +12,6 @@ import (
 // heap target, untouched capacity costs no memory, and FreeSlice returns it to the kernel at once.
 const minMappedSize = 64 << 10
 
-// growthFactor is large because the first access to a page is expensive, and each copy repeats it.
-const growthFactor = 8
-
 // AllocateSlice returns length zero elements, for FreeSlice to release. T must not contain pointers.
 func AllocateSlice[T any](length int) []T {
 	size := length * int(unsafe.Sizeof(*new(T)))
@@ -36,15 +33,6 @@ func AllocateTable[T any](length int) []T {
 	return table
 }
 
-// GrowSlice returns slice, or a copy that replaces it, with capacity for count more elements.
-func GrowSlice[T any](slice []T, count int) []T {
-	if len(slice)+count <= cap(slice) {
-		return slice
-	}
-	defer FreeSlice(slice)
-	return append(AllocateSlice[T](growthFactor * (len(slice) + count))[:0], slice...)
-}
-
 // FreeSlice releases nil, or a result of AllocateSlice with its original capacity.
 func FreeSlice[T any](slice []T) {
 	size := cap(slice) * int(unsafe.Sizeof(*new(T)))
@@ -52,16 +40,9 @@ func FreeSlice[T any](slice []T) {
 		return
 	}
 	// Unmapping waits for every core that runs the process, for up to 10 ms in a busy virtual machine.
-	go func() {
+	runInOrder(func() {
 		if err := unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(slice))), size)); err != nil {
 			panic(fmt.Sprintf("offheap: unmap %d bytes of memory: %v", size, err))
 		}
-	}()
-}
-
-// RequestHugePages reduces the page faults and TLB misses of a slice that will be filled and then read at random.
-func RequestHugePages(slice []byte) {
-	if cap(slice) >= minMappedSize {
-		_ = unix.Madvise(slice[:cap(slice)], unix.MADV_HUGEPAGE) // The kernel may lack the feature.
-	}
+	})
 }

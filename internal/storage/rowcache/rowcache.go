@@ -25,45 +25,56 @@ const (
 	// rowReplacedFlag marks a record whose row has a later one, with a value of another size.
 	rowReplacedFlag = 0x40
 	rowDirtyFlag    = 0x80
+	// paddingMarker starts the rest of a chunk in which the next record did not fit.
+	paddingMarker = rowReplacedFlag | rowDirtyFlag
 	// candidateFlag, in the epoch of a Location, marks a record whose key has not been compared.
 	candidateFlag = 1 << (63 - rowOffsetBits)
 )
 
 // rowShard is a hash table with linear probing, at a load factor between 0.55 and 0.83.
 type rowShard struct {
-	records  []byte
-	slots    []uint32
-	rowCount int
+	records, slots                   offheap.ChunkedArray
+	recordsSize, slotCount, rowCount int
 }
 
-func (s *rowShard) getSize() int { return len(s.records) + 4*len(s.slots) }
+func (s *rowShard) getSize() int { return s.recordsSize + 4*s.slotCount }
 
 func (s *rowShard) getFirstIndex(hash uint64) int {
-	return int(hash >> 32 * uint64(len(s.slots)) >> 32)
+	return int(hash >> 32 * uint64(s.slotCount) >> 32)
 }
 
 func getRowTag(hash uint64) uint32 { return uint32(hash) &^ rowOffsetMask }
 
-// findCandidate returns the first index from start on whose slot is empty or has the tag of hash.
-func (s *rowShard) findCandidate(hash uint64, start int) int {
+// findCandidate returns the first slot from the index start on that is empty or has the tag of hash. offset is -1 if it is empty.
+func (s *rowShard) findCandidate(hash uint64, start int) (index, offset int) {
 	for i := start; ; i++ {
-		if i == len(s.slots) {
+		if i == s.slotCount {
 			i = 0
 		}
-		if s.slots[i] == 0 || s.slots[i]&^rowOffsetMask == getRowTag(hash) {
-			return i
+		if slot := *s.slots.GetUint32(i); slot == 0 || slot&^rowOffsetMask == getRowTag(hash) {
+			return i, int(slot&rowOffsetMask) - 1
 		}
 	}
 }
 
-func (s *rowShard) getOffset(index int) int { return int(s.slots[index]&rowOffsetMask - 1) }
-
 func (s *rowShard) addSlot(hash uint64, offset int) {
-	i := s.findCandidate(hash, s.getFirstIndex(hash))
-	for s.slots[i] != 0 {
-		i = s.findCandidate(hash, i+1)
+	i, other := s.findCandidate(hash, s.getFirstIndex(hash))
+	for other >= 0 {
+		i, other = s.findCandidate(hash, i+1)
 	}
-	s.slots[i] = getRowTag(hash) | uint32(offset+1)
+	*s.slots.GetUint32(i) = getRowTag(hash) | uint32(offset+1)
+}
+
+func (s *rowShard) appendRecord(record []byte) (offset int) {
+	if rest := -s.recordsSize & (offheap.ChunkSize - 1); rest > 0 && rest < len(record) {
+		*s.records.GetAddress(s.recordsSize) = paddingMarker
+		s.recordsSize += rest
+	}
+	offset = s.recordsSize
+	s.recordsSize += len(record)
+	s.records.Grow(s.recordsSize)
+	copy(s.records.GetBytes(offset), record)
+	return offset
 }
 
 // Cache holds current values of the Rows table, at about 9 bytes more than a value and the distinct end of its key.
@@ -104,9 +115,9 @@ func (c *Cache) setLocation(hint *state.RowHint, offset int) {
 	hint.Location = c.epoch<<rowOffsetBits | uint64(offset)
 }
 
-// getLocatedRecord returns the rest of a shard, from the record on.
+// getLocatedRecord returns the rest of a chunk, from the record on.
 func (c *Cache) getLocatedRecord(hint *state.RowHint) []byte {
-	return c.getShard(hint.Hash).records[hint.Location&rowOffsetMask:]
+	return c.getShard(hint.Hash).records.GetBytes(int(hint.Location & rowOffsetMask))
 }
 
 // HasAllRows reports whether a miss proves that the row does not exist.
@@ -142,8 +153,8 @@ func (c *Cache) Find(key []byte, hint *state.RowHint) (value []byte, isFound boo
 	if shard.rowCount == 0 {
 		return nil, false
 	}
-	for i := shard.findCandidate(hash, shard.getFirstIndex(hash)); shard.slots[i] != 0; i = shard.findCandidate(hash, i+1) {
-		if value, isFound := c.matchRecord(shard, shard.getOffset(i), key, hint); isFound {
+	for i, offset := shard.findCandidate(hash, shard.getFirstIndex(hash)); offset >= 0; i, offset = shard.findCandidate(hash, i+1) {
+		if value, isFound := c.matchRecord(shard, offset, key, hint); isFound {
 			return value, true
 		}
 	}
@@ -152,7 +163,7 @@ func (c *Cache) Find(key []byte, hint *state.RowHint) (value []byte, isFound boo
 
 // matchRecord is Find, limited to the record at offset.
 func (c *Cache) matchRecord(shard *rowShard, offset int, key []byte, hint *state.RowHint) (value []byte, isFound bool) {
-	record := shard.records[offset:]
+	record := shard.records.GetBytes(offset)
 	prefixSize, keyEnd := int(record[0]&maxPrefixSize), rowHeaderSize+int(record[1])
 	if len(key) < prefixSize || string(key[prefixSize:]) != string(record[rowHeaderSize:keyEnd]) ||
 		string(key[:prefixSize]) != string(c.referenceKey[:prefixSize]) || record[0]&rowReplacedFlag != 0 {
@@ -169,7 +180,7 @@ func (c *Cache) PrefetchRows(read, written []state.RowHint) {
 	}
 	for i := range written {
 		if c.isLocated(&written[i]) {
-			c.prefetchRecord(c.getLocatedRecord(&written[i]))
+			c.prefetchRecord(c.getShard(written[i].Hash), int(written[i].Location&rowOffsetMask))
 		}
 	}
 	for i := range read {
@@ -179,20 +190,22 @@ func (c *Cache) PrefetchRows(read, written []state.RowHint) {
 
 func (c *Cache) prefetchSlot(hash uint64) {
 	if shard := c.getShard(hash); shard.rowCount > 0 {
-		cpucache.PrefetchValue(&shard.slots[shard.getFirstIndex(hash)])
+		cpucache.PrefetchValue(shard.slots.GetUint32(shard.getFirstIndex(hash)))
 	}
 }
 
 func (c *Cache) prefetchCandidate(hint *state.RowHint) {
 	if shard := c.getShard(hint.Hash); shard.rowCount > 0 {
-		if i := shard.findCandidate(hint.Hash, shard.getFirstIndex(hint.Hash)); shard.slots[i] != 0 {
-			c.prefetchRecord(shard.records[shard.getOffset(i):])
-			hint.Location = (c.epoch|candidateFlag)<<rowOffsetBits | uint64(shard.getOffset(i))
+		if _, offset := shard.findCandidate(hint.Hash, shard.getFirstIndex(hint.Hash)); offset >= 0 {
+			c.prefetchRecord(shard, offset)
+			hint.Location = (c.epoch|candidateFlag)<<rowOffsetBits | uint64(offset)
 		}
 	}
 }
 
-func (c *Cache) prefetchRecord(records []byte) { cpucache.PrefetchFrom(&records[0], c.prefetchSize) }
+func (c *Cache) prefetchRecord(shard *rowShard, offset int) {
+	cpucache.PrefetchFrom(shard.records.GetAddress(offset), c.prefetchSize)
+}
 
 // encodeRecord returns a slice that is valid until its next call.
 func (c *Cache) encodeRecord(key, value []byte) []byte {
@@ -219,29 +232,29 @@ func (c *Cache) Add(key []byte, hint *state.RowHint, value []byte) {
 	record := c.encodeRecord(key, value)
 	shard := c.getShard(hint.Hash)
 	if isFound {
-		c.removeRecord(shard, hint)
+		c.removeRecord(hint)
 	}
-	for c.size > c.maxSize || len(shard.records) >= rowOffsetMask {
+	for c.size > c.maxSize || shard.recordsSize >= rowOffsetMask-offheap.ChunkSize {
 		c.evictShard()
 	}
 	c.size -= shard.getSize()
 	shard.rowCount++
-	if 6*shard.rowCount > 5*len(shard.slots) {
-		c.rebuildSlots(shard, max(len(shard.slots)*3/2, 4))
+	if 6*shard.rowCount > 5*shard.slotCount {
+		c.rebuildSlots(shard, max(shard.slotCount*3/2, 4))
 	}
-	shard.addSlot(hint.Hash, len(shard.records))
-	c.setLocation(hint, len(shard.records))
-	shard.records = append(offheap.GrowSlice(shard.records, len(record)), record...)
+	offset := shard.appendRecord(record)
+	shard.addSlot(hint.Hash, offset)
+	c.setLocation(hint, offset)
 	c.size += shard.getSize()
 }
 
 // removeRecord requires a located hint. The record and its slot remain until the shard is dropped or its slots are
 // rebuilt, but match no key.
-func (c *Cache) removeRecord(shard *rowShard, hint *state.RowHint) {
+func (c *Cache) removeRecord(hint *state.RowHint) {
 	if c.isDirty(hint) {
 		c.FlushDirtyRows()
 	}
-	shard.records[hint.Location&rowOffsetMask] |= rowReplacedFlag
+	c.getLocatedRecord(hint)[0] |= rowReplacedFlag
 	c.epoch = lastEpoch.Add(1)
 }
 
@@ -262,12 +275,20 @@ func (c *Cache) SetMaxSize(maxSize int) {
 }
 
 func (c *Cache) rebuildSlots(shard *rowShard, slotCount int) {
-	offheap.FreeSlice(shard.slots)
-	shard.slots = offheap.AllocateTable[uint32](slotCount)
+	shard.slotCount = slotCount
+	shard.slots.Grow(4 * slotCount)
+	for offset := 0; offset < 4*slotCount; offset += offheap.ChunkSize {
+		clear(shard.slots.GetBytes(offset)[:min(4*slotCount-offset, offheap.ChunkSize)])
+	}
 	key := make([]byte, 0, math.MaxUint8)
-	for offset := 0; offset < len(shard.records); {
-		prefix, suffix, value := c.splitRecord(shard.records[offset:])
-		if shard.records[offset]&rowReplacedFlag == 0 {
+	for offset := 0; offset < shard.recordsSize; {
+		record := shard.records.GetBytes(offset)
+		if record[0] == paddingMarker {
+			offset += len(record)
+			continue
+		}
+		prefix, suffix, value := c.splitRecord(record)
+		if record[0]&rowReplacedFlag == 0 {
 			shard.addSlot(state.NewRowHint(append(append(key, prefix...), suffix...)).Hash, offset)
 		}
 		offset += rowHeaderSize + len(suffix) + len(value)
@@ -276,8 +297,8 @@ func (c *Cache) rebuildSlots(shard *rowShard, slotCount int) {
 
 func (c *Cache) dropShard(shard *rowShard) {
 	c.size -= shard.getSize()
-	offheap.FreeSlice(shard.records)
-	offheap.FreeSlice(shard.slots)
+	shard.records.Free()
+	shard.slots.Free()
 	*shard = rowShard{}
 }
 

@@ -64,12 +64,10 @@ func (c *Cache) writeBackRecord(record []byte) {
 
 // FlushDirtyRows writes back all rows that have changed.
 func (c *Cache) FlushDirtyRows() {
-	getRecord := func(i int) []byte {
-		return c.shards[c.dirtyRows[i]>>rowOffsetBits].records[c.dirtyRows[i]&rowOffsetMask:]
-	}
-	for i := range c.dirtyRows {
-		c.prefetchRecord(getRecord(min(i+prefetchCount, len(c.dirtyRows)-1)))
-		c.writeBackRecord(getRecord(i))
+	for i, row := range c.dirtyRows {
+		ahead := c.dirtyRows[min(i+prefetchCount, len(c.dirtyRows)-1)]
+		c.prefetchRecord(&c.shards[ahead>>rowOffsetBits], int(ahead&rowOffsetMask))
+		c.writeBackRecord(c.shards[row>>rowOffsetBits].records.GetBytes(int(row & rowOffsetMask)))
 	}
 	c.dirtyRows = c.dirtyRows[:0]
 }

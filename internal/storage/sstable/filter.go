@@ -72,7 +72,7 @@ func (f *File) GetFilterSize() int {
 // LoadFilter keeps the filter in memory. It may run during reads, and must not be called again after it has succeeded.
 func (f *File) LoadFilter() error {
 	filter := offheap.AllocateSlice[byte](f.GetFilterSize())
-	offheap.RequestHugePages(filter)
+	offheap.PopulateHugePages(filter)
 	input := input{mode: Sequential}
 	defer input.close()
 	for i := range f.index.partitions {
