@@ -31,7 +31,11 @@ func newFixture(setCount int) *fixture {
 		machines = append(machines, layout.Machine{Name: fmt.Sprint("n", id), Role: kind.String(), Zone: setZones[member : member+1], PeerAddress: fmt.Sprintf("host-%d:1", id)})
 		if set < setCount {
 			if member == 0 {
-				groups = append(groups, layout.Group{ID: layout.GroupID(set), Kind: kind})
+				group := layout.Group{ID: layout.GroupID(set), Kind: kind, EndSlot: layout.SlotCount}
+				if kind == layout.Order {
+					group.FirstSlot, group.EndSlot = layout.Slot(set*layout.SlotCount/(setCount-1)), layout.Slot((set+1)*layout.SlotCount/(setCount-1))
+				}
+				groups = append(groups, group)
 			}
 			groups[set].Members[member] = layout.NodeID(id)
 		}

@@ -2,6 +2,9 @@
 package layout
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"sort"
 )
 
@@ -15,7 +18,7 @@ const (
 // NodeID is a node's index in the cluster file. A member keeps it when another machine replaces its own.
 type NodeID uint16
 
-// GroupID is a group's index in the cluster file.
+// GroupID is a group's index in the cluster file. A resize continues the numbers, and never repeats one.
 type GroupID uint16
 
 // Slot is a hash partition of customer IDs or SKUs.
@@ -34,56 +37,89 @@ const (
 	kindCount
 )
 
-func (k Kind) String() string { return [...]string{"order", "inventory", "payment", "metadata"}[k] }
+var kindNames = [kindCount]string{"order", "inventory", "payment", "metadata"}
 
-// Group is one Raft group. It owns the slots [FirstSlot, EndSlot) of its kind.
+func (k Kind) String() string { return kindNames[k] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Kind) UnmarshalText(text []byte) error {
+	index := slices.Index(kindNames[:], string(text))
+	if index < 0 {
+		return fmt.Errorf("kind is %q; expected one of %q", text, kindNames)
+	}
+	*k = Kind(index)
+	return nil
+}
+
+// Group is one Raft group. While it is active, it owns the slots [FirstSlot, EndSlot) of its kind.
 type Group struct {
-	ID   GroupID
-	Name string
-	Kind Kind
+	ID    GroupID    `json:"id"`
+	Name  string     `json:"name"`
+	Kind  Kind       `json:"kind"`
+	State GroupState `json:"state"`
 	// Members is in the order of the Raft IDs.
-	Members [ReplicaCount]NodeID
+	Members [ReplicaCount]NodeID `json:"members"`
 	// LeaderRanks orders Members by preference for leadership; see GetRank.
-	LeaderRanks        [ReplicaCount]uint8
-	FirstSlot, EndSlot Slot
+	LeaderRanks [ReplicaCount]uint8 `json:"leader_ranks"`
+	FirstSlot   Slot                `json:"first_slot"`
+	EndSlot     Slot                `json:"end_slot"`
+	// Step is the number of the Step whose target it is, or 0 for a group of the cluster file.
+	Step    uint32  `json:"step,omitzero"`
+	Cutover Cutover `json:"cutover,omitzero"`
 }
 
 // Layout is the immutable placement of a cluster.
 type Layout struct {
-	// Groups is indexed by GroupID.
+	// Groups is indexed by GroupID, and has those of every state.
 	Groups []Group
+	// StepCount is the number of steps that have finished.
+	StepCount uint32
 	// Metadata is not among Groups, so nothing that serves or copies rows can come to depend on it.
 	Metadata *Group
 	// HashSeed keys the on-disk indexes, so that a client cannot choose colliding names.
 	HashSeed         uint64
+	active           []*Group
 	byKind           [kindCount][]*Group
 	storageNodeCount int
 }
 
-// New indexes groups. The groups of each kind must cover all slots in ascending order, and Groups[i].ID must be i.
+// New indexes groups. The active groups of each kind must cover all slots, and Groups[i].ID must be i.
 func New(groups []Group, hashSeed uint64) *Layout {
 	l := &Layout{Groups: groups, HashSeed: hashSeed}
 	members := map[NodeID]bool{}
 	for i := range groups {
-		l.byKind[groups[i].Kind] = append(l.byKind[groups[i].Kind], &groups[i])
-		for _, member := range groups[i].Members {
+		g := &groups[i]
+		if g.Kind == Order && l.Metadata == nil {
+			l.Metadata = newMetadataGroup(g)
+		}
+		if g.State != ActiveGroup {
+			continue
+		}
+		l.active, l.byKind[g.Kind], l.StepCount = append(l.active, g), append(l.byKind[g.Kind], g), max(l.StepCount, g.Step)
+		for _, member := range g.Members {
 			members[member] = true
 		}
 	}
-	l.storageNodeCount = len(members)
-	if orderGroups := l.byKind[Order]; len(orderGroups) > 0 {
-		l.Metadata = newMetadataGroup(orderGroups[0])
+	for _, sameKind := range l.byKind {
+		slices.SortStableFunc(sameKind, func(a, b *Group) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
 	}
+	l.storageNodeCount = len(members)
 	return l
 }
 
-// CountStorageNodes returns the number of nodes that host a group.
+// ListActiveGroups returns the active groups of all kinds, by ID. The caller must not modify the result.
+func (l *Layout) ListActiveGroups() []*Group { return l.active }
+
+// CountStorageNodes returns the number of nodes that host an active group.
 func (l *Layout) CountStorageNodes() int { return l.storageNodeCount }
 
 // IsScaledOut reports whether a database has more than one replica set.
 func (l *Layout) IsScaledOut() bool { return l.CountStorageNodes() > 2*ReplicaCount }
 
-// ListGroups returns the groups of one kind in slot order. The caller must not modify the result.
+// ListGroups returns the active groups of one kind in slot order. The caller must not modify the result.
 func (l *Layout) ListGroups(kind Kind) []*Group { return l.byKind[kind] }
 
 // FindGroup returns the group of a kind that owns slot.
@@ -97,7 +133,7 @@ func (l *Layout) ListParticipants(orderGroup GroupID) []GroupID {
 	coordinator := &l.Groups[orderGroup]
 	var participants []GroupID
 	for _, group := range l.byKind[Payment] {
-		if group.sharesSlots(coordinator) {
+		if group.SharesSlots(coordinator) {
 			participants = append(participants, group.ID)
 		}
 	}
@@ -115,14 +151,15 @@ func (l *Layout) ListPeers(id GroupID) []GroupID {
 	}
 	var coordinators []GroupID
 	for _, coordinator := range l.byKind[Order] {
-		if group.Kind == Inventory || group.sharesSlots(coordinator) {
+		if group.Kind == Inventory || group.SharesSlots(coordinator) {
 			coordinators = append(coordinators, coordinator.ID)
 		}
 	}
 	return coordinators
 }
 
-func (g *Group) sharesSlots(other *Group) bool {
+// SharesSlots reports whether the ranges of g and other overlap.
+func (g *Group) SharesSlots(other *Group) bool {
 	return g.FirstSlot < other.EndSlot && other.FirstSlot < g.EndSlot
 }
 
@@ -130,7 +167,7 @@ func (g *Group) sharesSlots(other *Group) bool {
 func (l *Layout) ListHostedGroups(node NodeID) []*Group {
 	var hosted []*Group
 	for i := range l.Groups {
-		if l.Groups[i].FindMember(node) >= 0 {
+		if l.Groups[i].State.HasReplicas() && l.Groups[i].FindMember(node) >= 0 {
 			hosted = append(hosted, &l.Groups[i])
 		}
 	}
@@ -145,4 +182,11 @@ func (g *Group) FindMember(node NodeID) int {
 		}
 	}
 	return -1
+}
+
+// GetReplicaSet returns Members in ascending order.
+func (g *Group) GetReplicaSet() [ReplicaCount]NodeID {
+	members := g.Members
+	slices.Sort(members[:])
+	return members
 }

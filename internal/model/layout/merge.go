@@ -10,7 +10,7 @@ import (
 //
 // Within one history, that is the one with the higher epoch. After a rollback of the metadata group, each can have changes
 // that the other lacks. The result then keeps those that nodes cannot undo: the cluster version, machines, certificates,
-// bindings and removals. The order and grouping of merges do not matter, so all nodes converge.
+// bindings, removals and the states of groups. The order and grouping of merges do not matter, so all nodes converge.
 func (t *Topology) Merge(other *Topology) *Topology {
 	if t == nil || other == nil {
 		return cmp.Or(t, other)
@@ -20,6 +20,7 @@ func (t *Topology) Merge(other *Topology) *Topology {
 	}
 	merged := t.Clone()
 	merged.ClusterVersion = max(t.ClusterVersion, other.ClusterVersion)
+	merged.Groups = mergeGroups(t.Groups, other.Groups)
 	for id, machine := range other.Machines {
 		if id < len(merged.Machines) {
 			merged.Machines[id] = mergeMachines(merged.Machines[id], machine)
@@ -35,8 +36,36 @@ func (t *Topology) compareRevisions(other *Topology) int {
 	if t.Epoch != other.Epoch {
 		return cmp.Compare(t.Epoch, other.Epoch)
 	}
-	return compareEncodings(Topology{Groups: t.Groups, Settings: t.Settings, Operations: t.Operations},
-		Topology{Groups: other.Groups, Settings: other.Settings, Operations: other.Operations})
+	return compareEncodings([]any{t.Settings, t.Operations, t.Groups[countCreated(t.Groups):]}, []any{other.Settings, other.Operations, other.Groups[countCreated(other.Groups):]})
+}
+
+// countCreated returns the number of groups before the planned ones, which are the last.
+func countCreated(groups []PlacedGroup) int {
+	if index := slices.IndexFunc(groups, func(g PlacedGroup) bool { return g.State == PlannedGroup }); index >= 0 {
+		return index
+	}
+	return len(groups)
+}
+
+// mergeGroups takes each group's highest state. Only a plan can differ between two histories, so it comes from later alone.
+func mergeGroups(later, earlier []PlacedGroup) []PlacedGroup {
+	merged := slices.Clone(later)
+	if countCreated(earlier) > countCreated(later) {
+		merged = slices.Concat(later[:countCreated(later)], earlier[countCreated(later):countCreated(earlier)])
+	}
+	for id, g := range earlier[:countCreated(earlier)] {
+		if known := &merged[id]; cmp.Or(cmp.Compare(g.State, known.State), g.RetiredAt.Compare(known.RetiredAt)) > 0 {
+			*known = g
+		}
+	}
+	return merged
+}
+
+// AdoptCutovers returns t with the steps that l has finished. A step is decided in the log of a source, and spreads from there.
+func (t *Topology) AdoptCutovers(l *Layout) *Topology {
+	adopted := t.Clone()
+	adopted.Groups = mergeGroups(t.Groups, NewTopology(l, nil).Groups)
+	return adopted
 }
 
 func mergeMachines(a, b Machine) Machine {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,22 +24,11 @@ type Topology struct {
 	Operations []Operation   `json:"operations,omitempty"`
 }
 
-// GroupState is the stage in the life of a group.
-type GroupState string
-
-// ActiveGroup serves its slots.
-const ActiveGroup GroupState = "active"
-
-// PlacedGroup is a Group that owns slots, with its state.
+// PlacedGroup is a Group that owns slots.
 type PlacedGroup struct {
-	ID          GroupID              `json:"id"`
-	Name        string               `json:"name"`
-	Kind        string               `json:"kind"`
-	State       GroupState           `json:"state"`
-	Members     [ReplicaCount]NodeID `json:"members"`
-	LeaderRanks [ReplicaCount]uint8  `json:"leader_ranks"`
-	FirstSlot   Slot                 `json:"first_slot"`
-	EndSlot     Slot                 `json:"end_slot"`
+	Group
+	// RetiredAt is when the metadata group first saw it as a RetiredGroup.
+	RetiredAt time.Time `json:"retired_at,omitzero"`
 }
 
 // OperationKind says what an Operation does.
@@ -58,9 +48,25 @@ type Operation struct {
 func NewTopology(l *Layout, machines []Machine) *Topology {
 	t := &Topology{ClusterVersion: version.Initial, Machines: machines, Settings: defaultSettings}
 	for _, g := range l.Groups {
-		t.Groups = append(t.Groups, PlacedGroup{g.ID, g.Name, g.Kind.String(), ActiveGroup, g.Members, g.LeaderRanks, g.FirstSlot, g.EndSlot})
+		t.Groups = append(t.Groups, PlacedGroup{Group: g})
 	}
 	return t
+}
+
+func (t *Topology) listGroups() []Group {
+	groups := make([]Group, len(t.Groups))
+	for i := range groups {
+		groups[i] = t.Groups[i].Group
+	}
+	return groups
+}
+
+// GetLayout returns the layout with the groups of t. That is previous, another layout of the cluster, if it has the same ones.
+func (t *Topology) GetLayout(previous *Layout) *Layout {
+	if groups := t.listGroups(); !slices.Equal(groups, previous.Groups) {
+		return previous.ReplaceGroups(groups)
+	}
+	return previous
 }
 
 // Clone returns a deep copy.
@@ -104,30 +110,36 @@ func (t *Topology) Validate() error {
 			return fmt.Errorf("group %s has member %d, but there are %d machines", g.Name, highest, len(t.Machines))
 		}
 	}
+	if err := validateGroups(t.listGroups()); err != nil {
+		return err
+	}
 	names, isMember := map[string]bool{}, t.findMembers()
+	wasMember := func(node NodeID) bool {
+		return slices.ContainsFunc(t.Groups, func(g PlacedGroup) bool { return g.FindMember(node) >= 0 })
+	}
 	for id, m := range t.Machines {
 		if names[m.Name] {
 			return fmt.Errorf("two machines have the name %q", m.Name)
 		}
 		names[m.Name] = true
-		if m.Binding.Number > 0 && (isMember[NodeID(id)] || !isMember[m.Binding.Member]) {
+		if m.Binding.Number > 0 && (isMember[NodeID(id)] || !wasMember(m.Binding.Member)) {
 			return fmt.Errorf("machine %s is bound to node %d; expected a spare and a member of a group", m.Name, m.Binding.Member)
 		}
 	}
 	for _, operation := range t.Operations {
-		if !isMember[operation.Member] {
+		if !wasMember(operation.Member) {
 			return fmt.Errorf("operation %s names node %d, which is in no group", operation.Kind, operation.Member)
 		}
 	}
 	return nil
 }
 
-// ListReplicaSets returns the members of each set in ascending order.
+// ListReplicaSets returns the members of each set in ascending order. It omits the sets whose groups are all deleted.
 func (t *Topology) ListReplicaSets() (sets [][ReplicaCount]NodeID) {
 	isListed := map[[ReplicaCount]NodeID]bool{}
 	for _, g := range t.Groups {
-		if slices.Sort(g.Members[:]); !isListed[g.Members] {
-			isListed[g.Members], sets = true, append(sets, g.Members)
+		if set := g.GetReplicaSet(); !isListed[set] && g.State != DeletedGroup {
+			isListed[set], sets = true, append(sets, set)
 		}
 	}
 	return sets
@@ -137,7 +149,7 @@ func (t *Topology) findMembers() map[NodeID]bool {
 	isMember := map[NodeID]bool{}
 	for _, g := range t.Groups {
 		for _, member := range g.Members {
-			isMember[member] = true
+			isMember[member] = isMember[member] || g.State != DeletedGroup
 		}
 	}
 	return isMember
