@@ -30,6 +30,9 @@ type Options struct {
 	// Marks can prove the disk. If it is nil, every Open returns unverified groups. The caller closes it.
 	Marks  *watermark.Store
 	Groups []layout.GroupID
+	// DeletedGroups lose their records. Any other group in the files keeps them, and all segments from its oldest entry on,
+	// because a node that has lost its topology opens its log without the groups of a resize.
+	DeletedGroups []layout.GroupID
 	// SegmentSize is the size in bytes at which a segment ends. The default is 16 MiB.
 	SegmentSize int
 	// Random supplies incarnation IDs and salts. The default is crypto/rand.
@@ -49,7 +52,7 @@ type Log struct {
 	// damage is what Open found, if anything.
 	damage  error
 	extents extentList
-	// groups is the durable state, in the order of options.Groups.
+	// groups is the durable state, in the order of options.Groups and then of the files.
 	groups       []groupSummary
 	groupIndexes map[layout.GroupID]int
 

@@ -49,19 +49,23 @@ func Open(options Options) (*Log, map[layout.GroupID]raftlog.GroupLog, error) {
 		options.Random = rand.Reader
 	}
 	l := &Log{options: options, groupIndexes: map[layout.GroupID]int{}}
-	for i, group := range options.Groups {
-		l.groups = append(l.groups, groupSummary{Group: group})
-		l.groupIndexes[group] = i
+	r := recovery{Log: l, unreadableEnds: map[string]int{}}
+	for _, group := range options.Groups {
+		r.addGroup(group)
 	}
-	r := recovery{Log: l, entries: make([][]raftlog.Entry, len(l.groups)), unreadableEnds: map[string]int{}}
 	if err := r.recoverLog(); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open the write-ahead log: %w", err), l.Close())
 	}
 	logs := make(map[layout.GroupID]raftlog.GroupLog, len(l.groups))
-	for i, group := range l.groups {
+	for i, group := range l.groups[:len(options.Groups)] {
 		logs[group.Group] = raftlog.GroupLog{State: group.State, BaseIndex: group.LastIndex - uint64(len(r.entries[i])), Entries: r.entries[i]}
 	}
 	return l, logs, nil
+}
+
+func (r *recovery) addGroup(group layout.GroupID) {
+	r.groupIndexes[group] = len(r.groups)
+	r.groups, r.entries = append(r.groups, groupSummary{Group: group}), append(r.entries, nil)
 }
 
 func (r *recovery) recoverLog() error {
@@ -112,6 +116,11 @@ func (r *recovery) replayFiles() (voidNames []string, err error) {
 	}
 	if len(stored) > 0 {
 		newest := stored[len(stored)-1]
+		for _, summary := range newest.groups {
+			if _, isKnown := r.groupIndexes[summary.Group]; !isKnown && !slices.Contains(r.options.DeletedGroups, summary.Group) {
+				r.addGroup(summary.Group)
+			}
+		}
 		if err := r.selectMark(newest); err != nil {
 			return nil, err
 		}
@@ -171,7 +180,7 @@ func (r *recovery) readHeaders() (stored []storedSegment, voidNames []string, er
 	if err != nil {
 		return nil, nil, err
 	}
-	maxHeaderSize := 64<<10 + 128*len(r.groups)
+	maxHeaderSize := 64<<10 + 128*(len(r.groups)+len(r.options.DeletedGroups))
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
@@ -208,6 +217,12 @@ func (r *recovery) replaySegment(stored storedSegment, end position) error {
 		name: stored.name, number: stored.Number, fileSize: len(data), maxIndexes: make([]uint64, len(r.groups)),
 	})
 	r.incarnation, r.ancestry, r.tagKey, r.version = stored.Incarnation, stored.ancestry, stored.tagKey, stored.version
+	for i, group := range r.groups {
+		// Its records in earlier segments have missed whatever has since made the log unverified.
+		if !slices.ContainsFunc(stored.groups, func(summary groupSummary) bool { return summary.Group == group.Group }) {
+			r.groups[i], r.entries[i] = groupSummary{Group: group.Group}, nil
+		}
+	}
 	for _, summary := range stored.groups {
 		if i, isKnown := r.groupIndexes[summary.Group]; isKnown {
 			if summary.LastIndex != r.groups[i].LastIndex {
