@@ -27,7 +27,7 @@ func (e *exchange) handleEvents() {
 		return
 	}
 	groups := e.server.layout.ListGroups(layout.Order)
-	segments := listSegments(groups, slots)
+	segments := cursor.ListSegments(groups, slots)
 	w, isOK := e.startPage(cursor.List{GroupCount: len(segments), PositionCount: len(segments), Segments: segments}, (*render.Renderer).AppendEvent)
 	if !isOK {
 		return
@@ -59,15 +59,6 @@ func (e *exchange) handleEvents() {
 			return
 		}
 	}
-}
-
-func listSegments(groups []*layout.Group, slots schema.SlotRange) (segments []cursor.Segment) {
-	for _, group := range groups {
-		if common, isEmpty := slots.Intersect(schema.SlotRange{First: group.FirstSlot, End: group.EndSlot}); !isEmpty {
-			segments = append(segments, cursor.Segment{Slots: common, Group: group.ID})
-		}
-	}
-	return segments
 }
 
 // awaitEvents holds neither a core nor a page's memory. It returns false at waitEnd, and once the client or the server leaves.

@@ -22,6 +22,7 @@ type TopologyOptions struct {
 	Versions        version.Range
 	ListGenerations func() layout.Generations
 	Adopt           func(*layout.Topology)
+	Restart         func()
 	// HasDiskProblem, unless it is nil, reports whether a store waits for its repair, or a spare cannot write. It must not block.
 	HasDiskProblem func() bool
 }
@@ -30,7 +31,7 @@ func (e *Engine) addAgent(o *Options) {
 	t := o.Topology
 	agent := metadata.NewAgent(metadata.AgentOptions{
 		Layout: o.Layout, Outbox: o.newOutbox(message.TopologyPort), Random: o.newRandom(), Logger: o.Logger,
-		Topology: cmp.Or(t.Stored, t.Configured), BindingNumber: t.BindingNumber, Versions: t.Versions, Adopt: t.Adopt,
+		Topology: cmp.Or(t.Stored, t.Configured), BindingNumber: t.BindingNumber, Versions: t.Versions, Adopt: t.Adopt, Restart: t.Restart,
 		Configured: t.Configured.Machines, ListGenerations: t.ListGenerations,
 		GetHealth: func() metadata.Health {
 			health := summarizeHealth(e.Replicas)
@@ -44,6 +45,9 @@ func (e *Engine) addAgent(o *Options) {
 func summarizeHealth(replicas []*replication.Replica) metadata.Health {
 	health := metadata.Health{IsVerified: true, HasLeaders: true}
 	for _, replica := range replicas {
+		if replica.IsStandby() {
+			continue
+		}
 		status := replica.GetStatus(time.Time{})
 		health.IsVerified = health.IsVerified && status.State != "" && status.State != "recovering"
 		health.HasLeaders = health.HasLeaders && status.Leader != ""

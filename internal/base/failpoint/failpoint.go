@@ -44,3 +44,14 @@ const (
 	AcceptAllOnTakeover        Name = "AcceptAllOnTakeover"
 	DeclineOnContention        Name = "DeclineOnContention"
 )
+
+// Bugs in resharding.
+const (
+	ThawOnTimer                   Name = "ThawOnTimer"
+	SkipFinalRound                Name = "SkipFinalRound"
+	CutOverBeforeDrain            Name = "CutOverBeforeDrain"
+	OmitTermOffset                Name = "OmitTermOffset"
+	ResumeWithoutChanges          Name = "ResumeWithoutChanges"
+	RetireBeforeWitness           Name = "RetireBeforeWitness"
+	ChargeUnderCurrentCoordinator Name = "ChargeUnderCurrentCoordinator"
+)

@@ -164,6 +164,15 @@ func (m *Maintainer) Apply(encoded []byte) schema.Maintenance {
 	return action
 }
 
+// CanHandOver reports whether the group may be a source of a resize. Each command that leaves schema.Serving needs fixed groups.
+func (m *Maintainer) CanHandOver() bool { return m.Mode == schema.Serving }
+
+// Inherit takes the state of a source of a resize, except for its Barrier.
+func (m *Maintainer) Inherit(source schema.MaintenanceState) {
+	m.ModeVersion, m.RestoredTerm = max(m.ModeVersion, source.ModeVersion), max(m.RestoredTerm, source.RestoredTerm)
+	m.BackupID = cmp.Or(source.BackupID, m.BackupID)
+}
+
 func (m *Maintainer) isNextRestoreStep(action *schema.Maintenance) bool {
 	return m.Mode == schema.Restoring && action.BackupID == m.BackupID && action.Number == m.ImportCount
 }

@@ -24,10 +24,10 @@ func (g *Gateway) CountPending() int64 { return g.publishedCount.Load() }
 
 // getCredit lets all groups share one credit for requests that can span groups, which only their bodies name.
 func (g *Gateway) getCredit(priority admission.Priority, group layout.GroupID) *admission.Credit {
-	if priority >= admission.Batch {
-		return &g.sharedCredits[priority-admission.Batch]
+	if state := g.findSharedGroup(group); priority < admission.Batch && state != nil {
+		return &state.flows[priority].credit
 	}
-	return &g.groups[group].flows[priority].credit
+	return &g.sharedCredits[max(priority, admission.Batch)-admission.Batch]
 }
 
 // getCreditToLimit spares the shared credit during a group's outage, which says nothing about the other groups.

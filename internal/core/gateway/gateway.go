@@ -61,6 +61,9 @@ type groupState struct {
 	lateSuccessAt instant
 	// pathDelay is an upper bound of the round trip if that has made a copy expire, and otherwise 0.
 	pathDelay time.Duration
+	// leaderResponseCount is the number of messages with responses from its presumed leader.
+	leaderResponseCount atomic.Uint64
+	isRetired           bool
 }
 
 // Gateway is the actor at one of a node's gateway ports.
@@ -86,7 +89,7 @@ type Gateway struct {
 	eventFirstID  uint64
 	sharedReads   sharedReads
 	responseChunk [responseChunkSize]receivedResponse
-	groups        []groupState
+	groups        []*groupState
 	sharedCredits [admission.PriorityCount - admission.Batch]admission.Credit
 	isIsolated    bool
 	// resumedAt is the end of this process's last pause. The timeouts of earlier calls say nothing about the capacity.
@@ -98,20 +101,21 @@ type Gateway struct {
 	// pendingCount is the sum over groups, and publishedCount its value at the last Flush.
 	pendingCount   int
 	publishedCount atomic.Int64
-	// leaderResponseCounts has the number of messages with responses from each group's presumed leader.
-	leaderResponseCounts []atomic.Uint64
+	// sharedGroups is groups, for other goroutines.
+	sharedGroups atomic.Pointer[[]*groupState]
 }
 
 // New returns the Gateway of a node.
 func New(l *layout.Layout, outbox message.Outbox, random *rand.Rand) *Gateway {
 	firstID := rpc.DrawFirstID(outbox.Self.Port, random)
-	return &Gateway{
-		layout: l, self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
+	g := &Gateway{
+		self: outbox.Self.Node, tracker: leaders.NewTracker(l, outbox),
 		requester: rpc.NewRequester(outbox, random), round: round{requester: rpc.NewRequester(outbox, random)}, responder: rpc.NewResponder(outbox),
-		groups: make([]groupState, len(l.Groups)), clockOffsets: map[layout.NodeID]rpc.Timestamp{},
-		callQueue: callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
-		leaderResponseCounts: make([]atomic.Uint64, len(l.Groups)),
+		clockOffsets: map[layout.NodeID]rpc.Timestamp{},
+		callQueue:    callQueue{firstID: firstID, nextID: firstID}, waitSender: rpc.NewWaitSender(outbox),
 	}
+	g.setLayout(l)
+	return g
 }
 
 // GetLeader returns a group's presumed leader. Any goroutine may call it.
@@ -121,7 +125,10 @@ func (g *Gateway) GetLeader(group layout.GroupID) layout.NodeID {
 
 // CountLeaderResponses increases whenever a group's presumed leader responds, however late. Any goroutine may call it.
 func (g *Gateway) CountLeaderResponses(group layout.GroupID) uint64 {
-	return g.leaderResponseCounts[group].Load()
+	if state := g.findSharedGroup(group); state != nil {
+		return state.leaderResponseCount.Load()
+	}
+	return 0
 }
 
 // findGroup returns the group of a replica's port, and false for a relay's.
@@ -152,6 +159,8 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		for _, submission := range event {
 			g.startCalls(submission, submission.getPriority())
 		}
+	case message.LayoutChanged:
+		g.setLayout(event.Layout)
 	case message.IsolationChanged:
 		g.isIsolated = event.IsIsolated
 	}
@@ -160,7 +169,7 @@ func (g *Gateway) Receive(now time.Time, m message.Message) {
 		header := rpc.ReadResponseHeader(&reader)
 		g.clockOffsets[m.From.Node] = header.Clock - rpc.NewTimestamp(now)
 		if group, isReplica := g.findGroup(m.From.Port); isReplica && m.From.Node == g.GetLeader(group) {
-			g.leaderResponseCounts[group].Add(1)
+			g.groups[group].leaderResponseCount.Add(1)
 		}
 		g.receiveResponses(m.From, header, &reader)
 	case message.Requests:
@@ -203,9 +212,14 @@ func (g *Gateway) startCalls(submission *Submission, priority admission.Priority
 	// One verdict covers a whole batch, whose client would otherwise send it again for the remainder.
 	isShed := priority != admission.Urgent && g.getCredit(priority, submission.Calls[0].Group).ShedRequest(g.clock)
 	for i := range submission.Calls {
-		call := &submission.Calls[i]
+		call, code := &submission.Calls[i], schema.OK
+		if int(call.Group) >= len(g.groups) || g.groups[call.Group].isRetired {
+			call.Group, code = g.selectGroup(call)
+		}
 		switch {
-		case g.isUnreachable(&g.groups[call.Group]):
+		case code != schema.OK:
+			submission.refuseCall(call, code)
+		case g.isUnreachable(g.groups[call.Group]):
 			submission.refuseCall(call, schema.Unavailable)
 		case isShed || priority >= admission.Batch && g.groups[call.Group].flows[priority].credit.IsExhausted(0):
 			submission.refuseCall(call, schema.Overloaded)
@@ -221,15 +235,20 @@ func (g *Gateway) addPending(call *Call, submission *Submission, priority admiss
 	id, p := g.addCall()
 	cpucache.PrefetchFrom(p, 4*unsafe.Sizeof(*p))
 	p.call, p.submission, p.priority, p.group, p.startedAt, p.work = call, submission, priority, call.Group, g.now, admission.MeasureWork(call.Request)
-	group := &g.groups[p.group]
+	g.countPending(p)
+	g.pendingCount++
+	p.hasShortTimeout = g.needsShortTimeout(p)
+	return id, p
+}
+
+// countPending adds a call to its group.
+func (g *Gateway) countPending(p *pendingCall) {
+	group := g.groups[p.group]
 	if group.pendingCount == 0 {
 		group.answeredAt = g.now
 	}
 	group.pendingCount++
-	g.pendingCount++
 	g.takeCredit(p)
-	p.hasShortTimeout = g.needsShortTimeout(p)
-	return id, p
 }
 
 func (g *Gateway) sendCall(id uint64, p *pendingCall) {
@@ -288,7 +307,7 @@ func (g *Gateway) receiveResponse(p *pendingCall, from message.Address, header r
 	if p.isCountUncertain(response) {
 		response = schema.Response{Code: schema.Unavailable}
 	}
-	group := &g.groups[p.group]
+	group := g.groups[p.group]
 	group.answeredAt = g.now
 	if header.NeedsRelay {
 		group.relay.until = g.now + relayDuration

@@ -33,6 +33,7 @@ const (
 )
 
 type leaderView struct {
+	members    [layout.ReplicaCount]layout.NodeID
 	node       atomic.Uint32
 	term       uint64
 	queriedAt  time.Time
@@ -49,9 +50,10 @@ type Tracker struct {
 	// messages just before its election. A sender that repeats refused messages by itself does not need that.
 	IsFirstHintChange bool
 
-	layout  *layout.Layout
 	outbox  message.Outbox
-	leaders []leaderView
+	leaders []*leaderView
+	// sharedLeaders is leaders, for other goroutines.
+	sharedLeaders atomic.Pointer[[]*leaderView]
 	// budgetSpentUntil is when the queries so far would have ended at one per querySpacing.
 	budgetSpentUntil time.Time
 	// waitingGroups get the budget in this order, so that silent groups cannot take all of it.
@@ -60,16 +62,34 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that first assumes each group's preferred leader.
 func NewTracker(l *layout.Layout, outbox message.Outbox) *Tracker {
-	t := &Tracker{layout: l, outbox: outbox, leaders: make([]leaderView, len(l.Groups))}
-	for i := range l.Groups {
-		t.leaders[i].node.Store(uint32(l.Groups[i].GetPreferredLeader()))
-	}
+	t := &Tracker{outbox: outbox}
+	t.AddGroups(l)
 	return t
 }
 
-// GetLeader returns the address of a group's presumed leader. Any goroutine may call it.
+// AddGroups takes another layout of the cluster, and tracks the groups that are new in it.
+func (t *Tracker) AddGroups(l *layout.Layout) {
+	leaders := slices.Clone(t.leaders)
+	for i := range l.Groups {
+		if i == len(leaders) {
+			leaders = append(leaders, new(leaderView))
+		}
+		if view := leaders[i]; view.term == 0 { // A plan can change until its groups are created.
+			view.members = l.Groups[i].Members
+			view.node.Store(uint32(l.Groups[i].GetPreferredLeader()))
+		}
+	}
+	t.leaders = leaders
+	t.sharedLeaders.Store(&leaders)
+}
+
+// GetLeader returns the address of a group's presumed leader, or of node 0 for an unknown group. Any goroutine may call it.
 func (t *Tracker) GetLeader(group layout.GroupID) message.Address {
-	return message.Address{Node: layout.NodeID(t.leaders[group].node.Load()), Port: message.GetGroupPort(group)}
+	leader := message.Address{Port: message.GetGroupPort(group)}
+	if leaders := *t.sharedLeaders.Load(); int(group) < len(leaders) {
+		leader.Node = layout.NodeID(leaders[group].node.Load())
+	}
+	return leader
 }
 
 // ObserveWait calls Query if the oldest unanswered message to a group has waited longer than roundTrips explains.
@@ -82,7 +102,7 @@ func (t *Tracker) ObserveWait(now time.Time, group layout.GroupID, oldestAge tim
 
 // Query asks the members of a group for its leader, unless it did so recently.
 func (t *Tracker) Query(now time.Time, group layout.GroupID) {
-	if view := &t.leaders[group]; now.Sub(view.queriedAt) >= queryInterval {
+	if view := t.leaders[group]; now.Sub(view.queriedAt) >= queryInterval {
 		if view.requestedAt.IsZero() {
 			t.waitingGroups = append(t.waitingGroups, group)
 		}
@@ -110,11 +130,11 @@ func (t *Tracker) sendQuery(now time.Time, group layout.GroupID) {
 
 // selectAskedMembers saves messages and connections. Its queries take turns, because a live member may not know the leader.
 func (t *Tracker) selectAskedMembers(group layout.GroupID) []layout.NodeID {
-	g, view, asked := &t.layout.Groups[group], &t.leaders[group], []layout.NodeID{t.GetLeader(group).Node}
-	leader := g.FindMember(asked[0])
+	view, asked := t.leaders[group], []layout.NodeID{t.GetLeader(group).Node}
+	leader := slices.Index(view.members[:], asked[0])
 	for i := range askedCount {
 		offset := 1 + (view.queryCount*askedCount+i)%(layout.ReplicaCount-1)
-		asked = append(asked, g.Members[(leader+offset)%layout.ReplicaCount])
+		asked = append(asked, view.members[(leader+offset)%layout.ReplicaCount])
 	}
 	view.queryCount++
 	return asked
@@ -135,7 +155,8 @@ func (t *Tracker) ReceiveHint(reader *codec.Reader) (group layout.GroupID, isCha
 	if reader.Err() != nil || index >= uint64(len(t.leaders)) || member >= layout.ReplicaCount {
 		return 0, false
 	}
-	view, node := &t.leaders[index], uint32(t.layout.Groups[index].Members[member])
+	view := t.leaders[index]
+	node := uint32(view.members[member])
 	// A restored group has lower terms than before, so a term that no member confirms any more hides no hint.
 	isKnown, isOutdated := term == view.term && node == view.node.Load(), view.queryCount-view.confirmedCount > maxUnconfirmedCount
 	if term <= view.term && !isKnown && !isOutdated {
@@ -170,25 +191,30 @@ type watcher struct {
 // NewAnnouncer returns an Announcer that knows no leader.
 func NewAnnouncer(l *layout.Layout, group *layout.Group, outbox message.Outbox) *Announcer {
 	a := &Announcer{outbox: outbox, group: group.ID, self: group.FindMember(outbox.Self.Node)}
+	a.SetLayout(l, group)
+	return a
+}
+
+// SetLayout selects the neighbors among the active groups of l.
+func (a *Announcer) SetLayout(l *layout.Layout, group *layout.Group) {
+	a.neighbors = nil
 	addNeighbors := func(members [layout.ReplicaCount]layout.NodeID, port message.Port) {
 		for _, node := range members {
 			a.neighbors = append(a.neighbors, message.Address{Node: node, Port: port})
 		}
 	}
 	addNeighbors(group.Members, message.GatewayPort)
-	for i := range l.Groups {
-		other := &l.Groups[i]
+	for _, other := range l.ListActiveGroups() {
 		if other.Kind == layout.Inventory || group.FirstSlot < other.FirstSlot || group.FirstSlot >= other.EndSlot {
 			continue
 		}
 		addNeighbors(other.Members, message.GatewayPort)
 		for _, hosted := range l.ListHostedGroups(other.Members[0]) {
-			if hosted.Kind == layout.Order && slices.Contains(l.ListParticipants(hosted.ID), group.ID) {
+			if hosted.Kind == layout.Order && hosted.State == layout.ActiveGroup && slices.Contains(l.ListParticipants(hosted.ID), group.ID) {
 				addNeighbors(hosted.Members, message.GetGroupPort(hosted.ID))
 			}
 		}
 	}
-	return a
 }
 
 // AnswerQuery replies to a LeaderQuery and subscribes its sender to changes.

@@ -23,6 +23,7 @@ const (
 
 // AgentOptions configures an Agent.
 type AgentOptions struct {
+	// Layout has the groups of Topology, which the process runs.
 	Layout *layout.Layout
 	Outbox message.Outbox
 	Random *rand.Rand
@@ -39,6 +40,8 @@ type AgentOptions struct {
 	GetHealth     func() Health
 	// Adopt receives each new topology, which includes all earlier ones. It must not block.
 	Adopt func(*layout.Topology)
+	// Restart asks for another process, once the last topology is stored. It is repeated every tick, and must not block.
+	Restart func()
 }
 
 // Agent is the actor at message.TopologyPort.
@@ -52,6 +55,8 @@ type Agent struct {
 	// stamp and copyPayload are those of Topology.
 	stamp       layout.Stamp
 	copyPayload []byte
+	// runningGroups omits the metadata group.
+	runningGroups []layout.GroupID
 	// members is the node's replica set in ascending order, or empty.
 	members []setMember
 	// isLeader is that of the node's replica of the metadata group.
@@ -87,6 +92,7 @@ func NewAgent(options AgentOptions) *Agent {
 			a.members = append(a.members, setMember{node: node})
 		}
 	}
+	a.runningGroups = a.listHostedIDs()
 	a.setTopology(a.Topology)
 	return a
 }
@@ -112,6 +118,8 @@ func (a *Agent) Receive(_ time.Time, m message.Message) {
 	switch event := m.Event.(type) {
 	case topologyCommitted:
 		a.mergeTopology(event.topology)
+	case message.CutoverFinished:
+		a.publishCutover(event.Layout)
 	case leadershipChanged:
 		a.isLeader = event.isLeader
 	}
@@ -167,6 +175,7 @@ func (a *Agent) mergeTopology(other *layout.Topology) {
 		return
 	}
 	a.setTopology(other)
+	a.setLayout(other.GetLayout(a.Layout))
 	a.Adopt(a.Topology)
 	a.postToReplica(topologyAdopted{a.Topology})
 }
@@ -210,11 +219,14 @@ func (a *Agent) Flush(now time.Time) time.Time {
 	if isSubmitter {
 		a.submitReports(reports)
 	}
+	if own.NeedsRestart && a.mayRestart(reports[1:]) {
+		a.Restart()
+	}
 	return a.tickAt
 }
 
 func (a *Agent) createReport() Report {
-	report := Report{Node: a.getSelf(), BindingNumber: a.BindingNumber, Stamp: a.stamp, Versions: a.Versions, Health: a.GetHealth()}
+	report := Report{Node: a.getSelf(), BindingNumber: a.BindingNumber, Stamp: a.stamp, Versions: a.Versions, Health: a.GetHealth(), NeedsRestart: a.needsRestart()}
 	for i, m := range a.members {
 		if m.node != report.Node {
 			report.SilentTicks[i] = a.tickCount - m.heardTick

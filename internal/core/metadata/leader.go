@@ -131,6 +131,13 @@ func (l *leader) recoverTopology() {
 		l.merged = adopted
 		return
 	}
+	// A cutover always starts at a node. It is no sign that the log lacks other changes.
+	if withoutCutovers := next.Clone(); l.topology != nil && len(next.Groups) == len(l.topology.Groups) {
+		if withoutCutovers.Groups = l.topology.Groups; withoutCutovers.ComputeStamp() == l.stamp {
+			l.proposeTopology(next, func(*layout.Topology, error) {})
+			return
+		}
+	}
 	if adopted != nil {
 		l.logger.Warn("the metadata group adopts the nodes' topology, which has changes that its log lacks", "log_epoch", l.stamp.Epoch, "epoch", next.Epoch)
 	}
@@ -179,8 +186,9 @@ func (l *leader) runController(now time.Time) {
 	}
 	finishReplacements(next, l.reports)
 	l.obstacles = nil
-	if hasHadSpares(next) {
-		l.obstacles = startReplacement(next, observation{l.reports, l.stamp, l.tickCount - l.stableTick, now})
+	o := observation{l.reports, l.stamp, l.tickCount - l.stableTick, now}
+	if advanceResize(next, o); hasHadSpares(next) {
+		l.obstacles = startReplacement(next, o)
 	}
 	if next.ComputeStamp() != l.stamp {
 		next.Epoch++

@@ -73,7 +73,7 @@ func startReplacement(t *layout.Topology, o observation) (obstacles error) {
 // selectSpare allows the dead member's own host, on which a spare makes the placement no worse.
 func (c *cluster) selectSpare(set replicaSet, dead *machine) (*machine, error) {
 	for _, m := range c.machines {
-		if m.State != layout.UnassignedMachine || m.Role != dead.Role || m.Zone != dead.Zone ||
+		if m.State != layout.UnassignedMachine || m.Binding.Number > 0 || m.Role != dead.Role || m.Zone != dead.Zone ||
 			m.report == nil || m.report.HasProblem || !m.report.Versions.Contains(c.ClusterVersion) {
 			continue
 		}

@@ -9,7 +9,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
-// Health covers a node's replicas, except that of the metadata group.
+// Health covers a node's replicas, except those of the metadata group and of the groups that do not serve.
 type Health struct {
 	// IsVerified means that all of them vote, and HasLeaders that all know a leader.
 	IsVerified, HasLeaders bool
@@ -25,6 +25,8 @@ type Report struct {
 	Stamp         layout.Stamp
 	Versions      version.Range
 	Health
+	// NeedsRestart means that its topology has other groups for it than its process runs.
+	NeedsRestart bool
 	// SilentTicks has the ticks since it heard each member of its replica set, in ascending order of their IDs.
 	SilentTicks [layout.ReplicaCount]uint64
 }
@@ -68,6 +70,7 @@ func (m reportMessage) encode() []byte {
 		}
 		payload = appendStamp(payload, r.Stamp)
 		payload = codec.AppendBool(codec.AppendBool(codec.AppendBool(payload, r.IsVerified), r.HasLeaders), r.HasProblem)
+		payload = codec.AppendBool(payload, r.NeedsRestart)
 		for _, ticks := range r.SilentTicks {
 			payload = codec.AppendUint(payload, ticks)
 		}
@@ -88,6 +91,7 @@ func readReportMessage(reader *codec.Reader) (m reportMessage, err error) {
 		r := Report{Node: layout.NodeID(readUint16()), BindingNumber: readUint16()}
 		r.Versions = version.Range{Min: version.Version(readUint16()), Max: version.Version(readUint16())}
 		r.Stamp, r.Health = readStamp(reader), Health{reader.ReadBool(), reader.ReadBool(), reader.ReadBool()}
+		r.NeedsRestart = reader.ReadBool()
 		for member := range r.SilentTicks {
 			r.SilentTicks[member] = reader.ReadUint()
 		}

@@ -39,3 +39,11 @@ func (g *raftGroup) createGroup(firstCommand []byte) {
 func (g *raftGroup) isEmpty() bool {
 	return g.log.state.Term == 0 && g.state != recovery.Detached || g.host.syncedSequence < g.creationSequence
 }
+
+// tickTarget creates a group that a resize has added. If the node's layout is out of date and the group has lost all its
+// disks, the new one never serves: it lacks the cutover that has activated the lost one.
+func (g *raftGroup) tickTarget() {
+	if g.Step > 0 && g.log.state.Term == 0 && g.host.Layout.Groups[g.ID].State == layout.ImportingGroup {
+		g.createGroup(nil)
+	}
+}

@@ -60,6 +60,9 @@ func (g *raftGroup) tickConfirmation() {
 		g.restartRaft() // Only a later term can confirm the group.
 	}
 	for _, other := range g.set.groups {
+		if other != g && other.replica.IsStandby() {
+			continue
+		}
 		// A replica that has not heard from its group since may have missed a recovery.
 		isCurrent := other.leaderID != raft.None && other.confirmation.mergedTick > g.confirmation.reconciledTick
 		if !isCurrent || other.confirmation.reconciledTerm <= other.log.state.RecoveryTerm {

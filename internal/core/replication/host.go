@@ -115,6 +115,11 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 		for _, g := range h.groups {
 			g.transferToAnyFollower()
 		}
+	case message.LayoutChanged:
+		h.Layout = event.Layout
+		for _, g := range h.groups {
+			g.announcer.SetLayout(h.Layout, g.Group)
+		}
 	case message.PeerDown:
 		for _, s := range h.sets {
 			if member := s.findMember(event.Node); member >= 0 {
@@ -126,7 +131,12 @@ func (h *Host) Receive(now time.Time, m message.Message) {
 
 func (h *Host) receivePayload(now time.Time, m message.Message) {
 	messageType, reader := m.Open()
-	g := h.findGroup(layout.GroupID(reader.ReadUint()))
+	id := layout.GroupID(reader.ReadUint())
+	if messageType == message.Probe {
+		h.receiveProbe(now, m.From.Node, id, &reader)
+		return
+	}
+	g := h.findGroup(id)
 	if g == nil || reader.Err() != nil {
 		return
 	}
@@ -134,8 +144,6 @@ func (h *Host) receivePayload(now time.Time, m message.Message) {
 	case messageType == message.LeaderQuery:
 		g.announcer.AnswerQuery(now, m.From)
 	case member < 0 || member == g.self:
-	case messageType == message.Probe:
-		g.set.receiveProbe(now, m.From.Node, &reader)
 	default:
 		g.receiveFromMember(now, member, messageType, reader)
 	}
@@ -245,6 +253,7 @@ func (h *Host) tick(now time.Time) {
 		s.Tick(TickInterval + delay)
 	}
 	for _, g := range h.groups {
+		g.tickTarget()
 		g.tick()
 	}
 	h.tickIsolation()

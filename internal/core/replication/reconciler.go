@@ -19,12 +19,15 @@ type ReconciliationState struct {
 	ReconciledTerm uint64
 	// HasLostCommits means that a peer has commits which the group lacks. Only a leader knows that.
 	HasLostCommits bool
+	// IsStandby means that the group has yet to serve, or is retired. No other group of its replica set waits for it then.
+	IsStandby bool
 }
 
 // publishedReconciliation is the ReconciliationState as of a Replica's last Flush, for other goroutines.
 type publishedReconciliation struct {
 	reconciledTerm atomic.Uint64
 	hasLostCommits atomic.Bool
+	isStandby      atomic.Bool
 	// isHistoryConfirmed is the Host's, as of its last tick.
 	isHistoryConfirmed atomic.Bool
 }
@@ -33,11 +36,15 @@ type publishedReconciliation struct {
 // known loss. Unlike the problems in its status, it needs no leader. Any goroutine may call it.
 func (r *Replica) IsHistoryConfirmed() bool { return r.isHistoryConfirmed.Load() }
 
+// IsStandby returns ReconciliationState.IsStandby. Any goroutine may call it.
+func (r *Replica) IsStandby() bool { return r.isStandby.Load() }
+
 func (r *Replica) publishReconciliation() {
 	if reconciler, isReconciler := r.machine.(Reconciler); isReconciler {
 		state := reconciler.GetReconciliationState()
 		r.reconciledTerm.Store(state.ReconciledTerm)
 		r.hasLostCommits.Store(state.HasLostCommits)
+		r.isStandby.Store(state.IsStandby)
 	}
 }
 
@@ -77,4 +84,11 @@ func (h History) GetPeerPosition(peer layout.GroupID) HistoryPoint {
 // SetPeerPosition takes the last known entry of peer's log. It changes replicated state, so only StateMachine.Apply may call it.
 func (h History) SetPeerPosition(peer layout.GroupID, position HistoryPoint) {
 	h.replica.peerPositions[peer] = position
+}
+
+// RaisePeerPosition is SetPeerPosition, unless the known position has at least the index of position.
+func (h History) RaisePeerPosition(peer layout.GroupID, position HistoryPoint) {
+	if h.GetPeerPosition(peer).Index < position.Index {
+		h.SetPeerPosition(peer, position)
+	}
 }

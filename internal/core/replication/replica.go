@@ -121,6 +121,7 @@ func NewReplica(options ReplicaOptions, machine StateMachine) (*Replica, error) 
 	if reconciler, isReconciler := machine.(Reconciler); isReconciler {
 		reconciler.SetHistory(History{r})
 	}
+	r.isStandby.Store(options.Group.State == layout.ImportingGroup)
 	r.adoptCheckpoint()
 	r.reportedCheckpoint = r.applied
 	return r, nil
@@ -307,6 +308,9 @@ func (r *Replica) stopLeading(now time.Time) {
 	}
 	r.deliverDeferred(now)
 }
+
+// GetMachine returns the StateMachine. Only the driver of this actor may use it.
+func (r *Replica) GetMachine() StateMachine { return r.machine }
 
 // EncodeMetadata returns the replicated state that is not in the store. Only the driver of this actor may call it.
 func (r *Replica) EncodeMetadata() []byte {

@@ -19,7 +19,8 @@ type replicaSet struct {
 	host *Host
 	// groups omits the metadata group.
 	groups []*raftGroup
-	// members are those of the first group, which is the same on all five nodes.
+	// firstGroup is the set's first one in the layout, and has members. All five nodes agree on it, whichever groups they run.
+	firstGroup     layout.GroupID
 	members        [layout.ReplicaCount]layout.NodeID
 	self           int
 	deferral       deferral
@@ -31,8 +32,10 @@ func (h *Host) joinReplicaSet(g *raftGroup) *replicaSet {
 		return !slices.ContainsFunc(s.members[:], func(node layout.NodeID) bool { return g.FindMember(node) < 0 })
 	})
 	if index < 0 {
-		s := &replicaSet{host: h, members: g.Members, self: g.self, planning: newPlanning(h.Sensors, g.self)}
-		s.Detector = liveness.NewDetector(h.monitor, s, g.Group, g.self)
+		first := h.Layout.FindFirstOfSet(g.Group)
+		self := first.FindMember(h.Outbox.Self.Node)
+		s := &replicaSet{host: h, firstGroup: first.ID, members: first.Members, self: self, planning: newPlanning(h.Sensors, self)}
+		s.Detector = liveness.NewDetector(h.monitor, s, first, self)
 		index, h.sets = len(h.sets), append(h.sets, s)
 	}
 	s := h.sets[index]
@@ -50,6 +53,9 @@ func (g *raftGroup) getSetMember(member int) int { return g.set.findMember(g.Mem
 func (s *replicaSet) GetHealth() liveness.Health {
 	health := liveness.Health{IsOutOfService: s.host.isDraining}
 	for _, g := range s.groups {
+		if g.replica.IsStandby() {
+			continue
+		}
 		health.IsLeading = health.IsLeading || g.isLeader()
 		health.IsOutOfService = health.IsOutOfService || g.state != recovery.Verified || g.getApplyStall() > 0
 		health.IsRepairFailing = health.IsRepairFailing || g.isRepairFailing()
@@ -60,20 +66,26 @@ func (s *replicaSet) GetHealth() liveness.Health {
 
 func (s *replicaSet) GetApplyStall() (stall time.Duration) {
 	for _, g := range s.groups {
-		stall = max(stall, g.getApplyStall())
+		if !g.replica.IsStandby() {
+			stall = max(stall, g.getApplyStall())
+		}
 	}
 	return stall
 }
 
 func (s *replicaSet) SendProbe(member int, probe liveness.Probe) {
-	payload := s.planner.AppendReport(probe.Append(newPayload(message.Probe, s.groups[0].ID, 0)))
+	payload := s.planner.AppendReport(probe.Append(newPayload(message.Probe, s.firstGroup, 0)))
 	s.host.Outbox.Send(message.Address{Node: s.members[member], Port: message.ReplicationPort}, payload)
 }
 
-func (s *replicaSet) receiveProbe(now time.Time, from layout.NodeID, reader *codec.Reader) {
-	if probe, report := liveness.ReadProbe(reader), placement.ReadReport(reader); reader.Err() == nil {
-		s.planner.ReceiveReport(s.findMember(from), report)
-		s.ReceiveProbe(now, s.findMember(from), probe)
+func (h *Host) receiveProbe(now time.Time, from layout.NodeID, firstGroup layout.GroupID, reader *codec.Reader) {
+	for _, s := range h.sets {
+		if member := s.findMember(from); s.firstGroup == firstGroup && member >= 0 && member != s.self {
+			if probe, report := liveness.ReadProbe(reader), placement.ReadReport(reader); reader.Err() == nil {
+				s.planner.ReceiveReport(member, report)
+				s.ReceiveProbe(now, member, probe)
+			}
+		}
 	}
 }
 

@@ -64,6 +64,8 @@ const (
 	Maintenance byte = 161
 	// RollbackReport has a peer's group, and whether its logs were seen to be short.
 	RollbackReport byte = 163
+	// Reshard has an action of package reshard.
+	Reshard byte = 164
 )
 
 // SwapTopology, the command of the metadata group, has the expected layout.Stamp and the next layout.Topology.

@@ -54,6 +54,7 @@ var registry = []Definition{
 
 	{Type: Maintenance, Name: "Maintenance", Kinds: dataKinds, Since: version.Initial},
 	{Type: RollbackReport, Name: "RollbackReport", Kinds: dataKinds, Since: version.Initial, IsRetired: true},
+	{Type: Reshard, Name: "Reshard", Kinds: dataKinds, Since: version.Initial},
 
 	{Type: SwapTopology, Name: "SwapTopology", Kinds: metadataKinds, Since: version.Initial},
 

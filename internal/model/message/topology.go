@@ -1,6 +1,10 @@
 package message
 
-import "math"
+import (
+	"math"
+
+	"heathmoor.example/checkoutdb/internal/model/layout"
+)
 
 // TopologyPort is that of the metadata.Agent that every node has. It is above the ports of all groups.
 const TopologyPort Port = math.MaxUint16
@@ -10,3 +14,12 @@ const (
 	NodeReports Type = iota + 64
 	TopologyCopy
 )
+
+// Reshard is the type of the messages between the groups of a layout.Step, which package reshard encodes.
+const Reshard Type = 80
+
+// LayoutChanged is the event that gives a node's gateways, replicas and replication.Host a later layout.
+type LayoutChanged struct{ Layout *layout.Layout }
+
+// CutoverFinished is the event, at TopologyPort, that all nodes must learn of the last step that Layout has finished.
+type CutoverFinished struct{ Layout *layout.Layout }

@@ -43,11 +43,11 @@ func (b *Backup) Start() {
 	for _, group := range b.Layout.ListGroups(layout.Order) {
 		steps = append(steps, func(next func()) { b.startBarrier(group.ID, next) })
 	}
-	for _, group := range b.Layout.Groups {
+	for _, group := range b.Layout.ListActiveGroups() {
 		for _, table := range state.ListExportedTables(group.Kind) {
 			section := table.GetSpec().Section
-			for _, coordinator := range table.ListCoordinators(b.Layout, &group) {
-				steps = append(steps, func(next func()) { b.exportItems(&group, section, coordinator, nil, next) })
+			for _, coordinator := range table.ListCoordinators(b.Layout, group) {
+				steps = append(steps, func(next func()) { b.exportItems(group, section, coordinator, nil, next) })
 			}
 		}
 	}
@@ -57,6 +57,9 @@ func (b *Backup) Start() {
 func (b *Backup) startBarrier(group layout.GroupID, next func()) {
 	action := schema.Maintenance{Action: schema.StartBackup, Number: b.epoch}
 	b.callGroup(group, schema.Request{Operation: schema.Maintain, Argument: action.Append(nil)}, func(response schema.Response) {
+		if b.restartIfInvalidated(response) {
+			return
+		}
 		b.Boundaries[group] = MustDecode(schema.DecodeGroupState(response.Body)).Barrier.Boundary
 		b.Schedule(b.DrawDuration(20*b.GetCommitTime()), next)
 	})
@@ -66,9 +69,7 @@ func (b *Backup) exportItems(group *layout.Group, section schema.Section, coordi
 	action := schema.Maintenance{Action: schema.ExportItems, Section: section, Number: b.epoch, Coordinator: coordinator, To: b.Boundaries[coordinator]}
 	request := schema.Request{Operation: schema.Export, Cursor: cursor, Limit: DrawElement(b.Random, 2, schema.MaxPageSize), Argument: action.Append(nil)}
 	b.callGroup(group.ID, request, func(response schema.Response) {
-		if response.Code == schema.CursorInvalidated {
-			b.Counters["restarted backups"]++
-			b.Start()
+		if b.restartIfInvalidated(response) {
 			return
 		}
 		page, part := MustDecode(schema.DecodePage(response.Body)), BackupPart{group.Kind, section}
@@ -79,6 +80,14 @@ func (b *Backup) exportItems(group *layout.Group, section schema.Section, coordi
 			next()
 		}
 	})
+}
+
+func (b *Backup) restartIfInvalidated(response schema.Response) (isRestarted bool) {
+	if response.Code == schema.CursorInvalidated {
+		b.Counters["restarted backups"]++
+		b.Start()
+	}
+	return response.Code == schema.CursorInvalidated
 }
 
 // callGroup sends a request that is not part of the history, until it has a definite response.
@@ -95,8 +104,12 @@ func (s *Simulation) callGroup(group layout.GroupID, request schema.Request, onR
 		DrawElement(s.Random, s.History.Gateways...).PostEvent(message.GatewayPort, []*gateway.Submission{submission})
 	}
 	s.Schedule(ClientTimeout, func() {
-		if !isFinished {
-			isFinished = true
+		if isFinished {
+			return
+		}
+		if isFinished = true; request.Operation == schema.Maintain && s.Layout.Groups[group].State >= layout.RetiredGroup {
+			onResponse(schema.Response{Code: schema.CursorInvalidated})
+		} else {
 			s.callGroup(group, request, onResponse)
 		}
 	})

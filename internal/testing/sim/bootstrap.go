@@ -24,7 +24,7 @@ func (s *Simulation) pollBootstrap(recordedLogs map[*Node]*wal.MemoryFileSystem)
 	isFinished := true
 	for _, n := range s.Nodes {
 		for _, group := range n.Hosted {
-			if group.Kind != layout.Metadata && n.Disk.LogFiles == recordedLogs[n] && (n.Process == nil || n.GetStatus(group.ID).IsEmpty) {
+			if group.Kind != layout.Metadata && group.Step == 0 && n.Disk.LogFiles == recordedLogs[n] && (n.Process == nil || n.GetStatus(group.ID).IsEmpty) {
 				isFinished = false
 				n.PostEvent(message.ReplicationPort, replication.CreateGroup{Group: group.ID})
 			}

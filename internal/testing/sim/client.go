@@ -148,7 +148,7 @@ func (s *Simulation) finishCall(c *Call, response schema.Response) {
 	c.returnTime, c.Response = s.advanceTime(), response
 	s.Tracef("return %d of call %d: %v %v", c.returnTime, c.callTime, response.Code, response.Body)
 	switch {
-	case response.Code == schema.Unavailable || response.Code == schema.Overloaded:
+	case response.Code == schema.Unavailable || response.Code == schema.Overloaded || response.Code == schema.CursorInvalidated && s.isObsolete(c.ClientRequest):
 		return
 	case response.Code == c.ExpectedRefusal && response.Code != schema.OK:
 	case response.Code != schema.OK && response.Code != schema.NotFound && response.Code != schema.KeyReused:
@@ -171,11 +171,15 @@ func (s *Simulation) sendToRandomNode(r *ClientRequest) {
 
 // SendUntilAnswered sends r again, at another node, after each ClientTimeout.
 func (s *Simulation) SendUntilAnswered(r *ClientRequest) {
-	r.IsRequired = true
-	if r.Answer == nil {
+	if r.IsRequired = !s.isObsolete(r); r.IsRequired && r.Answer == nil {
 		s.sendToRandomNode(r)
 		s.Schedule(ClientTimeout, func() { s.SendUntilAnswered(r) })
 	}
+}
+
+// isObsolete reports whether r lists a whole group that is retired. Its client gives up.
+func (s *Simulation) isObsolete(r *ClientRequest) bool {
+	return s.Layout.Groups[r.Group].State >= layout.RetiredGroup && len(r.ListSlots()) == 0
 }
 
 // retryUnanswered resolves every write with an unknown outcome, except a PatchSKU, which cannot be repeated.
@@ -202,7 +206,9 @@ func (s *Simulation) readList(first *ClientRequest, items [][]byte, onDone func(
 		body := first.Request
 		body.Cursor = page.Cursor
 		group := &s.Layout.Groups[first.Group]
-		s.readList(s.NewRequest(group.Kind, group.FirstSlot, body), items, onDone)
+		next := s.NewRequest(group.Kind, group.FirstSlot, body)
+		next.Group = first.Group
+		s.readList(next, items, onDone)
 	}
 	s.SendUntilAnswered(first)
 }
@@ -220,7 +226,7 @@ func (s *Simulation) listAllGroups() {
 	operations := [][]schema.Operation{
 		layout.Order: {schema.ListOrders, schema.ListEvents, schema.ListHolds}, layout.Inventory: {schema.ListRows}, layout.Payment: {schema.ListRows, schema.ListCharges},
 	}
-	for _, group := range s.Layout.Groups {
+	for _, group := range s.Layout.ListActiveGroups() {
 		for _, operation := range operations[group.Kind] {
 			s.RecordListing(s.NewRequest(group.Kind, group.FirstSlot, schema.Request{Operation: operation, Limit: schema.MaxPageSize}), func() {})
 		}

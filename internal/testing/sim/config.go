@@ -23,7 +23,9 @@ type Config struct {
 	// needsRelays makes every response ask its gateway to use a relay, as a leader does only under load.
 	needsRelays bool
 	// hasTopology adds the metadata group and spares; see topology.go.
-	hasTopology    bool
+	hasTopology bool
+	// hasResizes needs hasTopology; see resize.go.
+	hasResizes     bool
 	GatewayTimeout time.Duration
 	roundCount     int
 	// faults are those that the run draws from. A small subset reaches deeper states than a mix of all.

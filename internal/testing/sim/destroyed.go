@@ -14,7 +14,7 @@ type expectedWait struct{}
 
 // recordDestroyedGroups must directly follow a damage, so that a copy that a replica deletes later excuses no wait.
 func (n *Node) recordDestroyedGroups() {
-	for _, group := range n.Hosted {
+	for _, group := range n.listOwnGroups() {
 		if n.isDestroyed(group) {
 			n.destroyedGroups = append(n.destroyedGroups, group)
 		}
@@ -28,7 +28,7 @@ func (s *Simulation) isDestroyed(group *layout.Group) bool {
 	isStored := map[[2]uint64]bool{}
 	for _, member := range group.Members {
 		n := s.Nodes[member]
-		log, checkpointIndex := n.ReadStoredLog(group.ID), n.Disk.stores[slices.Index(n.Hosted, group)].GetCheckpoint().Index
+		log, checkpointIndex := n.ReadStoredLog(group.ID), n.Disk.getStore(group.ID).GetCheckpoint().Index
 		if n.Disk.IsDamaged[group.ID] || checkpointIndex < log.BaseIndex {
 			unusableCount++
 		}
@@ -47,7 +47,7 @@ func (n *Node) ReadStoredLog(group layout.GroupID) raftlog.GroupLog {
 	options := wal.Options{
 		Files: n.Disk.LogFiles.Clone(), Marks: n.Disk.Marks.Clone(), SegmentSize: n.SegmentBytes, Random: RandomReader{rand.New(rand.NewPCG(1, 1))},
 	}
-	for _, hosted := range n.Hosted {
+	for _, hosted := range n.listOwnGroups() {
 		options.Groups = append(options.Groups, hosted.ID)
 	}
 	_, storedLogs, err := wal.Open(options)

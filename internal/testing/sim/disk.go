@@ -21,7 +21,7 @@ const maxDamagedCount = 2
 // DiskImage is the contents of a data directory.
 type DiskImage struct {
 	LogFiles *wal.MemoryFileSystem
-	stores   []*state.MemoryStore // in the order of node.hosted
+	stores   []*state.MemoryStore // by group; nil is an empty store
 	// Topology is nil until the node has stored one.
 	Topology *layout.Topology
 }
@@ -53,7 +53,7 @@ const (
 func NewDisk(hosted []*layout.Group) disk {
 	d := disk{DiskImage: DiskImage{LogFiles: wal.NewMemoryFileSystem()}, Marks: watermark.NewMemoryStore(), IsDamaged: map[layout.GroupID]bool{}}
 	for _, group := range hosted {
-		d.stores, d.IsDamaged[group.ID] = append(d.stores, state.NewMemoryStore()), true
+		d.IsDamaged[group.ID] = true
 	}
 	return d
 }
@@ -61,9 +61,34 @@ func NewDisk(hosted []*layout.Group) disk {
 func (i DiskImage) Clone() DiskImage {
 	clone := DiskImage{LogFiles: i.LogFiles.Clone(), Topology: i.Topology}
 	for _, store := range i.stores {
-		clone.stores = append(clone.stores, store.Clone())
+		if store != nil {
+			store = store.Clone()
+		}
+		clone.stores = append(clone.stores, store)
 	}
 	return clone
+}
+
+func (i *DiskImage) getStore(group layout.GroupID) *state.MemoryStore {
+	if int(group) >= len(i.stores) || i.stores[group] == nil {
+		i.replaceStore(group, state.NewMemoryStore())
+	}
+	return i.stores[group]
+}
+
+func (i *DiskImage) replaceStore(group layout.GroupID, store *state.MemoryStore) {
+	for len(i.stores) <= int(group) {
+		i.stores = append(i.stores, nil)
+	}
+	i.stores[group] = store
+}
+
+// listOwnGroups returns the groups that the node runs, or will run once it has the latest layout.
+func (n *Node) listOwnGroups() []*layout.Group {
+	if n.hasResizes {
+		return n.Layout.ListReplicas(n.ID)
+	}
+	return n.Hosted
 }
 
 func (d *disk) TakeBackup() { d.backups = append(d.backups, d.Clone()) }
@@ -83,7 +108,7 @@ func (d *disk) SetFull(isFull bool) {
 
 // CanDamage reports whether damage to this node's disk stays within the fault model.
 func (n *Node) CanDamage() bool {
-	return len(n.Hosted) > 0 && !slices.ContainsFunc(n.Hosted, func(group *layout.Group) bool {
+	return len(n.Hosted) > 0 && !slices.ContainsFunc(n.listOwnGroups(), func(group *layout.Group) bool {
 		otherCount := 0
 		for _, member := range group.Members {
 			if member != n.ID && n.Nodes[member].Disk.IsDamaged[group.ID] {
@@ -113,11 +138,11 @@ func (n *Node) DamageDisk(logDamage, stateDamage DamageType) {
 			d.LogFiles.CorruptByte(n.Random)
 		}
 	}
-	for i, group := range n.Hosted {
+	for _, group := range n.listOwnGroups() {
 		if stateDamage == RolledBack {
-			d.stores[i] = backup.stores[i]
+			d.replaceStore(group.ID, backup.getStore(group.ID))
 		} else if stateDamage == Emptied || (stateDamage == Corrupted && n.DrawChance(60)) {
-			d.stores[i] = empty.stores[i]
+			d.replaceStore(group.ID, nil)
 		}
 		d.IsDamaged[group.ID] = true
 	}
@@ -135,8 +160,9 @@ func (p *process) openDisk(options *core.Options) error {
 		return nil
 	}
 	logOptions := wal.Options{Files: p.Disk.LogFiles, Marks: p.Disk.Marks, SegmentSize: p.SegmentBytes, Random: RandomReader{p.Random}}
-	for i, group := range p.Hosted {
-		p.Stores[group.ID] = openObservedStore(p, group.ID, p.Disk.stores[i])
+	logOptions.DeletedGroups = options.Layout.ListDeletedGroups()
+	for _, group := range p.Hosted {
+		p.Stores[group.ID] = openObservedStore(p, group.ID, p.Disk.getStore(group.ID))
 		options.Stores[group.ID], logOptions.Groups = p.Stores[group.ID], append(logOptions.Groups, group.ID)
 	}
 	log, storedLogs, err := wal.Open(logOptions)
@@ -165,9 +191,9 @@ func (p *process) interruptWrites(isReboot bool) {
 		}
 		d.runActor()
 	}
-	for _, store := range p.Disk.stores {
+	for _, group := range p.Hosted {
 		if !p.Disk.isFull && p.DrawChance(30) {
-			store.CompleteCheckpoint()
+			p.Disk.getStore(group.ID).CompleteCheckpoint()
 		}
 	}
 }

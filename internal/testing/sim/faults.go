@@ -35,7 +35,7 @@ func (s *Simulation) injectRound(w *workload) {
 	}
 	for range DrawElement(s.Random, 1, 1, 2, 3) {
 		s.RunFor(s.DrawDuration(s.GetCommitTime()))
-		group := DrawElement(s.Random, s.Layout.Groups...).ID
+		group := s.drawFaultGroup()
 		limit := DrawElement(s.Random, 20*time.Millisecond, 300*time.Millisecond, 600*time.Millisecond, 2*time.Second)
 		faultTypes[DrawElement(s.Random, s.faults...)](&fault{s, w, group, s.ListMembers(group), s.DrawDuration(limit)})
 	}

@@ -89,7 +89,9 @@ func (s *Simulation) NewHoldRead(id schema.HoldID) *ClientRequest {
 // awaitExpiries waits until no hold can expire during the final checks. That also shows that none is forgotten.
 func (s *Simulation) awaitExpiries() {
 	for _, group := range s.Layout.ListGroups(layout.Order) {
-		if s.hasPendingExpiry(group) {
+		if s.hasPendingExpiry(group) && s.hasResizes {
+			s.RunFor(time.Duration(max(slices.Max(s.getGroupClock(0).readings)-s.ReadMajorityTime(group.ID), 0)) * time.Millisecond)
+		} else if s.hasPendingExpiry(group) {
 			s.RunFor(s.getGroupClock(group.ID).maxJump) // The group's time stands still until the majority reaches it.
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func (s *Simulation) checkMajorityProgress(w *workload) {
 	s.HealFaults()
 	var failed []*Node
-	for _, group := range s.Layout.Groups {
+	for _, group := range s.listRunningGroups() {
 		members := s.ListMembers(group.ID)
 		if slices.ContainsFunc(members, func(n *Node) bool { return slices.Contains(failed, n) }) {
 			continue
@@ -37,7 +37,9 @@ func (s *Simulation) checkMajorityProgress(w *workload) {
 }
 
 func (n *Node) IsRecovering() bool {
-	return slices.ContainsFunc(n.Hosted, func(group *layout.Group) bool { return n.GetStatus(group.ID).State == "recovering" })
+	return slices.ContainsFunc(n.listOwnGroups(), func(group *layout.Group) bool {
+		return n.GetStatus(group.ID).State == "recovering" || n.hasResizes && n.Disk.IsDamaged[group.ID]
+	})
 }
 
 func (n *Node) failIndefinitely() {

@@ -112,7 +112,7 @@ func (c *checker) decodeOrderView(r *ClientRequest, encoded []byte) schema.Order
 
 // isInScope reports whether a list covers a customer or a SKU.
 func (c *checker) isInScope(l *listing, name []byte) bool {
-	return c.Layout.FindGroup(c.Layout.Groups[l.Group].Kind, layout.HashSlot(name)) == l.Group && (len(l.Owner) == 0 || bytes.Equal(l.Owner, name))
+	return c.Layout.Groups[l.Group].ContainsSlot(layout.HashSlot(name)) && (len(l.Owner) == 0 || bytes.Equal(l.Owner, name))
 }
 
 func (c *checker) decodeItems(l *listing) (items []orderItem) {

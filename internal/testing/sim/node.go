@@ -10,6 +10,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/core"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -38,17 +39,21 @@ type Node struct {
 type process struct {
 	*Node
 	startedAt time.Duration
-	// drivers is indexed by port, and the other slices by group. They have zero values for groups that are hosted elsewhere.
+	// drivers is indexed by findDriverIndex, and the other slices by group. They have zero values for groups that are hosted elsewhere.
 	drivers  []*driver
 	replicas []*replication.Replica
 	Stores   []*observedStore
 	Logs     []logView
 	// versionGate is unused without a topology.
-	versionGate version.Gate
+	versionGate  version.Gate
+	isRestarting bool
 }
 
 func NewNode(s *Simulation, id layout.NodeID) *Node {
 	n := &Node{Simulation: s, ID: id, Hosted: s.Layout.ListHostedGroups(id), clockOffset: s.DrawDuration(time.Hour)}
+	if s.hasResizes { // A target's time stands still until its clocks have reached that of its sources.
+		n.clockOffset /= 3600
+	}
 	if s.hasTopology {
 		n.Hosted, n.Versions = s.Layout.ListReplicas(id), version.Supported
 	}
@@ -74,21 +79,26 @@ func (n *Node) StartProcess() {
 		return
 	}
 	n.Tracef("start n%d", n.ID)
-	groupCount := len(n.Groups)
+	groupCount, storedLayout := len(n.Groups), n.getStoredLayout()
+	if n.hasResizes {
+		n.Hosted = storedLayout.ListReplicas(n.ID)
+		for _, group := range storedLayout.ListDeletedGroups() {
+			n.Disk.replaceStore(group, nil)
+		}
+	}
 	p := &process{
-		Node: n, startedAt: n.Now, drivers: make([]*driver, message.GetGroupPort(layout.GroupID(groupCount))),
+		Node: n, startedAt: n.Now, drivers: make([]*driver, message.GetGroupPort(layout.GroupID(groupCount))+1),
 		replicas: make([]*replication.Replica, groupCount), Stores: make([]*observedStore, groupCount),
 		Logs: make([]logView, groupCount),
 	}
 	options := core.Options{
-		Layout: n.Layout, Node: n.ID, Stores: map[layout.GroupID]state.Store{}, Random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)),
+		Layout: storedLayout, Node: n.ID, Stores: map[layout.GroupID]state.Store{}, Random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)),
 		GetSender: func(port message.Port) message.Sender { return p.getDriver(port) },
 		Logger:    n.newLogger(), FormatNodes: func(nodes []layout.NodeID) string { return fmt.Sprint(nodes) },
 		RetainedLogBytes: n.RetainedLogBytes, CheckpointLogBytes: n.CheckpointLogBytes, CheckpointInterval: n.CheckpointInterval,
 	}
 	if n.hasTopology {
-		p.drivers, options.Topology = make([]*driver, int(message.TopologyPort)+1), p.newTopologyOptions()
-		options.VersionGate = &p.versionGate
+		options.Topology, options.VersionGate = p.newTopologyOptions(), &p.versionGate
 		p.versionGate.Activate(n.getStoredVersion())
 	}
 	if err := p.openDisk(&options); errors.Is(err, syscall.ENOSPC) {
@@ -110,6 +120,9 @@ func (n *Node) StartProcess() {
 		d := p.getDriver(binding.Port)
 		d.actor = binding.Actor
 		d.scheduleRun()
+	}
+	for i := 0; i < len(e.Replicas) && n.pageItemLimit > 0; i++ {
+		n.PostEvent(message.GetGroupPort(e.Replicas[i].Group.ID), reshard.LimitPages{ItemCount: n.pageItemLimit})
 	}
 }
 
@@ -160,7 +173,7 @@ func (n *Node) BlockActors(duration time.Duration, ports ...message.Port) {
 	if len(ports) > 0 {
 		drivers = nil
 		for _, port := range ports {
-			drivers = append(drivers, n.Process.drivers[port])
+			drivers = append(drivers, n.Process.drivers[n.Process.findDriverIndex(port)])
 		}
 	}
 	for _, d := range drivers {
@@ -170,9 +183,9 @@ func (n *Node) BlockActors(duration time.Duration, ports ...message.Port) {
 	}
 }
 
-// GetStatus returns the zero value while the node is down.
+// GetStatus returns the zero value while the node does not run group.
 func (n *Node) GetStatus(group layout.GroupID) control.GroupStatus {
-	if n.Process == nil {
+	if n.Process == nil || n.Process.replicas[group] == nil {
 		return control.GroupStatus{}
 	}
 	return n.Process.replicas[group].GetStatus(n.readClock())
@@ -180,15 +193,19 @@ func (n *Node) GetStatus(group layout.GroupID) control.GroupStatus {
 
 func (p *process) isRunning() bool { return p.Process == p }
 
+// findDriverIndex returns port, except that message.TopologyPort follows the last group's.
+func (p *process) findDriverIndex(port message.Port) int { return min(int(port), len(p.drivers)-1) }
+
 func (p *process) getDriver(port message.Port) *driver {
-	if p.drivers[port] == nil {
-		p.drivers[port] = &driver{process: p, port: port}
+	index := p.findDriverIndex(port)
+	if p.drivers[index] == nil {
+		p.drivers[index] = &driver{process: p, port: port}
 	}
-	return p.drivers[port]
+	return p.drivers[index]
 }
 
 func (p *process) Deliver(m message.Message) {
-	if d := p.drivers[m.To.Port]; d != nil {
+	if d := p.drivers[p.findDriverIndex(m.To.Port)]; d != nil {
 		d.mailbox = append(d.mailbox, m)
 		d.scheduleRun()
 	}

@@ -131,7 +131,7 @@ func (c *checker) countTopologyCoverage(order *outcome) {
 	if slices.ContainsFunc(lines, func(line schema.Line) bool { return findInventory(line) != findInventory(lines[0]) }) {
 		c.Counters["orders across inventory groups"]++
 	}
-	if len(c.Layout.ListParticipants(order.request.Group)) > 1+c.GroupCounts[layout.Inventory] {
+	if len(c.Layout.ListParticipants(order.request.Group)) > 1+len(c.Layout.ListGroups(layout.Inventory)) {
 		c.Counters["orders in groups that span payment groups"]++
 	}
 }

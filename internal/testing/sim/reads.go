@@ -30,6 +30,8 @@ func (w *workload) startRead(onDone func()) {
 		w.sendOnce(w.newOrderRead(), onDone)
 	case percentile < 90:
 		w.RecordListing(w.newListRequest(customer), onDone)
+	case w.hasResizes:
+		w.continueConsumer(onDone)
 	default:
 		w.readFeed(w.Layout.FindGroup(layout.Order, layout.HashSlot(customer)), onDone)
 	}

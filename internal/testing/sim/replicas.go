@@ -11,6 +11,7 @@ import (
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -125,6 +126,9 @@ func (p *process) checkReplicaState(replica *replication.Replica) {
 	}
 	group, index := replica.Group.ID, replica.GetAppliedIndex()
 	h, hash := &p.Groups[group], xxh3.HashSeed(replica.EncodeMetadata(), p.Stores[group].Hash)
+	if p.hasResizes {
+		p.checkOwnership(replica)
+	}
 	for index > uint64(len(h.StateHashes)) {
 		h.StateHashes = append(h.StateHashes, 0)
 	}
@@ -138,8 +142,11 @@ func (p *process) checkReplicaState(replica *replication.Replica) {
 
 // IsSettled reports whether every group has a leader, and every replica is verified, current and has nothing in doubt.
 func (s *Simulation) IsSettled() bool {
-	for _, group := range s.Layout.Groups {
+	for _, group := range s.Layout.ListActiveGroups() {
 		h := &s.Groups[group.ID]
+		if s.hasResizes && !s.HasSeveralHistories && s.GetPhase(group.ID) != reshard.Serving {
+			return false
+		}
 		for _, member := range group.Members {
 			expectedState := "follower"
 			if s.GetLeader(group.ID).ID == member {
@@ -160,7 +167,10 @@ func (s *Simulation) IsSettled() bool {
 
 func (s *Simulation) describeCluster() string {
 	var text strings.Builder
-	for _, group := range s.Layout.Groups {
+	for _, group := range s.listRunningGroups() {
+		if s.hasResizes {
+			fmt.Fprintf(&text, "%+v in the phase %d\n", group, s.GetPhase(group.ID))
+		}
 		for _, member := range group.Members {
 			fmt.Fprintf(&text, "n%d g%d %+v\n", member, group.ID, s.Nodes[member].GetStatus(group.ID))
 		}

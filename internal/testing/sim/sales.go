@@ -47,17 +47,33 @@ func (s *Simulation) ReadMajorityTime(group layout.GroupID) int64 {
 // advanceTime returns a new logical time, and records the order groups' clocks at it.
 func (s *Simulation) advanceTime() int64 {
 	logicalTime := s.History.AdvanceTime()
-	for _, group := range s.Layout.ListGroups(layout.Order) {
-		clock, reading := s.getGroupClock(group.ID), s.ReadMajorityTime(group.ID)
-		for clock.firstTime+int64(len(clock.readings)) <= logicalTime {
-			clock.readings = append(clock.readings, reading+clock.maxJump.Milliseconds()+1)
+	var highest int64
+	for _, group := range s.Layout.Groups {
+		if group.Kind != layout.Order || !group.HasServed() {
+			continue
 		}
+		bound := s.ReadMajorityTime(group.ID) + s.getGroupClock(group.ID).maxJump.Milliseconds() + 1
+		if highest = max(highest, bound); !s.hasResizes {
+			s.getGroupClock(group.ID).addReading(logicalTime, bound)
+		}
+	}
+	if s.hasResizes { // A target inherits the time of its sources, so group 0 has one bound for all.
+		s.getGroupClock(0).addReading(logicalTime, highest)
 	}
 	return logicalTime
 }
 
+func (c *groupClock) addReading(logicalTime, bound int64) {
+	for c.firstTime+int64(len(c.readings)) <= logicalTime {
+		c.readings = append(c.readings, bound)
+	}
+}
+
 // findLogicalTime returns the last one before the majority of a group's clocks reached timestamp.
 func (s *Simulation) findLogicalTime(group layout.GroupID, timestamp int64) (logicalTime int64, isReached bool) {
+	if s.hasResizes {
+		group = 0
+	}
 	clock := s.getGroupClock(group)
 	index := sort.Search(len(clock.readings), func(i int) bool { return clock.readings[i] >= timestamp })
 	return clock.firstTime + int64(index) - 1, index < len(clock.readings)

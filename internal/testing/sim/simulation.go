@@ -40,6 +40,7 @@ type Simulation struct {
 	Queue  eventQueue
 
 	Layout *layout.Layout
+	resizeState
 	// configuredTopology is nil without hasTopology.
 	configuredTopology *layout.Topology
 	storedVersion      version.Version

@@ -9,7 +9,7 @@ import (
 // degradeStores gives all replicas of a group cold data, and any number of them bad blocks that are later repaired.
 func (f *fault) degradeStores() {
 	for _, n := range f.members {
-		if n.Process == nil {
+		if n.Process == nil || n.Process.Stores[f.group] == nil {
 			continue
 		}
 		store := n.Process.Stores[f.group]

@@ -11,7 +11,6 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/metadata"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/message"
-	"heathmoor.example/checkoutdb/internal/model/state"
 	"heathmoor.example/checkoutdb/internal/model/version"
 )
 
@@ -31,8 +30,11 @@ type machineState struct {
 
 // addTopology follows the creation of the Layout, and returns the number of spares.
 func (s *Simulation) addTopology() (spareCount int) {
-	s.Layout.Metadata.ID = layout.GroupID(len(s.Layout.Groups)) // The simulator indexes its slices by group.
-	s.Groups = append(s.Groups, NewGroupHistory())
+	for s.hasResizes && len(s.Groups) < maxGroupCount {
+		s.Groups = append(s.Groups, NewGroupHistory())
+	}
+	s.Layout.Metadata.ID = layout.GroupID(len(s.Groups)) // The simulator indexes its slices by group.
+	s.Groups, s.initialLayout = append(s.Groups, NewGroupHistory()), s.Layout
 	memberCount := s.Layout.CountStorageNodes()
 	machines := make([]layout.Machine, 2*memberCount+s.GatewayNodeCount)
 	for id := range machines {
@@ -51,10 +53,15 @@ func (s *Simulation) addTopology() (spareCount int) {
 func (p *process) newTopologyOptions() *core.TopologyOptions {
 	return &core.TopologyOptions{
 		Configured: p.configuredTopology, Stored: p.Disk.Topology, BindingNumber: p.bindingNumber, Versions: p.Versions,
+		Restart: p.restartForGroups,
 		Adopt: func(topology *layout.Topology) {
+			p.observeTopology(topology)
 			p.Schedule(p.DrawDuration(p.SyncDelay), func() {
 				if p.isRunning() {
 					p.storeTopology(topology)
+				}
+				if p.isRunning() && p.skipsTurns {
+					p.restartForGroups()
 				}
 			})
 		},
@@ -62,7 +69,7 @@ func (p *process) newTopologyOptions() *core.TopologyOptions {
 }
 
 func (n *Node) storeTopology(topology *layout.Topology) {
-	if stored := n.Disk.Topology; stored != nil && topology.Epoch < stored.Epoch {
+	if stored := n.Disk.Topology; stored != nil && (topology.Epoch < stored.Epoch || topology.GetLayout(n.Layout).StepCount < stored.GetLayout(n.Layout).StepCount) {
 		return // The save of a later one has passed this one.
 	}
 	n.Tracef("n%d stores epoch %d", n.ID, topology.Epoch)
@@ -209,4 +216,4 @@ func (h *changeHistory) check() {
 }
 
 // EraseMetadataStore takes a stopped member of the metadata group.
-func (n *Node) EraseMetadataStore() { n.Disk.stores[len(n.Hosted)-1] = state.NewMemoryStore() }
+func (n *Node) EraseMetadataStore() { n.Disk.replaceStore(n.Layout.Metadata.ID, nil) }

@@ -42,6 +42,8 @@ type workload struct {
 	orders []knownOrder
 	holds  []schema.HoldView
 	feeds  []feed // by order group
+	// consumers replace feeds in a run with resizes.
+	consumers []*consumer
 
 	markerCount, patchCount, abandonedCount, shortHoldCount int
 }
@@ -66,6 +68,9 @@ func newWorkload(s *Simulation) *workload {
 		holdPercent:          DrawElement(s.Random, 0, 25, 60), salePercent: DrawElement(s.Random, 0, 0, 70),
 		cardPercent:    DrawElement(s.Random, 0, 30, 90),
 		extremePercent: DrawElement(s.Random, 0, 0, 0, 30), feeds: make([]feed, s.GroupCounts[layout.Order]),
+	}
+	if s.hasResizes {
+		w.consumers = []*consumer{s.newConsumer(schema.GetPartition(0, 1)), s.newConsumer(schema.GetPartition(s.Random.IntN(2), 2))}
 	}
 	w.isReadHeavy = s.DrawChance(20)
 	if w.isReadHeavy {
@@ -125,7 +130,7 @@ func (s *Simulation) NewSKUCreation(row schema.Row) *ClientRequest {
 	return s.NewRequest(layout.Inventory, layout.HashSlot(row.Name), schema.Request{Operation: schema.CreateSKUs, Rows: []schema.Row{row}})
 }
 
-// newAccountCreation creates the account of first, and some others of the same groups.
+// newAccountCreation creates the account of first, and some others of the same groups unless a resize could separate them.
 func (w *workload) newAccountCreation(first []byte) *ClientRequest {
 	body, firstSlot := schema.Request{Operation: schema.CreateAccounts}, layout.HashSlot(first)
 	for _, customer := range w.customers {
@@ -133,7 +138,7 @@ func (w *workload) newAccountCreation(first []byte) *ClientRequest {
 		isInSameGroup := func(kind layout.Kind) bool {
 			return w.Layout.FindGroup(kind, slot) == w.Layout.FindGroup(kind, firstSlot)
 		}
-		if slot == firstSlot || (isInSameGroup(layout.Order) && isInSameGroup(layout.Payment) && w.DrawChance(25)) {
+		if slot == firstSlot || (!w.hasResizes && isInSameGroup(layout.Order) && isInSameGroup(layout.Payment) && w.DrawChance(25)) {
 			body.Rows = append(body.Rows, schema.Row{Name: customer, Quantity: w.drawAmount(DrawElement[int64](w.Random, 6, 20, 60, 400))})
 		}
 	}

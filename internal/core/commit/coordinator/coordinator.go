@@ -31,6 +31,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/grouptime"
 	"heathmoor.example/checkoutdb/internal/core/leaders"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
@@ -58,9 +59,10 @@ type Coordinator struct {
 	// now is the time of the last input, for the callbacks of reads.
 	now time.Time
 	metadata
-	state reconcile.State
-	gate  reconcile.Gate
-	// proposer is nil on a follower. leader is also nil while a command.TermOffset is proposed.
+	state     reconcile.State
+	gate      reconcile.Gate
+	resharder *reshard.Resharder
+	// proposer is nil on a follower. leader is also nil while a command.TermOffset is proposed, and in a phase without peers.
 	proposer *replication.Proposer
 	leader   *leader
 }
@@ -73,12 +75,17 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 	reads := commit.NewReadServer(store, responder)
 	table := orders.NewTable(store.Put, l.HashSeed)
 	table.Holds.Store = store
-	return &Coordinator{
-		layout: l, group: group, store: store, table: table, outbox: outbox,
+	c := &Coordinator{
+		group: group, store: store, table: table, outbox: outbox,
 		responder: responder, reads: reads, maintainer: commit.NewMaintainer(group, reads), tracker: tracker, random: random,
 		clock: grouptime.NewMajorityClock(group, outbox),
 		gate:  reconcile.Gate{Responder: responder},
 	}
+	c.resharder = reshard.New(reshard.Options{
+		Layout: l, Group: group, Outbox: outbox, Random: random, Machine: reshardMachine{c}, Reads: reads, Gate: &c.gate, History: &c.state.History,
+	})
+	c.setLayout(c.resharder.GetLayout())
+	return c
 }
 
 // Apply implements replication.StateMachine.
@@ -100,9 +107,9 @@ func (c *Coordinator) Apply(now time.Time, encoded []byte) {
 		c.holdsActiveFrom = max(c.holdsActiveFrom, reader.ReadInt())
 	case command.TermOffset:
 		c.termOffset = max(c.termOffset, reader.ReadUint())
-		if c.proposer != nil {
-			c.leader = newLeader(now, c)
-		}
+		c.startTerm(now)
+	case command.Reshard:
+		c.resharder.Apply(now, reader.PeekRest())
 	case command.Maintenance:
 		c.applyMaintenance(now, reader.PeekRest())
 	case command.CoordinatorReconciled:
@@ -162,7 +169,8 @@ func (c *Coordinator) FinishEntry(index uint64) {
 // StartLeading implements replication.StateMachine.
 func (c *Coordinator) StartLeading(now time.Time, proposer *replication.Proposer) {
 	c.proposer = proposer
-	c.leader = newLeader(now, c)
+	c.startTerm(now)
+	c.resharder.StartLeading(proposer)
 }
 
 // StopLeading implements replication.StateMachine.
@@ -171,6 +179,7 @@ func (c *Coordinator) StopLeading() {
 		c.endTerm()
 	}
 	c.proposer = nil
+	c.resharder.StopLeading()
 }
 
 func (c *Coordinator) endTerm() {
@@ -183,7 +192,7 @@ func (c *Coordinator) endTerm() {
 // ListProblems implements replication.ProblemReporter.
 func (c *Coordinator) ListProblems() []control.Problem {
 	if c.leader == nil {
-		return nil
+		return c.resharder.ListProblems()
 	}
 	return c.leader.appendVerificationProblem(c.state.AppendProblems(c.maintainer.AppendProblems(c.leader.reconciliation.ListProblems()), c.group.Name))
 }
@@ -192,7 +201,8 @@ func (c *Coordinator) ListProblems() []control.Problem {
 func (c *Coordinator) GetReconciliationState() replication.ReconciliationState {
 	return replication.ReconciliationState{
 		ReconciledTerm: c.state.ReconciledTerm,
-		HasLostCommits: c.leader != nil && c.leader.reconciliation.HasLostCommits(),
+		HasLostCommits: c.leader != nil && c.leader.reconciliation.HasLostCommits() || c.resharder.GetPhase() == reshard.Lost,
+		IsStandby:      c.resharder.IsStandby(),
 	}
 }
 
@@ -227,13 +237,14 @@ func (c *Coordinator) Receive(now time.Time, m message.Message) {
 	case replication.Confirmation:
 		c.state.Confirmation = event
 	}
+	c.resharder.Receive(now, m)
 	switch messageType, reader := m.Open(); {
 	case !c.duplicates.Admit(now, m):
 	case messageType == message.Requests && c.getRefusal() == schema.OK:
 		c.leader.server.Receive(now, m.From.Node, &reader)
 	case messageType == message.Requests:
 		for request := range rpc.ReadRequests(m.From.Node, &reader) {
-			c.responder.RespondCode(request.Caller, c.getRefusal())
+			c.refuseRequest(&request)
 		}
 	case messageType == message.ClockReading:
 		c.clock.ReceiveReading(now, m.From.Node, &reader)
@@ -255,6 +266,7 @@ func (c *Coordinator) Flush(now time.Time) (wakeAt time.Time) {
 	if c.leader != nil {
 		wakeAt = message.GetEarlier(wakeAt, c.leader.flush(now))
 	}
+	wakeAt = message.GetEarlier(wakeAt, c.resharder.Flush(now))
 	c.responder.Flush(now)
 	return wakeAt
 }

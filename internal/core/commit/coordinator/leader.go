@@ -53,6 +53,7 @@ type leader struct {
 	probe        *pathProbe
 	heartbeat    heartbeat
 	verification verification
+	drain        drain
 	// proposedEpoch is that of the last barrier proposed in this term.
 	proposedEpoch uint64
 

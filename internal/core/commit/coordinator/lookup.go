@@ -39,6 +39,7 @@ func (l *leader) serveRead(now time.Time, caller rpc.Caller, encoded []byte) {
 	case r.request.Operation == schema.WatchEvents:
 		l.startFeedWatch(caller, r.request.Cursor)
 	case r.request.Operation != schema.GetAdjustment || !l.deferKeyRead(r, encoded):
+		l.resolveFeedPosition(&r.request)
 		r.start()
 	}
 }

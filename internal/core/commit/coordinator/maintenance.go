@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/base/codec"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/coordinator/twophase"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 	"heathmoor.example/checkoutdb/internal/model/state"
@@ -20,6 +21,9 @@ func (l *leader) receiveMaintenance(caller rpc.Caller, request *schema.Request) 
 		return
 	case action.Action == schema.ExportItems:
 		l.exportItems(caller, *request, &action)
+		return
+	case l.resharder.GetPhase() != reshard.Serving:
+		l.responder.RespondCode(caller, schema.NotLeader) // No target could inherit its effect.
 		return
 	case action.Action == schema.StartBackup:
 		l.startBarrier(action.Number)
@@ -96,7 +100,7 @@ func (l *leader) exportItems(caller rpc.Caller, request schema.Request, action *
 		if table.GetSpec().Scope == state.FeedScope {
 			return l.table.NewView(reader).ExportEvents(&request, action.From, action.To)
 		}
-		return commit.ExportAttempts(reader, table, nil, action, &request)
+		return commit.ExportAttempts(reader, table, action, &request)
 	})
 }
 

@@ -31,6 +31,7 @@ func (c *Coordinator) EncodeMetadata() []byte {
 	buffer := c.state.Append(codec.AppendUint([]byte{metadataVersion}, c.termOffset))
 	buffer = c.gate.AppendState(c.digests.Append(c.groupTime.Append(buffer)))
 	buffer = c.maintainer.Append(codec.AppendInt(codec.AppendBool(buffer, c.areSalesVerified), c.holdsActiveFrom))
+	buffer = c.resharder.AppendState(buffer)
 	return schema.AppendAcceptedLosses(buffer, c.losses...)
 }
 
@@ -38,6 +39,8 @@ func (c *Coordinator) EncodeMetadata() []byte {
 func (c *Coordinator) Restore(encoded []byte) error {
 	c.metadata, c.maintainer.MaintenanceState = metadata{}, schema.MaintenanceState{}
 	c.state.ReconciledTerm, c.state.NeedsSalvage = 0, false
+	c.resharder.ResetState()
+	c.setLayout(c.resharder.GetLayout())
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -56,6 +59,10 @@ func (c *Coordinator) Restore(encoded []byte) error {
 		}
 	}
 	c.maintainer.MaintenanceState = schema.ReadMaintenanceState(&reader)
+	if version > 3 {
+		c.resharder.ReadState(&reader)
+		c.setLayout(c.resharder.GetLayout())
+	}
 	if version > 2 { // Version 3 can continue with the mismatches that an operator had accepted.
 		c.addLosses(schema.ReadAcceptedLosses(&reader))
 	}

@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/operation"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/message"
@@ -34,6 +35,8 @@ type verification struct {
 // getWriteRefusal returns the answer to every write that has no outcome yet, or schema.OK.
 func (c *Coordinator) getWriteRefusal() schema.Code {
 	switch {
+	case c.resharder.GetPhase() != reshard.Serving:
+		return schema.NotLeader // The gateway asks again, here or at a successor.
 	case c.state.NeedsSalvage:
 		return schema.SalvageRequired
 	case c.maintainer.Mode != schema.Serving:

@@ -57,6 +57,9 @@ func NewWriter(put state.PutFunc, seed uint64) *Writer {
 	return &Writer{Hasher: Hasher(seed), put: put}
 }
 
+// SetPut replaces the function of NewWriter.
+func (w *Writer) SetPut(put state.PutFunc) { w.put = put }
+
 func appendEntry(buffer []byte, hash uint64, id schema.AttemptID) []byte {
 	return id.AppendKey(binary.BigEndian.AppendUint64(buffer, hash))
 }

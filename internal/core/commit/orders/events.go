@@ -141,6 +141,14 @@ func computeFingerprint(events []byte) uint64 {
 	return xxh3.Hash(withoutHints)>>(64-fingerprintBits) | 1
 }
 
+// startFingerprint is even, unlike that of any events. Its cursor precedes the entry at logIndex, which may have none.
+const startFingerprint = 2
+
+// EncodeFeedStart returns the cursor before the events from the log entry at logIndex on.
+func EncodeFeedStart(logIndex uint64) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, logIndex), 0), startFingerprint)
+}
+
 func (v View) parseEventCursor(encoded []byte) (cursor eventCursor, code schema.Code) {
 	reader := codec.NewReader(encoded)
 	if reader.HasMore() {
@@ -152,7 +160,7 @@ func (v View) parseEventCursor(encoded []byte) (cursor eventCursor, code schema.
 	if reader.Err() != nil {
 		return cursor, schema.InvalidRequest
 	}
-	if cursor.logIndex == 0 {
+	if cursor.logIndex == 0 || cursor.returnedCount == 0 && cursor.fingerprint == startFingerprint {
 		return cursor, schema.OK
 	}
 	events, isFound := v.Get(state.Events, binary.BigEndian.AppendUint64(nil, cursor.logIndex))
@@ -183,7 +191,7 @@ func (v View) listEvents(request *schema.Request) schema.Response {
 		entries, start = state.ScanPage(v.Reader, state.Events, start, maxEventEntryCount, nil)
 		for _, entry := range entries {
 			cost += entryCost
-			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != cursor.logIndex {
+			if entryIndex := binary.BigEndian.Uint64(entry.Key); entryIndex != cursor.logIndex || cursor.fingerprint == startFingerprint {
 				cursor, lastEvents = eventCursor{logIndex: entryIndex}, entry.Value
 			}
 			reader := codec.NewReader(entry.Value)

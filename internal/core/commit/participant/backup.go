@@ -7,6 +7,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -99,6 +100,10 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 	switch action, isValid := p.maintainer.Decode(request); {
 	case !isValid:
 		p.responder.RespondCode(caller, schema.InvalidRequest)
+	case action.Action != schema.ExportItems && p.resharder.GetPhase() != reshard.Serving:
+		p.responder.RespondCode(caller, schema.NotLeader) // No target could inherit its effect.
+	case action.Action == schema.ExportItems && p.lastInvalidEpoch > 0 && action.Number <= p.lastInvalidEpoch:
+		p.responder.RespondCode(caller, schema.CursorInvalidated)
 	case action.Action != schema.ExportItems:
 		p.maintainer.Propose(p.now, p.leader.proposer, &action)
 		p.maintainer.RespondWithState(p.leader.proposer, p.state.History, caller, &action, func(result *schema.GroupState) {
@@ -114,13 +119,17 @@ func (p *Participant) receiveMaintenance(caller rpc.Caller, request *schema.Requ
 // exportAttempts and exportState answer NotLeader until they have all decisions: the gateway asks again, and this
 // leader may be deposed.
 func (p *Participant) exportAttempts(caller rpc.Caller, request *schema.Request, action *schema.Maintenance) {
+	if !p.isPeer(action.Coordinator) { // Either side has yet to learn of a cutover.
+		p.responder.RespondCode(caller, schema.CursorInvalidated)
+		return
+	}
 	if !p.prepares.peekSource(action.Coordinator).isResolvedBefore(action.Number, action.To) {
 		p.responder.RespondCode(caller, schema.NotLeader)
 		return
 	}
-	table := p.maintainer.GetTable(action)
+	table, l := p.maintainer.GetTable(action), p.layout
 	p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
-		return commit.ExportAttempts(reader, table, index.AppendCoordinatorPrefix(nil, action.Coordinator), action, request)
+		return commit.ExportBranches(reader, table, l, action, request)
 	})
 }
 
@@ -132,8 +141,9 @@ func (p *Participant) exportState(caller rpc.Caller, request *schema.Request, ac
 	case boundaries == nil:
 		p.responder.RespondCode(caller, schema.NotLeader)
 	case table.GetSpec().Scope == state.ScanScope:
+		l := p.layout
 		isInBackup := func(origin schema.OrderID) bool {
-			return origin.Attempt.Compare(boundaries[p.layout.FindGroup(layout.Order, origin.Slot)]) < 0
+			return origin.Attempt.Compare(boundaries[l.FindGroup(layout.Order, origin.Slot)]) < 0
 		}
 		p.reads.Serve(caller, request.Limit, func(reader state.Reader) schema.Response {
 			return commit.ExportScan(reader, table, request, isInBackup)
@@ -205,8 +215,13 @@ func (p *Participant) importItems(table state.Table, items codec.Reader) {
 }
 
 func (p *Participant) putImportedItem(table state.Table, location state.Location, item []byte) {
-	p.buffer = index.AppendItemKey(p.buffer[:0], p.layout.FindGroup(layout.Order, location.Origin.Slot), location, true)
-	p.store.Put(table, p.buffer, item)
+	p.store.Put(table, p.encodeImportedKey(location), item)
+}
+
+// encodeImportedKey returns the key of an item in state.AttemptScope, in p.buffer.
+func (p *Participant) encodeImportedKey(location state.Location) []byte {
+	p.buffer = index.AppendItemKey(p.buffer[:0], p.layout.FindCoordinator(location.Origin.Slot, location.Origin.Attempt.Term), location, true)
+	return p.buffer
 }
 
 // importRows takes the next rows together, so that their cache misses overlap.

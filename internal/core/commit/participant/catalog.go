@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/schema"
@@ -38,6 +39,8 @@ func (p *Participant) applyCatalogWrite(version schema.Version, encoded []byte) 
 	var patched schema.Row
 	createdCount, code := uint64(0), schema.OK
 	switch {
+	case p.resharder.GetPhase() != reshard.Serving:
+		code = schema.NotLeader // The gateway asks again, here or at a successor.
 	case p.maintainer.Mode != schema.Serving:
 		code = schema.WritesStopped
 	case request.Operation == schema.PatchSKU:

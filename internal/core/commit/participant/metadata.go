@@ -30,6 +30,7 @@ func (p *Participant) EncodeMetadata() []byte {
 	buffer := make([]byte, 0, typicalPrepareSize*p.prepares.all.CountReservations())
 	buffer = p.state.Append(codec.AppendUint(buffer, versionBase+metadataVersion))
 	buffer = codec.AppendBool(p.gate.AppendState(p.maintainer.Append(buffer)), p.isStockVerified)
+	buffer = p.resharder.AppendState(codec.AppendUint(buffer, p.lastInvalidEpoch))
 	for _, group := range slices.Sorted(maps.Keys(p.prepares.sources)) {
 		s := p.prepares.sources[group]
 		for _, field := range []uint64{uint64(group), s.term, s.position} {
@@ -64,10 +65,13 @@ func (p *Participant) Restore(metadata []byte) error {
 	if version > metadataVersion {
 		return fmt.Errorf("unknown metadata version %d", version)
 	}
-	if p.isStockVerified = false; version > 3 {
+	p.resharder.ResetState()
+	if p.isStockVerified, p.lastInvalidEpoch = false, 0; version > 3 {
 		p.gate.ReadState(&reader)
-		p.isStockVerified = reader.ReadBool()
+		p.isStockVerified, p.lastInvalidEpoch = reader.ReadBool(), reader.ReadUint()
+		p.resharder.ReadState(&reader)
 	}
+	p.setLayout(p.resharder.GetLayout())
 	for reader.HasMore() {
 		s := p.prepares.getSource(layout.GroupID(reader.ReadUint()))
 		s.term, s.position = reader.ReadUint(), reader.ReadUint()

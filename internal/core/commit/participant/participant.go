@@ -24,6 +24,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/payment"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/core/rpc"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -49,9 +50,12 @@ type Participant struct {
 	chunk      chunk
 	state      reconcile.State
 	gate       reconcile.Gate
+	resharder  *reshard.Resharder
 	leader     *leadership // nil on a follower
 	// isStockVerified is set by command.StockVerified, until a restore.
 	isStockVerified bool
+	// lastInvalidEpoch is that of the last backup that had started when the group's peers changed.
+	lastInvalidEpoch uint64
 	// book is empty on a follower.
 	book   escrow.Book
 	rules  escrow.Rules
@@ -94,6 +98,8 @@ type leadership struct {
 	refusalsProposedAt time.Time
 	// stockVerification is nil until the first message.StockQuery.
 	stockVerification *stockVerification
+	// deferredBatches wait for the next layout.
+	deferredBatches []message.Message
 }
 
 // New returns the state machine of a payment or inventory group.
@@ -109,6 +115,10 @@ func New(l *layout.Layout, group *layout.Group, store state.Store, outbox messag
 		gate: reconcile.Gate{Responder: responder},
 	}
 	p.payments = payment.NewRules(l, store, &p.book)
+	p.resharder = reshard.New(reshard.Options{
+		Layout: l, Group: group, Outbox: outbox, Random: random, Machine: reshardMachine{p}, Reads: reads, Gate: &p.gate, History: &p.state.History,
+	})
+	p.setLayout(p.resharder.GetLayout())
 	p.rules = p.payments
 	if group.Kind == layout.Inventory {
 		p.rules = new(inventory.Rules)
@@ -127,6 +137,7 @@ func (p *Participant) StartLeading(_ time.Time, proposer *replication.Proposer) 
 	}
 	p.book.SetVersionBase(p.random.Uint64())
 	p.reservePending()
+	p.resharder.StartLeading(proposer)
 }
 
 // StopLeading implements replication.StateMachine.
@@ -134,6 +145,8 @@ func (p *Participant) StopLeading() {
 	p.leader.server.Close()
 	p.abandonWrites()
 	p.leader = nil
+	p.resharder.StopLeading()
+	p.stopChangeLog()
 	p.payments.StopLeading()
 	p.dropReservations()
 	p.reads.EndTerm()
@@ -146,6 +159,7 @@ func (p *Participant) Receive(now time.Time, m message.Message) {
 	if confirmation, isConfirmation := m.Event.(replication.Confirmation); isConfirmation {
 		p.state.Confirmation = confirmation
 	}
+	p.resharder.Receive(now, m)
 	switch messageType, reader := m.Open(); messageType {
 	case message.StreamComparison:
 		p.receiveComparison(&reader)
@@ -180,6 +194,8 @@ func (p *Participant) Apply(now time.Time, encoded []byte) {
 		err = p.applyBatchWithRows(&reader)
 	case command.Maintenance:
 		p.applyMaintenance(reader.PeekRest())
+	case command.Reshard:
+		p.resharder.Apply(now, reader.PeekRest())
 	case command.RollbackReport:
 	case command.ParticipantReconciled:
 		p.state.ReconciledTerm = reader.ReadUint()
@@ -214,6 +230,7 @@ func (p *Participant) Flush(now time.Time) (wakeAt time.Time) {
 	if p.leader != nil {
 		wakeAt = message.GetEarlier(p.leader.server.Flush(now), p.advanceQueues(now))
 		wakeAt = message.GetEarlier(wakeAt, message.GetEarlier(p.requestWitness(now), p.gate.ExpireResponses(now)))
+		wakeAt = message.GetEarlier(wakeAt, p.resharder.Flush(now))
 	}
 	wakeAt = message.GetEarlier(wakeAt, p.expireReads(now))
 	p.responder.Flush(now)

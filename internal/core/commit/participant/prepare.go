@@ -4,6 +4,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/payment"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/layout"
 	"heathmoor.example/checkoutdb/internal/model/schema"
 )
@@ -26,8 +27,11 @@ func getEffect(change *commit.Change) escrow.Effect {
 	return escrow.Effect{Kind: change.Kind, Amount: change.Amount}
 }
 
-// mayVote is false while the rows are incomplete, and a restore would overwrite a change. Every vote is then Contended.
-func (p *Participant) mayVote() bool { return !p.maintainer.Mode.IsInRestore() }
+// mayVote is false while the rows are incomplete, and a restore would overwrite a change, and during a cutover.
+// Every vote is then Contended.
+func (p *Participant) mayVote() bool {
+	return !p.maintainer.Mode.IsInRestore() && p.resharder.GetPhase() == reshard.Serving
+}
 
 func (p *Participant) applyPrepare(coordinator layout.GroupID, s *source, prepare *decodedPrepare) commit.Vote {
 	pending := p.prepares.addPending(s, schema.AttemptID{Term: s.term, Sequence: prepare.Sequence}, prepare.encoded)

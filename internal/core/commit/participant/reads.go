@@ -20,8 +20,8 @@ func (p *Participant) receiveRequest(caller rpc.Caller, encoded []byte) {
 		request = new(schema.Request)
 	}
 	switch {
-	case p.leader.reconciliation.GetRefusal() != schema.OK:
-		p.responder.RespondCode(caller, p.leader.reconciliation.GetRefusal())
+	case p.getRefusal() != schema.OK:
+		p.responder.RespondCode(caller, p.getRefusal())
 	case request != nil && (request.Decode(encoded) != nil || operation == schema.PatchSKU && len(request.Patch.ExpectedVersions) == 0):
 		p.responder.RespondCode(caller, schema.InvalidRequest)
 	case operation.IsMaintenance():

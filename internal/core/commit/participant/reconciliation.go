@@ -8,6 +8,7 @@ import (
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/reconcile"
 	"heathmoor.example/checkoutdb/internal/core/replication"
+	"heathmoor.example/checkoutdb/internal/core/reshard"
 	"heathmoor.example/checkoutdb/internal/model/command"
 	"heathmoor.example/checkoutdb/internal/model/control"
 	"heathmoor.example/checkoutdb/internal/model/layout"
@@ -21,7 +22,7 @@ const comparisonRequestInterval = 100 * time.Millisecond
 // is rolled back. Their leaders are unknown here, so each round tries the next member, or all while requests wait.
 func (p *Participant) requestComparisons(now time.Time) (wakeAt time.Time) {
 	l := p.leader
-	if l == nil || len(l.reconciliation.ListPending()) == 0 {
+	if l == nil || len(l.reconciliation.ListPending()) == 0 || !p.resharder.GetPhase().HasPeers() {
 		return time.Time{}
 	}
 	if now.Before(l.comparisonRequestAt) {
@@ -59,7 +60,7 @@ func (p *Participant) addLosses(s *source, losses []schema.AcceptedLoss) {
 
 func (p *Participant) receiveComparison(reader *codec.Reader) {
 	header, comparison, position := commit.ReadHeader(reader), reconcile.ReadComparison(reader), replication.ReadHistoryPoint(reader)
-	if p.leader == nil || reader.Err() != nil || header.Term != p.prepares.peekSource(header.Group).term {
+	if p.leader == nil || reader.Err() != nil || !p.isPeer(header.Group) || header.Term != p.prepares.peekSource(header.Group).term {
 		return
 	}
 	if view := p.getStreamView(header.Group); view.knownPosition.Index < position.Index {
@@ -75,8 +76,8 @@ func (p *Participant) receiveComparison(reader *codec.Reader) {
 
 // ListProblems implements replication.ProblemReporter.
 func (p *Participant) ListProblems() []control.Problem {
-	if p.leader == nil {
-		return nil
+	if p.leader == nil || !p.resharder.GetPhase().HasPeers() {
+		return p.resharder.ListProblems()
 	}
 	return p.state.AppendProblems(p.maintainer.AppendProblems(p.leader.reconciliation.ListProblems()), p.group.Name)
 }
@@ -85,7 +86,8 @@ func (p *Participant) ListProblems() []control.Problem {
 func (p *Participant) GetReconciliationState() replication.ReconciliationState {
 	return replication.ReconciliationState{
 		ReconciledTerm: p.state.ReconciledTerm,
-		HasLostCommits: p.leader != nil && p.leader.reconciliation.HasLostCommits(),
+		HasLostCommits: p.leader != nil && p.leader.reconciliation.HasLostCommits() || p.resharder.GetPhase() == reshard.Lost,
+		IsStandby:      p.resharder.IsStandby(),
 	}
 }
 

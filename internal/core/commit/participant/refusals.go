@@ -23,7 +23,7 @@ const (
 // proposeRefusals skips rows that have only one coordinator. Its result is as for Flush.
 func (p *Participant) proposeRefusals(now time.Time) (wakeAt time.Time) {
 	l := p.leader
-	if l == nil || !p.traits.IsShared || p.prepares.all.GetHeldSince().IsZero() || l.reconciliation.GetRefusal() != schema.OK {
+	if l == nil || !p.traits.IsShared || p.prepares.all.GetHeldSince().IsZero() || p.getRefusal() != schema.OK {
 		return wakeAt
 	}
 	interval := refusalInterval

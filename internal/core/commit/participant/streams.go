@@ -50,6 +50,10 @@ func (p *Participant) receiveBatch(m message.Message, reader *codec.Reader) {
 		p.sendReply(m.From, header.Term, header.Number, commit.NotLeader, nil)
 		return
 	}
+	if !p.isPeer(header.Group) {
+		p.deferBatch(m)
+		return
+	}
 	applied := p.prepares.peekSource(header.Group)
 	view := p.getStreamView(header.Group)
 	isOpening := header.Number == commit.OpeningNumber

@@ -28,7 +28,7 @@ type stockVerification struct {
 // isScannable reports whether the store has every commit of the coordinator's terms before that of header.
 func (p *Participant) isScannable(header commit.Header) bool {
 	s := p.prepares.peekSource(header.Group)
-	return p.leader != nil && p.leader.reconciliation.GetRefusal() == schema.OK && !p.maintainer.Mode.IsInRestore() &&
+	return p.leader != nil && p.getRefusal() == schema.OK && !p.maintainer.Mode.IsInRestore() &&
 		s.term == header.Term && s.isResolvedBefore(0, schema.AttemptID{Term: header.Term})
 }
 

@@ -88,7 +88,7 @@ func (p *Participant) applyWitnessed(position replication.HistoryPoint) {
 // requestWitness has the result of Flush. It asks all members of an order group, whose leader may be unknown here.
 func (p *Participant) requestWitness(now time.Time) (wakeAt time.Time) {
 	r, requiredIndex := &p.leader.witnessRequests, p.gate.GetRequiredIndex()
-	if requiredIndex == 0 || p.leader.reconciliation.GetRefusal() != schema.OK {
+	if requiredIndex == 0 || p.getRefusal() != schema.OK {
 		return time.Time{}
 	}
 	isOverdue := !r.timeoutAt.IsZero() && !now.Before(r.timeoutAt)
@@ -100,8 +100,8 @@ func (p *Participant) requestWitness(now time.Time) (wakeAt time.Time) {
 	}
 	if isOverdue || r.requiredIndex < requiredIndex {
 		r.requiredIndex = requiredIndex
-		coordinators := p.layout.ListGroups(layout.Order)
-		coordinator := coordinators[r.timeoutCount%len(coordinators)]
+		coordinators := p.layout.ListPeers(p.group.ID)
+		coordinator := &p.layout.Groups[coordinators[r.timeoutCount%len(coordinators)]]
 		term, body := p.prepares.peekSource(coordinator.ID).term, p.getPositions(coordinator.ID).Append(nil)
 		for _, member := range coordinator.Members {
 			p.sendReply(message.Address{Node: member, Port: message.GetGroupPort(coordinator.ID)}, term, 0, commit.WitnessRequest, body)

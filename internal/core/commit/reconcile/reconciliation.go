@@ -29,6 +29,15 @@ func NewReconciliation(l *layout.Layout, group *layout.Group, confirmation *repl
 	return &Reconciliation{layout: l, group: group, confirmation: confirmation, pending: l.ListPeers(group.ID), mismatches: map[layout.GroupID]Comparison{}}
 }
 
+// SetLayout keeps the results for the peers that next has too.
+func (r *Reconciliation) SetLayout(next *layout.Layout) {
+	previous, peers := r.layout.ListPeers(r.group.ID), next.ListPeers(r.group.ID)
+	maps.DeleteFunc(r.mismatches, func(peer layout.GroupID, _ Comparison) bool { return !slices.Contains(peers, peer) })
+	r.layout, r.pending = next, slices.DeleteFunc(peers, func(peer layout.GroupID) bool {
+		return slices.Contains(previous, peer) && !slices.Contains(r.pending, peer)
+	})
+}
+
 // AddComparison records the result for a peer. It reports whether that completes the reconciliation, which the leader then logs.
 func (r *Reconciliation) AddComparison(peer layout.GroupID, comparison Comparison) (isCompleted bool) {
 	wasComplete := len(r.pending) == 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"heathmoor.example/checkoutdb/internal/base/failpoint"
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
 	"heathmoor.example/checkoutdb/internal/core/commit/participant/escrow"
@@ -33,7 +34,7 @@ func (p *Rules) storeCharge(coordinator layout.GroupID, charge *schema.Charge) {
 	p.buffer = index.AppendItemKey(p.buffer[:0], coordinator, state.Location{Origin: schema.OrderID{Attempt: charge.Attempt}}, false)
 	keySize := len(p.buffer)
 	p.buffer = charge.Append(p.buffer)
-	p.store.Put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
+	p.put(state.Charges, p.buffer[:keySize], p.buffer[keySize:])
 	p.IndexCharge(charge)
 }
 
@@ -55,7 +56,7 @@ type ChargeView struct {
 
 // NewChargeView returns a view of reader. Any goroutine may call it.
 func (p *Rules) NewChargeView(reader state.Reader) ChargeView {
-	return ChargeView{reader, p.index.Hasher, p.layout}
+	return ChargeView{reader, p.index.Hasher, p.layout.Load()}
 }
 
 // decodeCharge adds the refund status to a copy of a stored charge.
@@ -70,7 +71,11 @@ func (v ChargeView) decodeCharge(stored []byte) schema.Charge {
 
 // FindCharge returns a copy of the charge of an order, with its refund status.
 func (v ChargeView) FindCharge(id schema.OrderID) (charge schema.Charge, isFound bool) {
-	key := index.AppendCoordinatorPrefix(make([]byte, 0, chargePrefixSize+schema.OrderKeySize), v.layout.FindGroup(layout.Order, id.Slot))
+	coordinator := v.layout.FindCoordinator(id.Slot, id.Attempt.Term)
+	if failpoint.Active == failpoint.ChargeUnderCurrentCoordinator {
+		coordinator = v.layout.FindGroup(layout.Order, id.Slot)
+	}
+	key := index.AppendCoordinatorPrefix(make([]byte, 0, chargePrefixSize+schema.OrderKeySize), coordinator)
 	stored := index.GetRow(v.Reader, state.Charges, id.AppendKey(key))
 	if stored == nil {
 		return charge, false

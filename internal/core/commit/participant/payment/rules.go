@@ -3,6 +3,7 @@ package payment
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"heathmoor.example/checkoutdb/internal/core/commit"
 	"heathmoor.example/checkoutdb/internal/core/commit/index"
@@ -17,7 +18,8 @@ const ValueSize = 16
 
 // Rules implements escrow.Rules.
 type Rules struct {
-	layout *layout.Layout
+	layout atomic.Pointer[layout.Layout]
+	put    state.PutFunc
 	store  state.Store
 	index  *index.Writer
 	book   *escrow.Book
@@ -29,7 +31,18 @@ type Rules struct {
 
 // NewRules returns the Rules of a replica whose reservations are in book.
 func NewRules(l *layout.Layout, store state.Store, book *escrow.Book) *Rules {
-	return &Rules{layout: l, store: store, index: index.NewWriter(store.Put, l.HashSeed), book: book}
+	p := &Rules{store: store, put: store.Put, index: index.NewWriter(store.Put, l.HashSeed), book: book}
+	p.SetLayout(l)
+	return p
+}
+
+// SetLayout takes a layout that has the coordinator of every stored charge.
+func (p *Rules) SetLayout(l *layout.Layout) { p.layout.Store(l) }
+
+// SetPut directs all writes to put.
+func (p *Rules) SetPut(put state.PutFunc) {
+	p.put = put
+	p.index.SetPut(put)
 }
 
 // GetTraits implements escrow.Rules.

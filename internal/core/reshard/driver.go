@@ -1,0 +1,163 @@
+package reshard
+
+import (
+	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/codec"
+	"heathmoor.example/checkoutdb/internal/model/layout"
+	"heathmoor.example/checkoutdb/internal/model/message"
+)
+
+const (
+	// freezeTimeout bounds the time for which a failed cutover delays writes. It grows from the attempt maxShortAttemptCount
+	// on, so that a cluster with slow commits finishes too.
+	freezeTimeout        = 400 * time.Millisecond
+	maxFreezeTimeout     = 5 * time.Second
+	maxShortAttemptCount = 4
+	// abortBackoff leaves the time to answer the requests that an aborted cutover has delayed.
+	abortBackoff = time.Second
+	// progressLifetime is the age up to which a target's query shows that it has caught up.
+	progressLifetime = 250 * time.Millisecond
+	publishInterval  = time.Second
+)
+
+// driver is the state of the first source's leader. It decides only the cutovers that it has started, and aborts all others.
+type driver struct {
+	targets map[layout.GroupID]targetProgress
+	// cutoverID is 0 between attempts. isDecided means that its commit or its abort is proposed.
+	cutoverID                 uint64
+	isDecided                 bool
+	attemptCount              int
+	deadline, retryAt, sendAt time.Time
+	// isRetired has the other sources that have confirmed their retirement.
+	isRetired           map[layout.GroupID]bool
+	retireAt, publishAt time.Time
+}
+
+type targetProgress struct {
+	caughtUpAt time.Time
+	ready      layout.Cutover
+}
+
+func (d *driver) observeTarget(now time.Time, target layout.GroupID, query *pageQuery) {
+	if d.targets == nil {
+		d.targets = map[layout.GroupID]targetProgress{}
+	}
+	progress := d.targets[target]
+	if query.isCaughtUp {
+		progress.caughtUpAt = now
+	}
+	if query.ready.ID == d.cutoverID {
+		progress.ready = query.ready
+	}
+	d.targets[target] = progress
+}
+
+// flushDriver has the result of Flush. The targets' queries cause the flushes between the attempts.
+func (l *leader) flushDriver(now time.Time) (wakeAt time.Time) {
+	d := &l.driver
+	switch {
+	case l.phase == Retired:
+		return l.publishLayout(now)
+	case l.phase == Committed:
+		if l.Machine.IsConfirmed() && l.Gate.GetRequiredIndex() == 0 {
+			l.proposeLayout(l.mustDecodeLayout(l.committedLayout))
+		}
+	case l.phase == Frozen && l.cutoverID != d.cutoverID:
+		d.retryAt = now.Add(abortBackoff)
+		l.proposeAbort()
+	case l.phase == Serving && d.isDecided:
+		d.cutoverID, d.isDecided, d.retryAt = 0, false, now.Add(abortBackoff)
+	case d.cutoverID == 0:
+		if !now.Before(d.retryAt) && l.canExport() && l.areTargetsCaughtUp(now) {
+			l.startCutover(now)
+		}
+	}
+	if d.cutoverID == 0 || d.isDecided {
+		return wakeAt
+	}
+	return l.continueCutover(now)
+}
+
+func (l *leader) areTargetsCaughtUp(now time.Time) bool {
+	for _, target := range l.step.Targets {
+		if now.Sub(l.driver.targets[target.ID].caughtUpAt) > progressLifetime {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *leader) startCutover(now time.Time) {
+	d := &l.driver
+	timeout := min(freezeTimeout*time.Duration(1+max(d.attemptCount+1-maxShortAttemptCount, 0)), maxFreezeTimeout)
+	d.cutoverID, d.deadline, d.sendAt, d.attemptCount = max(l.Random.Uint64(), 1), now.Add(timeout), now, d.attemptCount+1
+	l.proposeCutoverAction(freeze, d.cutoverID)
+}
+
+// continueCutover decides the running attempt if it can. Its result is as for Flush.
+func (l *leader) continueCutover(now time.Time) (wakeAt time.Time) {
+	d := &l.driver
+	cutover, isReady := layout.Cutover{ID: d.cutoverID}, true
+	for _, target := range l.step.Targets {
+		ready := d.targets[target.ID].ready
+		isReady, cutover.TermOffset = isReady && ready.ID == d.cutoverID, max(cutover.TermOffset, ready.TermOffset)
+	}
+	switch {
+	case l.phase == Frozen && isReady:
+		d.isDecided = true
+		l.proposer.Propose(l.nodeLayout.FinishStep(cutover).AppendGroups(codec.AppendUint(newCommand(commitCutover), d.cutoverID)))
+		return wakeAt
+	case l.phase == Frozen && !now.Before(d.deadline):
+		d.isDecided = true
+		l.proposeAbort()
+		return wakeAt
+	case !now.Before(d.sendAt):
+		// The freeze is proposed, so a later confirmed read that lacks it proves its abort.
+		d.sendAt = now.Add(resendInterval)
+		for _, source := range l.step.Sources[1:] {
+			l.send(now, source, codec.AppendUint(l.newPayload(freezeRequest), d.cutoverID))
+		}
+	}
+	return d.sendAt
+}
+
+func (l *leader) receiveFromSource(kind messageKind, source *layout.Group, cutoverID uint64) {
+	switch {
+	case kind == retiredNotice && cutoverID == l.cutoverID:
+		if l.driver.isRetired == nil {
+			l.driver.isRetired = map[layout.GroupID]bool{}
+		}
+		l.driver.isRetired[source.ID] = true
+	case kind == decisionQuery && cutoverID != l.cutoverID:
+		notice := codec.AppendUint(l.newPayload(abortNotice), cutoverID)
+		l.proposer.ConfirmRead(func(now time.Time, isConfirmed bool) {
+			if isConfirmed && cutoverID != l.cutoverID && l.phase.HasPeers() && l.Machine.IsConfirmed() {
+				l.send(now, source, notice)
+			}
+		})
+	}
+}
+
+// publishLayout retires the other sources first. Its result is as for Flush.
+func (l *leader) publishLayout(now time.Time) (wakeAt time.Time) {
+	d := &l.driver
+	switch {
+	case l.nodeLayout.StepCount >= l.step.Number:
+		return wakeAt
+	case len(d.isRetired) == len(l.step.Sources)-1:
+		if !now.Before(d.publishAt) {
+			d.publishAt = now.Add(publishInterval)
+			l.Outbox.Post(message.TopologyPort, message.CutoverFinished{Layout: l.layout})
+		}
+		return d.publishAt
+	case !now.Before(d.retireAt):
+		d.retireAt = now.Add(resendInterval)
+		for _, source := range l.step.Sources[1:] {
+			if !d.isRetired[source.ID] {
+				l.send(now, source, append(l.newPayload(retireRequest), l.encodedLayout...))
+			}
+		}
+	}
+	return d.retireAt
+}
