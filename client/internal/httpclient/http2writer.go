@@ -20,6 +20,9 @@ const (
 	maxWriteInterval = 15 * time.Millisecond
 	// fullWriteCount requests cost more than their write, so they do not wait.
 	fullWriteCount = 48
+	// A connection with minCombinedCount requests per millisecond combines them at any latency. Its writer would
+	// otherwise take them a few at a time, as fast as it can write.
+	minCombinedCount = 20
 	// latencySmoothing is the number of responses over which the latency is averaged.
 	latencySmoothing = 16
 )
@@ -53,6 +56,9 @@ func (c *http2Connection) enqueue(e *Exchange) bool {
 
 func (c *http2Connection) getWriteInterval() time.Duration {
 	interval := min((c.smoothedLatency-unloadedLatency)/writesPerLatency, maxWriteInterval)
+	if time.Duration(c.streams.Len())*time.Millisecond >= minCombinedCount*c.smoothedLatency && c.smoothedLatency > 0 { // Little's law
+		interval = max(interval, time.Millisecond)
+	}
 	return interval.Truncate(time.Millisecond) // An idle process rounds a timer up to a millisecond.
 }
 
