@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 // Reply is the undecoded result of a Submission or a Read.
@@ -172,6 +173,7 @@ func (c *Client) submit(ctx context.Context, s *Submission, endpoint *node, isBa
 	}
 	s.call.initialize(ctx, c, &r)
 	s.call.receiver, s.call.isBatchItem, s.firstEndpoint = s, isBatchItem, target.url
+	s.call.exchange.HandlerHint = cpucache.NewClosureHint(s.OnReply)
 	if isBatchItem {
 		s.call.isExplicitBatch, s.call.contextDone = endpoint != nil, ctx.Done()
 	}

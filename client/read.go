@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"heathmoor.example/checkoutdb/client/internal/httpclient"
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 // ReadKind selects the row of a Read.
@@ -69,7 +70,7 @@ func (c *Client) SubmitRead(r *Read) {
 		return
 	}
 	r.call.initialize(context.Background(), c, &request)
-	r.call.receiver = r
+	r.call.receiver, r.call.exchange.HandlerHint = r, cpucache.NewClosureHint(r.OnReply)
 	r.call.startAttempt(c.selectTarget(r.call.group, nil))
 }
 

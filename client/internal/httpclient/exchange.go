@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"heathmoor.example/checkoutdb/internal/base/cpucache"
 )
 
 const maxResponseBytes = 1 << 30
@@ -63,6 +65,8 @@ type Handler interface {
 type Exchange struct {
 	Request
 	Handler Handler
+	// HandlerHint is optional. It is memory outside HandlerBytes that HandleResponse reads.
+	HandlerHint cpucache.Hint
 	// Context, if not nil, cancels the exchange.
 	Context interface{ Err() error }
 	// Timeout limits the wait for a connection or stream, and separately the wait for the response. With one limit

@@ -75,6 +75,7 @@ func (c *http2Connection) applyPart(part *responsePart) {
 		return
 	}
 	part.exchange = e
+	e.HandlerHint.Prefetch()
 	latency := c.receivedAt - e.sentAt
 	c.latency.add(latencySum{latency, 1})
 	c.smoothedLatency += (latency - c.smoothedLatency) / latencySmoothing

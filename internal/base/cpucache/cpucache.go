@@ -18,7 +18,16 @@ func PrefetchValue[T any](value *T) {
 func PrefetchFrom[T any](value *T, size uintptr) { prefetchRange(uintptr(unsafe.Pointer(value)), size) }
 
 // PrefetchClosure starts to load the variables that function has captured.
-func PrefetchClosure(function func()) { prefetchRange(*(*uintptr)(unsafe.Pointer(&function)), 1) }
+func PrefetchClosure(function func()) { Hint(*(*uintptr)(unsafe.Pointer(&function))).Prefetch() }
+
+// Hint is an address that is about to be read. It keeps no memory alive, and may be 0.
+type Hint uintptr
+
+// NewClosureHint returns the Hint of the variables that function has captured.
+func NewClosureHint[T any](function func(T)) Hint { return *(*Hint)(unsafe.Pointer(&function)) }
+
+// Prefetch starts to load one cache line.
+func (h Hint) Prefetch() { prefetchRange(uintptr(h), 1) }
 
 // PrefetchString starts to load text.
 func PrefetchString(text string) { PrefetchFrom(unsafe.StringData(text), uintptr(len(text))) }
